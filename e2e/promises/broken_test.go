@@ -41,12 +41,12 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P3, a wrong output that met a check is not listed"},
 	[]mutant.Edit{
 		{File: "internal/dispatch/dispute.go", Old: "if !differs {", New: "if !differs || true {"},
-		{File: "internal/dispatch/job.go", Old: "return o.output != nil && o.output.Receipt.Output == r.output.Receipt.Output &&", New: "return o.output != nil &&"},
+		{File: "internal/dispatch/job.go", Old: "return o.delivered() && o.output.Receipt.Output == r.output.Receipt.Output &&", New: "return o.delivered() &&"},
 	},
 }, {
 	"P3 the structural check is ignored", "cheats",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
-	[]mutant.Edit{{File: "internal/gateway/workers.go", Old: "Malformed: err != nil", New: "Malformed: err != nil && false"}},
+	[]mutant.Edit{{File: "internal/gateway/workers.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
 }, {
 	"P4 tickets overlap, and a book pays again", "base",
 	[]string{"P4, no two tickets overlap", "P4, a book pays once"},

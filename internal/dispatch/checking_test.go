@@ -74,6 +74,20 @@ func TestMalformedAndInstantOutputsAreNeverListed(t *testing.T) {
 	require.False(t, w.available(w.fleet[1].Worker))
 }
 
+func TestReceiptWithoutItsBytesIsEvidenceOnlyIfItIsWrong(t *testing.T) {
+	w := warm(t, 10)
+	w.fleet[0].answer = func(task *fakeTask) { task.missing = true }
+	requireComplete(t, w.load(20, 20*time.Second))
+	require.Zero(t, w.Counts.Runs[purposeDispute], "a worker must not be able to load the referees at no risk")
+	for _, task := range w.fleet[0].history {
+		require.True(t, w.void[task.Pay] || !task.cancelled.IsZero())
+	}
+
+	w.fleet[1].answer = func(task *fakeTask) { task.missing, task.wrong = true, true }
+	requireComplete(t, w.load(20, 20*time.Second))
+	require.NotZero(t, w.Counts.FoundWrong)
+}
+
 func TestColludersWhoHoldBothCopiesMeetAReferee(t *testing.T) {
 	w := warm(t, 10)
 	for _, f := range w.fleet[:10] {
@@ -153,6 +167,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 		answers := []func(*fakeTask){
 			nil, lie,
 			func(task *fakeTask) { task.malformed = true },
+			func(task *fakeTask) { task.missing, task.wrong = true, w.noise.IntN(2) == 0 },
 			func(task *fakeTask) { task.ready = task.sent },
 			func(task *fakeTask) { task.ready = task.ready.Add(3 * time.Second) },
 			func(task *fakeTask) { task.decline = worklink.Cause(1 + w.noise.IntN(4)) },
@@ -185,7 +200,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 		for _, o := range all {
 			require.True(t, o.done)
 			require.LessOrEqual(t, o.wait, gapAfter)
-			require.False(t, slices.ContainsFunc(o.outputs, func(out Output) bool { return out.Malformed }))
+			require.False(t, slices.ContainsFunc(o.outputs, func(out Output) bool { return out.Malformed || out.Missing }))
 		}
 		require.Zero(t, w.segments.Len())
 		require.Zero(t, w.disputes)

@@ -50,6 +50,7 @@ type fakeTask struct {
 	sent, ready      time.Time
 	cancelled        time.Time
 	wrong, malformed bool
+	missing          bool
 	decline          worklink.Cause
 }
 
@@ -193,7 +194,7 @@ func (f *fakeWorker) step() {
 		}
 		t := f.tasks[i]
 		f.tasks = slices.Delete(f.tasks, i, i+1)
-		out := &Output{Receipt: proof.Receipt{Job: *t.job, Worker: f.Key, Output: t.job.ID()}, Malformed: t.malformed}
+		out := &Output{Receipt: proof.Receipt{Job: *t.job, Worker: f.Key, Output: t.job.ID()}, Malformed: t.malformed, Missing: t.missing}
 		if t.wrong || t.malformed {
 			out.Receipt.Output = proof.Hash{}
 		}

@@ -84,7 +84,7 @@ func (j *job) listable() *run {
 		return nil
 	}
 	for _, r := range j.runs {
-		if r.output != nil && (!j.check && !r.doubted || j.seconded(r)) {
+		if r.delivered() && (!j.check && !r.doubted || j.seconded(r)) {
 			return r
 		}
 	}
@@ -94,7 +94,7 @@ func (j *job) listable() *run {
 // seconded reports whether a referee or another operator delivered the same output as r.
 func (j *job) seconded(r *run) bool {
 	return slices.ContainsFunc(j.runs, func(o *run) bool {
-		return o.output != nil && o.output.Receipt.Output == r.output.Receipt.Output &&
+		return o.delivered() && o.output.Receipt.Output == r.output.Receipt.Output &&
 			(o.worker.referee || o.worker.Operator != r.worker.Operator)
 	})
 }
@@ -102,7 +102,7 @@ func (j *job) seconded(r *run) bool {
 func (d *Dispatcher) accept(j *job, r *run) {
 	j.accepted = r
 	for _, o := range j.runs {
-		if w := o.worker; o.output != nil && w.probation > 0 && j.seconded(o) && o.output.Receipt.Output == r.output.Receipt.Output {
+		if w := o.worker; o.delivered() && w.probation > 0 && j.seconded(o) && o.output.Receipt.Output == r.output.Receipt.Output {
 			w.probation--
 			w.passed++
 		}
@@ -137,7 +137,7 @@ func (d *Dispatcher) fill(j *job) bool {
 	}
 }
 
-// lack names the next run that the job needs. An overdue run is not counted on.
+// lack names the next run that the job needs. It counts on no run that is overdue, or whose bytes did not come.
 func (d *Dispatcher) lack(j *job) (why purpose, lacking bool) {
 	var counted *run
 	var second, doubted, referee, dispute, overdue bool
@@ -145,6 +145,7 @@ func (d *Dispatcher) lack(j *job) (why purpose, lacking bool) {
 		switch {
 		case r.output == nil && r.overdue:
 			overdue = true
+		case r.output != nil && r.output.Missing:
 		case r.worker.referee:
 			referee = true
 			dispute = dispute || r.purpose == purposeDispute && r.output == nil

@@ -53,6 +53,8 @@ type run struct {
 	output    *Output
 }
 
+func (r *run) delivered() bool { return r.output != nil && !r.output.Missing }
+
 func (r *run) accused() bool { return r.inDispute }
 
 // start sends jobs of one segment to one worker, as many as it has room for, and returns how many.
@@ -155,7 +157,7 @@ func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out
 		return
 	}
 	w.release(r)
-	if w.referee && out.Malformed {
+	if w.referee && (out.Malformed || out.Missing) {
 		d.forget(r)
 		d.giveUp(r.job)
 		d.advance(r.job)
@@ -166,6 +168,10 @@ func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out
 	case out.Malformed:
 		d.void(r)
 		d.strike(w) // Its conviction needs a referee, and there may be none.
+	case out.Missing:
+		d.void(r)
+		d.strike(w)
+		d.failed(r.job, w)
 	case d.speeds.tooFast(r, now.Sub(r.sent)):
 		r.doubted = true
 	default:

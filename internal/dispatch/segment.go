@@ -52,6 +52,8 @@ type Output struct {
 	Shape   transcode.Shape
 	// Malformed says that it failed the structural check.
 	Malformed bool
+	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.
+	Missing bool
 }
 
 // Submit starts a segment's jobs.

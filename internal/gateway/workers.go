@@ -185,7 +185,8 @@ func (g *gateway) hear(link *workerLink, load worklink.Load, message func(now ti
 
 func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
 	var m worklink.Result
-	if err := frame.Decode(&m); err != nil {
+	err := frame.Decode(&m)
+	if err != nil {
 		return err
 	}
 	g.mu.Lock()
@@ -195,28 +196,29 @@ func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
 		g.hear(link, m.Load, func(time.Time) {})
 		return nil
 	}
+	if !g.binds(&m.Receipt, task, link.key) {
+		return errors.New("the receipt is not for this job and ticket")
+	}
+	// From here the receipt is evidence, even if the bytes are too many to read or are not the ones that it names.
+	out := &dispatch.Output{Receipt: m.Receipt, Missing: true}
 	if limit := task.Segment.Expect.MaxBytes(task.Job.Profile); frame.PayloadBytes > limit {
-		return fmt.Errorf("an output of %d bytes is over its limit of %d", frame.PayloadBytes, limit)
-	}
-	data, err := link.Payload()
-	if err != nil {
+		err = fmt.Errorf("an output of %d bytes is over its limit of %d", frame.PayloadBytes, limit)
+	} else if out.Data, err = link.Payload(); err != nil {
 		return err
+	} else if proof.Sum(out.Data) == m.Receipt.Output {
+		var flaw error
+		out.Shape, flaw = task.Segment.Expect.Check(task.Job.Profile, out.Data)
+		out.Missing, out.Malformed = false, flaw != nil
 	}
-	if !g.binds(&m.Receipt, task, link.key, data) {
-		return errors.New("the receipt is not for this job, ticket and output")
-	}
-	shape, err := task.Segment.Expect.Check(task.Job.Profile, data)
-	out := &dispatch.Output{Receipt: m.Receipt, Data: data, Shape: shape, Malformed: err != nil}
 	g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Delivered(now, link.worker, m.ID, out) })
-	return nil
+	return err
 }
 
-// binds reports whether the worker signed these very bytes as the result of this very task.
-func (g *gateway) binds(receipt *proof.Receipt, task dispatch.Assignment, worker proof.Key, data []byte) bool {
+// binds reports whether the worker signed the receipt for this very task.
+func (g *gateway) binds(receipt *proof.Receipt, task dispatch.Assignment, worker proof.Key) bool {
 	var paid proof.Hash
 	if task.Pay != nil {
 		paid = proof.Digest(g.network.Key, &task.Pay.Ticket)
 	}
-	return receipt.Job == *task.Job && receipt.Ticket == paid && receipt.Worker == worker &&
-		receipt.Output == proof.Sum(data) && worker.Signs(g.network.Key, receipt)
+	return receipt.Job == *task.Job && receipt.Ticket == paid && receipt.Worker == worker && worker.Signs(g.network.Key, receipt)
 }

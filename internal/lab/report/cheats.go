@@ -13,7 +13,7 @@ import (
 type Cheats struct {
 	// NetGain and BadPerCheat are those of the group that did best.
 	CheatFigures
-	// SignersNetGain leaves out the groups that only withheld, or sent what no gateway would read.
+	// SignersNetGain leaves out the groups that only withheld.
 	// Those leave no evidence, so they lose no bond, and at best earn nothing.
 	SignersNetGain  Number `json:"signers_net_gain"`
 	HonestConvicted int    `json:"honest_convicted"`
@@ -76,7 +76,7 @@ func (f *facts) cheats() Cheats {
 			c.Sample.add(s, i)
 			if t.cheated() {
 				round, convicted := convictions[w.Key]
-				g.signs = g.signs || t.quality != record.Withheld && w.Strategy != string(scenario.Oversized)
+				g.signs = g.signs || t.quality != record.Withheld
 				g.addAttempt(s, i, t.stands() && (!convicted || round >= uint64(t.book.draw)))
 			}
 		}
