@@ -37,9 +37,8 @@ type Channel struct {
 	Delegation    *proof.Delegation
 	Account       string
 	StreamKeyHash proof.Hash
-	Ladder        []proof.Profile
-	// LadderChanged says that this gateway has known it with another ladder, which a broadcast may still be using.
-	LadderChanged bool
+	// Ladder is for the next broadcast. One that is on air keeps the ladder that it began with.
+	Ladder []proof.Profile
 }
 
 // A Directory is safe for concurrent use.
@@ -94,11 +93,7 @@ func (d *Directory) Sync(ctx context.Context) (Update, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.freshUntil = asked.Add(MaxAge)
-	for name, c := range channels {
-		old := d.channels[name]
-		c.LadderChanged = old != nil && (old.LadderChanged || !slices.Equal(old.Ladder, c.Ladder))
-		d.channels[name] = c
-	}
+	maps.Copy(d.channels, channels)
 	for _, a := range changes.GetAccounts() {
 		d.rateCaps[a.GetName()] = ticket.Rate(a.GetRateCap())
 	}

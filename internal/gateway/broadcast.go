@@ -5,14 +5,23 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/directory"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/pace"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/internal/webhook"
 	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// staffPatience lets a worker that is dialling arrive, within the 3 s that SRT callers wait for an answer.
+	staffPatience = 2 * time.Second
+	// staffingTime is how long a new gateway's lack of workers counts as passing, so that ingest asks again.
+	staffingTime = 10 * time.Second
 )
 
 var errDraining = fmt.Errorf("%w: it is stopping", ingest.ErrUnavailable)
@@ -57,14 +66,45 @@ func (g *gateway) channel(name string, delegated bool) (*directory.Channel, erro
 	return c, nil
 }
 
-// asBroadcast returns the channel with the ladder that its broadcast began with.
-func (g *gateway) asBroadcast(ctx context.Context, name string, c directory.Channel) (*directory.Channel, error) {
-	view, err := g.playlists.Read(ctx, name, nil)
-	if err != nil {
-		return nil, passing(err)
+// A broadcastLadder is the ladder that one broadcast began with.
+type broadcastLadder struct {
+	broadcast uint64
+	ladder    []proof.Profile
+}
+
+// asBroadcast returns the channel with the ladder of a source's broadcast. Only the playlist
+// knows that ladder, and is asked once for each broadcast.
+func (g *gateway) asBroadcast(ctx context.Context, source *proof.Source, c *directory.Channel) (*directory.Channel, error) {
+	stored, _ := g.ladders.Load(source.Channel)
+	known, ok := stored.(broadcastLadder)
+	if !ok || known.broadcast != source.Broadcast {
+		view, err := g.playlists.Read(ctx, source.Channel, nil)
+		if err != nil {
+			return nil, passing(err)
+		}
+		known = broadcastLadder{source.Broadcast, view.Ladder}
+		g.ladders.Store(source.Channel, known)
 	}
-	c.Ladder = view.Ladder
-	return &c, nil
+	if slices.Equal(known.ladder, c.Ladder) {
+		return c, nil
+	}
+	began := *c
+	began.Ladder = known.ladder
+	return &began, nil
+}
+
+// awaitWorkers refuses an encoder whose segments could only become gaps. Unlike a publisher, it cannot take them elsewhere.
+func (g *gateway) awaitWorkers(ctx context.Context) error {
+	for began := time.Now(); !g.staffed.Load(); {
+		switch {
+		case time.Since(began) < staffPatience && pace.Sleep(ctx, 50*time.Millisecond):
+		case time.Since(g.born) < staffingTime:
+			return fmt.Errorf("%w: it has only just started, and has no workers yet", ingest.ErrUnavailable)
+		default:
+			return fmt.Errorf("%w; connect to another gateway, or try again later", ingest.ErrNoWorkers)
+		}
+	}
+	return nil
 }
 
 // Start implements ingest.Pipeline.
@@ -80,6 +120,11 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast
 	c, err := g.channel(s.Channel, s.Delegated)
 	if err != nil {
 		return playlist.Broadcast{}, err
+	}
+	if s.Delegated {
+		if err := g.awaitWorkers(ctx); err != nil {
+			return playlist.Broadcast{}, err
+		}
 	}
 	g.mu.Lock()
 	overloaded := g.dispatcher.Overloaded(time.Now())

@@ -37,6 +37,7 @@ type gateway struct {
 	// run signs this start's tickets, seals and delegated sources.
 	run   identity.Identity
 	rules *v1.Rules
+	born  time.Time
 
 	ledger    *client.Client
 	directory *directory.Directory
@@ -49,6 +50,8 @@ type gateway struct {
 	shop        chan struct{}
 	// staffed says that a worker is linked.
 	staffed atomic.Bool
+	// ladders holds a broadcastLadder for each channel of the directory that has sent a segment here.
+	ladders sync.Map
 
 	// mu orders the events of the two state machines, and guards what follows it.
 	mu         sync.Mutex
@@ -107,7 +110,7 @@ func (g *gateway) join(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	g.rules = first.GetRules()
+	g.rules, g.born = first.GetRules(), time.Now()
 	g.purse = purse.New(g.network.Key, g.run.Signer, g.rules, dice())
 	g.dispatcher = dispatch.New(g.purse, dice())
 	first.Workers = nil // Old convictions are no news.

@@ -45,8 +45,8 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 	defer cancel()
 
 	channel, err := g.channel(in.Source.Channel, in.Delegated)
-	if err == nil && channel.LadderChanged {
-		channel, err = g.asBroadcast(ctx, in.Source.Channel, *channel)
+	if err == nil {
+		channel, err = g.asBroadcast(ctx, &in.Source, channel)
 	}
 	if err != nil {
 		return ingest.Result{}, err

@@ -17,6 +17,7 @@ var (
 	ErrMalformed    = errors.New("malformed")
 	ErrNoFunds      = errors.New("the account is out of funds")
 	ErrOverloaded   = errors.New("the network is overloaded")
+	ErrNoWorkers    = errors.New("the gateway has no workers")
 	// ErrUnavailable says that another gateway may do better.
 	ErrUnavailable = errors.New("the gateway is unavailable")
 )

@@ -33,6 +33,7 @@ var refusalKinds = []refusalKind{
 	{"too-fast", http.StatusTooManyRequests, ErrTooFast},
 	{"no-funds", http.StatusPaymentRequired, ErrNoFunds},
 	{"overloaded", http.StatusServiceUnavailable, ErrOverloaded},
+	{"no-workers", http.StatusServiceUnavailable, ErrNoWorkers},
 	{"fenced", http.StatusConflict, playlist.ErrFenced},
 	{"conflict", http.StatusConflict, playlist.ErrConflict},
 	{"too-late", http.StatusGone, playlist.ErrTooLate},
