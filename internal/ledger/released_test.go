@@ -1,0 +1,114 @@
+package ledger_test
+
+import (
+	"archive/zip"
+	"context"
+	"net"
+	"os"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// released unpacks a network of one ledger node that commit 71b815b wrote, with throwaway keys, a
+// backup and a last inspection. Each kind of record is there twice: in a snapshot, and in the log after it.
+func released(t *testing.T) *network {
+	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	t.Cleanup(cancel)
+	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), stops: map[string]func(){}, run: proof.NewSigner()}
+	archive := must(zip.OpenReader("testdata/released-71b815b.zip"))
+	defer archive.Close()
+	require.NoError(t, os.CopyFS(n.dir, archive))
+	for _, key := range []string{"network.key", "ledger-0.key"} {
+		require.NoError(t, os.Chmod(n.path(key), 0o600))
+	}
+	n.secret, n.public = must(identity.Load(n.path("network.key"))), must(identity.LoadNetwork(n.path("network.json")))
+
+	// A lone node dials nobody, so it need not listen at the address in its folder.
+	listener := must(net.Listen("tcp", cluster.PrivateHost()+":0"))
+	defer listener.Close()
+	n.members = []replica.Member{{Name: "ledger-0", Address: listener.Addr().String()}}
+	n.public.Ledgers = []string{n.members[0].Address}
+	n.admin, n.gateway = n.party(proof.RoleAdmin), n.party(proof.RoleGateway)
+	return n
+}
+
+func TestAReleasedFolderOpensWhole(t *testing.T) {
+	t.Parallel()
+	released(t).requireReleasedState()
+}
+
+func TestAReleasedBackupRestoresWhole(t *testing.T) {
+	t.Parallel()
+	n := released(t)
+	require.NoError(t, os.RemoveAll(n.path("ledger-0")))
+	require.NoError(t, ledger.Restore(n.path("ledger-0"), "ledger-0", n.members, must(os.ReadFile(n.path("backup")))))
+	n.requireReleasedState()
+}
+
+func (n *network) requireReleasedState() {
+	// The second start reads whatever the first one wrote.
+	for range 2 {
+		n.start(n.members...)
+		n.requireReleasedMoney()
+		n.requireReleasedPlaylists()
+		n.stops["ledger-0"]()
+	}
+	n.start(n.members...)
+	for _, part := range []string{"snapshot", "log"} {
+		for kind, prize := range map[string]uint64{"paid": 300, "unclaimed": 400} {
+			held := must(os.ReadFile(n.path(part + "-" + kind + ".ticket")))
+			require.Equal(n, prize, must(n.gateway.Redeem(n.ctx, &pb.RedeemRequest{Ticket: held})).Amount)
+		}
+	}
+	require.EqualValues(n, 2*(300+400), must(n.admin.GetAccount(n.ctx, &pb.GetAccountRequest{Account: "acme"})).Paid)
+}
+
+func (n *network) requireReleasedMoney() {
+	var want pb.InspectResponse
+	require.NoError(n, proto.Unmarshal(must(os.ReadFile(n.path("inspection.pb"))), &want))
+	got := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Books: true, Channels: true}))
+	require.GreaterOrEqual(n, got.Round, want.Round)
+	// Rounds go on, and in them the gateway is missed.
+	want.Round, want.Gateways[0].Absent = got.Round, got.Gateways[0].Absent
+	require.Equal(n, prototext.Format(&want), prototext.Format(got))
+}
+
+func (n *network) requireReleasedPlaylists() {
+	ctx, cancel := context.WithCancel(n.ctx)
+	defer cancel()
+	playlists := playlink.NewClient(n.public, n.gateway.Identity)
+	go func() { _ = playlists.Run(ctx) }()
+	n.until(playlists.Ready)
+	for _, channel := range []string{"news", "sport", "music", "film"} {
+		view := must(playlists.Read(ctx, channel, nil))
+		require.Equal(n, proof.DefaultLadder(), view.Ladder)
+		require.Equal(n, channel == "film", view.Ended)
+		require.Len(n, view.Entries, 4)
+		for i, got := range view.Entries {
+			want := playlist.Entry{Position: proof.Position(i), DurationMs: 2000, Discontinuity: i == 2, Until: got.Until}
+			require.Greater(n, got.Until, playlist.Time(600_000))
+			if i == 1 {
+				require.True(n, got.Gap())
+				continue
+			}
+			want.Listing = playlist.Listing{Proof: proof.Hash{9, byte(i)}, Holders: [2]string{"gateway-0", "gateway-1"}, Renditions: []playlist.Rendition{
+				{Name: "720p", Hash: proof.Hash{7, byte(i)}, Bytes: 1000, Width: 1280, Height: 720, Codecs: "avc1.64001f,mp4a.40.2"},
+				{Name: "240p", Hash: proof.Hash{2, byte(i)}, Bytes: 200, Width: 426, Height: 240, Codecs: "avc1.640015,mp4a.40.2"},
+			}}
+			require.Equal(n, want, got)
+		}
+	}
+}
