@@ -103,6 +103,7 @@ func (c *Client) Start(ctx context.Context, channel string, nonce [16]byte, ladd
 }
 
 // Open records the source of a position. It returns the entry if the position is already decided.
+// While another gateway works on the position, it waits for that one to decide it or to fail.
 // The 6 s run from ingested, which must come from time.Now in this process.
 func (c *Client) Open(ctx context.Context, src *proof.Source, ingested time.Time) (*playlist.Entry, error) {
 	result, err := c.call(ctx, c.about(playlist.OpOpen, src, ingested))

@@ -21,8 +21,6 @@ const (
 	redialDelay = 100 * time.Millisecond
 	// linkPatience is how many pulses a link may be silent. After a cut, a new link beats TCP's back-off.
 	linkPatience = int(3 * time.Second / pulse)
-	// beatsPerEcho keeps a node's bound on this gateway's clock within a few milliseconds.
-	beatsPerEcho = 4
 	maxLinks     = 32
 )
 
@@ -114,7 +112,6 @@ func (c *Client) use(ctx context.Context, l *link, conn *wire.Conn, listed bool)
 type receiver struct {
 	client  *Client
 	conn    *wire.Conn
-	beats   int
 	payload []byte
 }
 
@@ -164,10 +161,8 @@ func (r *receiver) beat(frame wire.Frame) error {
 		return fmt.Errorf("the node has %d playlist groups and the network file %d; use the network's own file", len(b.Groups), len(r.client.groups))
 	}
 	// The first echo goes before any command, so the node can always tell a command's age.
-	if r.beats%beatsPerEcho == 0 {
-		_ = r.conn.Send(kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})
-	}
-	r.beats++
+	// The rest keep this gateway's claims alive.
+	_ = r.conn.Send(kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})
 	for i, g := range r.client.groups {
 		g.observe(r.conn, &b.Groups[i])
 	}

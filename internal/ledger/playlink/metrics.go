@@ -10,6 +10,9 @@ var (
 	commandsApplied = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_commands_total", Help: "Playlist commands that this node committed as leader.",
 	})
+	opensHeld = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_opens_held_total", Help: "Opens that had to wait, because another gateway was working on the segment.",
+	})
 	commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "tombola_playlist_commit_seconds", Help: "Time from proposing a playlist log entry to applying it.",
 		Buckets: prometheus.ExponentialBuckets(0.0005, 2, 12),

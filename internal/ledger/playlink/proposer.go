@@ -30,6 +30,7 @@ type proposer struct {
 	server *Server
 	id     replica.GroupID
 	wake   chan struct{}
+	claims *claims
 
 	mu       sync.Mutex
 	commands []playlist.Command
@@ -48,7 +49,7 @@ type epoch struct {
 }
 
 func newProposer(s *Server, id replica.GroupID) *proposer {
-	return &proposer{server: s, id: id, wake: make(chan struct{}, 1)}
+	return &proposer{server: s, id: id, wake: make(chan struct{}, 1), claims: newClaims()}
 }
 
 func (p *proposer) submit(c caller, cmd *playlist.Command) {
@@ -132,8 +133,20 @@ func (p *proposer) propose(term uint64, commands []playlist.Command, callers []c
 		}
 		commitSeconds.Observe((p.server.now() - now).Seconds())
 		commandsApplied.Add(float64(len(callers)))
-		for i, c := range callers {
-			_ = c.conn.Send(kindResult, &reply{c.ref, outcome.Results[i]})
-		}
+		p.answer(commands, callers, outcome.Results)
 	})
+}
+
+func (p *proposer) answer(commands []playlist.Command, callers []caller, results []playlist.Result) {
+	now := time.Now()
+	for i, c := range callers {
+		wait, freed := p.claims.note(now, c.conn, c, &commands[i], &results[i])
+		retry(freed)
+		if wait {
+			opensHeld.Inc()
+			_ = c.conn.Send(kindCurrent, &ref{Group: c.ref.Group}) // Or an idle gateway would take the wait for an outage.
+		} else {
+			_ = c.conn.Send(kindResult, &reply{c.ref, results[i]})
+		}
+	}
 }

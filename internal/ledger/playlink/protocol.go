@@ -43,7 +43,7 @@ const (
 const (
 	kindBeat    wire.Kind = iota + 64 // beat
 	kindResult                        // reply
-	kindCurrent                       // ref of a barrier: all changes committed before it was sent have been pushed
+	kindCurrent                       // ref of a barrier: all changes committed before it was sent have been pushed. With no id, a sign of life
 	kindRetry                         // ref of a command or a barrier that may not have taken effect
 	kindChange                        // ref of a watch, and a playlist.Change as the payload
 )

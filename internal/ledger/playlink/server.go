@@ -82,6 +82,9 @@ func (s *Server) Run(ctx context.Context) error {
 			return nil
 		case <-poll.C:
 		}
+		for _, g := range s.groups {
+			retry(g.proposer.claims.lapse(time.Now()))
+		}
 		b := s.beat()
 		sameTerms := slices.EqualFunc(b.Groups, last.Groups, func(a, b standing) bool { return a.Term == b.Term })
 		if !sameTerms || b.Sent-last.Sent > beatInterval-pollInterval/2 {

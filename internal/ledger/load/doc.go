@@ -1,0 +1,2 @@
+// Package load holds a benchmark of whole ledger nodes, a process each, under the playlist traffic of a large network.
+package load

@@ -1,0 +1,178 @@
+package load
+
+import (
+	"context"
+	"crypto/rand"
+	"flag"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+var (
+	nodeCount = flag.Int("nodes", 5, "ledger nodes")
+	groups    = flag.Int("groups", 4, "playlist groups")
+	gateways  = flag.Int("gateways", 10, "gateways")
+	channels  = flag.Int("channels", 6000, "channels")
+	period    = flag.Duration("period", 2*time.Second, "time between a channel's segments; a longer one keeps the state and lowers the rate")
+	profiles  = flag.String("profiles", "", "a folder for one node's profiles")
+)
+
+const (
+	work = 400 * time.Millisecond
+	// kept is how many entries a channel has with the default window, listed or not.
+	kept = 16
+)
+
+type samples struct {
+	mu  sync.Mutex
+	all []time.Duration
+}
+
+func (s *samples) since(t time.Time) {
+	d := time.Since(t)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.all = append(s.all, d)
+}
+
+func (s *samples) take() []time.Duration {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	all := s.all
+	s.all = nil
+	return all
+}
+
+// A traffic is the gateways' side.
+type traffic struct {
+	ctx         context.Context
+	clients     []*playlink.Client
+	began       time.Time
+	opens, seen samples
+	failed      atomic.Int64
+}
+
+func (t *traffic) ok(err error) bool {
+	if err != nil && t.ctx.Err() == nil {
+		t.failed.Add(1)
+	}
+	return err == nil
+}
+
+func listing() playlist.Listing {
+	l := playlist.Listing{Holders: [2]string{"gateway-17", "gateway-42"}}
+	for _, p := range proof.DefaultLadder() {
+		r := playlist.Rendition{Name: p.Name, Bytes: 1880, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2"}
+		rand.Read(r.Hash[:])
+		l.Renditions = append(l.Renditions, r)
+	}
+	return l
+}
+
+// channel sends segments through one gateway, and follows them with blocking reads at another.
+func (t *traffic) channel(i int) {
+	name, home, viewer := fmt.Sprint("channel-", i), t.clients[i%len(t.clients)], t.clients[i/7%len(t.clients)]
+	first := t.began.Add(*period * time.Duration(i) / time.Duration(*channels))
+	due := func(p proof.Position) time.Time { return first.Add(time.Duration(p+1) * *period) }
+	time.Sleep(time.Until(first))
+	for t.ctx.Err() == nil {
+		if _, err := home.Start(t.ctx, name, [16]byte{}, proof.DefaultLadder()); t.ok(err) {
+			break
+		}
+		time.Sleep(work)
+	}
+	go func() {
+		for p := proof.Position(0); t.ctx.Err() == nil; p++ {
+			if _, err := viewer.Read(t.ctx, name, &p); t.ok(err) {
+				t.seen.since(due(p).Add(work))
+			} else {
+				time.Sleep(time.Until(due(p + 1)))
+			}
+		}
+	}()
+	l := listing()
+	for p := proof.Position(0); t.ctx.Err() == nil; p++ {
+		time.Sleep(time.Until(due(p)))
+		src := &proof.Source{Channel: name, Broadcast: 1, Position: p, Hash: l.Renditions[0].Hash, DurationMs: 2000}
+		if _, err := home.Open(t.ctx, src, due(p)); !t.ok(err) {
+			continue
+		}
+		t.opens.since(due(p))
+		time.Sleep(work)
+		_, err := home.Decide(t.ctx, src, due(p), l, home.Clock(name).Add(kept**period-playlist.Afterlife))
+		t.ok(err)
+	}
+}
+
+// BenchmarkLedger reports the wait for an open, the wait that both commits and the read add to a
+// segment ("seen"), and what a node spends. An iteration is one second; run it with -benchtime 30x.
+func BenchmarkLedger(b *testing.B) {
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+	defer debug.SetGCPercent(debug.SetGCPercent(800)) // All gateways share this heap, and its pauses are not the ledger's.
+	secret, network, nodes := startNodes(b, *nodeCount, *groups)
+	ctx, cancel := context.WithCancel(b.Context())
+	defer cancel()
+	t := &traffic{ctx: ctx}
+	for range *gateways {
+		client := playlink.NewClient(network, identity.Issue(secret.Signer, proof.RoleGateway, "gateway"))
+		go func() { _ = client.Run(ctx) }()
+		t.clients = append(t.clients, client)
+	}
+	for _, client := range t.clients {
+		require.Eventually(b, client.Ready, time.Minute, 10*time.Millisecond)
+	}
+	t.began = time.Now()
+	for i := range *channels {
+		go t.channel(i)
+	}
+	time.Sleep((kept + 1) * *period)
+
+	t.opens.take()
+	t.seen.take()
+	t.failed.Store(0)
+	before := scrape(b, nodes)
+	var profiling sync.WaitGroup
+	defer profiling.Wait()
+	if *profiles != "" {
+		for file, kind := range map[string]string{"cpu": "profile?seconds=10", "heap": "heap"} {
+			profiling.Go(func() {
+				if err := nodes[1].saveProfile(kind, filepath.Join(*profiles, file)); err != nil {
+					b.Error(err)
+				}
+			})
+		}
+	}
+	for b.Loop() {
+		time.Sleep(time.Second)
+	}
+	after := scrape(b, nodes)
+	b.ReportMetric(after["process_resident_memory_bytes"]/1e6, "rss-MB")
+	for unit, name := range map[string]string{
+		"cores": "process_cpu_seconds_total", "entries/s": "tombola_playlist_commit_seconds_count", "syncs/s": "tombola_replica_sync_seconds_count",
+	} {
+		b.ReportMetric((after[name]-before[name])/b.Elapsed().Seconds(), unit)
+	}
+	b.ReportMetric(float64(t.failed.Load()), "failed")
+	for name, s := range map[string]*samples{"open": &t.opens, "seen": &t.seen} {
+		all := s.take()
+		require.NotEmpty(b, all)
+		slices.Sort(all)
+		for quantile, share := range map[string]float64{"p50": 0.5, "p99": 0.99, "p99.9": 0.999} {
+			b.ReportMetric(all[int(share*float64(len(all)))].Seconds()*1000, name+"-"+quantile+"-ms")
+		}
+	}
+}
