@@ -28,10 +28,10 @@ type commands struct {
 	Worker   workerCommands   `cmd:"" group:"Transcoding" help:"Run a worker, or join, watch or retire one."`
 	Operator operatorCommands `cmd:"" group:"Transcoding" help:"Create and fund the operators of workers."`
 
-	Network networkCommands `cmd:"" group:"Running a network" help:"Create a network, and issue its nodes' keys."`
+	Network networkCommands `cmd:"" group:"Running a network" help:"Create a network, and issue or revoke its nodes' keys."`
 	Key     keyCommands     `cmd:"" group:"Running a network" help:"Make and read key files."`
 	Ledger  ledgerCommands  `cmd:"" group:"Running a network" help:"Run a ledger node, or change the set of them."`
-	Gateway gatewayCommand  `cmd:"" group:"Running a network" help:"Run a gateway."`
+	Gateway gatewayCommands `cmd:"" group:"Running a network" help:"Run a gateway, or remove one."`
 	Referee refereeCommand  `cmd:"" group:"Running a network" help:"Run a referee."`
 }
 

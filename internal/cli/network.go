@@ -17,8 +17,10 @@ import (
 )
 
 type networkCommands struct {
-	Init  networkInit  `cmd:"" help:"Write a new network's file, its secret key and an admin key."`
-	Issue networkIssue `cmd:"" help:"Make a key that the network vouches for."`
+	Init   networkInit   `cmd:"" help:"Write a new network's file, its secret key and an admin key."`
+	Issue  networkIssue  `cmd:"" help:"Make a key that the network vouches for."`
+	Keys   networkKeys   `cmd:"" help:"List the nodes and admins that the ledger has seen, and those that are revoked."`
+	Revoke networkRevoke `cmd:"" help:"Refuse a node's or an admin's key everywhere, for good."`
 }
 
 // An address is a host:port that others can dial.

@@ -60,9 +60,14 @@ func (c ledgerRun) Run(ctx context.Context) error {
 	})
 }
 
-type gatewayCommand struct{ Node }
+type gatewayCommands struct {
+	Serve  gatewayRun    `cmd:"" default:"withargs" help:"Run a gateway. This is the default."`
+	Remove gatewayRemove `cmd:"" help:"Remove a retired gateway, and revoke its key."`
+}
 
-func (c gatewayCommand) Run(ctx context.Context) error {
+type gatewayRun struct{ Node }
+
+func (c gatewayRun) Run(ctx context.Context) error {
 	return c.run(ctx, "gateway", func(f *config.File, probe *ops.Probe) error {
 		f.Gateway.Ready, f.Gateway.Health = probe.Ready, probe.Health
 		return gateway.Run(ctx, f.Gateway)

@@ -12,6 +12,8 @@ import (
 	"sync"
 	"time"
 
+	"connectrpc.com/connect"
+
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ticket"
 	"github.com/tombola-live/tombola/proof"
@@ -53,16 +55,19 @@ type Directory struct {
 	rateCaps   map[string]ticket.Rate
 	workers    map[proof.Key]*v1.Worker
 	gateways   map[string]*v1.Gateway
+	revoked    map[holder]bool
 	// next is closed once a read that has not begun yet is done.
 	next chan struct{}
 }
+
+type holder struct{ role, name string }
 
 // New returns an empty directory.
 func New(ledger Ledger) *Directory {
 	return &Directory{
 		ledger: ledger, hurry: make(chan struct{}, 1), next: make(chan struct{}),
 		channels: map[string]*Channel{}, rateCaps: map[string]ticket.Rate{},
-		workers: map[proof.Key]*v1.Worker{}, gateways: map[string]*v1.Gateway{},
+		workers: map[proof.Key]*v1.Worker{}, gateways: map[string]*v1.Gateway{}, revoked: map[holder]bool{},
 	}
 }
 
@@ -103,6 +108,9 @@ func (d *Directory) Sync(ctx context.Context) (Update, error) {
 	for _, g := range changes.GetGateways() {
 		d.gateways[g.GetName()] = g
 	}
+	for _, h := range changes.GetRevoked() {
+		d.revoked[holder{h.GetRole(), h.GetName()}] = true
+	}
 	return Update{changes, d.freshUntil}, nil
 }
 
@@ -128,13 +136,14 @@ func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
 }
 
 // Follow keeps the directory fresh until ctx ends, and passes each update to apply.
-func (d *Directory) Follow(ctx context.Context, apply func(Update)) {
+// It fails only if the ledger refuses this gateway's key.
+func (d *Directory) Follow(ctx context.Context, apply func(Update)) error {
 	ticker := time.NewTicker(syncEvery)
 	defer ticker.Stop()
 	for {
 		select {
 		case <-ctx.Done():
-			return
+			return nil
 		case <-ticker.C:
 		case <-d.hurry:
 			time.Sleep(refreshEvery)
@@ -148,9 +157,13 @@ func (d *Directory) Follow(ctx context.Context, apply func(Update)) {
 		attempt, cancel := context.WithTimeout(ctx, MaxAge/2)
 		update, err := d.Sync(attempt)
 		cancel()
-		if err == nil {
+		switch {
+		case err == nil:
 			apply(update)
-		} else if ctx.Err() == nil {
+		case connect.CodeOf(err) == connect.CodePermissionDenied:
+			close(done)
+			return err
+		case ctx.Err() == nil:
 			slog.Warn("no answer from the ledger", "error", err)
 		}
 		close(done)
@@ -198,6 +211,13 @@ func (d *Directory) Worker(key proof.Key) *v1.Worker {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.workers[key]
+}
+
+// Revoked reports whether the keys of this role and name are refused.
+func (d *Directory) Revoked(role proof.Role, name string) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	return d.revoked[holder{role.String(), name}]
 }
 
 // Gateways returns those that are not absent, by name.

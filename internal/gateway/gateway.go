@@ -25,6 +25,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ticket"
 	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/webhook"
+	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -151,7 +152,18 @@ func (g *gateway) apply(update directory.Update) {
 	g.dispatcher.Lease(update.FreshUntil)
 }
 
-func (g *gateway) follow(ctx context.Context) { g.directory.Follow(ctx, g.apply) }
+// standing judges a peer on the link port.
+func (g *gateway) standing(peer identity.Peer) wire.Standing {
+	switch {
+	case g.directory.Revoked(peer.Role, peer.Name):
+		return wire.Revoked
+	case peer.Role != proof.RoleNone:
+		return wire.Staff
+	case g.directory.Worker(peer.Key).GetStanding() == v1.Worker_STANDING_ACTIVE:
+		return wire.Bonded
+	}
+	return wire.Stranger
+}
 
 func (g *gateway) tick(ctx context.Context) {
 	every(ctx, dispatch.TickEvery, func() {

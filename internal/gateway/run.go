@@ -54,14 +54,15 @@ func Run(ctx context.Context, config Config) error {
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
-	for _, loop := range []func(context.Context){g.follow, g.tick, g.buy, g.report, g.redeem, g.events.Run} {
+	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.redeem, g.events.Run} {
 		core.Go(func() error { loop(life); return nil })
 	}
+	core.Go(func() error { return g.directory.Follow(life, g.apply) })
 	core.Go(func() error { return g.playlists.Run(life) })
 	core.Go(func() error { return g.store.Run(life) })
 	core.Go(func() error {
 		work := wire.Protocol{Name: worklink.Protocol, Limits: worklink.Limits, Serve: g.serveWorker}
-		return wire.Serve(life, ports.link, g.id.ServerTLS(g.network.Key), g.vitals(life), work, g.store.Protocol())
+		return wire.NewGate(g.standing).Serve(life, ports.link, g.id.ServerTLS(g.network.Key), g.vitals(life), work, g.store.Protocol())
 	})
 
 	ctx, cancel := context.WithCancel(ctx)

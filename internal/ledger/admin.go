@@ -4,7 +4,9 @@ import (
 	"context"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/money"
 	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.InspectResponse, error) {
@@ -13,6 +15,9 @@ func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.Inspec
 
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	reply := &pb.GetNodeResponse{Name: s.name, Round: s.machine.Stats().Round}
+	for _, peer := range s.gate.Seen() {
+		reply.Seen = append(reply.Seen, &pb.Holder{Role: peer.Role.String(), Name: peer.Name})
+	}
 	for g := range replica.GroupID(1 + s.network.PlaylistGroups) {
 		status := s.node.Status(g)
 		reply.Groups = append(reply.Groups, &pb.GetNodeResponse_Group{
@@ -28,6 +33,9 @@ func (s *service) ListMembers(ctx context.Context, _ *pb.ListMembersRequest) (*p
 }
 
 func (s *service) AddMember(ctx context.Context, r *pb.Member) (*pb.Members, error) {
+	if s.machine.Revoked(proof.RoleLedger, r.Name) {
+		return nil, money.Refuse(money.Denied, "ledger node %q is revoked; issue a key under a new name", r.Name)
+	}
 	if err := s.node.AddMember(ctx, replica.Member{Name: r.Name, Address: r.Address}); err != nil {
 		return nil, err
 	}

@@ -60,6 +60,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceBuyBooksProcedure:         gateway,
 	api.LedgerServiceReportProcedure:           gateway,
 	api.LedgerServiceInspectProcedure:          admin,
+	api.LedgerServiceRevokeProcedure:           admin,
 	api.LedgerServiceGetNodeProcedure:          admin,
 	api.LedgerServiceListMembersProcedure:      admin,
 	api.LedgerServiceAddMemberProcedure:        admin,

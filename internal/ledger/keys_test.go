@@ -74,6 +74,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"BuyBooks":         {"gateway", &pb.BuyBooksRequest{Run: run}},
 		"Report":           {"gateway", &pb.ReportRequest{Run: run}},
 		"Inspect":          {"admin", &pb.InspectRequest{}},
+		"Revoke":           {"admin", &pb.Holder{}},
 		"GetNode":          {"admin", &pb.GetNodeRequest{}},
 		"ListMembers":      {"admin", &pb.ListMembersRequest{}},
 		"AddMember":        {"admin", &pb.Member{Name: n.members[0].Name, Address: n.members[0].Address}},

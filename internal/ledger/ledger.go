@@ -54,6 +54,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	playlists.Attach(node)
 	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine}
+	s.gate = wire.NewGate(s.standing)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
 	}
@@ -67,7 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	tasks.Go(func() error { return playlists.Run(ctx) })
 	tasks.Go(func() error {
-		return wire.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
+		return s.gate.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
 			node.Protocol(), playlists.Protocol(), playlists.InspectProtocol())
 	})
 	tasks.Go(func() error {

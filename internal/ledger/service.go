@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/money"
 	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -20,6 +21,7 @@ type service struct {
 	secret  *proof.Signer
 	node    *replica.Node
 	machine *money.Machine
+	gate    *wire.Gate
 }
 
 func callerOf(ctx context.Context) *moneyv1.Caller {

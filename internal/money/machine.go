@@ -38,6 +38,7 @@ type state struct {
 	gateways  map[string]*gateway
 	// present names the gateways that are not absent, in order.
 	present []string
+	revoked map[holder]*pb.Holder
 
 	books map[ticket.BookID]*book
 	// due files each book under the next round in which something happens to it.
@@ -56,6 +57,7 @@ func newState() state {
 		operators: map[string]*operator{},
 		workers:   map[proof.Key]*worker{},
 		gateways:  map[string]*gateway{},
+		revoked:   map[holder]*pb.Holder{},
 		books:     map[ticket.BookID]*book{},
 		due:       map[uint64][]*book{},
 		requests:  map[string][]byte{},
@@ -137,6 +139,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.redeem(c.Redeem)
 	case *moneyv1.Command_Convict:
 		return s.convict(c.Convict)
+	case *moneyv1.Command_Revoke:
+		return s.revoke(c.Revoke)
 	case *moneyv1.Command_StartRun:
 		return nil, s.startRun(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_BuyBooks:

@@ -33,6 +33,10 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		return errUnfounded
 	}
 	caller := cmd.Caller
+	// A call that was let in just before a revocation must not bring its gateway back.
+	if s.removed(caller.GetGateway()) {
+		return Refuse(Denied, "gateway %q is revoked", caller.GetGateway())
+	}
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_FundAccount:
 		_, err = s.accountFor(caller, c.FundAccount.Account, ownerOrAdmin)

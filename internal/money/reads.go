@@ -128,6 +128,8 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 				reply.Workers = append(reply.Workers, record)
 			case *pb.Gateway:
 				reply.Gateways = append(reply.Gateways, record)
+			case *pb.Holder:
+				reply.Revoked = append(reply.Revoked, record)
 			}
 		}
 		return reply, nil
@@ -139,7 +141,8 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 	return read(m, func() (*pb.InspectResponse, error) {
 		reply := &pb.InspectResponse{
 			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt,
-			Gateways: m.gatewaysNamed(keys(m.gateways)), Convictions: m.convictions,
+			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)), Convictions: m.convictions,
+			Revoked: m.allRevoked(),
 		}
 		for _, name := range keys(m.accounts) {
 			reply.Accounts = append(reply.Accounts, m.accounts[name].Account)

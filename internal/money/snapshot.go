@@ -53,6 +53,8 @@ func (c change) stored() *moneyv1.Record {
 		stored.Record = &moneyv1.Record_Worker{Worker: record}
 	case *pb.Gateway:
 		stored.Record = &moneyv1.Record_Gateway{Gateway: record}
+	case *pb.Holder:
+		stored.Record = &moneyv1.Record_Revoked{Revoked: record}
 	}
 	return stored
 }
@@ -121,6 +123,9 @@ func (s *state) restoreRecords(records []*moneyv1.Record) {
 				s.markPresent(r.Gateway.Name)
 			}
 			s.feed.touchAt(stored.Version, r.Gateway)
+		case *moneyv1.Record_Revoked:
+			s.revoked[holderOf(r.Revoked)] = r.Revoked
+			s.feed.touchAt(stored.Version, r.Revoked)
 		}
 	}
 }

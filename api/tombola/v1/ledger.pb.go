@@ -1351,6 +1351,7 @@ type SyncResponse struct {
 	Channels      []*Channel `protobuf:"bytes,6,rep,name=channels,proto3" json:"channels,omitempty"`
 	Workers       []*Worker  `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
 	Gateways      []*Gateway `protobuf:"bytes,8,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Revoked       []*Holder  `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1437,6 +1438,13 @@ func (x *SyncResponse) GetWorkers() []*Worker {
 func (x *SyncResponse) GetGateways() []*Gateway {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetRevoked() []*Holder {
+	if x != nil {
+		return x.Revoked
 	}
 	return nil
 }
@@ -1729,8 +1737,9 @@ type InspectResponse struct {
 	Books []*Book `protobuf:"bytes,9,rep,name=books,proto3" json:"books,omitempty"`
 	Draws []*Draw `protobuf:"bytes,10,rep,name=draws,proto3" json:"draws,omitempty"`
 	// All money ever brought in, and all that convictions destroyed.
-	Funded        uint64 `protobuf:"varint,11,opt,name=funded,proto3" json:"funded,omitempty"`
-	Burnt         uint64 `protobuf:"varint,12,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	Funded        uint64    `protobuf:"varint,11,opt,name=funded,proto3" json:"funded,omitempty"`
+	Burnt         uint64    `protobuf:"varint,12,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1847,6 +1856,13 @@ func (x *InspectResponse) GetBurnt() uint64 {
 		return x.Burnt
 	}
 	return 0
+}
+
+func (x *InspectResponse) GetRevoked() []*Holder {
+	if x != nil {
+		return x.Revoked
+	}
+	return nil
 }
 
 // A Member is a ledger node.
@@ -2149,7 +2165,9 @@ type GetNodeResponse struct {
 	Name   string                   `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Groups []*GetNodeResponse_Group `protobuf:"bytes,2,rep,name=groups,proto3" json:"groups,omitempty"`
 	// The newest round that this node has applied.
-	Round         uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
+	// Those who have connected to this node since it started.
+	Seen          []*Holder `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2203,6 +2221,13 @@ func (x *GetNodeResponse) GetRound() uint64 {
 		return x.Round
 	}
 	return 0
+}
+
+func (x *GetNodeResponse) GetSeen() []*Holder {
+	if x != nil {
+		return x.Seen
+	}
+	return nil
 }
 
 type BuyBooksRequest_Order struct {
@@ -2638,7 +2663,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\"\xd0\x02\n" +
+	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\"\xfe\x02\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2647,7 +2672,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\baccounts\x18\x05 \x03(\v2\x13.tombola.v1.AccountR\baccounts\x12/\n" +
 	"\bchannels\x18\x06 \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12,\n" +
 	"\aworkers\x18\a \x03(\v2\x12.tombola.v1.WorkerR\aworkers\x12/\n" +
-	"\bgateways\x18\b \x03(\v2\x13.tombola.v1.GatewayR\bgateways\"\xe6\x01\n" +
+	"\bgateways\x18\b \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
+	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\xe6\x01\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
 	"\x06orders\x18\x02 \x03(\v2!.tombola.v1.BuyBooksRequest.OrderR\x06orders\x1a\x85\x01\n" +
@@ -2680,7 +2706,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arefused\x18\x02 \x03(\fR\arefused\"B\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
-	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xfd\x03\n" +
+	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xab\x04\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -2694,7 +2720,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05draws\x18\n" +
 	" \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12\x16\n" +
 	"\x06funded\x18\v \x01(\x04R\x06funded\x12\x14\n" +
-	"\x05burnt\x18\f \x01(\x04R\x05burnt\"6\n" +
+	"\x05burnt\x18\f \x01(\x04R\x05burnt\x12,\n" +
+	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"7\n" +
@@ -2706,17 +2733,18 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\rBackupRequest\"(\n" +
 	"\x0eBackupResponse\x12\x16\n" +
 	"\x06backup\x18\x01 \x01(\fR\x06backup\"\x10\n" +
-	"\x0eGetNodeRequest\"\x84\x02\n" +
+	"\x0eGetNodeRequest\"\xac\x02\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
-	"\x05round\x18\x03 \x01(\x04R\x05round\x1a\x8b\x01\n" +
+	"\x05round\x18\x03 \x01(\x04R\x05round\x12&\n" +
+	"\x04seen\x18\x04 \x03(\v2\x12.tombola.v1.HolderR\x04seen\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\xc8\x0e\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term2\xfa\x0e\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -2742,7 +2770,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04Sync\x12\x17.tombola.v1.SyncRequest\x1a\x18.tombola.v1.SyncResponse\x12E\n" +
 	"\bBuyBooks\x12\x1b.tombola.v1.BuyBooksRequest\x1a\x1c.tombola.v1.BuyBooksResponse\x12?\n" +
 	"\x06Report\x12\x19.tombola.v1.ReportRequest\x1a\x1a.tombola.v1.ReportResponse\x12B\n" +
-	"\aInspect\x12\x1a.tombola.v1.InspectRequest\x1a\x1b.tombola.v1.InspectResponse\x12B\n" +
+	"\aInspect\x12\x1a.tombola.v1.InspectRequest\x1a\x1b.tombola.v1.InspectResponse\x120\n" +
+	"\x06Revoke\x12\x12.tombola.v1.Holder\x1a\x12.tombola.v1.Holder\x12B\n" +
 	"\aGetNode\x12\x1a.tombola.v1.GetNodeRequest\x1a\x1b.tombola.v1.GetNodeResponse\x12B\n" +
 	"\vListMembers\x12\x1e.tombola.v1.ListMembersRequest\x1a\x13.tombola.v1.Members\x124\n" +
 	"\tAddMember\x12\x12.tombola.v1.Member\x1a\x13.tombola.v1.Members\x12D\n" +
@@ -2814,10 +2843,11 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Rules)(nil),                   // 48: tombola.v1.Rules
 	(*Draw)(nil),                    // 49: tombola.v1.Draw
 	(*Account)(nil),                 // 50: tombola.v1.Account
-	(*Conviction)(nil),              // 51: tombola.v1.Conviction
-	(*Book)(nil),                    // 52: tombola.v1.Book
-	(*Slice)(nil),                   // 53: tombola.v1.Slice
-	(*Payment)(nil),                 // 54: tombola.v1.Payment
+	(*Holder)(nil),                  // 51: tombola.v1.Holder
+	(*Conviction)(nil),              // 52: tombola.v1.Conviction
+	(*Book)(nil),                    // 53: tombola.v1.Book
+	(*Slice)(nil),                   // 54: tombola.v1.Slice
+	(*Payment)(nil),                 // 55: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	43, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
@@ -2836,82 +2866,87 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	44, // 13: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
 	47, // 14: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
 	45, // 15: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	38, // 16: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	39, // 17: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	40, // 18: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	41, // 19: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	48, // 20: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	50, // 21: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	46, // 22: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	47, // 23: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	45, // 24: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	51, // 25: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	44, // 26: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	52, // 27: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	49, // 28: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	30, // 29: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	42, // 30: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	53, // 31: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	30, // 32: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,  // 33: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,  // 34: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,  // 35: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,  // 36: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,  // 37: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,  // 38: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	6,  // 39: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	7,  // 40: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	9,  // 41: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	10, // 42: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	11, // 43: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	13, // 44: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	14, // 45: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	15, // 46: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	16, // 47: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	18, // 48: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	19, // 49: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	20, // 50: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	22, // 51: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	24, // 52: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	26, // 53: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	28, // 54: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	36, // 55: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	32, // 56: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	30, // 57: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	33, // 58: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	34, // 59: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	50, // 60: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	50, // 61: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	50, // 62: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	50, // 63: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	50, // 64: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	44, // 65: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	44, // 66: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	8,  // 67: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	46, // 68: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	46, // 69: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	12, // 70: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	46, // 71: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	47, // 72: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	47, // 73: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	17, // 74: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	54, // 75: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	51, // 76: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	21, // 77: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	23, // 78: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	25, // 79: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	27, // 80: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	29, // 81: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	37, // 82: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	31, // 83: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	31, // 84: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	31, // 85: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	35, // 86: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	60, // [60:87] is the sub-list for method output_type
-	33, // [33:60] is the sub-list for method input_type
-	33, // [33:33] is the sub-list for extension type_name
-	33, // [33:33] is the sub-list for extension extendee
-	0,  // [0:33] is the sub-list for field type_name
+	51, // 16: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	38, // 17: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	39, // 18: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	40, // 19: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	41, // 20: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	48, // 21: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	50, // 22: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	46, // 23: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	47, // 24: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	45, // 25: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	52, // 26: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	44, // 27: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	53, // 28: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	49, // 29: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	51, // 30: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	30, // 31: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	42, // 32: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	51, // 33: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	54, // 34: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	30, // 35: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,  // 36: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,  // 37: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,  // 38: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,  // 39: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,  // 40: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,  // 41: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	6,  // 42: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	7,  // 43: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	9,  // 44: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	10, // 45: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	11, // 46: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	13, // 47: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	14, // 48: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	15, // 49: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	16, // 50: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	18, // 51: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	19, // 52: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	20, // 53: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	22, // 54: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	24, // 55: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	26, // 56: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	28, // 57: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	51, // 58: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	36, // 59: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	32, // 60: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	30, // 61: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	33, // 62: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	34, // 63: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	50, // 64: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	50, // 65: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	50, // 66: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	50, // 67: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	50, // 68: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	44, // 69: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	44, // 70: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	8,  // 71: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	46, // 72: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	46, // 73: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	12, // 74: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	46, // 75: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	47, // 76: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	47, // 77: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	17, // 78: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	55, // 79: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	52, // 80: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	21, // 81: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	23, // 82: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	25, // 83: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	27, // 84: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	29, // 85: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	51, // 86: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	37, // 87: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	31, // 88: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	31, // 89: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	31, // 90: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	35, // 91: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	64, // [64:92] is the sub-list for method output_type
+	36, // [36:64] is the sub-list for method input_type
+	36, // [36:36] is the sub-list for extension type_name
+	36, // [36:36] is the sub-list for extension extendee
+	0,  // [0:36] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

@@ -127,7 +127,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -791,6 +791,60 @@ func (x *Gateway) GetAbsent() bool {
 	return false
 }
 
+// A Holder is whom a key was issued to.
+type Holder struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// "ledger", "gateway", "referee" or "admin".
+	Role          string `protobuf:"bytes,1,opt,name=role,proto3" json:"role,omitempty"`
+	Name          string `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Holder) Reset() {
+	*x = Holder{}
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Holder) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Holder) ProtoMessage() {}
+
+func (x *Holder) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Holder.ProtoReflect.Descriptor instead.
+func (*Holder) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Holder) GetRole() string {
+	if x != nil {
+		return x.Role
+	}
+	return ""
+}
+
+func (x *Holder) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
 // A Slice is the part [offset, offset + size) of a book.
 type Slice struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -802,7 +856,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +868,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +881,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -867,7 +921,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -879,7 +933,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -892,7 +946,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Book) GetId() []byte {
@@ -988,7 +1042,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1000,7 +1054,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1013,7 +1067,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -1061,7 +1115,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1073,7 +1127,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1086,7 +1140,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -1120,7 +1174,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1132,7 +1186,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1145,7 +1199,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -1266,7 +1320,10 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x03 \x01(\tR\vlinkAddress\x12\x10\n" +
 	"\x03url\x18\x04 \x01(\tR\x03url\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"3\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\"0\n" +
+	"\x06Holder\x12\x12\n" +
+	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
+	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
 	"\x05Slice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
 	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa2\x03\n" +
@@ -1322,7 +1379,7 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Worker_Standing)(0), // 0: tombola.v1.Worker.Standing
 	(Book_State)(0),      // 1: tombola.v1.Book.State
@@ -1333,18 +1390,19 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*Operator)(nil),     // 6: tombola.v1.Operator
 	(*Worker)(nil),       // 7: tombola.v1.Worker
 	(*Gateway)(nil),      // 8: tombola.v1.Gateway
-	(*Slice)(nil),        // 9: tombola.v1.Slice
-	(*Book)(nil),         // 10: tombola.v1.Book
-	(*Payment)(nil),      // 11: tombola.v1.Payment
-	(*Draw)(nil),         // 12: tombola.v1.Draw
-	(*Conviction)(nil),   // 13: tombola.v1.Conviction
+	(*Holder)(nil),       // 9: tombola.v1.Holder
+	(*Slice)(nil),        // 10: tombola.v1.Slice
+	(*Book)(nil),         // 11: tombola.v1.Book
+	(*Payment)(nil),      // 12: tombola.v1.Payment
+	(*Draw)(nil),         // 13: tombola.v1.Draw
+	(*Conviction)(nil),   // 14: tombola.v1.Conviction
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
 	4,  // 0: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
 	0,  // 1: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	9,  // 2: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	10, // 2: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
 	1,  // 3: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	11, // 4: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	12, // 4: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -1363,7 +1421,7 @@ func file_tombola_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

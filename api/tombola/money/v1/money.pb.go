@@ -49,6 +49,7 @@ type Command struct {
 	//	*Command_StartRun
 	//	*Command_BuyBooks
 	//	*Command_Report
+	//	*Command_Revoke
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -267,6 +268,15 @@ func (x *Command) GetReport() *v1.ReportRequest {
 	return nil
 }
 
+func (x *Command) GetRevoke() *v1.Holder {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -346,6 +356,10 @@ type Command_Report struct {
 	Report *v1.ReportRequest `protobuf:"bytes,20,opt,name=report,proto3,oneof"`
 }
 
+type Command_Revoke struct {
+	Revoke *v1.Holder `protobuf:"bytes,40,opt,name=revoke,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -381,6 +395,8 @@ func (*Command_StartRun) isCommand_Change() {}
 func (*Command_BuyBooks) isCommand_Change() {}
 
 func (*Command_Report) isCommand_Change() {}
+
+func (*Command_Revoke) isCommand_Change() {}
 
 type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -717,6 +733,7 @@ type Record struct {
 	//	*Record_Channel
 	//	*Record_Worker
 	//	*Record_Gateway
+	//	*Record_Revoked
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -802,6 +819,15 @@ func (x *Record) GetGateway() *v1.Gateway {
 	return nil
 }
 
+func (x *Record) GetRevoked() *v1.Holder {
+	if x != nil {
+		if x, ok := x.Record.(*Record_Revoked); ok {
+			return x.Revoked
+		}
+	}
+	return nil
+}
+
 type isRecord_Record interface {
 	isRecord_Record()
 }
@@ -822,6 +848,10 @@ type Record_Gateway struct {
 	Gateway *v1.Gateway `protobuf:"bytes,5,opt,name=gateway,proto3,oneof"`
 }
 
+type Record_Revoked struct {
+	Revoked *v1.Holder `protobuf:"bytes,40,opt,name=revoked,proto3,oneof"`
+}
+
 func (*Record_Account) isRecord_Record() {}
 
 func (*Record_Channel) isRecord_Record() {}
@@ -829,6 +859,8 @@ func (*Record_Channel) isRecord_Record() {}
 func (*Record_Worker) isRecord_Record() {}
 
 func (*Record_Gateway) isRecord_Record() {}
+
+func (*Record_Revoked) isRecord_Record() {}
 
 type OperatorState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
@@ -1223,7 +1255,8 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xda\t\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\x88\n" +
+	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12)\n" +
@@ -1247,7 +1280,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\aconvict\x18\x11 \x01(\v2\x16.tombola.v1.ConvictionH\x00R\aconvict\x12:\n" +
 	"\tstart_run\x18\x12 \x01(\v2\x1b.tombola.v1.StartRunRequestH\x00R\bstartRun\x12:\n" +
 	"\tbuy_books\x18\x13 \x01(\v2\x1b.tombola.v1.BuyBooksRequestH\x00R\bbuyBooks\x123\n" +
-	"\x06report\x18\x14 \x01(\v2\x19.tombola.v1.ReportRequestH\x00R\x06reportB\b\n" +
+	"\x06report\x18\x14 \x01(\v2\x19.tombola.v1.ReportRequestH\x00R\x06report\x12,\n" +
+	"\x06revoke\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revokeB\b\n" +
 	"\x06change\"J\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1275,13 +1309,14 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	" \x03(\v2\x1a.tombola.money.v1.DueBooksR\x05books\x122\n" +
 	"\aunlocks\x18\v \x03(\v2\x18.tombola.money.v1.UnlockR\aunlocks\x128\n" +
 	"\vconvictions\x18\f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x126\n" +
-	"\brequests\x18\r \x03(\v2\x1a.tombola.money.v1.RequestsR\brequests\"\xed\x01\n" +
+	"\brequests\x18\r \x03(\v2\x1a.tombola.money.v1.RequestsR\brequests\"\x9d\x02\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
 	"\achannel\x18\x03 \x01(\v2\x13.tombola.v1.ChannelH\x00R\achannel\x12,\n" +
 	"\x06worker\x18\x04 \x01(\v2\x12.tombola.v1.WorkerH\x00R\x06worker\x12/\n" +
-	"\agateway\x18\x05 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agatewayB\b\n" +
+	"\agateway\x18\x05 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agateway\x12.\n" +
+	"\arevoked\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\arevokedB\b\n" +
 	"\x06record\"j\n" +
 	"\rOperatorState\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12'\n" +
@@ -1349,13 +1384,14 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.StartRunRequest)(nil),         // 25: tombola.v1.StartRunRequest
 	(*v1.BuyBooksRequest)(nil),         // 26: tombola.v1.BuyBooksRequest
 	(*v1.ReportRequest)(nil),           // 27: tombola.v1.ReportRequest
-	(*v1.JoinWorkerRequest)(nil),       // 28: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                   // 29: tombola.v1.Slice
-	(*v1.Account)(nil),                 // 30: tombola.v1.Account
-	(*v1.Worker)(nil),                  // 31: tombola.v1.Worker
-	(*v1.Gateway)(nil),                 // 32: tombola.v1.Gateway
-	(*v1.Operator)(nil),                // 33: tombola.v1.Operator
-	(*v1.Book)(nil),                    // 34: tombola.v1.Book
+	(*v1.Holder)(nil),                  // 28: tombola.v1.Holder
+	(*v1.JoinWorkerRequest)(nil),       // 29: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                   // 30: tombola.v1.Slice
+	(*v1.Account)(nil),                 // 31: tombola.v1.Account
+	(*v1.Worker)(nil),                  // 32: tombola.v1.Worker
+	(*v1.Gateway)(nil),                 // 33: tombola.v1.Gateway
+	(*v1.Operator)(nil),                // 34: tombola.v1.Operator
+	(*v1.Book)(nil),                    // 35: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -1377,29 +1413,31 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	25, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
 	26, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
 	27, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	28, // 19: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	29, // 20: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	12, // 21: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	5,  // 22: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	6,  // 23: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	7,  // 24: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	8,  // 25: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	9,  // 26: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	24, // 27: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	10, // 28: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	30, // 29: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	18, // 30: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	31, // 31: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	32, // 32: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	33, // 33: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	11, // 34: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	34, // 35: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	25, // 36: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	37, // [37:37] is the sub-list for method output_type
-	37, // [37:37] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	28, // 19: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	29, // 20: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	30, // 21: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	12, // 22: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	5,  // 23: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	6,  // 24: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	7,  // 25: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	8,  // 26: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	9,  // 27: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	24, // 28: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	10, // 29: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	31, // 30: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	18, // 31: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	32, // 32: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	33, // 33: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	28, // 34: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	34, // 35: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	11, // 36: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	35, // 37: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	25, // 38: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	39, // [39:39] is the sub-list for method output_type
+	39, // [39:39] is the sub-list for method input_type
+	39, // [39:39] is the sub-list for extension type_name
+	39, // [39:39] is the sub-list for extension extendee
+	0,  // [0:39] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -1426,12 +1464,14 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_StartRun)(nil),
 		(*Command_BuyBooks)(nil),
 		(*Command_Report)(nil),
+		(*Command_Revoke)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[5].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
 		(*Record_Gateway)(nil),
+		(*Record_Revoked)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[9].OneofWrappers = []any{
 		(*Unlock_Account)(nil),

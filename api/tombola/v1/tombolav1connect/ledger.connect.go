@@ -91,6 +91,8 @@ const (
 	LedgerServiceReportProcedure = "/tombola.v1.LedgerService/Report"
 	// LedgerServiceInspectProcedure is the fully-qualified name of the LedgerService's Inspect RPC.
 	LedgerServiceInspectProcedure = "/tombola.v1.LedgerService/Inspect"
+	// LedgerServiceRevokeProcedure is the fully-qualified name of the LedgerService's Revoke RPC.
+	LedgerServiceRevokeProcedure = "/tombola.v1.LedgerService/Revoke"
 	// LedgerServiceGetNodeProcedure is the fully-qualified name of the LedgerService's GetNode RPC.
 	LedgerServiceGetNodeProcedure = "/tombola.v1.LedgerService/GetNode"
 	// LedgerServiceListMembersProcedure is the fully-qualified name of the LedgerService's ListMembers
@@ -152,6 +154,8 @@ type LedgerServiceClient interface {
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 	// Admin. One linearizable view of the ledger.
 	Inspect(context.Context, *v1.InspectRequest) (*v1.InspectResponse, error)
+	// Admin. Refuses every key of this role and name, for good. A gateway is also removed.
+	Revoke(context.Context, *v1.Holder) (*v1.Holder, error)
 	// Admin. The node that is asked answers for itself, even without a leader.
 	GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error)
 	// Admin.
@@ -307,6 +311,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Inspect")),
 			connect.WithClientOptions(opts...),
 		),
+		revoke: connect.NewClient[v1.Holder, v1.Holder](
+			httpClient,
+			baseURL+LedgerServiceRevokeProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Revoke")),
+			connect.WithClientOptions(opts...),
+		),
 		getNode: connect.NewClient[v1.GetNodeRequest, v1.GetNodeResponse](
 			httpClient,
 			baseURL+LedgerServiceGetNodeProcedure,
@@ -364,6 +374,7 @@ type ledgerServiceClient struct {
 	buyBooks         *connect.Client[v1.BuyBooksRequest, v1.BuyBooksResponse]
 	report           *connect.Client[v1.ReportRequest, v1.ReportResponse]
 	inspect          *connect.Client[v1.InspectRequest, v1.InspectResponse]
+	revoke           *connect.Client[v1.Holder, v1.Holder]
 	getNode          *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
 	listMembers      *connect.Client[v1.ListMembersRequest, v1.Members]
 	addMember        *connect.Client[v1.Member, v1.Members]
@@ -569,6 +580,15 @@ func (c *ledgerServiceClient) Inspect(ctx context.Context, req *v1.InspectReques
 	return nil, err
 }
 
+// Revoke calls tombola.v1.LedgerService.Revoke.
+func (c *ledgerServiceClient) Revoke(ctx context.Context, req *v1.Holder) (*v1.Holder, error) {
+	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // GetNode calls tombola.v1.LedgerService.GetNode.
 func (c *ledgerServiceClient) GetNode(ctx context.Context, req *v1.GetNodeRequest) (*v1.GetNodeResponse, error) {
 	response, err := c.getNode.CallUnary(ctx, connect.NewRequest(req))
@@ -661,6 +681,8 @@ type LedgerServiceHandler interface {
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 	// Admin. One linearizable view of the ledger.
 	Inspect(context.Context, *v1.InspectRequest) (*v1.InspectResponse, error)
+	// Admin. Refuses every key of this role and name, for good. A gateway is also removed.
+	Revoke(context.Context, *v1.Holder) (*v1.Holder, error)
 	// Admin. The node that is asked answers for itself, even without a leader.
 	GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error)
 	// Admin.
@@ -812,6 +834,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Inspect")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceRevokeHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceRevokeProcedure,
+		svc.Revoke,
+		connect.WithSchema(ledgerServiceMethods.ByName("Revoke")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceGetNodeHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceGetNodeProcedure,
 		svc.GetNode,
@@ -888,6 +916,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReportHandler.ServeHTTP(w, r)
 		case LedgerServiceInspectProcedure:
 			ledgerServiceInspectHandler.ServeHTTP(w, r)
+		case LedgerServiceRevokeProcedure:
+			ledgerServiceRevokeHandler.ServeHTTP(w, r)
 		case LedgerServiceGetNodeProcedure:
 			ledgerServiceGetNodeHandler.ServeHTTP(w, r)
 		case LedgerServiceListMembersProcedure:
@@ -993,6 +1023,10 @@ func (UnimplementedLedgerServiceHandler) Report(context.Context, *v1.ReportReque
 
 func (UnimplementedLedgerServiceHandler) Inspect(context.Context, *v1.InspectRequest) (*v1.InspectResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Inspect is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Revoke(context.Context, *v1.Holder) (*v1.Holder, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Revoke is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) GetNode(context.Context, *v1.GetNodeRequest) (*v1.GetNodeResponse, error) {

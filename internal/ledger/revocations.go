@@ -1,0 +1,41 @@
+package ledger
+
+import (
+	"context"
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/money"
+	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) {
+	if err := s.barrier(ctx); err != nil {
+		return nil, err
+	}
+	member := slices.ContainsFunc(s.node.Members(), func(m replica.Member) bool { return m.Name == r.Name })
+	switch {
+	case r.Role == proof.RoleAdmin.String() && r.Name == peerOf(ctx).Name:
+		return nil, money.Refuse(money.Unmet, "admin %q cannot revoke itself; issue an admin key under a new name, and call with that", r.Name)
+	case r.Role == proof.RoleLedger.String() && member:
+		return nil, money.Refuse(money.Unmet, "ledger node %q still counts toward the majority; run `tombola ledger remove %s` first", r.Name, r.Name)
+	}
+	return change[*pb.Holder](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Revoke{Revoke: r}})
+}
+
+// standing judges a peer by what this node has applied. Changes and current reads go through the leader, which is never behind.
+func (s *service) standing(peer identity.Peer) wire.Standing {
+	switch {
+	case s.machine.Revoked(peer.Role, peer.Name):
+		return wire.Revoked
+	case peer.Role != proof.RoleNone:
+		return wire.Staff
+	case s.machine.Bonded(peer.Key):
+		return wire.Bonded
+	}
+	return wire.Stranger
+}

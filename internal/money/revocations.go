@@ -1,0 +1,59 @@
+package money
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A holder is a role and a name. Keys are revoked by these, since whoever lost a key file may have no copy.
+type holder struct{ role, name string }
+
+func holderOf(h *pb.Holder) holder { return holder{h.Role, h.Name} }
+
+func (s *state) revoke(h *pb.Holder) (*pb.Holder, error) {
+	if !slices.Contains([]string{"ledger", "gateway", "referee", "admin"}, h.Role) {
+		return nil, Refuse(Invalid, "role %.80q is not ledger, gateway, referee or admin", h.Role)
+	}
+	if err := CheckName(h.Role, h.Name); err != nil || s.revoked[holderOf(h)] != nil {
+		return h, err
+	}
+	// There is no limit: a thief with an admin key would fill it, and could then not be revoked.
+	s.revoked[holderOf(h)] = h
+	s.feed.touch(h)
+	// The gateway's books stay in escrow: honest workers may hold their tickets.
+	if g := s.gateways[h.Name]; g != nil && s.removed(h.Name) {
+		g.Absent = true
+		s.present = slices.DeleteFunc(s.present, s.removed)
+		s.feed.touch(g.Gateway)
+	}
+	return h, nil
+}
+
+func (s *state) removed(gateway string) bool {
+	return s.revoked[holder{proof.RoleGateway.String(), gateway}] != nil
+}
+
+func (s *state) allRevoked() []*pb.Holder {
+	return slices.SortedFunc(maps.Values(s.revoked), func(a, b *pb.Holder) int {
+		return cmp.Or(cmp.Compare(a.Role, b.Role), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// Revoked reports whether the keys of this role and name are refused.
+func (m *Machine) Revoked(role proof.Role, name string) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.revoked[holder{role.String(), name}] != nil
+}
+
+// Bonded reports whether a key is that of an active worker.
+func (m *Machine) Bonded(key proof.Key) bool {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	w := m.workers[key]
+	return w != nil && w.Standing == pb.Worker_STANDING_ACTIVE
+}
