@@ -8,12 +8,14 @@ import (
 	"syscall"
 
 	"github.com/tombola-live/tombola/internal/cli"
+	"github.com/tombola-live/tombola/internal/cores"
 )
 
 // version is set by the Makefile.
 var version string
 
 func main() {
+	cores.Slacken()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal drains; a second one ends the program at once.
 	context.AfterFunc(ctx, stop)

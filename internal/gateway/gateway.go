@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sync/semaphore"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/cores"
 	"github.com/tombola-live/tombola/internal/directory"
 	"github.com/tombola-live/tombola/internal/dispatch"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -45,6 +46,7 @@ type gateway struct {
 	playlists *playlink.Client
 	store     *store.Store
 	events    *webhook.Events
+	cores     cores.Governor
 	// sourceBytes bounds the sources in flight.
 	sourceBytes *semaphore.Weighted
 	draining    atomic.Bool

@@ -1,0 +1,64 @@
+// Package cores fits the number of cores that a process runs on to its load, and tells when it has too few.
+//
+// The Go runtime wakes an idle core for nearly every message, and waking one costs more than most
+// messages do. So a process that needs half a core is a third cheaper on one than on thirty-two.
+package cores
+
+import (
+	"math"
+	"time"
+)
+
+const (
+	// A sample that is this full doubles the cores.
+	full = 0.9
+	// So does a wait of crowded, unless the cores are too empty to be its cause.
+	crowded, empty = 5 * time.Millisecond, 0.35
+	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
+	comfortable, settleFor = 0.6, 3 * time.Second
+
+	// A process is behind while goroutines wait this long, or all of its cores are full.
+	starved = 10 * time.Millisecond
+	// It is short once it has been behind for shortAfter more than it has not, and until that is worked off.
+	shortAfter = 5 * time.Second
+	// A longer sample is a pause of the whole process, and says little about its load.
+	longestSample = 500 * time.Millisecond
+)
+
+// A sample is what the process did over a span of time.
+type sample struct {
+	span, cpu time.Duration
+	// wait is the mean time for which a goroutine was ready before it ran.
+	wait time.Duration
+}
+
+// A plan decides from samples alone.
+type plan struct {
+	cores, most int
+	short       bool
+
+	span, cpu time.Duration // since the cores were last decided
+	behind    time.Duration
+}
+
+func (p *plan) observe(s sample) {
+	used := s.cpu.Seconds() / s.span.Seconds()
+	p.span, p.cpu = p.span+s.span, p.cpu+s.cpu
+	switch share := used / float64(p.cores); {
+	case share > full, share > empty && s.wait > crowded:
+		p.decide(2 * p.cores)
+	case p.span >= settleFor:
+		p.decide(int(math.Ceil(p.cpu.Seconds() / p.span.Seconds() / comfortable)))
+	}
+
+	step := min(s.span, longestSample)
+	if s.wait < starved && used < full*float64(p.most) {
+		step = -step
+	}
+	p.behind = min(max(p.behind+step, 0), shortAfter)
+	p.short = p.behind == shortAfter || p.short && p.behind > 0
+}
+
+func (p *plan) decide(cores int) {
+	p.cores, p.span, p.cpu = min(max(cores, 1), p.most), 0, 0
+}
