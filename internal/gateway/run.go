@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/crowd"
 	"github.com/tombola-live/tombola/internal/hls"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/wire"
@@ -20,6 +21,8 @@ import (
 )
 
 const (
+	// An HTTP connection takes about 32 KB, so these take the quarter of memory_mb that media leaves.
+	connectionsPerMB = 8
 	// drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
 	drainTimeout = 12 * time.Second
 	// The heap is mostly media bytes, which cost the collector nothing to mark, so it need not be left to double.
@@ -162,6 +165,9 @@ func listen(config Config) (p ports, err error) {
 		return l
 	}
 	p.http, p.link = bind("http", config.HTTP), bind("link", config.Link)
+	if err == nil {
+		p.http = crowd.NewRoom("http", config.MemoryMB*connectionsPerMB).Listener(p.http)
+	}
 	if config.RTMP != "" {
 		p.rtmp = bind("rtmp", config.RTMP)
 	}

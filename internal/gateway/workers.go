@@ -1,11 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/dispatch"
@@ -17,13 +20,27 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const helloTimeout = 5 * time.Second
+const (
+	helloTimeout = 5 * time.Second
+	// A link may carry this much that the gateway did not ask for: all but wanted results. Each 16 KiB counts as a message.
+	messagesPerSecond, messageBurst, messageBytes = 5000, 10_000, 16 << 10
+)
+
+var errChatter = fmt.Errorf("the worker sent over %d messages a second", messagesPerSecond)
 
 // A workerLink implements dispatch.Link. A failed send closes the link, which its reader then reports.
 type workerLink struct {
 	*wire.Conn
-	worker *dispatch.Worker
-	key    proof.Key
+	worker  *dispatch.Worker
+	key     proof.Key
+	chatter *rate.Limiter
+}
+
+func (l *workerLink) allow(frame wire.Frame) error {
+	if !l.chatter.AllowN(time.Now(), 1+frame.PayloadBytes/messageBytes) {
+		return errChatter
+	}
+	return nil
 }
 
 func (l *workerLink) Assign(seg *dispatch.Segment, tasks []worklink.Task) {
@@ -73,7 +90,7 @@ func (g *gateway) serveWorker(ctx context.Context, conn *wire.Conn) error {
 	}
 	impatient.Stop()
 
-	link := &workerLink{Conn: conn, key: peer.Key}
+	link := &workerLink{Conn: conn, key: peer.Key, chatter: rate.NewLimiter(messagesPerSecond, messageBurst)}
 	g.connect(link, peer, int(hello.Slots))
 	defer g.disconnect(link)
 	for {
@@ -168,7 +185,7 @@ func (g *gateway) receive(link *workerLink) error {
 	default:
 		err = fmt.Errorf("unexpected message of kind %d", frame.Kind)
 	}
-	return err
+	return cmp.Or(err, link.allow(frame))
 }
 
 // hear gives the dispatcher a worker's message, unless a newer link has replaced this one.
@@ -194,7 +211,7 @@ func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
 	g.mu.Unlock()
 	if !wanted {
 		g.hear(link, m.Load, func(time.Time) {})
-		return nil
+		return link.allow(frame)
 	}
 	if !g.binds(&m.Receipt, task, link.key) {
 		return errors.New("the receipt is not for this job and ticket")

@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/crowd"
 )
 
 const (
@@ -14,9 +17,8 @@ const (
 	// maxBodyBytes bounds the request bodies that a server holds for all channels.
 	maxBodyBytes = 2 << 30
 
-	maxConnections = 16 << 10
-	// maxStrangers bounds one address's connections that have not yet shown a stream key.
-	maxStrangers = 256
+	maxEncoders  = 16 << 10
+	maxStrangers = 2048
 
 	maxStarts   = 20
 	startWindow = 10 * time.Second
@@ -30,8 +32,7 @@ type limits struct {
 	starts map[string]int
 	since  time.Time
 
-	connections int
-	strangers   map[string]int
+	encoders atomic.Int64
 }
 
 type usage struct {
@@ -87,43 +88,33 @@ func (l *limits) allowStart(channel string, now time.Time) error {
 	return nil
 }
 
+// strangers seats RTMP and SRT connections until they show a stream key, so that they take no encoder's place.
+var strangers = crowd.NewRoom("encoders", maxStrangers)
+
 // A guest is a connection that counts against the limits.
 type guest struct {
 	limits   *limits
-	host     string
+	seat     *crowd.Seat
 	admitted bool
 }
 
-func (l *limits) enter(remote net.Addr) (*guest, error) {
-	host, _, _ := net.SplitHostPort(remote.String())
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.connections >= maxConnections || l.strangers[host] >= maxStrangers {
-		return nil, fmt.Errorf("%w: too many connections", ErrOverloaded)
+// enter lets a connection in. If strangers crowd it out before it is admitted, evict is called.
+func (l *limits) enter(remote net.Addr, evict func()) (*guest, error) {
+	if l.encoders.Load() >= maxEncoders {
+		return nil, fmt.Errorf("%w: the gateway has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}
-	if l.strangers == nil {
-		l.strangers = map[string]int{}
-	}
-	l.connections++
-	l.strangers[host]++
-	return &guest{limits: l, host: host}, nil
+	return &guest{limits: l, seat: strangers.Enter(crowd.Origin(remote), evict)}, nil
 }
 
 // admit records that the guest has shown a stream key.
 func (g *guest) admit() {
-	g.limits.mu.Lock()
-	defer g.limits.mu.Unlock()
-	if !g.admitted {
-		if g.limits.strangers[g.host]--; g.limits.strangers[g.host] == 0 {
-			delete(g.limits.strangers, g.host)
-		}
-	}
+	g.seat.Leave()
 	g.admitted = true
+	g.limits.encoders.Add(1)
 }
 
 func (g *guest) leave() {
-	g.admit()
-	g.limits.mu.Lock()
-	defer g.limits.mu.Unlock()
-	g.limits.connections--
+	if g.seat.Leave(); g.admitted {
+		g.limits.encoders.Add(-1)
+	}
 }

@@ -26,27 +26,27 @@ func TestAChannelAtItsLimitsLeavesRoomForOthers(t *testing.T) {
 	require.Zero(t, l.bytes)
 }
 
-func TestOnlyStrangersCountAgainstAnAddress(t *testing.T) {
+func TestStrangersCannotKeepAnEncoderOut(t *testing.T) {
 	var l limits
-	var guests []*guest
-	enter := func(last byte) error {
-		g, err := l.enter(&net.TCPAddr{IP: net.IPv4(192, 0, 2, last), Port: len(guests)})
-		if err == nil {
-			guests = append(guests, g)
-		}
-		return err
+	evicted := map[byte]int{}
+	enter := func(last byte) *guest {
+		g, err := l.enter(&net.TCPAddr{IP: net.IPv4(192, 0, 2, last), Port: 1}, func() { evicted[last]++ })
+		require.NoError(t, err)
+		t.Cleanup(g.leave)
+		return g
 	}
-	for range maxStrangers {
-		require.NoError(t, enter(1))
+	enter(0).admit()
+	enter(1)
+	for i := range 2 * maxEncoders {
+		enter(byte(2 + i%100))
 	}
-	require.ErrorIs(t, enter(1), ErrOverloaded)
-	require.NoError(t, enter(2))
-	guests[0].admit()
-	require.NoError(t, enter(1))
+	enter(1).admit()
+	require.Zero(t, evicted[0]+evicted[1])
+	require.Greater(t, evicted[2], 2*maxEncoders/100-maxStrangers/50)
 
-	for _, g := range guests {
-		g.leave()
+	for range maxEncoders - 2 {
+		enter(0).admit()
 	}
-	require.Empty(t, l.strangers)
-	require.Zero(t, l.connections)
+	_, err := l.enter(&net.TCPAddr{}, nil)
+	require.ErrorIs(t, err, ErrOverloaded)
 }

@@ -53,7 +53,7 @@ func untilStopped(ctx context.Context) (_ context.Context, cancel func()) {
 func (s *Server) serveRTMP(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
 	defer survive()
-	guest, err := s.limits.enter(conn.RemoteAddr())
+	guest, err := s.limits.enter(conn.RemoteAddr(), func() { conn.Close() })
 	if err != nil {
 		turnAway(ProtocolRTMP, conn.RemoteAddr(), err)
 		return

@@ -105,7 +105,9 @@ func (s *Server) serveSRT(ctx context.Context, listener *SRTListener, request sr
 		// SRT's access control codes are 1000 plus an HTTP status. The wire adds 1000, which gosrt leaves to us.
 		request.Reject(srt.RejectionReason(2000 + kindOf(err).status))
 	}
-	guest, err := s.limits.enter(request.RemoteAddr())
+	ctx, evict := context.WithCancel(ctx)
+	defer evict()
+	guest, err := s.limits.enter(request.RemoteAddr(), evict)
 	if err != nil {
 		reject(err)
 		return

@@ -8,11 +8,16 @@ import (
 	"net"
 	"net/http"
 	"net/http/pprof"
+	"net/netip"
 	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tombola-live/tombola/internal/crowd"
 )
+
+const maxConnections = 256
 
 // A Probe is how a node tells /readyz whether it can serve.
 type Probe struct {
@@ -52,9 +57,9 @@ func Run(ctx context.Context, address string, node func(*Probe) error) error {
 	if err != nil {
 		return fmt.Errorf("ops port: %w; set ops to a free address", err)
 	}
-	server := &http.Server{Handler: probe.handler(ctx), ReadHeaderTimeout: 5 * time.Second, IdleTimeout: 2 * time.Minute}
+	server := &http.Server{Handler: probe.handler(ctx), ReadHeaderTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10, IdleTimeout: 2 * time.Minute}
 	defer server.Close()
-	go server.Serve(listener) //nolint:errcheck // It returns only when it is closed.
+	go server.Serve(crowd.NewRoom("ops", maxConnections).Listener(listener)) //nolint:errcheck // It returns only when it is closed.
 	return node(probe)
 }
 
@@ -69,9 +74,25 @@ func (p *Probe) handler(ctx context.Context) http.Handler {
 		}
 		fmt.Fprintln(w, "ok")
 	})
-	mux.HandleFunc("/debug/pprof/", pprof.Index)
-	mux.HandleFunc("/debug/pprof/profile", pprof.Profile)
-	mux.HandleFunc("/debug/pprof/symbol", pprof.Symbol)
-	mux.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	mux.HandleFunc("/debug/pprof/", local(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", local(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/symbol", local(pprof.Symbol))
+	mux.HandleFunc("/debug/pprof/trace", local(pprof.Trace))
 	return mux
+}
+
+// local keeps a handler for this machine. Profiles show a node's insides, and slow it for as long as the caller likes.
+func local(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		remote, _ := netip.ParseAddrPort(r.RemoteAddr)
+		own, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		here := remote.Addr().IsLoopback() || remote.Addr() == own.AddrPort().Addr().Unmap()
+		// A proxy on this machine speaks for somebody else, and so does a browser that a page has sent here.
+		relayed := r.Header.Get("X-Forwarded-For") != "" || r.Header.Get("Forwarded") != "" || r.Header.Get("Sec-Fetch-Site") == "cross-site"
+		if !here || relayed {
+			http.Error(w, "profiles are served only to the node's own machine; log in there, or forward the port with ssh -L", http.StatusForbidden)
+			return
+		}
+		handler(w, r)
+	}
 }

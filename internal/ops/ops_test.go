@@ -34,7 +34,25 @@ func TestReadinessFollowsTheNode(t *testing.T) {
 	expect("/readyz", 503, "stopping")
 	expect("/healthz", 200, "ok")
 	expect("/metrics", 200, "go_goroutines")
-	expect("/debug/pprof/heap?debug=1", 200, "heap profile")
+}
+
+func TestProfilesAreForTheNodesOwnMachine(t *testing.T) {
+	own := context.WithValue(t.Context(), http.LocalAddrContextKey, &net.TCPAddr{IP: net.ParseIP("10.0.0.1"), Port: 9470})
+	get := func(path, remote string, header http.Header) int {
+		request, response := httptest.NewRequestWithContext(own, http.MethodGet, path, nil), httptest.NewRecorder()
+		request.RemoteAddr, request.Header = remote, header
+		new(Probe).handler(own).ServeHTTP(response, request)
+		return response.Code
+	}
+	for _, remote := range []string{"127.0.0.1:1", "[::1]:1", "10.0.0.1:1"} {
+		require.Equal(t, 200, get("/debug/pprof/heap", remote, nil), remote)
+		require.Equal(t, 403, get("/debug/pprof/heap", remote, http.Header{"X-Forwarded-For": {"127.0.0.1"}}))
+	}
+	for _, name := range []string{"", "heap", "goroutine", "profile?seconds=1", "symbol", "trace"} {
+		require.Equal(t, 403, get("/debug/pprof/"+name, "10.0.0.2:1", nil), name)
+	}
+	require.Equal(t, 200, get("/metrics", "10.0.0.2:1", nil))
+	require.Equal(t, 200, get("/healthz", "10.0.0.2:1", nil))
 }
 
 func TestNodeDoesNotStartWithoutItsPort(t *testing.T) {

@@ -154,8 +154,8 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 	if err == nil {
 		err = frame.Decode(&l.greeting)
 	}
-	if err == nil && l.name != p.Name {
-		err = fmt.Errorf("%s is gateway %q, not %q", p.Address, l.name, p.Name)
+	if name := conn.Peer().Name; err == nil && (name != p.Name || name != l.name) {
+		err = fmt.Errorf("%s is gateway %q, not %q", p.Address, name, p.Name)
 	}
 	if err != nil {
 		conn.Close()

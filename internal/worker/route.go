@@ -97,6 +97,10 @@ func (w *worker) use(ctx context.Context, gateway string, raw *wire.Conn) error 
 		conn = w.cfg.WrapLink(gateway, raw)
 	}
 	defer conn.Close()
+	// The ledger names no revoked gateway, so this keeps one from posing at another's address.
+	if name := raw.Peer().Name; name != gateway {
+		return fmt.Errorf("its address leads to gateway %q", name)
+	}
 	run, err := w.greet(ctx, conn)
 	if err != nil {
 		return err

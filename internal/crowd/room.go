@@ -84,8 +84,8 @@ func (r *Room) enter(origin string, evict func()) (seat, loser *Seat) {
 	return seat, loser
 }
 
-// Renew makes the seat its origin's newest.
-func (s *Seat) Renew() {
+// renew makes the seat its origin's newest.
+func (s *Seat) renew() {
 	s.room.mu.Lock()
 	defer s.room.mu.Unlock()
 	if s.place != nil {
