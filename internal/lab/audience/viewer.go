@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"net/http"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
@@ -20,12 +21,14 @@ const (
 type viewer struct {
 	*reader
 	random *rand.Rand
+	// missed is an entry that no gateway served. Asking again while it is listed tells a loss from a passing failure.
+	missed *record.Entry
 }
 
 func (a *audience) view(ctx context.Context, index int) {
 	plan := a.Plan.Viewers[index]
 	c := &a.Plan.Channels[plan.Channel]
-	v := viewer{a.newReader(uint32(index+1), c, plan.Rendition), a.Plan.Rand("viewer", index)}
+	v := viewer{reader: a.newReader(uint32(index+1), c, plan.Rendition), random: a.Plan.Rand("viewer", index)}
 	v.gateway = v.random.IntN(len(a.gateways))
 	for _, b := range c.Broadcasts {
 		end := b.FirstDue + time.Duration(b.Segments)*c.Period
@@ -41,8 +44,12 @@ func (v *viewer) play() {
 	if !v.retry(v.reload) {
 		return
 	}
-	// A player that has fallen behind skips to the live edge.
 	var wanted []record.Entry
+	missed := v.missed
+	if v.missed = nil; missed != nil && slices.Contains(v.entries, *missed) {
+		wanted = append(wanted, *missed)
+	}
+	// A player that has fallen behind skips to the live edge.
 	for _, e := range v.entries[max(0, len(v.entries)-3):] {
 		if e.Position >= played {
 			wanted = append(wanted, e)
@@ -56,10 +63,11 @@ func (v *viewer) play() {
 			continue
 		}
 		ok := v.retry(func() int { return v.fetch(e) })
-		if ok && v.random.Float64() < v.Plan.Scenario.Viewers.ProofShare {
+		if ok && (missed != nil && e == *missed || v.random.Float64() < v.Plan.Scenario.Viewers.ProofShare) {
 			ok = v.retry(func() int { return v.fetchProof(e) })
 		}
 		if !ok {
+			v.missed = &e
 			v.retry(v.reload)
 			return
 		}

@@ -9,20 +9,22 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ingest/push"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Each case makes a record that breaks some rules, and then one small change that makes it keep them all.
+// A line makes a record that breaks some rules, and then one small change that makes it keep them all.
+type line struct {
+	name   string
+	breaks []rule
+	setUp  func(w *world) mend
+}
+
+type mend = func()
+
 func TestTheLineBetweenBrokenAndKept(t *testing.T) {
-	type mend = func()
 	const escrowed, returned = tombolav1.Book_STATE_ESCROWED, tombolav1.Book_STATE_RETURNED
-	for _, c := range []struct {
-		name   string
-		breaks []rule
-		setUp  func(w *world) mend
-	}{
+	judge(t, []line{
 		{"a playlist cannot be read", []rule{wellFormed}, func(w *world) mend {
 			r := w.read(1, sec, 2*sec, *w.entry)
 			r.Malformed = "no header"
@@ -63,7 +65,7 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 		}},
 		{"an output is made too late", []rule{listedOnTime}, func(w *world) mend {
 			w.segment.Due = -7 * sec
-			return func() { w.segment.Due = -6 * sec }
+			return func() { w.segment.Due = -5 * sec }
 		}},
 		{"a gap is filled", []rule{gapStays}, func(w *world) mend {
 			w.segment.Outcome = record.Gap
@@ -81,8 +83,8 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 		}},
 		{"a check is ignored, unless it was of an earlier push", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
-			w.work(other, 5*ms, w.right)
-			return func() { add(w, &record.Attempt{Path: push.PathSegment}) }
+			w.work(other, -900*ms, w.right)
+			return func() { w.failPush(-sec, 0) }
 		}},
 		{"a disputed output is listed, unless by another gateway", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
@@ -150,10 +152,7 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			return func() { add(w, &record.Ban{Worker: honest, After: 3 * sec, By: 4 * sec}) }
 		}},
 		{"a cheat stays free", []rule{cheatBanned}, func(w *world) mend {
-			_, wrong := w.work(other, 10*ms, proof.Hash{9})
-			wrong.Quality = record.Wrong
-			task, _ := w.work(referee, 420*ms, w.right)
-			task.Claims = []record.Claim{{Worker: w.run.Workers[other].Key, Output: wrong.Output}}
+			w.catch()
 			return func() { add(w, &record.Ban{Worker: other, After: sec, By: 2 * sec}) }
 		}},
 		{"a convict gets work, unless it slept on an old frame", []rule{banHolds}, func(w *world) mend {
@@ -227,7 +226,12 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			w.read(2, 3*sec, 4*sec, *w.entry)
 			return func() { w.fault("kill", "gateway-2", sec, 20*sec) }
 		}},
-	} {
+	})
+}
+
+func judge(t *testing.T, lines []line) {
+	t.Helper()
+	for _, c := range lines {
 		t.Run(c.name, func(t *testing.T) {
 			w := newWorld(t)
 			mend := c.setUp(w)

@@ -184,7 +184,7 @@ func (b *book) checkSurvives(e *record.Redemption) {
 
 // checkRefusal judges a final no to the winning ticket. A book that is still in escrow after it was not void.
 func (b *book) checkRefusal(e, paid *record.Redemption) {
-	if b.bans[e.Worker] != nil || b.last == nil {
+	if ban := b.bans[e.Worker]; ban != nil && !b.before(e.Received, ban.After) || b.last == nil {
 		return
 	}
 	name := b.run.Workers[e.Worker].Name

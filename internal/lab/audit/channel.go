@@ -28,8 +28,8 @@ type slot struct {
 	position proof.Position
 	segments []*record.Segment
 	runs     []*run
-	// retried has the gateways that failed a request, and so may have done the jobs twice over.
-	retried []uint16
+	// failed has the pushes that failed. A gateway may have begun the jobs afresh after one.
+	failed []*record.Attempt
 	// shown is by rendition.
 	shown []*sighting
 	// listed is the segment whose outputs were shown, if any.
@@ -75,7 +75,7 @@ func (a *audit) checkChannels(dir string) error {
 		case *record.Attempt:
 			if e.Path == push.PathSegment {
 				s := of(e.Channel).slot(e.Position)
-				s.retried = append(s.retried, e.Gateway)
+				s.failed = append(s.failed, e)
 			}
 		case *record.Playlist:
 			of(e.Channel).notePlaylist(e)

@@ -17,7 +17,7 @@ type audit struct {
 	workers           map[proof.Key]uint32
 	byChannel, byBook *bins
 
-	// mu guards the rest while the files are sorted, and caught after that.
+	// mu guards the rest while the files are sorted, and caught, unfiled and fed after that.
 	mu       sync.Mutex
 	faults   faults
 	slow     map[moment]bool
@@ -26,7 +26,9 @@ type audit struct {
 	bans     map[uint32]*record.Ban
 	// cheated is when each worker first sent what no honest one would, and caught when a referee first saw that.
 	cheated, caught map[uint32]record.Time
-	ledger          ledgerHistory
+	// unfiled is like caught, for referees that died just then. fed is when the newest segment was sent that a convict got.
+	unfiled, fed map[uint32]record.Time
+	ledger       ledgerHistory
 }
 
 func newAudit(run *record.Run) *audit {
@@ -35,9 +37,15 @@ func newAudit(run *record.Run) *audit {
 		seeds:    map[ticket.Round]*record.Draw{},
 		fundings: map[uint32][]*record.Funding{}, bans: map[uint32]*record.Ban{},
 		cheated: map[uint32]record.Time{}, caught: map[uint32]record.Time{},
+		unfiled: map[uint32]record.Time{}, fed: map[uint32]record.Time{},
 	}
 	for i, w := range run.Workers {
 		a.workers[w.Key] = uint32(i)
+	}
+	for _, outage := range run.Outages {
+		for _, node := range outage.Nodes {
+			a.keep(&record.Fault{Node: node, Do: "kill", Began: outage.Began, Ended: outage.Ended})
+		}
 	}
 	return a
 }

@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"net/http"
 	"slices"
 	"time"
 
@@ -10,6 +11,9 @@ import (
 // recovery is how long after a fault a node may take to serve again, a group to elect a
 // leader, or a gateway to copy what a dead one held.
 const recovery = 4 * time.Second
+
+// deaths are the faults in which a process loses its memory.
+var deaths = []string{"kill", "stop", "wipe", "old-disk", "wrong-clock", record.Crash}
 
 // faults are by node.
 type faults map[string][]*record.Fault
@@ -31,25 +35,48 @@ func (a *audit) parted(r *run, from, to record.Time) bool {
 	})
 }
 
-// ledgerShaky reports whether a group may have lacked a leader at some time between two.
-func (a *audit) ledgerShaky(from, to record.Time) bool {
-	from, to = from-recovery-a.run.ClockError, to+a.run.ClockError
-	down := 0
-	for _, node := range a.run.Ledgers {
-		for _, f := range a.faults[node] {
-			if overlaps(f, from, to) && (f.Began >= from || f.Ended <= to) {
-				return true
-			}
-		}
-		if a.struck(node, from, to) {
-			down++
-		}
-	}
-	return 2*down >= len(a.run.Ledgers)
+// split reports whether any hosts were parted from the rest between two times, or just before.
+func (a *audit) split(from, to record.Time) bool {
+	return slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
+		return !a.before(to, cut.Began) && !a.before(cut.Ended+recovery, from)
+	})
 }
 
-// twoGatewaysLost reports whether, between two times, a gateway failed before another was back.
-func (a *audit) twoGatewaysLost(from, to record.Time) bool {
+// ledgerChanged reports whether a ledger node failed or returned between two times.
+func (a *audit) ledgerChanged(from, to record.Time) bool {
+	within := func(t record.Time) bool { return !a.before(t, from) && !a.before(to, t) }
+	return slices.ContainsFunc(a.run.Ledgers, func(node string) bool {
+		return slices.ContainsFunc(a.faults[node], func(f *record.Fault) bool { return within(f.Began) || within(f.Ended) })
+	})
+}
+
+// ledgerShaky reports whether a group may have lacked a leader at some time between two.
+func (a *audit) ledgerShaky(from, to record.Time) bool {
+	return a.ledgerChanged(from-recovery, to) || a.split(from, to) || 2*a.countStruck(a.run.Ledgers, from, to) >= len(a.run.Ledgers)
+}
+
+func (a *audit) countStruck(nodes []string, from, to record.Time, kinds ...string) (n int) {
+	for _, node := range nodes {
+		if a.struck(node, from, to, kinds...) {
+			n++
+		}
+	}
+	return n
+}
+
+// ledgerTime is the least time for which the money group worked between two times: rounds stop in an outage.
+func (a *audit) ledgerTime(from, to record.Time) time.Duration {
+	rounds := -1
+	for _, draw := range a.seeds {
+		if a.before(from, draw.At) && a.before(draw.At, to) {
+			rounds++
+		}
+	}
+	return time.Duration(max(0, rounds)) * time.Duration(a.ledger.rules.GetRoundMs()) * time.Millisecond
+}
+
+// twoGatewaysOut reports whether, between two times, a gateway failed before another was back.
+func (a *audit) twoGatewaysOut(from, to record.Time) bool {
 	for i, node := range a.run.Gateways {
 		for _, f := range a.faults[node] {
 			if !overlaps(f, from-recovery, to) {
@@ -72,14 +99,14 @@ type moment struct {
 }
 
 func (a *audit) noteSpeed(e *record.Playlist) {
-	if !e.Blocking && e.Received-e.Sent > transit {
+	if !e.Blocking && e.Status == http.StatusOK && e.Received-e.Sent > transit {
 		a.mu.Lock()
 		defer a.mu.Unlock()
 		a.slow[moment{e.Gateway, e.Sent.Truncate(time.Second)}] = true
 	}
 }
 
-// sluggish reports whether a gateway without a fault was slow even with playlists, between two times.
+// sluggish reports whether a gateway without a fault was slow to serve even a playlist, between two times.
 // The machine was then short of time, and a request that timed out says nothing about the bytes.
 func (a *audit) sluggish(from, to record.Time) bool {
 	for i, node := range a.run.Gateways {

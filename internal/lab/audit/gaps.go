@@ -1,6 +1,7 @@
 package audit
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -28,7 +29,7 @@ func (c *channel) checkMadeOnTime(s *slot) {
 				made = min(made, r.reply.At)
 			}
 		}
-		if made != record.Never && c.breaks(listedOnTime, c.before(s.listed.Due+gapAfter+transit, made)) {
+		if made != record.Never && c.breaks(listedOnTime, c.before(s.listed.Due+gapAfter, made)) {
 			c.report(listedOnTime, "%s was ingested at %s, and its listed output was first sent at %s",
 				c.job(s.position, uint8(rendition)), at(s.listed.Due), at(made))
 		}
@@ -51,17 +52,34 @@ func (c *channel) checkDeadlines(slots []*slot) {
 			c.report(listedOnTime, "%s position %d was ingested at %s, was undecided in %s, and was listed after that",
 				c.Name, s.position, at(s.listed.Due), c.describe(r.Request))
 		}
-		opened := s.openedBy()
-		if opened == record.Never || !c.breaks(gapOnTime, c.before(opened+gapAfter+transit, r.Sent)) {
-			continue
-		}
-		if c.ledgerShaky(opened, r.Sent) {
-			c.excuse(gapOnTime)
-		} else {
-			c.report(gapOnTime, "%s position %d was open by %s, but %s showed only [%d, %d)",
-				c.Name, s.position, at(opened), c.describe(r.Request), r.first, r.end)
-		}
+		c.checkDecided(s, reads)
 	}
+}
+
+// checkDecided judges the reads that showed a position undecided.
+func (c *channel) checkDecided(s *slot, reads []read) {
+	last, opened := reads[len(reads)-1], s.openedBy()
+	if opened == record.Never {
+		return
+	}
+	due := opened + gapAfter
+	if len(s.segments) > 0 {
+		latest := slices.MaxFunc(s.segments, func(x, y *record.Segment) int { return cmp.Compare(x.Due, y.Due) })
+		due = max(opened, latest.Due+gapAfter)
+	}
+	if !c.breaks(gapOnTime, c.before(due+transit, last.Sent)) {
+		return
+	}
+	// A new leader may answer a read before it has made its gaps, but not for long.
+	led := slices.ContainsFunc(reads, func(r read) bool {
+		return c.before(due, r.Sent) && c.before(r.Received+2*transit, last.Sent) && !c.ledgerChanged(r.Sent, last.Sent) && !c.split(r.Sent, last.Sent)
+	})
+	if !led && c.ledgerShaky(last.Sent, last.Sent) {
+		c.excuse(gapOnTime)
+		return
+	}
+	c.report(gapOnTime, "%s position %d was open by %s and due at %s, but %s showed only [%d, %d)",
+		c.Name, s.position, at(opened), at(due), c.describe(last.Request), last.first, last.end)
 }
 
 // openedBy is the first proof that the position's group knew of it: work begins only after that.

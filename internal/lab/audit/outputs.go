@@ -91,12 +91,19 @@ func (c *channel) checkOf(s *slot, wrong *run, seen *sighting) *run {
 		if slices.Contains(r.Claims, claim) {
 			return r
 		}
-		if c.delivered(r) && r.cancelled == record.Never && !r.gave(claim.Output) && c.before(r.reply.At, seen.read.Received) &&
-			!slices.Contains(s.retried, r.Gateway) && !c.struck(c.run.Gateways[r.Gateway], min(r.At, wrong.At), seen.read.Received) {
+		if c.arrived(r) && !r.gave(claim.Output) && c.before(r.reply.At, seen.read.Received) && !c.pushedAgain(s, r, wrong) && !c.pushedAgain(s, wrong, r) {
 			return r
 		}
 	}
 	return nil
+}
+
+// pushedAgain reports whether two runs at one gateway may belong to two pushes: the first was over,
+// and its push had failed, before the second began.
+func (c *channel) pushedAgain(s *slot, first, second *run) bool {
+	return !c.before(second.At, first.reply.At) && slices.ContainsFunc(s.failed, func(push *record.Attempt) bool {
+		return push.Gateway == first.Gateway && !c.before(first.At, push.Sent) && !c.before(second.At, push.Received)
+	})
 }
 
 func (c *channel) checkProofs() {

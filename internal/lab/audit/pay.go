@@ -38,12 +38,12 @@ func (c *channel) earned(s *slot, r *run) bool {
 		!slices.ContainsFunc(s.runs, func(other *run) bool { return other != r && other.gave(seen.Hash) }) {
 		return true
 	}
-	return c.delivered(r) && r.cancelled > r.reply.At+crossing
+	return c.arrived(r)
 }
 
-// delivered reports whether a well-formed result was sent while no fault could lose or delay it, or its cancel.
-func (c *channel) delivered(r *run) bool {
-	return r.reply != nil && (r.reply.Quality == record.Right || r.reply.Quality == record.Wrong) &&
+// arrived reports whether a well-formed result was sent well before any cancel, while no fault could lose or delay either.
+func (c *channel) arrived(r *run) bool {
+	return r.reply != nil && (r.reply.Quality == record.Right || r.reply.Quality == record.Wrong) && r.cancelled > r.reply.At+crossing &&
 		!c.struck(c.run.Workers[r.Worker].Name, r.At-transit, r.reply.At+crossing) &&
 		!c.struck(c.run.Gateways[r.Gateway], r.At-transit, r.reply.At+crossing) &&
 		!c.parted(r, r.At-transit, r.reply.At+crossing)
@@ -88,8 +88,11 @@ func (b *book) checkPaid(t *issued) {
 		return // It may yet be redeemed.
 	}
 	// The ticket exists on the worker's disk and in the gateway's memory, and nowhere else.
-	if b.breaks(earnedPaid, true); b.struck(worker, t.At, last.received, "wipe", "old-disk") &&
-		b.struck(b.run.Gateways[t.Gateway], t.At, last.received, "kill", "stop", "wipe", "old-disk", "wrong-clock", record.Crash) {
+	due := last.received
+	if draw := b.seeds[t.Book.Draw+redeemRounds]; draw != nil {
+		due = draw.At
+	}
+	if b.breaks(earnedPaid, true); b.struck(worker, t.At, due, "wipe", "old-disk") && b.struck(b.run.Gateways[t.Gateway], t.At, due, deaths...) {
 		b.excuse(earnedPaid)
 		return
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ingest/push"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/mpegts"
 	"github.com/tombola-live/tombola/internal/ticket"
@@ -32,6 +33,7 @@ type world struct {
 	right   proof.Hash
 	task    *record.Task
 	reply   *record.Reply
+	first   *record.Playlist
 	entry   *record.Entry
 	win     *record.Redemption
 	// book is in the ledger's only inspection, in round 30.
@@ -49,7 +51,8 @@ func newWorld(t *testing.T) *world {
 	w.segment, w.right = w.send(t, 0, 0)
 	w.task, w.reply = w.work(honest, 10*ms, w.right)
 	w.task.Slice.Size = prize
-	w.entry = &w.read(0, 0, 500*ms, record.Entry{Hash: w.right}).Changes[0]
+	w.first = w.read(0, 0, 500*ms, record.Entry{Hash: w.right})
+	w.entry = &w.first.Changes[0]
 	key := w.run.Workers[honest].Key
 	w.win = add(w, &record.Redemption{Sent: 10 * sec, Received: 10*sec + ms, Book: w.task.Book.ID, Slice: w.task.Slice, PaidTo: key, PaidAmount: prize, PaidRound: 5})
 	w.book = &tombolav1.Book{
@@ -58,7 +61,7 @@ func newWorld(t *testing.T) *world {
 	for round := range ticket.Round(31) {
 		add(w, &record.Draw{At: 2 * sec * time.Duration(round), Round: round})
 	}
-	w.ledger = &tombolav1.InspectResponse{Rules: &tombolav1.Rules{ReceiptRounds: 100}, Round: 30, Books: []*tombolav1.Book{w.book}, Funded: deposit}
+	w.ledger = &tombolav1.InspectResponse{Rules: &tombolav1.Rules{RoundMs: 2000, ReceiptRounds: 100}, Round: 30, Books: []*tombolav1.Book{w.book}, Funded: deposit}
 	add(w, &record.Inspection{Sent: 60 * sec, Received: 60*sec + ms, Ledger: w.ledger})
 	return w
 }
@@ -107,8 +110,20 @@ func (w *world) fetch(gateway uint16, sent record.Time, status uint16) *record.F
 	return add(w, &record.Fetch{Request: request, Listed: w.entry.Hash, Got: w.entry.Hash})
 }
 
-func (w *world) fault(do, node string, began, ended record.Time) {
-	add(w, &record.Fault{Node: node, Do: do, Began: began, Ended: ended})
+func (w *world) fault(do, node string, began, ended record.Time) *record.Fault {
+	return add(w, &record.Fault{Node: node, Do: do, Began: began, Ended: ended})
+}
+
+func (w *world) failPush(sent, received record.Time) *record.Attempt {
+	return add(w, &record.Attempt{Path: push.PathSegment, Sent: sent, Received: received})
+}
+
+// catch has the referee find the worker "other" wrong at 0.82 s.
+func (w *world) catch() {
+	_, wrong := w.work(other, 10*ms, proof.Hash{9})
+	wrong.Quality = record.Wrong
+	task, _ := w.work(referee, 420*ms, w.right)
+	task.Claims = []record.Claim{{Worker: w.run.Workers[other].Key, Output: wrong.Output}}
 }
 
 // falsify makes the listed output a wrong one.

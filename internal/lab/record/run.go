@@ -40,6 +40,8 @@ type Run struct {
 	Workers   []Worker        `json:"workers"`
 	// Cuts were made from outside the lab, and declared when the hosts' records were merged.
 	Cuts []Cut `json:"cuts,omitempty"`
+	// Outages were declared likewise. Their nodes were killed, or lost power, and were started again.
+	Outages []Cut `json:"outages,omitempty"`
 }
 
 // A Cut parted some nodes from all others. Links within either side were not touched.

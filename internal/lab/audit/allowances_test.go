@@ -1,0 +1,168 @@
+package audit
+
+import (
+	"net/http"
+	"testing"
+
+	"connectrpc.com/connect"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Each record has a fault or a delay that does not explain its violation, and the change makes it one that does.
+func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
+	judge(t, []line{
+		{"slow playlists explain a timeout, not a refusal", []rule{fetchable}, func(w *world) mend {
+			w.read(2, sec, 2*sec, *w.entry).Blocking = false
+			f := w.fetch(1, sec, http.StatusServiceUnavailable)
+			w.read(1, 4*sec, 4*sec+ms, *w.entry)
+			return func() { f.Status, f.Received = 0, 3*sec }
+		}},
+		{"slow playlists explain a timeout, not a dropped connection", []rule{fetchable}, func(w *world) mend {
+			w.read(2, sec, 2*sec, *w.entry).Blocking = false
+			f := w.fetch(1, sec, 0)
+			w.read(1, 4*sec, 4*sec+ms, *w.entry)
+			return func() { f.Received = 3 * sec }
+		}},
+		{"a gateway that hangs is not a slow machine", []rule{fetchable}, func(w *world) mend {
+			slow := w.read(1, sec, 3*sec, *w.entry)
+			slow.Blocking, slow.Status = false, 0
+			w.fetch(1, sec, 0).Received = 3 * sec
+			w.read(2, 4*sec, 4*sec+ms, *w.entry)
+			return func() { slow.Status = http.StatusOK }
+		}},
+		{"slow playlists do not explain bytes that never come", []rule{fetchable}, func(w *world) mend {
+			var f *record.Fetch
+			for at := sec; at < 10*sec; at += 3 * sec {
+				f = w.fetch(1, at, 0)
+				f.Received = at + 2*sec
+				w.read(1, at+2100*ms, at+2900*ms, *w.entry).Blocking = false
+			}
+			return func() { w.drop(f) }
+		}},
+		{"a ledger fault does not explain bytes that never come", []rule{fetchable}, func(w *world) mend {
+			w.fault("kill", "ledger-1", sec, 4*sec)
+			var f *record.Fetch
+			for at := sec; at < 7*sec; at += 2 * sec {
+				f = w.fetch(1, at, http.StatusServiceUnavailable)
+				w.read(1, at+10*ms, at+20*ms, *w.entry)
+			}
+			return func() { w.drop(f) }
+		}},
+		{"a paused gateway loses nothing", []rule{fetchable}, func(w *world) mend {
+			w.fault("kill", "gateway-1", sec, 2*sec)
+			second := w.fault("pause", "gateway-2", sec, 2*sec)
+			w.fetch(2, 3*sec, http.StatusNotFound)
+			w.read(2, 4*sec, 5*sec, *w.entry)
+			return func() { second.Do = "kill" }
+		}},
+		{"paused holders explain a failure until they are back", []rule{fetchable}, func(w *world) mend {
+			w.fault("pause", "gateway-1", sec, 2*sec)
+			second := w.fault("cut-off", "gateway-2", sec, 2*sec)
+			w.fetch(2, 8*sec, http.StatusServiceUnavailable)
+			w.read(2, 9*sec, 10*sec, *w.entry)
+			return func() { second.Ended = 7 * sec }
+		}},
+		{"a cut between hosts explains a failure while it lasts", []rule{fetchable}, func(w *world) mend {
+			w.run.Cuts = []record.Cut{{Nodes: []string{"gateway-3"}, Began: sec, Ended: 2 * sec}}
+			w.fetch(2, 8*sec, 0)
+			w.read(1, 9*sec, 10*sec, *w.entry)
+			return func() { w.run.Cuts[0].Ended = 7 * sec }
+		}},
+		{"a failed push does not explain two runs side by side", []rule{passedChecks}, func(w *world) mend {
+			w.falsify()
+			task, reply := w.work(other, 5*ms, w.right)
+			w.failPush(-sec, 0)
+			return func() { task.At, reply.At = -900*ms, -500*ms }
+		}},
+		{"a push that failed afterwards explains nothing", []rule{passedChecks}, func(w *world) mend {
+			w.falsify()
+			w.work(other, -900*ms, w.right)
+			push := w.failPush(-sec, 450*ms)
+			return func() { push.Received = 0 }
+		}},
+		{"a fault long after both results explains nothing", []rule{passedChecks}, func(w *world) mend {
+			w.falsify()
+			w.work(other, 20*ms, w.right)
+			w.first.Received = 5 * sec
+			f := w.fault("pause", "gateway-1", 4*sec, 5*sec)
+			return func() { f.Began = 300 * ms }
+		}},
+		{"a cancel long after a result does not undo it", []rule{passedChecks}, func(w *world) mend {
+			w.falsify()
+			task, _ := w.work(other, 20*ms, w.right)
+			cancel := add(w, &record.Cancel{TaskKey: task.TaskKey, At: 3 * sec})
+			return func() { cancel.At = 500 * ms }
+		}},
+		{"a gap is due 6 s after ingest, not after its position opened", []rule{gapOnTime}, func(w *world) mend {
+			segment := w.leaveOpen(t, 2*sec, 5*sec)
+			w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			return func() { segment.Due = 3 * sec }
+		}},
+		{"an election long before does not explain a late gap", []rule{gapOnTime}, func(w *world) mend {
+			w.leaveOpen(t, 2*sec, 2*sec)
+			w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			f := w.fault("kill", "ledger-1", sec, 2*sec)
+			return func() { f.Ended = 8 * sec }
+		}},
+		{"a group that answers has a leader to make its gaps", []rule{gapOnTime}, func(w *world) mend {
+			w.leaveOpen(t, 2*sec, 2*sec)
+			w.fault("kill", "ledger-1", 8*sec, 20*sec)
+			first := w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			w.read(1, 11*sec, 11*sec+ms, *w.entry)
+			return func() { w.drop(first) }
+		}},
+		{"a power loss that was declared explains a late gap", []rule{gapOnTime}, func(w *world) mend {
+			w.leaveOpen(t, 2*sec, 2*sec)
+			w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			return func() { w.run.Outages = []record.Cut{{Nodes: w.run.Ledgers, Began: 3 * sec, Ended: 8 * sec}} }
+		}},
+		{"an output has no time to travel if it is made after 6 s", []rule{listedOnTime}, func(w *world) mend {
+			w.segment.Due = w.reply.At - 6*sec - ms
+			return func() { w.segment.Due += 2 * ms }
+		}},
+		{"an election does not explain a cheat that stays free", []rule{cheatBanned}, func(w *world) mend {
+			w.catch()
+			w.fault("kill", "ledger-1", sec, 3*sec)
+			return func() { w.fault("kill", "referee", sec, 3*sec) }
+		}},
+		{"a paused referee convicts when it wakes", []rule{cheatBanned}, func(w *world) mend {
+			w.catch()
+			w.fault("pause", "referee", sec, 20*sec)
+			return func() { add(w, &record.Ban{Worker: other, After: 21 * sec, By: 22 * sec}) }
+		}},
+		{"the 10 s run from the referee's finding", []rule{cheatBanned}, func(w *world) mend {
+			w.catch()
+			add(w, &record.Ban{Worker: other, After: 8 * sec, By: 9 * sec})
+			segment := w.leaveOpen(t, 15*sec, 15*sec)
+			return func() { segment.Sent = 10 * sec }
+		}},
+		{"a later ban does not explain a refused winner", []rule{paidInFull}, func(w *world) mend {
+			w.falsify()
+			w.book.State, w.book.Payment, w.win.Code = tombolav1.Book_STATE_ESCROWED, nil, uint32(connect.CodePermissionDenied)
+			ban := add(w, &record.Ban{Worker: honest, After: 20 * sec, By: 21 * sec})
+			return func() { ban.After = 9 * sec }
+		}},
+		{"faults long after the draw do not explain an unpaid win", []rule{earnedPaid}, func(w *world) mend {
+			w.leaveUnpaid(tombolav1.Book_STATE_ESCROWED)
+			w.ledger.Round = 40
+			add(w, &record.Draw{At: 56 * sec, Round: 28})
+			w.fault("wipe", "honest", 5*sec, 6*sec)
+			f := w.fault("kill", "gateway-1", 50*sec, 51*sec)
+			return func() { f.Began = 7 * sec }
+		}},
+	})
+}
+
+// leaveOpen adds a second segment, whose job the worker "other" gets and never finishes.
+func (w *world) leaveOpen(t *testing.T, ingested, opened record.Time) *record.Segment {
+	t.Helper()
+	segment, _ := w.send(t, 1, 1)
+	segment.Due, segment.Sent, segment.Outcome = ingested, ingested, record.Unknown
+	task, reply := w.work(other, opened, proof.Hash{})
+	task.Position = 1
+	w.drop(reply)
+	return segment
+}
