@@ -58,6 +58,7 @@ type mergeCommand struct {
 	Dir     string   `arg:"" help:"A copy of the prepared folder that no host has used. It becomes the run's folder."`
 	Results string   `arg:"" help:"A folder with all hosts' results somewhere below it."`
 	Cut     []string `sep:"none" placeholder:"HOSTS@FROM..UNTIL" help:"Tell the audit that these hosts were parted from the rest, such as a,b@12s..23s. Times count from the end of the warm-up. Repeat it for each cut."`
+	Down    []string `sep:"none" placeholder:"HOSTS@FROM..UNTIL" help:"Likewise, that the nodes of these hosts were killed or lost power, and when they were started again."`
 	reportFlags
 }
 
@@ -71,6 +72,9 @@ func (c mergeCommand) Run() error {
 		return err
 	}
 	if run.Cuts, err = setup.Cuts(c.Cut); err != nil {
+		return err
+	}
+	if run.Outages, err = setup.Cuts(c.Down); err != nil {
 		return err
 	}
 	// A host with only a ledger node may have been a fault's victim. The figures then lack its CPU.

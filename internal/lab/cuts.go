@@ -9,7 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 )
 
-// Cuts reads partitions that were made from outside the lab, each as HOSTS@FROM..UNTIL.
+// Cuts reads partitions or outages that were made from outside the lab, each as HOSTS@FROM..UNTIL.
 func (s *Setup) Cuts(texts []string) ([]record.Cut, error) {
 	var cuts []record.Cut
 	for _, text := range texts {
@@ -18,12 +18,12 @@ func (s *Setup) Cuts(texts []string) ([]record.Cut, error) {
 		began, badFrom := time.ParseDuration(from)
 		ended, badUntil := time.ParseDuration(until)
 		if badFrom != nil || badUntil != nil || ended <= began {
-			return nil, fmt.Errorf("the cut %q needs a time and a later one; write it like a,b@12s..23s", text)
+			return nil, fmt.Errorf("the fault %q needs a time and a later one; write it like a,b@12s..23s", text)
 		}
 		hosts := strings.Split(list, ",")
 		for _, host := range hosts {
 			if !slices.Contains(s.Hosts, host) {
-				return nil, fmt.Errorf("the cut %q names %q, which is not among the run's hosts %v", text, host, s.Hosts)
+				return nil, fmt.Errorf("the fault %q names %q, which is not among the run's hosts %v", text, host, s.Hosts)
 			}
 		}
 		cut := record.Cut{Began: began, Ended: ended}

@@ -24,6 +24,6 @@ func TestACutNamesTheNodesOfItsHosts(t *testing.T) {
 
 	for _, text := range []string{"", "a", "a@1s", "a@1..2", "a@2s..1s", "@1s..2s", "a,d@1s..2s"} {
 		_, err := s.Cuts([]string{text})
-		require.ErrorContains(t, err, "the cut", text)
+		require.ErrorContains(t, err, "the fault", text)
 	}
 }

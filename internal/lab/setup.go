@@ -72,7 +72,7 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 		return err
 	}
 	if len(hosts) > 0 {
-		run.ClockError, run.Sample = hostClockError, sampleOf(plan, hosts)
+		run.ClockError, run.Sample, run.AllWins = hostClockError, sampleOf(plan, hosts), true
 	}
 	list, _ := json.Marshal(hosts)
 	return errors.Join(

@@ -51,7 +51,7 @@ func (a *audit) inspect(e *record.Inspection) {
 		lastRound = h.views[len(h.views)-1].round
 	}
 	h.views, h.rules = append(h.views, v), e.Ledger.Rules
-	h.blind = h.blind || a.sampled() || v.round >= lastRound+ticket.Round(h.rules.GetReceiptRounds())
+	h.blind = h.blind || a.sampled() && !a.run.AllWins || v.round >= lastRound+ticket.Round(h.rules.GetReceiptRounds())
 	if a.breaks(seedStays, v.round < lastRound) {
 		a.report(seedStays, "the ledger went back from round %d to round %d by %s", lastRound, v.round, at(e.Received))
 	}
@@ -122,7 +122,7 @@ func (a *audit) checkBalances(e *record.Inspection) {
 			a.report(moneyConserved, "at %s, %s: %v do not add up to %d", at(e.Received), what, parts, want)
 		}
 	}
-	escrow := map[string]uint64{}
+	escrow, whole := map[string]uint64{}, a.run.SampledAccounts()
 	for _, b := range ledger.Books {
 		if b.State == tombolav1.Book_STATE_ESCROWED {
 			escrow[b.Account] += b.Prize
@@ -132,7 +132,7 @@ func (a *audit) checkBalances(e *record.Inspection) {
 	for _, c := range ledger.Accounts {
 		equal(c.Name+"'s deposit, reserve, escrow, unlocking, paid and withdrawn",
 			c.Funded+c.Refunded, c.Deposit, c.Reserve, c.Escrow, c.Unlocking, c.Paid, c.Withdrawn)
-		if !a.sampled() {
+		if !a.sampled() || whole[c.Name] {
 			equal(c.Name+"'s open books against its escrow", c.Escrow, escrow[c.Name])
 		}
 		paidIn, paid, refunded = paidIn+c.Funded, paid+c.Paid, refunded+c.Refunded

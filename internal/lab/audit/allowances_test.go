@@ -8,6 +8,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -152,6 +153,40 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			w.fault("wipe", "honest", 5*sec, 6*sec)
 			f := w.fault("kill", "gateway-1", 50*sec, 51*sec)
 			return func() { f.Began = 7 * sec }
+		}},
+	})
+}
+
+// The sample has channel 0, of the account "acme". The account "rival" has none of it.
+func TestASampledRecordAccountsForEveryWin(t *testing.T) {
+	sample := func(w *world) (*record.Redemption, *tombolav1.Account) {
+		w.run.Sample, w.run.AllWins = 7, true
+		win := *w.win
+		win.Book = ticket.BookID{99}
+		add(w, &win)
+		w.ledger.Books = append(w.ledger.Books, &tombolav1.Book{Id: win.Book[:], Account: "rival", Prize: prize, Draw: 5, State: tombolav1.Book_STATE_PAID, Payment: receipt(&win)})
+		rival := &tombolav1.Account{Name: "rival", Funded: deposit, Escrow: deposit - prize, Paid: prize}
+		w.ledger.Accounts = []*tombolav1.Account{{Name: "acme", Funded: deposit, Deposit: deposit - prize, Paid: prize}, rival}
+		w.ledger.Funded, w.ledger.Operators = 2*deposit, []*tombolav1.Operator{{Balance: 2 * prize}}
+		return &win, rival
+	}
+	judge(t, []line{
+		{"a win outside the sample is lost", []rule{winSurvives}, func(w *world) mend {
+			win, _ := sample(w)
+			lost := *win
+			lost.Book = ticket.BookID{98}
+			add(w, &lost)
+			return func() { w.drop(&lost) }
+		}},
+		{"a book outside the sample pays twice, unless the record predates whole wins", []rule{paidOnce}, func(w *world) mend {
+			_, rival := sample(w)
+			rival.Escrow, rival.Paid, w.ledger.Operators[0].Balance = deposit-2*prize, 2*prize, 3*prize
+			return func() { w.run.AllWins = false }
+		}},
+		{"an open book of the sample is not in escrow", []rule{moneyConserved}, func(w *world) mend {
+			sample(w)
+			w.work(other, 20*ms, w.right)
+			return func() { w.ledger.Accounts[0].Deposit, w.ledger.Accounts[0].Escrow = deposit-2*prize, prize }
 		}},
 	})
 }

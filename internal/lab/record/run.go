@@ -27,9 +27,11 @@ type Run struct {
 	// ClockError bounds the difference between the clocks of two hosts; 0 on one machine.
 	ClockError Time `json:"clock_error_ns"`
 	// Sample, if above 1, says that events about a channel were kept only where its index is a
-	// multiple of Sample, and only for a few of its viewers. There is then no Redemption, and only the
-	// final Inspection, with the books of those channels' accounts: too little to audit money.
+	// multiple of Sample, and only for a few of its viewers. Of the Inspections there is then only
+	// the final one, with the books of those channels' accounts.
 	Sample uint32 `json:"sample,omitempty"`
+	// AllWins says that a sampled record has every Redemption and every paid book all the same.
+	AllWins bool `json:"all_wins,omitempty"`
 	// Ladder is the same for all channels.
 	Ladder    []proof.Profile `json:"ladder"`
 	Gateways  []string        `json:"gateways"`
@@ -87,6 +89,15 @@ type Worker struct {
 
 // Honest reports whether the worker never cheats. It may still be slow, paused or killed.
 func (w Worker) Honest() bool { return w.Strategy == "honest" }
+
+// SampledAccounts returns the names of the accounts of which the record has every book.
+func (r Run) SampledAccounts() map[string]bool {
+	names := map[string]bool{}
+	for i := 0; i < len(r.Channels); i += int(max(1, r.Sample)) {
+		names[r.Accounts[r.Channels[i].Account].Name] = true
+	}
+	return names
+}
 
 // Save writes run.json.
 func (r Run) Save(dir string) error {

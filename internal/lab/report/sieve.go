@@ -20,13 +20,7 @@ type sieve struct {
 }
 
 func newSieve(f *facts) *sieve {
-	s := &sieve{f, map[record.TaskKey]bool{}, map[uint32][]uint32{}, map[string]bool{}}
-	for i, c := range f.run.Channels {
-		if s.sampled(uint32(i)) {
-			s.accounts[f.run.Accounts[c.Account].Name] = true
-		}
-	}
-	return s
+	return &sieve{f, map[record.TaskKey]bool{}, map[uint32][]uint32{}, f.run.SampledAccounts()}
 }
 
 func (s *sieve) sampled(channel uint32) bool { return channel%max(1, s.run.Sample) == 0 }
@@ -56,8 +50,6 @@ func (s *sieve) keeps(event record.Event) bool {
 		return s.tasks[e.TaskKey]
 	case *record.Cancel:
 		return s.tasks[e.TaskKey]
-	case *record.Redemption:
-		return false
 	case *record.Inspection:
 		return e.Final && s.trim(e)
 	}
@@ -74,11 +66,15 @@ func (s *sieve) keepsReader(r record.Request) bool {
 	return slices.Contains(s.viewers[r.Channel], r.Viewer)
 }
 
-// trim leaves the last inspection the books of the sample's accounts, with the voids that earlier ones showed.
+// trim leaves the last inspection the paid books and those of the sample's accounts, with the voids that earlier ones showed.
 func (s *sieve) trim(e *record.Inspection) bool {
-	e.Ledger.Books = slices.DeleteFunc(e.Ledger.Books, func(b *tombolav1.Book) bool { return !s.accounts[b.Account] })
+	e.Ledger.Books = slices.DeleteFunc(e.Ledger.Books, func(b *tombolav1.Book) bool {
+		return !s.accounts[b.Account] && b.State != tombolav1.Book_STATE_PAID
+	})
 	for _, b := range e.Ledger.Books {
-		b.Voids = s.book(ticket.BookID(b.Id)).voids
+		if s.accounts[b.Account] {
+			b.Voids = s.book(ticket.BookID(b.Id)).voids
+		}
 	}
 	return true
 }
