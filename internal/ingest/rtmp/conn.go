@@ -1,5 +1,5 @@
-// Package rtmp is the receiving end of an RTMP broadcast. gortmplib does the handshake, chunks and
-// AMF. Its own reader is not used: that holds back the first two seconds, and fails on a track that starts late.
+// Package rtmp is the receiving end of an RTMP broadcast. gortmplib does the handshake, AMF and all writing. Its readers
+// are not used: they hold back the first two seconds, and fail on a track that starts late and on some valid chunks.
 package rtmp
 
 import (
@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 	"strings"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
@@ -37,44 +38,40 @@ var ErrMalformed = errors.New("bad RTMP")
 // A Conn is an encoder's connection. It is for one goroutine.
 type Conn struct {
 	source    *meter
-	reader    *rawmessage.Reader
+	reader    chunkReader
 	writer    *message.Writer
-	chunkSize int
 	tags      tagReader
 	aggregate aggregate
+	// The peer wants to hear of each window of bytes, if it has named one. acknowledged is the count that it last heard.
+	window, acknowledged int64
 }
 
-// A meter stops a peer from making the chunk reader hold more than its credit.
+// A meter counts what a peer sends, and stops it at a limit.
 type meter struct {
 	io.ReadWriter
-	credit int
+	count, limit int64
 	// failure is the connection's own error.
 	failure error
 }
 
 func (m *meter) Read(p []byte) (n int, err error) {
-	if m.credit <= 0 {
-		return 0, errors.New("too much data in unfinished messages")
+	if m.count >= m.limit {
+		return 0, errors.New("too much data before the request to publish")
 	}
 	n, m.failure = m.ReadWriter.Read(p)
-	m.credit -= n
+	m.count += int64(n)
 	return n, m.failure
 }
 
 // Open shakes hands and reads on until the encoder asks to publish. Then call Accept or Fail.
 func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
-	c = &Conn{source: &meter{ReadWriter: rw, credit: strangerBytes}, chunkSize: 128}
-	counted := bytecounter.NewReadWriter(c.source)
-	if encrypted, _, err := handshake.DoServer(counted, false); err != nil || encrypted != nil {
+	c = &Conn{source: &meter{ReadWriter: rw, limit: strangerBytes}, tags: newTagReader()}
+	if encrypted, _, err := handshake.DoServer(c.source, false); err != nil || encrypted != nil {
 		return nil, "", errors.Join(errors.New("no plain RTMP handshake"), err)
 	}
-	c.writer = message.NewWriter(counted, counted.Writer, false)
-	// The chunk reader keeps a larger buffer as its own, which saves system calls.
-	c.reader = rawmessage.NewReader(bufio.NewReaderSize(counted, 32<<10), counted.Reader, func(count uint32) error {
-		// An encoder that has gone may still have frames in our buffers.
-		_ = c.writer.Write(&message.Acknowledge{Value: count})
-		return nil
-	})
+	counted := bytecounter.NewWriter(rw)
+	c.writer = message.NewWriter(counted, counted, false)
+	c.reader = chunkReader{in: bufio.NewReaderSize(acknowledger{c}, 32<<10), size: 128, streams: map[int]*chunkStream{}, room: strangerBytes}
 	app := ""
 	for {
 		msg, err := c.read()
@@ -85,6 +82,8 @@ func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 		case "connect":
 			app = cmd.app()
 			err = c.greet(cmd.id)
+		case "releaseStream", "FCPublish":
+			err = c.prepare(cmd)
 		case "createStream":
 			err = c.command("_result", cmd.id, 0, nil, 1.0)
 		case "play":
@@ -106,6 +105,17 @@ func keyIn(path string) string {
 	return key
 }
 
+// The flags with which Enhanced RTMP tells an encoder what it may send.
+const canDecode, multitrackAndModifiers = 1.0, 6.0
+
+var abilities = amf0.Object{
+	{Key: "capabilities", Value: 31.0},
+	{Key: "capsEx", Value: multitrackAndModifiers},
+	{Key: "fourCcList", Value: amf0.StrictArray{"avc1", "hvc1", "mp4a"}},
+	{Key: "videoFourCcInfoMap", Value: amf0.Object{{Key: "avc1", Value: canDecode}, {Key: "hvc1", Value: canDecode}}},
+	{Key: "audioFourCcInfoMap", Value: amf0.Object{{Key: "mp4a", Value: canDecode}}},
+}
+
 func (c *Conn) greet(id int) error {
 	return errors.Join(
 		c.writer.Write(&message.SetWindowAckSize{Value: 2_500_000}),
@@ -113,15 +123,26 @@ func (c *Conn) greet(id int) error {
 		// ffmpeg answers with the same size, and large chunks are cheaper to read.
 		c.writer.Write(&message.SetChunkSize{Value: 64 << 10}),
 		c.command("_result", id, 0,
-			amf0.Object{{Key: "capabilities", Value: 31.0}, {Key: "fourCcList", Value: amf0.StrictArray{"avc1", "hvc1", "mp4a"}}},
+			abilities,
 			append(status("status", "NetConnection.Connect.Success", "connected"), amf0.ObjectEntry{Key: "objectEncoding", Value: 0.0})),
 	)
 }
 
+// prepare answers a call that means nothing to us. A transaction id other than 0 asks for that.
+func (c *Conn) prepare(call command) error {
+	if call.id == 0 {
+		return nil
+	}
+	return c.command("_result", call.id, 0, nil, amf0.Undefined{})
+}
+
 // Accept tells the encoder to start sending.
 func (c *Conn) Accept() error {
-	c.source.credit = unfinishedBytes
-	return c.command("onStatus", 0, streamID, nil, status("status", "NetStream.Publish.Start", "publishing"))
+	c.source.limit, c.reader.room = math.MaxInt64, c.reader.room+unfinishedBytes-strangerBytes
+	return errors.Join(
+		c.writer.Write(&message.UserControlStreamBegin{StreamID: 1}),
+		c.command("onStatus", 0, streamID, nil, status("status", "NetStream.Publish.Start", "publishing")),
+	)
 }
 
 // Warn tells the encoder of trouble that the broadcast will outlive.
@@ -177,8 +198,6 @@ func (c *Conn) next() (*rawmessage.Message, error) {
 		if err != nil {
 			return nil, err
 		}
-		// The message's chunk headers earn their credit back too.
-		c.source.credit = min(unfinishedBytes, c.source.credit+len(msg.Body)+len(msg.Body)/c.chunkSize*5+16)
 		if msg.Type != typeAggregate {
 			return msg, nil
 		}
@@ -189,7 +208,7 @@ func (c *Conn) next() (*rawmessage.Message, error) {
 
 // read returns the next message, having obeyed it if it is about the connection.
 func (c *Conn) read() (*rawmessage.Message, error) {
-	msg, err := c.reader.Read()
+	msg, err := c.reader.read()
 	if err == nil {
 		err = c.control(msg)
 	}

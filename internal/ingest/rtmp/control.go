@@ -7,6 +7,8 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
+
+	"github.com/tombola-live/tombola/internal/mpegts"
 )
 
 func (c *Conn) control(msg *rawmessage.Message) error {
@@ -18,19 +20,30 @@ func (c *Conn) control(msg *rawmessage.Message) error {
 		if value == 0 {
 			return errors.New("a chunk size of 0")
 		}
-		c.chunkSize = int(value)
-		return c.reader.SetChunkSize(value)
+		c.reader.size = int(min(value, mpegts.MaxFrameBytes))
 	case message.TypeAbortMessage:
-		c.reader.AbortChunkStream(value)
+		c.reader.abort(int(value))
 	case message.TypeSetWindowAckSize:
 		// A tiny window would have us answer every chunk.
-		c.reader.SetWindowAckSize(max(value, 32<<10))
+		c.window = int64(max(value, 32<<10))
 	case message.TypeUserControl:
 		if len(msg.Body) == 6 && message.UserControlType(value>>16) == message.UserControlTypePingRequest {
 			return c.writer.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(msg.Body[2:])})
 		}
 	}
 	return nil
+}
+
+// An acknowledger reads the connection. Before it waits, it sends any acknowledgement that the peer may be waiting for.
+type acknowledger struct{ *Conn }
+
+func (a acknowledger) Read(p []byte) (int, error) {
+	if count := a.source.count; a.window > 0 && count-a.acknowledged >= a.window {
+		a.acknowledged = count
+		// An encoder that has gone may still have frames in our buffers.
+		_ = a.writer.Write(&message.Acknowledge{Value: uint32(count)})
+	}
+	return a.source.Read(p)
 }
 
 type command struct {

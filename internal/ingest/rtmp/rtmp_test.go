@@ -153,6 +153,8 @@ func TestWhatCannotBeReadIsNamed(t *testing.T) {
 		"shorter than its units":   {video, 0, "\x17\x01\x00\x00\x00\x00\x00\x00\x09x"},
 		"record is cut short":      {video, 0, "\x17\x00\x00\x00\x00" + avcC[:9]},
 		"aggregate message is cut": {aggregate, 0, aggregated.body[:15]},
+		"frames of 960 samples":    {audio, 0, "\xaf\x00\x11\x94"},
+		"unknown layout 3":         {video, 0, "\xa6\x33avc1\x00x"},
 		"chunk size of 0":          {1, 0, "\x00\x00\x00\x00"},
 	} {
 		sent := chunks(m)
@@ -173,6 +175,9 @@ func TestAStrangerMaySendLittle(t *testing.T) {
 func FuzzConn(f *testing.F) {
 	f.Add(append(hello("live", "key"), chunks(enhanced...)...))
 	f.Add(append(hello("live", "key"), chunks(aggregated)...))
+	for _, c := range validChunks {
+		f.Add(append(hello("live", "key"), c.sent...))
+	}
 	f.Add(append(hello("live", "key"), chunks(
 		message{video, 0, "\x17\x00\x00\x00\x00\x01\x42\xc0\x28\xff\xe1\x00\x08\x67\x42\xc0\x28\xda\x0a\x37\x90\x01\x00\x02\x68\xce"},
 		message{audio, 0, "\xaf\x00\x11\x90"}, message{audio, 0, "\xaf\x01sound"},

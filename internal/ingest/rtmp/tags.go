@@ -3,6 +3,7 @@ package rtmp
 import (
 	"errors"
 	"fmt"
+	"math"
 
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
@@ -43,13 +44,18 @@ type tagReader struct {
 	aac         *mpeg4audio.AudioSpecificConfig
 	begun       bool
 	nowMs       int64
+	// The lowest track ids so far. Enhanced RTMP only recommends that there be a track 0.
+	videoTrack, audioTrack byte
 }
 
-// A tag is a message of the first track, with the two ways to head it made one.
+func newTagReader() tagReader { return tagReader{videoTrack: math.MaxUint8, audioTrack: math.MaxUint8} }
+
+// A tag is one track's part of a message, with the two ways to head it made one.
 type tag struct {
 	codec   string
 	packet  byte
 	payload []byte
+	track   byte
 }
 
 // read returns a frame without data for a message that has none.
@@ -63,19 +69,24 @@ func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, e
 	case kind == message.TypeAudio && body[0]>>4 == 9:
 		t, err = enhanced(body, packetAudioMultitrack)
 	case kind == message.TypeAudio:
-		t = tag{audioCodecs[body[0]>>4], body[1], body[2:]}
+		t = tag{codec: audioCodecs[body[0]>>4], packet: body[1], payload: body[2:]}
 	case kind != message.TypeVideo, body[0]>>4&7 == 5: // The second is a command, or metadata.
 		return 0, mpegts.Frame{}, nil
 	case body[0]&0x80 != 0:
 		t, err = enhanced(body, packetVideoMultitrack)
 	default:
-		if t = (tag{videoCodecs[body[0]&15], body[1], body[2:]}); t.packet == packetConfig {
+		if t = (tag{codec: videoCodecs[body[0]&15], packet: body[1], payload: body[2:]}); t.packet == packetConfig {
 			t.payload = t.payload[min(3, len(t.payload)):] // It has a time offset that Enhanced RTMP leaves out.
 		}
 	}
-	if err != nil || t.payload == nil {
+	lowest := &r.videoTrack
+	if message.Type(msg.Type) == message.TypeAudio {
+		lowest = &r.audioTrack
+	}
+	if err != nil || t.payload == nil || t.track > *lowest {
 		return 0, mpegts.Frame{}, err
 	}
+	*lowest = t.track
 	switch t.codec {
 	case "avc1":
 		return r.video(mpegts.H264, t, msg)
@@ -86,46 +97,6 @@ func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, e
 		return mpegts.AAC, frame, err
 	}
 	return 0, mpegts.Frame{}, unsupported(t.codec)
-}
-
-// enhanced reads the head of an Enhanced RTMP message. The payload is nil if it has nothing for track 0.
-func enhanced(body []byte, multitrack byte) (t tag, err error) {
-	t.packet, body = body[0]&15, body[1:]
-	for t.packet == packetModifier {
-		// Modifiers only refine the timestamp. Their long form, over 255 bytes, has no use yet.
-		if len(body) == 0 || len(body) < int(body[0])+3 {
-			return t, errShortTag
-		}
-		body = body[int(body[0])+2:]
-		t.packet, body = body[0]&15, body[1:]
-	}
-	if len(body) < 4 {
-		return t, errShortTag
-	}
-	if t.packet != multitrack {
-		return tag{string(body[:4]), t.packet, body[4:]}, nil
-	}
-	const oneTrack, manyCodecs = 0, 2
-	layout := body[0] >> 4
-	t.packet, body = body[0]&15, body[1:]
-	for first := true; len(body) >= 5; first = false {
-		if first || layout == manyCodecs {
-			t.codec, body = string(body[:4]), body[4:]
-		}
-		track, size := body[0], len(body)-1
-		if body = body[1:]; layout != oneTrack {
-			if len(body) < 3 || len(body) < 3+number(body[:3]) {
-				return t, errShortTag
-			}
-			size, body = number(body[:3]), body[3:]
-		}
-		if track == 0 {
-			t.payload = body[:size]
-			break
-		}
-		body = body[size:]
-	}
-	return t, nil
 }
 
 // number reads a big-endian number of up to four bytes.
@@ -157,6 +128,9 @@ func (r *tagReader) audio(t tag, msg *rawmessage.Message) (f mpegts.Frame, err e
 		r.aac = new(mpeg4audio.AudioSpecificConfig)
 		if err := r.aac.Unmarshal(t.payload); err != nil {
 			return f, fmt.Errorf("this kind of AAC is not supported; send AAC-LC or HE-AAC: %w", err)
+		}
+		if r.aac.FrameLengthFlag {
+			return f, errors.New("AAC with frames of 960 samples does not fit MPEG-TS; send frames of 1,024")
 		}
 	case t.packet == packetFrame && r.aac != nil:
 		f.PTS = r.stamp(msg)
