@@ -23,7 +23,8 @@ type Reader struct {
 	rest         []byte // the start of a packet
 	noise        int
 	unmapped     int
-	mapPID       uint16
+	lists, maps  sections
+	program      program
 	video, audio assembly
 	// alone says that only audio has come since the run that began at aloneSince.
 	alone      bool
@@ -32,16 +33,34 @@ type Reader struct {
 
 // An assembly collects one track's current frame.
 type assembly struct {
-	codec   Codec
-	pid     uint16
-	counter byte
-	// opening is the payload of the last packet that began a PES packet.
-	opening []byte
-	frame   Frame
+	continuity
+	codec Codec
+	pid   uint16
+	// header is the start of a PES header that goes on in the next packet.
+	header []byte
+	frame  Frame
 	// missing is what the PES packet still owes, or negative if it gave no length.
 	missing int
 	// filling is false from a loss until the next frame starts.
 	filling bool
+}
+
+// continuity follows the packets of one PID.
+type continuity struct {
+	counter byte
+	last    []byte
+}
+
+// next reports whether a packet adds nothing, and whether others were lost before it.
+// An equal counter alone shows no repeat: 15 packets may be lost, or a new segment may count from 0.
+func (c *continuity) next(p packet) (repeat, lost bool) {
+	payload, counter := p.payload(), p[3]&15
+	if len(payload) == 0 || counter == c.counter && bytes.Equal(payload, c.last) {
+		return true, false
+	}
+	lost = counter != (c.counter+1)&15 && !p.flagged(flagDiscontinuity)
+	c.counter, c.last = counter, append(c.last[:0], payload...)
+	return false, lost
 }
 
 // Write implements io.Writer.
@@ -81,7 +100,7 @@ func (r *Reader) Flush() error {
 	if r.rest = r.rest[:0]; r.unmapped+r.noise > 0 && r.video.codec == 0 && r.audio.codec == 0 {
 		return errors.New("the stream is not MPEG-TS with a program map")
 	}
-	r.video.opening, r.audio.opening = nil, nil
+	r.video.last, r.audio.last = nil, nil
 	return errors.Join(r.deliver(&r.video), r.deliver(&r.audio))
 }
 
@@ -97,46 +116,19 @@ func (r *Reader) packet(p packet) error {
 	}
 	switch pid := p.pid(); {
 	case pid == patPID:
-		if s := (scanner{}); p.starts() && s.readPrograms(p.payload()) == nil {
-			r.mapPID = s.mapPID
-		}
+		return r.lists.add(p, r.programList)
+	case pid == r.program.mapPID:
+		return r.maps.add(p, r.programMap)
 	case pid == r.video.pid:
 		r.alone = false
 		return r.assemble(&r.video, p)
 	case pid == r.audio.pid:
 		return r.assemble(&r.audio, p)
-	case pid == r.mapPID && p.starts():
-		return r.programMap(p.payload())
 	case r.audio.codec != 0 && r.video.codec == 0 && p.starts() && bytes.HasPrefix(p.payload(), []byte{0, 0, 1, 0xe0}):
 		// Or the broadcast would go out as audio alone, without a word.
 		return errors.New("the video is of a codec that MPEG-TS has no name for, such as VP9; send H.264 or HEVC")
 	}
 	return nil
-}
-
-func (r *Reader) programMap(payload []byte) error {
-	body, damage := section(payload, tableProgramMap)
-	if damage != nil {
-		return nil //nolint:nilerr // The table is repeated several times a second.
-	}
-	s := scanner{mapPID: r.mapPID}
-	if err := s.readProgramMap(payload); err != nil {
-		return err
-	}
-	for _, private := range privateCodecs {
-		if bytes.Contains(body, []byte(private.descriptor)) {
-			return fmt.Errorf("%s is not supported; send H.264 or HEVC, and AAC", private.name)
-		}
-	}
-	if s.Video.Codec == 0 && s.Audio.Codec == 0 {
-		return errors.New("the MPEG-TS has no H.264, HEVC or AAC track")
-	}
-	return errors.Join(r.assign(&r.video, &s.Video), r.assign(&r.audio, &s.Audio))
-}
-
-// privateCodecs share the stream type of plain data, and are known by a registration descriptor.
-var privateCodecs = []struct{ descriptor, name string }{
-	{"\x05\x04Opus", "Opus"}, {"\x05\x04AV01", "AV1"}, {"\x05\x04AC-3", "AC-3"}, {"\x05\x04EAC3", "E-AC-3"}, {"\x05\x04BSSD", "PCM"},
 }
 
 func (r *Reader) assign(a *assembly, t *Track) error {
@@ -149,23 +141,25 @@ func (r *Reader) assign(a *assembly, t *Track) error {
 }
 
 func (r *Reader) assemble(a *assembly, p packet) error {
-	payload, counter := p.payload(), p[3]&15
-	switch {
-	case p[3]&0xc0 != 0:
+	if p[3]&0xc0 != 0 {
 		return errors.New("the stream is scrambled")
-	case len(payload) == 0, counter == a.counter && (!p.starts() || bytes.Equal(payload, a.opening)):
-		return nil // A packet may come twice. A frame's first may also have the counter of a new segment.
-	case p.starts():
-		a.opening = append(a.opening[:0], payload...)
+	}
+	repeat, lost := a.next(p)
+	if repeat {
+		return nil
+	}
+	if lost || p.starts() && len(a.header) > 0 {
+		// The part before the loss is kept: a decoder conceals the rest, and the frame still counts.
+		a.filling, a.header = false, nil
+	}
+	payload := p.payload()
+	if p.starts() || len(a.header) > 0 {
 		var err error
 		if payload, err = r.begin(a, payload); err != nil {
 			return err
 		}
-	case counter != (a.counter+1)&15:
-		// The part before the loss is kept: a decoder conceals the rest, and the frame still counts.
-		a.filling = false
 	}
-	if a.counter = counter; !a.filling {
+	if !a.filling || len(payload) == 0 {
 		return nil
 	}
 	if a.frame.Data = append(a.frame.Data, payload...); len(a.frame.Data) > MaxFrameBytes {
@@ -173,14 +167,23 @@ func (r *Reader) assemble(a *assembly, p packet) error {
 	}
 	// A video frame may go on in a PES packet without a timestamp, so only the next one shows its end.
 	if a.missing -= len(payload); a.missing == 0 && a.codec == AAC {
-		return r.deliver(a)
+		err := r.deliver(a)
+		a.filling, a.frame.Untimed = true, true
+		return err
 	}
 	return nil
 }
 
 // begin reads a PES header, and returns what follows it.
 func (r *Reader) begin(a *assembly, pes []byte) ([]byte, error) {
-	if len(pes) < 9 || !bytes.HasPrefix(pes, startCode[1:]) || len(pes) < pesHeaderBytes(pes) {
+	if len(a.header) > 0 {
+		pes, a.header = append(a.header, pes...), nil
+	}
+	if len(pes) < 9 || len(pes) < pesHeaderBytes(pes) {
+		a.header = bytes.Clone(pes)
+		return nil, nil
+	}
+	if !bytes.HasPrefix(pes, startCode[1:]) {
 		a.filling = false
 		return nil, nil
 	}
@@ -189,7 +192,7 @@ func (r *Reader) begin(a *assembly, pes []byte) ([]byte, error) {
 		if err := r.deliver(a); err != nil {
 			return nil, err
 		}
-		a.frame.PTS, a.frame.DTS, a.filling = readTime(stamps), readTime(stamps), true
+		a.frame.PTS, a.frame.DTS, a.frame.Untimed, a.filling = readTime(stamps), readTime(stamps), false, true
 		if pes[7]&0x40 != 0 && len(stamps) >= 10 {
 			a.frame.DTS = readTime(stamps[5:])
 		}

@@ -34,12 +34,18 @@ func section(payload []byte, table byte) ([]byte, error) {
 
 func (s *scanner) readPrograms(payload []byte) error {
 	body, err := section(payload, tablePrograms)
-	for ; len(body) >= 4 && s.mapPID == 0; body = body[4:] {
-		if number := binary.BigEndian.Uint16(body); number != 0 {
-			s.mapPID = low13(body[2:])
+	_, s.mapPID = firstProgram(body)
+	return err
+}
+
+// firstProgram returns zeros for a list that has none.
+func firstProgram(list []byte) (number, mapPID uint16) {
+	for ; len(list) >= 4; list = list[4:] {
+		if number, mapPID = binary.BigEndian.Uint16(list), low13(list[2:]); number != 0 && mapPID != 0 {
+			return number, mapPID
 		}
 	}
-	return err
+	return 0, 0
 }
 
 func (s *scanner) readProgramMap(payload []byte) error {
@@ -47,6 +53,10 @@ func (s *scanner) readProgramMap(payload []byte) error {
 	if err != nil {
 		return err
 	}
+	return s.readStreams(body)
+}
+
+func (s *scanner) readStreams(body []byte) error {
 	if len(body) < 4 || len(body) < 4+low12(body[2:]) {
 		return errors.New("the program map is cut short")
 	}

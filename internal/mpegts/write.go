@@ -17,6 +17,8 @@ type Frame struct {
 	PTS, DTS Time
 	Key      bool
 	Data     []byte
+	// Untimed marks audio from a Reader that came without a timestamp. It goes on where the audio before it ended.
+	Untimed bool
 }
 
 // Write makes a segment of one program. Either track may be empty, and each is in decoding order.

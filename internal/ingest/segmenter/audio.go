@@ -2,6 +2,7 @@ package segmenter
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/mpegts"
@@ -35,10 +36,19 @@ type audioTrack struct {
 	strays []audioFrame
 	// rest is the start of a frame that goes on in the next PES packet.
 	rest []byte
+	// due is when the next frame starts by the sender's clock, for a run without a timestamp.
+	due ticks
+	// unplaced counts the frames in a row that do not say which speaker each channel is for.
+	unplaced int
 }
+
+var errLayout = errors.New("players cannot tell this AAC's channel layout; send mono, stereo, or 5.1 with back speakers (for ffmpeg, -ac 2 or -ac 6)")
 
 // readADTS returns the frame at the start of data and its size, which is 0 if there is none.
 func readADTS(data []byte) (f audioFrame, size int) {
+	if len(data) < adtsHeaderBytes {
+		return f, 0
+	}
 	rate := sampleRates[data[2]>>2&15]
 	size = int(data[3]&3)<<11 | int(data[4])<<3 | int(data[5]>>5)
 	if data[0] != 0xff || data[1]&0xf6 != 0xf0 || rate == 0 || size <= adtsHeaderBytes {
@@ -49,31 +59,60 @@ func readADTS(data []byte) (f audioFrame, size int) {
 	return f, size
 }
 
+// framed reports whether data starts with a whole frame that ends with it, or where another starts.
+func framed(data []byte) bool {
+	_, size := readADTS(data)
+	if size == 0 || size >= len(data) {
+		return size == len(data)
+	}
+	_, next := readADTS(data[size:])
+	return next > 0
+}
+
+// placed reports whether a frame gives its channel layout, as a number or in its first element (ISO/IEC 13818-7).
+// Encoders give any other layout only once, which a viewer who joins later never sees.
+func placed(frame []byte) bool {
+	const layoutElement = 5
+	first := adtsHeaderBytes
+	if frame[1]&1 == 0 {
+		first += 2 * int(frame[6]&3+1) // The positions of its blocks, and a checksum.
+	}
+	return frame[2]&1 != 0 || frame[3]>>6 != 0 || first < len(frame) && frame[first]>>5 == layoutElement
+}
+
 func (s *Segmenter) addAudio(run mpegts.Frame) error {
 	a := &s.audio
-	// The timestamp belongs to the first frame that starts in this run.
-	carried := len(a.rest) > 0 && runLength(run.Data) == 0
-	if !carried {
-		a.rest = nil
-	}
 	data := slices.Concat(a.rest, run.Data)
-	a.rest = nil
-	for at := s.now().near(run.PTS); len(data) >= adtsHeaderBytes; carried = false {
+	carried := len(a.rest) > 0 && (run.Untimed || framed(data) || runLength(run.Data) == 0)
+	if !carried {
+		data = data[len(a.rest):]
+	}
+	if !run.Untimed {
+		// The timestamp belongs to the first frame that starts in this run.
+		a.due = s.now().near(run.PTS)
+		if f, _ := readADTS(data); carried {
+			a.due -= f.duration
+		}
+	}
+	for searching := false; len(data) >= adtsHeaderBytes; {
 		f, size := readADTS(data)
-		if size == 0 {
-			return nil // Damaged: the next run starts afresh.
+		// After a loss the run may start inside a frame, where one header may be chance.
+		if searching = size == 0 || searching && !framed(data); searching {
+			data = data[1:]
+			continue
 		}
 		if size > len(data) {
 			break
 		}
-		if carried {
-			at -= f.duration
+		if a.unplaced++; placed(data[:size]) {
+			a.unplaced = 0
+		} else if a.unplaced > 2 { // Fewer may be damage.
+			return errLayout
 		}
-		f.pts, f.data, data = at, data[:size], data[size:]
+		f.pts, f.data, data, a.due = a.due, data[:size], data[size:], a.due+f.duration
 		if err := s.placeAudio(f); err != nil {
 			return err
 		}
-		at += f.duration
 	}
 	a.rest = bytes.Clone(data)
 	return nil

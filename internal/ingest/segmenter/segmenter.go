@@ -87,6 +87,9 @@ func (u *Upload) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	frame.Data = bytes.Clone(frame.Data)
 	u.frames = append(u.frames, uploaded{codec, frame})
 	if codec == mpegts.AAC {
+		if frame.Untimed && u.audio != nil {
+			frame.PTS = *u.audio
+		}
 		u.audio = new(frame.PTS.Add(int64(runLength(frame.Data))))
 	} else if u.video == nil || frame.PTS.Sub(*u.video) > 0 {
 		u.video = &frame.PTS
