@@ -54,7 +54,9 @@ type Dispatcher struct {
 	watchedAt  time.Time
 	sweptAt    time.Time
 	shedAt     time.Time
-	clearAt    time.Time // when no job was last waiting for room
+	clearAt    time.Time // when the jobs that wait for room were last none, or getting fewer
+	// peakBacklog is the most that have waited since then.
+	peakBacklog int
 
 	workers  map[proof.Key]*Worker
 	linked   []*Worker

@@ -2,6 +2,7 @@ package dispatch
 
 import (
 	"slices"
+	"sort"
 	"time"
 )
 
@@ -37,8 +38,10 @@ func (d *Dispatcher) saturated() bool { return len(d.ready) == 0 && len(d.linked
 
 // noteBacklog follows each tick's pump. Jobs that wait though workers have room lack something else.
 func (d *Dispatcher) noteBacklog() {
-	if !d.saturated() || len(d.waiting[queueLower])+len(d.waiting[queueTop]) == 0 {
-		d.clearAt = d.now
+	backlog := len(d.waiting[queueLower]) + len(d.waiting[queueTop])
+	// One that is shrinking was left by an outage, and will clear with nothing dropped.
+	if d.peakBacklog = max(d.peakBacklog, backlog); !d.saturated() || backlog <= d.peakBacklog*3/4 {
+		d.clearAt, d.peakBacklog = d.now, backlog
 	}
 }
 
@@ -53,7 +56,9 @@ func (d *Dispatcher) enqueue(j *job) {
 		q = queueTop
 	}
 	j.queued = true
-	d.waiting[q] = append(d.waiting[q], j)
+	// Oldest first, or a resent segment or a declined job would wait behind those with time to spare.
+	i := sort.Search(len(d.waiting[q]), func(i int) bool { return d.waiting[q][i].seg.Ingested.After(j.seg.Ingested) })
+	d.waiting[q] = slices.Insert(d.waiting[q], i, j)
 }
 
 // pump gives room to the jobs that wait for it, in the queues before the one given.
@@ -92,11 +97,12 @@ func (d *Dispatcher) expired(j *job) bool {
 	}
 	// Starting it now would only waste a slot: the segment will have been listed without it.
 	late := age+d.speeds.typical(j)*5/4 > deadline(j)
-	shed := j.top && d.now.Sub(j.seg.submitted) > topWait && d.backlogged(d.now, shedAfter)
+	shedding := d.backlogged(d.now, shedAfter)
+	shed := shedding && j.top && d.now.Sub(j.seg.submitted) > topWait
 	if len(j.runs) == 0 && (late || shed) {
 		j.hopeless = true
 		d.Counts.Shed++
-		if d.saturated() {
+		if shedding && d.saturated() {
 			d.shedAt = d.now
 		}
 	}

@@ -251,6 +251,15 @@ func TestBurstBeyondTheFleetLosesNothing(t *testing.T) {
 	requireComplete(t, all)
 }
 
+func TestBacklogOfAnOutageClearsWithNothingDropped(t *testing.T) {
+	w := warm(t, 20)
+	var all []*outcome
+	for channel := range 190 { // 2.5 s of these channels' segments
+		all = append(all, w.submit(channel%150, 0))
+	}
+	requireComplete(t, append(all, w.load(150, 10*time.Second)...))
+}
+
 func TestSourceThatFailsEverywhereCostsFewAttemptsAndNoBlame(t *testing.T) {
 	w := warm(t, 20)
 	for _, f := range w.fleet {
