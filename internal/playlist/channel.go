@@ -24,6 +24,7 @@ const (
 
 type nonce [16]byte
 
+// Of a channel's slices only pending is changed in place. Freeze relies on that.
 type channel struct {
 	name      string
 	nonces    []nonce // of the last broadcasts, newest last
@@ -67,7 +68,7 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		return Result{Broadcast: ch.broadcast}
 	}
 	if len(ch.nonces) == rememberedNonces {
-		ch.nonces = slices.Delete(ch.nonces, 0, 1)
+		ch.nonces = ch.nonces[1:]
 	}
 	ch.nonces = append(ch.nonces, cmd.Nonce)
 	for i := range ch.pending {
@@ -133,6 +134,9 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 	default:
 		ch.lifetime = min(cmd.Until-now, maxLifetime)
 		s.entry.Listing, s.entry.Until, s.decided = cmd.Listing, now+ch.lifetime, true
+		if kept := ch.shown.kept; len(kept) > 0 {
+			s.entry.share(&kept[len(kept)-1].Listing)
+		}
 	}
 	entry := s.entry
 	return Result{Entry: &entry}

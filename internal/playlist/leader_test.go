@@ -1,6 +1,9 @@
 package playlist
 
 import (
+	"bytes"
+	"io"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/proof"
@@ -52,6 +55,14 @@ func (l *leader) elect(outageMs int64, lost uint64) Outcome {
 	}
 	return l.commit(&b)
 }
+
+func written(encode func(io.Writer) error) []byte {
+	var b bytes.Buffer
+	_ = encode(&b) // A buffer takes everything.
+	return b.Bytes()
+}
+
+func (m *Machine) Snapshot() []byte { return written(m.Freeze()) }
 
 // restart swaps the machine for one made from its snapshot.
 func (l *leader) restart(t require.TestingT) {

@@ -166,6 +166,14 @@ func BenchmarkTickWithNothingDue(b *testing.B) {
 	}
 }
 
+// BenchmarkFreeze is how long a snapshot holds up its group.
+func BenchmarkFreeze(b *testing.B) {
+	m := steady(1500).machine
+	for b.Loop() {
+		m.Freeze()
+	}
+}
+
 func BenchmarkSnapshot(b *testing.B) {
 	m := steady(1500).machine
 	size := 0

@@ -43,6 +43,10 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 			m.start(t, m.channels[len(m.channels)-1], "first")
 		}
 		for range rapid.IntRange(20, 200).Draw(t, "steps") {
+			if rapid.IntRange(0, 19).Draw(t, "freeze") == 0 {
+				then, frozen := m.machine.Snapshot(), m.machine.Freeze()
+				t.Cleanup(func() { require.Equal(t, then, written(frozen), "later commands leave a frozen state alone") })
+			}
 			h := rapid.SampledFrom(m.channels).Draw(t, "channel")
 			switch n := rapid.IntRange(0, 29).Draw(t, "step"); {
 			case n < 16:

@@ -1,25 +1,37 @@
 package playlist
 
 import (
+	"cmp"
 	"fmt"
-	"maps"
+	"io"
 	"slices"
 
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// Snapshot encodes the whole state. Equal states give equal bytes.
-func (m *Machine) Snapshot() []byte {
-	const bytesPerChannel, bytesPerEntry = 400, 450
-	size := len(m.channels) * bytesPerChannel
-	for _, ch := range m.agenda {
-		size += len(ch.shown.kept) * bytesPerEntry
+// Freeze returns a function that writes the state as it is now, and may run beside later calls.
+// Equal states give equal bytes. It is quick, because entries never change and need no copy.
+func (m *Machine) Freeze() func(io.Writer) error {
+	buf := canon.Append([]byte{formatVersion}, &header{m.now, m.epoch, m.epochBegan, uint32(len(m.channels))})
+	channels := make([]channel, 0, len(m.channels))
+	for _, ch := range m.channels {
+		frozen := *ch
+		frozen.pending = slices.Clone(ch.pending)
+		channels = append(channels, frozen)
 	}
-	return canon.Append(append(make([]byte, 0, size), formatVersion), (*state)(m))
+	return func(w io.Writer) error {
+		slices.SortFunc(channels, func(a, b channel) int { return cmp.Compare(a.name, b.name) })
+		_, err := w.Write(buf)
+		for i := 0; err == nil && i < len(channels); i++ {
+			buf = canon.Append(buf[:0], &channels[i])
+			_, err = w.Write(buf)
+		}
+		return err
+	}
 }
 
-// Restore replaces the state with a Snapshot. On an error it changes nothing.
+// Restore replaces the state with what Freeze wrote. On an error it changes nothing.
 func (m *Machine) Restore(snapshot []byte) error {
 	if len(snapshot) == 0 || snapshot[0] != formatVersion {
 		return fmt.Errorf("the playlist snapshot is not of version %d; run the build that wrote it", formatVersion)
@@ -35,22 +47,29 @@ func (m *Machine) Restore(snapshot []byte) error {
 	return nil
 }
 
-// state is a Machine as it is stored.
+// A header is followed by its channels, in order of name.
+type header struct {
+	now        Time
+	epoch      uint64
+	epochBegan Time
+	channels   uint32
+}
+
+func (h *header) Fields(c *canon.Codec) {
+	canon.U64(c, &h.now)
+	canon.U64(c, &h.epoch)
+	canon.U64(c, &h.epochBegan)
+	canon.U32(c, &h.channels)
+}
+
+// state is a Machine that is being decoded.
 type state Machine
 
 func (s *state) Fields(c *canon.Codec) {
-	canon.U64(c, &s.now)
-	canon.U64(c, &s.epoch)
-	canon.U64(c, &s.epochBegan)
-	count := uint32(len(s.channels))
-	canon.U32(c, &count)
-	if !c.Decoding() {
-		for _, name := range slices.Sorted(maps.Keys(s.channels)) {
-			s.channels[name].Fields(c)
-		}
-		return
-	}
-	for last := ""; count > 0; count-- {
+	var h header
+	h.Fields(c)
+	s.now, s.epoch, s.epochBegan = h.now, h.epoch, h.epochBegan
+	for last := ""; h.channels > 0; h.channels-- {
 		ch := &channel{shown: new(View)}
 		ch.Fields(c)
 		if c.Require(ch.name > last); ch.name <= last {

@@ -59,13 +59,14 @@ func (a *applier) run() {
 
 func (a *applier) snapshot(s *core.Snapshot) {
 	n := a.node
-	s.Data = a.machine.Snapshot()
-	snapshotBytes.WithLabelValues(a.label()).Set(float64(len(s.Data)))
+	encode := a.machine.Freeze()
 	n.saving.Go(func() {
-		if err := n.disk.SaveSnapshot(a.group, s); err != nil {
+		var err error
+		if s.Filed, err = n.disk.SaveSnapshot(a.group, s, encode); err != nil {
 			n.fail(err)
 			return
 		}
+		snapshotBytes.WithLabelValues(a.label()).Set(float64(s.Filed))
 		n.event(func(c *core.Core) { c.Snapshotted(a.group, s) })
 	})
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -42,7 +43,13 @@ func (d *diary) Apply(cmd []byte) any {
 	return string(cmd)
 }
 
-func (d *diary) Snapshot() []byte { return []byte(strings.Join(d.read(), "\n")) }
+func (d *diary) Freeze() func(io.Writer) error {
+	lines := d.read()
+	return func(w io.Writer) error {
+		_, err := io.WriteString(w, strings.Join(lines, "\n"))
+		return err
+	}
+}
 
 func (d *diary) Restore(data []byte) error {
 	d.mu.Lock()

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -213,6 +214,12 @@ func (l *links) sendSnapshot(ctx context.Context, address string, p *core.Packet
 	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
+	if err := l.node.disk.Fill(p.Snapshot()); errors.Is(err, os.ErrNotExist) {
+		return // Raft will send its successor.
+	} else if err != nil {
+		l.node.fail(err)
+		return
+	}
 	if conn.Peer().Name == p.To && conn.Send(kindSnapshot, p) == nil {
 		_, _ = conn.Next() // The receiver closes the link when it has the snapshot.
 	}

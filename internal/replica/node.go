@@ -8,11 +8,13 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/replica/core"
@@ -25,6 +27,7 @@ const (
 	// handoverTimeout is how long a node that is stopping waits for others to take its groups.
 	handoverTimeout = 300 * time.Millisecond
 	contactInterval = 100 * time.Millisecond
+	backupAttempts  = 5
 	reportInterval  = 5 * time.Second
 )
 
@@ -245,11 +248,22 @@ func (n *Node) Status(g GroupID) Status { return *n.appliers[g].status.Load() }
 // Backup returns a file's worth of all that this node knows to be committed, for Restore.
 func (n *Node) Backup() ([]byte, error) {
 	backup := disk.Backup{Network: n.cfg.Network.Key}
-	n.mu.Lock()
-	backup.Groups = n.core.Backup()
-	n.mu.Unlock()
-	if slices.ContainsFunc(backup.Groups, func(s core.Saved) bool { return s.Snapshot.Index == 0 }) {
-		return nil, fmt.Errorf("ledger node %s has not copied the ledger yet; back up another node", n.name)
+	for attempt := 1; ; attempt++ {
+		n.mu.Lock()
+		backup.Groups = n.core.Backup()
+		n.mu.Unlock()
+		if slices.ContainsFunc(backup.Groups, func(s core.Saved) bool { return s.Snapshot.Index == 0 }) {
+			return nil, fmt.Errorf("ledger node %s has not copied the ledger yet; back up another node", n.name)
+		}
+		// All at once, so that every file is open before its group can take another snapshot.
+		var reads errgroup.Group
+		for g := range backup.Groups {
+			reads.Go(func() error { return n.disk.Fill(GroupID(g), &backup.Groups[g].Snapshot) })
+		}
+		if err := reads.Wait(); err == nil {
+			return backup.Encode(), nil
+		} else if !errors.Is(err, os.ErrNotExist) || attempt == backupAttempts {
+			return nil, err
+		}
 	}
-	return backup.Encode(), nil
 }

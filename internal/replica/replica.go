@@ -6,6 +6,7 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"io"
 	"net"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -17,8 +18,6 @@ import (
 type (
 	// A GroupID names a Raft group. Group 0 is money; 1..N are the playlist groups.
 	GroupID = core.GroupID
-	// A Machine is a deterministic state machine. Each group's runs on a goroutine of its own.
-	Machine = core.Machine
 	// A Member is one ledger node. Name is the name in its certificate.
 	Member = core.Member
 	// Status is what a node knows of one group.
@@ -26,6 +25,14 @@ type (
 	// NotLeaderError says that nothing was proposed, and comes as a pointer. After any other error the outcome is unknown.
 	NotLeaderError = core.NotLeaderError
 )
+
+// A Machine is a deterministic state machine. Each group's runs on a goroutine of its own.
+type Machine interface {
+	core.Machine
+	// Freeze holds up the group's commands, so it should be quick. What it returns runs on
+	// another goroutine, beside later commands, and writes the state as it was, for Restore.
+	Freeze() func(io.Writer) error
+}
 
 // MaxCommandBytes is the size of the largest command.
 const MaxCommandBytes = core.MaxCommandBytes

@@ -20,8 +20,10 @@ const (
 type inbox struct {
 	mu       sync.Mutex
 	requests []core.Request
-	closed   bool
-	wake     chan struct{}
+	// gatherers run just before the next batch is taken.
+	gatherers []func()
+	closed    bool
+	wake      chan struct{}
 }
 
 // Propose commits a command on the group's leader. It never blocks, and cmd must not change afterwards.
@@ -38,6 +40,26 @@ func (n *Node) Propose(g GroupID, cmd []byte, done func(result any, err error)) 
 // before the call, by any node. It works on the leader only, and is otherwise like Propose.
 func (n *Node) Barrier(g GroupID, done func(err error)) {
 	n.inbox.add(core.Request{Group: g, Barrier: true, Done: func(_ any, err error) { done(err) }})
+}
+
+// BeforeBatch calls gather once, just in time for its proposals to join the next batch. A caller that
+// merges its own commands then needs no timer, whose wait would add to the node's. It must not block,
+// and a caller may have only one waiting.
+func (n *Node) BeforeBatch(gather func()) {
+	n.inbox.mu.Lock()
+	n.inbox.gatherers = append(n.inbox.gatherers, gather)
+	n.inbox.mu.Unlock()
+	signal(n.inbox.wake)
+}
+
+func (b *inbox) gather() {
+	b.mu.Lock()
+	gatherers := b.gatherers
+	b.gatherers = nil
+	b.mu.Unlock()
+	for _, gather := range gatherers {
+		gather()
+	}
 }
 
 func (b *inbox) add(r core.Request) {
@@ -81,7 +103,10 @@ func (n *Node) pace(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		batch = n.inbox.swap(batch[:0])
+		n.inbox.gather()
+		if batch = n.inbox.swap(batch[:0]); len(batch) == 0 {
+			continue
+		}
 		batchRequests.Observe(float64(len(batch)))
 		if !n.event(func(c *core.Core) { c.Submit(batch) }) {
 			refuse(batch)

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
@@ -58,9 +59,9 @@ type hostRun struct {
 // nothing stands where the money group would be.
 type nothing struct{}
 
-func (nothing) Apply([]byte) any     { return nil }
-func (nothing) Snapshot() []byte     { return nil }
-func (nothing) Restore([]byte) error { return nil }
+func (nothing) Apply([]byte) any              { return nil }
+func (nothing) Freeze() func(io.Writer) error { return func(io.Writer) error { return nil } }
+func (nothing) Restore([]byte) error          { return nil }
 
 func newCluster(t testing.TB, nodes, groups int) *cluster {
 	c := &cluster{t: t, signer: proof.NewSigner(), raft: map[*wire.Conn][2]string{}}

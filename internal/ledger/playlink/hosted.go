@@ -2,6 +2,7 @@ package playlink
 
 import (
 	"fmt"
+	"io"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -67,8 +68,8 @@ func (g *hosted) Apply(entry []byte) any {
 	return &outcome
 }
 
-// Snapshot implements replica.Machine. It takes no lock: it only reads, on the one goroutine that writes.
-func (g *hosted) Snapshot() []byte { return g.machine.Snapshot() }
+// Freeze implements replica.Machine. It takes no lock: it only reads, on the one goroutine that writes.
+func (g *hosted) Freeze() func(io.Writer) error { return g.machine.Freeze() }
 
 // Restore implements replica.Machine.
 func (g *hosted) Restore(snapshot []byte) error {

@@ -1,7 +1,6 @@
 package playlink
 
 import (
-	"context"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -14,9 +13,7 @@ import (
 )
 
 const (
-	// entrySpacing is the least time between a group's log entries. Commands that come meanwhile share one.
-	entrySpacing = 4 * time.Millisecond
-	// tickInterval is the most. It is how late a gap can be declared.
+	// tickInterval is the most time between a group's log entries. It is how late a gap can be declared.
 	tickInterval = 100 * time.Millisecond
 	// stallLimit is the longest step of a group's clock. A leader that was stopped for longer begins a new epoch.
 	stallLimit = time.Second
@@ -29,17 +26,19 @@ const (
 type proposer struct {
 	server *Server
 	id     replica.GroupID
-	wake   chan struct{}
 	claims *claims
 
 	mu       sync.Mutex
 	commands []playlist.Command
 	callers  []caller
+	// due says that the node will call flush. flushed is when it last did.
+	due     bool
+	flushed time.Duration
 
 	inFlight atomic.Int32
 	// broken is the last epoch of which a batch may have been lost.
 	broken atomic.Uint64
-	epoch  epoch // run's alone
+	epoch  epoch // flush's alone
 }
 
 type epoch struct {
@@ -49,7 +48,7 @@ type epoch struct {
 }
 
 func newProposer(s *Server, id replica.GroupID) *proposer {
-	return &proposer{server: s, id: id, wake: make(chan struct{}, 1), claims: newClaims()}
+	return &proposer{server: s, id: id, claims: newClaims()}
 }
 
 func (p *proposer) submit(c caller, cmd *playlist.Command) {
@@ -60,25 +59,23 @@ func (p *proposer) submit(c caller, cmd *playlist.Command) {
 		return
 	}
 	p.commands, p.callers = append(p.commands, *cmd), append(p.callers, c)
-	select {
-	case p.wake <- struct{}{}:
-	default:
+	p.schedule()
+}
+
+// poll keeps the clock of an idle group going, and ends claims.
+func (p *proposer) poll(leading bool) {
+	retry(p.claims.lapse(time.Now()))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if leading && p.server.now()-p.flushed > tickInterval-pollInterval/2 {
+		p.schedule()
 	}
 }
 
-func (p *proposer) run(ctx context.Context) {
-	tick := time.NewTimer(tickInterval)
-	defer tick.Stop()
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-p.wake:
-		case <-tick.C:
-		}
-		p.flush()
-		tick.Reset(tickInterval)
-		time.Sleep(entrySpacing)
+func (p *proposer) schedule() {
+	if !p.due {
+		p.due = true
+		p.server.node.BeforeBatch(p.flush)
 	}
 }
 
@@ -87,10 +84,7 @@ func (p *proposer) flush() {
 	p.mu.Lock()
 	commands, callers := p.commands, p.callers
 	p.commands, p.callers = make([]playlist.Command, 0, len(commands)), make([]caller, 0, len(callers))
-	select {
-	case <-p.wake:
-	default:
-	}
+	p.due, p.flushed = false, p.server.now()
 	p.mu.Unlock()
 
 	term := leadingTerm(p.server.node.Status(p.id))

@@ -25,6 +25,7 @@ const (
 // A Node is what the server uses of a replica.Node.
 type Node interface {
 	Propose(g replica.GroupID, cmd []byte, done func(result any, err error))
+	BeforeBatch(gather func())
 	Barrier(g replica.GroupID, done func(err error))
 	Status(g replica.GroupID) replica.Status
 }
@@ -68,11 +69,6 @@ func (s *Server) Protocol() wire.Protocol {
 
 // Run proposes for the groups that the node leads, and sends beats, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
-	var proposers sync.WaitGroup
-	defer proposers.Wait()
-	for _, g := range s.groups {
-		proposers.Go(func() { g.proposer.run(ctx) })
-	}
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
 	var last beat
@@ -82,10 +78,10 @@ func (s *Server) Run(ctx context.Context) error {
 			return nil
 		case <-poll.C:
 		}
-		for _, g := range s.groups {
-			retry(g.proposer.claims.lapse(time.Now()))
-		}
 		b := s.beat()
+		for i, g := range s.groups {
+			g.proposer.poll(b.Groups[i].Term != 0)
+		}
 		sameTerms := slices.EqualFunc(b.Groups, last.Groups, func(a, b standing) bool { return a.Term == b.Term })
 		if !sameTerms || b.Sent-last.Sent > beatInterval-pollInterval/2 {
 			last = b

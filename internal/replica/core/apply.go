@@ -12,9 +12,7 @@ import (
 type Machine interface {
 	// Apply runs a committed command. It may keep cmd, but must not change it.
 	Apply(cmd []byte) any
-	// Snapshot encodes the whole state.
-	Snapshot() []byte
-	// Restore replaces the whole state with what Snapshot returned, which it must not change.
+	// Restore replaces the whole state with a snapshot's data, which it must not change.
 	Restore(snapshot []byte) error
 }
 
@@ -33,7 +31,7 @@ type Task struct {
 	Group GroupID
 	// Run changes the machine and answers requests. After an error the node must stop.
 	Run func(Machine) error
-	// Snapshot asks the driver to fill in Data from the machine, save it, and call Snapshotted.
+	// Snapshot asks the driver to save the machine's state, fill in Data or Filed, and call Snapshotted.
 	Snapshot *Snapshot
 	// Status holds from here on.
 	Status *Status
@@ -105,7 +103,7 @@ func (g *group) restore(s Snapshot) {
 // snapshotEvery grows with the state, so that snapshots never cost more to write than the log does.
 // Each node staggers it differently, or all would slow their disks at the same moment.
 func (g *group) snapshotEvery() int {
-	least := max(g.core.snapshotBytes, len(g.log.snapshot.Data))
+	least := max(g.core.snapshotBytes, g.log.snapshot.size())
 	return least + int(g.stagger*float64(least))
 }
 
@@ -121,7 +119,7 @@ func (c *Core) Snapshotted(id GroupID, s *Snapshot) {
 	g := c.groups[id]
 	g.snapshotting = false
 	if s.Index > g.log.snapshot.Index {
-		g.log.compact(*s)
+		g.log.compact(*s, max(c.snapshotBytes, s.size()/4))
 		g.write(Change{Compact: s})
 	}
 	c.settle()

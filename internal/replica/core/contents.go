@@ -45,7 +45,12 @@ type Snapshot struct {
 	Index, Term uint64
 	Roster      Roster
 	Data        []byte
+	// Filed, if not zero, is the size of data that only the disk has. The driver reads it
+	// into Data before it sends the snapshot or backs it up.
+	Filed int
 }
+
+func (s *Snapshot) size() int { return max(len(s.Data), s.Filed) }
 
 // Fields implements canon.Value.
 func (s *Snapshot) Fields(c *canon.Codec) {

@@ -52,10 +52,17 @@ func (l *memoryLog) install(s Snapshot) {
 	*l = memoryLog{snapshot: s, base: EntryID{s.Term, s.Index}}
 }
 
-// compact keeps the entries since the snapshot before s, so that a follower a little behind needs no snapshot.
-func (l *memoryLog) compact(s Snapshot) {
-	kept := slices.Clone(l.between(l.snapshot.Index, l.last().Index))
-	l.base, l.entries, l.snapshot = EntryID{l.snapshot.Term, l.snapshot.Index}, kept, s
+// compact keeps up to tailBytes of the entries that s covers, so that a follower a little behind needs no snapshot.
+func (l *memoryLog) compact(s Snapshot, tailBytes int) {
+	covered := l.between(l.base.Index, s.Index)
+	for _, e := range slices.Backward(covered) {
+		if tailBytes -= len(e.Data) + entryOverheadBytes; tailBytes < 0 {
+			l.entries = slices.Clone(l.between(e.GetIndex(), l.last().Index))
+			l.base = EntryID{e.GetTerm(), e.GetIndex()}
+			break
+		}
+	}
+	l.snapshot = s
 }
 
 // storage shows a group to Raft.

@@ -23,6 +23,9 @@ type Packet struct {
 // HasSnapshot reports whether the packet carries a snapshot, and so nothing else.
 func (p *Packet) HasSnapshot() bool { return len(p.Messages) > 0 && p.Messages[0].snapshot != nil }
 
+// Snapshot returns the packet's own copy of the snapshot that it has.
+func (p *Packet) Snapshot() (GroupID, *Snapshot) { return p.Messages[0].Group, p.Messages[0].snapshot }
+
 // Fields implements canon.Value.
 func (p *Packet) Fields(c *canon.Codec) {
 	p.Known.Fields(c)

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -58,6 +59,8 @@ type Disk struct {
 	lock   io.Closer
 	db     *pebble.DB
 	failed chan error
+	// dropping counts the removals of old snapshots.
+	dropping sync.WaitGroup
 }
 
 // Create fills a folder that holds no node yet.
@@ -139,7 +142,7 @@ func (d *Disk) Write(w *core.Write) error {
 	for _, c := range w.Changes {
 		set(key(keyState, c.Group), &c.State)
 		if c.Install != nil {
-			if err := d.SaveSnapshot(c.Group, c.Install); err != nil {
+			if err := d.saveWhole(c.Group, c.Install); err != nil {
 				return err
 			}
 			set(key(keySnapshot, c.Group), (*number)(&c.Install.Index))
@@ -164,9 +167,12 @@ func (d *Disk) Write(w *core.Write) error {
 	}
 	for _, c := range w.Changes {
 		if s := cmp.Or(c.Install, c.Compact); s != nil {
-			if err := d.dropSnapshots(c.Group, func(index uint64) bool { return index < s.Index }); err != nil {
-				return err
-			}
+			// To remove a large file takes longer than a sync.
+			d.dropping.Go(func() {
+				if err := d.dropSnapshots(c.Group, func(index uint64) bool { return index < s.Index }); err != nil {
+					d.fail(err)
+				}
+			})
 		}
 	}
 	return nil
@@ -180,8 +186,11 @@ func commit(b *pebble.Batch) (err error) {
 	return b.Close()
 }
 
-// Failed gives an error that Pebble met in the background. The node must stop on it.
+// Failed gives an error that was met in the background. The node must stop on it.
 func (d *Disk) Failed() <-chan error { return d.failed }
 
 // Close releases the folder.
-func (d *Disk) Close() error { return errors.Join(d.db.Close(), d.lock.Close()) }
+func (d *Disk) Close() error {
+	d.dropping.Wait()
+	return errors.Join(d.db.Close(), d.lock.Close())
+}

@@ -37,7 +37,7 @@ func create(t *testing.T, fs vfs.FS) *Disk {
 
 func write(t *testing.T, d *Disk, c core.Change) {
 	if c.Compact != nil {
-		require.NoError(t, d.SaveSnapshot(c.Group, c.Compact))
+		require.NoError(t, d.saveWhole(c.Group, c.Compact))
 	}
 	require.NoError(t, d.Write(&core.Write{Changes: []core.Change{c}}))
 }

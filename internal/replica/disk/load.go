@@ -26,7 +26,7 @@ func (d *Disk) load(owner Owner) (core.Contents, error) {
 			return contents, d.damaged(fmt.Errorf("group %d: %w", g, err))
 		}
 		if err := d.dropSnapshots(g, func(index uint64) bool { return index != saved.Snapshot.Index }); err != nil {
-			return contents, err
+			return contents, d.unwritable(err)
 		}
 	}
 	return contents, nil
