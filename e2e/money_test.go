@@ -162,18 +162,20 @@ func TestTwoProcessesThatShareBooksCannotMakeOnePayTwice(t *testing.T) {
 	require.EqualValues(t, books*prize, n.inspect().Accounts[0].Paid)
 }
 
-func TestGatewayRedeemsForAWorkerWhoseDiskIsLost(t *testing.T) {
+func TestWinIsPaidThoughTheGatewayAndTheWorkersDiskAreLost(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Workers: 1})
 	payroll, b, victim := n.payroll(), n.broadcaster("wages", n.Gateways[0]), n.Workers[0]
 	for range 24 {
 		b.push(b.next())
 	}
-	b.requireAllListed()
+	// Nothing is given time after the last listing.
+	n.Gateways[0].Kill()
 	victim.Kill()
+	b.requireAllListed()
 	require.NoError(t, os.RemoveAll(victim.DataDir()))
 	lost := n.inspect().Round
-	require.NoError(t, cluster.Start(bounded(t), victim))
+	require.NoError(t, cluster.Start(bounded(t), n.Gateways[0], victim))
 
 	wins := payroll.requirePaid(n.viewer(b.channel).confirm(b.answers()...))
 	require.True(t, slices.ContainsFunc(wins, func(win *tombolav1.Payment) bool { return win.Round > lost }), "no win was paid after the loss")

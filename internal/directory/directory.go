@@ -89,11 +89,6 @@ func (d *Directory) Sync(ctx context.Context) (Update, error) {
 		return Update{}, err
 	}
 	d.request.Version = changes.GetVersion()
-	if draws := changes.GetDraws(); len(draws) > 0 {
-		d.request.DrawsFrom = draws[len(draws)-1].GetRound() + 1
-	} else {
-		d.request.DrawsFrom = changes.GetRound() + 1
-	}
 
 	d.mu.Lock()
 	defer d.mu.Unlock()

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"time"
@@ -167,22 +168,6 @@ func (g *gateway) reportSome(ctx context.Context) (more bool, err error) {
 	return more, err
 }
 
-// redeem claims wins for their workers, in case one has lost its disk. A book pays only once.
-func (g *gateway) redeem(ctx context.Context) {
-	every(ctx, g.round(), func() { g.redeemOnce(ctx, false) })
-}
-
-func (g *gateway) redeemOnce(ctx context.Context, all bool) {
-	g.mu.Lock()
-	winners := g.purse.TakeWinners(all)
-	g.mu.Unlock()
-	for _, winner := range winners {
-		if _, err := g.ledger.Redeem(ctx, &v1.RedeemRequest{Ticket: canon.Marshal(&winner)}); err != nil && ctx.Err() == nil {
-			slog.Info("a winning ticket was not paid", "book", winner.Book, "worker", winner.Worker, "error", err)
-		}
-	}
-}
-
 // closeBooks gives back what a stopping gateway has not spent.
 func (g *gateway) closeBooks(ctx context.Context) error {
 	g.mu.Lock()
@@ -191,7 +176,5 @@ func (g *gateway) closeBooks(ctx context.Context) error {
 	// Without the ledger this cannot be done, and should not hold up the stop.
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)
 	defer cancel()
-	err := g.reportAll(ctx)
-	g.redeemOnce(ctx, true)
-	return err
+	return errors.Join(g.reportAll(ctx), g.lodgeOnce(ctx))
 }

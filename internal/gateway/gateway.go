@@ -50,7 +50,8 @@ type gateway struct {
 	// sourceBytes bounds the sources in flight.
 	sourceBytes *semaphore.Weighted
 	draining    atomic.Bool
-	shop        chan struct{}
+	// shop and lodgeNow hurry the next purchase and the next lodging.
+	shop, lodgeNow chan struct{}
 	// staffed says that a worker is linked.
 	staffed atomic.Bool
 	// ladders holds a broadcastLadder for each channel of the directory that has sent a segment here.
@@ -61,9 +62,9 @@ type gateway struct {
 	dispatcher *dispatch.Dispatcher
 	purse      *purse.Purse
 	links      map[proof.Key]*workerLink
-	// purchase is closed when the next purchase of books ends.
-	purchase chan struct{}
-	reports  uint64
+	// purchase and lodging are closed when the next purchase of books, and the next lodging of tickets, end.
+	purchase, lodging chan struct{}
+	reports           uint64
 }
 
 func open(config Config) (*gateway, error) {
@@ -87,6 +88,8 @@ func open(config Config) (*gateway, error) {
 		events:      webhook.NewEvents(config.EventWebhook, id.Certificate.Name),
 		sourceBytes: semaphore.NewWeighted(memory / 4),
 		shop:        make(chan struct{}, 1),
+		lodgeNow:    make(chan struct{}, 1),
+		lodging:     make(chan struct{}),
 		links:       map[proof.Key]*workerLink{},
 		purchase:    make(chan struct{}),
 	}
@@ -150,7 +153,7 @@ func (g *gateway) apply(update directory.Update) {
 	for _, account := range update.GetAccounts() {
 		g.purse.Funded(account.GetName())
 	}
-	g.purse.Advance(now, ticket.Round(update.GetRound()), update.GetDraws())
+	g.purse.Advance(now, ticket.Round(update.GetRound()))
 	g.dispatcher.Lease(update.FreshUntil)
 }
 

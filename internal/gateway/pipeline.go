@@ -72,6 +72,9 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 		in.Opened()
 	}
 	outputs, err := g.transcode(seg, release)
+	if err == nil && len(outputs) > 0 {
+		err = g.awaitLodged(ctx, seg.Jobs, in.Delegated)
+	}
 	if err != nil {
 		return ingest.Result{}, err
 	}

@@ -57,7 +57,7 @@ func Run(ctx context.Context, config Config) error {
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
-	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.redeem, g.events.Run, g.cores.Run} {
+	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.events.Run, g.cores.Run} {
 		core.Go(func() error { loop(life); return nil })
 	}
 	core.Go(func() error { return g.directory.Follow(life, g.apply) })

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"crypto/rand"
 
 	"google.golang.org/protobuf/proto"
 
@@ -40,6 +41,19 @@ func (s *service) BuyBooks(ctx context.Context, r *pb.BuyBooksRequest) (*pb.BuyB
 		sale.Book = s.sign(&book)
 	}
 	return reply, nil
+}
+
+// Lodge commits even when no stub is left, or its speed would tell that none will win.
+func (s *service) Lodge(ctx context.Context, r *pb.LodgeRequest) (*pb.LodgeResponse, error) {
+	lodging := &moneyv1.Lodging{Request: r, Entropy: make([]byte, len(ticket.Seed{}))}
+	rand.Read(lodging.Entropy)
+	cmd := &moneyv1.Command{Change: &moneyv1.Command_Lodge{Lodge: lodging}}
+	if err := s.permit(ctx, cmd); err != nil {
+		return nil, err
+	}
+	s.machine.DropLosers(r)
+	_, err := s.propose(ctx, cmd)
+	return &pb.LodgeResponse{}, err
 }
 
 func (s *service) Report(ctx context.Context, r *pb.ReportRequest) (*pb.ReportResponse, error) {

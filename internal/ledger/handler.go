@@ -58,6 +58,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceStartRunProcedure:         gateway,
 	api.LedgerServiceSyncProcedure:             {proof.RoleGateway, proof.RoleAdmin},
 	api.LedgerServiceBuyBooksProcedure:         gateway,
+	api.LedgerServiceLodgeProcedure:            gateway,
 	api.LedgerServiceReportProcedure:           gateway,
 	api.LedgerServiceInspectProcedure:          admin,
 	api.LedgerServiceRevokeProcedure:           admin,

@@ -72,6 +72,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"StartRun":         {"gateway", &pb.StartRunRequest{}},
 		"Sync":             {"gateway admin", &pb.SyncRequest{}},
 		"BuyBooks":         {"gateway", &pb.BuyBooksRequest{Run: run}},
+		"Lodge":            {"gateway", &pb.LodgeRequest{Run: run}},
 		"Report":           {"gateway", &pb.ReportRequest{Run: run}},
 		"Inspect":          {"admin", &pb.InspectRequest{}},
 		"Revoke":           {"admin", &pb.Holder{}},

@@ -84,10 +84,16 @@ func optimistic[T any](ctx context.Context, s *service, read func() (T, error)) 
 	return current(ctx, s, read)
 }
 
+// permit makes a command the caller's, and says whether it may go to the log.
+func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
+	cmd.Caller = callerOf(ctx)
+	_, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.Permit(cmd) })
+	return err
+}
+
 // change commits a command for the caller, and returns the machine's reply.
 func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.Command) (reply Reply, err error) {
-	cmd.Caller = callerOf(ctx)
-	if _, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.Permit(cmd) }); err != nil {
+	if err := s.permit(ctx, cmd); err != nil {
 		return reply, err
 	}
 	message, err := s.propose(ctx, cmd)

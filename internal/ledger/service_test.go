@@ -109,6 +109,26 @@ func TestOneMessageSentTwiceIsTwoChangesUnlessItHasAnID(t *testing.T) {
 	require.EqualValues(t, 12, n.account().Reserve)
 }
 
+func TestALodgedWinOutlivesEveryNode(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	run := bytesOf(n.run.Key())
+	order := &pb.BuyBooksRequest_Order{Id: make([]byte, 16), Account: "acme", Least: 900, Most: 900}
+	n.until(func() bool {
+		order.Draw = n.round() + 20
+		return must(n.gateway.BuyBooks(n.ctx, &pb.BuyBooksRequest{Run: run, Orders: []*pb.BuyBooksRequest_Order{order}})).Sales[0].Refusal == ""
+	})
+	for offset := uint64(0); offset < 900; offset += 100 {
+		must(n.gateway.Lodge(n.ctx, &pb.LodgeRequest{Run: run, Stubs: []*pb.Stub{{Book: order.Id, Offset: offset, Size: 100, Worker: bytesOf(n.worker.Key())}}}))
+	}
+	for _, m := range n.members {
+		n.stops[m.Name]()
+	}
+	n.start(n.members...)
+	n.until(func() bool { return n.round() >= order.Draw })
+	require.EqualValues(t, 900, n.account().Paid)
+}
+
 func TestReplacingANode(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)

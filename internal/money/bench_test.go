@@ -2,7 +2,9 @@ package money_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,7 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ticket"
 )
 
-// busyWorld has 8,000 workers and 10 gateways, and buys 100 books a second that are drawn
+// busyWorld has 8,000 workers, 10,000 accounts, 60,000 channels and 10 gateways. It buys 100 books a second that are drawn
 // ten minutes later and all won, for as many rounds as asked.
 func busyWorld(b *testing.B, rounds int) (w *world, step func()) {
 	w = newWorld(b, money.DefaultRules())
@@ -19,6 +21,15 @@ func busyWorld(b *testing.B, rounds int) (w *world, step func()) {
 	w.must(admin, &pb.FundOperatorRequest{RequestId: w.id(), Operator: "op", Amount: 1 << 40})
 	for i := range 8000 {
 		w.must(as("op"), w.join("op", fmt.Sprint("w", i), 0))
+	}
+	for i := range 10_000 {
+		name := fmt.Sprint("a", i)
+		w.addAccount(name, funds, 0)
+		for k := range 6 {
+			w.must(as(name), &pb.Channel{
+				Name: fmt.Sprint(name, "-", k), Account: name, StreamKeyHash: key(name), Certificate: make([]byte, 110), Delegation: make([]byte, 80),
+			})
+		}
 	}
 	for i := range 10 {
 		w.must(gateway(fmt.Sprint("g", i)), start(fmt.Sprint("g", i)))
@@ -46,6 +57,21 @@ func busyWorld(b *testing.B, rounds int) (w *world, step func()) {
 	return w, step
 }
 
+// longestWait reports the longest that a change waited beside a read.
+func (w *world) longestWait(b *testing.B, read func()) {
+	var longest time.Duration
+	for b.Loop() {
+		var done atomic.Bool
+		go func() { read(); done.Store(true) }()
+		for ; !done.Load(); time.Sleep(time.Millisecond) {
+			began := time.Now()
+			w.must(gateway("g0"), &pb.ReportRequest{Run: key("g0")})
+			longest = max(longest, time.Since(began))
+		}
+	}
+	b.ReportMetric(longest.Seconds()*1000, "longest-ms")
+}
+
 func BenchmarkBusyLedger(b *testing.B) {
 	for _, rounds := range []int{400, 2200} {
 		w, step := busyWorld(b, rounds)
@@ -66,6 +92,8 @@ func BenchmarkBusyLedger(b *testing.B) {
 					b.ReportMetric(float64(len(w.m.Snapshot()))/1e6, "MB")
 				}
 			})
+			b.Run("change-beside-inspection", func(b *testing.B) { w.longestWait(b, func() { w.inspect() }) })
+			b.Run("change-beside-first-sync", func(b *testing.B) { w.longestWait(b, func() { w.sync(0) }) })
 			b.Run("restore", func(b *testing.B) {
 				snapshot := w.m.Snapshot()
 				for b.Loop() {

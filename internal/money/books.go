@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 
+	"google.golang.org/protobuf/proto"
+
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ticket"
 	"github.com/tombola-live/tombola/proof"
@@ -27,7 +29,12 @@ type book struct {
 	// It is state.due[dueRound][dueIndex].
 	dueRound uint64
 	dueIndex int
+	// winner is the lodged ticket that the draw will pick. It is as secret as the seed.
+	winner *pb.Stub
 }
+
+// edit comes before any change to a book's record, which snapshots and replies may be sharing.
+func (b *book) edit() { b.Book = proto.CloneOf(b.Book) }
 
 // statement returns the book as a gateway gets it, but for the signature.
 func (b *book) statement() *ticket.Book {
@@ -140,7 +147,8 @@ func (s *state) refile(b *book, round uint64) {
 func (s *state) settle(b *book, outcome pb.Book_State) *account {
 	a := s.accounts[b.Account]
 	a.Escrow -= b.Prize
-	b.State, b.Voids = outcome, nil
+	b.edit()
+	b.State, b.Voids, b.winner = outcome, nil, nil
 	s.refile(b, max(s.round, b.Draw)+s.rules.ReceiptRounds)
 	return a
 }

@@ -3,6 +3,9 @@ package money
 import (
 	"bytes"
 	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -49,7 +52,7 @@ func (s *state) addChannel(c *pb.Channel) {
 
 func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
 	c := s.channels[r.Name]
-	return c, s.once(caller, s.accounts[c.Account].scope(), r, func() error {
+	err := s.once(caller, s.accounts[c.Account].scope(), r, func() error {
 		hash, ladder := c.StreamKeyHash, c.Ladder
 		if len(r.StreamKeyHash) > 0 {
 			hash = r.StreamKeyHash
@@ -60,8 +63,13 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 		if err := cmp.Or(checkStreamKeyHash(hash), checkLadder(ladder)); err != nil {
 			return err
 		}
-		c.StreamKeyHash, c.Ladder = hash, ladder
-		s.feed.touch(c)
+		changed := proto.CloneOf(c)
+		changed.StreamKeyHash, changed.Ladder = hash, ladder
+		siblings := s.accounts[c.Account].channels
+		s.channels[c.Name], siblings[slices.Index(siblings, c)] = changed, changed
+		s.feed.drop(c)
+		s.feed.touch(changed)
 		return nil
 	})
+	return s.channels[r.Name], err
 }

@@ -26,19 +26,27 @@ func newFeed() *feed { return &feed{places: map[proto.Message]*list.Element{}} }
 func (f *feed) touch(record proto.Message) { f.touchAt(f.version+1, record) }
 
 func (f *feed) touchAt(version uint64, record proto.Message) {
-	if place := f.places[record]; place != nil {
-		f.order.Remove(place)
-	}
+	f.drop(record)
 	f.version = version
 	f.places[record] = f.order.PushBack(change{version, record})
+}
+
+func (f *feed) drop(record proto.Message) {
+	if place := f.places[record]; place != nil {
+		f.order.Remove(place)
+		delete(f.places, record)
+	}
 }
 
 // since yields the records that changed after a version, oldest change first.
 func (f *feed) since(version uint64) iter.Seq[change] {
 	return func(yield func(change) bool) {
-		var first *list.Element
-		for e := f.order.Back(); e != nil && e.Value.(change).version > version; e = e.Prev() {
-			first = e
+		first := f.order.Front()
+		if version > 0 {
+			first = nil
+			for e := f.order.Back(); e != nil && e.Value.(change).version > version; e = e.Prev() {
+				first = e
+			}
 		}
 		for e := first; e != nil; e = e.Next() {
 			if !yield(e.Value.(change)) {

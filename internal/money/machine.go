@@ -15,10 +15,15 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// formatVersion marks commands and snapshots.
-const formatVersion = 1
+const (
+	// formatVersion marks snapshots, and the kinds of command that version 1 lacked. The other kinds
+	// keep version 1, so that old and new nodes can share a log while they are upgraded in turn.
+	formatVersion      = 2
+	lastVersion1Change = 20
+)
 
-// A Machine is the money group's state. Its reads are safe beside Apply, and return copies.
+// A Machine is the money group's state. Its reads are safe beside Apply. Books and channels are
+// replaced and never changed in place, so replies share them, and callers must not change those.
 type Machine struct {
 	mu sync.RWMutex
 	state
@@ -30,6 +35,8 @@ type state struct {
 	// seeds ends with the seed of round. Its bytes are never overwritten, so replies can share them.
 	seeds         []byte
 	funded, burnt uint64
+	// sealed holds the seeds of rounds to come that are fixed already. No read may show or depend on them.
+	sealed map[uint64]ticket.Seed
 
 	accounts  map[string]*account
 	channels  map[string]*pb.Channel
@@ -52,6 +59,7 @@ type state struct {
 
 func newState() state {
 	return state{
+		sealed:    map[uint64]ticket.Seed{},
 		accounts:  map[string]*account{},
 		channels:  map[string]*pb.Channel{},
 		operators: map[string]*operator{},
@@ -70,11 +78,19 @@ func New() *Machine { return &Machine{state: newState()} }
 
 // Encode turns a command into an entry for the log.
 func Encode(cmd *moneyv1.Command) []byte {
-	return encode(&moneyv1.Command{Version: formatVersion, Caller: cmd.Caller, Change: cmd.Change})
+	version, message := uint32(formatVersion), cmd.ProtoReflect()
+	if message.WhichOneof(message.Descriptor().Oneofs().ByName("change")).Number() <= lastVersion1Change {
+		version = 1
+	}
+	return encode(&moneyv1.Command{Version: version, Caller: cmd.Caller, Change: cmd.Change})
 }
 
-func encode(m proto.Message) []byte {
-	data, err := proto.MarshalOptions{Deterministic: true}.Marshal(m)
+func readable(version uint32) bool { return version >= 1 && version <= formatVersion }
+
+func encode(m proto.Message) []byte { return appendEncoded(nil, m) }
+
+func appendEncoded(to []byte, m proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(to, m)
 	if err != nil {
 		panic(err) // Only text that is not UTF-8 fails, and all text was decoded from protobuf.
 	}
@@ -91,7 +107,7 @@ type Result struct {
 // newer build, because a node that skipped one would disagree with the others about money.
 func (m *Machine) Apply(entry []byte) any {
 	var cmd moneyv1.Command
-	if err := proto.Unmarshal(entry, &cmd); err != nil || cmd.Version != formatVersion || cmd.Change == nil {
+	if err := proto.Unmarshal(entry, &cmd); err != nil || !readable(cmd.Version) || cmd.Change == nil {
 		panic(fmt.Sprintf("the money log has a command (version %d) that this build cannot read; upgrade this node", cmd.Version))
 	}
 	m.mu.Lock()
@@ -145,6 +161,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return nil, s.startRun(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_BuyBooks:
 		return s.buyBooks(c.BuyBooks)
+	case *moneyv1.Command_Lodge:
+		return s.lodge(c.Lodge), nil
 	case *moneyv1.Command_Report:
 		return s.report(cmd.Caller.GetGateway(), c.Report), nil
 	}

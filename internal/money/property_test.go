@@ -24,6 +24,8 @@ type story struct {
 	// mirror is a gateway's copy of the workers, kept by Sync alone.
 	mirror  map[proof.Key]*pb.Worker
 	version uint64
+
+	checkFrozen func()
 }
 
 var (
@@ -47,6 +49,27 @@ func (s *story) buyOne(t *rapid.T) {
 	}
 }
 
+func (s *story) lodgeOne(t *rapid.T) {
+	book := s.someBook(t)
+	offset := rapid.Uint64Range(0, uint64(book.Prize)/2).Draw(t, "offset")
+	s.lodge(stub(book, workerNames.Draw(t, "worker"), offset, uint64(book.Prize)-offset))
+}
+
+// freeze checks that what came since the last call has changed neither its snapshot nor its inspection.
+func (s *story) freeze(t *rapid.T) {
+	if s.checkFrozen != nil {
+		s.checkFrozen()
+	}
+	snapshot, frozen, all := s.m.Snapshot(), s.m.Freeze(), s.inspect()
+	seen := proto.CloneOf(all)
+	s.checkFrozen = func() {
+		var later bytes.Buffer
+		require.NoError(t, frozen(&later))
+		require.Equal(t, snapshot, later.Bytes())
+		require.True(t, proto.Equal(seen, all))
+	}
+}
+
 func (s *story) redeemOne(t *rapid.T) {
 	book := s.someBook(t)
 	offset := ticket.Amount(rapid.Uint64Range(0, uint64(book.Prize)/2).Draw(t, "offset"))
@@ -64,7 +87,7 @@ func (s *story) redeemOne(t *rapid.T) {
 func (s *story) anyOtherChange(t *rapid.T) (*moneyv1.Caller, proto.Message) {
 	id, account, worker := requestIDs.Draw(t, "id"), accountNames.Draw(t, "account"), workerNames.Draw(t, "worker")
 	a, b := amounts.Draw(t, "a"), amounts.Draw(t, "b")
-	switch rapid.IntRange(0, 8).Draw(t, "kind") {
+	switch rapid.IntRange(0, 9).Draw(t, "kind") {
 	case 0:
 		return admin, &pb.FundAccountRequest{RequestId: id, Account: account, Deposit: a, Reserve: b}
 	case 1:
@@ -79,6 +102,8 @@ func (s *story) anyOtherChange(t *rapid.T) (*moneyv1.Caller, proto.Message) {
 		return as("op"), &pb.RetireWorkerRequest{Worker: key(worker)}
 	case 6:
 		return nil, &pb.Conviction{Worker: key(worker)}
+	case 8:
+		return admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: id, StreamKeyHash: key(s.id())}
 	case 7:
 		return as(account), &pb.Channel{Name: id, Account: account, StreamKeyHash: key(id)}
 	}
@@ -91,6 +116,9 @@ func (s *story) check(t *rapid.T) {
 	for _, b := range all.Books {
 		if b.State == pb.Book_STATE_ESCROWED {
 			possible[b.Account] += b.Prize
+		}
+		if id := ticket.BookID(b.Id); b.Payment != nil && s.payments[id] == nil {
+			s.payments[id] = b.Payment // It was lodged.
 		}
 	}
 	var paid, won, receipts uint64
@@ -138,6 +166,8 @@ func TestRandomCommandsKeepEveryInvariant(t *testing.T) {
 			t.Repeat(map[string]func(*rapid.T){
 				"":        s.check,
 				"buy":     s.buyOne,
+				"lodge":   s.lodgeOne,
+				"freeze":  s.freeze,
 				"redeem":  s.redeemOne,
 				"restore": restore,
 				"other":   func(t *rapid.T) { s.do(s.anyOtherChange(t)) },

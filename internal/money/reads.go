@@ -59,7 +59,7 @@ func (m *Machine) Channels(caller *moneyv1.Caller, name string) (*pb.ListChannel
 		if err != nil {
 			return nil, err
 		}
-		channels := slices.SortedFunc(slices.Values(a.channels), func(a, b *pb.Channel) int { return cmp.Compare(a.Name, b.Name) })
+		channels := slices.SortedFunc(slices.Values(a.channels), byName)
 		return &pb.ListChannelsResponse{Channels: channels, Gateways: m.gatewaysNamed(m.present)}, nil
 	})
 }
@@ -113,7 +113,8 @@ func (m *Machine) Poll(key proof.Key, referee bool, drawsFrom uint64) (*pb.PollR
 
 // Sync returns what changed since a version.
 func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
-	return read(m, func() (*pb.SyncResponse, error) {
+	var channels []*pb.Channel
+	reply, err := read(m, func() (*pb.SyncResponse, error) {
 		if r.Version > m.feed.version {
 			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; restart this gateway", r.Version, m.feed.version)
 		}
@@ -123,7 +124,7 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 			case *pb.Account:
 				reply.Accounts = append(reply.Accounts, record)
 			case *pb.Channel:
-				reply.Channels = append(reply.Channels, record)
+				channels = append(channels, record)
 			case *pb.Worker:
 				reply.Workers = append(reply.Workers, record)
 			case *pb.Gateway:
@@ -134,15 +135,27 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 		}
 		return reply, nil
 	})
+	if err == nil {
+		reply.Channels = channels
+	}
+	return reply, err
 }
 
 // Inspect returns the whole ledger, in an order that every node agrees on.
+// Changes do not wait while books and channels, which are most of it, are put in order.
 func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
-	return read(m, func() (*pb.InspectResponse, error) {
+	var (
+		channels    []*pb.Channel
+		books       []*moneyv1.DueBooks
+		convictions []*pb.Conviction
+		seeds       []byte
+	)
+	reply, err := read(m, func() (*pb.InspectResponse, error) {
+		convictions, seeds = slices.Clip(m.convictions), m.seeds
 		reply := &pb.InspectResponse{
 			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt,
-			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)), Convictions: m.convictions,
-			Revoked: m.allRevoked(),
+			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
+			Revoked:  m.allRevoked(),
 		}
 		for _, name := range keys(m.accounts) {
 			reply.Accounts = append(reply.Accounts, m.accounts[name].Account)
@@ -152,31 +165,33 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 			reply.Workers = m.operators[name].appendWorkers(reply.Workers)
 		}
 		if r.Channels {
-			for _, name := range keys(m.channels) {
-				reply.Channels = append(reply.Channels, m.channels[name])
-			}
+			channels = slices.AppendSeq(make([]*pb.Channel, 0, len(m.channels)), maps.Values(m.channels))
 		}
 		if r.Books {
-			reply.Books, reply.Draws = m.allBooks()
+			books, _ = m.dueBooks()
 		}
 		return reply, nil
 	})
-}
-
-func (s *state) allBooks() (books []*pb.Book, draws []*pb.Draw) {
+	if err != nil {
+		return nil, err
+	}
+	slices.SortFunc(channels, byName)
+	reply.Channels, reply.Convictions = channels, convictions
 	drawn := map[uint64]bool{}
-	for _, round := range keys(s.due) {
-		for _, b := range s.due[round] {
-			books = append(books, b.Book)
-			if b.Draw <= s.round {
+	for _, due := range books {
+		reply.Books = append(reply.Books, due.Books...)
+		for _, b := range due.Books {
+			if b.Draw <= reply.Round {
 				drawn[b.Draw] = true
 			}
 		}
 	}
 	for _, round := range keys(drawn) {
-		draws = append(draws, &pb.Draw{Round: round, Seed: s.seed(round)})
+		reply.Draws = append(reply.Draws, &pb.Draw{Round: round, Seed: seedBefore(seeds, reply.Round-round)})
 	}
-	return books, draws
+	return reply, nil
 }
+
+func byName(a, b *pb.Channel) int { return cmp.Compare(a.Name, b.Name) }
 
 func keys[K cmp.Ordered, V any](m map[K]V) []K { return slices.Sorted(maps.Keys(m)) }

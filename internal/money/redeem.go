@@ -46,7 +46,11 @@ func (s *state) checkClaim(c *moneyv1.Claim) error {
 }
 
 func (s *state) redeem(c *moneyv1.Claim) (*pb.Payment, error) {
-	b, w := s.book(c.Book), s.workers[proof.Key(c.Worker)]
+	return s.pay(s.book(c.Book), s.workers[proof.Key(c.Worker)], c.Slice.Offset)
+}
+
+// pay settles a drawn book with the holder of its winning ticket.
+func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 	if b.State == pb.Book_STATE_PAID {
 		return b.Payment, nil
 	}
@@ -55,8 +59,8 @@ func (s *state) redeem(c *moneyv1.Claim) (*pb.Payment, error) {
 		s.giveBack(b)
 		return nil, errBanned(w)
 	}
-	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: c.Slice.Offset}
 	s.settle(b, pb.Book_STATE_PAID).Paid += b.Prize
+	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: offset}
 	s.operators[w.Operator].Balance += b.Prize
 	w.Won += b.Prize
 	w.paidBy[b.Account] += b.Prize

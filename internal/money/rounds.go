@@ -21,14 +21,18 @@ func (s *state) found(rules *pb.Rules) (*pb.Rules, error) {
 	return s.rules, nil
 }
 
-// advance draws the next round. A seed is tied to one round and one place in the log: whoever
-// saw it before it committed can order nothing ahead of it, and if its entry is lost, so is it.
+// advance draws the next round, which makes its seed public and ends the voiding of its books.
 func (s *state) advance(draw *pb.Draw) error {
 	if draw.Round != s.round+1 || len(draw.Seed) != seedBytes {
 		return Refuse(Unmet, "round %d does not follow round %d", draw.Round, s.round)
 	}
 	s.round++
-	s.seeds = append(s.seeds, draw.Seed...)
+	seed, sealed := s.sealed[s.round]
+	if !sealed {
+		seed = ticket.Seed(draw.Seed)
+	}
+	delete(s.sealed, s.round)
+	s.seeds = append(s.seeds, seed[:]...)
 	// A book can wait out its whole claim period, and then be remembered.
 	if kept := s.rules.ClaimRounds + s.rules.ReceiptRounds + 1; uint64(len(s.seeds)/seedBytes) > kept {
 		s.seeds = s.seeds[seedBytes:]
@@ -48,15 +52,22 @@ func (s *state) visit(b *book) {
 		s.forget(b)
 	case b.Draw < s.round || b.isVoid(s.point(b)):
 		s.giveBack(b)
+	case b.winner != nil:
+		s.payLodged(b, b.winner)
 	default:
+		// A worker may hold a ticket that its gateway did not live to lodge.
+		b.edit()
 		b.Voids = nil
 		s.refile(b, b.Draw+s.rules.ClaimRounds+1)
 	}
 }
 
-func (s *state) seed(round uint64) []byte {
-	end := len(s.seeds) - int(s.round-round)*seedBytes
-	return s.seeds[end-seedBytes : end : end]
+func (s *state) seed(round uint64) []byte { return seedBefore(s.seeds, s.round-round) }
+
+// seedBefore returns the seed that came so many rounds before the last.
+func seedBefore(seeds []byte, rounds uint64) []byte {
+	end := len(seeds) - int(rounds)*seedBytes
+	return seeds[end-seedBytes : end : end]
 }
 
 // point returns the winning point of a book that has been drawn.

@@ -1,7 +1,12 @@
 package money
 
 import (
+	"bytes"
+	"cmp"
 	"fmt"
+	"io"
+	"maps"
+	"slices"
 
 	"google.golang.org/protobuf/proto"
 
@@ -11,35 +16,88 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
+// partRecords is how many records of a snapshot are encoded at a time.
+const partRecords = 256
+
 // Snapshot encodes the whole state. Nodes that applied the same commands give the same bytes.
 func (m *Machine) Snapshot() []byte {
+	var data bytes.Buffer
+	_ = m.Freeze()(&data) // A buffer takes every write.
+	return data.Bytes()
+}
+
+// Freeze holds changes up only to encode what is changed in place, and to point at the rest.
+// Its result writes the Snapshot of this moment, on any goroutine and at any time.
+func (m *Machine) Freeze() func(io.Writer) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	snap := &moneyv1.Snapshot{
-		Version: formatVersion, Rules: m.rules, Round: m.round, Seeds: m.seeds,
-		Funded: m.funded, Burnt: m.burnt, Unlocks: m.unlocks, Convictions: m.convictions,
-	}
+	live := &moneyv1.Snapshot{Version: formatVersion, Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, Unlocks: m.unlocks}
+	channels := make([]change, 0, len(m.channels))
 	for change := range m.feed.since(0) {
-		snap.Records = append(snap.Records, change.stored())
+		if _, fixed := change.record.(*pb.Channel); fixed {
+			channels = append(channels, change)
+		} else {
+			live.Records = append(live.Records, change.stored())
+		}
 	}
 	for _, name := range keys(m.operators) {
 		o := m.operators[name]
-		snap.Operators = append(snap.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil})
+		live.Operators = append(live.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil})
 	}
 	for _, name := range keys(m.gateways) {
-		snap.Runs = append(snap.Runs, &moneyv1.Runs{Gateway: name, Runs: m.gateways[name].runs})
+		live.Runs = append(live.Runs, &moneyv1.Runs{Gateway: name, Runs: m.gateways[name].runs})
 	}
-	for _, round := range keys(m.due) {
-		due := &moneyv1.DueBooks{Round: round, Books: make([]*pb.Book, len(m.due[round]))}
-		for i, b := range m.due[round] {
-			due.Books[i] = b.Book
+	for _, round := range keys(m.sealed) {
+		live.Sealed = append(live.Sealed, &pb.Draw{Round: round, Seed: new(m.sealed[round])[:]})
+	}
+	books, winners := m.dueBooks()
+	head, requests := encode(live), maps.Clone(m.requests)
+	rest := &moneyv1.Snapshot{Seeds: m.seeds, Convictions: m.convictions, Winners: winners}
+
+	// Encoded messages in a row read as one, so the whole is never in memory.
+	return func(w io.Writer) error {
+		var buffer []byte
+		_, err := w.Write(head)
+		write := func(part *moneyv1.Snapshot) {
+			if err == nil {
+				buffer = appendEncoded(buffer[:0], part)
+				_, err = w.Write(buffer)
+			}
 		}
-		snap.Books = append(snap.Books, due)
+		write(rest)
+		for some := range slices.Chunk(channels, partRecords) {
+			part := &moneyv1.Snapshot{}
+			for _, change := range some {
+				part.Records = append(part.Records, change.stored())
+			}
+			write(part)
+		}
+		for _, due := range books {
+			write(&moneyv1.Snapshot{Books: []*moneyv1.DueBooks{due}})
+		}
+		for scopes := range slices.Chunk(keys(requests), partRecords) {
+			part := &moneyv1.Snapshot{}
+			for _, scope := range scopes {
+				part.Requests = append(part.Requests, &moneyv1.Requests{Scope: []byte(scope), Seen: requests[scope]})
+			}
+			write(part)
+		}
+		return err
 	}
-	for _, scope := range keys(m.requests) {
-		snap.Requests = append(snap.Requests, &moneyv1.Requests{Scope: []byte(scope), Seen: m.requests[scope]})
+}
+
+// dueBooks returns every book and lodged winner, in an order that every node agrees on.
+func (s *state) dueBooks() (all []*moneyv1.DueBooks, winners []*pb.Stub) {
+	for _, round := range keys(s.due) {
+		due := &moneyv1.DueBooks{Round: round, Books: make([]*pb.Book, len(s.due[round]))}
+		for i, b := range s.due[round] {
+			if due.Books[i] = b.Book; b.winner != nil {
+				winners = append(winners, b.winner)
+			}
+		}
+		all = append(all, due)
 	}
-	return encode(snap)
+	return all, winners
 }
 
 func (c change) stored() *moneyv1.Record {
@@ -65,8 +123,8 @@ func (m *Machine) Restore(snapshot []byte) error {
 	if err := proto.Unmarshal(snapshot, &snap); err != nil {
 		return fmt.Errorf("the money snapshot is damaged: %w", err)
 	}
-	if snap.Version != formatVersion {
-		return fmt.Errorf("the money snapshot has version %d; this build reads version %d", snap.Version, formatVersion)
+	if !readable(snap.Version) {
+		return fmt.Errorf("the money snapshot has version %d; this build reads up to version %d, so upgrade this node", snap.Version, formatVersion)
 	}
 	s := newState()
 	s.rules, s.round, s.seeds = snap.Rules, snap.Round, snap.Seeds
@@ -88,6 +146,12 @@ func (m *Machine) Restore(snapshot []byte) error {
 			}
 		}
 	}
+	for _, draw := range snap.Sealed {
+		s.sealed[draw.Round] = ticket.Seed(draw.Seed)
+	}
+	for _, winner := range snap.Winners {
+		s.book(winner.Book).winner = winner
+	}
 	for _, u := range snap.Unlocks {
 		s.enqueue(u)
 	}
@@ -101,6 +165,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 }
 
 func (s *state) restoreRecords(records []*moneyv1.Record) {
+	slices.SortFunc(records, func(a, b *moneyv1.Record) int { return cmp.Compare(a.Version, b.Version) })
 	// An account may have changed after its channels, which need it first.
 	for _, stored := range records {
 		if a := stored.GetAccount(); a != nil {

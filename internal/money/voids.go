@@ -57,6 +57,7 @@ func (b *book) addVoids(more []*pb.Slice) bool {
 	if len(merged) > maxVoids {
 		return false
 	}
+	b.edit()
 	b.Voids, b.VoidTotal = merged, total
 	return true
 }

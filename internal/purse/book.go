@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 
 	"github.com/tombola-live/tombola/internal/ticket"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // A book for re-runs is cut from several lanes at random. From one lane, colluders who held
@@ -16,14 +15,6 @@ type book struct {
 	// lanes holds the parts not yet issued, and left their sum.
 	lanes []ticket.Slice
 	left  ticket.Amount
-	stubs []stub
-}
-
-// A stub is enough to sign a standing ticket again, should it win.
-type stub struct {
-	ticket.Slice
-	worker proof.Key
-	job    proof.Hash
 }
 
 func newBook(b ticket.Book, lanes ticket.Amount) *book {

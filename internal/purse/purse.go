@@ -1,5 +1,5 @@
 // Package purse holds one gateway run's books: it issues their tickets, notes the void
-// ones, and works out what to buy and what to report. It does no I/O and reads no clock.
+// ones, and works out what to buy, lodge and report. It does no I/O and reads no clock.
 package purse
 
 import (
@@ -31,10 +31,12 @@ type Purse struct {
 	// short holds the accounts that may need a book.
 	short map[string]*account
 	// books holds every book that is not yet drawn.
-	books   map[ticket.BookID]*book
-	byDraw  map[ticket.Round][]*book
-	unsaid  map[*book][]ticket.Slice
-	winners []winner
+	books  map[ticket.BookID]*book
+	byDraw map[ticket.Round][]*book
+	unsaid map[*book][]ticket.Slice
+	// unlodged holds the tickets that the ledger has not acknowledged, oldest first. lodged counts the others.
+	unlodged []stub
+	lodged   Mark
 	// stopping ends buying, since nobody would close the books.
 	stopping bool
 
@@ -89,7 +91,7 @@ func (p *Purse) Release(name string, need Need) { p.accounts[name].promised -= n
 // Issue implements dispatch.Purse.
 func (p *Purse) Issue(name string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *worklink.Pay {
 	a := p.accounts[name]
-	if a == nil {
+	if a == nil || len(p.unlodged) >= maxUnlodged {
 		return nil
 	}
 	p.short[name] = a
@@ -108,32 +110,22 @@ func (p *Purse) Issue(name string, rerun bool, price ticket.Amount, worker proof
 		}
 		pocket.spent += price
 		p.Issued += price
-		stub := stub{Slice: slice, worker: worker, job: job}
-		b.stubs = append(b.stubs, stub)
-		return &worklink.Pay{Book: b.Book, Ticket: p.sign(b, stub)}
+		pay := &worklink.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}
+		p.run.Sign(p.network, &pay.Ticket)
+		p.unlodged = append(p.unlodged, stub{Ticket: &pay.Ticket})
+		return pay
 	}
 	return nil
 }
 
-func (p *Purse) sign(b *book, s stub) ticket.Ticket {
-	t := ticket.Ticket{Book: b.ID, Slice: s.Slice, Worker: s.worker, Job: s.job}
-	p.run.Sign(p.network, &t)
-	return t
-}
-
-// Void implements dispatch.Purse. It is too late once the book is drawn.
+// Void implements dispatch.Purse. It is called at most once for a ticket, and is too late once the book is drawn.
 func (p *Purse) Void(pay *worklink.Pay) {
-	b := p.books[pay.Book.ID]
-	if b == nil {
-		return
+	if i := slices.Index(p.unlodged, stub{Ticket: &pay.Ticket}); i >= 0 {
+		p.unlodged[i].void = true
 	}
-	for i, s := range slices.Backward(b.stubs) {
-		if s.Slice == pay.Ticket.Slice {
-			b.stubs = slices.Delete(b.stubs, i, i+1)
-			p.unsaid[b] = append(p.unsaid[b], s.Slice)
-			p.Voided += s.Size
-			return
-		}
+	if b := p.books[pay.Book.ID]; b != nil {
+		p.unsaid[b] = append(p.unsaid[b], pay.Ticket.Slice)
+		p.Voided += pay.Ticket.Size
 	}
 }
 
@@ -146,7 +138,6 @@ func (p *Purse) close(pocket *pocket, b *book) {
 		}
 	}
 	b.lanes, b.left = nil, 0
-	b.stubs = slices.Clone(b.stubs)
 }
 
 // CloseAll voids what is left of every book, before the gateway stops.

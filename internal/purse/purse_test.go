@@ -27,13 +27,12 @@ type shop struct {
 	funds ticket.Amount
 	sold  map[ticket.BookID]ticket.Book
 	voids map[ticket.BookID][]ticket.Slice
-	seeds map[ticket.Round]ticket.Seed
 }
 
 func newShop(funds ticket.Amount) *shop {
 	return &shop{
 		Purse: New(proof.Key{1}, proof.NewSigner(), money.DefaultRules(), rand.NewPCG(1, 2)), now: time.Unix(1e9, 0), funds: funds,
-		sold: map[ticket.BookID]ticket.Book{}, voids: map[ticket.BookID][]ticket.Slice{}, seeds: map[ticket.Round]ticket.Seed{},
+		sold: map[ticket.BookID]ticket.Book{}, voids: map[ticket.BookID][]ticket.Slice{},
 	}
 }
 
@@ -59,24 +58,37 @@ func (s *shop) nextRound() {
 			s.voids[id] = append(s.voids[id], ticket.Slice{Offset: ticket.Amount(v.GetOffset()), Size: ticket.Amount(v.GetSize())})
 		}
 	}
-	round := s.round + 1
-	seed := ticket.Seed{byte(round), byte(round >> 8)}
-	s.seeds[round], s.now = seed, s.now.Add(2*time.Second)
-	s.Advance(s.now, round, []*v1.Draw{{Round: uint64(round), Seed: seed[:]}})
+	s.now = s.now.Add(2 * time.Second)
+	s.Advance(s.now, s.round+1)
 }
 
-// Standing tickets and voids tile each book exactly, and the gateway finds exactly the winners that stand.
+// Standing tickets and voids tile each book exactly, and a job is safe exactly when its ticket is lodged.
 func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := newShop(rapid.SampledFrom([]ticket.Amount{3000, 1e9}).Draw(t, "funds"))
 		var standing []*worklink.Pay
-		var winners []ticket.Ticket
+		var issued uint64
+		lodged := map[ticket.Ticket]bool{}
+		stubOf := func(pay *worklink.Pay) ticket.Ticket {
+			return ticket.Ticket{Book: pay.Book.ID, Slice: pay.Ticket.Slice, Worker: pay.Ticket.Worker}
+		}
+		// A lodging is answered only when the next one is sent.
+		stubs, mark := s.Unlodged()
+		lodge := func(*rapid.T) {
+			for _, stub := range stubs {
+				slice := ticket.Slice{Offset: ticket.Amount(stub.GetOffset()), Size: ticket.Amount(stub.GetSize())}
+				lodged[ticket.Ticket{Book: ticket.BookID(stub.GetBook()), Slice: slice, Worker: proof.Key(stub.GetWorker())}] = true
+			}
+			s.Lodged(mark)
+			stubs, mark = s.Unlodged()
+		}
 		t.Repeat(map[string]func(*rapid.T){
 			"buy": func(*rapid.T) { s.Expect(s.now, "a", need); s.sell() },
 			"issue": func(t *rapid.T) {
 				rerun, price := rapid.Bool().Draw(t, "rerun"), ticket.Amount(rapid.IntRange(1, 400).Draw(t, "price"))
 				for range rapid.IntRange(1, 20).Draw(t, "tickets") {
-					if pay := s.Issue("a", rerun, price, proof.Key{2}, proof.Hash{3}); pay != nil {
+					issued++
+					if pay := s.Issue("a", rerun, price, proof.Key{byte(issued)}, proof.Sum(strconv.AppendUint(nil, issued, 10))); pay != nil {
 						require.Equal(t, price, pay.Ticket.Size)
 						require.Greater(t, pay.Book.Draw, s.round+ticket.WorkerMargin)
 						standing = append(standing, pay)
@@ -86,24 +98,27 @@ func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 			"void": func(*rapid.T) {
 				if last := len(standing) - 1; last >= 0 && standing[last].Book.Draw > s.round {
 					s.Void(standing[last])
+					require.True(t, s.Safe([]proof.Hash{standing[last].Ticket.Job}), "a void ticket is waited for")
 					standing = standing[:last]
 				}
 			},
-			"round": func(*rapid.T) { s.nextRound(); winners = append(winners, s.TakeWinners(false)...) },
+			"round": func(*rapid.T) { s.nextRound() },
+			"lodge": lodge,
+			"": func(t *rapid.T) {
+				for _, pay := range standing {
+					require.Equal(t, lodged[stubOf(pay)], s.Safe([]proof.Hash{{}, pay.Ticket.Job}))
+				}
+			},
 		})
-		for range s.rules.GetBookRounds() + uint64(redeemAfter) + 1 {
+		for range s.rules.GetBookRounds() + 1 {
 			s.nextRound()
+			lodge(t)
 		}
-		winners = append(winners, s.TakeWinners(false)...)
-
-		var expected []ticket.Ticket
 		for _, pay := range standing {
 			s.voids[pay.Book.ID] = append(s.voids[pay.Book.ID], pay.Ticket.Slice)
-			if pay.Ticket.Covers(pay.Book.Point(s.seeds[pay.Book.Draw])) {
-				expected = append(expected, pay.Ticket)
-			}
+			require.True(t, lodged[stubOf(pay)])
 		}
-		require.ElementsMatch(t, expected, winners)
+		require.Empty(t, s.unlodged)
 		for id, book := range s.sold {
 			parts := s.voids[id]
 			slices.SortFunc(parts, func(a, b ticket.Slice) int { return int(a.Offset) - int(b.Offset) })
@@ -134,6 +149,8 @@ func TestSteadyUseNeverWaitsForABook(t *testing.T) {
 				}
 			}
 			s.nextRound()
+			_, mark := s.Unlodged()
+			s.Lodged(mark)
 		}
 		require.Less(t, len(s.sold), 10+700*channels*need.Jobs/500, "books cover hundreds of jobs")
 	}
@@ -189,4 +206,21 @@ func TestStoppingGatewayBuysNoMoreBooks(t *testing.T) {
 	s.sell()
 	s.CloseAll()
 	require.Zero(t, len(s.Orders(s.now)))
+}
+
+func TestNoTicketIsIssuedWhileTooManyAreUnlodged(t *testing.T) {
+	s := newShop(1e12)
+	issue := func() *worklink.Pay {
+		s.Expect(s.now, "a", need)
+		s.sell()
+		return s.Issue("a", false, 1, proof.Key{}, proof.Hash{})
+	}
+	for range maxUnlodged {
+		require.NotNil(t, issue())
+	}
+	require.Nil(t, issue())
+	stubs, mark := s.Unlodged()
+	require.Len(t, stubs, money.MaxStubs)
+	s.Lodged(mark)
+	require.NotNil(t, issue())
 }

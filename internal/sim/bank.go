@@ -2,6 +2,8 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"google.golang.org/protobuf/proto"
@@ -10,6 +12,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/money"
 	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -17,22 +20,30 @@ import (
 type bank struct {
 	world *world
 	seeds []ticket.Seed
-	books []*book
+	// sealed holds the seeds that lodgings have fixed ahead of their rounds.
+	sealed map[ticket.Round]ticket.Seed
+	books  []*book
 	// fundings holds the request ids that have brought money in.
 	fundings     map[string]bool
 	funded, paid uint64
 	// wins holds the payments that clients were told of.
 	wins []*pb.Payment
+	// lodged holds the stubs whose lodging clients were told of.
+	lodged []*pb.Stub
 }
 
 type book struct {
 	ticket.Book
 	// voids holds the tickets that were voided before the draw, by offset.
-	voids   map[uint64]bool
+	voids map[uint64]bool
+	// stubs holds the first that was lodged of each ticket, by offset. The machine keeps only the winner.
+	stubs   map[uint64]*pb.Stub
 	payment *pb.Payment
 }
 
-func newBank(w *world) *bank { return &bank{world: w, fundings: map[string]bool{}} }
+func newBank(w *world) *bank {
+	return &bank{world: w, fundings: map[string]bool{}, sealed: map[ticket.Round]ticket.Seed{}}
+}
 
 func (k *bank) round() uint64 { return uint64(len(k.seeds)) }
 
@@ -72,10 +83,14 @@ func (k *bank) audit(entry []byte, result money.Result, m *money.Machine) {
 		k.auditVoid(c.Report.Voids[0], result.Reply.(*pb.ReportResponse))
 	case *moneyv1.Command_Draw:
 		if result.Err == nil {
-			k.seeds = append(k.seeds, ticket.Seed(c.Draw.Seed))
+			k.seeds = append(k.seeds, cmp.Or(k.sealed[ticket.Round(c.Draw.Round)], ticket.Seed(c.Draw.Seed)))
+			k.payLodged()
 		}
+	case *moneyv1.Command_Lodge:
+		require(result.Err == nil, "a lodging was refused: %v", result.Err)
+		k.lodge(c.Lodge)
 	case *moneyv1.Command_BuyBooks:
-		b := &book{voids: map[uint64]bool{}}
+		b := &book{voids: map[uint64]bool{}, stubs: map[uint64]*pb.Stub{}}
 		if sold := canon.Unmarshal(result.Reply.(*pb.BuyBooksResponse).Sales[0].Book, &b.Book) == nil; sold && k.book(b.ID[:]) == nil {
 			k.books = append(k.books, b)
 		}
@@ -85,6 +100,29 @@ func (k *bank) audit(entry []byte, result money.Result, m *money.Machine) {
 		k.fund(c.FundOperator.RequestId, c.FundOperator.Amount)
 	}
 	k.auditTotals(m)
+}
+
+func (k *bank) lodge(l *moneyv1.Lodging) {
+	for _, stub := range l.Request.Stubs {
+		b := k.book(stub.Book)
+		if _, sealed := k.sealed[b.Draw]; !sealed {
+			k.sealed[b.Draw] = ticket.Seed(proof.Sum(slices.Concat([]byte("tombola/seed/1\x00"), binary.BigEndian.AppendUint64(nil, uint64(b.Draw)), l.Entropy)))
+		}
+		b.stubs[stub.Offset] = cmp.Or(b.stubs[stub.Offset], stub)
+	}
+	k.payLodged()
+}
+
+// payLodged counts the wins that are owed with nobody asking.
+func (k *bank) payLodged() {
+	for _, b := range k.books {
+		point, drawn := k.point(b)
+		if stub := b.stubs[point-point%ticketSize]; drawn && stub != nil && k.claimable(b) {
+			k.world.counts["lodged win"]++
+			b.payment = &pb.Payment{Book: b.ID[:], Worker: stub.Worker, Amount: uint64(b.Prize), Round: k.round(), Offset: stub.Offset}
+			k.paid += uint64(b.Prize)
+		}
+	}
 }
 
 func (k *bank) fund(id string, amount uint64) {
@@ -142,15 +180,25 @@ func (k *bank) auditTotals(m *money.Machine) {
 			liable += uint64(b.Prize)
 		}
 	}
+	require(won >= k.paid, "a lodged win was not paid: workers have won %d, and are owed %d", won, k.paid)
 	require(won == k.paid, "a book paid twice: workers have won %d, from books worth %d", won, k.paid)
 	require(held == k.funded, "money is not conserved: %d came in, and the ledger holds %d", k.funded, held)
 	require(escrow == liable, "escrow is %d, but the books can pay %d", escrow, liable)
 }
 
 func (k *bank) checkWins(m *money.Machine) {
-	if len(k.wins) == 0 {
+	if len(k.books) == 0 {
 		return
 	}
+	// The stubs as they were sent, before any leader dropped some.
+	for _, stub := range k.lodged {
+		b := k.book(stub.Book)
+		if point, drawn := k.point(b); drawn && point-point%ticketSize == stub.Offset && !b.voids[stub.Offset] {
+			require(b.payment != nil, "a lodged win was not paid: book %s", b.ID)
+			k.wins = append(k.wins, b.payment)
+		}
+	}
+	k.lodged = nil
 	state, err := m.Inspect(&pb.InspectRequest{Books: true})
 	require(err == nil, "the ledger cannot be read: %v", err)
 	for _, win := range k.wins {

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
@@ -70,7 +71,7 @@ func (w *world) work() {
 				next = max(next, step+1)
 			})
 		} else {
-			pick(w, w.draw, w.draw, w.buy, w.void, w.redeem, w.redeem, w.redeem, w.moveFunds)()
+			pick(w, w.draw, w.draw, w.buy, w.lodge, w.void, w.redeem, w.redeem, w.redeem, w.moveFunds)()
 		}
 		return !w.idle
 	})
@@ -129,6 +130,30 @@ func (w *world) void() {
 		report := &pb.ReportRequest{Run: runKey[:], Voids: []*pb.ReportRequest_Voids{{Book: b.ID[:], Slices: []*pb.Slice{slice}}}}
 		w.command(&moneyv1.Command{Change: &moneyv1.Command_Report{Report: report}}, ignore)
 	}
+}
+
+// lodge sends some tickets of a book, before or after its draw. Any node may drop the losers, however far behind it is.
+func (w *world) lodge() {
+	b, _ := w.ticket()
+	if b == nil {
+		return
+	}
+	var stubs []*pb.Stub
+	for offset := uint64(0); offset < uint64(b.Prize); offset += ticketSize {
+		if w.chance(0.6) {
+			stubs = append(stubs, &pb.Stub{Book: b.ID[:], Offset: offset, Size: ticketSize, Worker: new(pick(w, workers[:]...))[:]})
+		}
+	}
+	request := &pb.LodgeRequest{Run: runKey[:], Stubs: slices.Clone(stubs)}
+	if h := pick(w, w.hosts...); h.up() {
+		h.machines[0].money.DropLosers(request)
+		w.counts["loser dropped"] += len(stubs) - len(request.Stubs)
+	}
+	w.command(&moneyv1.Command{Change: &moneyv1.Command_Lodge{Lodge: &moneyv1.Lodging{Request: request, Entropy: w.random(32)}}}, func(money.Result) {
+		if w.bank.round() <= uint64(b.Draw)+rules().ClaimRounds {
+			w.bank.lodged = append(w.bank.lodged, stubs...)
+		}
+	})
 }
 
 // redeem gives every ticket to both workers, as two processes that shared a book would.

@@ -1547,6 +1547,164 @@ func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
 	return nil
 }
 
+// A Stub is what the ledger needs of a ticket to pay it.
+type Stub struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Book          []byte                 `protobuf:"bytes,1,opt,name=book,proto3" json:"book,omitempty"`
+	Offset        uint64                 `protobuf:"varint,2,opt,name=offset,proto3" json:"offset,omitempty"`
+	Size          uint64                 `protobuf:"varint,3,opt,name=size,proto3" json:"size,omitempty"`
+	Worker        []byte                 `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Stub) Reset() {
+	*x = Stub{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Stub) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Stub) ProtoMessage() {}
+
+func (x *Stub) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Stub.ProtoReflect.Descriptor instead.
+func (*Stub) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+}
+
+func (x *Stub) GetBook() []byte {
+	if x != nil {
+		return x.Book
+	}
+	return nil
+}
+
+func (x *Stub) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+func (x *Stub) GetSize() uint64 {
+	if x != nil {
+		return x.Size
+	}
+	return 0
+}
+
+func (x *Stub) GetWorker() []byte {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+type LodgeRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	// At most 10,000, of this run's books. They may repeat earlier ones.
+	Stubs         []*Stub `protobuf:"bytes,2,rep,name=stubs,proto3" json:"stubs,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LodgeRequest) Reset() {
+	*x = LodgeRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LodgeRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LodgeRequest) ProtoMessage() {}
+
+func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
+func (*LodgeRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *LodgeRequest) GetRun() []byte {
+	if x != nil {
+		return x.Run
+	}
+	return nil
+}
+
+func (x *LodgeRequest) GetStubs() []*Stub {
+	if x != nil {
+		return x.Stubs
+	}
+	return nil
+}
+
+type LodgeResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *LodgeResponse) Reset() {
+	*x = LodgeResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *LodgeResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*LodgeResponse) ProtoMessage() {}
+
+func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
+func (*LodgeResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
 type ReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1561,7 +1719,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1573,7 +1731,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1586,7 +1744,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -1629,7 +1787,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1641,7 +1799,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1654,7 +1812,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -1681,7 +1839,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1693,7 +1851,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1706,7 +1864,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -1746,7 +1904,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1758,7 +1916,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1771,7 +1929,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -1878,7 +2036,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1890,7 +2048,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1903,7 +2061,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Member) GetName() string {
@@ -1929,7 +2087,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1941,7 +2099,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1954,7 +2112,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -1972,7 +2130,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1984,7 +2142,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1997,7 +2155,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 type RemoveMemberRequest struct {
@@ -2009,7 +2167,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2021,7 +2179,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2034,7 +2192,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -2052,7 +2210,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2064,7 +2222,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2077,7 +2235,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 type BackupResponse struct {
@@ -2089,7 +2247,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2101,7 +2259,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2114,7 +2272,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -2132,7 +2290,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2144,7 +2302,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2157,7 +2315,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type GetNodeResponse struct {
@@ -2174,7 +2332,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2186,7 +2344,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2199,7 +2357,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -2248,7 +2406,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2260,7 +2418,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2490,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2344,7 +2502,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2392,7 +2550,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2404,7 +2562,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2417,7 +2575,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -2445,7 +2603,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2457,7 +2615,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2470,7 +2628,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -2502,7 +2660,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2514,7 +2672,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2527,7 +2685,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -2689,7 +2847,16 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04Sale\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x19\n" +
 	"\bno_funds\x18\x02 \x01(\bR\anoFunds\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"\xac\x02\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\"^\n" +
+	"\x04Stub\x12\x12\n" +
+	"\x04book\x18\x01 \x01(\fR\x04book\x12\x16\n" +
+	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +
+	"\x04size\x18\x03 \x01(\x04R\x04size\x12\x16\n" +
+	"\x06worker\x18\x04 \x01(\fR\x06worker\"H\n" +
+	"\fLodgeRequest\x12\x10\n" +
+	"\x03run\x18\x01 \x01(\fR\x03run\x12&\n" +
+	"\x05stubs\x18\x02 \x03(\v2\x10.tombola.v1.StubR\x05stubs\"\x0f\n" +
+	"\rLodgeResponse\"\xac\x02\n" +
 	"\rReportRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
@@ -2744,7 +2911,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\xfa\x0e\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term2\xb8\x0f\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -2768,7 +2935,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aConvict\x12\x1a.tombola.v1.ConvictRequest\x1a\x16.tombola.v1.Conviction\x12E\n" +
 	"\bStartRun\x12\x1b.tombola.v1.StartRunRequest\x1a\x1c.tombola.v1.StartRunResponse\x129\n" +
 	"\x04Sync\x12\x17.tombola.v1.SyncRequest\x1a\x18.tombola.v1.SyncResponse\x12E\n" +
-	"\bBuyBooks\x12\x1b.tombola.v1.BuyBooksRequest\x1a\x1c.tombola.v1.BuyBooksResponse\x12?\n" +
+	"\bBuyBooks\x12\x1b.tombola.v1.BuyBooksRequest\x1a\x1c.tombola.v1.BuyBooksResponse\x12<\n" +
+	"\x05Lodge\x12\x18.tombola.v1.LodgeRequest\x1a\x19.tombola.v1.LodgeResponse\x12?\n" +
 	"\x06Report\x12\x19.tombola.v1.ReportRequest\x1a\x1a.tombola.v1.ReportResponse\x12B\n" +
 	"\aInspect\x12\x1a.tombola.v1.InspectRequest\x1a\x1b.tombola.v1.InspectResponse\x120\n" +
 	"\x06Revoke\x12\x12.tombola.v1.Holder\x1a\x12.tombola.v1.Holder\x12B\n" +
@@ -2790,7 +2958,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 43)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),    // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),      // 1: tombola.v1.FundAccountRequest
@@ -2818,135 +2986,141 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*SyncResponse)(nil),            // 23: tombola.v1.SyncResponse
 	(*BuyBooksRequest)(nil),         // 24: tombola.v1.BuyBooksRequest
 	(*BuyBooksResponse)(nil),        // 25: tombola.v1.BuyBooksResponse
-	(*ReportRequest)(nil),           // 26: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),          // 27: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),          // 28: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),         // 29: tombola.v1.InspectResponse
-	(*Member)(nil),                  // 30: tombola.v1.Member
-	(*Members)(nil),                 // 31: tombola.v1.Members
-	(*ListMembersRequest)(nil),      // 32: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),     // 33: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),           // 34: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),          // 35: tombola.v1.BackupResponse
-	(*GetNodeRequest)(nil),          // 36: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),         // 37: tombola.v1.GetNodeResponse
-	(*BuyBooksRequest_Order)(nil),   // 38: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),   // 39: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),     // 40: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),    // 41: tombola.v1.ReportRequest.Passed
-	(*GetNodeResponse_Group)(nil),   // 42: tombola.v1.GetNodeResponse.Group
-	(*Profile)(nil),                 // 43: tombola.v1.Profile
-	(*Channel)(nil),                 // 44: tombola.v1.Channel
-	(*Gateway)(nil),                 // 45: tombola.v1.Gateway
-	(*Operator)(nil),                // 46: tombola.v1.Operator
-	(*Worker)(nil),                  // 47: tombola.v1.Worker
-	(*Rules)(nil),                   // 48: tombola.v1.Rules
-	(*Draw)(nil),                    // 49: tombola.v1.Draw
-	(*Account)(nil),                 // 50: tombola.v1.Account
-	(*Holder)(nil),                  // 51: tombola.v1.Holder
-	(*Conviction)(nil),              // 52: tombola.v1.Conviction
-	(*Book)(nil),                    // 53: tombola.v1.Book
-	(*Slice)(nil),                   // 54: tombola.v1.Slice
-	(*Payment)(nil),                 // 55: tombola.v1.Payment
+	(*Stub)(nil),                    // 26: tombola.v1.Stub
+	(*LodgeRequest)(nil),            // 27: tombola.v1.LodgeRequest
+	(*LodgeResponse)(nil),           // 28: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),           // 29: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),          // 30: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),          // 31: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),         // 32: tombola.v1.InspectResponse
+	(*Member)(nil),                  // 33: tombola.v1.Member
+	(*Members)(nil),                 // 34: tombola.v1.Members
+	(*ListMembersRequest)(nil),      // 35: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),     // 36: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),           // 37: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),          // 38: tombola.v1.BackupResponse
+	(*GetNodeRequest)(nil),          // 39: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),         // 40: tombola.v1.GetNodeResponse
+	(*BuyBooksRequest_Order)(nil),   // 41: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),   // 42: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),     // 43: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),    // 44: tombola.v1.ReportRequest.Passed
+	(*GetNodeResponse_Group)(nil),   // 45: tombola.v1.GetNodeResponse.Group
+	(*Profile)(nil),                 // 46: tombola.v1.Profile
+	(*Channel)(nil),                 // 47: tombola.v1.Channel
+	(*Gateway)(nil),                 // 48: tombola.v1.Gateway
+	(*Operator)(nil),                // 49: tombola.v1.Operator
+	(*Worker)(nil),                  // 50: tombola.v1.Worker
+	(*Rules)(nil),                   // 51: tombola.v1.Rules
+	(*Draw)(nil),                    // 52: tombola.v1.Draw
+	(*Account)(nil),                 // 53: tombola.v1.Account
+	(*Holder)(nil),                  // 54: tombola.v1.Holder
+	(*Conviction)(nil),              // 55: tombola.v1.Conviction
+	(*Book)(nil),                    // 56: tombola.v1.Book
+	(*Slice)(nil),                   // 57: tombola.v1.Slice
+	(*Payment)(nil),                 // 58: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	43, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	43, // 1: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	44, // 2: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	45, // 3: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	46, // 4: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	47, // 5: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	48, // 6: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	49, // 7: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	47, // 8: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	45, // 9: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	48, // 10: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	49, // 11: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	50, // 12: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	44, // 13: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	47, // 14: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	45, // 15: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	51, // 16: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	38, // 17: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	39, // 18: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	40, // 19: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	41, // 20: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	48, // 21: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	50, // 22: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	46, // 23: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	47, // 24: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	45, // 25: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	52, // 26: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	44, // 27: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	53, // 28: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	49, // 29: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	51, // 30: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	30, // 31: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	42, // 32: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	51, // 33: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	54, // 34: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	30, // 35: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,  // 36: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,  // 37: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,  // 38: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,  // 39: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,  // 40: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,  // 41: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	6,  // 42: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	7,  // 43: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	9,  // 44: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	10, // 45: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	11, // 46: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	13, // 47: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	14, // 48: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	15, // 49: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	16, // 50: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	18, // 51: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	19, // 52: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	20, // 53: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	22, // 54: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	24, // 55: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	26, // 56: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	28, // 57: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	51, // 58: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	36, // 59: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	32, // 60: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	30, // 61: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	33, // 62: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	34, // 63: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	50, // 64: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	50, // 65: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	50, // 66: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	50, // 67: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	50, // 68: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	44, // 69: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	44, // 70: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	8,  // 71: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	46, // 72: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	46, // 73: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	12, // 74: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	46, // 75: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	47, // 76: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	47, // 77: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	17, // 78: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	55, // 79: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	52, // 80: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	21, // 81: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	23, // 82: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	25, // 83: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	27, // 84: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	29, // 85: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	51, // 86: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	37, // 87: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	31, // 88: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	31, // 89: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	31, // 90: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	35, // 91: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	64, // [64:92] is the sub-list for method output_type
-	36, // [36:64] is the sub-list for method input_type
-	36, // [36:36] is the sub-list for extension type_name
-	36, // [36:36] is the sub-list for extension extendee
-	0,  // [0:36] is the sub-list for field type_name
+	46, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	46, // 1: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	47, // 2: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	48, // 3: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	49, // 4: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	50, // 5: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	51, // 6: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	52, // 7: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	50, // 8: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	48, // 9: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	51, // 10: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	52, // 11: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	53, // 12: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	47, // 13: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	50, // 14: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	48, // 15: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	54, // 16: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	41, // 17: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	42, // 18: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	26, // 19: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	43, // 20: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	44, // 21: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	51, // 22: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	53, // 23: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	49, // 24: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	50, // 25: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	48, // 26: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	55, // 27: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	47, // 28: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	56, // 29: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	52, // 30: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	54, // 31: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	33, // 32: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	45, // 33: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	54, // 34: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	57, // 35: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	33, // 36: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,  // 37: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,  // 38: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,  // 39: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,  // 40: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,  // 41: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,  // 42: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	6,  // 43: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	7,  // 44: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	9,  // 45: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	10, // 46: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	11, // 47: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	13, // 48: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	14, // 49: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	15, // 50: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	16, // 51: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	18, // 52: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	19, // 53: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	20, // 54: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	22, // 55: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	24, // 56: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	27, // 57: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	29, // 58: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	31, // 59: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	54, // 60: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	39, // 61: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	35, // 62: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	33, // 63: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	36, // 64: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	37, // 65: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53, // 66: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	53, // 67: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	53, // 68: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	53, // 69: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	53, // 70: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	47, // 71: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	47, // 72: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	8,  // 73: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	49, // 74: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	49, // 75: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	12, // 76: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	49, // 77: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	50, // 78: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	50, // 79: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	17, // 80: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	58, // 81: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	55, // 82: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	21, // 83: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	23, // 84: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	25, // 85: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	28, // 86: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	30, // 87: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	32, // 88: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	54, // 89: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	40, // 90: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	34, // 91: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	34, // 92: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	34, // 93: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	38, // 94: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	66, // [66:95] is the sub-list for method output_type
+	37, // [37:66] is the sub-list for method input_type
+	37, // [37:37] is the sub-list for extension type_name
+	37, // [37:37] is the sub-list for extension extendee
+	0,  // [0:37] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -2961,7 +3135,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   43,
+			NumMessages:   46,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

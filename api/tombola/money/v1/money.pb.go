@@ -49,6 +49,7 @@ type Command struct {
 	//	*Command_StartRun
 	//	*Command_BuyBooks
 	//	*Command_Report
+	//	*Command_Lodge
 	//	*Command_Revoke
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
@@ -268,6 +269,15 @@ func (x *Command) GetReport() *v1.ReportRequest {
 	return nil
 }
 
+func (x *Command) GetLodge() *Lodging {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Lodge); ok {
+			return x.Lodge
+		}
+	}
+	return nil
+}
+
 func (x *Command) GetRevoke() *v1.Holder {
 	if x != nil {
 		if x, ok := x.Change.(*Command_Revoke); ok {
@@ -287,7 +297,7 @@ type Command_Found struct {
 }
 
 type Command_Draw struct {
-	// It counts only as the very next round.
+	// It counts only as the very next round. A sealed seed takes the place of its own.
 	Draw *v1.Draw `protobuf:"bytes,4,opt,name=draw,proto3,oneof"`
 }
 
@@ -356,6 +366,11 @@ type Command_Report struct {
 	Report *v1.ReportRequest `protobuf:"bytes,20,opt,name=report,proto3,oneof"`
 }
 
+type Command_Lodge struct {
+	// From here on, commands have version 2.
+	Lodge *Lodging `protobuf:"bytes,21,opt,name=lodge,proto3,oneof"`
+}
+
 type Command_Revoke struct {
 	Revoke *v1.Holder `protobuf:"bytes,40,opt,name=revoke,proto3,oneof"`
 }
@@ -395,6 +410,8 @@ func (*Command_StartRun) isCommand_Change() {}
 func (*Command_BuyBooks) isCommand_Change() {}
 
 func (*Command_Report) isCommand_Change() {}
+
+func (*Command_Lodge) isCommand_Change() {}
 
 func (*Command_Revoke) isCommand_Change() {}
 
@@ -581,30 +598,87 @@ func (x *Claim) GetRun() []byte {
 	return nil
 }
 
+type Lodging struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Without the stubs that the leader knew to be losers.
+	Request *v1.LodgeRequest `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
+	// From it come the seeds of the stubs' draws that are not yet sealed.
+	Entropy       []byte `protobuf:"bytes,2,opt,name=entropy,proto3" json:"entropy,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lodging) Reset() {
+	*x = Lodging{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lodging) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lodging) ProtoMessage() {}
+
+func (x *Lodging) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lodging.ProtoReflect.Descriptor instead.
+func (*Lodging) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Lodging) GetRequest() *v1.LodgeRequest {
+	if x != nil {
+		return x.Request
+	}
+	return nil
+}
+
+func (x *Lodging) GetEntropy() []byte {
+	if x != nil {
+		return x.Entropy
+	}
+	return nil
+}
+
+// Version 1 had no sealed seeds and no winners, and its records were in order of version.
 type Snapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Rules   *v1.Rules              `protobuf:"bytes,2,opt,name=rules,proto3" json:"rules,omitempty"`
 	Round   uint64                 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	// 32 bytes for each of the newest rounds.
-	Seeds  []byte `protobuf:"bytes,4,opt,name=seeds,proto3" json:"seeds,omitempty"`
-	Funded uint64 `protobuf:"varint,5,opt,name=funded,proto3" json:"funded,omitempty"`
-	Burnt  uint64 `protobuf:"varint,6,opt,name=burnt,proto3" json:"burnt,omitempty"`
-	// In order of version.
-	Records       []*Record        `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
-	Operators     []*OperatorState `protobuf:"bytes,8,rep,name=operators,proto3" json:"operators,omitempty"`
-	Runs          []*Runs          `protobuf:"bytes,9,rep,name=runs,proto3" json:"runs,omitempty"`
-	Books         []*DueBooks      `protobuf:"bytes,10,rep,name=books,proto3" json:"books,omitempty"`
-	Unlocks       []*Unlock        `protobuf:"bytes,11,rep,name=unlocks,proto3" json:"unlocks,omitempty"`
-	Convictions   []*v1.Conviction `protobuf:"bytes,12,rep,name=convictions,proto3" json:"convictions,omitempty"`
-	Requests      []*Requests      `protobuf:"bytes,13,rep,name=requests,proto3" json:"requests,omitempty"`
+	Seeds       []byte           `protobuf:"bytes,4,opt,name=seeds,proto3" json:"seeds,omitempty"`
+	Funded      uint64           `protobuf:"varint,5,opt,name=funded,proto3" json:"funded,omitempty"`
+	Burnt       uint64           `protobuf:"varint,6,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	Records     []*Record        `protobuf:"bytes,7,rep,name=records,proto3" json:"records,omitempty"`
+	Operators   []*OperatorState `protobuf:"bytes,8,rep,name=operators,proto3" json:"operators,omitempty"`
+	Runs        []*Runs          `protobuf:"bytes,9,rep,name=runs,proto3" json:"runs,omitempty"`
+	Books       []*DueBooks      `protobuf:"bytes,10,rep,name=books,proto3" json:"books,omitempty"`
+	Unlocks     []*Unlock        `protobuf:"bytes,11,rep,name=unlocks,proto3" json:"unlocks,omitempty"`
+	Convictions []*v1.Conviction `protobuf:"bytes,12,rep,name=convictions,proto3" json:"convictions,omitempty"`
+	Requests    []*Requests      `protobuf:"bytes,13,rep,name=requests,proto3" json:"requests,omitempty"`
+	// The secret seeds of rounds to come, and the lodged tickets that they will pick.
+	Sealed        []*v1.Draw `protobuf:"bytes,14,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	Winners       []*v1.Stub `protobuf:"bytes,15,rep,name=winners,proto3" json:"winners,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -616,7 +690,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -629,7 +703,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -723,6 +797,20 @@ func (x *Snapshot) GetRequests() []*Requests {
 	return nil
 }
 
+func (x *Snapshot) GetSealed() []*v1.Draw {
+	if x != nil {
+		return x.Sealed
+	}
+	return nil
+}
+
+func (x *Snapshot) GetWinners() []*v1.Stub {
+	if x != nil {
+		return x.Winners
+	}
+	return nil
+}
+
 // A Record is something that gateways follow, with the version at which it last changed.
 type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -741,7 +829,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -753,7 +841,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -766,7 +854,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -873,7 +961,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +973,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +986,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -925,7 +1013,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -937,7 +1025,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -950,7 +1038,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Runs) GetGateway() string {
@@ -978,7 +1066,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -990,7 +1078,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1003,7 +1091,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -1037,7 +1125,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1049,7 +1137,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1062,7 +1150,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -1147,7 +1235,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1159,7 +1247,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1172,7 +1260,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -1202,7 +1290,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1214,7 +1302,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1227,7 +1315,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -1255,7 +1343,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\x88\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xbb\n" +
 	"\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
@@ -1280,7 +1368,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\aconvict\x18\x11 \x01(\v2\x16.tombola.v1.ConvictionH\x00R\aconvict\x12:\n" +
 	"\tstart_run\x18\x12 \x01(\v2\x1b.tombola.v1.StartRunRequestH\x00R\bstartRun\x12:\n" +
 	"\tbuy_books\x18\x13 \x01(\v2\x1b.tombola.v1.BuyBooksRequestH\x00R\bbuyBooks\x123\n" +
-	"\x06report\x18\x14 \x01(\v2\x19.tombola.v1.ReportRequestH\x00R\x06report\x12,\n" +
+	"\x06report\x18\x14 \x01(\v2\x19.tombola.v1.ReportRequestH\x00R\x06report\x121\n" +
+	"\x05lodge\x18\x15 \x01(\v2\x19.tombola.money.v1.LodgingH\x00R\x05lodge\x12,\n" +
 	"\x06revoke\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revokeB\b\n" +
 	"\x06change\"J\n" +
 	"\x06Caller\x12\x10\n" +
@@ -1294,7 +1383,10 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12'\n" +
 	"\x05slice\x18\x02 \x01(\v2\x11.tombola.v1.SliceR\x05slice\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\fR\x06worker\x12\x10\n" +
-	"\x03run\x18\x04 \x01(\fR\x03run\"\x9e\x04\n" +
+	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
+	"\aLodging\x122\n" +
+	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xf4\x04\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -1309,7 +1401,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	" \x03(\v2\x1a.tombola.money.v1.DueBooksR\x05books\x122\n" +
 	"\aunlocks\x18\v \x03(\v2\x18.tombola.money.v1.UnlockR\aunlocks\x128\n" +
 	"\vconvictions\x18\f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x126\n" +
-	"\brequests\x18\r \x03(\v2\x1a.tombola.money.v1.RequestsR\brequests\"\x9d\x02\n" +
+	"\brequests\x18\r \x03(\v2\x1a.tombola.money.v1.RequestsR\brequests\x12(\n" +
+	"\x06sealed\x18\x0e \x03(\v2\x10.tombola.v1.DrawR\x06sealed\x12*\n" +
+	"\awinners\x18\x0f \x03(\v2\x10.tombola.v1.StubR\awinners\"\x9d\x02\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
@@ -1354,90 +1448,97 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 12)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                    // 0: tombola.money.v1.Command
 	(*Caller)(nil),                     // 1: tombola.money.v1.Caller
 	(*Join)(nil),                       // 2: tombola.money.v1.Join
 	(*Claim)(nil),                      // 3: tombola.money.v1.Claim
-	(*Snapshot)(nil),                   // 4: tombola.money.v1.Snapshot
-	(*Record)(nil),                     // 5: tombola.money.v1.Record
-	(*OperatorState)(nil),              // 6: tombola.money.v1.OperatorState
-	(*Runs)(nil),                       // 7: tombola.money.v1.Runs
-	(*DueBooks)(nil),                   // 8: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                     // 9: tombola.money.v1.Unlock
-	(*Requests)(nil),                   // 10: tombola.money.v1.Requests
-	(*Runs_Run)(nil),                   // 11: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                   // 12: tombola.v1.Rules
-	(*v1.Draw)(nil),                    // 13: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),    // 14: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),      // 15: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),       // 16: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),    // 17: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                 // 18: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),    // 19: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),   // 20: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),     // 21: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil), // 22: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),     // 23: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),              // 24: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),         // 25: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),         // 26: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),           // 27: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                  // 28: tombola.v1.Holder
-	(*v1.JoinWorkerRequest)(nil),       // 29: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                   // 30: tombola.v1.Slice
-	(*v1.Account)(nil),                 // 31: tombola.v1.Account
-	(*v1.Worker)(nil),                  // 32: tombola.v1.Worker
-	(*v1.Gateway)(nil),                 // 33: tombola.v1.Gateway
-	(*v1.Operator)(nil),                // 34: tombola.v1.Operator
-	(*v1.Book)(nil),                    // 35: tombola.v1.Book
+	(*Lodging)(nil),                    // 4: tombola.money.v1.Lodging
+	(*Snapshot)(nil),                   // 5: tombola.money.v1.Snapshot
+	(*Record)(nil),                     // 6: tombola.money.v1.Record
+	(*OperatorState)(nil),              // 7: tombola.money.v1.OperatorState
+	(*Runs)(nil),                       // 8: tombola.money.v1.Runs
+	(*DueBooks)(nil),                   // 9: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                     // 10: tombola.money.v1.Unlock
+	(*Requests)(nil),                   // 11: tombola.money.v1.Requests
+	(*Runs_Run)(nil),                   // 12: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                   // 13: tombola.v1.Rules
+	(*v1.Draw)(nil),                    // 14: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),    // 15: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),      // 16: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),       // 17: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),    // 18: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                 // 19: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),    // 20: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),   // 21: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),     // 22: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil), // 23: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),     // 24: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),              // 25: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),         // 26: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),         // 27: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),           // 28: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                  // 29: tombola.v1.Holder
+	(*v1.JoinWorkerRequest)(nil),       // 30: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                   // 31: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),            // 32: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                    // 33: tombola.v1.Stub
+	(*v1.Account)(nil),                 // 34: tombola.v1.Account
+	(*v1.Worker)(nil),                  // 35: tombola.v1.Worker
+	(*v1.Gateway)(nil),                 // 36: tombola.v1.Gateway
+	(*v1.Operator)(nil),                // 37: tombola.v1.Operator
+	(*v1.Book)(nil),                    // 38: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	12, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	13, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	14, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	15, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	16, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	17, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	18, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	19, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	20, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	21, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	22, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	13, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	14, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	15, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	16, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	17, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	18, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	20, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	21, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	22, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	23, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	2,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	23, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	24, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
 	3,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	24, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	25, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	26, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	27, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	28, // 19: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	29, // 20: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	30, // 21: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	12, // 22: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	5,  // 23: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	6,  // 24: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	7,  // 25: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	8,  // 26: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	9,  // 27: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	24, // 28: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	10, // 29: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	31, // 30: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	18, // 31: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	32, // 32: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	33, // 33: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	28, // 34: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	34, // 35: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	11, // 36: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	35, // 37: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	25, // 38: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	39, // [39:39] is the sub-list for method output_type
-	39, // [39:39] is the sub-list for method input_type
-	39, // [39:39] is the sub-list for extension type_name
-	39, // [39:39] is the sub-list for extension extendee
-	0,  // [0:39] is the sub-list for field type_name
+	25, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	26, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	27, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	28, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	4,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
+	29, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	30, // 21: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	31, // 22: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	32, // 23: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	13, // 24: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	6,  // 25: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	7,  // 26: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	8,  // 27: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	9,  // 28: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	10, // 29: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	25, // 30: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	11, // 31: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	14, // 32: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	33, // 33: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	34, // 34: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	19, // 35: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	35, // 36: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	36, // 37: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	29, // 38: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	37, // 39: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	12, // 40: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	38, // 41: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	26, // 42: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	43, // [43:43] is the sub-list for method output_type
+	43, // [43:43] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -1464,16 +1565,17 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_StartRun)(nil),
 		(*Command_BuyBooks)(nil),
 		(*Command_Report)(nil),
+		(*Command_Lodge)(nil),
 		(*Command_Revoke)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[5].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[6].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
 		(*Record_Gateway)(nil),
 		(*Record_Revoked)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[9].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[10].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -1484,7 +1586,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   12,
+			NumMessages:   13,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

@@ -87,6 +87,8 @@ const (
 	LedgerServiceSyncProcedure = "/tombola.v1.LedgerService/Sync"
 	// LedgerServiceBuyBooksProcedure is the fully-qualified name of the LedgerService's BuyBooks RPC.
 	LedgerServiceBuyBooksProcedure = "/tombola.v1.LedgerService/BuyBooks"
+	// LedgerServiceLodgeProcedure is the fully-qualified name of the LedgerService's Lodge RPC.
+	LedgerServiceLodgeProcedure = "/tombola.v1.LedgerService/Lodge"
 	// LedgerServiceReportProcedure is the fully-qualified name of the LedgerService's Report RPC.
 	LedgerServiceReportProcedure = "/tombola.v1.LedgerService/Report"
 	// LedgerServiceInspectProcedure is the fully-qualified name of the LedgerService's Inspect RPC.
@@ -139,8 +141,9 @@ type LedgerServiceClient interface {
 	RetireWorker(context.Context, *v1.RetireWorkerRequest) (*v1.Worker, error)
 	// Worker or referee. Any node that is in touch with the leader answers, perhaps a moment behind.
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
-	// The ticket's worker, or a gateway for it. Every refusal is final but "out_of_range", which
-	// says that the book is not drawn yet. "not_found" says that it was settled and forgotten.
+	// The ticket's worker, or a gateway for it. A ticket that has been paid gets its receipt again.
+	// Every refusal is final but "out_of_range", which says that the book is not drawn yet.
+	// "not_found" says that it was settled and forgotten.
 	Redeem(context.Context, *v1.RedeemRequest) (*v1.Payment, error)
 	// Referee.
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
@@ -150,6 +153,9 @@ type LedgerServiceClient interface {
 	Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error)
 	// Gateway.
 	BuyBooks(context.Context, *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error)
+	// Gateway. The ledger pays a lodged ticket that wins at its draw, unasked, unless it is void.
+	// The answer says nothing of which will win.
+	Lodge(context.Context, *v1.LodgeRequest) (*v1.LodgeResponse, error)
 	// Gateway, once a round even with nothing to say.
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 	// Admin. One linearizable view of the ledger.
@@ -299,6 +305,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("BuyBooks")),
 			connect.WithClientOptions(opts...),
 		),
+		lodge: connect.NewClient[v1.LodgeRequest, v1.LodgeResponse](
+			httpClient,
+			baseURL+LedgerServiceLodgeProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Lodge")),
+			connect.WithClientOptions(opts...),
+		),
 		report: connect.NewClient[v1.ReportRequest, v1.ReportResponse](
 			httpClient,
 			baseURL+LedgerServiceReportProcedure,
@@ -372,6 +384,7 @@ type ledgerServiceClient struct {
 	startRun         *connect.Client[v1.StartRunRequest, v1.StartRunResponse]
 	sync             *connect.Client[v1.SyncRequest, v1.SyncResponse]
 	buyBooks         *connect.Client[v1.BuyBooksRequest, v1.BuyBooksResponse]
+	lodge            *connect.Client[v1.LodgeRequest, v1.LodgeResponse]
 	report           *connect.Client[v1.ReportRequest, v1.ReportResponse]
 	inspect          *connect.Client[v1.InspectRequest, v1.InspectResponse]
 	revoke           *connect.Client[v1.Holder, v1.Holder]
@@ -562,6 +575,15 @@ func (c *ledgerServiceClient) BuyBooks(ctx context.Context, req *v1.BuyBooksRequ
 	return nil, err
 }
 
+// Lodge calls tombola.v1.LedgerService.Lodge.
+func (c *ledgerServiceClient) Lodge(ctx context.Context, req *v1.LodgeRequest) (*v1.LodgeResponse, error) {
+	response, err := c.lodge.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Report calls tombola.v1.LedgerService.Report.
 func (c *ledgerServiceClient) Report(ctx context.Context, req *v1.ReportRequest) (*v1.ReportResponse, error) {
 	response, err := c.report.CallUnary(ctx, connect.NewRequest(req))
@@ -666,8 +688,9 @@ type LedgerServiceHandler interface {
 	RetireWorker(context.Context, *v1.RetireWorkerRequest) (*v1.Worker, error)
 	// Worker or referee. Any node that is in touch with the leader answers, perhaps a moment behind.
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
-	// The ticket's worker, or a gateway for it. Every refusal is final but "out_of_range", which
-	// says that the book is not drawn yet. "not_found" says that it was settled and forgotten.
+	// The ticket's worker, or a gateway for it. A ticket that has been paid gets its receipt again.
+	// Every refusal is final but "out_of_range", which says that the book is not drawn yet.
+	// "not_found" says that it was settled and forgotten.
 	Redeem(context.Context, *v1.RedeemRequest) (*v1.Payment, error)
 	// Referee.
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
@@ -677,6 +700,9 @@ type LedgerServiceHandler interface {
 	Sync(context.Context, *v1.SyncRequest) (*v1.SyncResponse, error)
 	// Gateway.
 	BuyBooks(context.Context, *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error)
+	// Gateway. The ledger pays a lodged ticket that wins at its draw, unasked, unless it is void.
+	// The answer says nothing of which will win.
+	Lodge(context.Context, *v1.LodgeRequest) (*v1.LodgeResponse, error)
 	// Gateway, once a round even with nothing to say.
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 	// Admin. One linearizable view of the ledger.
@@ -822,6 +848,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("BuyBooks")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceLodgeHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceLodgeProcedure,
+		svc.Lodge,
+		connect.WithSchema(ledgerServiceMethods.ByName("Lodge")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceReportHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceReportProcedure,
 		svc.Report,
@@ -912,6 +944,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceSyncHandler.ServeHTTP(w, r)
 		case LedgerServiceBuyBooksProcedure:
 			ledgerServiceBuyBooksHandler.ServeHTTP(w, r)
+		case LedgerServiceLodgeProcedure:
+			ledgerServiceLodgeHandler.ServeHTTP(w, r)
 		case LedgerServiceReportProcedure:
 			ledgerServiceReportHandler.ServeHTTP(w, r)
 		case LedgerServiceInspectProcedure:
@@ -1015,6 +1049,10 @@ func (UnimplementedLedgerServiceHandler) Sync(context.Context, *v1.SyncRequest) 
 
 func (UnimplementedLedgerServiceHandler) BuyBooks(context.Context, *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.BuyBooks is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Lodge(context.Context, *v1.LodgeRequest) (*v1.LodgeResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Lodge is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error) {

@@ -1,0 +1,108 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// Most segments take several times lodgeEvery, so their tickets are lodged while their jobs run.
+	lodgeEvery = 100 * time.Millisecond
+	// A faster segment has them sent at once, but calls are at least lodgeGap apart.
+	lodgeGap = 10 * time.Millisecond
+	// lodgeTimeout rides out an election, and leaves a publisher time to try another gateway.
+	lodgeTimeout = 2500 * time.Millisecond
+)
+
+var lodgeWaits = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "tombola_gateway_lodge_waits_total", Help: "Segments that were ready before the ledger had their tickets.",
+})
+
+// lodge gives the ledger a stub of each ticket, so that a win outlives this process and its worker's disk.
+func (g *gateway) lodge(ctx context.Context) {
+	ticker := time.NewTicker(lodgeEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticker.C:
+		case <-g.lodgeNow:
+		}
+		next := time.Now().Add(lodgeGap)
+		if err := g.lodgeOnce(ctx); err != nil && ctx.Err() == nil {
+			slog.Error("the ledger refused to take tickets, so nothing can be listed; ledger nodes must be upgraded before gateways", "error", err)
+			next = next.Add(time.Second)
+		}
+		pace.Sleep(ctx, time.Until(next))
+	}
+}
+
+func (g *gateway) lodgeOnce(ctx context.Context) error {
+	run := g.run.Key()
+	g.mu.Lock()
+	stubs, mark := g.purse.Unlodged()
+	g.mu.Unlock()
+	if len(stubs) > 0 {
+		if _, err := g.ledger.Lodge(ctx, &v1.LodgeRequest{Run: run[:], Stubs: stubs}); err != nil {
+			return err
+		}
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	g.purse.Lodged(mark)
+	close(g.lodging)
+	g.lodging = make(chan struct{})
+	return nil
+}
+
+// awaitLodged returns once the ledger has every standing ticket of these jobs. Their outputs are not used before.
+func (g *gateway) awaitLodged(ctx context.Context, jobs []proof.Job, delegated bool) error {
+	ids := make([]proof.Hash, 0, proof.MaxRenditions)
+	for i := range jobs {
+		ids = append(ids, jobs[i].ID())
+	}
+	lodging := g.hurryLodging(ids)
+	if lodging == nil {
+		return nil
+	}
+	lodgeWaits.Inc()
+	// An encoder's segment has nowhere else to go, so it waits for as long as it can.
+	if !delegated {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, lodgeTimeout)
+		defer cancel()
+	}
+	for ; lodging != nil; lodging = g.hurryLodging(ids) {
+		select {
+		case <-lodging:
+		case <-ctx.Done():
+			return fmt.Errorf("%w: it could not lodge its tickets with the ledger", ingest.ErrUnavailable)
+		}
+	}
+	return nil
+}
+
+// hurryLodging returns nil if the jobs' tickets are lodged, and otherwise says when to ask again.
+func (g *gateway) hurryLodging(jobs []proof.Hash) <-chan struct{} {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.purse.Safe(jobs) {
+		return nil
+	}
+	select {
+	case g.lodgeNow <- struct{}{}:
+	default:
+	}
+	return g.lodging
+}
