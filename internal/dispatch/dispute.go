@@ -90,7 +90,7 @@ func (d *Dispatcher) dropRuns(j *job, w *Worker) (dropped bool) {
 			d.void(r)
 			d.forget(r)
 			// What it seconded, or what takes its place, is not listed on one worker's word.
-			j.check = true
+			j.requireCheck()
 			if j.accepted != j.verdict {
 				j.accepted = nil
 			}

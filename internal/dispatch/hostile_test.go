@@ -22,7 +22,7 @@ func TestMatchedOutputsAreListedWhenTheirRefereeLeaves(t *testing.T) {
 	referee.slow = 100
 	o := w.submit(0, 0)
 	j := &w.segments.Front().Value.(*Segment).jobs[3]
-	j.check = true
+	j.requireCheck()
 	w.advance(j)
 	w.run(300 * time.Millisecond)
 	require.NotNil(t, j.accepted)

@@ -80,11 +80,11 @@ func (j *job) listable() *run {
 		}
 		return j.verdict
 	}
-	if j.disputed || j.spot {
+	if j.disputed {
 		return nil
 	}
 	for _, r := range j.runs {
-		if r.delivered() && (!j.check && !r.doubted || j.seconded(r)) {
+		if r.delivered() && (r.spared && !r.doubted || !j.spot && j.seconded(r)) {
 			return r
 		}
 	}
@@ -178,13 +178,27 @@ func (d *Dispatcher) lack(j *job) (why purpose, lacking bool) {
 }
 
 // sample flips the coins for a copy that has been sent. Until then nothing could give them away.
-func (d *Dispatcher) sample(j *job) {
-	j.check = d.dice.Float64() < checkRate || j.check
-	j.spot = d.dice.Float64() < spotRate || j.spot
+func (d *Dispatcher) sample(r *run) {
+	j, flip := r.job, func(rate float64) bool { return d.dice.Float64() < rate }
+	switch r.purpose {
+	case purposeFirst:
+		j.check, j.spot = flip(checkRate) || j.check, flip(spotRate) || j.spot
+	case purposeHedge:
+		// A second worker would show colluders that this is a hedge, and so that the first copy was spared.
+		j.spot = flip(checkRate+spotRate) || j.spot
+	case purposeCheck:
+		j.requireCheck()
+		j.spot = flip(pairSpotRate) || j.spot
+	default:
+		return
+	}
+	r.spared = !j.check && !j.spot
 }
 
-// samplePair follows the sending of a second copy, which has no flip of its own and so is never listed alone.
-func (d *Dispatcher) samplePair(j *job) {
+// requireCheck lets no copy be listed on one worker's word.
+func (j *job) requireCheck() {
 	j.check = true
-	j.spot = d.dice.Float64() < pairSpotRate || j.spot
+	for _, r := range j.runs {
+		r.spared = false
+	}
 }

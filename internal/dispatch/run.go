@@ -46,6 +46,8 @@ type run struct {
 
 	sent, due time.Time
 	overdue   bool
+	// spared says that its own coins asked for no check. Those of a later hedge do not hold it up.
+	spared bool
 	// doubted says that the output cannot be listed on this worker's word alone.
 	doubted bool
 	// inDispute says that the output awaits a referee's ruling.
@@ -87,13 +89,8 @@ func (d *Dispatcher) start(jobs []*job, why purpose) int {
 	if why == purposeHedge {
 		d.hedges--
 	}
-	for _, j := range jobs[:len(tasks)] {
-		switch why {
-		case purposeFirst, purposeHedge:
-			d.sample(j)
-		case purposeCheck:
-			d.samplePair(j)
-		}
+	for _, r := range w.runs[len(w.runs)-len(tasks):] {
+		d.sample(r)
 	}
 	return len(tasks)
 }

@@ -53,6 +53,7 @@ type speeds struct {
 	priors map[rung]*estimate
 	// fleet is the median speed of the workers.
 	fleet float64
+	lag   time.Duration
 	// noise is the variance between runs that nothing predicts.
 	noise float64
 }
@@ -106,7 +107,11 @@ func (s *speeds) patience(r *run) time.Duration {
 	sigma := math.Sqrt(cost.variance + speed.variance + s.noise)
 	// A worker cannot buy time by being slow on purpose.
 	mean := cost.mean + min(speed.mean, s.fleet+math.Log(3))
-	wait := min(seconds(mean+overdueSigmas*sigma, r.job)+overdueSlack, longestPatience)
+	k := kRest
+	if r.job.top {
+		k = kTop
+	}
+	wait := min(seconds(mean+k*sigma, r.job)+overdueSlack+lag(r.worker), longestPatience)
 	if r.purpose == purposeDispute {
 		return 2 * wait
 	}
@@ -122,7 +127,7 @@ func (s *speeds) tooFast(r *run, took time.Duration) bool {
 
 func (s *speeds) observe(r *run, took time.Duration) {
 	cost, speed := r.cost, &r.worker.speed
-	seen := math.Log(max(took, time.Microsecond).Seconds() / scale(r.job))
+	seen := math.Log(max(took-lag(r.worker), took/4, time.Microsecond).Seconds() / scale(r.job))
 	if prior := cost.prior; prior != nil {
 		*cost = *prior
 		miss := seen - speed.mean - prior.mean
@@ -171,5 +176,10 @@ func (s *speeds) sweep(now time.Time, linked []*Worker) {
 		}
 		slices.Sort(means)
 		s.fleet = means[len(means)/2]
+		for i, w := range linked {
+			means[i] = float64(lag(w))
+		}
+		slices.Sort(means)
+		s.lag = time.Duration(means[int(float64(len(means))*lagQ)])
 	}
 }
