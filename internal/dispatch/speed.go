@@ -8,7 +8,8 @@ import (
 
 const (
 	// A run is overdue this many standard deviations past its prediction, plus a little for timers.
-	overdueSigmas = 2.5
+	// The segment waits for its top rendition, so hedges are spent on that.
+	topSigmas, lowerSigmas, bundleSigmas = 2.0, 3.5, 2.5
 	overdueSlack  = 10 * time.Millisecond
 	// However uncertain the prediction, a hedge after this could not finish in time.
 	longestPatience = 3 * time.Second
@@ -53,7 +54,6 @@ type speeds struct {
 	priors map[rung]*estimate
 	// fleet is the median speed of the workers.
 	fleet float64
-	lag   time.Duration
 	// noise is the variance between runs that nothing predicts.
 	noise float64
 }
@@ -107,11 +107,14 @@ func (s *speeds) patience(r *run) time.Duration {
 	sigma := math.Sqrt(cost.variance + speed.variance + s.noise)
 	// A worker cannot buy time by being slow on purpose.
 	mean := cost.mean + min(speed.mean, s.fleet+math.Log(3))
-	k := kRest
-	if r.job.top {
-		k = kTop
+	sigmas := lowerSigmas
+	switch {
+	case r.job.seg.bundled:
+		sigmas = bundleSigmas
+	case r.job == &r.job.seg.jobs[0]:
+		sigmas = topSigmas
 	}
-	wait := min(seconds(mean+k*sigma, r.job)+overdueSlack+lag(r.worker), longestPatience)
+	wait := min(seconds(mean+sigmas*sigma, r.job)+overdueSlack, longestPatience)
 	if r.purpose == purposeDispute {
 		return 2 * wait
 	}
@@ -127,7 +130,7 @@ func (s *speeds) tooFast(r *run, took time.Duration) bool {
 
 func (s *speeds) observe(r *run, took time.Duration) {
 	cost, speed := r.cost, &r.worker.speed
-	seen := math.Log(max(took-lag(r.worker), took/4, time.Microsecond).Seconds() / scale(r.job))
+	seen := math.Log(max(took, time.Microsecond).Seconds() / scale(r.job))
 	if prior := cost.prior; prior != nil {
 		*cost = *prior
 		miss := seen - speed.mean - prior.mean
@@ -176,10 +179,5 @@ func (s *speeds) sweep(now time.Time, linked []*Worker) {
 		}
 		slices.Sort(means)
 		s.fleet = means[len(means)/2]
-		for i, w := range linked {
-			means[i] = float64(lag(w))
-		}
-		slices.Sort(means)
-		s.lag = time.Duration(means[int(float64(len(means))*lagQ)])
 	}
 }
