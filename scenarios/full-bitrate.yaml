@@ -4,7 +4,6 @@ duration_s: 60
 cpu_floor: true
 network:
   gateways: 2
-  gateway_cores: 2
   rules: {round_ms: 1000, book_rounds: 30}
 gateway: {memory_mb: 16384}
 accounts:

@@ -7,7 +7,6 @@ network:
   gateways: 10
   ledgers: 5
   playlist_groups: 4
-  gateway_cores: 2
   referees: 4
   referee_slots: 64
   # Books are drawn within a minute, so that the run can wait for them and audit all pay.

@@ -10,7 +10,7 @@ const (
 	// A run is overdue this many standard deviations past its prediction, plus a little for timers.
 	// The segment waits for its top rendition, so hedges are spent on that.
 	topSigmas, lowerSigmas, bundleSigmas = 2.0, 3.5, 2.5
-	overdueSlack  = 10 * time.Millisecond
+	overdueSlack                         = 10 * time.Millisecond
 	// However uncertain the prediction, a hedge after this could not finish in time.
 	longestPatience = 3 * time.Second
 	// Estimates drift by these variances between observations.

@@ -180,6 +180,11 @@ func (g *gateway) receive(link *workerLink) error {
 		if err = frame.Decode(&m); err == nil {
 			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Declined(now, link.worker, m.ID, m.Cause) })
 		}
+	case worklink.KindStarved:
+		var m worklink.Starved
+		if err = frame.Decode(&m); err == nil {
+			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Starved(now, link.worker, m) })
+		}
 	case worklink.KindResult:
 		return g.receiveResult(link, frame)
 	default:

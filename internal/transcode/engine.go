@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/proof"
@@ -35,6 +36,19 @@ type Rendition struct {
 	Profile proof.Profile
 	// Done takes an error, or an output that is whole and has passed Check. A worker signs what it is given.
 	Done func(output []byte, err error)
+	// Starved, if set, may be called every StarvedEvery while the run is getting under half of a core.
+	Starved func(Starvation)
+}
+
+// StarvedEvery is how often an engine looks at the CPU time of a run.
+const StarvedEvery = 100 * time.Millisecond
+
+// A Starvation describes a run that its machine is holding back, so that another would finish it sooner.
+type Starvation struct {
+	// Worked is the CPU time that it has had.
+	Worked time.Duration
+	// Share is the part of a core that it has had since the last look.
+	Share float64
 }
 
 // New returns the network's engine. Nothing shows that it works until SelfTest has run.
@@ -59,7 +73,7 @@ func Run(ctx context.Context, engine Engine, source *Expectation, profile proof.
 		err    error
 	}
 	done := make(chan result, 1)
-	engine.Transcode(source, []Rendition{{ctx, profile, func(output []byte, err error) { done <- result{output, err} }}})
+	engine.Transcode(source, []Rendition{{Ctx: ctx, Profile: profile, Done: func(output []byte, err error) { done <- result{output, err} }}})
 	select {
 	case r := <-done:
 		return r.output, r.err

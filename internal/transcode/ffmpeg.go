@@ -62,7 +62,13 @@ func (f *ffmpeg) encode(source *Expectation, renditions []Rendition) ([][]byte, 
 		args = append(args, source.outputArgs(r.Profile, clock, firstOutputFD+i)...)
 		limits[i] = source.MaxBytes(r.Profile)
 	}
-	return f.run(ctx, args, source.videoOn(clock), limits)
+	return f.run(ctx, args, source.videoOn(clock), limits, func(s Starvation) {
+		for _, r := range renditions {
+			if r.Starved != nil {
+				r.Starved(s)
+			}
+		}
+	})
 }
 
 // Every flag that touches the bytes is part of the network's rules. Encoder threads would make them vary.

@@ -177,7 +177,7 @@ func TestCaptionsSurvive(t *testing.T) {
 func bundle(t testing.TB, e *Expectation, ladder []proof.Profile) [][]byte {
 	outputs, renditions := make([][]byte, len(ladder)), make([]Rendition, len(ladder))
 	for i, profile := range ladder {
-		renditions[i] = Rendition{t.Context(), profile, func(output []byte, err error) {
+		renditions[i] = Rendition{Ctx: t.Context(), Profile: profile, Done: func(output []byte, err error) {
 			require.NoError(t, err)
 			outputs[i] = output
 		}}
@@ -232,8 +232,8 @@ func TestOneCancelledRenditionSparesTheOthers(t *testing.T) {
 	cancel()
 	failure := errors.New("never done")
 	installed(t).Transcode(expect(t, FFmpeg, clip.Segment(0), 0, 10), []Rendition{
-		{cancelled, small, func([]byte, error) {}},
-		{t.Context(), small, func(_ []byte, err error) { failure = err }},
+		{Ctx: cancelled, Profile: small, Done: func([]byte, error) {}},
+		{Ctx: t.Context(), Profile: small, Done: func(_ []byte, err error) { failure = err }},
 	})
 	require.NoError(t, failure)
 }

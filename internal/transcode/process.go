@@ -22,7 +22,7 @@ const (
 
 // run gives ffmpeg its input and returns an output for each limit, all through pipes.
 // It returns them only if the process ended by itself, without a complaint.
-func (f *ffmpeg) run(ctx context.Context, args []string, input []byte, limits []int) ([][]byte, error) {
+func (f *ffmpeg) run(ctx context.Context, args []string, input []byte, limits []int, starved func(Starvation)) ([][]byte, error) {
 	// The child is killed when the thread that started it ends, so that thread must outlive it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
@@ -64,6 +64,7 @@ func (f *ffmpeg) run(ctx context.Context, args []string, input []byte, limits []
 		return nil, fmt.Errorf("start ffmpeg: %w", err)
 	}
 	closeWriters()
+	go watchCPU(running, cmd.Process.Pid, starved)
 	if err := confine(cmd.Process.Pid, f.memoryBytes*uint64(len(limits))); err != nil {
 		kill(fmt.Errorf("limit ffmpeg's memory: %w", err))
 	} else {

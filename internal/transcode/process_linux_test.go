@@ -38,6 +38,25 @@ func TestNoOutputFromARunThatWentWrong(t *testing.T) {
 	}
 }
 
+func TestRunThatGetsNoCPUIsReported(t *testing.T) {
+	engine := installed(t)
+	engine.path = script(t, "i=0; while [ $i -lt 20000 ]; do i=$((i+1)); done; exec sleep 600")
+	ctx, cancel := context.WithCancel(t.Context())
+	defer cancel()
+	reports := make(chan Starvation, 1000)
+	go engine.Transcode(expect(t, FFmpeg, clip.Segment(0), 0, 10), []Rendition{
+		{Ctx: ctx, Profile: small, Done: func([]byte, error) { close(reports) }, Starved: func(s Starvation) {
+			if ctx.Err() == nil && s.Share == 0 && s.Worked > 5*time.Millisecond {
+				reports <- s
+				cancel()
+			}
+		}},
+	})
+	last, reported := <-reports
+	require.True(t, reported)
+	require.Less(t, last.Worked, 10*time.Second)
+}
+
 func TestTimeAndMemoryLimits(t *testing.T) {
 	e := expect(t, FFmpeg, clip.Segment(0), 0, 60)
 	slow := installed(t)
@@ -73,7 +92,7 @@ func TestCancelKillsTheProcess(t *testing.T) {
 	engine := installed(t)
 	engine.path = path
 	ctx, cancel := context.WithCancel(t.Context())
-	go engine.Transcode(expect(t, FFmpeg, clip.Segment(0), 0, 60), []Rendition{{ctx, small, func([]byte, error) {}}})
+	go engine.Transcode(expect(t, FFmpeg, clip.Segment(0), 0, 60), []Rendition{{Ctx: ctx, Profile: small, Done: func([]byte, error) {}}})
 	proc := started()
 	cancel()
 	requireEnds(t, proc)

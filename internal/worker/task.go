@@ -128,11 +128,23 @@ func (w *worker) start(src *proof.Source, data []byte, tasks []*task) {
 		case err != nil:
 			t.finish(nil, err)
 		default:
-			renditions = append(renditions, transcode.Rendition{Ctx: t.ctx, Profile: t.Job.Profile, Done: t.finish})
+			renditions = append(renditions, transcode.Rendition{Ctx: t.ctx, Profile: t.Job.Profile, Done: t.finish, Starved: t.starved})
 		}
 	}
 	if len(renditions) > 0 {
 		w.cfg.Engine.Transcode(source, renditions)
+	}
+}
+
+// starved lets the gateway start another run before this one is overdue.
+func (t *task) starved(s transcode.Starvation) {
+	l := t.link
+	l.w.mu.Lock()
+	defer l.w.mu.Unlock()
+	if t.ctx.Err() == nil {
+		l.send(worklink.KindStarved, &worklink.Starved{
+			Load: l.load(), ID: t.Task.ID, WorkedMs: uint32(s.Worked.Milliseconds()), Percent: uint8(100 * s.Share),
+		}, nil)
 	}
 }
 

@@ -43,6 +43,7 @@ const (
 	KindPulse
 	// KindPing has no head.
 	KindPing
+	KindStarved
 )
 
 // A TaskID names one task on one link. IDs rise.
@@ -156,6 +157,23 @@ func (m *Result) Fields(c *canon.Codec) {
 	m.Load.Fields(c)
 	canon.U64(c, &m.ID)
 	m.Receipt.Fields(c)
+}
+
+// Starved warns that a task's machine is holding it back.
+type Starved struct {
+	Load
+	ID TaskID
+	// WorkedMs is the CPU time that it has had, and Percent the part of a core that it is getting now.
+	WorkedMs uint32
+	Percent  uint8
+}
+
+// Fields implements canon.Value.
+func (m *Starved) Fields(c *canon.Codec) {
+	m.Load.Fields(c)
+	canon.U64(c, &m.ID)
+	canon.U32(c, &m.WorkedMs)
+	canon.U8(c, &m.Percent)
 }
 
 // A Cause says why a task has no output.

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/pace"
 	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worklink"
@@ -36,7 +37,10 @@ func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.
 			a.builtin.Transcode(source, []transcode.Rendition{r}) // The self-test.
 			continue
 		}
-		service, chance := a.drawJob(offer)
+		service, slow, chance := a.drawJob(offer)
+		if slow && a.scenario.Service.Starved && r.Starved != nil {
+			go starve(r, 1/a.scenario.Service.SlowFactor)
+		}
 		if a.gang != nil {
 			a.gang.note(offer)
 		}
@@ -56,12 +60,19 @@ func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.
 	}
 }
 
+// starve says what the ffmpeg engine would of a run that gets this share of a core.
+func starve(r transcode.Rendition, share float64) {
+	for began := time.Now(); share < 0.5 && pace.Sleep(r.Ctx, transcode.StarvedEvery); {
+		r.Starved(transcode.Starvation{Worked: time.Duration(share * float64(time.Since(began))), Share: share})
+	}
+}
+
 // A chance says whether a cheat may cheat on a job, and whether it does if its strategy finds the job fit.
 type chance struct {
 	open, taken bool
 }
 
-func (a *agent) drawJob(offer *worker.Offer) (time.Duration, chance) {
+func (a *agent) drawJob(offer *worker.Offer) (time.Duration, bool, chance) {
 	cost := float32(1)
 	if i, ok := scenario.ChannelIndex(offer.Job.Channel); ok && i < len(a.costs) {
 		cost = a.costs[i]
@@ -70,12 +81,13 @@ func (a *agent) drawJob(offer *worker.Offer) (time.Duration, chance) {
 	defer a.mu.Unlock()
 	s := a.scenario.Service
 	service := float64(s.Time(a.random, renditionIndex(offer.Job.Profile), cost, time.Duration(offer.Source.DurationMs)*time.Millisecond))
-	if a.random.Float64() < s.SlowShare {
+	slow := a.random.Float64() < s.SlowShare
+	if slow {
 		service *= s.SlowFactor
 	}
 	a.jobs++
 	open := a.Strategy != scenario.Honest && a.jobs > a.AfterJobs && a.clock().Now() >= a.From
-	return time.Duration(service / a.Speed), chance{open, open && a.random.Float64() < a.Share}
+	return time.Duration(service / a.Speed), slow, chance{open, open && a.random.Float64() < a.Share}
 }
 
 // answer hands a cheat's output to the worker, which signs it and sends it before Done returns.

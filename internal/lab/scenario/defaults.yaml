@@ -27,6 +27,7 @@ service:
   sigma: 0.1
   slow_share: 0              # This share of jobs takes slow_factor times as long.
   slow_factor: 5
+  starved: false             # Those jobs are slow for lack of CPU, which their worker can see.
 
 operators: {count: 10, skew: 1}   # Workers are shared out by Zipf's law.
 

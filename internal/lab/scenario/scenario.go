@@ -50,6 +50,7 @@ type Service struct {
 	Sigma      float64   `yaml:"sigma"`
 	SlowShare  float64   `yaml:"slow_share"`
 	SlowFactor float64   `yaml:"slow_factor"`
+	Starved    bool      `yaml:"starved"`
 }
 
 // Accounts is a group of accounts. Funds are in seconds of each account's own channels, at the default rate.
