@@ -94,18 +94,18 @@ func TestDirectEncodersKeepThePromisesThroughFaults(t *testing.T) {
 // requireBothBroadcasts finds a discontinuity between two broadcasts, each signed by a gateway, and decodes all that is listed.
 func requireBothBroadcasts(t *testing.T, v *viewer, proofs map[proof.Position]*proof.Proof) {
 	var last *proof.Proof
-	broadcasts, broken, timeline := 0, false, uint64(0)
+	broadcasts, timeline := 0, uint64(0)
 	for _, e := range v.await(v.n.Gateways[0], "240p", v.next) {
 		p := proofs[e.position]
 		if e.gap || p == nil {
 			continue
 		}
 		require.NotNil(t, p.Delegation, "%s/%s", v.channel, e.uri)
-		if broken, timeline = e.timeline > timeline, e.timeline; last == nil || p.Source.Broadcast != last.Source.Broadcast {
-			require.True(t, last == nil || broken && p.Source.Broadcast > last.Source.Broadcast, "%s/%s begins a broadcast", v.channel, e.uri)
+		if last == nil || p.Source.Broadcast != last.Source.Broadcast {
+			require.True(t, last == nil || e.timeline > timeline && p.Source.Broadcast > last.Source.Broadcast, "%s/%s begins a broadcast", v.channel, e.uri)
 			broadcasts++
 		}
-		last = p
+		last, timeline = p, e.timeline
 		data, err := v.get(v.n.Gateways[0], e.uri)
 		require.NoError(t, err)
 		path := filepath.Join(t.TempDir(), "segment.ts")
