@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/crowd"
+	"github.com/tombola-live/tombola/internal/fastget"
 	"github.com/tombola-live/tombola/internal/hls"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/wire"
@@ -79,8 +80,10 @@ func Run(ctx context.Context, config Config) error {
 // serve runs the public ports, and then drains.
 func (g *gateway) serve(ctx context.Context, ports ports) error {
 	intake := ingest.NewServer(g)
+	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	server := &http.Server{
-		Handler:           g.routes(intake.Handler()),
+		Handler:           g.routes(serving, intake.Handler()),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
@@ -125,11 +128,11 @@ func (g *gateway) drain(ctx context.Context) error {
 	return last.Wait()
 }
 
-func (g *gateway) routes(intake http.Handler) http.Handler {
+func (g *gateway) routes(ctx context.Context, intake http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", intake)
 	mux.Handle("/push/", intake)
-	mux.Handle("/hls/", hls.NewHandler(g.playlists, g.store, g.mayExist))
+	mux.Handle("/hls/", fastget.Handler(ctx, "/hls/", hls.NewHandler(g.playlists, g.store, g.mayExist)))
 	mux.Handle("/watch/", web.Player(g.network.Key, func() (urls []string) {
 		for _, gw := range g.directory.Gateways() {
 			urls = append(urls, gw.GetUrl())
