@@ -47,7 +47,7 @@ func cpuTime() time.Duration {
 }
 
 // record returns what ffmpeg sends to publish a file.
-func record(b *testing.B, path, server string) []byte {
+func record(b testing.TB, path, server string) []byte {
 	tap, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
 	defer tap.Close()

@@ -83,9 +83,7 @@ func (s *Server) serveRTMP(ctx context.Context, conn net.Conn) {
 	var finished sync.WaitGroup
 	defer finished.Wait()
 	finished.Go(func() { _ = b.finish() })
-	if cause := context.Cause(b.ctx); !errors.Is(cause, errFinished) {
-		dismiss(conn, encoder, cause)
-	}
+	dismiss(conn, encoder, context.Cause(b.ctx))
 	conn.Close()
 }
 
@@ -114,9 +112,12 @@ func readRTMP(encoder *rtmp.Conn, b *broadcast) error {
 }
 
 // dismiss tells an encoder the cause, and reads on for a moment: closing over unread data would reset the connection first.
+// One that has finished gets that moment too. GStreamer reports an error unless it is the first to close.
 func dismiss(conn net.Conn, encoder *rtmp.Conn, cause error) {
 	_ = conn.SetDeadline(time.Now().Add(farewell))
-	encoder.Fail(cause)
+	if !errors.Is(cause, errFinished) {
+		encoder.Fail(cause)
+	}
 	_, _ = io.Copy(io.Discard, conn)
 }
 

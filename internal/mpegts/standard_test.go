@@ -88,13 +88,13 @@ func pes(ticks int, data string) string {
 	return "\x00\x00\x01\xe0" + be16(len(head)+len(data)) + head + data
 }
 
-// pictures sends two frames, after any on other PIDs that must not be taken.
-func (m *multiplexer) pictures(pid int, others ...int) {
+// pictures sends two frames on 33, after any on other PIDs that must not be taken.
+func (m *multiplexer) pictures(others ...int) {
 	for _, other := range others {
 		m.send(other, 184, pes(9, "wrong"))
 	}
-	m.send(pid, 184, pes(1, "a"))
-	m.send(pid, 184, pes(2, "b"))
+	m.send(33, 184, pes(1, "a"))
+	m.send(33, 184, pes(2, "b"))
 }
 
 var longMap = table(2, 1, now, noClock+strings.Repeat(track(6, 40, "\x0a\x04eng\x00"), 30)+track(mpegts.H264, 33, ""))
@@ -104,19 +104,19 @@ var validStreams = map[string]func(*multiplexer){
 	"2.4.4, tables of several packets": func(m *multiplexer) {
 		m.tables(0, table(0, 1, now, listed(0, 16)+listed(1, 32)+strings.Repeat(listed(2, 50), 60)))
 		m.tables(32, longMap)
-		m.pictures(33)
+		m.pictures()
 	},
 	"2.4.4.2, a map that ends where the next begins": func(m *multiplexer) {
 		m.tables(0, table(0, 1, now, listed(1, 32)))
 		m.tables(32, longMap[:len(longMap)-5])
 		m.packet(32, true, "\x05"+longMap[len(longMap)-5:]+longMap[:2])
-		m.pictures(33)
+		m.pictures()
 	},
 	"2.4.4.8, programs and a private table on one PID": func(m *multiplexer) {
 		m.tables(0, table(0, 1, now, listed(1, 32)+listed(2, 32)))
 		m.tables(32, table(0xc0, 1, now, "private"), videoMap(1, 33), "\xff\xff\xff\xff")
 		m.tables(32, videoMap(2, 35))
-		m.pictures(33, 35)
+		m.pictures(35)
 	},
 	"2.4.4.3, a list of two sections": func(m *multiplexer) {
 		for range 2 {
@@ -125,14 +125,14 @@ var validStreams = map[string]func(*multiplexer){
 			m.tables(32, videoMap(1, 33))
 			m.tables(50, videoMap(2, 35))
 		}
-		m.pictures(33, 35)
+		m.pictures(35)
 	},
 	"2.4.4, tables that do not apply yet": func(m *multiplexer) {
 		m.begin()
 		m.tables(32, table(2, 1, later, noClock+track(mpegts.H264, 35, "")))
 		m.tables(0, table(0, 1, later, listed(2, 50)))
 		m.tables(50, videoMap(2, 35))
-		m.pictures(33, 35)
+		m.pictures(35)
 	},
 	"2.4.3.5, the empty map of a splice": func(m *multiplexer) {
 		m.begin()
