@@ -10,10 +10,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/durable"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/money"
@@ -125,7 +125,7 @@ func (c ledgerBackup) Run(ctx context.Context, w io.Writer) error {
 		if err != nil {
 			return err
 		}
-		if err := renameio.WriteFile(c.File, saved.Backup, 0o600); err != nil {
+		if err := durable.WriteFile(c.File, saved.Backup, 0o600); err != nil {
 			return err
 		}
 		return c.print(w, backupResult{c.File, len(saved.Backup)})

@@ -8,8 +8,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/google/renameio/v2"
-
+	"github.com/tombola-live/tombola/internal/durable"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -71,5 +70,5 @@ func writeFile(path string, v any, mode os.FileMode) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(data, '\n'), mode)
+	return durable.WriteFile(path, append(data, '\n'), mode)
 }

@@ -6,10 +6,10 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/google/renameio/v2"
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/durable"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/money"
 	"github.com/tombola-live/tombola/internal/replica"
@@ -73,7 +73,7 @@ func Create(dir, self string, members []replica.Member, network *identity.Networ
 	if err := replica.Create(logDir(dir), self, members, 1+network.PlaylistGroups); err != nil {
 		return err
 	}
-	return renameio.WriteFile(rulesFile(dir), text, 0o600)
+	return durable.WriteFile(rulesFile(dir), text, 0o600)
 }
 
 // Restore is like Create, but the network carries on from what the Backup call returned.

@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -76,8 +77,12 @@ func Create(fs vfs.FS, dir string, owner Owner, contents core.Contents) error {
 	for i, saved := range contents.Groups {
 		w.Changes = append(w.Changes, core.Change{Group: core.GroupID(i), State: saved.State, Install: &saved.Snapshot, Entries: saved.Entries})
 	}
-	if err := d.Write(&w); err != nil {
+	if err := d.unlessFailed(func() error { return d.Write(&w) }); err != nil {
 		return err
+	}
+	// The folders above may be new too. One that cannot be synced is not of our making.
+	for path, _ := filepath.Abs(dir); path != fs.PathDir(path); path = fs.PathDir(path) {
+		_ = d.syncDir(fs.PathDir(path))
 	}
 	return d.Close()
 }
@@ -92,8 +97,14 @@ func Open(fs vfs.FS, dir string, owner Owner) (*Disk, core.Contents, error) {
 	if d.lock, err = fs.Lock(fs.PathJoin(dir, "lock")); err != nil {
 		return nil, core.Contents{}, fmt.Errorf("ledger folder %s cannot be locked: %w; check that no other process is using it", dir, err)
 	}
-	if d.db, err = d.openLog(); err != nil {
-		return nil, core.Contents{}, errors.Join(d.explain(err), d.lock.Close())
+	// Pebble opens by flushing its log, and on a full disk it tries that for ever.
+	if err := d.unlessFailed(func() (err error) {
+		if d.db, err = d.openLog(); err != nil {
+			return errors.Join(d.explain(err), d.lock.Close())
+		}
+		return nil
+	}); err != nil {
+		return nil, core.Contents{}, err
 	}
 	contents, err := d.load(owner)
 	if err != nil {
@@ -115,6 +126,7 @@ func (d *Disk) openLog() (db *pebble.DB, err error) {
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
+			WALCreated:      d.logCreated,
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
 		},
 	}
@@ -124,6 +136,7 @@ func (d *Disk) openLog() (db *pebble.DB, err error) {
 }
 
 // Write makes w durable, all or nothing. After an error the Disk must not be used, nor closed.
+// It may never return once Failed has an error.
 func (d *Disk) Write(w *core.Write) error {
 	b := d.db.NewBatch()
 	var errs []error

@@ -5,12 +5,35 @@ import (
 	"fmt"
 	"log/slog"
 	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 func (d *Disk) fail(err error) {
 	select {
 	case d.failed <- d.explain(err):
 	default:
+	}
+}
+
+// logCreated does not return to a Pebble that could not start a log. It would panic and
+// then unlock a mutex that it does not hold, which ends the process without our advice.
+func (d *Disk) logCreated(info pebble.WALCreateInfo) {
+	if info.Err != nil {
+		d.fail(info.Err)
+		select {}
+	}
+}
+
+// unlessFailed runs f, and stops waiting for it when the store fails. The folder then stays locked.
+func (d *Disk) unlessFailed(f func() error) error {
+	done := make(chan error, 1)
+	go func() { done <- f() }()
+	select {
+	case err := <-done:
+		return err
+	case err := <-d.failed:
+		return err
 	}
 }
 
