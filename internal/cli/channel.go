@@ -10,8 +10,6 @@ import (
 	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/cluster"
-	"github.com/tombola-live/tombola/internal/gateway"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -108,30 +106,24 @@ func (o Owned) issue(ctx context.Context, w io.Writer, ledger caller, channel na
 	r.StreamKey = key
 	if len(r.Gateways) > 0 && !r.PublisherOnly {
 		r.Push = r.Gateways[0] + "/live/" + key + "/"
-		r.RTMP, r.SRT = o.ingestURLs(r.Gateways[0], key)
+		if address := encoderAddress(listed.Gateways, (*tombolav1.Gateway).GetRtmpPort); address != "" {
+			r.RTMP = "rtmp://" + address + "/live/" + key
+		}
+		if address := encoderAddress(listed.Gateways, (*tombolav1.Gateway).GetSrtPort); address != "" {
+			r.SRT = ingest.SRTURL(address, key)
+		}
 	}
 	return o.print(w, r)
 }
 
-// ingestURLs takes the ports from a dev cluster's layout. The ledger does not know them, so elsewhere they are the usual ones.
-func (o Owned) ingestURLs(gatewayURL, key string) (rtmp, srt string) {
-	if local, err := cluster.Open(o.Dir, ""); err == nil {
-		defer local.Close()
-		for _, n := range local.Gateways {
-			if n.URL() == gatewayURL {
-				return n.RTMPURL(key), n.SRTURL(key)
-			}
+// encoderAddress returns the host:port of the first gateway that has such a port, or nothing.
+func encoderAddress(gateways []*tombolav1.Gateway, port func(*tombolav1.Gateway) uint32) string {
+	for _, g := range gateways {
+		if u, err := url.Parse(g.Url); err == nil && port(g) != 0 {
+			return net.JoinHostPort(u.Hostname(), fmt.Sprint(port(g)))
 		}
 	}
-	u, err := url.Parse(gatewayURL)
-	if err != nil {
-		return "", ""
-	}
-	at := func(usual string) string {
-		_, port, _ := net.SplitHostPort(usual)
-		return net.JoinHostPort(u.Hostname(), port)
-	}
-	return "rtmp://" + at(gateway.Defaults().RTMP) + "/live/" + key, ingest.SRTURL(at(gateway.Defaults().SRT), key)
+	return ""
 }
 
 type channelCreate struct {

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -32,7 +33,7 @@ type Operated struct {
 
 type workerJoin struct {
 	Home  string `help:"Folder for this worker's key, config and tickets." default:"tombola-worker" placeholder:"DIR"`
-	Rate  uint32 `help:"Its price for two seconds of 360p. 0 takes the default." placeholder:"N"`
+	Rate  uint32 `help:"Its price for two seconds of 360p. Without it, a worker keeps its rate, and a new one takes the default." placeholder:"N"`
 	Start bool   `help:"Then run the worker."`
 	Operated
 }
@@ -70,6 +71,15 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 			return err
 		}
 		key := id.Key()
+		operator, err := ledger.GetOperator(ctx, &tombolav1.GetOperatorRequest{Operator: string(c.Operator)})
+		if err != nil {
+			return err
+		}
+		for _, known := range operator.Workers {
+			if proof.Key(known.Key) == key {
+				c.Rate = cmp.Or(c.Rate, known.Rate)
+			}
+		}
 		joined, err := ledger.JoinWorker(ctx, &tombolav1.JoinWorkerRequest{
 			Operator: string(c.Operator), Worker: key[:], Rate: c.Rate,
 			Consent: money.Consent(ledger.network.Key, id.Signer, string(c.Operator)),

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"strconv"
 	"time"
 )
 
@@ -75,6 +76,13 @@ func (c *Config) complete() error {
 		}
 	}
 	return nil
+}
+
+// portOf returns 0 for an address that is turned off.
+func portOf(address string) uint32 {
+	_, text, _ := net.SplitHostPort(address)
+	port, _ := strconv.ParseUint(text, 10, 16)
+	return uint32(port)
 }
 
 func reachable(host string) bool { return host != "" && !net.ParseIP(host).IsUnspecified() }

@@ -104,7 +104,10 @@ func open(config Config) (*gateway, error) {
 // join has the ledger certify this run's key, and waits for the ledger if it is down.
 func (g *gateway) join(ctx context.Context) error {
 	key := g.run.Key()
-	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL})
+	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{
+		Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
+		RtmpPort: portOf(g.config.RTMP), SrtPort: portOf(g.config.SRT),
+	})
 	if err == nil {
 		g.run.Certificate = new(proof.Certificate)
 		err = canon.Unmarshal(started.GetCertificate(), g.run.Certificate)

@@ -85,6 +85,7 @@ func (s *state) startRun(name string, r *pb.StartRunRequest) error {
 // announce makes a run the one that workers and other gateways are sent to.
 func (s *state) announce(g *gateway, start *pb.StartRunRequest) {
 	g.Run, g.LinkAddress, g.Url, g.Absent = start.Run, start.LinkAddress, start.Url, false
+	g.RtmpPort, g.SrtPort = start.RtmpPort, start.SrtPort
 	s.markPresent(g.Name)
 	s.feed.touch(g.Gateway)
 }

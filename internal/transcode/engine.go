@@ -57,7 +57,12 @@ func New(network *identity.Network) (Engine, error) {
 	case Builtin:
 		return builtin{cost: network.EngineCost}, nil
 	case FFmpeg:
-		return newFFmpeg()
+		engine, err := newFFmpeg()
+		if err != nil {
+			return nil, err
+		}
+		want, err := SelfTestHash(network)
+		return watch(engine, want), err
 	}
 	return nil, unknownEngine(network.Engine)
 }

@@ -22,7 +22,7 @@ type ffmpeg struct {
 	memoryBytes uint64
 }
 
-func newFFmpeg() (Engine, error) {
+func newFFmpeg() (*ffmpeg, error) {
 	path, err := exec.LookPath("ffmpeg")
 	if err != nil {
 		return nil, fmt.Errorf("this network's engine is ffmpeg; install version 5.1 or later, with libx264: %w", err)

@@ -25,7 +25,7 @@ import (
 func installed(t testing.TB) *ffmpeg {
 	engine, err := newFFmpeg()
 	require.NoError(t, err)
-	return engine.(*ffmpeg)
+	return engine
 }
 
 func command(t testing.TB, input []byte, args string) []byte {

@@ -20,6 +20,8 @@ const (
 	maxLogBytes   = 64 << 10
 )
 
+func environment() []string { return []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH")} }
+
 // run gives ffmpeg its input and returns an output for each limit, all through pipes.
 // It returns them only if the process ended by itself, without a complaint.
 func (f *ffmpeg) run(ctx context.Context, args []string, input []byte, limits []int, starved func(Starvation)) ([][]byte, error) {
@@ -29,7 +31,7 @@ func (f *ffmpeg) run(ctx context.Context, args []string, input []byte, limits []
 	running, kill := context.WithCancelCause(ctx)
 	defer kill(nil)
 	cmd := exec.CommandContext(running, f.path, args...)
-	cmd.Env, cmd.SysProcAttr = []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH")}, childAttributes()
+	cmd.Env, cmd.SysProcAttr = environment(), childAttributes()
 
 	limits = append(limits, maxLogBytes)
 	outputs, writers := make([][]byte, len(limits)), make([]*os.File, 0, len(limits))

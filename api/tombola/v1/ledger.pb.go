@@ -1180,10 +1180,13 @@ func (x *ConvictRequest) GetVerdict() []byte {
 }
 
 type StartRunRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Run           []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
-	LinkAddress   string                 `protobuf:"bytes,2,opt,name=link_address,json=linkAddress,proto3" json:"link_address,omitempty"`
-	Url           string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	state       protoimpl.MessageState `protogen:"open.v1"`
+	Run         []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
+	LinkAddress string                 `protobuf:"bytes,2,opt,name=link_address,json=linkAddress,proto3" json:"link_address,omitempty"`
+	Url         string                 `protobuf:"bytes,3,opt,name=url,proto3" json:"url,omitempty"`
+	// As in Gateway.
+	RtmpPort      uint32 `protobuf:"varint,40,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
+	SrtPort       uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1237,6 +1240,20 @@ func (x *StartRunRequest) GetUrl() string {
 		return x.Url
 	}
 	return ""
+}
+
+func (x *StartRunRequest) GetRtmpPort() uint32 {
+	if x != nil {
+		return x.RtmpPort
+	}
+	return 0
+}
+
+func (x *StartRunRequest) GetSrtPort() uint32 {
+	if x != nil {
+		return x.SrtPort
+	}
+	return 0
 }
 
 type StartRunResponse struct {
@@ -2811,11 +2828,13 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"D\n" +
 	"\x0eConvictRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
-	"\averdict\x18\x02 \x01(\fR\averdict\"X\n" +
+	"\averdict\x18\x02 \x01(\fR\averdict\"\x90\x01\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
-	"\x03url\x18\x03 \x01(\tR\x03url\"4\n" +
+	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1b\n" +
+	"\trtmp_port\x18( \x01(\rR\brtmpPort\x12\x19\n" +
+	"\bsrt_port\x18) \x01(\rR\asrtPort\"4\n" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"F\n" +
 	"\vSyncRequest\x12\x18\n" +

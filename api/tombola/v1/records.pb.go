@@ -721,7 +721,10 @@ type Gateway struct {
 	// The base URL at which publishers and viewers reach it.
 	Url string `protobuf:"bytes,4,opt,name=url,proto3" json:"url,omitempty"`
 	// It has not reported for a while, and is assigned no workers.
-	Absent        bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
+	Absent bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
+	// Where encoders reach it, on the host of url. 0 means that it does not take that protocol.
+	RtmpPort      uint32 `protobuf:"varint,40,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
+	SrtPort       uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -789,6 +792,20 @@ func (x *Gateway) GetAbsent() bool {
 		return x.Absent
 	}
 	return false
+}
+
+func (x *Gateway) GetRtmpPort() uint32 {
+	if x != nil {
+		return x.RtmpPort
+	}
+	return 0
+}
+
+func (x *Gateway) GetSrtPort() uint32 {
+	if x != nil {
+		return x.SrtPort
+	}
+	return 0
 }
 
 // A Holder is whom a key was issued to.
@@ -1314,13 +1331,15 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTANDING_ACTIVE\x10\x01\x12\x14\n" +
 	"\x10STANDING_RETIRED\x10\x02\x12\x13\n" +
-	"\x0fSTANDING_BANNED\x10\x03\"|\n" +
+	"\x0fSTANDING_BANNED\x10\x03\"\xb4\x01\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x03 \x01(\tR\vlinkAddress\x12\x10\n" +
 	"\x03url\x18\x04 \x01(\tR\x03url\x12\x16\n" +
-	"\x06absent\x18\x05 \x01(\bR\x06absent\"0\n" +
+	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x1b\n" +
+	"\trtmp_port\x18( \x01(\rR\brtmpPort\x12\x19\n" +
+	"\bsrt_port\x18) \x01(\rR\asrtPort\"0\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
