@@ -91,6 +91,13 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P8, an earned ticket is not void", "P8, an earned ticket that wins is paid"},
 	[]mutant.Edit{{File: "internal/dispatch/job.go", Old: "j.accepted = r\n", New: "j.accepted = r\nd.void(r)\n"}},
 }, {
+	"P8 the ledger never hears of a ticket", "double-loss",
+	[]string{"P8, an earned ticket that wins is paid"},
+	[]mutant.Edit{{
+		File: "api/tombola/v1/tombolav1connect/ledger.connect.go",
+		Old:  "c.lodge.CallUnary(ctx, connect.NewRequest(req))", New: "c.lodge.CallUnary(ctx, connect.NewRequest(&v1.LodgeRequest{Run: req.Run}))",
+	}},
+}, {
 	"P9 there is no second copy", "gateway-dies",
 	[]string{"P9, a listed segment and its proof can be fetched"},
 	[]mutant.Edit{
@@ -121,7 +128,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	t.Parallel()
 	lab, tombola := mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola")
 	for scenario, promises := range map[string]string{
-		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P9", "blackout": "P5", "strangers": "",
+		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P9", "blackout": "P5", "strangers": "", "double-loss": "P8",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

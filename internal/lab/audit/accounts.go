@@ -23,6 +23,8 @@ type ledgerHistory struct {
 	funded map[string][]funded
 	// lastFree is the last inspection in which a worker was not banned.
 	lastFree map[proof.Key]record.Time
+	// convicted is the round of each conviction, by worker.
+	convicted map[string]uint64
 	// paid holds the books that the last inspection showed as paid. The sums are of all that ever were.
 	paid        map[ticket.BookID]bool
 	paidBy, won map[string]uint64
@@ -47,6 +49,7 @@ func (a *audit) inspect(e *record.Inspection) {
 	var lastRound ticket.Round
 	if len(h.views) == 0 {
 		h.funded, h.lastFree, h.paidBy, h.won = map[string][]funded{}, map[proof.Key]record.Time{}, map[string]uint64{}, map[string]uint64{}
+		h.convicted = map[string]uint64{}
 	} else {
 		lastRound = h.views[len(h.views)-1].round
 	}
@@ -66,6 +69,9 @@ func (a *audit) inspect(e *record.Inspection) {
 		if w.Standing != tombolav1.Worker_STANDING_BANNED && len(w.Key) == len(proof.Key{}) {
 			h.lastFree[proof.Key(w.Key)] = e.Sent
 		}
+	}
+	for _, c := range e.Ledger.Convictions {
+		h.convicted[string(c.Worker)] = c.Round
 	}
 	a.mu.Lock()
 	for _, d := range e.Ledger.Draws {

@@ -115,6 +115,14 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			w.read(1, 11*sec, 11*sec+ms, *w.entry)
 			return func() { w.drop(first) }
 		}},
+		{"a restarted leader waits for a gateway that is away, but only 2 s", []rule{gapOnTime}, func(w *world) mend {
+			w.leaveOpen(t, 2*sec, 2*sec)
+			w.fault("kill", "ledger-1", 3*sec, 8800*ms)
+			w.fault("pause", "gateway-1", 3*sec, 20*sec)
+			w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			last := w.read(1, 12*sec, 12*sec+ms, *w.entry)
+			return func() { last.Sent = 11 * sec }
+		}},
 		{"a power loss that was declared explains a late gap", []rule{gapOnTime}, func(w *world) mend {
 			w.leaveOpen(t, 2*sec, 2*sec)
 			w.read(1, 9*sec, 9*sec+ms, *w.entry)
@@ -146,13 +154,10 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			ban := add(w, &record.Ban{Worker: honest, After: 20 * sec, By: 21 * sec})
 			return func() { ban.After = 9 * sec }
 		}},
-		{"faults long after the draw do not explain an unpaid win", []rule{earnedPaid}, func(w *world) mend {
+		{"a worker that is away does not explain an unpaid win while its gateway lives", []rule{earnedPaid}, func(w *world) mend {
 			w.leaveUnpaid(tombolav1.Book_STATE_ESCROWED)
-			w.ledger.Round = 40
-			add(w, &record.Draw{At: 56 * sec, Round: 28})
-			w.fault("wipe", "honest", 5*sec, 6*sec)
-			f := w.fault("kill", "gateway-1", 50*sec, 51*sec)
-			return func() { f.Began = 7 * sec }
+			w.fault("kill", "honest", 5*sec, 59*sec)
+			return func() { w.fault("kill", "gateway-1", 7*sec, 8*sec) }
 		}},
 	})
 }

@@ -119,6 +119,15 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			w.book.Payment.Worker = w.run.Workers[other].Key[:]
 			return func() { w.book.Payment.Worker = w.run.Workers[honest].Key[:] }
 		}},
+		{"a void ticket is paid", []rule{paidToWinner}, func(w *world) mend {
+			w.falsify()
+			w.book.Voids = []*tombolav1.Slice{{Size: prize}}
+			return func() { w.book.Voids = nil }
+		}},
+		{"a convict is paid, unless the draw came first", []rule{paidToWinner}, func(w *world) mend {
+			w.ledger.Convictions = []*tombolav1.Conviction{{Worker: w.book.Payment.Worker, Round: 4}}
+			return func() { w.ledger.Convictions[0].Round = 5 }
+		}},
 		{"a win is lost, unless the inspection overlaps it", []rule{winSurvives}, func(w *world) mend {
 			w.book.State, w.book.Payment, w.ledger.Round = escrowed, nil, 6
 			return func() { w.win.Received = 60*sec + ms }
@@ -204,10 +213,11 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			w.book.VoidTotal = prize
 			return func() { w.work(other, 20*ms, w.right) }
 		}},
-		{"a lost disk loses a win, unless the gateway died too", []rule{earnedPaid}, func(w *world) mend {
+		{"a win is lost with its worker's disk and its gateway, unless the draw is recent", []rule{earnedPaid}, func(w *world) mend {
 			w.leaveUnpaid(escrowed)
 			w.fault("wipe", "honest", 5*sec, 6*sec)
-			return func() { w.fault("kill", "gateway-1", 7*sec, 8*sec) }
+			w.fault("kill", "gateway-1", 7*sec, 8*sec)
+			return func() { w.ledger.Round = 16 }
 		}},
 		{"a segment is denied, unless it has left the playlist", []rule{fetchable}, func(w *world) mend {
 			w.fetch(1, sec, http.StatusNotFound)

@@ -219,7 +219,7 @@ func (b *book) checkWinner() {
 		winner = b.tickets[i]
 	}
 	if p := b.last.Payment; b.last.State == tombolav1.Book_STATE_PAID {
-		// A gateway also redeems for a worker that died before it read its ticket.
+		// The ledger also pays a worker that died before it read its ticket.
 		wrong := ticket.Amount(p.GetOffset()) > point || p.GetRound() < b.last.Draw
 		if winner != nil {
 			var to proof.Key
@@ -228,6 +228,11 @@ func (b *book) checkWinner() {
 		}
 		if b.breaks(paidToWinner, wrong) {
 			b.report(paidToWinner, "%s drew %d in round %d, and paid offset %d to %.4x in round %d", b, point, b.last.Draw, p.GetOffset(), p.GetWorker(), p.GetRound())
+		}
+		void := slices.ContainsFunc(b.voids, func(v *tombolav1.Slice) bool { return v.Offset <= uint64(point) && uint64(point) < v.Offset+v.Size })
+		convicted, guilty := b.ledger.convicted[string(p.GetWorker())]
+		if guilty = guilty && convicted < p.GetRound(); b.breaks(paidToWinner, void || guilty) {
+			b.report(paidToWinner, "%s paid %.4x in round %d, though its point was void (%t) or the worker convicted (%t)", b, p.GetWorker(), p.GetRound(), void, guilty)
 		}
 		if b.breaks(paidInFull, p.GetAmount() != b.last.Prize) {
 			b.report(paidInFull, "%s has a prize of %d, and paid %d", b, b.last.Prize, p.GetAmount())

@@ -12,6 +12,8 @@ const (
 	gapAfter = 6 * time.Second
 	// transit allows for the time that a message spends on its way, which no age can include, and for a commit.
 	transit = 500 * time.Millisecond
+	// reconnect is how long a restarted leader waits for the gateway that can tell it a position's age.
+	reconnect = 2 * time.Second
 )
 
 // checkMadeOnTime catches an output that no worker had yet when its position had to be decided.
@@ -71,8 +73,14 @@ func (c *channel) checkDecided(s *slot, reads []read) {
 		return
 	}
 	// A new leader may answer a read before it has made its gaps, but not for long.
+	lag := 2 * transit
+	if c.countStruck(c.run.Ledgers, opened, last.Sent, deaths...) > 0 && slices.ContainsFunc(s.runs, func(r *run) bool {
+		return c.struck(c.run.Gateways[r.Gateway], r.At, last.Sent)
+	}) {
+		lag = reconnect + transit
+	}
 	led := slices.ContainsFunc(reads, func(r read) bool {
-		return c.before(due, r.Sent) && c.before(r.Received+2*transit, last.Sent) && !c.ledgerChanged(r.Sent, last.Sent) && !c.split(r.Sent, last.Sent)
+		return c.before(due, r.Sent) && c.before(r.Received+lag, last.Sent) && !c.ledgerChanged(r.Sent, last.Sent) && !c.split(r.Sent, last.Sent)
 	})
 	if !led && c.ledgerShaky(last.Sent, last.Sent) {
 		c.excuse(gapOnTime)

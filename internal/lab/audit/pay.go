@@ -12,7 +12,7 @@ import (
 const (
 	// crossing is the longest that a result and a cancel can be on the wire together, without a fault.
 	crossing = 2 * time.Second
-	// redeemRounds is how long a worker, or its gateway, gets to redeem a winner.
+	// redeemRounds is how long after its draw a winner may stay unpaid.
 	redeemRounds = 12
 )
 
@@ -84,17 +84,14 @@ func (b *book) checkPaid(t *issued) {
 		return
 	}
 	since := b.seeds[last.round-redeemRounds]
-	if last.round < t.Book.Draw+redeemRounds || since == nil || b.struck(worker, since.At-recovery, last.received) {
-		return // It may yet be redeemed.
-	}
-	// The ticket exists on the worker's disk and in the gateway's memory, and nowhere else.
-	due := last.received
-	if draw := b.seeds[t.Book.Draw+redeemRounds]; draw != nil {
-		due = draw.At
-	}
-	if b.breaks(earnedPaid, true); b.struck(worker, t.At, due, "wipe", "old-disk") && b.struck(b.run.Gateways[t.Gateway], t.At, due, deaths...) {
-		b.excuse(earnedPaid)
+	if last.round < t.Book.Draw+redeemRounds || since == nil {
 		return
 	}
+	// A gateway that died may have left the ticket with its worker alone, who needs time to redeem it.
+	if b.struck(b.run.Gateways[t.Gateway], t.At, last.received, deaths...) && b.struck(worker, since.At-recovery, last.received) &&
+		!b.struck(worker, t.At, last.received, "wipe") {
+		return
+	}
+	b.breaks(earnedPaid, true)
 	b.report(earnedPaid, "%s: the %s was earned and won in round %d, but is unpaid in round %d", b, b.describe(t), t.Book.Draw, last.round)
 }

@@ -118,7 +118,7 @@ func (e *Cancel) Fields(c *canon.Codec) {
 	times(c, &e.At)
 }
 
-// A Redemption is one call of Redeem by a worker. Gateways redeem too, which only an Inspection shows.
+// A Redemption is one call of Redeem by a worker. The ledger also pays unasked, which only an Inspection shows.
 type Redemption struct {
 	Worker         uint32
 	Sent, Received Time
