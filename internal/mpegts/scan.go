@@ -1,6 +1,7 @@
 package mpegts
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"hash/crc32"
@@ -67,6 +68,7 @@ func Scan(data []byte) (Info, error) {
 		if err := s.packet(packet(data[at:at+PacketBytes]), at); err != nil {
 			return Info{}, fmt.Errorf("MPEG-TS packet %d: %w", at/PacketBytes, err)
 		}
+		at += s.Video.takeRun(data[at+PacketBytes:])
 	}
 	if err := s.finish(); err != nil {
 		return Info{}, err
@@ -122,10 +124,29 @@ func (t *Track) packet(p packet, at int) ([]byte, error) {
 			return nil, err
 		}
 	}
-	t.missing -= len(payload)
-	t.Bytes += len(payload)
-	t.Units[len(t.Units)-1].bytes += len(payload)
+	t.count(len(payload))
 	return payload, nil
+}
+
+// takeRun does what packet would for the packets at the start of data that only continue the current unit,
+// and returns their length. At a real bitrate they are nearly all, and one comparison clears each.
+func (t *Track) takeRun(data []byte) (length int) {
+	if len(t.Units) == 0 {
+		return 0
+	}
+	header, counter := syncByte<<24|uint32(t.pid)<<8|0x10, t.counter
+	for length < len(data) && binary.BigEndian.Uint32(data[length:]) == header|uint32(counter+1)&15 {
+		length, counter = length+PacketBytes, counter+1
+	}
+	t.counter = counter & 15
+	t.count(length / PacketBytes * (PacketBytes - 4))
+	return length
+}
+
+func (t *Track) count(payloadBytes int) {
+	t.missing -= payloadBytes
+	t.Bytes += payloadBytes
+	t.Units[len(t.Units)-1].bytes += payloadBytes
 }
 
 // start reads a PES header. One without a timestamp continues the unit before it.
