@@ -5,6 +5,7 @@ import (
 	"context"
 	"os"
 	"os/signal"
+	"runtime"
 	"syscall"
 
 	"github.com/tombola-live/tombola/internal/cli"
@@ -15,6 +16,7 @@ import (
 var version string
 
 func main() {
+	runtime.MemProfileRate = 4 << 20 // At the default, the heap profile walks a stack for nearly every rendition.
 	cores.Slacken()
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	// The first signal drains; a second one ends the program at once.

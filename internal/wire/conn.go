@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/pages"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -133,7 +134,7 @@ func (c *Conn) Next() (Frame, error) {
 
 // Payload reads the rest of the current frame's payload into a new slice.
 func (c *Conn) Payload() ([]byte, error) {
-	payload := make([]byte, c.unread)
+	payload := pages.Make(c.unread)
 	return payload, c.ReadPayload(payload)
 }
 
