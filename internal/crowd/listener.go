@@ -1,6 +1,10 @@
 package crowd
 
-import "net"
+import (
+	"net"
+
+	"github.com/tombola-live/tombola/internal/tcp"
+)
 
 // Listener seats each connection of a TCP listener. Bytes that arrive renew the seat,
 // so the connection that an origin loses is the one that has been silent longest.
@@ -16,17 +20,17 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &seated{conn, l.room.Enter(Origin(conn.RemoteAddr()), func() { _ = conn.Close() })}, nil
+	return &seated{tcp.Direct(conn), l.room.Enter(Origin(conn.RemoteAddr()), func() { _ = conn.Close() })}, nil
 }
 
 // seated embeds the concrete type, which keeps vectored writes and half-closing.
 type seated struct {
-	*net.TCPConn
+	*tcp.Conn
 	seat *Seat
 }
 
 func (c *seated) Read(p []byte) (int, error) {
-	n, err := c.TCPConn.Read(p)
+	n, err := c.Conn.Read(p)
 	if n > 0 {
 		c.seat.renew()
 	}
@@ -35,5 +39,5 @@ func (c *seated) Read(p []byte) (int, error) {
 
 func (c *seated) Close() error {
 	c.seat.Leave()
-	return c.TCPConn.Close()
+	return c.Conn.Close()
 }

@@ -144,7 +144,7 @@ func (s *Store) keepLink(ctx context.Context, p *peer) {
 func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, hangUpAfter)
 	defer cancel()
-	conn, err := wire.Dial(ctx, p.Address, s.tls, limits)
+	conn, err := wire.DialDirect(ctx, p.Address, s.tls, limits)
 	if err != nil {
 		return nil, err
 	}

@@ -3,7 +3,6 @@ package wire
 import (
 	"context"
 	"crypto/tls"
-	"fmt"
 	"log/slog"
 	"net"
 	"net/http"
@@ -15,28 +14,6 @@ import (
 )
 
 const handshakeTimeout = 5 * time.Second
-
-// Dial opens a link. The config comes from Identity.ClientTLS, and names one protocol.
-func Dial(ctx context.Context, address string, config *tls.Config, limits Limits) (*Conn, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
-	if err != nil {
-		return nil, fmt.Errorf("dial %s: %w", address, err)
-	}
-	return Client(ctx, raw, config, limits)
-}
-
-// Client opens a link on a connection that is already made, and closes that if it fails.
-func Client(ctx context.Context, raw net.Conn, config *tls.Config, limits Limits) (*Conn, error) {
-	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
-	defer cancel()
-	conn := tls.Client(newSocket(raw), config)
-	if err := conn.HandshakeContext(ctx); err != nil {
-		_ = raw.Close()
-		return nil, fmt.Errorf("dial %s: %w", raw.RemoteAddr(), err)
-	}
-	return newConn(conn, limits), nil
-}
 
 // A Protocol is one use of a node's link port, chosen by its ALPN name.
 type Protocol struct {

@@ -3,7 +3,8 @@ package wire
 import (
 	"net"
 	"sync"
-	"syscall"
+
+	"github.com/tombola-live/tombola/internal/tcp"
 )
 
 // buffers are shared, because most links are idle most of the time.
@@ -20,17 +21,20 @@ func release(buffer *[]byte) {
 // Once corked, it gathers the records instead, until they are flushed.
 type socket struct {
 	net.Conn
-	raw syscall.RawConn
+	direct *tcp.Conn
 
 	mu     sync.Mutex // TLS may also write while it reads.
 	corked bool
 	sealed *[]byte
 }
 
-func newSocket(conn net.Conn) *socket {
+// newSocket takes a TCP connection, or a test's stand-in for one.
+func newSocket(conn net.Conn, direct bool) *socket {
 	s := &socket{Conn: conn}
-	if tcp, ok := conn.(*net.TCPConn); ok {
-		s.raw, _ = tcp.SyscallConn()
+	if plain, ok := conn.(*net.TCPConn); ok {
+		if s.direct = tcp.Direct(plain); direct {
+			s.Conn = s.direct
+		}
 	}
 	return s
 }
@@ -71,17 +75,12 @@ func (s *socket) flush() error {
 func (s *socket) tryFlush() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.raw == nil || s.sealed == nil {
+	if s.direct == nil || s.sealed == nil {
 		return s.sealed == nil
 	}
-	var n int
-	// An error shows again at the flush that follows.
-	_ = s.raw.Write(func(fd uintptr) bool {
-		n, _ = syscall.Write(int(fd), *s.sealed)
-		return true
-	})
+	n, _ := s.direct.TryWrite(*s.sealed) // An error shows again at the flush that follows.
 	if n < len(*s.sealed) {
-		*s.sealed = (*s.sealed)[max(n, 0):]
+		*s.sealed = (*s.sealed)[n:]
 		return false
 	}
 	release(s.sealed)
@@ -97,5 +96,5 @@ func (l sockets) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(conn), nil
+	return newSocket(conn, true), nil
 }
