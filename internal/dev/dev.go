@@ -83,6 +83,9 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	if err != nil {
 		return err
 	}
+	if err := leaveOutRevoked(starting, c); err != nil {
+		return err
+	}
 	if err := outwait(starting, c, o.Tell); err != nil {
 		return err
 	}

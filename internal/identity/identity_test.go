@@ -45,4 +45,9 @@ func TestNetworkFileSurvivesAWindowsEditorAndNamesAWrongVersion(t *testing.T) {
 	require.NoError(t, os.WriteFile(path, bytes.Replace(clean, []byte(`"version": 1`), []byte(`"version": 2`), 1), 0o600))
 	_, err = identity.LoadNetwork(path)
 	require.ErrorContains(t, err, "version 2")
+
+	// A new file that was appended to the old one must not be ignored.
+	require.NoError(t, os.WriteFile(path, bytes.Repeat(clean, 2), 0o600))
+	_, err = identity.LoadNetwork(path)
+	require.ErrorContains(t, err, "more text after its end")
 }

@@ -59,6 +59,9 @@ func readFile(path, kind string, into any, version *int) error {
 	if err := decoder.Decode(into); err != nil {
 		return fmt.Errorf("%s is not a %s file: %w", path, kind, err)
 	}
+	if decoder.More() {
+		return fmt.Errorf("%s file %s has more text after its end; keep only one", kind, path)
+	}
 	if *version != fileVersion {
 		return fmt.Errorf("%s file %s has version %d; this build reads version %d", kind, path, *version, fileVersion)
 	}

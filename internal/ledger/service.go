@@ -100,3 +100,13 @@ func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.C
 	reply, _ = message.(Reply)
 	return reply, err
 }
+
+// fund is change for an admin's funding, whose id all admins share.
+func fund[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.Command) (reply Reply, err error) {
+	if err := s.barrier(ctx); err != nil {
+		return reply, err
+	}
+	admin := peerOf(ctx)
+	admin.Key = s.machine.Funder(cmd, admin.Key)
+	return change[Reply](context.WithValue(ctx, peerKey{}, admin), s, cmd)
+}

@@ -54,7 +54,9 @@ type state struct {
 	unlocks     []*moneyv1.Unlock
 	convictions []*pb.Conviction
 	requests    map[string][]byte
-	feed        *feed
+	// callers has, for each record, the keys with requests on it, in order.
+	callers map[string][]string
+	feed    *feed
 }
 
 func newState() state {
@@ -69,6 +71,7 @@ func newState() state {
 		books:     map[ticket.BookID]*book{},
 		due:       map[uint64][]*book{},
 		requests:  map[string][]byte{},
+		callers:   map[string][]string{},
 		feed:      newFeed(),
 	}
 }

@@ -48,6 +48,6 @@ func (s *state) once(caller *moneyv1.Caller, record string, r request, change fu
 	if len(seen) == rememberedRequests*2*half {
 		seen = seen[2*half:]
 	}
-	s.requests[scope] = append(append(seen, id[:half]...), content[:half]...)
+	s.keepRequests(scope, append(append(seen, id[:half]...), content[:half]...))
 	return nil
 }

@@ -156,7 +156,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.enqueue(u)
 	}
 	for _, requests := range snap.Requests {
-		s.requests[string(requests.Scope)] = requests.Seen
+		s.keepRequests(string(requests.Scope), requests.Seen)
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
