@@ -62,7 +62,9 @@ type Conn struct {
 func newConn(conn *tls.Conn, limits Limits) *Conn {
 	c := &Conn{tls: conn, socket: conn.NetConn().(*socket), limits: limits, born: time.Now(), done: make(chan struct{})}
 	c.reader = bufio.NewReaderSize(listening{c}, 1024)
+	c.socket.mu.Lock() // A server that is stopping may already be writing its goodbye.
 	c.socket.corked = true
+	c.socket.mu.Unlock()
 	return c
 }
 
