@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -16,7 +17,7 @@ func TestGovernorGivesUpIdleCoresAndTakesThemBack(t *testing.T) {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
-	running.Go(func() { new(Governor).Run(ctx) })
+	running.Go(func() { assert.NoError(t, new(Governor).Run(ctx)) })
 	reaches := func(cores int) {
 		require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == cores }, time.Minute, 20*time.Millisecond)
 	}

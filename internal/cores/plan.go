@@ -12,13 +12,12 @@ import (
 const (
 	// A sample that is this full doubles the cores.
 	full = 0.9
-	// So does a wait of crowded, unless the cores are too empty to be its cause.
-	crowded, empty = 5 * time.Millisecond, 0.35
+	// So do two late samples in a row, unless the cores are too empty to be the cause. One may be the collector's doing.
+	late, empty = 10 * time.Millisecond, 0.35
 	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
 	comfortable, settleFor = 0.6, 3 * time.Second
 
-	// A process is behind while goroutines wait this long, or all of its cores are full.
-	starved = 10 * time.Millisecond
+	// A process is behind while its samples are late, or all of its cores are full.
 	// It is short once it has been behind for shortAfter more than it has not, and until that is worked off.
 	shortAfter = 5 * time.Second
 	// A longer sample is a pause of the whole process, and says little about its load.
@@ -28,8 +27,8 @@ const (
 // A sample is what the process did over a span of time.
 type sample struct {
 	span, cpu time.Duration
-	// wait is the mean time for which a goroutine was ready before it ran.
-	wait time.Duration
+	// lag is how long a message waited to be read, at the end of the span.
+	lag time.Duration
 }
 
 // A plan decides from samples alone.
@@ -38,6 +37,7 @@ type plan struct {
 	short       bool
 
 	span, cpu time.Duration // since the cores were last decided
+	lag       time.Duration // of the last sample
 	behind    time.Duration
 }
 
@@ -45,14 +45,15 @@ func (p *plan) observe(s sample) {
 	used := s.cpu.Seconds() / s.span.Seconds()
 	p.span, p.cpu = p.span+s.span, p.cpu+s.cpu
 	switch share := used / float64(p.cores); {
-	case share > full, share > empty && s.wait > crowded:
+	case share > full, share > empty && min(s.lag, p.lag) > late:
 		p.decide(2 * p.cores)
 	case p.span >= settleFor:
 		p.decide(int(math.Ceil(p.cpu.Seconds() / p.span.Seconds() / comfortable)))
 	}
+	p.lag = s.lag
 
 	step := min(s.span, longestSample)
-	if s.wait < starved && used < full*float64(p.most) {
+	if s.lag <= late && used < full*float64(p.most) {
 		step = -step
 	}
 	p.behind = min(max(p.behind+step, 0), shortAfter)

@@ -8,10 +8,10 @@ import (
 )
 
 // load offers work for so many cores, of which the plan's can do only their share. It reports whether it was ever short.
-func (p *plan) load(cores float64, wait, lasting time.Duration) (short bool) {
+func (p *plan) load(cores float64, lag, lasting time.Duration) (short bool) {
 	for range lasting / sampleEvery {
 		used := min(cores, float64(p.cores))
-		p.observe(sample{span: sampleEvery, cpu: time.Duration(used * float64(sampleEvery)), wait: wait})
+		p.observe(sample{span: sampleEvery, cpu: time.Duration(used * float64(sampleEvery)), lag: lag})
 		short = short || p.short
 	}
 	return short
@@ -36,16 +36,18 @@ func TestCoresFollowTheLoad(t *testing.T) {
 	}
 }
 
-func TestWaitsAddCoresOnlyWhileThoseInUseAreBusy(t *testing.T) {
+func TestLagsAddCoresOnlyWhileThoseInUseAreBusy(t *testing.T) {
 	p := plan{cores: 1, most: 32}
-	p.load(0.5, 2*crowded, time.Second)
+	p.load(0.5, 2*late, sampleEvery)
+	require.Equal(t, 1, p.cores)
+	p.load(0.5, 2*late, time.Second)
 	require.Equal(t, 2, p.cores)
 }
 
 func TestOnlyALastingShortageCounts(t *testing.T) {
 	for name, behind := range map[string]func(*plan, time.Duration) bool{
-		"its cores are full":        func(p *plan, d time.Duration) bool { return p.load(3, 0, d) },
-		"others take the CPU of it": func(p *plan, d time.Duration) bool { return p.load(0.2, 2*starved, d) },
+		"its cores are full":  func(p *plan, d time.Duration) bool { return p.load(3, 0, d) },
+		"others take its CPU": func(p *plan, d time.Duration) bool { return p.load(0.2, 2*late, d) },
 	} {
 		p := &plan{cores: 2, most: 2}
 		for range 10 {
@@ -62,6 +64,6 @@ func TestOnlyALastingShortageCounts(t *testing.T) {
 
 func TestAPauseIsNoShortage(t *testing.T) {
 	p := plan{cores: 1, most: 2}
-	p.observe(sample{span: time.Minute, wait: time.Minute})
+	p.observe(sample{span: time.Minute, lag: time.Minute})
 	require.False(t, p.short)
 }

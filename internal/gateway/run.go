@@ -27,7 +27,7 @@ const (
 	// drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
 	drainTimeout = 12 * time.Second
 	// The heap is mostly media bytes, which cost the collector nothing to mark, so it need not be left to double.
-	gcPercent = 25
+	gcPercent = 35
 )
 
 // Run serves until ctx ends, then finishes what it has taken and hands on what it holds.
@@ -58,11 +58,12 @@ func Run(ctx context.Context, config Config) error {
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
-	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.events.Run, g.cores.Run} {
+	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.events.Run} {
 		core.Go(func() error { loop(life); return nil })
 	}
 	core.Go(func() error { return g.directory.Follow(life, g.apply) })
 	core.Go(func() error { return g.playlists.Run(life) })
+	core.Go(func() error { return g.cores.Run(life) })
 	core.Go(func() error { return g.store.Run(life) })
 	core.Go(func() error {
 		work := wire.Protocol{Name: worklink.Protocol, Limits: worklink.Limits, Serve: g.serveWorker}
