@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"runtime/debug"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -59,11 +60,12 @@ func (s *samples) take() []time.Duration {
 
 // A traffic is the gateways' side.
 type traffic struct {
-	ctx         context.Context
-	clients     []*playlink.Client
-	began       time.Time
-	opens, seen samples
-	failed      atomic.Int64
+	ctx     context.Context
+	clients []*playlink.Client
+	began   time.Time
+	// late is the generator's own delay, which the others include.
+	late, opens, seen samples
+	failed            atomic.Int64
 }
 
 func (t *traffic) ok(err error) bool {
@@ -107,6 +109,7 @@ func (t *traffic) channel(i int) {
 	l := listing()
 	for p := proof.Position(0); t.ctx.Err() == nil; p++ {
 		time.Sleep(time.Until(due(p)))
+		t.late.since(due(p))
 		src := &proof.Source{Channel: name, Broadcast: 1, Position: p, Hash: l.Renditions[0].Hash, DurationMs: 2000}
 		if _, err := home.Open(t.ctx, src, due(p)); !t.ok(err) {
 			continue
@@ -122,7 +125,7 @@ func (t *traffic) channel(i int) {
 // segment ("seen"), and what a node spends. An iteration is one second; run it with -benchtime 30x.
 func BenchmarkLedger(b *testing.B) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
-	defer debug.SetGCPercent(debug.SetGCPercent(800)) // All gateways share this heap, and its pauses are not the ledger's.
+	defer debug.SetGCPercent(debug.SetGCPercent(800))
 	secret, network, nodes := startNodes(b, *nodeCount, *groups)
 	ctx, cancel := context.WithCancel(b.Context())
 	defer cancel()
@@ -139,8 +142,12 @@ func BenchmarkLedger(b *testing.B) {
 	for i := range *channels {
 		go t.channel(i)
 	}
-	time.Sleep((kept + 1) * *period)
+	time.Sleep(kept * *period)
+	// All gateways share this heap, and to collect it takes the nodes' cores for a quarter of a second.
+	defer debug.SetGCPercent(debug.SetGCPercent(-1))
+	time.Sleep(*period)
 
+	t.late.take()
 	t.opens.take()
 	t.seen.take()
 	t.failed.Store(0)
@@ -166,8 +173,15 @@ func BenchmarkLedger(b *testing.B) {
 	} {
 		b.ReportMetric((after[name]-before[name])/b.Elapsed().Seconds(), unit)
 	}
+	for unit, name := range map[string]string{
+		`commits>16ms-%`: `tombola_playlist_commit_seconds_bucket{le="0.016"}`, `commits>64ms-%`: `tombola_playlist_commit_seconds_bucket{le="0.064"}`,
+		`syncs>16ms-%`: `tombola_replica_sync_seconds_bucket{le="0.016"}`,
+	} {
+		family, _, _ := strings.Cut(name, "_bucket")
+		b.ReportMetric(100-100*(after[name]-before[name])/(after[family+"_count"]-before[family+"_count"]), unit)
+	}
 	b.ReportMetric(float64(t.failed.Load()), "failed")
-	for name, s := range map[string]*samples{"open": &t.opens, "seen": &t.seen} {
+	for name, s := range map[string]*samples{"late": &t.late, "open": &t.opens, "seen": &t.seen} {
 		all := s.take()
 		require.NotEmpty(b, all)
 		slices.Sort(all)
