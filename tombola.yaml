@@ -3,8 +3,8 @@
 # A node reads ops, log and the section of its role. Paths are relative to this file.
 # The variable TOMBOLA_<SECTION>_<KEY>, such as TOMBOLA_GATEWAY_MEMORY_MB, overrides a key.
 
-# The private port: /metrics, /healthz, /readyz and /debug/pprof. It asks for no
-# credential, so keep it off public networks. "" turns it off.
+# The private port: /metrics, /healthz and /readyz for whoever can reach it, and
+# /debug/pprof for this machine alone. "" turns it off.
 ops: 127.0.0.1:9470
 
 log:
@@ -41,6 +41,7 @@ gateway:
   # The base URL at which others reach http. "" means http:// and that address.
   url: ""
   # Bounds the process. Half holds renditions and a quarter sources; past either, ingest is refused.
+  # http takes 8 connections for each MB.
   memory_mb: 4096
   # How long a segment stays listed.
   window: 12s
