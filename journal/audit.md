@@ -40,7 +40,7 @@ stays deterministic. With 70 faults on each of three and five nodes, all 141,000
 | Promise | Finding | How | Outcome |
 |---|---|---|---|
 | P2 | A gateway believed a request's age when the publisher had no reading of its clock, which is so at every failover. The age stands still in a socket, so segments were listed over 13 s after ingest. | 17 cases in `kestrel-failover` at 400 channels on a starved machine. Then 141 with all gateways paused, and 668 and 212 in random faults, where a gateway restarted during a ledger outage and listened before it served. | Fixed: a publisher asks for a reading first, and a segment without one is refused. The scenario `strangers` went from 59 cases to 0. |
-| P8 | An earned win is lost when its worker's disk and its gateway's process are both lost before it is redeemed. | Foreseen while writing the rule. Seen once in each of three runs of random faults, of 265 to 311 earned wins. | Open, and stated as a limit. A third copy of each ticket would close it. |
+| P8 | An earned win is lost when its worker's disk and its gateway's process are both lost before it is redeemed. | Foreseen while writing the rule. Seen once in each of three runs of random faults, of 265 to 311 earned wins. | Fixed: gateways lodge tickets with the ledger. See [below](#a-second-reader). |
 
 Runs that broke no promise, on a machine with other work:
 
@@ -56,10 +56,10 @@ The three harsh runs had 19 excused cases between them: 13 of P9, 4 of P7, 1 of 
 
 ## Where the audit was wrong
 
-| Alarm | Cause | Now |
+| Alarm | Cause | First repair, since [narrowed](#a-second-reader) |
 |---|---|---|
-| P9, 39 times | At a load average of 150, healthy gateways took over the viewer's 2 s for everything. | A timeout is excused while playlists were slow too. Judging that by the channel's own reads left 4 alarms, and then 1; it now takes any channel's. A 404 is never excused so. |
-| P3, once | A gateway had a right output, lost the ledger, and dropped it. The publisher pushed again, and the second run went unchecked to a cheat. | A differing result counts as a check only if no push to that gateway failed. |
+| P9, 39 times | At a load average of 150, healthy gateways took over the viewer's 2 s for everything. | A timeout was excused while playlists were slow too. Judging that by the channel's own reads left 4 alarms, and then 1; it now takes any channel's. A 404 is never excused so. |
+| P3, once | A gateway had a right output, lost the ledger, and dropped it. The publisher pushed again, and the second run went unchecked to a cheat. | A differing result counted as a check only if no push to that gateway failed. |
 
 One wrong guess: after the P2 fix, random faults still showed 638 cases, which looked like a second bug. The lab builds its
 wrong-clock binary from the scenario's checkout, and that did not have the fix yet.
@@ -80,7 +80,7 @@ So none shows a worker paid short. The record cannot prove that a result did not
 
 `merge --cut` now declares a partition. It counts only for a worker and a gateway on different sides, and never for an
 output that was listed and that nobody else made. Marking every node of those hosts as `cut-off` needed no new rule, but
-would also have excused links within one side. The power losses needed no allowance, so there is no flag for them.
+would also have excused links within one side. The power losses needed no allowance.
 
 | Declared | Earned tickets checked | Broken |
 |---|---|---|
@@ -108,6 +108,44 @@ excused. But two allowances apply without being counted, so their cases were lis
 Two of the runs had no gap, so they did not try "a gap is never filled". The count of cases for "all reads and answers agree
 on an entry" differs between audits of one record (391,023 to 392,171 in five); the verdict did not.
 
+## A second reader
+
+Someone who had written neither the system nor the audit went through every allowance, from the promises and the record alone.
+
+**Were the two first rules wrong?** Yes, both. A request that times out while the whole machine is slow has cost time, not bytes.
+And a result that a gateway threw away with a failed push was never compared with the next push's, so that one failed no check.
+
+**Were the repairs as strict as the promises?** No, and nor were several older allowances. Twenty small records that break a promise
+passed the audit of 71b815b. Each is now a test, with the one change that makes it innocent.
+
+| Promise | What passed | Now |
+|---|---|---|
+| P9 | Any failure but a 404, such as a prompt 503, if one playlist anywhere was slow or unanswered | Only a timeout, beside a playlist that was served slowly |
+| P9 | Any such failure within 4 s of any ledger fault. In `random-faults` those are at most 8 s long and 6 s apart, so that is most of the time | Viewers ask again. The third failure of one entry, with playlists served in between, has no such excuse |
+| P9 | A loss for good, if two gateways had any fault, even a pause | Two must have died |
+| P3 | Any ignored check, if any push of that segment to that gateway failed, or the gateway had a fault before the first read, or a cancel ever came | The push must have failed between the two runs, and the cancel come within 2 s |
+| P2 | A gap 6.5 s after the position opened, however late that was; any late gap near a ledger fault; an output made at 6.5 s | From ingest; for 1 s of answered reads; 6 s |
+| P7 | 10 s to convict plus 10 s to stop; a cheat never banned, if a ledger node or the referee had any fault within 10 s | 10 s in all, which stop only with the rounds |
+| P6, P8 | A refused winner that was banned at any later time; an unpaid win, if both nodes failed at any later time | The ban must come first; no excuse |
+
+The widest was the second. A build with no second copy ran `gateway-dies`, with one ledger node paused for 50 ms every 3 s.
+The old audit excused all 43 failures and passed it. The new one reports 13 of them.
+
+**One new rule was too tight.** In seed 810003 all ledger nodes were down for 5 s, and the gateway that had opened two positions
+was paused. The group answered reads for over 1.2 s before it made their gaps. That is the 2 s for which a restarted leader
+[waits for the gateway](playlists.md), and nothing was listed late. It is now a stated limit, allowed in that case alone.
+
+**The lost win.** `double-loss` kills a gateway as every worker loses its disk. At 71b815b it lost 4 of 28, 4 of 21 and 5 of 30
+earned wins, all of which the old audit excused. With lodging, and smaller books, it lost 0 of 59, 60 and 57. The ledger now pays
+unasked, so the audit also checks that it pays no void ticket and no convict.
+
+**Several hosts.** A sampled record now keeps every redemption and paid book, so P5 and the totals of P4 and P6 cover the whole run.
+`hosts-faults` needs no sample: 70 s on eight network namespaces of one machine made 6.6 MB, and tried all 26 rules. It had two
+kills of all ledger nodes and a partition. With those declared nothing was broken; without, 11 tickets looked void though earned.
+
+**Left as it is.** A result whose cancel follows within 2 s is not counted as earned, though the one crossing seen on loopback took
+0.3 ms: the record has only the worker's end. Such a ticket is checked only if its output was listed and nobody else made it.
+
 ## What the manual says and nothing checks
 
 From comparing `docs/` with the tests' names and searching their text, so a test may cover one of these in passing.
@@ -117,7 +155,6 @@ From comparing `docs/` with the tests' names and searching their text, so a test
 | `deployment` | The systemd units and the Caddy recipe work. A publisher gets its `102 Processing` through that proxy. |
 | `deployment` | The archives of `make dist` run, on ARM and macOS too. |
 | `monitoring` | The example alerts parse and fire; only their metrics' names are checked. Logs can be JSON. |
-| `broadcasters`, `cli` | Rotating a stream key ends a broadcast that is running; the test of the command tries only new ones. |
 | `broadcasters` | OBS and Livepeer's own clients work. An upload's `DELETE` is ignored. |
 | `webhooks` | The queue holds 10,000 events, and counts those that it drops. |
 | `cli` | A second signal ends a draining node at once. |
