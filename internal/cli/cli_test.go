@@ -96,3 +96,9 @@ func TestSilentLedgerLeavesTheOutcomeUnknown(t *testing.T) {
 	initNetwork(t)
 	expect(t, "account fund a --deposit 5 --id x --timeout 100ms", exitUnknown, "may or may not")
 }
+
+func TestSelfTestMayOutlastTheWaitForTheLedger(t *testing.T) {
+	expect(t, "network init --dir slow --ledger "+initNetwork(t), 0, "network.json")
+	expect(t, "key new acme.key", 0, "acme.key")
+	expect(t, "worker join --dir slow --key acme.key --operator acme --timeout 1ms", exitUnknown, "may or may not")
+}

@@ -61,11 +61,15 @@ worker:
 
 func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 	result := joinResult{Config: filepath.Join(c.Home, "tombola.yaml")}
-	err := c.asOperator(ctx, c.Operator, func(ctx context.Context, ledger caller) error {
-		// A machine whose bytes differ must not get as far as a bond.
-		if err := worker.SelfTest(ctx, ledger.network); err != nil {
-			return err
-		}
+	network, err := c.network()
+	if err != nil {
+		return err
+	}
+	// A machine whose bytes differ must not get as far as a bond. --timeout is for the ledger alone.
+	if err := worker.SelfTest(ctx, network); err != nil {
+		return err
+	}
+	err = c.asOperator(ctx, c.Operator, func(ctx context.Context, ledger caller) error {
 		id, err := c.furnish(ledger.network, result.Config)
 		if err != nil {
 			return err
