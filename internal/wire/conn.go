@@ -48,12 +48,9 @@ type Conn struct {
 	head   []byte
 	unread int
 
-	in, out  *sealer
-	inPieces bool
-
 	mu                 sync.Mutex
-	queue              []chunk // whole chunks, oldest first
-	tail               *[]byte // the chunk that small frames are still being added to
+	queue              [][]byte // whole chunks, oldest first
+	tail               *[]byte  // the chunk that small frames are still being added to
 	backlog            int
 	err                error
 	writing, finishing bool
@@ -68,9 +65,6 @@ func newConn(conn *tls.Conn, limits Limits) *Conn {
 	c.socket.mu.Lock() // A server that is stopping may already be writing its goodbye.
 	c.socket.corked = true
 	c.socket.mu.Unlock()
-	if bulkMode != "" {
-		c.in, c.out = newSealer(conn, !c.socket.client), newSealer(conn, c.socket.client)
-	}
 	return c
 }
 
@@ -117,11 +111,6 @@ func (f Frame) Decode(v canon.Value) error {
 
 // Next waits for a frame. It skips whatever of the last frame's payload was not read.
 func (c *Conn) Next() (Frame, error) {
-	if c.inPieces && c.unread > 0 {
-		if _, err := c.Payload(); err != nil {
-			return Frame{}, err
-		}
-	}
 	if _, err := c.reader.Discard(c.unread); err != nil {
 		return Frame{}, err
 	}
@@ -141,7 +130,7 @@ func (c *Conn) Next() (Frame, error) {
 	if _, err := io.ReadFull(c.reader, c.head[:head]); err != nil {
 		return Frame{}, err
 	}
-	c.unread, c.inPieces = int(payload), c.in != nil && payload > inlinePayloadBytes
+	c.unread = int(payload)
 	return Frame{Kind: kind, Head: c.head[:head], PayloadBytes: c.unread}, nil
 }
 
@@ -155,9 +144,6 @@ func (c *Conn) Payload() ([]byte, error) {
 func (c *Conn) ReadPayload(part []byte) error {
 	if len(part) > c.unread {
 		return fmt.Errorf("the frame has %d bytes of payload left, not %d", c.unread, len(part))
-	}
-	if c.inPieces {
-		return c.readPieces(part)
 	}
 	n, err := io.ReadFull(c.reader, part)
 	c.unread -= n

@@ -34,7 +34,6 @@ func Client(ctx context.Context, raw net.Conn, config *tls.Config, limits Limits
 func handshake(ctx context.Context, raw *socket, config *tls.Config, limits Limits) (*Conn, error) {
 	ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 	defer cancel()
-	raw.client = true
 	conn := tls.Client(raw, config)
 	if err := conn.HandshakeContext(ctx); err != nil {
 		_ = raw.Close()

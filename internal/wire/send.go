@@ -72,11 +72,10 @@ func (c *Conn) enqueue(kind Kind, head canon.Value, payload [][]byte) {
 	binary.BigEndian.PutUint32(tail[start+1:], uint32(headBytes))
 	binary.BigEndian.PutUint32(tail[start+5:], uint32(payloadBytes))
 	for _, part := range payload {
-		pieces := c.out != nil && payloadBytes > inlinePayloadBytes
-		if len(part) <= inlinePayloadBytes && !pieces {
+		if len(part) <= inlinePayloadBytes {
 			tail = append(tail, part...)
 		} else {
-			c.queue, tail = append(c.queue, chunk{slices.Clone(tail), false}, chunk{part, pieces}), tail[:0]
+			c.queue, tail = append(c.queue, slices.Clone(tail), part), tail[:0]
 		}
 	}
 	*c.tail = tail
@@ -92,7 +91,7 @@ func (c *Conn) write() {
 		c.queue, c.tail = nil, nil
 		c.mu.Unlock()
 		if tail != nil {
-			chunks = append(chunks, chunk{*tail, false})
+			chunks = append(chunks, *tail)
 		}
 		err := c.writeAll(chunks)
 		release(tail)
@@ -107,21 +106,10 @@ func (c *Conn) write() {
 	}
 }
 
-type chunk struct {
-	data   []byte
-	pieces bool
-}
-
-func (c *Conn) writeAll(chunks []chunk) error {
+func (c *Conn) writeAll(chunks [][]byte) error {
 	gathered := 0
 	for _, chunk := range chunks {
-		if chunk.pieces {
-			if err := c.writePieces(chunk.data); err != nil {
-				return err
-			}
-			continue
-		}
-		for piece := range slices.Chunk(chunk.data, burstBytes/2) {
+		for piece := range slices.Chunk(chunk, burstBytes/2) {
 			if _, err := c.tls.Write(piece); err != nil {
 				return err
 			}

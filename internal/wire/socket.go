@@ -26,12 +26,6 @@ type socket struct {
 	mu     sync.Mutex // TLS may also write while it reads.
 	corked bool
 	sealed *[]byte
-
-	client      bool
-	borrowed    *[]byte
-	room, ahead []byte
-	header      [headerBytes]byte
-	seen, body  int
 }
 
 // newSocket takes a TCP connection, or a test's stand-in for one.
