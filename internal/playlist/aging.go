@@ -44,8 +44,8 @@ func (ch *channel) gap(now Time, i int) {
 		return
 	}
 	s.decided, s.entry.Until = true, now+ch.lifetime
-	if shown := ch.shown.Entries; len(shown) > 0 {
-		s.entry.Until = max(s.entry.Until, shown[len(shown)-1].Until) // Or it would take them with it.
+	if shown := ch.shown.listed(); len(shown) > 0 {
+		s.entry.Until = max(s.entry.Until, shown[len(shown)-1].until) // Or it would take them with it.
 	}
 	// Nobody knows what became of the timestamps in segments that never arrived.
 	if !s.opened() && i+1 < len(ch.pending) && ch.pending[i+1].opened() {
@@ -70,13 +70,14 @@ func (ch *channel) nextDue() Time {
 	for i := range ch.pending {
 		due = min(due, ch.pending[i].due())
 	}
-	for i := range ch.shown.Entries {
-		due = min(due, ch.shown.Entries[i].Until)
+	listed := ch.shown.listed()
+	for i := range listed {
+		due = min(due, listed[i].until)
 	}
 	// While the playlist has entries, its next change sweeps the removed ones.
-	if len(ch.shown.Entries) == 0 {
-		for i := range ch.shown.Removed {
-			due = min(due, ch.shown.Removed[i].Until.Add(Afterlife))
+	if len(listed) == 0 {
+		for i := range ch.shown.spines {
+			due = min(due, ch.shown.spines[i].until.Add(Afterlife))
 		}
 	}
 	return due
@@ -94,69 +95,64 @@ func (ch *channel) advance(now Time) bool {
 		}
 	}
 
-	old := ch.shown
-	v := *old
-	ch.show(&v)
-	ch.retire(&v, now, v.Next() > old.Next())
-	moved := v.First != old.First || v.Next() != old.Next()
-	if moved || len(v.Entries) == 0 {
-		sweep(&v, now)
+	s := &ch.shown
+	old, oldest, next := s.heading, s.oldest(), s.next()
+	ch.show()
+	s.retire(now, s.next() > next)
+	moved := s.first != old.first || s.next() != next
+	if moved || len(s.listed()) == 0 {
+		s.sweep(now)
 	}
-	v.Ladder, v.Ended = ch.ladder, ch.phase != onAir && len(ch.pending) == 0
-	if !moved && v.oldest() == old.oldest() && v.Ended == old.Ended && slices.Equal(v.Ladder, old.Ladder) {
+	s.ladder, s.ended = ch.ladder, ch.phase != onAir && len(ch.pending) == 0
+	if !moved && s.oldest() == oldest && s.ended == old.ended && slices.Equal(s.ladder, old.ladder) {
 		return false
 	}
-	if len(v.Entries) == 0 && len(ch.pending) == 0 {
-		ch.sources, ch.pending = nil, nil
+	if len(s.listed()) == 0 && len(ch.pending) == 0 {
+		ch.pending = nil
 	}
-	v.Revision++
-	ch.shown = new(v)
+	s.revision++
 	return true
 }
 
-// show moves the decided prefix of pending into v. Appending does not disturb
-// older views, which share the array but end sooner.
-func (ch *channel) show(v *View) {
-	kept, n := v.kept, 0
+// show moves the decided prefix of pending to the shelf.
+func (ch *channel) show() {
+	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
-		kept = append(kept, ch.pending[n].entry)
-		ch.sources = append(ch.sources, ch.pending[n].source)
+		ch.shown.add(&ch.pending[n].entry, ch.pending[n].source)
 	}
 	ch.pending = slices.Delete(ch.pending, 0, n)
-	v.keep(kept, len(v.Removed))
 }
 
-// retire removes every entry up to the last one whose time has come. When v has just grown,
+// retire removes every entry up to the last one whose time has come. When s has just grown,
 // it also removes those that would not last until it grows again: one change a segment, not two.
-func (ch *channel) retire(v *View, now Time, grew bool) {
-	soon := now
+func (s *shelf) retire(now Time, grew bool) {
+	listed, soon := s.listed(), now
 	if grew {
-		soon += Time(v.Entries[len(v.Entries)-1].DurationMs) * 3 / 2
+		soon += Time(listed[len(listed)-1].durationMs) * 3 / 2
 	}
-	n := max(len(v.Entries)-MaxEntries, 0)
-	for i, laterMs := len(v.Entries)-1, uint32(0); i >= n; i-- {
-		if until := v.Entries[i].Until; until <= now || (until <= soon && laterMs >= minListedMs) {
+	n := max(len(listed)-MaxEntries, 0)
+	for i, laterMs := len(listed)-1, uint32(0); i >= n; i-- {
+		if until := listed[i].until; until <= now || (until <= soon && laterMs >= minListedMs) {
 			n = i + 1
 		}
-		laterMs += v.Entries[i].DurationMs
+		laterMs += listed[i].durationMs
 	}
 	for i := range n {
-		v.First++
-		if v.Entries[i].Discontinuity {
-			v.Discontinuities++
+		s.first++
+		if listed[i].discontinuity {
+			s.discontinuities++
 		}
 	}
-	ch.sources = ch.sources[n:]
-	v.keep(v.kept, len(v.Removed)+n)
+	s.removed += n
 }
 
 // sweep forgets every removed entry up to the last one whose afterlife is over.
-func sweep(v *View, now Time) {
-	n := max(len(v.Removed)-MaxEntries, 0)
-	for i := n; i < len(v.Removed); i++ {
-		if v.Removed[i].Until.Add(Afterlife) <= now {
+func (s *shelf) sweep(now Time) {
+	n := max(s.removed-MaxEntries, 0)
+	for i := n; i < s.removed; i++ {
+		if s.spines[i].until.Add(Afterlife) <= now {
 			n = i + 1
 		}
 	}
-	v.keep(v.kept[n:], len(v.Removed)-n)
+	s.forget(n)
 }

@@ -1,52 +1,61 @@
 package playlist
 
 import (
-	"slices"
-
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
+// A heading is a View without its entries.
+type heading struct {
+	revision        uint64
+	first           proof.Position
+	discontinuities uint64
+	ladder          []proof.Profile
+	ended           bool
+}
+
+// bounds is all of a Change but its entries.
+type bounds struct {
+	heading
+	// The view keeps the positions from oldest on. Those from from on are in the Change.
+	oldest, from proof.Position
+}
+
+func (b *bounds) Fields(c *canon.Codec) {
+	canon.U64(c, &b.revision)
+	canon.U64(c, &b.first)
+	canon.U64(c, &b.discontinuities)
+	canon.List(c, &b.ladder, proof.MaxRenditions)
+	c.Bool(&b.ended)
+	canon.U64(c, &b.oldest)
+	canon.U64(c, &b.from)
+}
+
 // A Change is a View without the entries that its receiver already has.
 type Change struct {
-	head View // without entries
-	// The view keeps the positions from oldest on. Those from from on are in added.
-	oldest, from proof.Position
-	added        []Entry
+	bounds
+	added []Entry
 }
 
 // Fields implements canon.Value.
 func (ch *Change) Fields(c *canon.Codec) {
-	canon.U64(c, &ch.head.Revision)
-	canon.U64(c, &ch.head.First)
-	canon.U64(c, &ch.head.Discontinuities)
-	canon.List(c, &ch.head.Ladder, proof.MaxRenditions)
-	c.Bool(&ch.head.Ended)
-	canon.U64(c, &ch.oldest)
-	canon.U64(c, &ch.from)
+	ch.bounds.Fields(c)
 	canon.List(c, &ch.added, 2*MaxEntries)
 	c.Require(ch.sound())
 }
 
 func (ch *Change) sound() bool {
-	return ch.oldest <= min(ch.from, ch.head.First) && max(ch.from, ch.head.First) <= ch.next()
+	return ch.oldest <= min(ch.from, ch.first) && max(ch.from, ch.first) <= ch.next()
 }
 
 func (ch *Change) next() proof.Position { return ch.from + proof.Position(len(ch.added)) }
-
-// Since describes a view from a Machine or from Merge, to a receiver that has every position before next.
-func (v *View) Since(next proof.Position) Change {
-	ch := Change{head: *v, oldest: v.oldest(), from: min(max(next, v.oldest()), v.Next())}
-	ch.head.keep(nil, 0)
-	ch.added = slices.Clip(v.kept[ch.from-ch.oldest:])
-	return ch
-}
 
 // Merge returns the newer of old, which may be nil, and the view that ch describes.
 // It reports false if ch omits entries that old lacks. Views share their entries'
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
-	v, kept := ch.head, ch.added
+	v := View{Revision: ch.revision, First: ch.first, Discontinuities: ch.discontinuities, Ladder: ch.ladder, Ended: ch.ended}
+	kept := ch.added
 	switch {
 	case !ch.sound():
 		return nil, false

@@ -24,7 +24,7 @@ const (
 
 type nonce [16]byte
 
-// Of a channel's slices only pending is changed in place. Freeze relies on that.
+// Freeze relies on nonces and ladder never being changed in place.
 type channel struct {
 	name      string
 	nonces    []nonce // of the last broadcasts, newest last
@@ -34,9 +34,8 @@ type channel struct {
 	heard     Time // when the broadcast last opened a position
 	lifetime  Time // how long the last listing was given; a gap gets the same
 
-	shown   *View
-	sources []proof.Hash // of shown.Entries; zero for a position that was never opened
-	pending []slot       // the positions from shown.Next() on
+	shown   shelf
+	pending []slot // the positions from shown.next() on
 
 	due   Time
 	place int // in the agenda, from 1; 0 if not on it
@@ -58,7 +57,7 @@ type slot struct {
 func (s *slot) opened() bool { return s.source != proof.Hash{} }
 
 // next returns the position after all that are shown or pending.
-func (ch *channel) next() proof.Position { return ch.shown.Next() + proof.Position(len(ch.pending)) }
+func (ch *channel) next() proof.Position { return ch.shown.next() + proof.Position(len(ch.pending)) }
 
 func (ch *channel) start(now Time, cmd *Command) Result {
 	if i := slices.Index(ch.nonces, cmd.Nonce); i >= 0 {
@@ -88,7 +87,7 @@ func (ch *channel) end(now Time, cmd *Command) Result {
 	if ch.phase != ended && cmd.Position > ch.next() {
 		// The last segments may still be on their way, through other gateways.
 		had := len(ch.pending)
-		ch.reach(min(cmd.Position, ch.shown.Next()+MaxAhead) - 1)
+		ch.reach(min(cmd.Position, ch.shown.next()+MaxAhead) - 1)
 		if len(ch.pending) > had {
 			ch.pending[len(ch.pending)-1].deadline = now.Add(Deadline)
 		}
@@ -109,11 +108,11 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 		}
 	case ch.phase == ended && cmd.Position >= ch.next():
 		return Result{Refusal: ErrFenced}
-	case cmd.Position < ch.shown.First:
+	case cmd.Position < ch.shown.first:
 		return Result{Refusal: ErrTooLate}
 	case cmd.Position < ch.broadcast.Next, !known && source != proof.Hash{}:
 		return Result{Refusal: ErrConflict}
-	case cmd.Position >= ch.shown.Next()+MaxAhead:
+	case cmd.Position >= ch.shown.next()+MaxAhead:
 		return Result{Refusal: ErrTooFarAhead}
 	}
 	if decided != nil {
@@ -134,9 +133,6 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 	default:
 		ch.lifetime = min(cmd.Until-now, maxLifetime)
 		s.entry.Listing, s.entry.Until, s.decided = cmd.Listing, now+ch.lifetime, true
-		if kept := ch.shown.kept; len(kept) > 0 {
-			s.entry.share(&kept[len(kept)-1].Listing)
-		}
 	}
 	entry := s.entry
 	return Result{Entry: &entry}
@@ -145,12 +141,12 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 // lookUp returns a position's source if it was opened, and its entry if it was decided.
 func (ch *channel) lookUp(p proof.Position) (proof.Hash, *Entry) {
 	switch {
-	case p < ch.shown.First || p >= ch.next():
+	case p < ch.shown.first || p >= ch.next():
 		return proof.Hash{}, nil
-	case p < ch.shown.Next():
-		return ch.sources[p-ch.shown.First], &ch.shown.Entries[p-ch.shown.First]
+	case p < ch.shown.next():
+		return ch.shown.listed()[p-ch.shown.first].source, ch.shown.entry(p)
 	}
-	s := &ch.pending[p-ch.shown.Next()]
+	s := &ch.pending[p-ch.shown.next()]
 	if !s.decided {
 		return s.source, nil
 	}
@@ -162,7 +158,7 @@ func (ch *channel) lookUp(p proof.Position) (proof.Hash, *Entry) {
 // A resend can bring the deadline forward, but never put it back.
 func (ch *channel) open(now Time, cmd *Command) int {
 	ch.reach(cmd.Position)
-	i := int(cmd.Position - ch.shown.Next())
+	i := int(cmd.Position - ch.shown.next())
 	s := &ch.pending[i]
 	if !s.opened() {
 		s.source, s.ingested, s.entry.DurationMs = cmd.Source, cmd.Ingested, cmd.DurationMs

@@ -64,6 +64,26 @@ func written(encode func(io.Writer) error) []byte {
 
 func (m *Machine) Snapshot() []byte { return written(m.Freeze()) }
 
+// change returns what a gateway that has every position before next is sent.
+func (m *Machine) change(channel string, next proof.Position) *Change {
+	encoded, _ := m.Since(channel, next)
+	if encoded == nil {
+		return nil
+	}
+	change := new(Change)
+	if err := canon.Unmarshal(encoded, change); err != nil {
+		panic(err)
+	}
+	return change
+}
+
+func (m *Machine) View(channel string) (v *View) {
+	if change := m.change(channel, 0); change != nil {
+		v, _ = change.Merge(nil)
+	}
+	return v
+}
+
 // restart swaps the machine for one made from its snapshot.
 func (l *leader) restart(t require.TestingT) {
 	restored := NewMachine()

@@ -1,9 +1,13 @@
 package playlist
 
-import "container/heap"
+import (
+	"container/heap"
 
-// A Machine is the state of one playlist group. It is not safe for concurrent use,
-// but the views that it hands out are.
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// A Machine is the state of one playlist group. It is not safe for concurrent use.
 type Machine struct {
 	now        Time
 	epoch      uint64
@@ -28,12 +32,15 @@ type Outcome struct {
 // Now returns the group's clock.
 func (m *Machine) Now() Time { return m.now }
 
-// View returns what viewers see of a channel, or nil if it has never broadcast.
-func (m *Machine) View(channel string) *View {
-	if ch := m.channels[channel]; ch != nil {
-		return ch.shown
+// Since encodes a channel's Change for a receiver that has every position before next, and
+// returns the first that it will then lack. It returns nil if the channel has never broadcast.
+func (m *Machine) Since(channel string, next proof.Position) ([]byte, proof.Position) {
+	ch := m.channels[channel]
+	if ch == nil {
+		return nil, next
 	}
-	return nil
+	const typicalBytes = 512
+	return canon.Append(make([]byte, 0, typicalBytes), &excerpt{&ch.shown, next}), ch.shown.next()
 }
 
 // Apply advances the clock, settles what fell due, and then runs the commands in order.
@@ -82,7 +89,7 @@ func (m *Machine) run(cmd *Command, out *Outcome) Result {
 		if len(m.channels) >= MaxChannels {
 			return Result{Refusal: ErrInvalid}
 		}
-		ch = &channel{name: cmd.Channel, lifetime: firstLifetime, shown: new(View)}
+		ch = &channel{name: cmd.Channel, lifetime: firstLifetime}
 		m.channels[cmd.Channel] = ch
 	}
 	defer m.settle(ch, out)

@@ -13,7 +13,7 @@ import (
 
 // list decides one more segment of a channel's first broadcast.
 func (l *leader) list(channel string, hold Time) Outcome {
-	cmd := l.openOf(channel, 1, l.machine.View(channel).Next(), "source", 1, 400)
+	cmd := l.openOf(channel, 1, l.machine.channels[channel].shown.next(), "source", 1, 400)
 	cmd.Op, cmd.Listing, cmd.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+hold
 	return l.apply(cmd)
 }
@@ -97,15 +97,15 @@ func TestCommandsOverTheLimitsAreRefused(t *testing.T) {
 
 func TestMergeKeepsTheNewerViewAndNoticesAHole(t *testing.T) {
 	l := steady(1)
-	older := l.machine.View("channel-0")
+	older, whole := l.machine.View("channel-0"), l.machine.change("channel-0", 0)
 	l.list("channel-0", 30_000)
 	l.list("channel-0", 30_000)
 	newer := l.machine.View("channel-0")
 
-	merged, ok := new(older.Since(0)).Merge(newer)
+	merged, ok := whole.Merge(newer)
 	require.True(t, ok)
 	require.Same(t, newer, merged)
-	_, ok = new(newer.Since(older.Next() + 1)).Merge(older)
+	_, ok = l.machine.change("channel-0", older.Next()+1).Merge(older)
 	require.False(t, ok)
 }
 
@@ -145,7 +145,7 @@ func BenchmarkSegment(b *testing.B) {
 	for i := 0; b.Loop(); i++ {
 		b.StopTimer()
 		name := fmt.Sprint("channel-", i%channels)
-		open := l.openOf(name, 1, l.machine.View(name).Next(), "source", 1, 0)
+		open := l.openOf(name, 1, l.machine.channels[name].shown.next(), "source", 1, 0)
 		decide := open
 		decide.Op, decide.Listing, decide.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000
 		elapsed := Time(l.real-l.began) + Time(i*2000/channels)

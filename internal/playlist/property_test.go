@@ -3,6 +3,7 @@ package playlist
 import (
 	"fmt"
 	"math"
+	"reflect"
 	"slices"
 	"testing"
 
@@ -23,8 +24,7 @@ type history struct {
 	ingested  map[proof.Position]int64 // by the first opener, in real time
 	deadline  map[proof.Position]Time  // on the group's clock, at the latest
 	view      *View
-	frozen    []byte // the view when it was handed out
-	copy      *View  // a gateway's, built from changes
+	copy      *View // a gateway's, built from changes
 }
 
 type model struct {
@@ -62,9 +62,6 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 				m.check(t, m.apply(Command{Op: OpEnd, Channel: h.name, Broadcast: h.broadcast.Number, Position: next}))
 			default:
 				m.restart(t)
-				for _, h := range m.channels {
-					h.view = m.machine.View(h.name)
-				}
 			}
 		}
 
@@ -74,6 +71,7 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 		for _, h := range m.channels {
 			require.True(t, h.view.Ended)
 			require.Nil(t, h.view.kept)
+			require.Nil(t, m.machine.channels[h.name].shown.encoded)
 		}
 
 		follower := NewMachine()
@@ -145,7 +143,8 @@ func (m *model) check(t *rapid.T, out Outcome) {
 		if v == nil {
 			continue
 		}
-		require.Equal(t, v != old, slices.Contains(out.Changed, h.name))
+		same := reflect.DeepEqual(v, old)
+		require.Equal(t, !same, slices.Contains(out.Changed, h.name))
 		for i, e := range v.Entries {
 			require.Equal(t, v.First+proof.Position(i), e.Position)
 			require.Greater(t, e.Until, now, "nothing is listed past its time")
@@ -153,7 +152,7 @@ func (m *model) check(t *rapid.T, out Outcome) {
 		for p, deadline := range h.deadline {
 			require.True(t, deadline > now || p < v.Next(), "position %d is overdue", p)
 		}
-		if v == old {
+		if same {
 			continue
 		}
 		for _, e := range v.kept {
@@ -162,18 +161,16 @@ func (m *model) check(t *rapid.T, out Outcome) {
 		h.checkDiscontinuities(t, v)
 		var next proof.Position
 		if old != nil {
-			require.Equal(t, h.frozen, canon.Marshal(new(old.Since(0))), "a view never changes")
 			require.GreaterOrEqual(t, v.First, old.First)
 			require.GreaterOrEqual(t, v.Next(), old.Next())
 			next = old.Next()
 		}
-		h.view, h.frozen = v, canon.Marshal(new(v.Since(0)))
+		h.view = v
 
-		var change Change
-		require.NoError(t, canon.Unmarshal(canon.Marshal(new(v.Since(next))), &change))
-		merged, ok := change.Merge(h.copy)
+		merged, ok := m.machine.change(h.name, next).Merge(h.copy)
 		require.True(t, ok)
-		require.Equal(t, h.frozen, canon.Marshal(new(merged.Since(0))), "changes rebuild the view")
+		require.Equal(t, v, merged, "changes rebuild the view")
+		require.Equal(t, old, h.copy, "a view never changes")
 		h.copy = merged
 	}
 }

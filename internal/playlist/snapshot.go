@@ -16,6 +16,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	buf := canon.Append([]byte{formatVersion}, &header{m.now, m.epoch, m.epochBegan, uint32(len(m.channels))})
 	channels := make([]channel, 0, len(m.channels))
 	for _, ch := range m.channels {
+		ch.shown.frozen = true
 		frozen := *ch
 		frozen.pending = slices.Clone(ch.pending)
 		channels = append(channels, frozen)
@@ -70,7 +71,7 @@ func (s *state) Fields(c *canon.Codec) {
 	h.Fields(c)
 	s.now, s.epoch, s.epochBegan = h.now, h.epoch, h.epochBegan
 	for last := ""; h.channels > 0; h.channels-- {
-		ch := &channel{shown: new(View)}
+		ch := new(channel)
 		ch.Fields(c)
 		if c.Require(ch.name > last); ch.name <= last {
 			return
@@ -87,17 +88,9 @@ func (ch *channel) Fields(c *canon.Codec) {
 	canon.U8(c, &ch.phase)
 	canon.U64(c, &ch.heard)
 	canon.U64(c, &ch.lifetime)
-	whole := ch.shown.Since(0)
-	whole.Fields(c)
-	if c.Decoding() {
-		view, ok := whole.Merge(nil)
-		if c.Require(ok); ok {
-			ch.shown = view
-		}
-	}
-	canon.List(c, &ch.sources, MaxEntries)
+	ch.shown.Fields(c)
 	canon.List(c, &ch.pending, MaxAhead)
-	c.Require(ch.phase <= ended && len(ch.sources) == len(ch.shown.Entries))
+	c.Require(ch.phase <= ended)
 }
 
 func (n *nonce) Fields(c *canon.Codec) { c.Fixed(n[:]) }

@@ -36,13 +36,13 @@ func (s *Summary) Fields(c *canon.Codec) {
 func (m *Machine) Summaries() []Summary {
 	all := make([]Summary, 0, len(m.channels))
 	for _, ch := range m.channels {
-		v := ch.shown
+		v := &ch.shown
 		s := Summary{
-			Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.Ended,
-			First: v.First, Next: v.Next(), Pending: uint32(len(ch.pending)), Ladder: v.Ladder,
+			Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.ended,
+			First: v.first, Next: v.next(), Pending: uint32(len(ch.pending)), Ladder: v.ladder,
 		}
-		for i := range v.Entries {
-			if v.Entries[i].Gap() {
+		for _, e := range v.listed() {
+			if e.gap {
 				s.Gaps++
 			}
 		}

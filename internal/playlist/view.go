@@ -50,23 +50,6 @@ type Listing struct {
 // Gap reports whether there is nothing to play.
 func (l *Listing) Gap() bool { return len(l.Renditions) == 0 }
 
-// share takes the strings that an earlier listing has too, so that a channel holds each once.
-func (l *Listing) share(earlier *Listing) {
-	same := func(s *string, other string) {
-		if *s == other {
-			*s = other
-		}
-	}
-	for i := range min(len(l.Renditions), len(earlier.Renditions)) {
-		same(&l.Renditions[i].Name, earlier.Renditions[i].Name)
-		same(&l.Renditions[i].Codecs, earlier.Renditions[i].Codecs)
-	}
-	for i := range l.Holders {
-		same(&l.Holders[i], earlier.Holders[0])
-		same(&l.Holders[i], earlier.Holders[1])
-	}
-}
-
 // Fields implements canon.Value.
 func (l *Listing) Fields(c *canon.Codec) {
 	canon.List(c, &l.Renditions, proof.MaxRenditions)

@@ -157,7 +157,7 @@ func BenchmarkLedger(b *testing.B) {
 	if *profiles != "" {
 		for file, kind := range map[string]string{"cpu": "profile?seconds=10", "heap": "heap"} {
 			profiling.Go(func() {
-				if err := nodes[1].saveProfile(kind, filepath.Join(*profiles, file)); err != nil {
+				if err := nodes[len(nodes)-1].saveProfile(kind, filepath.Join(*profiles, file)); err != nil {
 					b.Error(err)
 				}
 			})

@@ -68,8 +68,12 @@ func (g *hosted) Apply(entry []byte) any {
 	return &outcome
 }
 
-// Freeze implements replica.Machine. It takes no lock: it only reads, on the one goroutine that writes.
-func (g *hosted) Freeze() func(io.Writer) error { return g.machine.Freeze() }
+// Freeze implements replica.Machine.
+func (g *hosted) Freeze() func(io.Writer) error {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.machine.Freeze()
+}
 
 // Restore implements replica.Machine.
 func (g *hosted) Restore(snapshot []byte) error {
@@ -90,19 +94,13 @@ func (g *hosted) push(channel string) {
 	if a == nil {
 		return
 	}
-	view := g.machine.View(channel)
-	if view == nil {
+	var change []byte
+	if change, a.next = g.machine.Since(channel, a.next); change == nil {
 		return
 	}
-	change := encodeChange(view, a.next)
-	a.next = view.Next()
 	for i := range a.watchers {
 		a.watchers[i].tell(kindChange, change)
 	}
-}
-
-func encodeChange(view *playlist.View, next proof.Position) []byte {
-	return canon.Append(make([]byte, 0, 512), new(view.Since(next)))
 }
 
 func (g *hosted) barrier(c caller) {
@@ -134,9 +132,9 @@ func (g *hosted) watch(conn *wire.Conn, r *watchRequest) error {
 	}
 	watcher := caller{conn, r.ref}
 	a.watchers = append(a.watchers, watcher)
-	if view := g.machine.View(r.Channel); view != nil {
-		a.next = view.Next()
-		watcher.tell(kindChange, encodeChange(view, r.Next))
+	if change, next := g.machine.Since(r.Channel, r.Next); change != nil {
+		a.next = next
+		watcher.tell(kindChange, change)
 	}
 	return nil
 }
