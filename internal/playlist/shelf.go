@@ -54,7 +54,8 @@ func (s *shelf) makeRoom(bytes int) {
 	if need := len(kept) + len(kept)/8 + bytes; s.frozen || cap(into) < need {
 		into = slices.Grow([]byte(nil), need+bytes)
 	}
-	s.encoded, s.start, s.frozen = append(into, kept...), 0, false
+	into = append(into, kept...)
+	s.encoded, s.start, s.frozen = into, 0, false
 }
 
 // forget drops the first n entries, which are removed.
