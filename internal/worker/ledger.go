@@ -81,6 +81,9 @@ func (w *worker) poll(ctx context.Context) error {
 		learned:     time.Now(),
 	}
 	w.mu.Unlock()
+	if w.wallet != nil {
+		w.wallet.Reached(w.currentTerms().round)
+	}
 	if standing == pb.Worker_STANDING_RETIRED {
 		reply.Gateways = nil
 	}

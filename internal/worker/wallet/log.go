@@ -86,7 +86,7 @@ func replay(dir string, owner Owner) (holdings, error) {
 	var head header
 	switch {
 	case !readRecord(data, kindOwner, &head) || head.magic != logMagic || head.version != logVersion:
-		return h, fmt.Errorf("%s is damaged, or not a ticket log of version %d; move it away to start afresh, and gateways will redeem its wins", path, logVersion)
+		return h, fmt.Errorf("%s is damaged, or not a ticket log of version %d; move it away to start afresh, and the ledger will still pay its wins", path, logVersion)
 	case head.Owner != owner:
 		return h, fmt.Errorf("%s belongs to worker %s of network %s; give each worker a dir of its own", path, head.Worker, head.Network)
 	}

@@ -153,6 +153,15 @@ func (w *Wallet) Settle(round ticket.Round, prizes []ticket.Amount) {
 	w.holdings.forget()
 }
 
+// Reached takes the newest round that the ledger has told of. Rounds after it that were settled
+// before are open again: a ledger that is restored from a backup draws them a second time.
+func (w *Wallet) Reached(round ticket.Round) {
+	w.mu.Lock()
+	w.holdings.Settled = min(w.holdings.Settled, round)
+	w.mu.Unlock()
+	w.Flush()
+}
+
 // Flush starts to write the totals, if they have changed.
 func (w *Wallet) Flush() {
 	w.mu.Lock()
