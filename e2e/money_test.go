@@ -164,7 +164,9 @@ func TestTwoProcessesThatShareBooksCannotMakeOnePayTwice(t *testing.T) {
 
 func TestWinIsPaidThoughTheGatewayAndTheWorkersDiskAreLost(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, cluster.Spec{Workers: 1})
+	rules := quickRules()
+	rules.BookJobs = 4 // Each segment has a book, so the last one listed has a winner too.
+	n := startNetwork(t, cluster.Spec{Workers: 1, Rules: rules})
 	payroll, b, victim := n.payroll(), n.broadcaster("wages", n.Gateways[0]), n.Workers[0]
 	for range 24 {
 		b.push(b.next())
