@@ -36,6 +36,9 @@ func (d *Dispatcher) choose(jobs []*job, why purpose) *Worker {
 		seen++
 		// Speed beyond a little better than usual earns nothing, so that cheating does not attract work.
 		finish := max(typical*math.Exp(w.speed.mean-d.speeds.fleet), 0.95*enough)
+		if d.now.Before(w.starvedUntil) {
+			finish = max(finish, 2*typical)
+		}
 		score := finish / enough
 		score += 0.25 * float64(w.Rate) / float64(j.seg.RateCap)
 		score += 0.2 / float64(w.room()) // Another gateway may have taken a last slot already.

@@ -44,8 +44,8 @@ type run struct {
 	// claims are the runs that this dispute settles.
 	claims []*run
 
-	sent, due time.Time
-	overdue   bool
+	sent, due       time.Time
+	overdue, warned bool
 	// spared says that its own coins asked for no check. Those of a later hedge do not hold it up.
 	spared bool
 	// doubted says that the output cannot be listed on this worker's word alone.
@@ -266,6 +266,9 @@ func (d *Dispatcher) cancel(r *run, onTime bool) {
 	}
 	w.release(r)
 	d.forget(r)
+	if r.warned {
+		w.warned = max(w.warned-warningCost, 0)
+	}
 	switch {
 	case r.pay == nil, r.sent.Before(d.wokeAt):
 	case onTime && w.goodwill/goodwillShare >= r.pay.Ticket.Size:

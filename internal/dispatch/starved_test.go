@@ -29,6 +29,7 @@ func TestStarvedRunIsHedgedBeforeItIsOverdue(t *testing.T) {
 	requireComplete(t, []*outcome{o})
 	require.Less(t, o.wait, 700*time.Millisecond)
 	require.True(t, w.void[task.Pay])
+	require.Zero(t, holder.warned, "the warning came true")
 }
 
 func TestStarvedRunThatIsNearlyDoneIsLeftAlone(t *testing.T) {
@@ -38,6 +39,16 @@ func TestStarvedRunThatIsNearlyDoneIsLeftAlone(t *testing.T) {
 	hedges := w.Counts.Runs[purposeHedge]
 	w.holderOfTop().warn(300, 45)
 	require.Equal(t, hedges, w.Counts.Runs[purposeHedge])
+}
+
+func TestStarvedWorkerGetsNoTopRendition(t *testing.T) {
+	w := warm(t, 4)
+	for range 50 {
+		w.Starved(w.clock, w.fleet[0].Worker, worklink.Starved{})
+		w.submit(0, 0)
+		require.NotSame(t, w.fleet[0], w.holderOfTop())
+		w.run(time.Second)
+	}
 }
 
 func TestFalseWarningsCauseFewHedges(t *testing.T) {

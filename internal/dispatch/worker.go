@@ -52,8 +52,9 @@ type Worker struct {
 	strikes      int
 	benchedUntil time.Time
 	goodwill     ticket.Amount
-	// warned is the deliveries that it owes for the hedges that its warnings caused.
-	warned int
+	// warned is the deliveries that it owes for warnings that have not come true.
+	warned       int
+	starvedUntil time.Time
 	// emptyOffers counts the times that it had no room after all; offerEnd is the last task sent on the latest.
 	emptyOffers int
 	offerEnd    worklink.TaskID
