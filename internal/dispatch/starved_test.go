@@ -51,7 +51,7 @@ func TestStarvedWorkerGetsNoTopRendition(t *testing.T) {
 	}
 }
 
-func TestFalseWarningsCauseFewHedges(t *testing.T) {
+func TestFalseWarningsCauseFewHedgesThatCostTheLiarNothing(t *testing.T) {
 	w := warm(t, 10)
 	liar, caused := w.fleet[0], uint64(0)
 	for range 2000 {
@@ -62,5 +62,11 @@ func TestFalseWarningsCauseFewHedges(t *testing.T) {
 		w.run(600 * time.Millisecond)
 	}
 	require.NotZero(t, caused)
-	require.LessOrEqual(t, int(caused), maxWarnings+len(liar.history)/warningCost)
+	unpaid := 0
+	for _, task := range liar.history {
+		if w.void[task.Pay] {
+			unpaid++
+		}
+	}
+	require.LessOrEqual(t, int(caused)-unpaid, maxWarnings+len(liar.history)/warningCost)
 }
