@@ -27,9 +27,24 @@ With referees on 0.5% of jobs, ten colluders who cheated only where they held bo
 never caught. But that is the only place where they are safe, and it is 5% of all jobs. Referees now also run 5% of the jobs that ran
 twice: a quarter of a percent more work, and eleven times the chance of a catch.
 
-A run of 90 s is still too short to show it. In the next one they cheated on 16 jobs and were not caught, which happens two times in five.
-So the scenario's `net_gain < 0` fails by chance, although each such output loses about 170 jobs' pay in expectation. Raising the
-rate until it passed would have bought nothing else.
+A run of 90 s was still too short to show it. In the next one they cheated on 16 jobs and were not caught, which happens two times in five,
+although each such output loses about 170 jobs' pay in expectation. The scenario now lasts 600 s, with the same workers and limits: about 100 tries
+for colluders and 70 for guessers, so that one run in 50 should miss by chance. Raising the rate until it passed would have bought nothing else.
+
+## Workers that deliver nothing
+
+An oversized reply used to be dropped with its link, unread, and its sender lost nothing. But its receipt comes first and is signed. It is now
+compared with the output that another worker makes, and goes to a referee if they differ. My first version disputed it at once, like a malformed
+output. Then a worker could sign the right hash, send the wrong bytes, and cost the referees two runs at no risk.
+
+A worker that takes jobs and stays silent ends at exactly 0, so `net_gain < 0` cannot hold for it. The gateway sees the same messages from it
+as from an honest machine that is too slow, and P8 forbids taking from that one. Three ways round it were weighed and not built:
+
+| | Why not |
+|---|---|
+| A fine for each job not delivered | It falls on honest workers behind a bad link. |
+| Signed hashes of partial output | The idle worker signs none, and is back at 0. |
+| A fee to join | It makes the figure negative for everybody, and deters nothing. |
 
 ## Leaks
 

@@ -9,8 +9,8 @@ the floor is 981 ms, which leaves about 560 ms to notice.
 ## What was built
 
 A run's time is predicted as channel cost × worker speed × length. Each miss is shared between the first two by how uncertain each is,
-as in a Kalman filter, so a new channel on a known worker does not spoil that worker's record. A run is overdue 2.5 standard deviations
-past its prediction, which comes to 510 to 590 ms for a job of 400. A busy worker pulses after 140 ms of silence, and loses its jobs after 250.
+as in a Kalman filter, so a new channel on a known worker does not spoil that worker's record. A run is overdue some standard deviations
+past its prediction ([how many](hedging.md)). A busy worker pulses after 140 ms of silence, and loses its jobs after 250.
 
 ## The policies, measured
 

@@ -1,6 +1,7 @@
 # A tenth of the workers cheat, in every way that the lab knows.
 warmup_s: 10
-duration_s: 90
+# Colluders and guessers get a chance every 6 to 8 s, and 1 in 18 is caught. A shorter run often ends before that.
+duration_s: 600
 network:
   gateways: 4
   referees: 2

@@ -71,6 +71,10 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 	if in.Opened != nil {
 		in.Opened()
 	}
+	if !g.store.CanHold() {
+		release()
+		return ingest.Result{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, store.ErrNoCopy)
+	}
 	outputs, err := g.transcode(seg, release)
 	if err == nil && len(outputs) > 0 {
 		err = g.awaitLodged(ctx, seg.Jobs, in.Delegated)

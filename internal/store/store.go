@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,6 +96,12 @@ func New(cfg Config) *Store {
 // An eighth of the memory is left for segments that are under way, and for repairs.
 func (s *Store) Room(bytes int) bool {
 	return s.shelf.heldBytes.Load()+int64(bytes) <= s.cfg.LimitBytes-s.cfg.LimitBytes/8
+}
+
+// CanHold reports whether Hold has a chance: whether this gateway is alone, or has a link to another.
+func (s *Store) CanHold() bool {
+	peers := s.peers.Load()
+	return peers != nil && (len(*peers) == 0 || slices.ContainsFunc(*peers, func(p *peer) bool { return p.link.Load() != nil }))
 }
 
 // Hold keeps a segment's blobs here and on a second gateway, until the channel's clock has passed until.

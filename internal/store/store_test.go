@@ -43,13 +43,18 @@ func TestOneCopyOnlyInANetworkOfOne(t *testing.T) {
 	h := f.hold("g0", "news", 100)
 	require.Equal(t, [2]string{"g0", ""}, h.holders)
 
+	require.True(t, f.nodes["g0"].CanHold())
+
 	newcomer := f.start("g1", 0)
 	_, _, err := newcomer.Hold(t.Context(), "news", randomBlobs(100))
 	require.ErrorIs(t, err, ErrNoCopy, "it does not know yet whether it is alone")
 	f.announce()
 	f.eventually("the newcomer gets a copy", func() bool { return len(f.holdersOf(h)) == 2 })
 
+	require.True(t, f.nodes["g0"].CanHold())
+
 	f.kill("g1")
+	f.eventually("it knows that nobody can take a copy", func() bool { return !f.nodes["g0"].CanHold() })
 	before := f.nodes["g0"].shelf.heldBytes.Load()
 	_, _, err = f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(100))
 	require.ErrorIs(t, err, ErrNoCopy)
