@@ -1,17 +1,94 @@
 # The code against its standards and libraries
 
 **Problem.** Our tests mostly pair our code with our own idea of the other side. One report showed the cost: a 4 s push by
-ffmpeg over SRT once gave one segment. So we read each edge against its source. Each change of code has a test, and each fault was seen before its fix.
+ffmpeg over SRT once gave one segment. So we read each edge against its source. Each fault was seen in a test before its fix, unless we say otherwise.
 What we chose to leave is in [docs/standards.md](../docs/standards.md).
 
 | Code | Read against |
 |---|---|
 | `hls`, `playlist` | Quoted passages of RFC 8216 and its second edition: 3, 6.2.2, 6.2.5.2. The rest from memory |
-| `mpegts` | ISO/IEC 13818-1, from memory |
-| `ingest`, RTMP | gortmplib's chunk reader. RTMP 1.0 and Enhanced RTMP from memory |
+| `mpegts`, the segmenter | ISO/IEC 13818-1 of 2000: 2.4.3, 2.4.4 and 2.7. ISO/IEC 13818-7 of 2004, on the ADTS header. tshark 4.0 and tsreport on our output |
+| `ingest`, RTMP | RTMP 1.0 of 2012, FLV 10.1's video tag, Enhanced RTMP v2-2026-01-31-r2. The chunk code of ffmpeg, SRS, gortmplib and an older OBS |
 | `ingest`, SRT | gosrt's listener, connection and receiver; libsrt's handshake codes, and its issues 2289 and 2760 |
-| `replica` | Raft 3.7's `read_only.go`. Its storage contract, and Pebble's, from memory |
+| `replica` | Raft 3.7's `read_only.go`. Its storage contract from memory. Pebble 2.1.7's open, commit, flush and log replay; renameio 2.0.2 |
 | `transcode` | ffmpeg 5.1, by experiment |
+
+We did not have the text of a later 13818-1, which adds H.264 and HEVC, nor of ISO/IEC 14496-3 and 14496-15, which define the configuration
+records. Real encoders stand in for those. We tried no hardware encoder, OBS or HE-AAC, and ran nothing for hours: wraps were reached by offsets.
+
+## RTMP: the library's chunk reader had to go
+
+| A valid peer | What happened |
+|---|---|
+| Sets a chunk size over 10 MiB, or uses a chunk stream over 63 | Refused |
+| Sends a message without a header after its first (ffmpeg does when it can) | The timestamp stood still, where it should double |
+| Aborts a message | Its length was forgotten, and our own bound never got the bytes back: 20 MiB of aborts ended a broadcast |
+| Waits for an acknowledgement in the middle of a chunk | None came |
+| Waits for the result of `releaseStream` or `FCPublish`, or for the stream's first event | None came |
+| Sends an Enhanced RTMP modifier of 256 bytes or more | Misread |
+| Has no track 0 | That kind of track was dropped in silence |
+| Says goodbye in several messages | We closed after the first, and GStreamer exited with an error |
+
+The first four are in the library's reader, which has no way to change them, so `rtmp/chunks.go` replaces it. That also let us take a peer that is not
+valid: the older OBS does not repeat an extended timestamp in a message's later chunks. SRS guesses at each chunk. We guess once for
+a connection, and count zeros as a repeat, since gortmplib sends those. Three alternating runs of `BenchmarkRTMP`, paced, on two cores of a busy machine
+gave 501, 430 and 456 channels a core before, and 497, 491 and 357 after. That shows no difference.
+
+## MPEG-TS: we had read only what ffmpeg writes
+
+| A valid stream has | What happened |
+|---|---|
+| A table of several packets, or after another in its packet | "Not MPEG-TS" |
+| Two programs on one map PID, a list of two sections, or a table for later | The wrong program |
+| The empty map that marks a splice | The broadcast was stopped |
+| A new map on the PID that the video had | The video ended |
+| A PES header of two packets | The frame was lost |
+| Audio without a timestamp, or in PES packets that never start with a frame | That audio was lost |
+| Exactly 15 packets lost | They looked like a repeat, and two frames were joined |
+
+Only the live reader changed. `Scan` and `Write` decide what a worker is convicted for, so all versions must agree on them.
+A video frame without a timestamp is still not taken: with B-frames, its time can be had only by parsing the slices.
+
+The fault that users would meet most was in neither table. ffmpeg encodes `5.1(side)` with channel configuration 0, and gives the layout
+once. Cut anywhere later, ffprobe found 0 channels and decoded nothing, and we passed that on as sound. We could have put the layout in each frame,
+but doubt that browsers would play it, which we did not try. We refuse it, and name the option that cures it.
+
+### Other encoders
+
+Each sent 6 s to `tombola dev` with the builtin engine. ffprobe counted video and audio frames in what was sent and in the playlist.
+
+| Sender | Before | After |
+|---|---|---|
+| GStreamer 1.22 `rtmp2sink`: x264, OpenH264, chunks of 1 byte | All frames, but 2 of 3 exited with an error | All |
+| The same, with the largest chunk size | None | All |
+| `rtmpsink`, which is librtmp | All | All |
+| `mpegtsmux` and `srtsink`: H.264, HEVC, constant rate, across the 33-bit wrap | All | All |
+| The same with 36 audio tracks, whose map takes two packets | None | All |
+| ffmpeg 9.0, Enhanced RTMP: two tracks of each kind; HEVC, also across 24, 31 and 32 bits | Not run | All |
+
+On our output, tshark reports only the counters that restart with each segment. tsreport shows audio up to 17 ms behind the PCR.
+
+## Pebble: nothing was lost, but a full disk could hang a start
+
+| Found | Changed |
+|---|---|
+| `Open` waits for a flush, and retries a failed one at once and for ever. A node that stopped on a full disk, and was started again, spun in silence | We stop waiting at the first background error |
+| If it cannot create its next log, Pebble panics and then unlocks a free mutex, which `recover` cannot catch | Its event hook reports the error, and does not return |
+| Only the folder and its parent were synced. On Pebble's test file system, a new node three folders down came back empty | `Create` syncs all above |
+| renameio does not sync the folder, so a backup or a key could vanish just after it was reported written | `durable.WriteFile`. This was read, not seen, and has no test |
+
+A failure to write the manifest, or to close a log, still ends the process with a stack trace that names the cause.
+We chose that over blocking in Pebble's logger, which could hang a shutdown.
+
+A batch is all or nothing after a torn write, range deletes included: 21 power losses before a sync each gave the old log or the new.
+Pebble tells damage from a torn tail only by a later 32 KiB block, so damage in the last block loses synced writes in silence.
+A node asks its peers what it promised on every start, which covers that.
+
+## Gaps in the test of all inputs, on two busy cores
+
+The test runs every job twice, which is eight ffmpeg processes for a segment, and `ffmpeg -version` alone takes 72 ms. Pinned to two cores, the whole test passed
+three times in three, in 148 to 171 s. Its longest sample passed beside 4 and 8 busy loops, and had a gap beside 16. By then the workers
+cannot keep up with real time, and a gap is the promised answer. We changed neither the test nor the deadlines. On two cores, `make test` runs it alone.
 
 ## The lost end of an SRT stream had three causes
 
@@ -49,6 +126,7 @@ Either of the first two can leave one segment of two. We cannot say which did in
 - All of a term's read barriers share one context. Raft 3.7 queues reads by position, so none is dropped or confirmed early.
   The library's comment still suggests unique contexts: check this at each upgrade.
 - Raft's replies to appends and votes wait for the synced batch. A snapshot's file and folder are synced before the batch that names it.
+- gosrt follows the wrap of SRT's own timestamps, which comes every 72 minutes. We read that, and did not run it.
 - A snapshot is always reported as sent. If it was lost, the next append is refused and Raft sends another.
 - Full-range video, of 8 or 10 bits, comes out in limited range and is labelled so.
 - `_HLS_msn` is ignored once the playlist has ended, gets 400 when more than two ahead, and 503 after three target durations.
