@@ -41,3 +41,13 @@ Both have the publisher's change.
 The publisher's change alone did little: after a power loss on all five ledger nodes, 15,666 segments were incomplete against 19,672, but that run ended
 before it had recovered, so the two cannot be compared. Those lose their top rendition for about 12 s, because segments that waited at
 several gateways are then transcoded by each. The playlist group could tell a gateway that another opened the position a moment ago. Not built.
+
+## A shortage that lasts
+
+A gateway that stayed short of CPU still took new broadcasts, and all of its channels paid for them. Now it refuses them as `unavailable`, so that a publisher
+tries every other gateway; `overloaded` would send it to only one more. Ten times a second the gateway sends itself a byte through a pipe. It is behind
+if that takes over 10 ms or all of its cores are 90% busy, and short once it has been behind for 5 s more than it has not.
+
+The first signal was the Go runtime's mean scheduling latency, and it passed its test under a flood of requests. Then a gateway of a small `kestrel`
+was made to share its core with three busy loops for 14 s. The p99 wait rose to 1.5 s and it never noticed, because its backlog lay in the kernel's list of
+ready sockets, which the runtime does not time. The byte queues in that list. In the same trial it was short about 5 s after the loops began, and no longer about 5 s after they ended.

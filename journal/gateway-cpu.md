@@ -30,8 +30,38 @@ Single runs of `kestrel`, 20 to 40 s, in this order. The machine had other work,
   20 µs at a time in each of 800 processes. With 1 ms of slack it made 500,000, workers went from 8.6 cores to 6.6, and idle time from 15% to 47%.
 - **curve25519-voi** signs in 11 µs and verifies in 28, against 20 and 44. Its last commit is from 2023, which is why it was at first left out.
   It runs under the standard library's validity rule, and a test holds the two equal on odd signatures, so going back is a change of one file.
-- **Not built:** another HTTP server (about 13% of the profile, but ingest needs 1xx replies), one signature for a segment's four tickets,
-  and a gateway that sets its own `GOMAXPROCS` by its load.
+- **Not built:** one signature for a segment's four tickets.
+
+## A second pass
+
+Ten gateways then took 6.3 cores, but 8.2 on a slower machine and 9.0 without `GOMAXPROCS=2`. The machine was shared, so each option below ran
+beside its control: `kestrel` cut to two gateways on six cores, the same load on each, and a different build on each. Two equal builds
+differed by 0.1%. One run each unless more are shown.
+
+| Change | Cores, before → after | Kept |
+|---|---|---|
+| `GOMAXPROCS` 2 → 1 | 0.516 → 0.453 | Yes, set by load |
+| The same, and a nap of 1 ms when idle, to batch wake-ups | 0.530 → 0.447, and 8 ms more on the median wait | No |
+| HLS requests outside `net/http` | 0.508 → 0.460; 0.513 → 0.461; 0.657 → 0.665 with `perf` on the second | Yes |
+| Huge pages for the whole heap | 0.473 → 0.466 | No |
+| Profile-guided optimisation | 0.482 → 0.488 | No |
+| A cache of unpacked public keys | 0.465 → 0.473 | No |
+| Collect at 35% growth, not 25% | Marking fell from 5.6% of the profile to 4.2% | Yes |
+| **`71b815b` with `GOMAXPROCS=2` → all that was kept, allowed 32** | **0.578 → 0.454; 0.578 → 0.455; 0.528 → 0.417** | |
+
+The last row includes the raw socket calls of `internal/tcp`, and the new cost of lodging tickets. Its memory went from 317–320 MB to 283–284.
+That is 21% less CPU, where the aim was a quarter. What is left is mostly writes to sockets and signatures, about 17% each.
+
+**Cores by load** (`internal/cores`). Every 100 ms the gateway doubles its cores if they are 90% busy, and after 3 s without that it takes as few as
+leave them 60% busy. Allowed 32, it cost 0.430 cores against 0.425 when allowed 2. One core had been rejected above for its median of 556 ms, but the
+gateway then needed two thirds of it. Now a probe saw a p99 of 15 ms on one core and 19 ms on two. The price: a container's CPU limit is read only at the start.
+
+**HLS requests** (`internal/fastget`). For each blocked reload `net/http` holds a second goroutine, which watches for the client leaving, and 10 KB of buffers.
+Without them a gateway took 212 MB in place of 264, part of which was then spent on collecting less often. fasthttp was read and not tried: it keeps its
+read buffer, which is also its limit on headers, if bodies are streamed, and ingest must stream them. So the parser is still the standard library's, and any request but
+a plain GET goes back to `net/http` unread. A test holds the two to the same answers. The price: a reload whose viewer has left waits out its 6 s.
+
+**My wrong guess** was the nap. It cut context switches from 5,800 a second to 1,000, and saved little more than one core alone, which makes 3,400.
 
 ## Memory
 

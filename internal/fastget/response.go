@@ -4,13 +4,14 @@ import (
 	"bytes"
 	"cmp"
 	"io"
+	"net"
 	"net/http"
 	"strconv"
 	"sync"
 	"time"
 )
 
-// A part of a body up to inlineBytes is copied behind the head, to share a system call with it.
+// A part of a body up to inlineBytes is copied behind the head, which costs less than a vectored write.
 const inlineBytes = 32 << 10
 
 var (
@@ -92,14 +93,13 @@ func (w *response) send(part []byte) {
 	if w.owed -= int64(len(part)); w.owed < 0 {
 		w.err = http.ErrContentLength
 	}
-	if b.Len() > 0 && len(part) <= inlineBytes {
+	switch {
+	case w.err != nil:
+	case len(part) <= inlineBytes:
 		b.Write(part)
-		part = nil
-	}
-	for _, p := range [][]byte{b.Bytes(), part} {
-		if len(p) > 0 && w.err == nil {
-			_, w.err = w.to.Write(p)
-		}
+		_, w.err = w.to.Write(b.Bytes())
+	default:
+		_, w.err = (&net.Buffers{b.Bytes(), part}).WriteTo(w.to)
 	}
 }
 

@@ -76,7 +76,7 @@ func (h *handler) serve(server *http.Server, c *conn, r *http.Request) {
 			_ = c.Close()
 		}
 	}()
-	for c.renew(server.IdleTimeout); answer(c, h.next, r) == nil; c.renew(server.IdleTimeout) {
+	for c.renew(server.IdleTimeout); answer(c.Conn, h.next, r) == nil; c.renew(server.IdleTimeout) {
 		var size int
 		var err error
 		if r, size, err = c.peekRequest(server.ReadHeaderTimeout); err != nil {
