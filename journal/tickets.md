@@ -78,7 +78,8 @@ near empty buys a book for each segment. No other share was measured.
   again, because the order names a draw that has passed. For the same reason a book that is all void is
   remembered until after its draw, though its money goes back at once.
 - **A seed is proposed once, for one round.** A log entry fixes everything before it, so whoever sees an uncommitted
-  seed can put no void ahead of it. If the entry is lost, the next leader draws another.
+  seed can put no void ahead of it. If the entry is lost, the next leader draws another. Seeds have since been fixed earlier,
+  and kept secret: see [lodged-tickets.md](lodged-tickets.md).
 - **Rounds are paced by observation.** A node proposes a round only a full round after it saw the last. That
   needs no clock in the log and no care at elections. A round lasts its time plus one commit.
 - **Only half of a bond refunds.** Refunding all that accounts paid a cheat looks harmless, since nobody gets back
