@@ -143,6 +143,13 @@ unasked, so the audit also checks that it pays no void ticket and no convict.
 `hosts-faults` needs no sample: 70 s on eight network namespaces of one machine made 6.6 MB, and tried all 26 rules. It had two
 kills of all ledger nodes and a partition. With those declared nothing was broken; without, 11 tickets looked void though earned.
 
+**Runs under the new rules.** Four new seeds of `random-faults` (810004, 6, 8 and 10) and four of `random-faults-harsh` (810003, 5, 7
+and 9), 120 s each as the code changed, broke nothing but the rule above. Small `cheats` and `kestrel-failover` runs on two starved cores,
+with a median wait of 1 to 3 s, raised no false alarm; both audits excused the same number of failed fetches, 60 and 207.
+
+**Two gateways.** With one of two killed for 24 s, nothing was listed, as P9 demands. But the jobs were run and paid again and again,
+for a `pay_ratio` of 7.2. A gateway now refuses before it pays.
+
 **Left as it is.** A result whose cancel follows within 2 s is not counted as earned, though the one crossing seen on loopback took
 0.3 ms: the record has only the worker's end. Such a ticket is checked only if its output was listed and nobody else made it.
 
