@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"encoding/binary"
 	"errors"
+	"io"
+	"os"
+	"slices"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -65,6 +68,30 @@ func TestEveryWriteSurvivesAPowerLoss(t *testing.T) {
 		require.Equal(t, first.Roster, contents.Groups[0].Snapshot.Roster)
 		require.NoError(t, after.Close())
 	}
+}
+
+func TestAStreamedSnapshotIsReadBackUntilItIsReplaced(t *testing.T) {
+	d := create(t, vfs.NewMem())
+	defer d.Close()
+	data := bytes.Repeat([]byte("0123456789"), chunkBytes/3)
+	s := core.Snapshot{Index: 3, Term: 2}
+	var err error
+	s.Filed, err = d.SaveSnapshot(1, &s, func(w io.Writer) error {
+		for piece := range slices.Chunk(data, chunkBytes+7) {
+			if _, err := w.Write(piece); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	require.NoError(t, err)
+	filled := s
+	require.NoError(t, d.Fill(1, &filled))
+	require.Equal(t, core.Snapshot{Index: 3, Term: 2, Data: data}, filled)
+
+	write(t, d, core.Change{Group: 1, Compact: &core.Snapshot{Index: 9, Term: 2}})
+	d.dropping.Wait()
+	require.ErrorIs(t, d.Fill(1, &s), os.ErrNotExist)
 }
 
 func TestASkippedSyncIsCaught(t *testing.T) {

@@ -101,7 +101,7 @@ func (d *Disk) Fill(g core.GroupID, s *core.Snapshot) error {
 		return nil
 	}
 	if err := d.loadSnapshot(g, s.Index, s); err != nil {
-		return d.damaged(err)
+		return d.explain(err)
 	}
 	return nil
 }
