@@ -147,6 +147,25 @@ func TestGatewaysOwnPausePastTheDeadlineSetsNobodyAside(t *testing.T) {
 	}
 }
 
+func TestGatewayThatOftenStallsPaysLittleForUndoneWork(t *testing.T) {
+	w := warm(t, 10)
+	idler := w.fleet[0]
+	idler.answer = func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
+	for range 200 {
+		w.submit(0, 0)
+		w.run(TickEvery)
+		w.clock = w.clock.Add(100 * time.Millisecond)
+		w.run(1500 * time.Millisecond)
+	}
+	paid := 0
+	for _, task := range idler.history {
+		if !w.void[task.Pay] {
+			paid++
+		}
+	}
+	require.Less(t, paid, 5)
+}
+
 func TestOneBurstOfLateRunsSetsAWorkerAsideOnlyBriefly(t *testing.T) {
 	w := warm(t, 4)
 	for _, f := range w.fleet {

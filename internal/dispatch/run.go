@@ -248,8 +248,7 @@ func (d *Dispatcher) cancelRuns(j *job) {
 			continue
 		}
 		late := d.now.After(r.due)
-		// A run that the gateway slept through may have ended long ago, with its result unread.
-		if late && !r.sent.Before(d.wokeAt) {
+		if late && !d.sleptThrough(r) {
 			d.learn(r)
 			if !tooHard {
 				d.strike(r.worker)
@@ -270,12 +269,17 @@ func (d *Dispatcher) cancel(r *run, onTime bool) {
 		w.warned = max(w.warned-warningCost, 0)
 	}
 	switch {
-	case r.pay == nil, r.sent.Before(d.wokeAt):
+	case r.pay == nil, d.sleptThrough(r):
 	case onTime && w.goodwill/goodwillShare >= r.pay.Ticket.Size:
 		w.goodwill -= goodwillShare * r.pay.Ticket.Size
 	default:
 		d.void(r)
 	}
+}
+
+// sleptThrough reports whether a run may have ended during a stall of the gateway's, with its result still unread.
+func (d *Dispatcher) sleptThrough(r *run) bool {
+	return r.sent.Before(d.wokeAt) && d.now.Sub(d.wokeAt) < stallAfter
 }
 
 func (d *Dispatcher) forget(r *run) {

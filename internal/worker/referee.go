@@ -17,13 +17,10 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-const (
-	// maxAccused bounds the convictions that wait for the ledger. A cheat beyond it is caught by its next check.
-	maxAccused = 10_000
-	refileWait = 250 * time.Millisecond
-)
+const refileWait = 250 * time.Millisecond
 
 // settle decides a dispute, or fails it with the source's error. Any doubt convicts nobody.
+// It answers only once the convictions are filed, so that the gateway asks again if this referee dies first.
 func (t *task) settle(source *transcode.Expectation, err error) {
 	w := t.link.w
 	defer w.background.Done()
@@ -35,7 +32,7 @@ func (t *task) settle(source *transcode.Expectation, err error) {
 		verdict := t.receipt(output)
 		for _, claim := range t.Task.Claims {
 			if claim.Job == t.Job && claim.Output != verdict.Output && claim.Worker.Signs(w.network.Key, &claim) {
-				w.accuse(&claim, &verdict)
+				err = errors.Join(err, w.convict(&claim, &verdict))
 			}
 		}
 	}
@@ -70,39 +67,23 @@ func (t *task) runTwice(source *transcode.Expectation) ([]byte, error) {
 	return outputs[0], nil
 }
 
-// accuse files a conviction in the background, unless one for that worker is on its way.
-func (w *worker) accuse(claim, verdict *proof.Receipt) {
-	cheat, request := claim.Worker, &pb.ConvictRequest{Receipt: canon.Marshal(claim), Verdict: canon.Marshal(verdict)}
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	if _, filed := w.accused[cheat]; filed || len(w.accused) >= maxAccused {
-		return
-	}
-	w.accused[cheat] = struct{}{}
-	w.background.Go(func() {
-		if err := w.file(request); err != nil {
-			slog.Error("could not convict a worker of a wrong output", "worker", cheat, "error", err)
-		} else {
-			slog.Info("convicted a worker", "worker", cheat, "channel", claim.Job.Channel, "position", claim.Job.Position)
-			convictions.Inc()
-		}
-		w.mu.Lock()
-		defer w.mu.Unlock()
-		delete(w.accused, cheat)
-	})
-}
-
-// file asks until the ledger answers, or the referee has stopped.
-func (w *worker) file(request *pb.ConvictRequest) error {
+// convict asks until the ledger answers. It fails only if the referee has stopped.
+func (w *worker) convict(claim, verdict *proof.Receipt) error {
+	request := &pb.ConvictRequest{Receipt: canon.Marshal(claim), Verdict: canon.Marshal(verdict)}
 	for {
 		ctx, cancel := context.WithTimeout(w.alive, callTimeout)
 		_, err := w.ledger.Convict(ctx, request)
 		cancel()
-		if err == nil || refused(err) {
-			return err
-		}
-		if !pace.Sleep(w.alive, refileWait) {
-			return err
+		switch {
+		case err == nil:
+			slog.Info("convicted a worker", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position)
+			convictions.Inc()
+			return nil
+		case refused(err):
+			slog.Error("could not convict a worker of a wrong output", "worker", claim.Worker, "error", err)
+			return nil
+		case !pace.Sleep(w.alive, refileWait):
+			return fmt.Errorf("file a conviction: %w", err)
 		}
 	}
 }

@@ -3,6 +3,7 @@ package worker
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -55,21 +56,21 @@ func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 
 	stop()
 	require.NoError(t, wait())
-	require.Len(t, w.ledger.convicted, 1, "a stop waits for the ledger")
+	require.Len(t, w.ledger.convicted, 1)
 	filed := <-w.ledger.convicted
 	require.Equal(t, canon.Marshal(&cheat), filed.Receipt)
 	require.Equal(t, canon.Marshal(&verdict.Receipt), filed.Verdict)
 }
 
-func TestAVerdictDoesNotWaitForTheLedger(t *testing.T) {
+func TestAVerdictWaitsUntilItsConvictionIsFiled(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, proof.RoleReferee, transcode.Builtin)
 	w.ledger.answers = slices.Repeat([]error{errDown}, 10_000)
 	s := w.link()
 	s.dispute()
+	time.AfterFunc(2*refileWait, func() { w.ledger.set(func() { w.ledger.answers = nil }) })
 	s.result()
-	w.ledger.set(func() { w.ledger.answers = nil })
-	receive(t, w.ledger.convicted)
+	require.Len(t, w.ledger.convicted, 1)
 }
 
 func TestSettlesACancelledDispute(t *testing.T) {

@@ -30,7 +30,7 @@ type worker struct {
 	wallet *wallet.Wallet
 	ready  func()
 
-	// alive ends when the drain does. Until then, background counts the links, disputes and convictions.
+	// alive ends when the drain does. Until then, background counts the links and disputes.
 	alive      context.Context
 	background sync.WaitGroup
 	// routes belongs to the goroutine that polls.
@@ -43,13 +43,12 @@ type worker struct {
 	bundling bool
 	links    map[*link]struct{}
 	terms    terms
-	accused  map[proof.Key]struct{}
 }
 
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
 // engine does not give the network's bytes, the disk fails, or the worker is banned.
 func Run(ctx context.Context, cfg Config) (err error) {
-	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, accused: map[proof.Key]struct{}{}}
+	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}}
 	if w.network, w.id, err = cfg.load(); err != nil {
 		return err
 	}
