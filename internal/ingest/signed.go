@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/push"
-	"github.com/tombola-live/tombola/internal/pages"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -138,7 +137,7 @@ func (s *Server) submitSigned(w http.ResponseWriter, r *http.Request) (Result, e
 
 	progress := startProgress(w)
 	defer progress.stop()
-	seg.Data, seg.Opened = pages.Make(int(r.ContentLength)), progress.open
+	seg.Data, seg.Opened = make([]byte, r.ContentLength), progress.open
 	if err := progress.read(r.Body, seg.Data); err != nil {
 		return Result{}, fmt.Errorf("%w: the segment's body did not arrive: %w", ErrUnavailable, err)
 	}

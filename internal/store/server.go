@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/pages"
 	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -90,7 +89,7 @@ func (s *Store) takeCopy(conn *wire.Conn, frame wire.Frame) (bool, error) {
 	}
 	pulsed := time.Now()
 	for i, b := range m.blobs {
-		seg.blobs[i] = Blob{b.hash, pages.Make(int(b.bytes))}
+		seg.blobs[i] = Blob{b.hash, make([]byte, b.bytes)}
 		for part := range slices.Chunk(seg.blobs[i].Data, pulseBytes) {
 			if err := conn.ReadPayload(part); err != nil {
 				return false, err

@@ -16,7 +16,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/pages"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -136,7 +135,7 @@ func (c *Conn) Next() (Frame, error) {
 
 // Payload reads the rest of the current frame's payload into a new slice.
 func (c *Conn) Payload() ([]byte, error) {
-	payload := pages.Make(c.unread)
+	payload := make([]byte, c.unread)
 	return payload, c.ReadPayload(payload)
 }
 
