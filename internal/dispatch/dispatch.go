@@ -57,6 +57,7 @@ type Dispatcher struct {
 	clearAt    time.Time // when the jobs that wait for room were last none, or getting fewer
 	// peakBacklog is the most that have waited since then.
 	peakBacklog int
+	emptyAt     time.Time // when they were last none
 
 	workers  map[proof.Key]*Worker
 	linked   []*Worker

@@ -22,6 +22,8 @@ const (
 	refuseAfter = 2 * time.Second
 	shedAfter   = 3 * time.Second
 	topWait     = 200 * time.Millisecond
+	// Overload that comes in bursts also shrinks between them, so shrinking is an excuse for only this long.
+	drainFor = 6 * time.Second
 	// Overload is over when nothing has been dropped for this long.
 	calmAfter = time.Second
 )
@@ -39,8 +41,12 @@ func (d *Dispatcher) saturated() bool { return len(d.ready) == 0 && len(d.linked
 // noteBacklog follows each tick's pump. Jobs that wait though workers have room lack something else.
 func (d *Dispatcher) noteBacklog() {
 	backlog := len(d.waiting[queueLower]) + len(d.waiting[queueTop])
+	if backlog == 0 || !d.saturated() {
+		d.emptyAt = d.now
+	}
 	// One that is shrinking was left by an outage, and will clear with nothing dropped.
-	if d.peakBacklog = max(d.peakBacklog, backlog); !d.saturated() || backlog <= d.peakBacklog*3/4 {
+	d.peakBacklog = max(d.peakBacklog, backlog)
+	if d.emptyAt.Equal(d.now) || (backlog <= d.peakBacklog*7/8 && d.now.Sub(d.emptyAt) < drainFor) {
 		d.clearAt, d.peakBacklog = d.now, backlog
 	}
 }

@@ -279,6 +279,17 @@ func TestBacklogOfAnOutageClearsWithNothingDropped(t *testing.T) {
 	requireComplete(t, append(all, w.load(150, 10*time.Second)...))
 }
 
+func TestOverloadInBurstsIsNotTakenForABacklogThatClears(t *testing.T) {
+	w := warm(t, 20)
+	for range 10 {
+		for channel := range 400 {
+			w.submit(channel, 0)
+		}
+		w.run(2 * time.Second)
+	}
+	require.False(t, w.shedAt.IsZero())
+}
+
 func TestSourceThatFailsEverywhereCostsFewAttemptsAndNoBlame(t *testing.T) {
 	w := warm(t, 20)
 	for _, f := range w.fleet {
