@@ -40,7 +40,27 @@ Both have the publisher's change.
 
 The publisher's change alone did little: after a power loss on all five ledger nodes, 15,666 segments were incomplete against 19,672, but that run ended
 before it had recovered, so the two cannot be compared. Those lose their top rendition for about 12 s, because segments that waited at
-several gateways are then transcoded by each. The playlist group could tell a gateway that another opened the position a moment ago. Not built.
+several gateways are then transcoded by each.
+
+## After all ledger nodes fail
+
+I took the repeated work for the whole cause, and it was the smaller one. `kestrel` was cut to 900 channels, 4 gateways and 120 workers,
+and all five ledger nodes were killed for 2 s. The machine was busy. Each row adds to the one before; pay is over 20 s, or 28 s where starred.
+
+| | Incomplete segments, each run | `pay_ratio` |
+|---|---|---|
+| Before | 1,670, 1,796, 1,838 | 1.094\*, 1.105, 1.077 |
+| The leader holds a second gateway's open while the first works | 1,679, 1,382 | 1.066\*, 1.062 |
+| One late job does not start the shedding, nor does a backlog that has lost a quarter | 420, of which 18 gaps | 1.056 |
+| Jobs wait oldest first, not in order of arrival | 0, 1,261, 516 | 1.035, 1.095, 1.060 |
+| An eighth is enough, but only for 6 s | 2, 7, 32 | 1.045, 1.049, 1.050 |
+
+In the run with 516, one gateway's backlog shrank too slowly. In the one with 1,261, commits were slow throughout. The limit of 6 s came from
+a test: overload that arrives in bursts also shrinks between them, and was never noticed.
+
+Holding the answer was chosen over an answer of "another has it". That needs no new frame, so old gateways gain too, and nobody polls through the log.
+A claim that lasts a fixed time would be too short for a backlog, or too long for a pause. It lasts while the gateway is heard, so gateways now echo
+every beat. A gateway that fails a segment and stays connected keeps its claim for the rest of the 2 s.
 
 ## A shortage that lasts
 

@@ -6,7 +6,7 @@ At 6,000 commands a second over five groups, a commit is over before the next co
 itself. Each batch costs five syncs and a round of packets. In a profile, system calls were 38% of the CPU, and
 stepping Raft 5%.
 
-All figures are from `BenchmarkLoad`, five nodes in one process, on a machine with 15 to 40 other threads running.
+All figures are from a forerunner of [`BenchmarkLedger`](ledger-memory.md), five nodes in one process, on a machine with 15 to 40 other threads running.
 They are single runs of 8 s, and the tails are mostly noise.
 
 ## Options
@@ -38,7 +38,7 @@ With 60,000 commands a second and snapshots of 30 MB, p99 was from 220 to 950 ms
 
 None removed it. Timing each step showed one stall in the run, in which the machines' own 30 MB allocations took 283 to
 346 ms, and all five nodes slowed with them. They share a heap of 3 GB, so separate processes may do better; that is not
-measured. The three changes stayed, because each removes a real way to stall. Streaming snapshots out of the machines is the next step.
+measured. The three changes stayed, because each removes a real way to stall. Snapshots [are now streamed](ledger-memory.md).
 
 ## Elections
 

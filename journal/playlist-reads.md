@@ -19,7 +19,7 @@ Leases would save the barriers, but they rest on clocks, and were not built.
 
 ## Measurements
 
-`GOGC=200 GOMAXPROCS=4 go test -run xx -bench Load -benchtime 10x ./internal/ledger/playlink`, with one thing changed
+From a forerunner of [`BenchmarkLedger`](ledger-memory.md), with one thing changed
 for each row. One process holds 5 nodes, 4 groups and 10 gateways' clients, and makes 6,000 commands, 9,000 blocking
 reads and 3,000 plain reads a second. Cores are for all of that. Each cell is the median of three interleaved runs.
 The AMD EPYC was busy with other work, and one row's cores vary by up to 0.9 between runs, so trust the counts first.

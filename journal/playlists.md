@@ -22,7 +22,7 @@ The first three were rejected on paper, each by a counter-example that is now a 
 
 ## How it works
 
-Each node's beat carries its monotonic clock, and the gateway echoes one in four with its own. If the gateway
+Each node's beat carries its monotonic clock, and the gateway echoes each with its own. If the gateway
 read `g` after the node read `n`, then at node time `t` it reads at most `g + (t - n)`, plus 0.5% for drift.
 Delay only raises that bound. Followers keep it too, so it outlives both the leader and the gateway.
 
@@ -52,9 +52,7 @@ for the gateway to connect and is then a gap. No other gateway can list it.
 |---|---|
 | Decode and apply one segment's open and decide | 4.8 µs |
 | A tick with nothing due | 15 ns |
-| A snapshot | 13 ms, 14 MB |
-
-A snapshot stops its group, so plan on a group per 1,500 channels or so.
+| A snapshot | 14 MB; [it no longer stops its group](ledger-memory.md) |
 
 From a fault to the next listing, in one run of `TestLosingTheLeaderLosesNothing` (three nodes on loopback):
 40 ms for a leader that stops in good order, and 472 to 511 ms for one that is killed, cut off or paused.
@@ -73,6 +71,6 @@ Gateways detect nothing themselves: they follow the highest term that any node c
 
 - The age is judged when the entry is proposed. A listing that was in time can commit late, if the group loses its
   majority just then. It is never shown as a gap first.
-- The 6 s run from the first open that commits. If a gateway dies before that, they run from the resend.
+- The 6 s run from the first open that commits. If a gateway dies before that, they run from the ingest time that the resend states.
 - A machine that is suspended stops its monotonic clock. A position that is already open is still timed by the
   leader, but one that was not yet opened will look younger than it is.

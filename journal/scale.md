@@ -20,8 +20,9 @@ A second run, with 20 groups and books of the default length, was prepared, but 
 
 ## What to do about it
 
+[The ledger nodes were made leaner](ledger-memory.md). Not built:
+
 - Place playlist groups on different sets of ledger nodes.
-- Stream snapshots to disk, and keep no copy in memory.
 - Take the open off the path: dispatch while it commits, and void the tickets if it is refused.
 
 Gateways still link to every other for fetches, and their memory rose from 380 to 473 MB.
