@@ -93,12 +93,13 @@ func (l *link) overdue() time.Duration {
 
 func (l *link) answering() bool { return l.overdue() < 0 }
 
-func (l *link) takesCopies() bool {
+func (l *link) refusing() bool {
 	l.mu.Lock()
-	refusing := time.Since(l.refused) < refusalMemory
-	l.mu.Unlock()
-	return !refusing && l.answering()
+	defer l.mu.Unlock()
+	return time.Since(l.refused) < refusalMemory
 }
+
+func (l *link) takesCopies() bool { return !l.refusing() && l.answering() }
 
 // read hands out answers until the link fails, then fails those still owed.
 func (l *link) read() error {
