@@ -12,8 +12,9 @@ import (
 const (
 	// A sample that is this full doubles the cores.
 	full = 0.9
-	// So do two late samples in a row, unless the cores are too empty to be the cause. One may be the collector's doing.
-	late, empty = 10 * time.Millisecond, 0.35
+	// Two late samples in a row, as one may be the collector's doing, rule out a single core for settleFor.
+	// On a crowded machine one thread gets too small a share, and many only add to the crowd.
+	late = 10 * time.Millisecond
 	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
 	comfortable, settleFor = 0.6, 3 * time.Second
 
@@ -38,19 +39,25 @@ type plan struct {
 
 	span, cpu time.Duration // since the cores were last decided
 	lag       time.Duration // of the last sample
+	wary      time.Duration // left until one core may do again
 	behind    time.Duration
 }
 
 func (p *plan) observe(s sample) {
 	used := s.cpu.Seconds() / s.span.Seconds()
 	p.span, p.cpu = p.span+s.span, p.cpu+s.cpu
-	switch share := used / float64(p.cores); {
-	case share > full, share > empty && min(s.lag, p.lag) > late:
+	switch {
+	case used > full*float64(p.cores):
 		p.decide(2 * p.cores)
 	case p.span >= settleFor:
 		p.decide(int(math.Ceil(p.cpu.Seconds() / p.span.Seconds() / comfortable)))
 	}
-	p.lag = s.lag
+	if p.wary = max(p.wary-s.span, 0); min(s.lag, p.lag) > late {
+		p.wary = settleFor
+	}
+	if p.lag = s.lag; p.wary > 0 {
+		p.cores = min(max(p.cores, 2), p.most)
+	}
 
 	step := min(s.span, longestSample)
 	if s.lag <= late && used < full*float64(p.most) {

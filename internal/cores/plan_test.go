@@ -36,12 +36,16 @@ func TestCoresFollowTheLoad(t *testing.T) {
 	}
 }
 
-func TestLagsAddCoresOnlyWhileThoseInUseAreBusy(t *testing.T) {
+func TestLagKeepsASecondCoreHoweverLittleIsUsed(t *testing.T) {
 	p := plan{cores: 1, most: 32}
-	p.load(0.5, 2*late, sampleEvery)
+	p.load(0.1, 2*late, sampleEvery)
 	require.Equal(t, 1, p.cores)
-	p.load(0.5, 2*late, time.Second)
-	require.Equal(t, 2, p.cores)
+	for range 100 {
+		p.load(0.1, 2*late, sampleEvery)
+		require.Equal(t, 2, p.cores)
+	}
+	p.load(0.1, 0, 2*settleFor)
+	require.Equal(t, 1, p.cores)
 }
 
 func TestOnlyALastingShortageCounts(t *testing.T) {
