@@ -4,7 +4,7 @@ warmup_s: 60
 settle_s: 0
 network:
   gateways: 100
-  playlist_groups: 40
+  playlist_groups: 10
   referees: 40
 accounts:
   main: {count: 10000}

@@ -2,7 +2,7 @@
 extends: tenfold.yaml
 network:
   gateways: 30
-  playlist_groups: 16
+  playlist_groups: 5
   referees: 12
 accounts:
   main: {count: 3000}
