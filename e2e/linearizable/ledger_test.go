@@ -63,8 +63,8 @@ func TestMoneyUnderFaults(t *testing.T) {
 func TestBrokenLedgersAreCaught(t *testing.T) {
 	for name, edit := range map[string]mutant.Edit{
 		"any node answers a read": {
-			File: "internal/ledger/service.go", Old: "if err := s.barrier(ctx); err != nil {",
-			New: "_, balances := any(none).(interface{ GetEscrow() uint64 })\nif value, err := read(); balances && err == nil { return value, nil }\nif err := s.barrier(ctx); err != nil {",
+			File: "internal/ledger/service.go", Old: "(none T, err error) {",
+			New: "(none T, err error) {\n_, balances := any(none).(interface{ GetEscrow() uint64 })\nif value, err := read(); balances && err == nil { return value, nil }",
 		},
 		"a void after the draw": {File: "internal/money/voids.go", Old: "b == nil || b.Draw <= s.round", New: "b == nil"},
 	} {
