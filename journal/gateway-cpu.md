@@ -36,7 +36,7 @@ Single runs of `kestrel`, 20 to 40 s, in this order. The machine had other work,
 
 Ten gateways then took 6.3 cores, but 8.2 on a slower machine and 9.0 without `GOMAXPROCS=2`. The machine was shared, so each option below ran
 beside its control: `kestrel` cut to two gateways on six cores, the same load on each, and a different build on each. Two equal builds
-differed by 0.1%. One run each unless more are shown.
+differed by 0.1% and 0.6%. One run each unless more are shown.
 
 | Change | Cores, before → after | Kept |
 |---|---|---|
@@ -60,6 +60,32 @@ gateway then needed two thirds of it. Now a probe saw a p99 of 15 ms on one core
 Without them a gateway took 212 MB in place of 264, part of which was then spent on collecting less often. fasthttp was read and not tried: it keeps its
 read buffer, which is also its limit on headers, if bodies are streamed, and ingest must stream them. So the parser is still the standard library's, and any request but
 a plain GET goes back to `net/http` unread. A test holds the two to the same answers. The price: a reload whose viewer has left waits out its 6 s.
+
+**Whole `kestrel`**, 30 s, on the slower machine, alternately. The gain is half as large there, and the target of 7 cores is still missed.
+
+| Commit | Cores waited for their host | Gateway cores | MB | Incomplete | p50 | p99 | p99.9 |
+|---|---|---|---|---|---|---|---|
+| `71b815b` | 22 s | 8.10 | 372 | 0 | 449 | 646 | 988 |
+| `8f74892` | 57 s | 11.63 | 509 | 56,264 | ∞ | ∞ | ∞ |
+| `71b815b` | 4 s | 8.12 | 367 | 0 | 433 | 567 | 927 |
+| `8f74892` | 2 s | 7.30 | 334 | 0 | 431 | 627 | 922 |
+| `71b815b` | 11 s | 8.23 | 368 | 0 | 437 | 602 | 950 |
+| `8f74892` | 3 s | 7.37 | 332 | 0 | 425 | 564 | 908 |
+
+In the fourth run a stalled worker kept a job for 337 ms, against a limit of 300. **The collapse in the second is not explained.** Its host was the busiest, and
+older commits also collapsed on a busy host. To look for a cause, the small `kestrel` was held to four cores, with 16 busy loops on them for 3 s:
+
+| Build | Incomplete | Gaps |
+|---|---|---|
+| `71b815b` | 4,463; 7,152 | 1; 646 |
+| `8f74892` | 3,628, and two P9 findings for fetches that timed out | 2,218 |
+| The same, never under two cores | 3,784 | 5 |
+| The same, with HLS left in `net/http` | 4,890 | 584 |
+| The same, with two cores whenever it is late | 1,441 | 417 |
+
+Those runs are too noisy to rank. But they led to a flaw: a late gateway doubled its cores only if they were 35% busy, so one that others starved could stay on
+one thread, and a busy one could add threads to a crowded machine. Now lateness gives it two cores and no more. After that change, on a busier machine,
+the small `kestrel` measured 0.718 → 0.630 and 0.634 → 0.529 cores. The whole scenario was not run again.
 
 **My wrong guess** was the nap. It cut context switches from 5,800 a second to 1,000, and saved little more than one core alone, which makes 3,400.
 
