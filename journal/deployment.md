@@ -12,7 +12,7 @@ A script took each command block from the guide in the release archive, and ran 
 | Pass | Guide | Guests |
 |---|---|---|
 | First | The first version's | Debian 12: administration, four ledger nodes (one the replacement), two gateways, a referee, two workers |
-| Second, from a clean image | Corrected | Debian 13: the same, with three gateways |
+| Second and third, each from a clean image | Corrected | Debian 13: the same, with three gateways |
 
 Each operator made its key on its worker's guest, and the broadcaster shared the administration guest. Two things were not as in the guide:
 
@@ -37,18 +37,34 @@ The first version's steps 1 to 7 ran without an error. The faults were in what t
 The guide also lacked a broadcast to prove the set-up, a worker's restart, where a worker keeps `network.json`, how to end a removed
 ledger node, SRT's kernel setting and port 80. `systemd-analyze verify` had no complaint, before or after.
 
-## What held in the second pass
+## What held with the corrected guide
 
 One channel was on air through Caddy, and `tombola verify` passed after each row.
 
 | Step | Seen |
 |---|---|
-| Rolling restart of all nine nodes | Each drained and exited cleanly. The publisher moved twice and lost nothing |
-| `kill -9` of a gateway, then a reboot of a ledger node, a gateway and a worker at once | The three drained at shutdown, and came back by themselves. Nothing was lost |
+| Rolling restart of all nine nodes | Each drained and exited cleanly. The publisher lost nothing |
+| `kill -9` of a gateway, then a reboot of a ledger node, a gateway and a worker at once | The rebooted nodes drained at shutdown, and all came back by themselves. The second pass lost nothing. In the third, the publisher warned once of a segment that was refused or incomplete; its log was not kept, so the cause is unknown. All the guests shared three busy cores |
 | A wiped ledger folder, then a ledger node replaced at a new address | Nothing was lost |
 | A restore onto other members than the backup's | The channel went on air again with its old stream key |
 
 With segments that took the whole 6 s, Debian 13's Caddy caused no resend.
+
+## Upgrading from the first version
+
+This used plain processes on one machine, with ffmpeg: three ledger nodes, three gateways, a referee, three workers and two channels from
+old publishers. Rounds lasted 0.5 s, so that books were drawn between mixed versions. Each node in turn went from 71b815b to 0deb85a, and
+then one publisher. After each, the old and the new `verify` and `status` ran, and a viewer read every gateway's playlists throughout.
+
+| | |
+|---|---|
+| Segments seen | 92, with no gap and no entry that changed |
+| From a node's stop signal until it was ready again | 0.5 s at most |
+| Money | Wins were paid all along, nobody was convicted, and escrow was empty at the end |
+| The old build on an upgraded ledger folder | Panics |
+| The old build, restored from the backup made before the upgrade | Both channels on air and verified, with the same worker folders |
+
+The run was short, so no old ledger node fell far enough behind to need a new one's snapshot.
 
 ## Choices
 
