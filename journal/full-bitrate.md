@@ -69,4 +69,11 @@ The scenario with `duration_s=40`, in turns on an idle machine whose floor was 1
 | `71b815b` | 12.38; 12.56; 11.70 | 1.01; 1.02; 1.00 | 162; 159; 171 | 3,853 |
 | `03b23a8` | 10.27; 11.22; 10.02 | 0.87; 0.91; 0.80 | 195; 178; 200 | 4,161 |
 
-Channels a core follow the host and its other tenants, so compare the ratio.
+Then what was kept, in turns on the six busy cores, as in the first table:
+
+| | ms a segment | The floor | Over the floor | Channels a core |
+|---|---|---|---|---|
+| `71b815b` | 8.89; 9.82; 8.08 | 8.06; 8.40; 7.42 | 1.10; 1.17; 1.09 | 225; 204; 248 |
+| `9296a7b` | 8.77; 8.28; 7.73 | 9.09; 8.57; 8.22 | 0.96; 0.97; 0.94 | 228; 242; 259 |
+
+Here the floor was higher in each run of the new build, for a reason that was not found, so the ratio may flatter it.
