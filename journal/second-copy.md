@@ -55,7 +55,6 @@ RFC 8216 wants a removed segment to stay for the playlist's length plus its own.
 that is 138 MB as the store counts it and 153 MB of heap, and a sweep takes 0.1 ms (`-bench Sweep`, when the first holder kept its copy for 28 s).
 The price: a segment that has already left the playlist can die with one gateway.
 
-**A full peer costs money.** With two gateways of 1,024 MB and 60 full-bitrate channels, nearly twice what they can hold, one would fill first. The other
-went on paying for segments whose copy was then refused: `work_ratio` 4.1 and `pay_ratio` 5.3. It now takes no work for a second after every peer has
-refused, which gave 1.9 and 3.2, with 171 of 360 segments incomplete against 133 (one run each). Each second it still pays to find out.
-Not built: peers that say how full they are.
+**A full peer costs money, and this is not fixed.** With two gateways of 1,024 MB and 60 full-bitrate channels, nearly twice what they can hold, a gateway goes on
+paying for segments that are then not held: `pay_ratio` was 5.3 in two runs. Taking no work for a second after every peer has refused (`1e93bf5`) gave
+3.2 and 3.3, but listed 69 and 70 renditions a second, against 86 and 81, so it was taken out again. Not built: peers that say how full they are.

@@ -93,13 +93,12 @@ func (l *link) overdue() time.Duration {
 
 func (l *link) answering() bool { return l.overdue() < 0 }
 
-func (l *link) refusing() bool {
+func (l *link) takesCopies() bool {
 	l.mu.Lock()
-	defer l.mu.Unlock()
-	return time.Since(l.refused) < refusalMemory
+	refusing := time.Since(l.refused) < refusalMemory
+	l.mu.Unlock()
+	return !refusing && l.answering()
 }
-
-func (l *link) takesCopies() bool { return !l.refusing() && l.answering() }
 
 // read hands out answers until the link fails, then fails those still owed.
 func (l *link) read() error {

@@ -98,14 +98,10 @@ func (s *Store) Room(bytes int) bool {
 	return s.shelf.heldBytes.Load()+int64(bytes) <= s.cfg.LimitBytes-s.cfg.LimitBytes/8
 }
 
-// CanHold reports whether Hold has a chance: whether this gateway is alone, or has a link to another
-// that has not just refused a copy.
+// CanHold reports whether Hold has a chance: whether this gateway is alone, or has a link to another.
 func (s *Store) CanHold() bool {
 	peers := s.peers.Load()
-	return peers != nil && (len(*peers) == 0 || slices.ContainsFunc(*peers, func(p *peer) bool {
-		l := p.link.Load()
-		return l != nil && !l.refusing()
-	}))
+	return peers != nil && (len(*peers) == 0 || slices.ContainsFunc(*peers, func(p *peer) bool { return p.link.Load() != nil }))
 }
 
 // Hold keeps a segment's blobs here and on a second gateway, until the channel's clock has passed until.

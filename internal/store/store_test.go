@@ -133,21 +133,6 @@ func TestFullMemory(t *testing.T) {
 	f.eventually("memory is free again", func() bool { return small.Room(80_000) })
 }
 
-func TestAFullPeerStopsPaidWorkForAWhile(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 1)
-	f.start("small", 100_000)
-	f.announce()
-	first := f.nodes["g0"]
-	require.True(t, first.CanHold())
-
-	asked := time.Now()
-	_, _, err := first.Hold(t.Context(), "news", randomBlobs(200_000))
-	require.ErrorIs(t, err, ErrNoCopy)
-	require.True(t, !first.CanHold() || time.Since(asked) >= refusalMemory)
-	f.eventually("it tries again", first.CanHold)
-}
-
 func TestALostCopyIsMadeAgain(t *testing.T) {
 	for name, lose := range map[string]func(f *fleet, name string){
 		"killed":    func(f *fleet, name string) { f.kill(name) },
