@@ -46,7 +46,7 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P3 the structural check is ignored", "cheats",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
-	[]mutant.Edit{{File: "internal/gateway/workers.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
+	[]mutant.Edit{{File: "internal/gateway/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
 }, {
 	"P4 tickets overlap, and a book pays again", "base",
 	[]string{"P4, no two tickets overlap", "P4, a book pays once"},

@@ -15,6 +15,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/money"
 	"github.com/tombola-live/tombola/internal/ticket"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -112,11 +113,8 @@ func (d *Directory) Sync(ctx context.Context) (Update, error) {
 func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
 	channels := make(map[string]*Channel, len(records))
 	for _, record := range records {
-		c := &Channel{Account: record.GetAccount()}
+		c := &Channel{Account: record.GetAccount(), Ladder: money.Ladder(record.GetLadder())}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
-		for _, p := range record.GetLadder() {
-			c.Ladder = append(c.Ladder, proof.Profile{Name: p.GetName(), Height: uint16(p.GetHeight()), Kbps: p.GetKbps()})
-		}
 		err := canon.Unmarshal(record.GetCertificate(), &c.Certificate)
 		if err == nil && len(record.GetDelegation()) > 0 {
 			c.Delegation = new(proof.Delegation)

@@ -18,10 +18,6 @@ import (
 // MaxStubs bounds one LodgeRequest.
 const MaxStubs = 10_000
 
-func stubSlice(stub *pb.Stub) ticket.Slice {
-	return ticket.Slice{Offset: ticket.Amount(stub.GetOffset()), Size: ticket.Amount(stub.GetSize())}
-}
-
 // checkStubs refuses winners and losers alike. It passes those of an unknown book or worker,
 // which are ignored, so that they cannot hold up the rest.
 func (s *state) checkStubs(gateway string, r *pb.LodgeRequest) error {
@@ -35,7 +31,7 @@ func (s *state) checkStubs(gateway string, r *pb.LodgeRequest) error {
 		if err := checkKey("worker", stub.GetWorker()); err != nil {
 			return err
 		}
-		if b := s.book(stub.Book); b != nil && (!bytes.Equal(b.Run, r.Run) || !stubSlice(stub).Within(ticket.Amount(b.Prize))) {
+		if b := s.book(stub.Book); b != nil && (!bytes.Equal(b.Run, r.Run) || !sliceOf(stub).Within(ticket.Amount(b.Prize))) {
 			return Refuse(Invalid, "a stub is not this run's part of book %x", b.Id)
 		}
 	}
@@ -59,10 +55,10 @@ func (s *state) loses(b *book, stub *pb.Stub) bool {
 		return true
 	}
 	if b.Draw <= s.round {
-		return !stubSlice(stub).Covers(s.point(b))
+		return !sliceOf(stub).Covers(s.point(b))
 	}
 	seed, sealed := s.sealed[b.Draw]
-	return sealed && !stubSlice(stub).Covers(b.statement().Point(seed))
+	return sealed && !sliceOf(stub).Covers(b.statement().Point(seed))
 }
 
 func (s *state) lodge(l *moneyv1.Lodging) *pb.LodgeResponse {

@@ -12,7 +12,13 @@ import (
 // maxVoids bounds the separate void slices of one book.
 const maxVoids = 4096
 
-func sliceOf(s *pb.Slice) ticket.Slice {
+// A span is a pb.Slice or a pb.Stub.
+type span interface {
+	GetOffset() uint64
+	GetSize() uint64
+}
+
+func sliceOf[S span](s S) ticket.Slice {
 	return ticket.Slice{Offset: ticket.Amount(s.GetOffset()), Size: ticket.Amount(s.GetSize())}
 }
 

@@ -11,9 +11,9 @@ import (
 	"path/filepath"
 	"slices"
 
-	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/tombola-live/tombola/internal/durable"
 	"github.com/tombola-live/tombola/internal/worklink"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -131,10 +131,7 @@ type logFile struct {
 // createLog replaces a folder's log, atomically and durably.
 func createLog(dir *os.File, records []byte) (*logFile, error) {
 	path, room := filepath.Join(dir.Name(), logName), max(len(records), spareRecords*recordBytes)
-	if err := renameio.WriteFile(path, records, 0o600, renameio.WithTempDir(dir.Name())); err != nil {
-		return nil, err
-	}
-	if err := dir.Sync(); err != nil {
+	if err := durable.WriteFile(path, records, 0o600); err != nil {
 		return nil, err
 	}
 	file, err := os.OpenFile(path, os.O_WRONLY|os.O_APPEND|unix.O_DSYNC, 0)

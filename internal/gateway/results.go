@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/dispatch"
+	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// receive handles one message. An error ends the link.
+func (g *gateway) receive(link *workerLink) error {
+	frame, err := link.Next()
+	if err != nil {
+		return err
+	}
+	if frame.Kind != worklink.KindResult && frame.PayloadBytes > 0 {
+		return errors.New("only a result may have a payload")
+	}
+	switch frame.Kind {
+	case worklink.KindPulse:
+		var load worklink.Load
+		if err = frame.Decode(&load); err == nil {
+			g.hear(link, load, func(time.Time) {})
+		}
+	case worklink.KindDecline:
+		var m worklink.Decline
+		if err = frame.Decode(&m); err == nil {
+			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Declined(now, link.worker, m.ID, m.Cause) })
+		}
+	case worklink.KindStarved:
+		var m worklink.Starved
+		if err = frame.Decode(&m); err == nil {
+			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Starved(now, link.worker, m) })
+		}
+	case worklink.KindResult:
+		return g.receiveResult(link, frame)
+	default:
+		err = fmt.Errorf("unexpected message of kind %d", frame.Kind)
+	}
+	return cmp.Or(err, link.allow(frame))
+}
+
+// hear gives the dispatcher a worker's message, unless a newer link has replaced this one.
+func (g *gateway) hear(link *workerLink, load worklink.Load, message func(now time.Time)) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.links[link.key] == link {
+		now := time.Now()
+		g.dispatcher.Heard(now, link.worker, load)
+		message(now)
+		g.dispatcher.Pump(link.worker)
+	}
+}
+
+func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
+	var m worklink.Result
+	err := frame.Decode(&m)
+	if err != nil {
+		return err
+	}
+	g.mu.Lock()
+	task, wanted := link.worker.Assignment(m.ID)
+	g.mu.Unlock()
+	if !wanted {
+		g.hear(link, m.Load, func(time.Time) {})
+		return link.allow(frame)
+	}
+	if !g.binds(&m.Receipt, task, link.key) {
+		return errors.New("the receipt is not for this job and ticket")
+	}
+	// From here the receipt is evidence, even if the bytes are too many to read or are not the ones that it names.
+	out := &dispatch.Output{Receipt: m.Receipt, Missing: true}
+	if limit := task.Segment.Expect.MaxBytes(task.Job.Profile); frame.PayloadBytes > limit {
+		err = fmt.Errorf("an output of %d bytes is over its limit of %d", frame.PayloadBytes, limit)
+	} else if out.Data, err = link.Payload(); err != nil {
+		return err
+	} else if proof.Sum(out.Data) == m.Receipt.Output {
+		var flaw error
+		out.Shape, flaw = task.Segment.Expect.Check(task.Job.Profile, out.Data)
+		out.Missing, out.Malformed = false, flaw != nil
+	}
+	g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Delivered(now, link.worker, m.ID, out) })
+	return err
+}
+
+// binds reports whether the worker signed the receipt for this very task.
+func (g *gateway) binds(receipt *proof.Receipt, task dispatch.Assignment, worker proof.Key) bool {
+	var paid proof.Hash
+	if task.Pay != nil {
+		paid = proof.Digest(g.network.Key, &task.Pay.Ticket)
+	}
+	return receipt.Job == *task.Job && receipt.Ticket == paid && receipt.Worker == worker && worker.Signs(g.network.Key, receipt)
+}
