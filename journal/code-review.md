@@ -55,8 +55,12 @@ Voids that the ledger refuses are now logged. The page on payments said that a c
 **The problem.** About 10,000 lines were added side by side, and they hold secret seeds, state that is encoded while it
 changes, and three paths that bypass a library on a public port.
 
-**The method.** Reading only, with one question for each part. No fault was found that loses data or money, gives a wrong
-answer or lets anyone in. That is weaker evidence than a test, so the table gives what each answer rests on.
+**The method.** Reading, with one question for each part, and 15 s of fuzzing for each parser of RTMP and MPEG-TS.
+
+**One fault.** Admins who entered one invoice at the same moment, as a record's first funding, each found its id unused:
+100 was credited as 200. Such calls now take turns on the leader (AdminsWhoEnterOneInvoiceAtOncePayItOnce).
+
+The other answers come from reading, which is weaker evidence than a test, so the table gives what each rests on.
 
 | Question | Why not |
 |---|---|
@@ -71,7 +75,6 @@ answer or lets anyone in. That is weaker evidence than a test, so the table give
 |---|---|
 | A blocking reload outlives its connection by up to 6 s, so the limit on connections does not bound them | To notice the close takes the second goroutine that `fastget` exists to save. Each playlist group takes 131,072 readers at most |
 | A gateway that refuses a segment after opening it keeps its claim | The next gateway waits for up to 2 s, of the segment's 6 |
-| Two admins who first fund one account at the same moment, with one id, both pay | The key that holds the ids is chosen before the log, so that old logs replay unchanged |
 | `wire.Serve` is used only by tests | Six packages' tests would each repeat it |
 
 Three pieces of logic stood twice, and now stand once: the durable write of the ticket log, reading a ladder, and reading a slice.

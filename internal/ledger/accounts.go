@@ -15,7 +15,7 @@ func (s *service) CreateAccount(ctx context.Context, r *pb.CreateAccountRequest)
 }
 
 func (s *service) FundAccount(ctx context.Context, r *pb.FundAccountRequest) (*pb.Account, error) {
-	return fund[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_FundAccount{FundAccount: r}})
+	return fund[*pb.Account](ctx, s, r.Account, r.RequestId, &moneyv1.Command{Change: &moneyv1.Command_FundAccount{FundAccount: r}})
 }
 
 func (s *service) SetRateCap(ctx context.Context, r *pb.SetRateCapRequest) (*pb.Account, error) {

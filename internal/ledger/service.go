@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"sync"
 
 	"google.golang.org/protobuf/proto"
 
@@ -22,6 +23,8 @@ type service struct {
 	node    *replica.Node
 	machine *money.Machine
 	gate    *wire.Gate
+	// fundings holds locks that invoices share by their hash.
+	fundings [256]sync.Mutex
 }
 
 func callerOf(ctx context.Context) *moneyv1.Caller {
@@ -99,14 +102,4 @@ func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.C
 	message, err := s.propose(ctx, cmd)
 	reply, _ = message.(Reply)
 	return reply, err
-}
-
-// fund is change for an admin's funding, whose id all admins share.
-func fund[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.Command) (reply Reply, err error) {
-	if err := s.barrier(ctx); err != nil {
-		return reply, err
-	}
-	admin := peerOf(ctx)
-	admin.Key = s.machine.Funder(cmd, admin.Key)
-	return change[Reply](context.WithValue(ctx, peerKey{}, admin), s, cmd)
 }

@@ -9,6 +9,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sync/errgroup"
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -107,6 +108,24 @@ func TestOneMessageSentTwiceIsTwoChangesUnlessItHasAnID(t *testing.T) {
 		must(n.admin.FundAccount(n.ctx, fund))
 	}
 	require.EqualValues(t, 12, n.account().Reserve)
+}
+
+func TestAdminsWhoEnterOneInvoiceAtOncePayItOnce(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	admins := []party{n.party(proof.RoleAdmin), n.party(proof.RoleAdmin), n.party(proof.RoleAdmin)}
+	for _, name := range []string{"a", "b", "c", "d", "e"} {
+		must(n.admin.CreateAccount(n.ctx, &pb.CreateAccountRequest{Name: name, Owner: bytesOf(n.operator.Key())}))
+		var entering errgroup.Group
+		for _, admin := range admins {
+			entering.Go(func() error {
+				_, err := admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: name, Deposit: 100, RequestId: "invoice-1"})
+				return err
+			})
+		}
+		require.NoError(t, entering.Wait())
+		require.EqualValues(t, 100, must(n.admin.GetAccount(n.ctx, &pb.GetAccountRequest{Account: name})).Deposit)
+	}
 }
 
 func TestALodgedWinOutlivesEveryNode(t *testing.T) {
