@@ -115,6 +115,9 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast
 	if g.cores.Short() {
 		return playlist.Broadcast{}, fmt.Errorf("%w: it is short of CPU, so no new broadcast can start here; try another", ingest.ErrUnavailable)
 	}
+	if g.store.Crowded() {
+		return playlist.Broadcast{}, fmt.Errorf("%w: memory for segments is nearly full, so no new broadcast can start here; try another", ingest.ErrUnavailable)
+	}
 	// A broadcast keeps its ladder to its end, and the ladder or the key may have changed moments ago.
 	g.directory.Refresh(ctx)
 	if _, err := g.Authorize(ctx, s.Request); err != nil {

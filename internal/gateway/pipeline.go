@@ -25,6 +25,8 @@ const (
 	passOnFor = time.Second
 )
 
+var errFull = fmt.Errorf("%w: its memory is full, or that of every gateway that could keep a copy", ingest.ErrUnavailable)
+
 // Submit implements ingest.Pipeline. It is a segment's whole path through the gateway.
 func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result, error) {
 	// A publisher can go elsewhere, but an encoder's last segments cannot.
@@ -35,8 +37,8 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 		return ingest.Result{}, fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 	}
 	size := int64(len(in.Data))
-	if !g.store.Room(len(in.Data)) || !g.sourceBytes.TryAcquire(size) {
-		return ingest.Result{}, fmt.Errorf("%w: its memory is full", ingest.ErrUnavailable)
+	if g.store.Full() || !g.sourceBytes.TryAcquire(size) {
+		return ingest.Result{}, errFull
 	}
 	defer g.sourceBytes.Release(size)
 
@@ -55,6 +57,11 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 	if err != nil {
 		return ingest.Result{}, err
 	}
+	reserved, ok := g.store.Reserve(mostBytes(seg))
+	if !ok {
+		return ingest.Result{}, errFull
+	}
+	defer g.store.Release(reserved)
 	release, err := g.admit(ctx, channel, seg.Source.DurationMs)
 	if err != nil {
 		return ingest.Result{}, err
@@ -117,6 +124,14 @@ func (g *gateway) read(channel *directory.Channel, in *ingest.Segment) (*dispatc
 		seg.Jobs[i] = proof.Job{Channel: source.Channel, Position: source.Position, Source: digest, Profile: profile, Engine: g.network.Engine}
 	}
 	return seg, nil
+}
+
+// mostBytes bounds a segment's renditions.
+func mostBytes(seg *dispatch.Segment) (bytes int) {
+	for i := range seg.Jobs {
+		bytes += seg.Expect.MaxBytes(seg.Jobs[i].Profile)
+	}
+	return bytes
 }
 
 // transcode waits for the outputs that pass their checks in time. It calls dispatched once the first tickets are out.

@@ -106,9 +106,10 @@ func preferring(links []*link, n int, good func(*link) bool) []*link {
 	return append(best, rest[:min(len(rest), n-len(best))]...)
 }
 
-// takers returns where a channel's copies should go, best first.
-func (s *Store) takers(channel string) []*link {
-	return preferring(s.ranked(channel), searchDepth, (*link).takesCopies)
+// takers returns where a segment's copy should go, best first.
+func (s *Store) takers(seg *segment) []*link {
+	bytes := cost(seg.blobs...)
+	return preferring(s.ranked(seg.channel), searchDepth, func(l *link) bool { return l.takesCopies() && l.fill().spare() >= bytes })
 }
 
 // copyTo gives seg to one of links, and tells it who has the other copy and whether it is now the first holder.

@@ -66,6 +66,7 @@ type link struct {
 	pending   []pending // oldest first, which is the order of the answers
 	roundTrip time.Duration
 	refused   time.Time
+	told      fill
 	closed    bool
 }
 
@@ -92,6 +93,12 @@ func (l *link) overdue() time.Duration {
 }
 
 func (l *link) answering() bool { return l.overdue() < 0 }
+
+func (l *link) fill() fill {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.told
+}
 
 func (l *link) takesCopies() bool {
 	l.mu.Lock()
@@ -133,6 +140,11 @@ func (l *link) readAnswer() error {
 	defer l.mu.Unlock()
 	if len(l.pending) == 0 {
 		return fmt.Errorf("gateway %s answered a request that was not made", l.name)
+	}
+	if len(frame.Head) > 0 {
+		if err := frame.Decode(&l.told); err != nil {
+			return err
+		}
 	}
 	p := l.pending[0]
 	l.pending[0], l.pending = pending{}, l.pending[1:]

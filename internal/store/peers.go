@@ -149,7 +149,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	l, start := &link{conn: conn}, time.Now()
+	l, start := &link{conn: conn, told: untold}, time.Now()
 	frame, err := conn.Next()
 	if err == nil {
 		err = frame.Decode(&l.greeting)
@@ -184,6 +184,7 @@ func use(ctx context.Context, p *peer, l *link) error {
 			}
 		})
 	}()
+	l.send(request{kind: kindPing}, nil) // The answer says how full the peer is.
 	p.link.Store(l)
 	defer p.link.Store(nil)
 	return l.read()

@@ -17,6 +17,7 @@ const (
 var limits = wire.Limits{Head: 4 << 10, Payload: maxBlobs * proof.MaxOutputBytes, Backlog: 512 << 20}
 
 // The gateway that dialled asks. The other greets it, then answers each request in order.
+// The head of a yes or a no is a fill. The first version sends none, and ignores it.
 const (
 	kindGreeting wire.Kind = iota + 1
 	kindPing

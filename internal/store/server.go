@@ -39,29 +39,30 @@ func (s *Store) serve(_ context.Context, conn *wire.Conn) error {
 func (s *Store) respond(conn *wire.Conn, frame wire.Frame) error {
 	switch frame.Kind {
 	case kindPing:
-		return conn.Send(kindYes, nil)
+		return s.reply(conn, true)
 	case kindFetch:
 		var hash proof.Hash
 		if err := frame.Decode(&hash); err != nil {
 			return err
 		}
 		data, ok := s.shelf.get(hash)
-		return conn.Send(verdict(ok), nil, data)
+		return s.reply(conn, ok, data)
 	case kindCopy:
 		ok, err := s.takeCopy(conn, frame)
 		if err != nil {
 			return err
 		}
-		return conn.Send(verdict(ok), nil)
+		return s.reply(conn, ok)
 	}
 	return fmt.Errorf("unknown request of kind %d", frame.Kind)
 }
 
-func verdict(ok bool) wire.Kind {
+func (s *Store) reply(conn *wire.Conn, ok bool, payload ...[]byte) error {
+	kind := kindNo
 	if ok {
-		return kindYes
+		kind = kindYes
 	}
-	return kindNo
+	return conn.Send(kind, new(s.offered()), payload...)
 }
 
 // takeCopy does not hash the blobs: the sender is a gateway, which did, and TLS protects them on the way.
@@ -77,7 +78,7 @@ func (s *Store) takeCopy(conn *wire.Conn, frame wire.Frame) (bool, error) {
 	if total != frame.PayloadBytes {
 		return false, fmt.Errorf("a copy of %d bytes came with a payload of %d", total, frame.PayloadBytes)
 	}
-	if s.draining.Load() || !s.shelf.fits(int64(total)) {
+	if s.offered().spare() <= int64(total) {
 		return false, nil
 	}
 	seg := &segment{

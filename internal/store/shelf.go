@@ -111,8 +111,6 @@ func (s *shelf) get(hash proof.Hash) ([]byte, bool) {
 	return b.data, ok
 }
 
-func (s *shelf) fits(bytes int64) bool { return s.heldBytes.Load()+bytes <= s.limit }
-
 // put holds seg, unless memory is full. A segment that is already here only learns of its new custody.
 func (s *shelf) put(seg *segment) bool {
 	s.mu.Lock()
@@ -125,7 +123,7 @@ func (s *shelf) put(seg *segment) bool {
 		return true
 	}
 	bytes := cost(seg.blobs...)
-	if !s.fits(bytes) {
+	if s.heldBytes.Load()+bytes > s.limit {
 		return false
 	}
 	s.segments[seg.id] = seg

@@ -67,6 +67,7 @@ type Store struct {
 	tls      *tls.Config
 	shelf    *shelf
 	serial   atomic.Uint64
+	reserved atomic.Int64
 	draining atomic.Bool
 	fetches  singleflight.Group
 
@@ -90,12 +91,6 @@ func New(cfg Config) *Store {
 		shelf:   newShelf(cfg.LimitBytes),
 		changed: make(chan struct{}, 1),
 	}
-}
-
-// Room reports whether a new segment of about this size should be admitted.
-// An eighth of the memory is left for segments that are under way, and for repairs.
-func (s *Store) Room(bytes int) bool {
-	return s.shelf.heldBytes.Load()+int64(bytes) <= s.cfg.LimitBytes-s.cfg.LimitBytes/8
 }
 
 // CanHold reports whether Hold has a chance: whether this gateway is alone, or has a link to another.
@@ -122,7 +117,7 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 	var second answer
 	if peers := s.peers.Load(); peers == nil || len(*peers) > 0 {
 		second, err = awaitingLinks(ctx, func() (answer, error) {
-			return s.copyTo(ctx, s.takers(channel), seg, s.life, false)
+			return s.copyTo(ctx, s.takers(seg), seg, s.life, false)
 		})
 		if err != nil {
 			s.shelf.remove(seg)

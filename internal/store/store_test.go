@@ -118,8 +118,8 @@ func TestFullMemory(t *testing.T) {
 	f.announce()
 
 	first := f.hold(name, "news", 80_000)
-	require.True(t, small.Room(5_000))
-	require.False(t, small.Room(10_000))
+	require.True(t, hasRoom(small, 5_000))
+	require.False(t, hasRoom(small, 10_000))
 	_, _, err := small.Hold(t.Context(), "news", randomBlobs(30_000))
 	require.ErrorIs(t, err, ErrFull)
 
@@ -130,7 +130,7 @@ func TestFullMemory(t *testing.T) {
 	require.True(t, ok, "fetched bytes must not push held ones out")
 
 	f.clock.Store(60_000)
-	f.eventually("memory is free again", func() bool { return small.Room(80_000) })
+	f.eventually("memory is free again", func() bool { return hasRoom(small, 80_000) })
 }
 
 func TestALostCopyIsMadeAgain(t *testing.T) {
