@@ -1,7 +1,7 @@
 // Package cores fits the number of cores that a process runs on to its load, and tells when it has too few.
 //
 // The Go runtime wakes an idle core for nearly every message, and waking one costs more than most
-// messages do. So a process that needs half a core is a third cheaper on one than on thirty-two.
+// messages do. So a process that needs half a core is a quarter cheaper on two than on thirty-two.
 package cores
 
 import (
@@ -12,15 +12,14 @@ import (
 const (
 	// A sample that is this full doubles the cores.
 	full = 0.9
-	// Two late samples in a row, as one may be the collector's doing, rule out a single core for settleFor.
-	// On a crowded machine one thread gets too small a share, and many only add to the crowd.
-	late = 10 * time.Millisecond
+	// On a single core, every message would wait for the collector.
+	fewest = 2
 	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
 	comfortable, settleFor = 0.6, 3 * time.Second
 
 	// A process is behind while its samples are late, or all of its cores are full.
 	// It is short once it has been behind for shortAfter more than it has not, and until that is worked off.
-	shortAfter = 5 * time.Second
+	late, shortAfter = 10 * time.Millisecond, 5 * time.Second
 	// A longer sample is a pause of the whole process, and says little about its load.
 	longestSample = 500 * time.Millisecond
 )
@@ -38,8 +37,6 @@ type plan struct {
 	short       bool
 
 	span, cpu time.Duration // since the cores were last decided
-	lag       time.Duration // of the last sample
-	wary      time.Duration // left until one core may do again
 	behind    time.Duration
 }
 
@@ -52,12 +49,6 @@ func (p *plan) observe(s sample) {
 	case p.span >= settleFor:
 		p.decide(int(math.Ceil(p.cpu.Seconds() / p.span.Seconds() / comfortable)))
 	}
-	if p.wary = max(p.wary-s.span, 0); min(s.lag, p.lag) > late {
-		p.wary = settleFor
-	}
-	if p.lag = s.lag; p.wary > 0 {
-		p.cores = min(max(p.cores, 2), p.most)
-	}
 
 	step := min(s.span, longestSample)
 	if s.lag <= late && used < full*float64(p.most) {
@@ -68,5 +59,5 @@ func (p *plan) observe(s sample) {
 }
 
 func (p *plan) decide(cores int) {
-	p.cores, p.span, p.cpu = min(max(cores, 1), p.most), 0, 0
+	p.cores, p.span, p.cpu = min(max(cores, fewest), p.most), 0, 0
 }

@@ -24,28 +24,16 @@ func TestCoresFollowTheLoad(t *testing.T) {
 		lasting time.Duration
 		cores   int
 	}{
-		{0.4, settleFor, 1},
-		{0.7, settleFor, 2},
+		{0.4, settleFor, 2},
+		{1.5, settleFor, 3},
 		{25, 4 * sampleEvery, 32},
 		{25, time.Minute, 32},
 		{4, 2 * settleFor, 7},
-		{0, 2 * settleFor, 1},
+		{0, 2 * settleFor, 2},
 	} {
 		require.False(t, p.load(step.load, 0, step.lasting), step)
 		require.Equal(t, step.cores, p.cores, step)
 	}
-}
-
-func TestLagKeepsASecondCoreHoweverLittleIsUsed(t *testing.T) {
-	p := plan{cores: 1, most: 32}
-	p.load(0.1, 2*late, sampleEvery)
-	require.Equal(t, 1, p.cores)
-	for range 100 {
-		p.load(0.1, 2*late, sampleEvery)
-		require.Equal(t, 2, p.cores)
-	}
-	p.load(0.1, 0, 2*settleFor)
-	require.Equal(t, 1, p.cores)
 }
 
 func TestOnlyALastingShortageCounts(t *testing.T) {
