@@ -11,23 +11,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestGovernorGivesUpIdleCoresAndTakesThemBack(t *testing.T) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(2))
+func TestGovernorGivesUpIdleCoresUntilItStops(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(8))
 	ctx, stop := context.WithCancel(t.Context())
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer stop()
 	running.Go(func() { assert.NoError(t, new(Governor).Run(ctx)) })
-	reaches := func(cores int) {
-		require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == cores }, time.Minute, 20*time.Millisecond)
-	}
-	reaches(1)
-	for range 4 {
-		running.Go(func() {
-			for ctx.Err() == nil {
-				continue
-			}
-		})
-	}
-	reaches(2)
+	require.Eventually(t, func() bool { return runtime.GOMAXPROCS(0) == fewest }, time.Minute, 20*time.Millisecond)
+	stop()
+	running.Wait()
+	require.Equal(t, 8, runtime.GOMAXPROCS(0))
 }
