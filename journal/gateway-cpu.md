@@ -101,3 +101,7 @@ the hashing, so it is now fed 48 KB at a time. With fewer wasted sources and two
 long enough for memory to fill; before, page faults for a growing heap were being counted.
 
 It is not below the floor. The bytes that could go are the second copy, 2.8 of 8.6 MB, if a worker sent its output to both gateways. Not built.
+
+**One core was a mistake.** Whole `kestrel` for 30 s, one run each: on one core when the load allowed, gateways took 6.4 cores and the p99 from the last reply to
+the listing was 53 ms (335 ms in a longer run on a busier host). Never under two, they took 6.1 cores and it was 17 ms. At this load they kept
+moving between one and two anyway, so nothing was saved. Two is now the least.

@@ -1,0 +1,108 @@
+package dispatch
+
+import (
+	"time"
+
+	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// An Assignment is what a worker's result is checked against.
+type Assignment struct {
+	Segment *Segment
+	Job     *proof.Job
+	Pay     *worklink.Pay
+}
+
+// Assignment looks up a task that is still wanted.
+func (w *Worker) Assignment(id worklink.TaskID) (Assignment, bool) {
+	r := w.run(id)
+	if r == nil {
+		return Assignment{}, false
+	}
+	return Assignment{r.job.seg, r.job.Job, r.pay}, true
+}
+
+// Delivered takes a task's output. One that was cancelled meanwhile is dropped.
+func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out *Output) {
+	d.at(now)
+	r := w.run(id)
+	if r == nil {
+		return
+	}
+	w.release(r)
+	if w.referee && (out.Malformed || out.Missing) {
+		d.forget(r)
+		d.giveUp(r.job)
+		d.advance(r.job)
+		return
+	}
+	r.output = out
+	switch {
+	case out.Malformed:
+		d.void(r)
+		d.strike(w) // Its conviction needs a referee, and there may be none.
+	case out.Missing:
+		d.void(r)
+		d.strike(w)
+		d.failed(r.job, w)
+	case d.speeds.tooFast(r, now.Sub(r.sent)):
+		r.doubted = true
+	default:
+		d.learn(r)
+	}
+	r.doubted = r.doubted || w.accusations > 0
+	w.warned = max(w.warned-1, 0)
+	if r.pay != nil {
+		w.strikes, w.emptyOffers = 0, 0
+		w.goodwill = min(w.goodwill+r.pay.Ticket.Size, 20*goodwillShare*r.pay.Ticket.Size)
+	}
+	d.compare(r)
+	d.advance(r.job)
+}
+
+// Declined takes a worker's word that a task will have no output.
+func (d *Dispatcher) Declined(now time.Time, w *Worker, id worklink.TaskID, cause worklink.Cause) {
+	d.at(now)
+	r := w.run(id)
+	if r == nil {
+		return
+	}
+	d.Counts.Declined++
+	j := r.job
+	w.release(r)
+	d.forget(r)
+	d.void(r)
+	switch {
+	case cause == worklink.Full && now.Sub(r.sent) < w.transit+stallAfter:
+		d.full(r)
+	case cause == worklink.BadSource && w.referee:
+		d.giveUp(j)
+	case cause == worklink.BadSource:
+		j.blamers = append(j.blamers, w)
+		d.failed(j, w)
+	default:
+		d.strike(w)
+		d.failed(j, w)
+	}
+	d.advance(j)
+}
+
+// full takes a worker's word that it had no room. Tasks that were sent on one offer of room count once.
+func (d *Dispatcher) full(r *run) {
+	w := r.worker
+	w.load.Free = 0
+	d.rank(w)
+	if r.id > w.offerEnd {
+		w.offerEnd = w.lastTask
+		if w.emptyOffers++; w.emptyOffers > maxEmptyOffers {
+			d.strike(w)
+		}
+	}
+}
+
+func (d *Dispatcher) failed(j *job, w *Worker) {
+	if j.avoid = append(j.avoid, w); len(j.avoid) >= maxFailures {
+		d.giveUp(j)
+	}
+}
