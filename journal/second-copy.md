@@ -55,6 +55,27 @@ RFC 8216 wants a removed segment to stay for the playlist's length plus its own.
 that is 138 MB as the store counts it and 153 MB of heap, and a sweep takes 0.1 ms (`-bench Sweep`, when the first holder kept its copy for 28 s).
 The price: a segment that has already left the playlist can die with one gateway.
 
-**A full peer costs money, and this is not fixed.** With two gateways of 1,024 MB and 60 full-bitrate channels, nearly twice what they can hold, a gateway goes on
-paying for segments that are then not held: `pay_ratio` was 5.3 in two runs. Taking no work for a second after every peer has refused (`1e93bf5`) gave
-3.2 and 3.3, but listed 69 and 70 renditions a second, against 86 and 81, so it was taken out again. Not built: peers that say how full they are.
+## Full memory
+
+With two gateways of 1,024 MB and 60 full-bitrate channels, nearly twice what they can hold, a gateway went on paying for segments that were
+then not held: `pay_ratio` was 5.3 in two runs. Taking no work for a second after every peer had refused (`1e93bf5`) gave 3.2 and 3.3,
+but listed 69 and 70 renditions a second, against 86 and 81, so it was taken out again.
+
+Now a segment reserves the most that its renditions may weigh before it is opened or paid for. Each answer on a link says how full the peer is,
+in a head that the first version ignores. A gateway counts on half of its own spare room, and a store's peers share a third of it.
+A store stops its own segments at 31/32, before it stops copies, so that publishers move to the emptier gateway. New broadcasts stop at 13/16.
+
+| On three cores | Build | `pay_ratio` | Renditions a second | Incomplete segments | Of which gaps |
+|---|---|---|---|---|---|
+| 30 channels, 512 MB, 54 s; three pairs, side by side | Before | 4.76, 4.79, 4.75 | 34.1, 35.0, 35.5 | 538, 538, 542 of 810 | 151, 143, 140 |
+| | After | 1.08, 1.07, 1.06 | 35.6, 36.9, 35.9 | 354, 335, 343 | 288, 273, 296 |
+| 60 channels, 1,024 MB, 60 s; one run each | Before | 5.50 | 64.7 | 930 of 1,800 | 656 |
+| | After | 1.07 | 73.0 | 753 | 381 |
+
+The old build's 86 and 81 were not reproduced on these cores, and the new build was not run where they were measured.
+In the smaller scenario more segments are whole, but twice as many are gaps. Stopping at 15/16 listed 35.8 a second against the old build's 36.3 (one 30 s run each).
+
+**A wrong guess: that peers could share half.** With three stores that all reserve at once, two can fill each other and leave the third no taker. A test found it.
+
+Not solved: broadcasts that start together while memory is empty are all let in, and then share the gaps. A peer of the first version
+is taken to have room, and a silent one to have what it last said.
