@@ -13,7 +13,19 @@ import (
 const sampleEvery = 100 * time.Millisecond
 
 // A Governor sets GOMAXPROCS. A process may run only one.
-type Governor struct{ short atomic.Bool }
+type Governor struct {
+	short atomic.Bool
+	// readUpTo is when the newest message that the meter has read was sent.
+	readUpTo atomic.Pointer[time.Time]
+}
+
+// Lag returns how long messages have been waiting unread in the process's sockets, at the least.
+func (g *Governor) Lag(now time.Time) time.Duration {
+	if sent := g.readUpTo.Load(); sent != nil {
+		return max(now.Sub(*sent)-sampleEvery, 0)
+	}
+	return 0
+}
 
 // Short reports whether the process has lacked CPU for some seconds.
 func (g *Governor) Short() bool { return g.short.Load() }
@@ -29,7 +41,9 @@ func (g *Governor) Run(ctx context.Context) error {
 	defer runtime.GOMAXPROCS(most)
 	p := plan{cores: most, most: most}
 	pace.Repeat(ctx, sampleEvery, func() {
+		sent := time.Now()
 		p.observe(m.sample())
+		g.readUpTo.Store(&sent)
 		runtime.GOMAXPROCS(p.cores)
 		switch was := g.short.Swap(p.short); {
 		case p.short && !was:

@@ -48,13 +48,14 @@ type Dispatcher struct {
 	// dice route and sample jobs, so they must be unpredictable to workers.
 	dice *rand.Rand
 
-	now        time.Time
-	leaseUntil time.Time
-	wokeAt     time.Time // when the gateway last came out of a stall of its own
-	watchedAt  time.Time
-	sweptAt    time.Time
-	shedAt     time.Time
-	clearAt    time.Time // when the jobs that wait for room were last none, or getting fewer
+	now         time.Time
+	leaseUntil  time.Time
+	wokeAt      time.Time // when the gateway last came out of a stall of its own
+	unreadUntil time.Time // by when it will have read what came meanwhile
+	watchedAt   time.Time
+	sweptAt     time.Time
+	shedAt      time.Time
+	clearAt     time.Time // when the jobs that wait for room were last none, or getting fewer
 	// peakBacklog is the most that have waited since then.
 	peakBacklog int
 	emptyAt     time.Time // when they were last none
@@ -70,6 +71,7 @@ type Dispatcher struct {
 	waiting  [queues][]*job
 	hedges   float64
 	disputes int
+	doubtful []doubtful
 
 	// Counts only ever rise.
 	Counts Counts
@@ -119,6 +121,7 @@ func (d *Dispatcher) Tick(now time.Time) {
 		}
 		d.settle(seg)
 	}
+	d.voidDoubtful()
 	d.pump(queues)
 	d.noteBacklog()
 	if now.Sub(d.sweptAt) >= time.Second {
@@ -127,18 +130,30 @@ func (d *Dispatcher) Tick(now time.Time) {
 	}
 }
 
-// at starts every event. After a stall of the gateway's own, replies may be waiting
-// unread, so silence and lateness are counted afresh.
+// at starts every event.
 func (d *Dispatcher) at(now time.Time) {
-	if now.Sub(d.now) > ownStallAfter {
-		d.wokeAt, d.clearAt = now, now
-		for _, w := range d.linked {
-			for _, r := range w.runs {
-				if grace := now.Add(ownStallAfter); !r.overdue && r.due.Before(grace) {
-					r.due = grace
-				}
+	if d.now.IsZero() {
+		d.now, d.clearAt = now, now
+	}
+	d.Lagging(now, now.Sub(d.now))
+	d.now = now
+}
+
+// Lagging says that the gateway has stalled, or reads messages late, by this much.
+// Replies may then be waiting unread, so silence and lateness are counted afresh.
+func (d *Dispatcher) Lagging(now time.Time, lag time.Duration) {
+	if lag <= ownStallAfter {
+		return
+	}
+	d.wokeAt, d.clearAt = now, now
+	if until := now.Add(max(lag, stallAfter)); until.After(d.unreadUntil) {
+		d.unreadUntil = until
+	}
+	for _, w := range d.linked {
+		for _, r := range w.runs {
+			if grace := now.Add(ownStallAfter); !r.overdue && r.due.Before(grace) {
+				r.due = grace
 			}
 		}
 	}
-	d.now = now
 }

@@ -54,7 +54,7 @@ func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out
 	r.doubted = r.doubted || w.accusations > 0
 	w.warned = max(w.warned-1, 0)
 	if r.pay != nil {
-		w.strikes, w.emptyOffers = 0, 0
+		w.strikes, w.emptyOffers, w.credit = 0, 0, min(w.credit+1, maxCredit)
 		w.goodwill = min(w.goodwill+r.pay.Ticket.Size, 20*goodwillShare*r.pay.Ticket.Size)
 	}
 	d.compare(r)

@@ -113,6 +113,7 @@ func TestStragglerIsHedgedCancelledAndUnpaid(t *testing.T) {
 	w.run(1200 * time.Millisecond)
 	requireComplete(t, []*outcome{o})
 	require.False(t, straggler.cancelled.IsZero())
+	w.run(lagAfter)
 	require.True(t, w.void[straggler.Pay])
 }
 
@@ -147,9 +148,44 @@ func TestGatewaysOwnPausePastTheDeadlineSetsNobodyAside(t *testing.T) {
 	}
 }
 
+func TestGatewayThatReadsLateVoidsNothingAndBlamesNobody(t *testing.T) {
+	w := warm(t, 20)
+	before, voids := w.Counts, len(w.void)
+	for channel := range 10 {
+		w.submit(channel, 0)
+	}
+	// Its ticks are on time, but nothing that the workers send is read.
+	for _, f := range w.fleet {
+		f.frozen = true
+	}
+	for lag := time.Duration(0); lag < gapAfter+time.Second; lag += TickEvery {
+		w.Lagging(w.clock, lag)
+		w.run(TickEvery)
+	}
+	require.Equal(t, before.Stalls, w.Counts.Stalls)
+	require.Equal(t, before.Runs[purposeHedge], w.Counts.Runs[purposeHedge])
+	require.Len(t, w.void, voids)
+}
+
+func TestTicketsStandIfTheGatewayLearnsOfItsLagAfterCancelling(t *testing.T) {
+	for lag, void := range map[time.Duration]bool{0: true, 200 * time.Millisecond: false} {
+		w := warm(t, 20)
+		w.submit(0, 0)
+		unread := w.holderOfTop()
+		task := unread.tasks[0]
+		unread.frozen = true
+		w.run(500 * time.Millisecond)
+		require.NotZero(t, task.cancelled)
+		w.Lagging(w.clock, lag)
+		w.run(2 * lagAfter)
+		require.Equal(t, void, w.void[task.Pay], lag)
+	}
+}
+
 func TestGatewayThatOftenStallsPaysLittleForUndoneWork(t *testing.T) {
 	w := warm(t, 10)
 	idler := w.fleet[0]
+	idler.credit = 0
 	idler.answer = func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
 	for range 200 {
 		w.submit(0, 0)

@@ -13,8 +13,6 @@ const (
 	// Each job adds hedgeShare to the budget for hedges, which holds at most hedgeBurst.
 	hedgeShare = 0.04
 	hedgeBurst = 100
-	// A run cancelled while on time is paid, up to one part in goodwillShare of the worker's delivered work.
-	goodwillShare = 50
 	// A worker may lose its free slots to other gateways this many times between deliveries. After that it is lying.
 	maxEmptyOffers = 16
 )
@@ -168,18 +166,7 @@ func (d *Dispatcher) cancel(r *run, onTime bool) {
 	if r.warned {
 		w.warned = max(w.warned-warningCost, 0)
 	}
-	switch {
-	case r.pay == nil, d.sleptThrough(r):
-	case onTime && w.goodwill/goodwillShare >= r.pay.Ticket.Size:
-		w.goodwill -= goodwillShare * r.pay.Ticket.Size
-	default:
-		d.void(r)
-	}
-}
-
-// sleptThrough reports whether a run may have ended during a stall of the gateway's, with its result still unread.
-func (d *Dispatcher) sleptThrough(r *run) bool {
-	return r.sent.Before(d.wokeAt) && d.now.Sub(d.wokeAt) < stallAfter
+	d.payCancelled(r, onTime)
 }
 
 func (d *Dispatcher) forget(r *run) {

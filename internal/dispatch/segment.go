@@ -72,7 +72,7 @@ func (d *Dispatcher) Submit(now time.Time, seg *Segment) {
 	d.hedges = min(hedgeBurst, d.hedges+hedgeShare*float64(len(all)))
 
 	// Jobs that are already waiting go first, but they have been offered whatever room there is.
-	if len(d.waiting[queueLower]) == 0 || len(d.ready) > 0 {
+	if (len(d.waiting[queueLower]) == 0 || len(d.ready) > 0) && now.Sub(seg.Ingested) < gapAfter {
 		rest := all
 		if len(d.waiting[queueTop]) > 0 && all[0].top {
 			rest = all[1:]

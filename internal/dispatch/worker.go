@@ -52,6 +52,7 @@ type Worker struct {
 	strikes      int
 	benchedUntil time.Time
 	goodwill     ticket.Amount
+	credit       int
 	// warned is the deliveries that it owes for warnings that have not come true.
 	warned       int
 	starvedUntil time.Time

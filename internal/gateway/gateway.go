@@ -177,7 +177,9 @@ func (g *gateway) tick(ctx context.Context) {
 	every(ctx, dispatch.TickEvery, func() {
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		g.dispatcher.Tick(time.Now())
+		now := time.Now()
+		g.dispatcher.Lagging(now, g.cores.Lag(now))
+		g.dispatcher.Tick(now)
 	})
 }
 
