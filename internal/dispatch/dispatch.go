@@ -52,6 +52,7 @@ type Dispatcher struct {
 	leaseUntil  time.Time
 	wokeAt      time.Time // when the gateway last came out of a stall of its own
 	unreadUntil time.Time // by when it will have read what came meanwhile
+	longLagAt   time.Time
 	watchedAt   time.Time
 	sweptAt     time.Time
 	shedAt      time.Time
@@ -146,6 +147,9 @@ func (d *Dispatcher) Lagging(now time.Time, lag time.Duration) {
 		return
 	}
 	d.wokeAt, d.clearAt = now, now
+	if lag > longLag {
+		d.longLagAt = now
+	}
 	if until := now.Add(max(lag, stallAfter)); until.After(d.unreadUntil) {
 		d.unreadUntil = until
 	}

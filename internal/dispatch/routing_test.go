@@ -168,17 +168,21 @@ func TestGatewayThatReadsLateVoidsNothingAndBlamesNobody(t *testing.T) {
 }
 
 func TestTicketsStandIfTheGatewayLearnsOfItsLagAfterCancelling(t *testing.T) {
-	for lag, void := range map[time.Duration]bool{0: true, 200 * time.Millisecond: false} {
+	for _, c := range []struct {
+		lag    time.Duration
+		credit int
+		void   bool
+	}{{0, 9, true}, {longLag / 2, 9, false}, {longLag / 2, 0, true}, {2 * longLag, 0, false}} {
 		w := warm(t, 20)
 		w.submit(0, 0)
 		unread := w.holderOfTop()
 		task := unread.tasks[0]
-		unread.frozen = true
+		unread.frozen, unread.credit = true, c.credit
 		w.run(500 * time.Millisecond)
 		require.NotZero(t, task.cancelled)
-		w.Lagging(w.clock, lag)
+		w.Lagging(w.clock, c.lag)
 		w.run(2 * lagAfter)
-		require.Equal(t, void, w.void[task.Pay], lag)
+		require.Equal(t, c.void, w.void[task.Pay], c)
 	}
 }
 

@@ -174,11 +174,15 @@ func (g *gateway) standing(peer identity.Peer) wire.Standing {
 }
 
 func (g *gateway) tick(ctx context.Context) {
+	// A link's messages take the lock one after another, so long waits for it add up.
+	var queued time.Duration
 	every(ctx, dispatch.TickEvery, func() {
+		asked := time.Now()
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		now := time.Now()
-		g.dispatcher.Lagging(now, g.cores.Lag(now))
+		queued = min(max(queued+now.Sub(asked)-dispatch.TickEvery, 0), time.Second)
+		g.dispatcher.Lagging(now, max(queued, g.cores.Lag(now)))
 		g.dispatcher.Tick(now)
 	})
 }
