@@ -38,7 +38,7 @@ compared with the output that another worker makes, and goes to a referee if the
 output. Then a worker could sign the right hash, send the wrong bytes, and cost the referees two runs at no risk.
 
 On a starved machine, idle workers ended 33,526 ahead. Any run that had begun before a stall of the gateway's own was paid and not held against
-its worker, however long it then stayed undelivered. That now holds only for 250 ms after the stall, while results may still be unread.
+its worker, however long it then stayed undelivered. My first cure for that [broke P8](unread-results.md). Such a run is now paid only near a long lag, or if its worker has been delivering.
 
 Otherwise a worker that takes jobs and stays silent ends at 0, so `net_gain < 0` cannot hold for it. The gateway sees the same messages from it
 as from an honest machine that is too slow, and P8 forbids taking from that one. Three ways round it were weighed and not built:

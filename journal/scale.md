@@ -16,16 +16,37 @@ in the state and in the last snapshot. Half of the commits took over 16 ms, agai
 In one 5 s window, segments waited 1.5 s before dispatch. The lab's own inspection of all books, under the money machine's lock, is the likely
 cause, but I did not confirm it.
 
-A second run, with 20 groups and books of the default length, was prepared, but the machines could not be had again.
+Gateways link to every other for fetches, and their memory rose from 380 to 473 MB.
+
+## The second run collapsed
+
+[The ledger nodes were made leaner](ledger-memory.md), and I expected the tail to come down. At `5339d24`, on 105 machines of the same size, 74% of segments were
+incomplete and the run never recovered. An earlier start, in which one host was late and took no part, was falling behind too.
+
+These machines were slower: `kestrel` cost 660 µs a job on them against 476, with 10.2 worker cores. During the run a sample of them lost up to 17% of their time
+to their hosts, and resent about 1% of TCP segments. So the two runs cannot be compared, and **I could not tell how much is the machines and how much is the new code**.
+The first version was not run beside it, which was the mistake.
+
+| Seen | Figure |
+|---|---|
+| Ledger nodes near their limit, with almost half of their CPU in the kernel and its tunnels | Four of five 80 to 86% busy |
+| Commits of over 64 ms | About a quarter |
+| Elections, with no node failing | The money group reached term 8, and one playlist group 15 |
+| Readers who moved to other gateways, so that leaders pushed each entry to more of them | 7,984 channels watched at a gateway that takes in 600 |
+| Segments that were paid for, and then waited in vain for their tickets to be lodged | 58,124 refusals. This wait is new |
+| Workers taken for stalled, at one gateway | 1,737. [Since fixed](unread-results.md), in so far as the gateway's own lag caused it |
+
+The audit flagged one voided ticket and two fetches that got 503 while listed. The first has the shape of that fault. The other two came in the run's last seconds, and fit a group
+without a leader, which the audit excuses only when it is told of a fault. Neither cause was confirmed.
 
 ## What to do about it
 
-[The ledger nodes were made leaner](ledger-memory.md). Not built:
+None of these is built.
 
-- Place playlist groups on different sets of ledger nodes.
+- Lengthen the election timeout after each election that a busy leader loses.
+- Place groups on different sets of ledger nodes, and the money group on its own.
+- End a watch sooner once its reader has left.
 - Take the open off the path: dispatch while it commits, and void the tickets if it is refused.
-
-Gateways still link to every other for fetches, and their memory rose from 380 to 473 MB.
 
 ## Small accounts
 

@@ -1,0 +1,34 @@
+# Results that wait unread
+
+## The problem
+
+A ticket stands if its output came before the cancel, or if the gateway had stalled. The gateway knew of a stall by one sign: no event for 80 ms.
+Any run that had begun before such a moment was paid. That was loose enough to [pay idle workers](checking.md#workers-that-deliver-nothing), so I narrowed it to 250 ms.
+
+Then `cheats`, held to 7 cores beside other work, broke P8 3,246 times in 2.5 million checks. The loose rule had been hiding a fault. A gateway that is short
+of CPU does not stall: its timers fire and its events go on, while results wait unread for seconds. It took those workers for silent, voided their tickets and ran the jobs again,
+up to eight times in the record, which also kept it short of CPU.
+
+## What was tried
+
+Two loads, on a busy machine. *Short* is `kestrel` for 25 s on 22 cores, with 44 busy loops for 2 s. *Starved* is `cheats` for 45 s on 5 cores, where
+most segments are lost whatever the build. Each row adds to the one before.
+
+| | Short: P8 findings | Short: incomplete of 74,963 | Starved: P8 findings |
+|---|---|---|---|
+| The first version, `71b815b`, under its own looser audit | 0; 0 | 13,500; 9,487 | |
+| Stalls excuse only 250 ms | 24; 150 | 8,586; 321 | |
+| The gateway's message to itself, through a pipe, counts as a stall while it is late | 11; 0 | 3,450; 643 | |
+| A void waits 1 s, and is dropped if there was lag nearby and the worker has been delivering | 0; 0 | 601; 0 | 211 |
+| After a lag of 400 ms, whether or not it has | | | 104 |
+| Waits for the gateway's lock count as lag | | | **0** |
+
+I had assumed that the backlog was in the scheduler, where the pipe would see it, and so treated the first two remainders as bad luck at the start of a shortage.
+The record showed otherwise: workers answered in 100 to 400 ms and were cancelled a second or two later, again and again. The queue was at the one lock that orders the dispatcher's
+events, where each result waits twice. I should have read the record before the second attempt.
+
+## The price
+
+While it lags, a gateway starts no hedge and moves no job from a frozen worker, and it pays for runs that it cancels. In the starved run a group of idle workers
+ended 50,166 ahead, an eighth of one bond, and broadcasters paid seven times the value of what was listed. P8 is a promise and those are costs. What would cut them is to refuse
+the segments of running broadcasts too, which is not built.
