@@ -153,6 +153,34 @@ for a `pay_ratio` of 7.2. A gateway now refuses before it pays.
 **Left as it is.** A result whose cancel follows within 2 s is not counted as earned, though the one crossing seen on loopback took
 0.3 ms: the record has only the worker's end. Such a ticket is checked only if its output was listed and nobody else made it.
 
+## A last check, by a third reader
+
+Commit fa10cc1, new seeds, each run made once, on virtual machines with AMD EPYC cores. No rule was broken.
+`hosts-faults` had eight hosts. All ledger hosts lost power three times, once with a disk emptied too; one lost power alone;
+and two hosts were parted from the rest for 10 s. Only those spans were declared. The other runs had one machine of 8 cores.
+
+| Run | Seeds, after 1799121 | Segments | Incomplete | Excused |
+|---|---|---|---|---|
+| `hosts-faults` | 735 | 15,093 | 553 | 5 of P9 |
+| `random-faults`, 120 s | 736, 737, 738 | 2,155, 2,174, 2,207 | 16, 6, 3 | 0 |
+| `random-faults-harsh` | 746, 747, 748 | 2,173, 2,180, 2,177 | 356, 70, 148 | 0, 4, 5 of P7 |
+| `double-loss`, `smoke` | 767, 768 | 96, 1,500 | 0, 0 | 0 |
+| `empty-pockets` | 765 | 38,500 | 10,358, of which 10,139 refused | 0 |
+| `empty-pockets-small` | 766 | 115,500 | 89,148 | 4 of P2, 90 of P9 |
+| `cheats`, 45 s, held to 4 and to 6 cores | 756, 757 | 45,031, 44,991 | 42,909, 34,532 | 21, 12 of P9 |
+
+- **Starved gateways.** The two `cheats` runs voided none of 45,468 and 114,049 earned tickets. The product of 30001e9, before
+  [the fix](unread-results.md), voided 856 of 34,406 on the same four cores and seed, and lost 9 wins. Idle workers now gain more there:
+  14,565, where no group gained over 2,195 before. Both runs missed the two targets for net gain, and neither waited for the last draws.
+- **`empty-pockets-small` does not fit 8 cores.** It missed `issued_share` (0.885) and `resume_ms` (infinite), so this run does not show
+  that small accounts resume. `empty-pockets` met its targets, with 0.9988 and 47 ms.
+- **The nine excuses of P7** are tasks read 10.8 to 12.6 s after a ban. Each segment was sent before the ban, and its gateway was cut off
+  within 0.4 s of that.
+- **P2's allowance after a restart is wider than its cause.** Two small records got 2.5 s instead of 1 s: one whose gateway had paused for only
+  50 ms, 6 s earlier, and one whose dead ledger node never restarted. It cannot excuse a late listing or a filled gap. The first
+  seven records above pass without it.
+- **The deliberate fault "any node answers a read"** goes in at the same place as before its anchor moved, and is still caught.
+
 ## What the manual says and nothing checks
 
 From comparing `docs/` with the tests' names and searching their text, so a test may cover one of these in passing.
