@@ -178,7 +178,7 @@ and two hosts were parted from the rest for 10 s. Only those spans were declared
   within 0.4 s of that.
 - **P2's allowance after a restart is wider than its cause.** Two small records got 2.5 s instead of 1 s: one whose gateway had paused for only
   50 ms, 6 s earlier, and one whose dead ledger node never restarted. It cannot excuse a late listing or a filled gap. The first
-  seven records above pass without it.
+  seven records above pass without it. It now needs a node that did restart, and a gateway that had died or was away after that.
 - **The deliberate fault "any node answers a read"** goes in at the same place as before its anchor moved, and is still caught.
 
 ## What the manual says and nothing checks

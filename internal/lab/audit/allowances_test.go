@@ -123,6 +123,22 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			last := w.read(1, 12*sec, 12*sec+ms, *w.entry)
 			return func() { last.Sent = 11 * sec }
 		}},
+		{"a restarted leader does not wait for a gateway that is back", []rule{gapOnTime}, func(w *world) mend {
+			w.leaveOpen(t, 2*sec, 2*sec)
+			w.fault("kill", "ledger-1", 3*sec, 8800*ms)
+			pause := w.fault("pause", "gateway-1", 3*sec, 3050*ms)
+			w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			w.read(1, 11*sec, 11*sec+ms, *w.entry)
+			return func() { pause.Ended = 20 * sec }
+		}},
+		{"a leader that has not restarted waits for no gateway", []rule{gapOnTime}, func(w *world) mend {
+			w.leaveOpen(t, 2*sec, 2*sec)
+			death := w.fault("kill", "ledger-1", 8*sec, 20*sec)
+			w.fault("pause", "gateway-1", 3*sec, 20*sec)
+			w.read(1, 9*sec, 9*sec+ms, *w.entry)
+			w.read(1, 11*sec, 11*sec+ms, *w.entry)
+			return func() { death.Ended = 8800 * ms }
+		}},
 		{"a power loss that was declared explains a late gap", []rule{gapOnTime}, func(w *world) mend {
 			w.leaveOpen(t, 2*sec, 2*sec)
 			w.read(1, 9*sec, 9*sec+ms, *w.entry)

@@ -74,9 +74,7 @@ func (c *channel) checkDecided(s *slot, reads []read) {
 	}
 	// A new leader may answer a read before it has made its gaps, but not for long.
 	lag := 2 * transit
-	if c.countStruck(c.run.Ledgers, opened, last.Sent, deaths...) > 0 && slices.ContainsFunc(s.runs, func(r *run) bool {
-		return c.struck(c.run.Gateways[r.Gateway], r.At, last.Sent)
-	}) {
+	if c.awaitedGateway(s, opened, last.Sent) {
 		lag = reconnect + transit
 	}
 	led := slices.ContainsFunc(reads, func(r read) bool {
@@ -88,6 +86,19 @@ func (c *channel) checkDecided(s *slot, reads []read) {
 	}
 	c.report(gapOnTime, "%s position %d was open by %s and due at %s, but %s showed only [%d, %d)",
 		c.Name, s.position, at(opened), at(due), c.describe(last.Request), last.first, last.end)
+}
+
+// awaitedGateway reports whether a ledger node restarted between two times, when a gateway of the position had died or was away.
+func (c *channel) awaitedGateway(s *slot, from, to record.Time) bool {
+	return slices.ContainsFunc(c.run.Ledgers, func(node string) bool {
+		return slices.ContainsFunc(c.faults[node], func(f *record.Fault) bool {
+			restarted := slices.Contains(deaths, f.Do) && !c.before(f.Ended, from) && !c.before(to, f.Ended)
+			return restarted && slices.ContainsFunc(s.runs, func(r *run) bool {
+				gateway := c.run.Gateways[r.Gateway]
+				return c.struck(gateway, r.At, to, deaths...) || c.struck(gateway, f.Ended, to)
+			})
+		})
+	})
 }
 
 // openedBy is the first proof that the position's group knew of it: work begins only after that.
