@@ -15,5 +15,5 @@ So the tail was there on the first day, when the machine had room. What the base
 32 cores, and once behind it never caught up. The work that followed was mostly [CPU](gateway-cpu.md) and
 [recovery](falling-behind.md). [The figures](../docs/performance.md) have it timed alternately with a later commit.
 
-Its `kestrel` is not quite today's. That has since put workers' disks in memory, and set two cores for each gateway, two gateways
+Its `kestrel` is not quite today's. That has since put workers' disks in memory, and set two gateways
 for each worker and four playlist groups. The offered load, the service times and the faults are the same.

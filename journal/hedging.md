@@ -54,4 +54,4 @@ p99 was better in five pairs of six, by 110 to 670 ms, and p95 in three. That is
 to run in both builds, probably with whether renditions ran [together or apart](routing.md#together-or-apart), and that hides a small gain.
 
 In `kestrel` the slow jobs give no sign, as before, since the scenario does not say why they are slow. `kestrel-starved` is the same load with
-slow jobs that do.
+slow jobs that do. It has not been measured.
