@@ -32,3 +32,22 @@ events, where each result waits twice. I should have read the record before the 
 While it lags, a gateway starts no hedge and moves no job from a frozen worker, and it pays for runs that it cancels. In the starved run a group of idle workers
 ended 50,166 ahead, an eighth of one bond, and broadcasters paid seven times the value of what was listed. P8 is a promise and those are costs. What would cut them is to refuse
 the segments of running broadcasts too, which is not built.
+
+## Against the first version
+
+`kestrel` for 45 s on a slower machine, alternately. Its host was very busy for the first five runs.
+
+| Commit | Stolen, s | Incomplete of 134,963 | p99 | p99.9 | Gateway cores | Audit |
+|---|---|---|---|---|---|---|
+| `71b815b` | 232 | 31,124 | ∞ | ∞ | 8.6 | 8 of P8 |
+| `fa10cc1` | 256 | 49,910 | ∞ | ∞ | 7.3 | 26 of P9 |
+| `71b815b` | 320 | 68,516 | ∞ | ∞ | 7.4 | 1 of P8 |
+| `fa10cc1` | 303 | 65,912 | ∞ | ∞ | 7.0 | |
+| `71b815b` | 170 | 0 | 691 | 1,020 | 8.1 | |
+| `fa10cc1` | 3 | 0 | 903 | 1,320 | 7.0 | |
+| `71b815b` | 6 | 0 | 570 | 937 | 8.1 | |
+| `fa10cc1` | 3 | 0 | 574 | 917 | 7.3 | |
+
+So the first version voided earned tickets too, and both collapse. The findings of P9 that I saw were fetches that got no answer in 2 s; the audit has since become stricter about those.
+The sixth run is not explained: it had little stolen, and a stalled worker kept a job for 1,660 ms. The new code may have a worse tail on a slow machine, because it suspends hedges
+while it lags. A hedge for a run that is seconds overdue, whatever the lag, is the next thing to try.
