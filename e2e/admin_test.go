@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"net"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -109,6 +110,10 @@ func TestLedgerNodesAreReplacedAndRestoredByCommand(t *testing.T) {
 	cmd := exec.Command(binary, "ledger", "--config", n.Ledgers[0].ConfigFile())
 	cmd.Env = []string{"TOMBOLA_OPS=", "TOMBOLA_LEDGER_KEY=" + key, "TOMBOLA_LEDGER_LISTEN=" + address, "TOMBOLA_LEDGER_DIR=" + t.TempDir()}
 	fourth := background(t, cmd)
+	eventually(t, "the new node to listen", func() bool {
+		conn, err := net.Dial("tcp", address)
+		return err == nil && conn.Close() == nil
+	})
 	n.tombola("ledger", "add", "ledger-4", address, "--timeout", "1m").ok()
 	eventually(t, "four nodes to serve", func() bool { return len(serving()) == 4 })
 	n.tombola("ledger", "remove", "ledger-1", "--timeout", "1m").ok()

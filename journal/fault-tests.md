@@ -65,3 +65,9 @@ The 15 s pause did not catch the 7 s deadline, which is why there is also a paus
 `TestCallsOutliveAPausedOrKilledLeader` once timed out before its first call, with no leader. Its nodes' ports were found by listening and closing, on an
 address that tests running beside it share, and their errors were discarded. A node whose port was taken would give exactly this, since three nodes start only together.
 That is the likely cause, not a proven one. Each node now has a loopback address of its own, and its errors are shown.
+
+## One failure that stands
+
+On a machine that also ran eleven emulated guests, `BanHoldsOnTenGatewaysThroughFaults` failed once: the paused gateway sent the cheat one job as it woke, 10.009 s after the cheat
+had turned. The likely cause is a task that had passed the check of the ban's age and was not yet written when the pause came. That is not confirmed, and neither the gateway nor the test was changed.
+Dropping queued tasks whose check has expired would narrow the window, but a pause can always fall between the check and the write.
