@@ -1,48 +1,62 @@
 package dispatch
 
-import "time"
-
-const (
-	// A run cancelled while on time is paid, up to one part in goodwillShare of the worker's delivered work.
-	goodwillShare = 50
-	// A gateway that is short of CPU can leave one link unread for seconds, and learn of its lag only later.
-	// So any other is paid if the gateway lagged from lagBefore the cancel until lagAfter it,
-	lagBefore, lagAfter = 4 * time.Second, time.Second
-	// either by longLag, or while the worker had credit: one for each delivery, up to maxCredit, less one for each such cancel.
-	longLag, maxCredit = 400 * time.Millisecond, 64
+import (
+	"slices"
+	"time"
 )
 
-// A doubtful ticket is void unless the gateway turns out to have been lagging.
-type doubtful struct {
+// A run cancelled while on time is paid, up to one part in goodwillShare of the worker's delivered work.
+const goodwillShare = 50
+
+// A cancelled run may have a result that came in time and is still unread. It is closed once the link is read up to its time.
+type cancelled struct {
 	*run
-	cancelledAt time.Time
-	credited    bool
+	at     time.Time
+	onTime bool
 }
 
-// payCancelled decides whether a cancelled run's ticket stands.
-func (d *Dispatcher) payCancelled(r *run, onTime bool) {
-	switch w := r.worker; {
-	case r.pay == nil, d.sleptThrough(r):
-	case onTime && w.goodwill/goodwillShare >= r.pay.Ticket.Size:
-		w.goodwill -= goodwillShare * r.pay.Ticket.Size
-	default:
-		d.doubtful = append(d.doubtful, doubtful{r, d.now, w.credit > 0})
-		w.credit = max(w.credit-1, 0)
+// cancel stops a run. Its ticket is dealt with when it is closed.
+func (d *Dispatcher) cancel(r *run, onTime bool) {
+	w := r.worker
+	w.release(r)
+	d.forget(r)
+	if r.warned {
+		w.warned = max(w.warned-warningCost, 0)
 	}
-}
-
-// sleptThrough reports whether a run may have ended during a stall of the gateway's, with its result still unread.
-func (d *Dispatcher) sleptThrough(r *run) bool {
-	return r.sent.Before(d.wokeAt) && d.now.Before(d.unreadUntil)
-}
-
-func (d *Dispatcher) voidDoubtful() {
-	for len(d.doubtful) > 0 && d.now.Sub(d.doubtful[0].cancelledAt) >= lagAfter {
-		t := d.doubtful[0]
-		since := t.cancelledAt.Add(-lagBefore)
-		if stands := d.longLagAt.After(since) || t.credited && d.wokeAt.After(since); !stands || t.worker.Banned {
-			d.void(t.run)
-		}
-		d.doubtful[0], d.doubtful = doubtful{}, d.doubtful[1:]
+	if w.link != nil {
+		w.link.Cancel(r.id)
 	}
+	if r.pay == nil {
+		return
+	}
+	if len(w.cancelled) == 0 {
+		d.cancelling = append(d.cancelling, w)
+	}
+	w.cancelled = append(w.cancelled, cancelled{r, later(d.now, d.wokeAt.Add(stallAfter)), onTime})
+}
+
+// closeCancelled voids the tickets of the cancelled runs that are now known to have had no result. It does not wait for the worker named.
+func (d *Dispatcher) closeCancelled(gone *Worker) {
+	d.cancelling = slices.DeleteFunc(d.cancelling, func(w *Worker) bool {
+		w.cancelled = slices.DeleteFunc(w.cancelled, func(c cancelled) bool {
+			switch {
+			case c.output != nil:
+			case w != gone && (d.now.Before(c.at) || !w.link.CaughtUp(c.at)):
+				return false
+			case c.onTime && w.goodwill/goodwillShare >= c.pay.Ticket.Size:
+				w.goodwill -= goodwillShare * c.pay.Ticket.Size
+			default:
+				d.void(c.run)
+			}
+			return true
+		})
+		return len(w.cancelled) == 0
+	})
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

@@ -22,17 +22,23 @@ const (
 	settleAfter = 4 * time.Second
 	lastCall    = 5200 * time.Millisecond
 	gapAfter    = 6 * time.Second
+	// A task may leave this long after the lease that it was started under. The two make less than the 10 s in which a ban must hold.
+	leaveWithin = 4 * time.Second
 	// A longer pause between ticks means that the gateway itself stalled.
 	ownStallAfter = 80 * time.Millisecond
 )
 
 // A Link sends to one worker or referee, without blocking.
 type Link interface {
-	Assign(seg *Segment, tasks []worklink.Task)
+	// Assign must send nothing after the expiry, though the process be paused meanwhile.
+	Assign(seg *Segment, tasks []worklink.Task, expiry time.Time)
 	Cancel(worklink.TaskID)
 	Ping()
 	// Heard returns when bytes last came from the worker.
 	Heard() time.Time
+	// CaughtUp reports whether the gateway has written all that it sent, and passed on all that came by t.
+	// Until then, silence and lateness may be its own.
+	CaughtUp(t time.Time) bool
 }
 
 // A Purse pays for runs.
@@ -48,15 +54,13 @@ type Dispatcher struct {
 	// dice route and sample jobs, so they must be unpredictable to workers.
 	dice *rand.Rand
 
-	now         time.Time
-	leaseUntil  time.Time
-	wokeAt      time.Time // when the gateway last came out of a stall of its own
-	unreadUntil time.Time // by when it will have read what came meanwhile
-	longLagAt   time.Time
-	watchedAt   time.Time
-	sweptAt     time.Time
-	shedAt      time.Time
-	clearAt     time.Time // when the jobs that wait for room were last none, or getting fewer
+	now        time.Time
+	leaseUntil time.Time
+	wokeAt     time.Time // when the gateway last came out of a stall of its own
+	laggedAt   time.Time // or last read its messages late
+	sweptAt    time.Time
+	shedAt     time.Time
+	clearAt    time.Time // when the jobs that wait for room were last none, or getting fewer
 	// peakBacklog is the most that have waited since then.
 	peakBacklog int
 	emptyAt     time.Time // when they were last none
@@ -72,7 +76,8 @@ type Dispatcher struct {
 	waiting  [queues][]*job
 	hedges   float64
 	disputes int
-	doubtful []doubtful
+	// cancelling holds the workers with cancelled runs whose results may yet be read.
+	cancelling []*Worker
 
 	// Counts only ever rise.
 	Counts Counts
@@ -103,11 +108,8 @@ func (d *Dispatcher) Linked() (workers, referees int) {
 // Tick acts on whatever has become overdue.
 func (d *Dispatcher) Tick(now time.Time) {
 	d.at(now)
-	if now.Sub(d.watchedAt) > TickEvery*3/2 {
-		d.watchedAt = now
-		for _, w := range d.linked {
-			d.watch(w)
-		}
+	for _, w := range d.linked {
+		d.watch(w)
 	}
 	for e := d.segments.Front(); e != nil; {
 		seg := e.Value.(*Segment)
@@ -122,7 +124,7 @@ func (d *Dispatcher) Tick(now time.Time) {
 		}
 		d.settle(seg)
 	}
-	d.voidDoubtful()
+	d.closeCancelled(nil)
 	d.pump(queues)
 	d.noteBacklog()
 	if now.Sub(d.sweptAt) >= time.Second {
@@ -136,28 +138,30 @@ func (d *Dispatcher) at(now time.Time) {
 	if d.now.IsZero() {
 		d.now, d.clearAt = now, now
 	}
-	d.Lagging(now, now.Sub(d.now))
+	if pause := now.Sub(d.now); pause > ownStallAfter {
+		d.excuse(now, pause)
+	}
 	d.now = now
 }
 
-// Lagging says that the gateway has stalled, or reads messages late, by this much.
-// Replies may then be waiting unread, so silence and lateness are counted afresh.
-func (d *Dispatcher) Lagging(now time.Time, lag time.Duration) {
-	if lag <= ownStallAfter {
-		return
-	}
-	d.wokeAt, d.clearAt = now, now
-	if lag > longLag {
-		d.longLagAt = now
-	}
-	if until := now.Add(max(lag, stallAfter)); until.After(d.unreadUntil) {
-		d.unreadUntil = until
-	}
+// excuse takes a stall of the gateway's own out of every worker's time. Its whole machine may have
+// stalled, and then what they sent meanwhile has not even reached its sockets.
+func (d *Dispatcher) excuse(now time.Time, pause time.Duration) {
+	d.wokeAt = now
+	d.Lagging(now, pause)
 	for _, w := range d.linked {
+		w.excused += pause
 		for _, r := range w.runs {
-			if grace := now.Add(ownStallAfter); !r.overdue && r.due.Before(grace) {
-				r.due = grace
+			if !r.overdue {
+				r.due = r.due.Add(pause)
 			}
 		}
+	}
+}
+
+// Lagging says how late the gateway reads its messages. Times and backlogs that include much of that say nothing of the fleet.
+func (d *Dispatcher) Lagging(now time.Time, lag time.Duration) {
+	if lag > ownStallAfter {
+		d.laggedAt, d.clearAt = now, now
 	}
 }

@@ -72,6 +72,7 @@ func (d *Dispatcher) distrust(w *Worker, except *job) {
 			}
 		}
 	}
+	d.closeCancelled(w)
 	for _, j := range touched {
 		d.advance(j)
 	}

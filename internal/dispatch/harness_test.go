@@ -20,6 +20,8 @@ type world struct {
 	position proof.Position
 	// stale stops the lease from being renewed.
 	stale bool
+	// expiry is that of the last task sent.
+	expiry time.Time
 
 	noReruns bool
 	tickets  []*worklink.Pay
@@ -33,6 +35,8 @@ type fakeWorker struct {
 	slots  int
 	slow   float64
 	frozen bool
+	// unread says that the gateway reads nothing that the worker sends.
+	unread bool
 	// answer says what the worker makes of a task; nil means the right output.
 	answer func(*fakeTask)
 
@@ -138,7 +142,7 @@ func (w *world) run(length time.Duration) {
 		}
 		w.Tick(w.clock)
 		for _, f := range w.fleet {
-			if !f.frozen && f.link != nil {
+			if !f.frozen && !f.unread && f.link != nil {
 				f.step()
 			}
 		}
@@ -147,7 +151,8 @@ func (w *world) run(length time.Duration) {
 
 var serviceTime = map[uint16]float64{720: 0.4, 480: 0.25, 360: 0.15, 240: 0.1}
 
-func (f *fakeWorker) Assign(seg *Segment, tasks []worklink.Task) {
+func (f *fakeWorker) Assign(seg *Segment, tasks []worklink.Task, expiry time.Time) {
+	f.world.expiry = expiry
 	for _, task := range tasks {
 		f.seen = task.ID
 		if len(f.tasks) >= f.slots {
@@ -166,9 +171,15 @@ func (f *fakeWorker) Assign(seg *Segment, tasks []worklink.Task) {
 
 func (f *fakeWorker) Cancel(id worklink.TaskID) {
 	if i := slices.IndexFunc(f.tasks, func(t *fakeTask) bool { return t.ID == id }); i >= 0 {
-		f.tasks[i].cancelled = f.world.clock
-		f.tasks = slices.Delete(f.tasks, i, i+1)
+		t := f.tasks[i]
+		if t.cancelled = f.world.clock; !f.unread || t.ready.After(t.cancelled) {
+			f.tasks = slices.Delete(f.tasks, i, i+1)
+		}
 	}
+}
+
+func (f *fakeWorker) CaughtUp(time.Time) bool {
+	return !f.unread && !slices.ContainsFunc(f.tasks, func(t *fakeTask) bool { return !t.cancelled.IsZero() })
 }
 
 func (f *fakeWorker) Ping() { f.pinged = true }

@@ -53,7 +53,7 @@ func (j *job) becameOverdue(now time.Time) (found bool) {
 	for _, r := range j.runs {
 		switch {
 		case r.output != nil || r.overdue:
-		case now.After(r.due):
+		case r.late(now):
 			r.overdue, found = true, true
 		default:
 			j.seg.lookBy(r.due)

@@ -14,21 +14,25 @@ type Assignment struct {
 	Pay     *worklink.Pay
 }
 
-// Assignment looks up a task that is still wanted.
+// Assignment looks up a task whose result would count.
 func (w *Worker) Assignment(id worklink.TaskID) (Assignment, bool) {
-	r := w.run(id)
+	r := w.awaited(id)
 	if r == nil {
 		return Assignment{}, false
 	}
 	return Assignment{r.job.seg, r.job.Job, r.pay}, true
 }
 
-// Delivered takes a task's output. One that was cancelled meanwhile is dropped.
+// Delivered takes a task's output. One that came after its cancel is dropped.
 func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out *Output) {
 	d.at(now)
-	r := w.run(id)
+	r := w.awaited(id)
 	if r == nil {
 		return
+	}
+	if w.run(id) == nil {
+		// It was cancelled while it waited unread. It is paid and compared, but never listed on its own.
+		r.doubted, r.job.runs = true, append(r.job.runs, r)
 	}
 	w.release(r)
 	if w.referee && (out.Malformed || out.Missing) {
@@ -54,7 +58,7 @@ func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out
 	r.doubted = r.doubted || w.accusations > 0
 	w.warned = max(w.warned-1, 0)
 	if r.pay != nil {
-		w.strikes, w.emptyOffers, w.credit = 0, 0, min(w.credit+1, maxCredit)
+		w.strikes, w.emptyOffers = 0, 0
 		w.goodwill = min(w.goodwill+r.pay.Ticket.Size, 20*goodwillShare*r.pay.Ticket.Size)
 	}
 	d.compare(r)

@@ -113,97 +113,8 @@ func TestStragglerIsHedgedCancelledAndUnpaid(t *testing.T) {
 	w.run(1200 * time.Millisecond)
 	requireComplete(t, []*outcome{o})
 	require.False(t, straggler.cancelled.IsZero())
-	w.run(lagAfter)
-	require.True(t, w.void[straggler.Pay])
-}
-
-func TestGatewaysOwnPauseBlamesNobody(t *testing.T) {
-	w := warm(t, 20)
-	before, voids := w.Counts, len(w.void)
-	var all []*outcome
-	for channel := range 10 {
-		all = append(all, w.submit(channel, 0))
-	}
-	w.clock = w.clock.Add(2 * time.Second)
-	w.run(time.Second)
-	requireComplete(t, all)
-	require.Equal(t, before.Stalls, w.Counts.Stalls)
-	require.Equal(t, before.Runs[purposeHedge], w.Counts.Runs[purposeHedge])
-	require.Len(t, w.void, voids)
-}
-
-func TestGatewaysOwnPausePastTheDeadlineSetsNobodyAside(t *testing.T) {
-	w := warm(t, 4)
-	for _, f := range w.fleet {
-		f.slow = 100
-	}
-	for channel := range 5 {
-		w.submit(channel, 0)
-	}
-	w.run(time.Second)
-	w.clock = w.clock.Add(gapAfter)
 	w.run(TickEvery)
-	for _, worker := range w.linked {
-		require.False(t, worker.benchedUntil.After(w.clock))
-	}
-}
-
-func TestGatewayThatReadsLateVoidsNothingAndBlamesNobody(t *testing.T) {
-	w := warm(t, 20)
-	before, voids := w.Counts, len(w.void)
-	for channel := range 10 {
-		w.submit(channel, 0)
-	}
-	// Its ticks are on time, but nothing that the workers send is read.
-	for _, f := range w.fleet {
-		f.frozen = true
-	}
-	for lag := time.Duration(0); lag < gapAfter+time.Second; lag += TickEvery {
-		w.Lagging(w.clock, lag)
-		w.run(TickEvery)
-	}
-	require.Equal(t, before.Stalls, w.Counts.Stalls)
-	require.Equal(t, before.Runs[purposeHedge], w.Counts.Runs[purposeHedge])
-	require.Len(t, w.void, voids)
-}
-
-func TestTicketsStandIfTheGatewayLearnsOfItsLagAfterCancelling(t *testing.T) {
-	for _, c := range []struct {
-		lag    time.Duration
-		credit int
-		void   bool
-	}{{0, 9, true}, {longLag / 2, 9, false}, {longLag / 2, 0, true}, {2 * longLag, 0, false}} {
-		w := warm(t, 20)
-		w.submit(0, 0)
-		unread := w.holderOfTop()
-		task := unread.tasks[0]
-		unread.frozen, unread.credit = true, c.credit
-		w.run(500 * time.Millisecond)
-		require.NotZero(t, task.cancelled)
-		w.Lagging(w.clock, c.lag)
-		w.run(2 * lagAfter)
-		require.Equal(t, c.void, w.void[task.Pay], c)
-	}
-}
-
-func TestGatewayThatOftenStallsPaysLittleForUndoneWork(t *testing.T) {
-	w := warm(t, 10)
-	idler := w.fleet[0]
-	idler.credit = 0
-	idler.answer = func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
-	for range 200 {
-		w.submit(0, 0)
-		w.run(TickEvery)
-		w.clock = w.clock.Add(100 * time.Millisecond)
-		w.run(1500 * time.Millisecond)
-	}
-	paid := 0
-	for _, task := range idler.history {
-		if !w.void[task.Pay] {
-			paid++
-		}
-	}
-	require.Less(t, paid, 5)
+	require.True(t, w.void[straggler.Pay])
 }
 
 func TestOneBurstOfLateRunsSetsAWorkerAsideOnlyBriefly(t *testing.T) {
@@ -355,6 +266,7 @@ func TestStaleViewOfBansStopsDispatch(t *testing.T) {
 	o := w.submit(0, 0)
 	w.run(time.Second)
 	require.Len(t, w.tickets, issued)
+	require.False(t, w.expiry.After(w.leaseUntil.Add(4*time.Second)), "nor may an earlier task leave 10 s after a ban")
 	w.stale = false
 	w.run(time.Second)
 	requireComplete(t, []*outcome{o})

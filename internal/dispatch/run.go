@@ -57,6 +57,11 @@ func (r *run) delivered() bool { return r.output != nil && !r.output.Missing }
 
 func (r *run) accused() bool { return r.inDispute }
 
+// late reports whether the run is past its prediction, and not for a result that waits unread.
+func (r *run) late(now time.Time) bool {
+	return r.overdue || now.After(r.due) && r.worker.link != nil && r.worker.link.CaughtUp(r.due)
+}
+
 // start sends jobs of one segment to one worker, as many as it has room for, and returns how many.
 func (d *Dispatcher) start(jobs []*job, why purpose) int {
 	if d.now.After(d.leaseUntil) || why == purposeHedge && d.hedges < 1 {
@@ -82,7 +87,7 @@ func (d *Dispatcher) start(jobs []*job, why purpose) int {
 	if len(tasks) == 0 {
 		return 0
 	}
-	w.link.Assign(jobs[0].seg, tasks)
+	w.link.Assign(jobs[0].seg, tasks, d.leaseUntil.Add(leaveWithin))
 	d.rank(w)
 	if why == purposeHedge {
 		d.hedges--
@@ -118,7 +123,7 @@ func (d *Dispatcher) attach(r *run) worklink.Task {
 		}
 	}
 	if len(w.runs) == 0 {
-		w.busySince = d.now
+		w.busySince, w.excused = d.now, 0
 		w.transit = transit(w, len(j.seg.Data))
 	}
 	w.runs = append(w.runs, r)
@@ -145,8 +150,8 @@ func (d *Dispatcher) cancelRuns(j *job) {
 		if r.output != nil || r.purpose == purposeDispute {
 			continue
 		}
-		late := d.now.After(r.due)
-		if late && !d.sleptThrough(r) {
+		late := r.late(d.now)
+		if late && d.now.Sub(d.wokeAt) > stallAfter {
 			d.learn(r)
 			if !tooHard {
 				d.strike(r.worker)
@@ -154,19 +159,6 @@ func (d *Dispatcher) cancelRuns(j *job) {
 		}
 		d.cancel(r, !late)
 	}
-}
-
-func (d *Dispatcher) cancel(r *run, onTime bool) {
-	w := r.worker
-	if w.link != nil {
-		w.link.Cancel(r.id)
-	}
-	w.release(r)
-	d.forget(r)
-	if r.warned {
-		w.warned = max(w.warned-warningCost, 0)
-	}
-	d.payCancelled(r, onTime)
 }
 
 func (d *Dispatcher) forget(r *run) {
@@ -180,9 +172,9 @@ func (d *Dispatcher) void(r *run) {
 	}
 }
 
-// learn takes the time that a run has had so far, unless the gateway's own stall is in it.
+// learn takes the time that a run has had so far, unless the gateway's own lag is in it.
 func (d *Dispatcher) learn(r *run) {
-	if r.purpose != purposeDispute && !r.sent.Before(d.wokeAt) {
+	if r.purpose != purposeDispute && !r.sent.Before(d.laggedAt) {
 		d.speeds.observe(r, d.now.Sub(r.sent))
 		r.worker.timedAt = d.now
 	}

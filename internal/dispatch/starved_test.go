@@ -28,7 +28,7 @@ func TestStarvedRunIsHedgedBeforeItIsOverdue(t *testing.T) {
 	w.run(time.Second)
 	requireComplete(t, []*outcome{o})
 	require.Less(t, o.wait, 700*time.Millisecond)
-	w.run(lagAfter)
+	w.run(TickEvery)
 	require.True(t, w.void[task.Pay])
 	require.Zero(t, holder.warned, "the warning came true")
 }

@@ -11,7 +11,7 @@ import (
 
 const (
 	// stallAfter is how long a busy worker may be silent. It must speak every worklink.PulseEvery.
-	stallAfter = 250 * time.Millisecond
+	stallAfter = 230 * time.Millisecond
 	// A worker's first sign of life cannot come before the start of the source has reached it.
 	slowestBytesPerSecond = 50 << 20
 	maxRoundTrip          = 400 * time.Millisecond
@@ -38,11 +38,14 @@ type Worker struct {
 	load      worklink.Load
 	lastTask  worklink.TaskID
 	runs      []*run
+	cancelled []cancelled
 	readyAt   int // 1 + its index in Dispatcher.ready, or 0
 	pingedAt  time.Time
 	roundTrip time.Duration
 	busySince time.Time
 	transit   time.Duration
+	// excused is how long the gateway itself has stalled since it last heard the worker, or made it busy.
+	excused time.Duration
 	// silent is set from linking or stalling until the next message.
 	silent bool
 
@@ -52,7 +55,6 @@ type Worker struct {
 	strikes      int
 	benchedUntil time.Time
 	goodwill     ticket.Amount
-	credit       int
 	// warned is the deliveries that it owes for warnings that have not come true.
 	warned       int
 	starvedUntil time.Time
@@ -76,6 +78,14 @@ func (w *Worker) run(id worklink.TaskID) *run {
 		return w.runs[i]
 	}
 	return nil
+}
+
+// awaited returns a run whose result would count.
+func (w *Worker) awaited(id worklink.TaskID) *run {
+	if i := slices.IndexFunc(w.cancelled, func(c cancelled) bool { return c.id == id && c.output == nil }); i >= 0 {
+		return w.cancelled[i].run
+	}
+	return w.run(id)
 }
 
 func (w *Worker) release(r *run) {
@@ -115,6 +125,7 @@ func (d *Dispatcher) Disconnect(now time.Time, w *Worker) {
 		d.strike(w)
 	}
 	d.reassign(w)
+	d.closeCancelled(w)
 }
 
 // Update applies a change on the ledger.
@@ -143,7 +154,7 @@ func (d *Dispatcher) Heard(now time.Time, w *Worker, load worklink.Load) {
 	if w.roundTrip == 0 {
 		w.roundTrip = min(max(now.Sub(w.pingedAt), time.Microsecond), maxRoundTrip)
 	}
-	w.load, w.silent = load, false
+	w.load, w.silent, w.excused = load, false, 0
 	d.rank(w)
 }
 
@@ -186,8 +197,14 @@ func (d *Dispatcher) rank(w *Worker) {
 // watch takes the jobs of a worker that has gone silent.
 func (d *Dispatcher) watch(w *Worker) {
 	d.rank(w)
-	if len(w.runs) == 0 || d.now.Sub(w.link.Heard()) < stallAfter ||
-		d.now.Sub(w.busySince) < stallAfter+w.transit || d.now.Sub(d.wokeAt) < stallAfter {
+	if len(w.runs) == 0 {
+		return
+	}
+	// Heard is asked again, since it may have moved while the link caught up.
+	silent := func() bool {
+		return d.now.Sub(later(w.link.Heard(), w.busySince.Add(w.transit))) >= stallAfter+w.excused
+	}
+	if !silent() || !w.link.CaughtUp(d.now) || !silent() {
 		return
 	}
 	d.Counts.Stalls++

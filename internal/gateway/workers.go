@@ -42,8 +42,8 @@ func (l *workerLink) allow(frame wire.Frame) error {
 	return nil
 }
 
-func (l *workerLink) Assign(seg *dispatch.Segment, tasks []worklink.Task) {
-	_ = l.Send(worklink.KindAssign, &worklink.Assign{Source: *seg.Source, Tasks: tasks}, seg.Data)
+func (l *workerLink) Assign(seg *dispatch.Segment, tasks []worklink.Task, expiry time.Time) {
+	_ = l.SendBy(expiry, worklink.KindAssign, &worklink.Assign{Source: *seg.Source, Tasks: tasks}, seg.Data)
 }
 
 func (l *workerLink) Cancel(id worklink.TaskID) {

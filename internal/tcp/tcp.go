@@ -13,7 +13,9 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
+	"time"
 )
 
 // A Conn is a net.TCPConn with cheaper Read and Write. Deadlines and Close act on them as usual.
@@ -31,6 +33,10 @@ type transfer struct {
 	n     int
 	errno syscall.Errno
 	wait  bool
+	// expiry, if set, is when writes begin to fail.
+	expiry time.Time
+	// dryAt is when the last call that would have blocked began. It is negative once another has begun.
+	dryAt atomic.Int64
 }
 
 // Direct wraps a connection.
@@ -57,6 +63,14 @@ func (c *Conn) Write(p []byte) (int, error) { return c.run("write", &c.out, c.ra
 // TryWrite writes as much as the kernel takes at once.
 func (c *Conn) TryWrite(p []byte) (int, error) { return c.run("write", &c.out, c.raw.Write, p, false) }
 
+// Expire fails writes from the given time on, or never if it is zero. A deadline would not do: it
+// waits for a timer, which a process that wakes from a pause may fire after the write.
+func (c *Conn) Expire(at time.Time) {
+	c.out.mu.Lock()
+	defer c.out.mu.Unlock()
+	c.out.expiry = at
+}
+
 func (c *Conn) run(op string, t *transfer, poll func(func(uintptr) bool) error, p []byte, wait bool) (int, error) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
@@ -73,12 +87,14 @@ func (c *Conn) run(op string, t *transfer, poll func(func(uintptr) bool) error, 
 
 func (t *transfer) read(fd uintptr) bool {
 	for {
+		began := t.begin()
 		switch n, errno := read(fd, t.data); errno {
 		case 0:
 			t.n = n
 			return true
 		case syscall.EINTR:
 		case syscall.EAGAIN:
+			t.dryAt.Store(int64(began))
 			return false
 		default:
 			t.errno = errno
@@ -89,11 +105,17 @@ func (t *transfer) read(fd uintptr) bool {
 
 func (t *transfer) write(fd uintptr) bool {
 	for t.n < len(t.data) {
+		began := t.begin()
+		if !t.expiry.IsZero() && began >= t.expiry.Sub(epoch) {
+			t.errno = syscall.ETIMEDOUT
+			return true
+		}
 		switch n, errno := write(fd, t.data[t.n:]); errno {
 		case 0:
 			t.n += n
 		case syscall.EINTR:
 		case syscall.EAGAIN:
+			t.dryAt.Store(int64(began))
 			return !t.wait
 		default:
 			t.errno = errno

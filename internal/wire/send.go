@@ -25,6 +25,12 @@ const (
 // Send queues a frame and never blocks. The head may be nil. The parts of the
 // payload are sent as one, and must not change afterwards.
 func (c *Conn) Send(kind Kind, head canon.Value, payload ...[]byte) error {
+	return c.SendBy(time.Time{}, kind, head, payload...)
+}
+
+// SendBy is Send for a frame that must not leave after its expiry. The link is closed instead.
+// It is for accepted links, and a later frame must not expire sooner.
+func (c *Conn) SendBy(expiry time.Time, kind Kind, head canon.Value, payload ...[]byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.backlog > c.limits.Backlog {
@@ -34,6 +40,7 @@ func (c *Conn) Send(kind Kind, head canon.Value, payload ...[]byte) error {
 		return cmp.Or(c.err, net.ErrClosed)
 	}
 	c.enqueue(kind, head, payload)
+	c.expiry = cmp.Or(c.expiry, expiry)
 	if c.writing {
 		return nil
 	}
@@ -45,8 +52,8 @@ func (c *Conn) Send(kind Kind, head canon.Value, payload ...[]byte) error {
 			c.fail(err)
 			return err
 		}
-		if c.socket.tryFlush() {
-			c.wroteAt = time.Since(c.born)
+		if c.socket.expire(c.expiry); c.socket.tryFlush() {
+			c.wroteAt, c.expiry = time.Since(c.born), time.Time{}
 			return nil
 		}
 	}
@@ -88,7 +95,8 @@ func (c *Conn) write() {
 	defer c.mu.Unlock()
 	for first := true; c.err == nil && (first || c.backlog > 0); first = false {
 		chunks, tail, taken := c.queue, c.tail, c.backlog
-		c.queue, c.tail = nil, nil
+		c.socket.expire(c.expiry)
+		c.queue, c.tail, c.expiry = nil, nil, time.Time{}
 		c.mu.Unlock()
 		if tail != nil {
 			chunks = append(chunks, *tail)

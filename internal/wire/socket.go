@@ -3,6 +3,7 @@ package wire
 import (
 	"net"
 	"sync"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/tcp"
 )
@@ -55,6 +56,13 @@ func (s *socket) Write(p []byte) (int, error) {
 	}
 	*s.sealed = append(*s.sealed, p...)
 	return len(p), nil
+}
+
+// expire applies to the flushes that follow.
+func (s *socket) expire(at time.Time) {
+	if s.direct != nil {
+		s.direct.Expire(at)
+	}
 }
 
 // flush writes what was gathered. Only one goroutine at a time may flush.

@@ -6,6 +6,7 @@ import (
 	"crypto/rand"
 	"net"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -134,4 +135,71 @@ func BenchmarkRoundTrip(b *testing.B) {
 			}
 		})
 	}
+}
+
+// accepted returns both ends of a link. Nothing reads the accepted one.
+func accepted(t *testing.T) (server, client *wire.Conn) {
+	conns := make(chan *wire.Conn)
+	client = serve(t, func(ctx context.Context, conn *wire.Conn) error {
+		conns <- conn
+		<-ctx.Done()
+		return nil
+	}).dial(t, identity.New())
+	return <-conns, client
+}
+
+func TestExpiredFrameNeverLeaves(t *testing.T) {
+	for _, size := range []int{10, 1 << 20} {
+		server, client := accepted(t)
+		require.NoError(t, server.SendBy(time.Now().Add(100*time.Millisecond), 1, nil))
+		_, err := client.Next()
+		require.NoError(t, err)
+		time.Sleep(200 * time.Millisecond)
+		require.NoError(t, server.Send(2, nil))
+		_, err = client.Next()
+		require.NoError(t, err, "the expiry of a frame that has left binds no other")
+
+		_ = server.SendBy(time.Now(), 3, nil, make([]byte, size))
+		_, err = client.Next()
+		require.Error(t, err)
+	}
+}
+
+func TestFrameThatExpiresBehindOthersNeverLeaves(t *testing.T) {
+	server, client := accepted(t)
+	for range 4 {
+		require.NoError(t, server.Send(1, nil, make([]byte, 4<<20-100)))
+	}
+	require.NoError(t, server.SendBy(time.Now().Add(50*time.Millisecond), 2, nil))
+	time.Sleep(100 * time.Millisecond)
+	for frame, err := client.Next(); err == nil; frame, err = client.Next() {
+		require.EqualValues(t, 1, frame.Kind)
+	}
+}
+
+func TestLinkIsCaughtUpOnlyWhenItsReaderHasAskedForMore(t *testing.T) {
+	server, client := accepted(t)
+	caughtUp := func() bool { return server.CaughtUp(time.Now()) }
+	read, handled := make(chan struct{}), make(chan struct{})
+	go func() {
+		for _, err := server.Next(); err == nil; _, err = server.Next() {
+			read <- struct{}{}
+			<-handled
+		}
+	}()
+	require.Eventually(t, caughtUp, 5*time.Second, time.Millisecond)
+	for range 2 {
+		require.NoError(t, client.Send(1, nil))
+	}
+	for range 2 {
+		<-read
+		require.False(t, caughtUp())
+		handled <- struct{}{}
+	}
+	require.Eventually(t, caughtUp, 5*time.Second, time.Millisecond)
+
+	for range 3 {
+		require.NoError(t, server.Send(1, nil, make([]byte, 4<<20)))
+	}
+	require.Eventually(t, caughtUp, 5*time.Second, time.Millisecond, "a peer that does not read is not this end's lag")
 }

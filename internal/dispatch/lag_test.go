@@ -1,0 +1,140 @@
+package dispatch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestGatewaysOwnPauseBlamesNobody(t *testing.T) {
+	w := warm(t, 20)
+	before, voids := w.Counts, len(w.void)
+	var all []*outcome
+	for channel := range 10 {
+		all = append(all, w.submit(channel, 0))
+	}
+	w.clock = w.clock.Add(2 * time.Second)
+	w.run(time.Second)
+	requireComplete(t, all)
+	require.Equal(t, before.Stalls, w.Counts.Stalls)
+	require.Equal(t, before.Runs[purposeHedge], w.Counts.Runs[purposeHedge])
+	require.Len(t, w.void, voids)
+}
+
+func TestGatewaysOwnPausePastTheDeadlineSetsNobodyAside(t *testing.T) {
+	w := warm(t, 4)
+	for _, f := range w.fleet {
+		f.slow = 100
+	}
+	for channel := range 5 {
+		w.submit(channel, 0)
+	}
+	w.run(time.Second)
+	w.clock = w.clock.Add(gapAfter)
+	w.run(TickEvery)
+	for _, worker := range w.linked {
+		require.False(t, worker.benchedUntil.After(w.clock))
+	}
+}
+
+func TestGatewayThatReadsLateVoidsNothingAndBlamesNobody(t *testing.T) {
+	w := warm(t, 20)
+	before, voids := w.Counts, len(w.void)
+	for channel := range 10 {
+		w.submit(channel, 0)
+	}
+	w.run(TickEvery)
+	for _, f := range w.fleet {
+		f.unread = true
+	}
+	w.run(gapAfter + time.Second)
+	require.Equal(t, before.Stalls, w.Counts.Stalls)
+	require.Equal(t, before.Runs[purposeHedge], w.Counts.Runs[purposeHedge])
+	for _, f := range w.fleet {
+		f.unread = false
+	}
+	w.run(time.Second)
+	require.Len(t, w.void, voids)
+	require.Empty(t, w.cancelling)
+	for _, f := range w.fleet {
+		require.Zero(t, f.strikes)
+	}
+}
+
+func TestUnreadRunIsPaidOnlyIfItsResultCameAndWasRight(t *testing.T) {
+	for name, c := range map[string]struct {
+		answer     func(*fakeTask)
+		void       bool
+		foundWrong uint64
+	}{
+		"right": {func(*fakeTask) {}, false, 0},
+		"idle":  {func(task *fakeTask) { task.ready = task.ready.Add(time.Hour) }, true, 0},
+		"wrong": {func(task *fakeTask) { task.wrong = true }, true, 1},
+	} {
+		w := warm(t, 20)
+		o := w.submit(0, 0)
+		holder := w.holderOfTop()
+		task := holder.tasks[0]
+		c.answer(task)
+		// It is hedged, and from then on its link goes unread.
+		holder.frozen, holder.goodwill = true, 0
+		for ; len(holder.runs) > 0 && !holder.runs[0].overdue; w.run(TickEvery) {
+			holder.heard = w.clock
+		}
+		holder.frozen, holder.unread = false, true
+		w.run(3 * time.Second)
+		requireComplete(t, []*outcome{o})
+		require.NotZero(t, task.cancelled, name)
+		require.False(t, w.void[task.Pay], name)
+		holder.unread = false
+		w.run(2 * time.Second)
+		require.Equal(t, c.void, w.void[task.Pay], name)
+		require.Equal(t, c.foundWrong, w.Counts.FoundWrong, name)
+	}
+}
+
+func TestGatewayThatLagsStillMovesAndHedgesJobs(t *testing.T) {
+	for _, frozen := range []bool{true, false} {
+		w := warm(t, 20)
+		o := w.submit(0, 0)
+		holder := w.holderOfTop()
+		holder.frozen, holder.tasks[0].ready = frozen, w.clock.Add(time.Hour)
+		for range 120 {
+			w.Lagging(w.clock, time.Second)
+			w.run(TickEvery)
+		}
+		requireComplete(t, []*outcome{o})
+	}
+}
+
+func TestGatewayThatOftenStallsStillFindsAStalledWorker(t *testing.T) {
+	w := warm(t, 20)
+	w.submit(0, 0)
+	stalled := w.holderOfTop()
+	stalled.frozen = true
+	for range 5 {
+		w.clock = w.clock.Add(100 * time.Millisecond)
+		w.run(60 * time.Millisecond)
+	}
+	require.Empty(t, stalled.tasks)
+}
+
+func TestGatewayThatOftenStallsPaysNothingForUndoneWork(t *testing.T) {
+	w := warm(t, 10)
+	idler := w.fleet[0]
+	idler.answer = func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
+	for range 200 {
+		w.submit(0, 0)
+		w.run(TickEvery)
+		w.clock = w.clock.Add(100 * time.Millisecond)
+		w.run(1500 * time.Millisecond)
+	}
+	paid := 0
+	for _, task := range idler.history {
+		if !w.void[task.Pay] {
+			paid++
+		}
+	}
+	require.Zero(t, paid)
+}
