@@ -99,8 +99,11 @@ func (d *Dispatcher) Submit(now time.Time, seg *Segment) {
 }
 
 func (d *Dispatcher) worthBundling(top *job) bool {
+	if len(top.seg.Data) < bundleBytes {
+		return false
+	}
 	together := d.speeds.usual(top, true)
-	return len(top.seg.Data) >= bundleBytes && together < bundleTime || together < d.speeds.usual(top, false)*5/4
+	return together < bundleTime || together < d.speeds.usual(top, false)*5/4
 }
 
 // settle hands a segment over once it has all that it will get, or its time is up.

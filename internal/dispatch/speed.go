@@ -109,7 +109,7 @@ func (s *speeds) patience(r *run) time.Duration {
 	mean := cost.mean + min(speed.mean, s.fleet+math.Log(3))
 	sigmas := lowerSigmas
 	switch {
-	case r.job.seg.bundled && len(r.job.seg.Data) >= bundleBytes:
+	case r.job.seg.bundled:
 		sigmas = bundleSigmas
 	case r.job == &r.job.seg.jobs[0]:
 		sigmas = topSigmas
