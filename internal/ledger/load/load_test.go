@@ -6,6 +6,7 @@ import (
 	"flag"
 	"fmt"
 	"log/slog"
+	mathrand "math/rand/v2"
 	"path/filepath"
 	"runtime/debug"
 	"slices"
@@ -19,6 +20,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/pace"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,14 +30,19 @@ var (
 	groups    = flag.Int("groups", 4, "playlist groups")
 	gateways  = flag.Int("gateways", 10, "gateways")
 	channels  = flag.Int("channels", 6000, "channels")
+	viewers   = flag.Int("viewers", 0, "viewers, who read at another gateway each time")
+	workers   = flag.Int("workers", 0, "workers; with any, gateways and workers also call the money group")
+	nodeCores = flag.Int("cores", 0, "each node's GOMAXPROCS")
 	period    = flag.Duration("period", 2*time.Second, "time between a channel's segments; a longer one keeps the state and lowers the rate")
-	profiles  = flag.String("profiles", "", "a folder for one node's profiles")
+	profiles  = flag.String("profiles", "", "a folder for the nodes' profiles")
 )
 
 const (
 	work = 400 * time.Millisecond
 	// kept is how many entries a channel has with the default window, listed or not.
 	kept = 16
+	// popular is how many channels have a viewer at nearly every gateway.
+	popular = 20
 )
 
 type samples struct {
@@ -64,8 +71,8 @@ type traffic struct {
 	clients []*playlink.Client
 	began   time.Time
 	// late is the generator's own delay, which the others include.
-	late, opens, seen samples
-	failed            atomic.Int64
+	late, opens, seen, reads, lodged samples
+	failed                           atomic.Int64
 }
 
 func (t *traffic) ok(err error) bool {
@@ -121,6 +128,21 @@ func (t *traffic) channel(i int) {
 	}
 }
 
+// view reloads a playlist and fetches a segment once a period. Each is a read at some gateway.
+func (t *traffic) view(channel uint64) {
+	name := fmt.Sprint("channel-", channel)
+	time.Sleep(*period + mathrand.N(*period))
+	pace.Repeat(t.ctx, *period, func() {
+		// Other viewers keep a popular channel's page current, so that a fetch needs no read.
+		for range 1 + min(channel/popular, 1) {
+			began := time.Now()
+			if _, err := t.clients[mathrand.IntN(len(t.clients))].Read(t.ctx, name, nil); t.ok(err) {
+				t.reads.since(began)
+			}
+		}
+	})
+}
+
 // BenchmarkLedger reports the wait for an open, the wait that both commits and the read add to a
 // segment ("seen"), and what a node spends. An iteration is one second; run it with -benchtime 30x.
 func BenchmarkLedger(b *testing.B) {
@@ -138,7 +160,14 @@ func BenchmarkLedger(b *testing.B) {
 	for _, client := range t.clients {
 		require.Eventually(b, client.Ready, time.Minute, 10*time.Millisecond)
 	}
+	if *workers > 0 {
+		t.startMoney(b, secret, network)
+	}
 	t.began = time.Now()
+	taste := mathrand.NewZipf(mathrand.New(mathrand.NewPCG(1, 1)), 1.2, 1, uint64(*channels-1))
+	for range *viewers {
+		go t.view(taste.Uint64())
+	}
 	for i := range *channels {
 		go t.channel(i)
 	}
@@ -147,26 +176,40 @@ func BenchmarkLedger(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(-1))
 	time.Sleep(*period)
 
-	t.late.take()
-	t.opens.take()
-	t.seen.take()
+	waits := map[string]*samples{"late": &t.late, "open": &t.opens, "seen": &t.seen, "read": &t.reads, "lodge": &t.lodged}
+	for _, s := range waits {
+		s.take()
+	}
 	t.failed.Store(0)
-	before := scrape(b, nodes)
+	before, packets := scrape(b, nodes), packetsSent(b)
 	var profiling sync.WaitGroup
 	defer profiling.Wait()
 	if *profiles != "" {
-		for file, kind := range map[string]string{"cpu": "profile?seconds=10", "heap": "heap"} {
-			profiling.Go(func() {
-				if err := nodes[len(nodes)-1].saveProfile(kind, filepath.Join(*profiles, file)); err != nil {
-					b.Error(err)
-				}
-			})
+		for i, n := range nodes {
+			for file, kind := range map[string]string{"cpu": "profile?seconds=10", "heap": "heap"} {
+				profiling.Go(func() {
+					if err := n.saveProfile(kind, filepath.Join(*profiles, fmt.Sprint(file, i))); err != nil {
+						b.Error(err)
+					}
+				})
+			}
 		}
 	}
 	for b.Loop() {
 		time.Sleep(time.Second)
 	}
 	after := scrape(b, nodes)
+	b.ReportMetric((packetsSent(b)-packets)/b.Elapsed().Seconds(), "packets/s")
+	var elections, busiest float64
+	for name := range after {
+		if strings.HasPrefix(name, "tombola_replica_term") {
+			elections += after[name] - before[name]
+		} else if strings.HasPrefix(name, ownCPU) {
+			busiest = max(busiest, after[name]-before[name])
+		}
+	}
+	b.ReportMetric(elections, "elections")
+	b.ReportMetric(busiest/b.Elapsed().Seconds(), "busiest-cores")
 	b.ReportMetric(after["process_resident_memory_bytes"]/1e6, "rss-MB")
 	for unit, name := range map[string]string{
 		"cores": "process_cpu_seconds_total", "entries/s": "tombola_playlist_commit_seconds_count", "syncs/s": "tombola_replica_sync_seconds_count",
@@ -181,9 +224,11 @@ func BenchmarkLedger(b *testing.B) {
 		b.ReportMetric(100-100*(after[name]-before[name])/(after[family+"_count"]-before[family+"_count"]), unit)
 	}
 	b.ReportMetric(float64(t.failed.Load()), "failed")
-	for name, s := range map[string]*samples{"late": &t.late, "open": &t.opens, "seen": &t.seen} {
+	for name, s := range waits {
 		all := s.take()
-		require.NotEmpty(b, all)
+		if len(all) == 0 {
+			continue
+		}
 		slices.Sort(all)
 		for quantile, share := range map[string]float64{"p50": 0.5, "p99": 0.99, "p99.9": 0.999} {
 			b.ReportMetric(all[int(share*float64(len(all)))].Seconds()*1000, name+"-"+quantile+"-ms")

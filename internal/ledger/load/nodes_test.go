@@ -16,9 +16,11 @@ import (
 	"testing"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/cores"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/money"
@@ -32,6 +34,7 @@ func TestMain(m *testing.M) {
 	if flag.Parse(); *nodeName == "" {
 		os.Exit(m.Run())
 	}
+	cores.Slacken()
 	// The node ends with its parent, which holds its input open.
 	ctx, stop := context.WithCancel(context.Background())
 	go func() { _, _ = os.Stdin.Read(make([]byte, 1)); stop() }()
@@ -72,6 +75,9 @@ func startNodes(b *testing.B, count, groups int) (secret *identity.Identity, net
 		debug := freeAddress(b)
 		cmd := exec.Command(self, "-node", m.Name, m.Address, debug)
 		cmd.Dir = dir
+		if *nodeCores > 0 {
+			cmd.Env = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", *nodeCores))
+		}
 		if testing.Verbose() {
 			cmd.Stderr = os.Stderr
 		}
@@ -87,6 +93,18 @@ func startNodes(b *testing.B, count, groups int) (secret *identity.Identity, net
 	return secret, network, nodes
 }
 
+// packetsSent counts those of the whole network namespace, in both directions.
+func packetsSent(b *testing.B) float64 {
+	self, err := procfs.Self()
+	require.NoError(b, err)
+	counts, err := self.Snmp()
+	require.NoError(b, err)
+	return *counts.OutRequests
+}
+
+// ownCPU begins the names under which scrape gives each node's CPU.
+const ownCPU = "cpu of "
+
 // scrape returns the mean of each metric over the nodes.
 func scrape(b *testing.B, nodes []node) map[string]float64 {
 	means := map[string]float64{}
@@ -97,6 +115,9 @@ func scrape(b *testing.B, nodes []node) map[string]float64 {
 			name, text, _ := strings.Cut(lines.Text(), " ")
 			if value, err := strconv.ParseFloat(text, 64); err == nil {
 				means[name] += value / float64(len(nodes))
+				if name == "process_cpu_seconds_total" {
+					means[ownCPU+string(n)] = value
+				}
 			}
 		}
 		resp.Body.Close()
