@@ -31,6 +31,7 @@ var (
 	gateways  = flag.Int("gateways", 10, "gateways")
 	channels  = flag.Int("channels", 6000, "channels")
 	viewers   = flag.Int("viewers", 0, "viewers, who read at another gateway each time")
+	scatter   = flag.Bool("scatter", false, "move each channel's blocking reader to another gateway after every segment, as late segments do")
 	workers   = flag.Int("workers", 0, "workers; with any, gateways and workers also call the money group")
 	nodeCores = flag.Int("cores", 0, "each node's GOMAXPROCS")
 	period    = flag.Duration("period", 2*time.Second, "time between a channel's segments; a longer one keeps the state and lowers the rate")
@@ -106,6 +107,9 @@ func (t *traffic) channel(i int) {
 	}
 	go func() {
 		for p := proof.Position(0); t.ctx.Err() == nil; p++ {
+			if *scatter {
+				viewer = t.clients[mathrand.IntN(len(t.clients))]
+			}
 			if _, err := viewer.Read(t.ctx, name, &p); t.ok(err) {
 				t.seen.since(due(p).Add(work))
 			} else {
