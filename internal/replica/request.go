@@ -52,6 +52,10 @@ func (n *Node) BeforeBatch(gather func()) {
 	signal(n.inbox.wake)
 }
 
+// SpaceBatches sets the least time between two batches, for a caller to whom each has a cost of its own.
+// It never makes them more frequent than usual.
+func (n *Node) SpaceBatches(least time.Duration) { n.spacing.Store(int64(least)) }
+
 func (b *inbox) gather() {
 	b.mu.Lock()
 	gatherers := b.gatherers
@@ -112,7 +116,7 @@ func (n *Node) pace(ctx context.Context) {
 			refuse(batch)
 		}
 		clear(batch)
-		time.Sleep(batchInterval)
+		time.Sleep(max(batchInterval, time.Duration(n.spacing.Load())))
 	}
 }
 

@@ -34,6 +34,7 @@ type Client struct {
 	clock   uint64
 	born    time.Time
 	groups  []*remote
+	courier *courier
 
 	mu    sync.Mutex
 	links map[string]*link // by address
@@ -43,11 +44,11 @@ type Client struct {
 // NewClient returns a client, whose calls wait for Run.
 func NewClient(network *identity.Network, id *identity.Identity) *Client {
 	c := &Client{
-		network: network, id: id, clock: rand.Uint64() | 1, born: time.Now(),
+		network: network, id: id, clock: rand.Uint64() | 1, born: time.Now(), courier: newCourier(),
 		links: map[string]*link{}, names: map[string]bool{},
 	}
 	for i := range max(network.PlaylistGroups, 1) {
-		c.groups = append(c.groups, newRemote(i))
+		c.groups = append(c.groups, newRemote(i, c.courier))
 	}
 	return c
 }
@@ -61,6 +62,7 @@ func (c *Client) Run(ctx context.Context) error {
 			g.close()
 		}
 	}()
+	running.Go(func() { c.courier.run(ctx) })
 	for _, address := range c.network.Ledgers {
 		c.connect(ctx, &running, address, true)
 	}

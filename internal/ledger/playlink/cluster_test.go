@@ -34,6 +34,8 @@ type cluster struct {
 	signer  *proof.Signer
 	network *identity.Network
 	hosts   []*host
+	// crowd is how many more gateways the nodes think that they have.
+	crowd atomic.Int64
 
 	mu       sync.Mutex
 	isolated *host
@@ -120,6 +122,7 @@ func (h *host) start() {
 	})
 	require.NoError(t, err)
 	server.Attach(node)
+	server.spacing = func(gateways int) time.Duration { return spacingFor(gateways + int(h.cluster.crowd.Load())) }
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 2)
 	go func() { ended <- node.Run(ctx) }()

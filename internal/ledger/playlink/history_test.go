@@ -91,7 +91,15 @@ func unexpected(err error) bool {
 }
 
 func TestReadersWhoAlternateNeverSeeLessOrDiffer(t *testing.T) {
+	t.Parallel()
+	for _, crowd := range []int64{0, 100} {
+		t.Run(fmt.Sprint("beside ", crowd, " gateways"), func(t *testing.T) { alternate(t, crowd) })
+	}
+}
+
+func alternate(t *testing.T, crowd int64) {
 	c, a, b := twoGateways(t)
+	c.crowd.Store(crowd)
 	gateways := []*gateway{a, b, c.gateway("c")}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

@@ -14,13 +14,17 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// A caller is where an answer goes. Errors in sending are left to the link's reader.
+// A caller is where an answer goes.
 type caller struct {
-	conn *wire.Conn
-	ref  ref
+	courier *courier
+	conn    *wire.Conn
+	ref     ref
 }
 
-func (c *caller) tell(kind wire.Kind, payload ...[]byte) { _ = c.conn.Send(kind, &c.ref, payload...) }
+// tell leaves a frame for the courier's next round.
+func (c *caller) tell(kind wire.Kind, payload ...[]byte) {
+	c.courier.hold(c.conn, kind, &c.ref, payload...)
+}
 
 // An audience is the gateways that watch one channel.
 type audience struct {
@@ -103,16 +107,6 @@ func (g *hosted) push(channel string) {
 	}
 }
 
-func (g *hosted) barrier(c caller) {
-	g.server.node.Barrier(g.id, func(err error) {
-		if err != nil {
-			c.tell(kindRetry)
-		} else {
-			c.tell(kindCurrent)
-		}
-	})
-}
-
 // watch sends what the gateway lacks of a channel, if that exists, and then each change.
 func (g *hosted) watch(conn *wire.Conn, r *watchRequest) error {
 	g.mu.Lock()
@@ -130,7 +124,7 @@ func (g *hosted) watch(conn *wire.Conn, r *watchRequest) error {
 		a = new(audience)
 		g.audiences[r.Channel] = a
 	}
-	watcher := caller{conn, r.ref}
+	watcher := caller{g.server.courier, conn, r.ref}
 	a.watchers = append(a.watchers, watcher)
 	if change, next := g.machine.Since(r.Channel, r.Next); change != nil {
 		a.next = next

@@ -137,12 +137,8 @@ func (r *receiver) handle(frame wire.Frame) error {
 	case kindRetry:
 		g.bounced(r.conn, answer.ID)
 	case kindChange:
-		r.payload = slices.Grow(r.payload[:0], frame.PayloadBytes)[:frame.PayloadBytes]
-		if err := r.conn.ReadPayload(r.payload); err != nil {
-			return err
-		}
 		var change playlist.Change
-		if err := canon.Unmarshal(r.payload, &change); err != nil {
+		if err := r.decodePayload(frame, &change); err != nil {
 			return fmt.Errorf("a playlist's change: %w", err)
 		}
 		return g.changed(answer.ID, &change)
@@ -150,6 +146,14 @@ func (r *receiver) handle(frame wire.Frame) error {
 		return fmt.Errorf("unknown playlist frame of kind %d", frame.Kind)
 	}
 	return nil
+}
+
+func (r *receiver) decodePayload(frame wire.Frame, v canon.Value) error {
+	r.payload = slices.Grow(r.payload[:0], frame.PayloadBytes)[:frame.PayloadBytes]
+	if err := r.conn.ReadPayload(r.payload); err != nil {
+		return err
+	}
+	return canon.Unmarshal(r.payload, v)
 }
 
 func (r *receiver) beat(frame wire.Frame) error {
@@ -160,9 +164,16 @@ func (r *receiver) beat(frame wire.Frame) error {
 	if len(b.Groups) != len(r.client.groups) {
 		return fmt.Errorf("the node has %d playlist groups and the network file %d; use the network's own file", len(b.Groups), len(r.client.groups))
 	}
+	if frame.PayloadBytes > 0 {
+		var t tempo
+		if err := r.decodePayload(frame, &t); err != nil {
+			return fmt.Errorf("a beat's tempo: %w", err)
+		}
+		r.client.courier.spacing.Store(int64(min(t.Spacing, maxSpacing)))
+	}
 	// The first echo goes before any command, so the node can always tell a command's age.
 	// The rest keep this gateway's claims alive.
-	_ = r.conn.Send(kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})
+	r.client.courier.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})
 	for i, g := range r.client.groups {
 		g.observe(r.conn, &b.Groups[i])
 	}

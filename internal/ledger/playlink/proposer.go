@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -31,7 +32,8 @@ type proposer struct {
 	mu       sync.Mutex
 	commands []playlist.Command
 	callers  []caller
-	// due says that the node will call flush. flushed is when it last did.
+	barriers []caller
+	// due says that the node will call flush. flushed is when that last had an entry to propose.
 	due     bool
 	flushed time.Duration
 
@@ -62,15 +64,28 @@ func (p *proposer) submit(c caller, cmd *playlist.Command) {
 	p.schedule()
 }
 
-// poll keeps the clock of an idle group going, and ends claims.
-func (p *proposer) poll(leading bool) {
-	retry(p.claims.lapse(time.Now()))
+func (p *proposer) barrier(c caller) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if leading && p.server.now()-p.flushed > tickInterval-pollInterval/2 {
+	if len(p.barriers) >= maxQueued {
+		c.tell(kindRetry)
+		return
+	}
+	p.barriers = append(p.barriers, c)
+	p.schedule()
+}
+
+// poll keeps the clock of an idle group going, and ends claims.
+func (p *proposer) poll(leading bool) {
+	p.retry(p.claims.lapse(time.Now()))
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if leading && p.tickDue() {
 		p.schedule()
 	}
 }
+
+func (p *proposer) tickDue() bool { return p.server.now()-p.flushed > tickInterval-pollInterval/2 }
 
 func (p *proposer) schedule() {
 	if !p.due {
@@ -79,32 +94,58 @@ func (p *proposer) schedule() {
 	}
 }
 
-// flush proposes all that is queued, or a tick if nothing is.
+// flush proposes all that is queued, or a tick. An entry that commits proves as much as a barrier
+// does, so barriers need a round of their own only when there is no entry.
 func (p *proposer) flush() {
 	p.mu.Lock()
-	commands, callers := p.commands, p.callers
+	commands, callers, barriers := p.commands, p.callers, p.barriers
+	entry := len(commands) > 0 || p.tickDue()
 	p.commands, p.callers = make([]playlist.Command, 0, len(commands)), make([]caller, 0, len(callers))
-	p.due, p.flushed = false, p.server.now()
+	if p.due, p.barriers = false, nil; entry {
+		p.flushed = p.server.now()
+	}
 	p.mu.Unlock()
 
+	if !entry {
+		p.confirm(barriers)
+		return
+	}
 	term := leadingTerm(p.server.node.Status(p.id))
 	for term != 0 && p.inFlight.Load() < maxInFlight {
 		n := min(len(commands), playlist.MaxCommands)
-		p.propose(term, commands[:n], slices.Clip(callers[:n]))
-		if commands, callers = commands[n:], callers[n:]; len(commands) == 0 {
+		p.propose(term, commands[:n], slices.Clip(callers[:n]), barriers)
+		if commands, callers, barriers = commands[n:], callers[n:], nil; len(commands) == 0 {
 			break
 		}
 	}
-	retry(callers)
+	p.retry(append(callers, barriers...))
 }
 
-func retry(callers []caller) {
-	for i := range callers {
-		callers[i].tell(kindRetry)
+func (p *proposer) confirm(barriers []caller) {
+	p.server.node.Barrier(p.id, func(err error) {
+		if err != nil {
+			p.retry(barriers)
+			return
+		}
+		tellAll(barriers, kindCurrent)
+		p.server.courier.deliver()
+	})
+}
+
+func (p *proposer) retry(callers []caller) {
+	if len(callers) > 0 {
+		tellAll(callers, kindRetry)
+		p.server.courier.deliver()
 	}
 }
 
-func (p *proposer) propose(term uint64, commands []playlist.Command, callers []caller) {
+func tellAll(callers []caller, kind wire.Kind) {
+	for i := range callers {
+		callers[i].tell(kind)
+	}
+}
+
+func (p *proposer) propose(term uint64, commands []playlist.Command, callers, barriers []caller) {
 	learned, now := p.server.clocks.count(), p.server.now()
 	e := &p.epoch
 	begins := e.term != term || e.clocks != learned || now-e.last > stallLimit || p.broken.Load() == e.id
@@ -122,12 +163,14 @@ func (p *proposer) propose(term uint64, commands []playlist.Command, callers []c
 		outcome, _ := result.(*playlist.Outcome)
 		if err != nil || outcome.Void {
 			p.broken.Store(id)
-			retry(callers)
+			p.retry(append(callers, barriers...))
 			return
 		}
 		commitSeconds.Observe((p.server.now() - now).Seconds())
 		commandsApplied.Add(float64(len(callers)))
 		p.answer(commands, callers, outcome.Results)
+		tellAll(barriers, kindCurrent)
+		p.server.courier.deliver()
 	})
 }
 
@@ -135,12 +178,12 @@ func (p *proposer) answer(commands []playlist.Command, callers []caller, results
 	now := time.Now()
 	for i, c := range callers {
 		wait, freed := p.claims.note(now, c.conn, c, &commands[i], &results[i])
-		retry(freed)
+		tellAll(freed, kindRetry)
 		if wait {
 			opensHeld.Inc()
-			_ = c.conn.Send(kindCurrent, &ref{Group: c.ref.Group}) // Or an idle gateway would take the wait for an outage.
+			c.courier.hold(c.conn, kindCurrent, &ref{Group: c.ref.Group}) // Or an idle gateway would take the wait for an outage.
 		} else {
-			_ = c.conn.Send(kindResult, &reply{c.ref, results[i]})
+			c.courier.hold(c.conn, kindResult, &reply{c.ref, results[i]})
 		}
 	}
 }

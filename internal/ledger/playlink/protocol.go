@@ -41,7 +41,7 @@ const (
 
 // From a ledger node.
 const (
-	kindBeat    wire.Kind = iota + 64 // beat
+	kindBeat    wire.Kind = iota + 64 // beat, and perhaps a tempo as the payload
 	kindResult                        // reply
 	kindCurrent                       // ref of a barrier: all changes committed before it was sent have been pushed. With no id, a sign of life
 	kindRetry                         // ref of a command or a barrier that may not have taken effect
@@ -109,6 +109,14 @@ type beat struct {
 func (b *beat) Fields(c *canon.Codec) {
 	canon.U64(c, &b.Sent)
 	canon.List(c, &b.Groups, maxGroups)
+}
+
+// A tempo asks a gateway to space its writes. It is a payload, which an older gateway skips.
+type tempo struct{ Spacing time.Duration }
+
+func (t *tempo) Fields(c *canon.Codec) {
+	canon.U64(c, &t.Spacing)
+	c.Require(t.Spacing >= 0)
 }
 
 // A standing is a node's place in one group.

@@ -22,9 +22,10 @@ const (
 
 // remote is one playlist group as a gateway sees it.
 type remote struct {
-	index uint16
-	clock atomic.Uint64
-	ready atomic.Bool
+	index   uint16
+	courier *courier
+	clock   atomic.Uint64
+	ready   atomic.Bool
 
 	mu         sync.Mutex
 	leader     *wire.Conn // nil while there is none
@@ -47,9 +48,9 @@ type call struct {
 	done    chan error
 }
 
-func newRemote(index int) *remote {
+func newRemote(index int, courier *courier) *remote {
 	return &remote{
-		index: uint16(index), calls: map[uint64]*call{},
+		index: uint16(index), courier: courier, calls: map[uint64]*call{},
 		copies: copies{watches: map[string]*watch{}, watchByID: map[uint64]*watch{}},
 	}
 }
@@ -62,7 +63,7 @@ func (g *remote) nextRef() ref {
 // send does nothing without a leader: all that matters is sent again to the next one.
 func (g *remote) send(kind wire.Kind, head canon.Value) {
 	if g.leader != nil {
-		_ = g.leader.Send(kind, head) // A failed link ends its reader, which calls lost.
+		g.courier.send(g.leader, kind, head)
 	}
 }
 

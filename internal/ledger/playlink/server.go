@@ -13,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/replica"
 	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
@@ -26,16 +27,20 @@ const (
 type Node interface {
 	Propose(g replica.GroupID, cmd []byte, done func(result any, err error))
 	BeforeBatch(gather func())
+	SpaceBatches(least time.Duration)
 	Barrier(g replica.GroupID, done func(err error))
 	Status(g replica.GroupID) replica.Status
 }
 
 // A Server is a ledger node's side: it holds the playlist groups' machines, and drives those that the node leads.
 type Server struct {
-	born   time.Time
-	node   Node
-	clocks clocks
-	groups []*hosted
+	born    time.Time
+	node    Node
+	clocks  clocks
+	groups  []*hosted
+	courier *courier
+	// spacing is spacingFor, except in tests.
+	spacing func(gateways int) time.Duration
 
 	mu    sync.Mutex
 	links map[*wire.Conn]struct{}
@@ -43,7 +48,10 @@ type Server struct {
 
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
-	s := &Server{born: time.Now(), clocks: clocks{known: map[uint64]echo{}}, links: map[*wire.Conn]struct{}{}}
+	s := &Server{
+		born: time.Now(), clocks: clocks{known: map[uint64]echo{}}, courier: newCourier(), spacing: spacingFor,
+		links: map[*wire.Conn]struct{}{},
+	}
 	for i := range network.PlaylistGroups {
 		s.groups = append(s.groups, newHosted(s, i))
 	}
@@ -69,6 +77,9 @@ func (s *Server) Protocol() wire.Protocol {
 
 // Run proposes for the groups that the node leads, and sends beats, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
+	var running sync.WaitGroup
+	defer running.Wait()
+	running.Go(func() { s.courier.run(ctx) })
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
 	var last beat
@@ -114,12 +125,16 @@ func leadingTerm(status replica.Status) uint64 {
 func (s *Server) broadcast(b *beat) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	spacing := s.spacing(len(s.links))
+	s.node.SpaceBatches(spacing)
+	payload := canon.Marshal(&tempo{spacing})
 	for conn := range s.links {
 		if time.Since(conn.Heard()) > gatewaySilence {
 			conn.Close()
 		}
-		_ = conn.Send(kindBeat, b) // A failed link ends its own serve.
+		s.courier.hold(conn, kindBeat, b, payload)
 	}
+	s.courier.deliver()
 }
 
 func (s *Server) serve(_ context.Context, conn *wire.Conn) error {
@@ -168,7 +183,7 @@ func (s *Server) handle(conn *wire.Conn, frame wire.Frame) error {
 		if groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
 			return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", r.Command.Channel, g.id)
 		}
-		g.proposer.submit(caller{conn, r.ref}, &r.Command)
+		g.proposer.submit(caller{s.courier, conn, r.ref}, &r.Command)
 	case kindBarrier, kindLeave:
 		var r ref
 		g, err := s.route(frame.Decode(&r), &r)
@@ -178,7 +193,7 @@ func (s *Server) handle(conn *wire.Conn, frame wire.Frame) error {
 		if frame.Kind == kindLeave {
 			g.leave(conn)
 		} else {
-			g.barrier(caller{conn, r})
+			g.proposer.barrier(caller{s.courier, conn, r})
 		}
 	case kindWatch, kindUnwatch:
 		var r watchRequest

@@ -1,0 +1,88 @@
+package playlink
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+const (
+	// Up to this many gateways, a frame is worth a packet of its own.
+	fewGateways = 10
+	// Each further gateway adds this to the spacing, which holds a node to about 10,000 packets a second each way.
+	spacingPerGateway = 100 * time.Microsecond
+	maxSpacing        = 25 * time.Millisecond
+)
+
+// spacingFor returns the least time between a node's batches, and between each gateway's writes.
+func spacingFor(gateways int) time.Duration {
+	return min(time.Duration(max(gateways-fewGateways, 0))*spacingPerGateway, maxSpacing)
+}
+
+// A courier writes to one side's links in rounds. The frames are spread over so many links
+// that few would share a packet by chance, and a packet costs far more than a frame.
+// A link keeps the order of its frames, and one that fails ends its own reader.
+type courier struct {
+	// spacing is the least time between two rounds. A node needs none, since its batches time them.
+	spacing atomic.Int64
+	wake    chan struct{}
+
+	mu      sync.Mutex
+	waiting map[*wire.Conn]struct{}
+}
+
+func newCourier() *courier {
+	return &courier{wake: make(chan struct{}, 1), waiting: map[*wire.Conn]struct{}{}}
+}
+
+// hold leaves a frame for the next round.
+func (c *courier) hold(conn *wire.Conn, kind wire.Kind, head canon.Value, payload ...[]byte) {
+	conn.Hold(kind, head, payload...)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.waiting[conn] = struct{}{}
+}
+
+// deliver asks for a round.
+func (c *courier) deliver() {
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// send writes a frame as soon as the spacing allows.
+func (c *courier) send(conn *wire.Conn, kind wire.Kind, head canon.Value) {
+	if c.spacing.Load() == 0 {
+		_ = conn.Send(kind, head)
+		return
+	}
+	c.hold(conn, kind, head)
+	c.deliver()
+}
+
+func (c *courier) run(ctx context.Context) {
+	round := map[*wire.Conn]struct{}{}
+	for {
+		select {
+		case <-c.wake:
+		case <-ctx.Done():
+			return
+		}
+		c.mu.Lock()
+		round, c.waiting = c.waiting, round
+		c.mu.Unlock()
+		for conn := range round {
+			conn.Flush()
+		}
+		clear(round)
+		if spacing := time.Duration(c.spacing.Load()); spacing > 0 {
+			pace.Sleep(ctx, spacing)
+		}
+	}
+}
