@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/money"
 	"github.com/tombola-live/tombola/internal/ticket"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 func TestAWinSurvivesItsLeaderAndAFullRestart(t *testing.T) {
@@ -74,6 +75,24 @@ func TestASharedBookPaysOnce(t *testing.T) {
 	}
 	racing.Wait()
 	require.ElementsMatch(t, []int32{0, 8}, []int32{paid[0].Load(), paid[1].Load()})
+	require.EqualValues(t, 700, n.account().Paid)
+}
+
+func TestEveryNodeGivesTheReceiptOfAWinThatWasPaid(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	winner := n.winner(700)
+	payment := must(n.redeem(n.worker, winner))
+	other := *winner
+	other.Worker[0]++
+	n.run.Sign(n.public.Key, &other)
+	for _, m := range n.members {
+		n.until(func() bool {
+			receipt, err := n.worker.Node(m.Address).Redeem(n.ctx, &pb.RedeemRequest{Ticket: canon.Marshal(winner)})
+			return err == nil && proto.Equal(payment, receipt)
+		})
+		require.NotZero(t, code(n.gateway.Node(m.Address).Redeem(n.ctx, &pb.RedeemRequest{Ticket: canon.Marshal(&other)})))
+	}
 	require.EqualValues(t, 700, n.account().Paid)
 }
 

@@ -74,7 +74,12 @@ func (s *service) Redeem(ctx context.Context, r *pb.RedeemRequest) (*pb.Payment,
 	if !run.Signs(s.network.Key, &t) {
 		return nil, money.Refuse(money.Invalid, "the ticket is not signed by the gateway that bought book %s", t.Book)
 	}
-	return change[*pb.Payment](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Redeem{Redeem: money.Claim(&t, run)}})
+	claim := money.Claim(&t, run)
+	// Nearly every win was lodged, and paid at its draw.
+	if payment := s.machine.Paid(claim); payment != nil {
+		return payment, nil
+	}
+	return change[*pb.Payment](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Redeem{Redeem: claim}})
 }
 
 func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {

@@ -24,6 +24,16 @@ func (m *Machine) Issuer(id ticket.BookID) (proof.Key, error) {
 	return proof.Key(b.Run), nil
 }
 
+// Paid returns the payment that a claim has had already, if any. A payment is final, so any node may tell.
+func (m *Machine) Paid(c *moneyv1.Claim) *pb.Payment {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.checkClaim(c) != nil {
+		return nil
+	}
+	return m.book(c.Book).Payment
+}
+
 // checkClaim passes a ticket that wins a prize in escrow, or has been paid it.
 func (s *state) checkClaim(c *moneyv1.Claim) error {
 	b, slice := s.book(c.Book), sliceOf(c.Slice)

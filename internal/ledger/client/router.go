@@ -22,6 +22,9 @@ const (
 	// Attempts slow down from minPause to maxPause as an outage lasts.
 	minPause = 20 * time.Millisecond
 	maxPause = 500 * time.Millisecond
+	// Workers are thousands, and each node that one asks costs a handshake. So they sit out a brief stall or an election.
+	workerPatience = 1500 * time.Millisecond
+	workerPause    = maxPause
 	// From this status on, the fault is the node's: it is stopping, slow or not the leader.
 	statusCancelled = 499
 	// net/http deadlocks when more requests wait for one HTTP/2 connection than it has streams.
@@ -63,9 +66,11 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
 	}
-	favourite := &r.leader
-	if request.URL.Path == tombolav1connect.LedgerServicePollProcedure {
-		favourite = &r.reader
+	favourite, wait, pause := &r.leader, patience, minPause
+	poll := request.URL.Path == tombolav1connect.LedgerServicePollProcedure
+	// The node that told of a draw has applied it, and so has the receipts of its lodged wins.
+	if poll || request.URL.Path == tombolav1connect.LedgerServiceRedeemProcedure {
+		favourite, wait, pause = &r.reader, workerPatience, workerPause
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
@@ -83,7 +88,8 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 	defer timer.Stop()
 	ask := func(node string) {
 		open[node] = true
-		timer.Reset(patience)
+		timer.Reset(wait)
+		wait = patience
 		go func() {
 			select {
 			case ended <- r.try(ctx, node, request, body):
@@ -107,8 +113,8 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 			}
 		case a := <-ended:
 			if a.err == nil {
-				// Only the leader refuses a poll, which is no reason to send it all later ones.
-				if favourite == &r.leader || a.response.StatusCode == http.StatusOK {
+				// Only the leader refuses a poll or pays a ticket, which is no reason to send it all later polls.
+				if favourite == &r.leader || poll && a.response.StatusCode == http.StatusOK {
 					favourite.Store(&a.node)
 				}
 				return a.response, nil
@@ -122,7 +128,7 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 				followed = a.hint
 				ask(a.hint)
 			} else {
-				timer.Reset(min(max(time.Since(began)/20, minPause), maxPause))
+				timer.Reset(min(max(time.Since(began)/20, pause), maxPause))
 			}
 		}
 	}

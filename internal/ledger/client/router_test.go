@@ -137,3 +137,54 @@ func TestPollsStayOffTheLeader(t *testing.T) {
 		require.Equal(t, map[string]int{"a": 1, "b": 1}, f.attempts)
 	})
 }
+
+func TestAWorkerRedeemsWhereItPollsAndGoesOnPollingThere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		paid := true
+		f, c := newFake(func(node string, _ time.Duration) string {
+			if node == "b" && !paid {
+				return "a"
+			}
+			return "answer"
+		})
+		for _, paid = range []bool{true, false, true} {
+			_, err := c.Redeem(t.Context(), &pb.RedeemRequest{})
+			require.NoError(t, err)
+		}
+		require.Equal(t, map[string]int{"a": 1, "b": 3}, f.attempts)
+	})
+}
+
+func TestAWorkerSitsOutAStallAndAnElection(t *testing.T) {
+	for trouble, nodes := range map[string]int{"stall": 1, "election": 2} {
+		synctest.Test(t, func(t *testing.T) {
+			f, c := newFake(func(_ string, at time.Duration) string {
+				if trouble == "stall" {
+					time.Sleep(time.Second)
+				} else if at < 450*time.Millisecond {
+					return ""
+				}
+				return "answer"
+			})
+			_, err := c.Poll(t.Context(), &pb.PollRequest{})
+			require.NoError(t, err)
+			require.Len(t, f.attempts, nodes)
+		})
+	}
+}
+
+func TestAWorkerFindsTheOneNodeThatAnswersWithinItsCall(t *testing.T) {
+	for _, fate := range []string{"dead", "paused"} {
+		synctest.Test(t, func(t *testing.T) {
+			f, c := newFake(func(node string, _ time.Duration) string {
+				if node == "a" {
+					return "answer"
+				}
+				return fate
+			})
+			_, err := c.Poll(t.Context(), &pb.PollRequest{})
+			require.NoError(t, err)
+			require.Less(t, time.Since(f.began), 2500*time.Millisecond)
+		})
+	}
+}
