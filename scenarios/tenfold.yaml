@@ -4,7 +4,8 @@ warmup_s: 60
 settle_s: 0
 network:
   gateways: 100
-  playlist_groups: 10
+  # One for each ledger node but the money group's.
+  playlist_groups: 4
   referees: 40
 accounts:
   main: {count: 10000}

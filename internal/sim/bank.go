@@ -155,7 +155,7 @@ func (k *bank) auditClaim(claim *moneyv1.Claim, result money.Result) {
 	case result.Err == nil:
 		k.world.counts["repeated claim"]++
 		require(b.payment != nil, "book %s paid a ticket that had not won", b.ID)
-		require(proto.Equal(payment, b.payment) && bytes.Equal(claim.Worker, payment.Worker), "book %s paid twice", b.ID)
+		require(proto.Equal(payment, b.payment) && bytes.Equal(claim.Worker, payment.Worker), "book %s paid twice, or a lodged win was not paid in its round", b.ID)
 	}
 }
 

@@ -58,6 +58,8 @@ type Core struct {
 	groups        []*group
 	ticks         int
 	retiring      bool
+	// groupTicks counts the ticks that the groups were given.
+	groupTicks, waryUntil int
 
 	// incarnation is this start's number, and known holds the highest seen for each node.
 	incarnation uint64
@@ -80,6 +82,8 @@ type peer struct {
 	heard, fitSince int
 	informed, fit   bool
 	followed        uint64
+	// spoke is the tick of the last packet.
+	spoke int
 }
 
 // A batch is one write, and what may happen only once it is durable.
@@ -131,9 +135,7 @@ func (c *Core) Tick() {
 	if c.ticks%helloTicks == 0 {
 		c.packetTo("").Hello = &Hello{Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed}
 	}
-	for _, g := range c.groups {
-		g.tick()
-	}
+	c.tickGroups()
 	c.settle()
 }
 
@@ -142,6 +144,7 @@ func (c *Core) Receive(from string, p *Packet) {
 	id := idOf(from)
 	sender := c.meet(from)
 	c.learn(p.Known)
+	c.hear(sender)
 	if p.Ask {
 		c.answer(from)
 	}
@@ -240,7 +243,7 @@ func (c *Core) packetTo(name string) *Packet {
 func (c *Core) meet(name string) *peer {
 	id := idOf(name)
 	if c.peers[id] == nil {
-		c.peers[id] = &peer{name: name, heard: -aliveTicks}
+		c.peers[id] = &peer{name: name, heard: -aliveTicks, spoke: never}
 	}
 	return c.peers[id]
 }

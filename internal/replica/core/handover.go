@@ -29,7 +29,7 @@ func (g *group) favourite() uint64 {
 }
 
 func (g *group) tickLeader() {
-	l, now := g.lead, g.core.ticks
+	l, now := g.lead, g.core.groupTicks
 	clear(l.probed)
 	if g.drain(); g.lead != l {
 		return
@@ -50,8 +50,7 @@ func (g *group) tickLeader() {
 func (g *group) chooseHeir() (heir uint64) {
 	c := g.core
 	leaving := !c.willing() || !c.wanted.has(c.id)
-	// Group 0 stays where it is: it is alone of its kind, so moving it would spread nothing.
-	if !leaving && (g.id == 0 || g.favourite() == c.id) {
+	if !leaving && g.favourite() == c.id {
 		return 0
 	}
 	var best uint64
