@@ -53,6 +53,7 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{
 		{File: "internal/purse/book.go", Old: "chosen.Offset += price", New: "chosen.Offset += price - 1"},
 		{File: "internal/money/redeem.go", Old: "if b.State == pb.Book_STATE_PAID {", New: "if false {"},
+		{File: "internal/ledger/workers.go", Old: "s.machine.Paid(claim); payment != nil", New: "s.machine.Paid(claim); false"},
 	},
 }, {
 	"P5 a win is acknowledged without being logged", "blackout",
