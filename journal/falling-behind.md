@@ -71,3 +71,40 @@ if that takes over 10 ms or all of its cores are 90% busy, and short once it has
 The first signal was the Go runtime's mean scheduling latency, and it passed its test under a flood of requests. Then a gateway of a small `kestrel`
 was made to share its core with three busy loops for 14 s. The p99 wait rose to 1.5 s and it never noticed, because its backlog lay in the kernel's list of
 ready sockets, which the runtime does not time. The byte queues in that list. In the same trial it was short about 5 s after the loops began, and no longer about 5 s after they ended.
+
+## Shedding running channels
+
+Refusing new broadcasts did nothing for a gateway that already had too many. `uneven` needs 4 to 5.5 cores, depending on what else the host does. On three it listed 5 to 8% of its
+jobs, and broadcasters paid 7 to 13 times the value of what was listed. Every segment waits in the same queue about ten times, so all of them were late together.
+
+Now a gateway refuses a share of its channels, chosen by a secret hash so that the same ones stay out, and steers that share by its lag. The refusal is `overloaded`, which a
+publisher tries at just one other gateway.
+
+That exposed the yielding listener. It took one connection for each two waits for a core, which at 10 ms of lag is 50 a second. Thousands queued in the kernel, mostly abandoned,
+and behind them waited publishers and viewers' fetches. That queue was the source of the findings of P9, and the gateway could not see it, so it shed too little.
+
+Three loads, each `uneven` for 40 s on a shared machine, whose speed moved by a quarter between runs. Every run is listed.
+*Lasting:* everything on three cores. *Brief:* the four gateways on two cores, all paused for 2 s. *Tight:* the same on one core, which they fill to 93% without the pause.
+
+| New connections | Shedding | Lasting: jobs a second of 4,000; `pay_ratio` | Brief: incomplete of 40,000 | Tight: incomplete | Runs that broke P9 |
+|---|---|---|---|---|---|
+| Yielding listener (`54acfdd`) | None | 319, 200, 283; 7.2, 13.1, 10.3 | 3,731; 0; 0 | 20,091; 12,692; 16,898 | 2 of 9 |
+| The same | Yes | 1,622; 1.44 | 2,675 | 14,136 | 1 of 3 |
+| No limit | Yes | | 23,595 | | 1 of 1 |
+| Blocking reloads wait in the handler | Yes | 1,259, 1,805; 1.16, 1.07 | 3,338; 2,293 | 31,472 | 0 of 5 |
+| Reloads wait in a line, newest first | Yes | 1,584, 1,462; 1.14, 1.12 | 0 | 25,493; 27,801 | 0 of 5 |
+| **Pushes wait in it too** | **At 75 ms of lag** | **1,642, 2,163; 1.09, 1.11** | | **23,352** | 0 of 3 |
+| The same | At 200 ms | 1,725; 1.11 | | 22,057 | 0 of 2 |
+| The same | At 350 ms | 1,679; 1.16 | | 24,170 | 0 of 2 |
+
+The line accepts each connection, peeks at its first bytes, and holds it with no goroutine and no buffer. **It loses the tight case to the old listener**, whose queue in the kernel cost
+nothing at all, and which recovered by itself in half a minute. It was chosen because P9 is a promise, and because those lost segments are mostly refused and not paid for:
+`pay_ratio` was 1.2 against 1.5 to 2.1.
+
+My wrong guesses:
+
+- That shedding would make the limit on connections needless. A refused channel's readers reconnect for as long as it is refused, and cost more than its segments would have.
+- That one lost segment was proof enough to start. After a 2 s pause that refused 3,318 segments where 20 had been lost. It now takes 5 s of shortage, and a fifth of segments lost.
+- That a looser aim for the lag would admit more. Past a wait of about a second readers give up, the cost of a channel jumps, and the share swings.
+
+In the brief load, the first three figures with shedding had that eager start.

@@ -66,8 +66,12 @@ The 15 s pause did not catch the 7 s deadline, which is why there is also a paus
 address that tests running beside it share, and their errors were discarded. A node whose port was taken would give exactly this, since three nodes start only together.
 That is the likely cause, not a proven one. Each node now has a loopback address of its own, and its errors are shown.
 
-## One failure that stands
+## A task that slept through its ban
 
 On a machine that also ran eleven emulated guests, `BanHoldsOnTenGatewaysThroughFaults` failed once: the paused gateway sent the cheat one job as it woke, 10.009 s after the cheat
-had turned. The likely cause is a task that had passed the check of the ban's age and was not yet written when the pause came. That is not confirmed, and neither the gateway nor the test was changed.
-Dropping queued tasks whose check has expired would narrow the window, but a pause can always fall between the check and the write.
+had turned. The age of the bans was checked against the time at which the event began. Signing the ticket, encrypting, and often a wait for the writer's goroutine came after that.
+It was not reproduced, so that this was the cause is an inference from the code.
+
+Each task now carries an expiry down to the socket, where the clock is read just before each system call. The standard write deadline would not do: it rests on a timer, and a process that
+wakes may run the writer first. An encrypted record cannot be taken out of a stream, so the link is closed. A window of about a microsecond remains, which only the
+receiver could close, and the receiver is the cheat. The test was not changed.

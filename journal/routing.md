@@ -10,7 +10,7 @@ the floor is 981 ms, which leaves about 560 ms to notice.
 
 A run's time is predicted as channel cost × worker speed × length. Each miss is shared between the first two by how uncertain each is,
 as in a Kalman filter, so a new channel on a known worker does not spoil that worker's record. A run is overdue some standard deviations
-past its prediction ([how many](hedging.md)). A busy worker pulses after 140 ms of silence, and loses its jobs after 250.
+past its prediction ([how many](hedging.md)). A busy worker pulses after 140 ms of silence, and loses its jobs after 230.
 
 ## The policies, measured
 
@@ -43,8 +43,10 @@ would be two messages in place of one, and were not built.
 
 So it is chosen for each segment: together from 256 KB, unless that has been taking over 1.5 s and apart is faster. I expected
 together to hurt the tail on small sources, since a frozen worker then holds four jobs and slow workers cannot be kept to the cheap ones.
-It did not show in one run. Small sources stay apart only because a real encoder finishes sooner that way; together is the better
-candidate than I thought.
+It did not show in one run. Small sources stay apart because a real encoder finishes sooner that way.
+
+`79e6390` sent small ones together too, wherever that had not proved slower, and the next commit takes it out. Side by side on `uneven`, workers' CPU fell from 2.33 cores to 1.79.
+Gateways saved nothing (2.19 and 2.23), since fewer sends were offset by more reports of room. p99 rose from 540 ms to 583, and p99.9 from 905 to 935.
 
 Two gateways that share a worker both saw its four free slots, and 3.8% of jobs were declined, each wasting a source. A worker that
 gets bundles now says when its room has changed by three: 1.3% declined, and 1.43 sends became 1.32.

@@ -27,11 +27,10 @@ I had assumed that the backlog was in the scheduler, where the pipe would see it
 The record showed otherwise: workers answered in 100 to 400 ms and were cancelled a second or two later, again and again. The queue was at the one lock that orders the dispatcher's
 events, where each result waits twice. I should have read the record before the second attempt.
 
-## The price
+## The price of that
 
-While it lags, a gateway starts no hedge and moves no job from a frozen worker, and it pays for runs that it cancels. In the starved run a group of idle workers
-ended 50,166 ahead, an eighth of one bond, and broadcasters paid seven times the value of what was listed. P8 is a promise and those are costs. What would cut them is to refuse
-the segments of running broadcasts too, which is not built.
+While it lagged, a gateway started no hedge and moved no job from a frozen worker, and it paid for runs that it cancelled. In the starved run a group of idle workers
+ended 50,166 ahead, an eighth of one bond, and broadcasters paid seven times the value of what was listed.
 
 ## Against the first version
 
@@ -49,5 +48,21 @@ the segments of running broadcasts too, which is not built.
 | `fa10cc1` | 3 | 0 | 574 | 917 | 7.3 | |
 
 So the first version voided earned tickets too, and both collapse. The findings of P9 that I saw were fetches that got no answer in 2 s; the audit has since become stricter about those.
-The sixth run is not explained: it had little stolen, and a stalled worker kept a job for 1,660 ms. The new code may have a worse tail on a slow machine, because it suspends hedges
-while it lags. A hedge for a run that is seconds overdue, whatever the lag, is the next thing to try.
+The sixth run is not explained: it had little stolen, and a stalled worker kept a job for 1,660 ms. It may have come from the suspended hedges.
+
+## Asking the link
+
+All of the above guessed, from signs about the whole process, at a fact about one link: is anything waiting on it? The link can say. It is caught up to a time if its reader's
+last call that found the socket empty began after that time, or if the reader is still parked and a peek finds nothing. The reader asks for more only when it has dealt with
+the last message, so that covers the kernel, TLS, the scheduler and the lock at once. The peek is made only for a run that already looks late.
+
+- A worker is stalled, or a run overdue, only on a link that is caught up. So hedges go on while the gateway lags, and no worker is blamed for it.
+- A cancelled run stays on the books until its link is caught up. If its result turns up, it is paid and compared like any other, and a wrong one is disputed. If not, it is void.
+  An idle worker now earns nothing from a gateway's lag. Credits, the long lag and the two overlapping rules went.
+- A pause of the whole process is taken out of each worker's silence. It used to start the count again, so a gateway that paused often never found a stall.
+- With false stalls ruled out at the gateway's end, the limit went from 250 ms to 230, looked at on every tick. The longest hold in `kestrel` went from 275 ms to about 250.
+
+One run of `uneven` on three cores, about half of what it needs, still voided an earned ticket. Its record was not kept. The worker saw the cancel over 2 s after it had
+replied, which fits a machine too starved to move packets or to run that worker. So results now count until 2 s after the gateway last lagged, which costs only pay for work that was done.
+
+On its own this did nothing for a gateway that stays short: 28,224 of 30,000 segments incomplete on four cores, against 28,006. [Shedding](falling-behind.md#shedding-running-channels) did.

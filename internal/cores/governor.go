@@ -15,14 +15,19 @@ const sampleEvery = 100 * time.Millisecond
 // A Governor sets GOMAXPROCS. A process may run only one.
 type Governor struct {
 	short atomic.Bool
-	// readUpTo is when the newest message that the meter has read was sent.
-	readUpTo atomic.Pointer[time.Time]
+	last  atomic.Pointer[reading]
 }
 
-// Lag returns how long messages have been waiting unread in the process's sockets, at the least.
+// A reading is how long the meter's newest message waited, and when it was read.
+type reading struct {
+	at  time.Time
+	lag time.Duration
+}
+
+// Lag returns how long messages have been waiting unread in the process's sockets.
 func (g *Governor) Lag(now time.Time) time.Duration {
-	if sent := g.readUpTo.Load(); sent != nil {
-		return max(now.Sub(*sent)-sampleEvery, 0)
+	if last := g.last.Load(); last != nil {
+		return max(last.lag, now.Sub(last.at)-sampleEvery)
 	}
 	return 0
 }
@@ -41,9 +46,9 @@ func (g *Governor) Run(ctx context.Context) error {
 	defer runtime.GOMAXPROCS(most)
 	p := plan{cores: most, most: most}
 	pace.Repeat(ctx, sampleEvery, func() {
-		sent := time.Now()
-		p.observe(m.sample())
-		g.readUpTo.Store(&sent)
+		s := m.sample()
+		p.observe(s)
+		g.last.Store(&reading{m.at, s.lag})
 		runtime.GOMAXPROCS(p.cores)
 		switch was := g.short.Swap(p.short); {
 		case p.short && !was:

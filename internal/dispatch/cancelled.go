@@ -5,8 +5,12 @@ import (
 	"time"
 )
 
-// A run cancelled while on time is paid, up to one part in goodwillShare of the worker's delivered work.
-const goodwillShare = 50
+const (
+	// A run cancelled while on time is paid, up to one part in goodwillShare of the worker's delivered work.
+	goodwillShare = 50
+	// A machine that is short of CPU holds up packets too, so results count until this long after the gateway last lagged.
+	lagGrace = 2 * time.Second
+)
 
 // A cancelled run may have a result that came in time and is still unread. It is closed once the link is read up to its time.
 type cancelled struct {
@@ -32,7 +36,7 @@ func (d *Dispatcher) cancel(r *run, onTime bool) {
 	if len(w.cancelled) == 0 {
 		d.cancelling = append(d.cancelling, w)
 	}
-	w.cancelled = append(w.cancelled, cancelled{r, later(d.now, d.wokeAt.Add(stallAfter)), onTime})
+	w.cancelled = append(w.cancelled, cancelled{r, later(d.now, d.laggedAt.Add(lagGrace)), onTime})
 }
 
 // closeCancelled voids the tickets of the cancelled runs that are now known to have had no result. It does not wait for the worker named.

@@ -47,6 +47,7 @@ type gateway struct {
 	store     *store.Store
 	events    *webhook.Events
 	cores     cores.Governor
+	valve     cores.Valve
 	// sourceBytes bounds the sources in flight.
 	sourceBytes *semaphore.Weighted
 	draining    atomic.Bool
@@ -182,7 +183,9 @@ func (g *gateway) tick(ctx context.Context) {
 		defer g.mu.Unlock()
 		now := time.Now()
 		queued = min(max(queued+now.Sub(asked)-dispatch.TickEvery, 0), time.Second)
-		g.dispatcher.Lagging(now, max(queued, g.cores.Lag(now)))
+		lag := max(queued, g.cores.Lag(now))
+		g.valve.Adjust(now, lag, g.cores.Short())
+		g.dispatcher.Lagging(now, lag)
 		g.dispatcher.Tick(now)
 	})
 }

@@ -23,9 +23,14 @@ const (
 	lookUpEvery = 700 * time.Millisecond
 	// A gateway with no workers sends a publisher elsewhere for this long. After that it waits for one, or lists a gap.
 	passOnFor = time.Second
+	// A segment that fails sooner than lateAfter did not fail for lack of time.
+	lateAfter = 3 * time.Second
 )
 
-var errFull = fmt.Errorf("%w: its memory is full, or that of every gateway that could keep a copy", ingest.ErrUnavailable)
+var (
+	errFull  = fmt.Errorf("%w: its memory is full, or that of every gateway that could keep a copy", ingest.ErrUnavailable)
+	errShort = fmt.Errorf("%w: this gateway has too little CPU for all of its channels", ingest.ErrOverloaded)
+)
 
 // Submit implements ingest.Pipeline. It is a segment's whole path through the gateway.
 func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result, error) {
@@ -36,6 +41,11 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 	if !g.staffed.Load() && !in.Delegated && time.Since(in.Ingested) < passOnFor {
 		return ingest.Result{}, fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 	}
+	if !g.valve.Admits(in.Source.Channel) {
+		return ingest.Result{}, errShort
+	}
+	whole := false
+	defer func() { g.valve.Ended(whole || time.Since(in.Ingested) < lateAfter) }()
 	size := int64(len(in.Data))
 	if g.store.Full() || !g.sourceBytes.TryAcquire(size) {
 		return ingest.Result{}, errFull
@@ -95,6 +105,7 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 	}
 	r := result(&entry, channel, outputs)
 	g.count(&in, r)
+	whole = !r.Gap && !r.Partial
 	return r, nil
 }
 

@@ -92,7 +92,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	}
 	defer server.Close()
 	encoders, ctx := errgroup.WithContext(ctx)
-	go server.Serve(yielding{ports.http}) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+	go server.Serve(lineUp(ports.http)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
 	if ports.rtmp != nil {
 		encoders.Go(func() error { return intake.ServeRTMP(ctx, ports.rtmp) })
 	}

@@ -86,6 +86,8 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 			case errors.Is(a.err, ingest.ErrOverloaded) && !askedAnother && len(r.lanes) > 1:
 				// One gateway may be full while the network is not. Asking them all would add to a real overload.
 				askedAnother = true
+			case errors.Is(a.err, ingest.ErrOverloaded) && r.running > 0:
+				continue // A slow gateway may still list it.
 			case !errors.Is(a.err, ingest.ErrUnavailable):
 				return reply{}, a.err
 			default:

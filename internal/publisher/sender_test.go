@@ -349,6 +349,18 @@ func TestOverloadIsTriedAtOneOtherGateway(t *testing.T) {
 	})
 }
 
+func TestOverloadElsewhereDoesNotAbandonASlowGateway(t *testing.T) {
+	withFleet(t, 3, func(f *fleet) {
+		f.gateways[0].set(behaviour{extraWork: 3 * time.Second})
+		time.AfterFunc(100*time.Millisecond, func() { f.gateways[0].set(behaviour{pausedUntil: time.Now().Add(2 * time.Second)}) })
+		for _, g := range f.gateways[1:] {
+			g.set(behaviour{refusal: ingest.ErrOverloaded})
+		}
+		f.listed(f.sender("show.secret"), 100)
+		assert.NotContains(f.t, f.counts(), 0)
+	})
+}
+
 func TestARepeatedStartKeepsItsNonce(t *testing.T) {
 	withFleet(t, 2, func(f *fleet) {
 		f.gateways[0].set(behaviour{refusal: ingest.ErrUnavailable})

@@ -1,7 +1,6 @@
 package tcp
 
 import (
-	"errors"
 	"syscall"
 	"time"
 )
@@ -26,9 +25,13 @@ func (c *Conn) Drained(t time.Time) bool {
 		return false
 	}
 	// The reader is waiting, but it may only have been given no core since.
-	var peeked error
-	_ = c.raw.Control(func(fd uintptr) { _, _, peeked = syscall.Recvfrom(int(fd), make([]byte, 1), syscall.MSG_PEEK) })
-	return errors.Is(peeked, syscall.EAGAIN) && c.in.dryAt.Load() == dryAt
+	return c.Peek(make([]byte, 1)) == 0 && c.in.dryAt.Load() == dryAt
+}
+
+// Peek copies bytes that have come and are not yet read, and returns how many. It does not wait.
+func (c *Conn) Peek(p []byte) (n int) {
+	_ = c.raw.Control(func(fd uintptr) { n, _, _ = syscall.Recvfrom(int(fd), p, syscall.MSG_PEEK) }) // The next read fails too.
+	return max(n, 0)
 }
 
 // Blocked reports whether the last write found the socket full.
