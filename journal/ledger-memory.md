@@ -61,7 +61,7 @@ No stored format changed. 2,000 random logs that the first version wrote replay 
 | 10 | 611 | 0.60 | 10.2 | 25 |
 | 5 | 535 | 0.52 | 9.7 | 19 |
 
-Ten is the choice for 60,000 channels: a group's commands are applied by one goroutine, and five groups were not tried at that rate.
+Ten was the choice for 60,000 channels: a group's commands are applied by one goroutine, and five groups were not tried at that rate. [It is now four](ledger-packets.md#the-money-group).
 
 With three nodes at the full rate, the six cores ran out, and the generator itself was late by 129 ms at p99. The nodes' own figures, one run each:
 before, with 40 groups, 1.39 cores, 3,493 MB and 22% of commits over 16 ms; after, with nine, 1.00 cores, 2,006 MB and 0.5%. The machine was busier for the first.

@@ -15,7 +15,7 @@ open, shows that the copy is new enough for that read.
 A read that could be answered now asks for a barrier. A blocked read does not: other traffic nearly always proves it
 before its segment comes, and after 250 ms it gets a barrier anyway. The push then answers it with no round trip.
 
-Leases would save the barriers, but they rest on clocks, and were not built.
+A barrier [rides on the group's next entry](ledger-packets.md#packets), if there is one. Leases would save the barriers, but they rest on clocks, and were not built.
 
 ## Measurements
 

@@ -39,13 +39,36 @@ The first version was not run beside it, which was the mistake.
 The audit flagged one voided ticket and two fetches that got 503 while listed. The first has the shape of that fault. The other two came in the run's last seconds, and fit a group
 without a leader, which the audit excuses only when it is told of a fault. Neither cause was confirmed.
 
-## What to do about it
+## The third run held
 
+[The ledger's packets were cut, and its elections slowed under load](ledger-packets.md). At `f26aefe`, with four playlist groups, all 1.8 million segments were listed whole, and the audit found nothing.
+It had five machines of 8 cores and a hundred of 6, all AMD EPYC of one model, which lost no time to their hosts.
+
+| | |
+|---|---|
+| p50, p99 and p99.9 | 439, 570 and 952 ms: 1.10, 1.13 and 1.74 times the floor. The median misses its 1.08 |
+| CPU for a job | 379 µs at gateways, and 51 µs at the five ledger nodes |
+| Ledger machines | 24 to 37% busy. The other machines were 25 to 42% busy |
+| Playlist commits | Means of 2.8 and 3.8 ms at the two leaders that I looked at, and under 0.1% over 64 ms |
+| Elections under load | None. Three nodes were wary for 30 s of the warm-up; I do not know why |
+| Channels watched at one gateway | 1,828 |
+| Largest gateway and ledger node | 421 MB, which misses its 400, and 2,930 MB |
+
+**This does not show that the changes would have saved the second run.** These machines were faster, and again the old code was not run beside the new. Nor was `kestrel`, so the target for
+CPU per job is not checked. Both runs were prepared, and the machine time for them was lost. Only the benchmark compares old and new.
+
+Two windows of 5 s had a p99.9 over the target, of 988 and 1,110 ms. I did not find the cause.
+
+A rehearsal at `08bcb2d` had 6,000 channels on 100 gateways and 1,616 workers, on five machines of 8 cores and ten of 7. Its waits were 432, 549 and 921 ms. So most of the median's
+miss comes with the number of gateways, and not with the load.
+
+## What is left
+
+No node was near a limit. In the money leader's profile, calls over HTTP/2 were about half of the CPU, at 3,600 a second. In a playlist leader's, applying entries was a quarter, on one goroutine.
 None of these is built.
 
-- Lengthen the election timeout after each election that a busy leader loses.
-- Place groups on different sets of ledger nodes, and the money group on its own.
-- End a watch sooner once its reader has left.
+- Space batches by the load, and not by the number of gateways.
+- Place groups on different sets of ledger nodes.
 - Take the open off the path: dispatch while it commits, and void the tickets if it is refused.
 
 ## Small accounts
