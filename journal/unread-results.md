@@ -57,12 +57,25 @@ last call that found the socket empty began after that time, or if the reader is
 the last message, so that covers the kernel, TLS, the scheduler and the lock at once. The peek is made only for a run that already looks late.
 
 - A worker is stalled, or a run overdue, only on a link that is caught up. So hedges go on while the gateway lags, and no worker is blamed for it.
-- A cancelled run stays on the books until its link is caught up. If its result turns up, it is paid and compared like any other, and a wrong one is disputed. If not, it is void.
+- A cancelled run stays on the books until its link is caught up. If its result turns up, it is paid and compared, and a wrong one is disputed. If not, it is void.
   An idle worker now earns nothing from a gateway's lag. Credits, the long lag and the two overlapping rules went.
 - A pause of the whole process is taken out of each worker's silence. It used to start the count again, so a gateway that paused often never found a stall.
 - With false stalls ruled out at the gateway's end, the limit went from 250 ms to 230, looked at on every tick. The longest hold in `kestrel` went from 275 ms to about 250.
 
 One run of `uneven` on three cores, about half of what it needs, still voided an earned ticket. Its record was not kept. The worker saw the cancel over 2 s after it had
-replied, which fits a machine too starved to move packets or to run that worker. So results now count until 2 s after the gateway last lagged, which costs only pay for work that was done.
+replied, which fits a machine too starved to move packets or to run that worker. So results now count until 2 s after the gateway last lagged.
+
+That guess was probably wrong. Two runs of `kestrel` on a very busy host then voided three earned tickets, all of one worker, about 2 to 4 s before that scenario kills one. A write to
+a dead worker failed, and closed the link with its results still unread in the kernel. A failed write now ends only the sending. The grace stays, for a whole machine that stalls.
+
+A review of the first version of all this found three ways to use it, each shown by a test:
+
+| What a worker could do | Fix |
+|---|---|
+| Go silent on purpose, and then send its cancelled result to second a colluder, in place of the honest check: 76 of 79 checked jobs were listed wrong | A result read after its cancel can accuse, but vouches for nothing |
+| Be accepted as a hedge, be found wrong through the honest run's late result, and still be listed | A dispute takes back what is accepted and not yet listed |
+| Send one-byte TLS records without pause, so that its link never caught up, and be paid for 60 jobs of 60 that it never ran | Without lag, a hedge waits 500 ms for a link and a void 4 s. A worker with 32 open cancels gets no more |
+
+I had argued that a late result was "like any other". It is not: its worker picks the moment, after the coins are flipped.
 
 On its own this did nothing for a gateway that stays short: 28,224 of 30,000 segments incomplete on four cores, against 28,006. [Shedding](falling-behind.md#shedding-running-channels) did.

@@ -40,7 +40,7 @@ func (v *Valve) Adjust(now time.Time, lag time.Duration, short bool) {
 	}
 }
 
-// Ended counts a segment that was admitted.
+// Ended counts a segment whose jobs were started.
 func (v *Valve) Ended(whole bool) {
 	v.mu.Lock()
 	defer v.mu.Unlock()

@@ -10,6 +10,8 @@ const (
 	goodwillShare = 50
 	// A machine that is short of CPU holds up packets too, so results count until this long after the gateway last lagged.
 	lagGrace = 2 * time.Second
+	// Each holds its source in memory, so a worker with this many that are not closed gets no more.
+	maxCancelled = 32
 )
 
 // A cancelled run may have a result that came in time and is still unread. It is closed once the link is read up to its time.
@@ -45,7 +47,7 @@ func (d *Dispatcher) closeCancelled(gone *Worker) {
 		w.cancelled = slices.DeleteFunc(w.cancelled, func(c cancelled) bool {
 			switch {
 			case c.output != nil:
-			case w != gone && (d.now.Before(c.at) || !w.link.CaughtUp(c.at)):
+			case w != gone && (d.now.Before(c.at) || !d.caughtUp(w, c.at, voidAnyway)):
 				return false
 			case c.onTime && w.goodwill/goodwillShare >= c.pay.Ticket.Size:
 				w.goodwill -= goodwillShare * c.pay.Ticket.Size

@@ -26,6 +26,8 @@ const (
 	leaveWithin = 4 * time.Second
 	// A longer pause between ticks means that the gateway itself stalled.
 	ownStallAfter = 80 * time.Millisecond
+	// A link that does not catch up holds up a hedge, and a void, for this long.
+	hedgeAnyway, voidAnyway = 500 * time.Millisecond, 4 * time.Second
 )
 
 // A Link sends to one worker or referee, without blocking.
@@ -118,7 +120,7 @@ func (d *Dispatcher) Tick(now time.Time) {
 		}
 		seg.lookAt = seg.Ingested.Add(settleAfter)
 		for i := range seg.jobs {
-			if j := &seg.jobs[i]; j.becameOverdue(now) {
+			if j := &seg.jobs[i]; d.becameOverdue(j) {
 				d.advance(j)
 			}
 		}
@@ -157,6 +159,12 @@ func (d *Dispatcher) excuse(now time.Time, pause time.Duration) {
 			}
 		}
 	}
+}
+
+// caughtUp reports whether a worker's link has been read up to t. A worker could keep its own from ever
+// being so, by sending without pause. So while the gateway is not lagging, it waits for only so long.
+func (d *Dispatcher) caughtUp(w *Worker, t time.Time, patience time.Duration) bool {
+	return w.link == nil || d.now.Sub(later(t, d.laggedAt)) > patience || w.link.CaughtUp(t)
 }
 
 // Lagging says how late the gateway reads its messages. Times and backlogs that include much of that say nothing of the fleet.

@@ -27,6 +27,9 @@ func (d *Dispatcher) compare(r *run) {
 		return
 	}
 	j.disputed = true
+	if j.seg.element != nil && j.accepted != j.verdict {
+		j.accepted = nil // A revived run differs, and the segment is not yet listed.
+	}
 	for _, o := range j.runs {
 		cleared := o.output == nil || o.worker.referee ||
 			j.verdict != nil && o.output.Receipt.Output == j.verdict.output.Receipt.Output

@@ -37,6 +37,9 @@ type fakeWorker struct {
 	frozen bool
 	// unread says that the gateway reads nothing that the worker sends.
 	unread bool
+	// flooding says that the worker sends without pause. Otherwise its link was last found empty at drained.
+	flooding bool
+	drained  time.Time
 	// answer says what the worker makes of a task; nil means the right output.
 	answer func(*fakeTask)
 
@@ -178,8 +181,9 @@ func (f *fakeWorker) Cancel(id worklink.TaskID) {
 	}
 }
 
-func (f *fakeWorker) CaughtUp(time.Time) bool {
-	return !f.unread && !slices.ContainsFunc(f.tasks, func(t *fakeTask) bool { return !t.cancelled.IsZero() })
+func (f *fakeWorker) CaughtUp(t time.Time) bool {
+	behind := f.unread || f.flooding || slices.ContainsFunc(f.tasks, func(t *fakeTask) bool { return !t.cancelled.IsZero() })
+	return !behind || !t.After(f.drained)
 }
 
 func (f *fakeWorker) Ping() { f.pinged = true }
@@ -220,6 +224,17 @@ func (f *fakeWorker) step() {
 	if f.pinged || len(f.tasks) > 0 && w.clock.Sub(f.heard) >= worklink.PulseEvery {
 		f.say(func(time.Time) {})
 	}
+	if !f.flooding {
+		f.drained = w.clock
+	}
+}
+
+// give has a run's worker deliver at once.
+func (w *world) give(r *run, wrong bool) {
+	f := w.fleet[slices.IndexFunc(w.fleet, func(f *fakeWorker) bool { return f.Worker == r.worker })]
+	f.tasks = append(slices.DeleteFunc(f.tasks, func(t *fakeTask) bool { return t.ID == r.id }),
+		&fakeTask{Task: worklink.Task{ID: r.id}, job: r.job.Job, wrong: wrong})
+	f.step()
 }
 
 func count(all []*outcome) (complete, wrong int) {

@@ -2,7 +2,6 @@ package dispatch
 
 import (
 	"slices"
-	"time"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -49,11 +48,11 @@ func (j *job) onCourse() bool {
 }
 
 // becameOverdue marks the runs that have passed their prediction, and reports whether there were any.
-func (j *job) becameOverdue(now time.Time) (found bool) {
+func (d *Dispatcher) becameOverdue(j *job) (found bool) {
 	for _, r := range j.runs {
 		switch {
 		case r.output != nil || r.overdue:
-		case r.late(now):
+		case d.late(r):
 			r.overdue, found = true, true
 		default:
 			j.seg.lookBy(r.due)
@@ -145,7 +144,7 @@ func (d *Dispatcher) lack(j *job) (why purpose, lacking bool) {
 		switch {
 		case r.output == nil && r.overdue:
 			overdue = true
-		case r.output != nil && r.output.Missing:
+		case r.output != nil && !r.delivered():
 		case r.worker.referee:
 			referee = true
 			dispute = dispute || r.purpose == purposeDispute && r.output == nil

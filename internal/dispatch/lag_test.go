@@ -7,6 +7,15 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
+func (w *world) lag(length time.Duration) {
+	for range length / TickEvery {
+		w.Lagging(w.clock, time.Second)
+		w.run(TickEvery)
+	}
+}
+
+func (w *world) newestJob(rung int) *job { return &w.segments.Back().Value.(*Segment).jobs[rung] }
+
 func TestGatewaysOwnPauseBlamesNobody(t *testing.T) {
 	w := warm(t, 20)
 	before, voids := w.Counts, len(w.void)
@@ -48,13 +57,13 @@ func TestGatewayThatReadsLateVoidsNothingAndBlamesNobody(t *testing.T) {
 	for _, f := range w.fleet {
 		f.unread = true
 	}
-	w.run(gapAfter + time.Second)
+	w.lag(gapAfter + 2*voidAnyway)
 	require.Equal(t, before.Stalls, w.Counts.Stalls)
 	require.Equal(t, before.Runs[purposeHedge], w.Counts.Runs[purposeHedge])
 	for _, f := range w.fleet {
 		f.unread = false
 	}
-	w.run(time.Second)
+	w.run(lagGrace + time.Second)
 	require.Len(t, w.void, voids)
 	require.Empty(t, w.cancelling)
 	for _, f := range w.fleet {
@@ -100,10 +109,7 @@ func TestGatewayThatLagsStillMovesAndHedgesJobs(t *testing.T) {
 		o := w.submit(0, 0)
 		holder := w.holderOfTop()
 		holder.frozen, holder.tasks[0].ready = frozen, w.clock.Add(time.Hour)
-		for range 120 {
-			w.Lagging(w.clock, time.Second)
-			w.run(TickEvery)
-		}
+		w.lag(1200 * time.Millisecond)
 		requireComplete(t, []*outcome{o})
 	}
 }
@@ -137,4 +143,81 @@ func TestGatewayThatOftenStallsPaysNothingForUndoneWork(t *testing.T) {
 		}
 	}
 	require.Zero(t, paid)
+}
+
+func TestResultAfterItsCancelIsPaidOnlyJustAfterALag(t *testing.T) {
+	for _, lagged := range []bool{true, false} {
+		w := warm(t, 20)
+		w.submit(0, 0)
+		r, holder := w.newestJob(0).runs[0], w.holderOfTop()
+		pay, goodwill := r.pay, holder.goodwill
+		if holder.frozen = true; lagged {
+			w.lag(TickEvery)
+		}
+		w.run(time.Second)
+		w.give(r, false)
+		w.run(lagGrace)
+		require.Equal(t, !lagged, w.void[pay])
+		require.Equal(t, goodwill, holder.goodwill)
+		require.NotZero(t, holder.strikes)
+	}
+}
+
+func TestRevivedRunTakesBackAWrongOutputThatIsNotYetListed(t *testing.T) {
+	w := warm(t, 20)
+	for _, f := range w.fleet[:20] {
+		f.answer = func(task *fakeTask) { task.ready = task.sent.Add(1500 * time.Millisecond) }
+	}
+	o := w.submit(0, 0)
+	j := w.newestJob(3)
+	for len(j.runs) < 2 {
+		w.run(TickEvery)
+	}
+	honest, hedge := j.runs[0], j.runs[1]
+	w.lag(100 * time.Millisecond)
+	w.give(hedge, true)
+	require.Same(t, hedge, j.accepted)
+	w.give(honest, false)
+	w.run(gapAfter)
+	requireComplete(t, []*outcome{o})
+	require.EqualValues(t, 1, w.Counts.FoundWrong)
+}
+
+func TestRevivedRunCannotStandInForACheck(t *testing.T) {
+	w := warm(t, 20)
+	for checked := 0; checked < 20; w.run(3 * time.Second) {
+		for _, f := range w.fleet {
+			f.strikes, f.benchedUntil = 0, time.Time{}
+		}
+		o := w.submit(0, 0)
+		j, first := w.newestJob(0), w.holderOfTop()
+		if j.check || j.spot {
+			continue
+		}
+		silent := j.runs[0]
+		for first.frozen = true; len(first.runs) > 0; {
+			w.lag(TickEvery)
+		}
+		if first.frozen = false; j.check && len(j.runs) > 1 {
+			checked++
+			colluder := j.runs[0]
+			w.run(200 * time.Millisecond)
+			w.give(silent, true)
+			w.give(colluder, true)
+			w.run(gapAfter)
+			requireComplete(t, []*outcome{o})
+		}
+	}
+}
+
+func TestWorkerThatKeepsItsLinkBusyIsStillHedgedAndUnpaid(t *testing.T) {
+	w := warm(t, 20)
+	idler := w.fleet[0]
+	idler.flooding, idler.answer = true, func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
+	idler.goodwill = 0
+	requireComplete(t, w.load(40, time.Minute))
+	require.NotEmpty(t, idler.history)
+	for _, task := range idler.history {
+		require.True(t, w.void[task.Pay])
+	}
 }

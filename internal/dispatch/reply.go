@@ -23,7 +23,7 @@ func (w *Worker) Assignment(id worklink.TaskID) (Assignment, bool) {
 	return Assignment{r.job.seg, r.job.Job, r.pay}, true
 }
 
-// Delivered takes a task's output. One that came after its cancel is dropped.
+// Delivered takes a task's output. One for a cancelled run that is closed is dropped.
 func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out *Output) {
 	d.at(now)
 	r := w.awaited(id)
@@ -31,8 +31,7 @@ func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out
 		return
 	}
 	if w.run(id) == nil {
-		// It was cancelled while it waited unread. It is paid and compared, but never listed on its own.
-		r.doubted, r.job.runs = true, append(r.job.runs, r)
+		r.revived, r.job.runs = true, append(r.job.runs, r)
 	}
 	w.release(r)
 	if w.referee && (out.Malformed || out.Missing) {
@@ -50,6 +49,7 @@ func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out
 		d.void(r)
 		d.strike(w)
 		d.failed(r.job, w)
+	case r.revived:
 	case d.speeds.tooFast(r, now.Sub(r.sent)):
 		r.doubted = true
 	default:
@@ -57,7 +57,7 @@ func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out
 	}
 	r.doubted = r.doubted || w.accusations > 0
 	w.warned = max(w.warned-1, 0)
-	if r.pay != nil {
+	if r.pay != nil && !r.revived {
 		w.strikes, w.emptyOffers = 0, 0
 		w.goodwill = min(w.goodwill+r.pay.Ticket.Size, 20*goodwillShare*r.pay.Ticket.Size)
 	}

@@ -261,12 +261,13 @@ func TestSourceThatFailsEverywhereCostsFewAttemptsAndNoBlame(t *testing.T) {
 func TestStaleViewOfBansStopsDispatch(t *testing.T) {
 	w := warm(t, 20)
 	w.stale = true
+	w.submit(0, 0)
+	require.WithinRange(t, w.expiry, w.leaseUntil, w.clock.Add(9*time.Second), "no task may leave 10 s after a ban")
 	w.run(5*time.Second + TickEvery)
 	issued := len(w.tickets)
 	o := w.submit(0, 0)
 	w.run(time.Second)
 	require.Len(t, w.tickets, issued)
-	require.False(t, w.expiry.After(w.leaseUntil.Add(4*time.Second)), "nor may an earlier task leave 10 s after a ban")
 	w.stale = false
 	w.run(time.Second)
 	requireComplete(t, []*outcome{o})

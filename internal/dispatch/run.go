@@ -50,16 +50,20 @@ type run struct {
 	doubted bool
 	// inDispute says that the output awaits a referee's ruling.
 	inDispute bool
-	output    *Output
+	// revived says that the output was read after its cancel. It can accuse another, but vouches for none,
+	// since its worker chose the moment and no coin was flipped for that.
+	revived bool
+	output  *Output
 }
 
-func (r *run) delivered() bool { return r.output != nil && !r.output.Missing }
+// delivered reports whether the run has an output that could be listed.
+func (r *run) delivered() bool { return r.output != nil && !r.output.Missing && !r.revived }
 
 func (r *run) accused() bool { return r.inDispute }
 
 // late reports whether the run is past its prediction, and not for a result that waits unread.
-func (r *run) late(now time.Time) bool {
-	return r.overdue || now.After(r.due) && r.worker.link != nil && r.worker.link.CaughtUp(r.due)
+func (d *Dispatcher) late(r *run) bool {
+	return r.overdue || d.now.After(r.due) && d.caughtUp(r.worker, r.due, hedgeAnyway)
 }
 
 // start sends jobs of one segment to one worker, as many as it has room for, and returns how many.
@@ -150,7 +154,7 @@ func (d *Dispatcher) cancelRuns(j *job) {
 		if r.output != nil || r.purpose == purposeDispute {
 			continue
 		}
-		late := r.late(d.now)
+		late := d.late(r)
 		if late && d.now.Sub(d.wokeAt) > stallAfter {
 			d.learn(r)
 			if !tooHard {

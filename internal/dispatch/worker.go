@@ -178,7 +178,8 @@ func (d *Dispatcher) TakePasses() map[proof.Key]uint32 {
 }
 
 func (d *Dispatcher) available(w *Worker) bool {
-	return w.link != nil && !w.silent && !w.Banned && !w.Retired && w.room() > 0 && !d.now.Before(w.benchedUntil)
+	return w.link != nil && !w.silent && !w.Banned && !w.Retired && w.room() > 0 &&
+		!d.now.Before(w.benchedUntil) && len(w.cancelled) < maxCancelled
 }
 
 // rank keeps the ready list true to the worker's state.

@@ -23,8 +23,6 @@ const (
 	lookUpEvery = 700 * time.Millisecond
 	// A gateway with no workers sends a publisher elsewhere for this long. After that it waits for one, or lists a gap.
 	passOnFor = time.Second
-	// A segment that fails sooner than lateAfter did not fail for lack of time.
-	lateAfter = 3 * time.Second
 )
 
 var (
@@ -44,8 +42,6 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 	if !g.valve.Admits(in.Source.Channel) {
 		return ingest.Result{}, errShort
 	}
-	whole := false
-	defer func() { g.valve.Ended(whole || time.Since(in.Ingested) < lateAfter) }()
 	size := int64(len(in.Data))
 	if g.store.Full() || !g.sourceBytes.TryAcquire(size) {
 		return ingest.Result{}, errFull
@@ -92,6 +88,8 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 		release()
 		return ingest.Result{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, store.ErrNoCopy)
 	}
+	whole := false
+	defer func() { g.valve.Ended(whole) }()
 	outputs, err := g.transcode(seg, release)
 	if err == nil && len(outputs) > 0 {
 		err = g.awaitLodged(ctx, seg.Jobs, in.Delegated)

@@ -27,7 +27,7 @@ const (
 
 var errChatter = fmt.Errorf("the worker sent over %d messages a second", messagesPerSecond)
 
-// A workerLink implements dispatch.Link. A failed send closes the link, which its reader then reports.
+// A workerLink implements dispatch.Link. A failed send ends the link, which its reader then reports.
 type workerLink struct {
 	*wire.Conn
 	worker  *dispatch.Worker

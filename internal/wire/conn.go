@@ -28,6 +28,8 @@ type Limits struct {
 	Head, Payload int
 	// Backlog is how many bytes may wait to be sent before the connection is closed.
 	Backlog int
+	// Linger is how long a TCP link can still be read after a write has failed.
+	Linger time.Duration
 }
 
 // ErrBacklog reports a peer that stopped reading.

@@ -28,41 +28,63 @@ func (c *Conn) Send(kind Kind, head canon.Value, payload ...[]byte) error {
 	return c.SendBy(time.Time{}, kind, head, payload...)
 }
 
-// SendBy is Send for a frame that must not leave after its expiry. The link is closed instead.
+// SendBy is Send for a frame that must not leave after its expiry. The link ends instead.
 // It is for accepted links, and a later frame must not expire sooner.
 func (c *Conn) SendBy(expiry time.Time, kind Kind, head canon.Value, payload ...[]byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
+	if err := c.enqueue(kind, head, payload); err != nil {
+		return err
+	}
+	c.expiry = cmp.Or(c.expiry, expiry)
+	c.flush(time.Since(c.born)-c.wroteAt > busyFor)
+	return nil
+}
+
+// Hold is like Send, but leaves the frame to go with a later Send or Flush. Frames keep their order.
+// A failed link shows when it is read.
+func (c *Conn) Hold(kind Kind, head canon.Value, payload ...[]byte) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_ = c.enqueue(kind, head, payload)
+}
+
+// Flush writes the frames that are held, and never blocks.
+func (c *Conn) Flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.flush(true)
+}
+
+// flush writes a little at once if it may, and leaves the rest to a goroutine.
+func (c *Conn) flush(inline bool) {
+	if c.tail == nil || c.writing {
+		return
+	}
+	if inline && len(c.queue) == 0 && len(*c.tail) <= burstBytes {
+		_, err := c.tls.Write(*c.tail)
+		release(c.tail)
+		c.tail, c.backlog = nil, 0
+		if err != nil {
+			c.fail(err)
+			return
+		}
+		if c.socket.expire(c.expiry); c.socket.tryFlush() {
+			c.wroteAt, c.expiry = time.Since(c.born), time.Time{}
+			return
+		}
+	}
+	c.writing = true
+	go c.write()
+}
+
+func (c *Conn) enqueue(kind Kind, head canon.Value, payload [][]byte) error {
 	if c.backlog > c.limits.Backlog {
 		c.fail(ErrBacklog)
 	}
 	if c.err != nil || c.finishing {
 		return cmp.Or(c.err, net.ErrClosed)
 	}
-	c.enqueue(kind, head, payload)
-	c.expiry = cmp.Or(c.expiry, expiry)
-	if c.writing {
-		return nil
-	}
-	if now := time.Since(c.born); len(c.queue) == 0 && len(*c.tail) <= burstBytes && now-c.wroteAt > busyFor {
-		_, err := c.tls.Write(*c.tail)
-		release(c.tail)
-		c.tail, c.backlog = nil, 0
-		if err != nil {
-			c.fail(err)
-			return err
-		}
-		if c.socket.expire(c.expiry); c.socket.tryFlush() {
-			c.wroteAt, c.expiry = time.Since(c.born), time.Time{}
-			return nil
-		}
-	}
-	c.writing = true
-	go c.write()
-	return nil
-}
-
-func (c *Conn) enqueue(kind Kind, head canon.Value, payload [][]byte) {
 	if c.tail == nil {
 		c.tail = buffers.Get().(*[]byte)
 	}
@@ -87,6 +109,7 @@ func (c *Conn) enqueue(kind Kind, head canon.Value, payload [][]byte) {
 	}
 	*c.tail = tail
 	c.backlog += prefixBytes + headBytes + payloadBytes
+	return nil
 }
 
 // write runs while anything is queued.
@@ -104,7 +127,10 @@ func (c *Conn) write() {
 		err := c.writeAll(chunks)
 		release(tail)
 		c.mu.Lock()
-		if c.backlog -= taken; err != nil {
+		if c.backlog -= taken; err != nil && c.limits.Linger > 0 {
+			c.linger()
+			return
+		} else if err != nil {
 			c.fail(err)
 		}
 	}
@@ -112,6 +138,13 @@ func (c *Conn) write() {
 	if c.finishing {
 		c.halfClose()
 	}
+}
+
+// linger ends the sending after a failed write. The reader still gets what has come, and then the peer's close.
+func (c *Conn) linger() {
+	c.queue, c.tail, c.backlog, c.writing, c.finishing = nil, nil, 0, false, true
+	_ = c.socket.direct.CloseWrite() // The peer may have gone.
+	time.AfterFunc(c.limits.Linger, c.Close)
 }
 
 func (c *Conn) writeAll(chunks [][]byte) error {

@@ -17,7 +17,7 @@ import (
 
 const protocol = "test/1"
 
-var limits = wire.Limits{Head: 64, Payload: 4 << 20, Backlog: 16 << 20}
+var limits = wire.Limits{Head: 64, Payload: 4 << 20, Backlog: 16 << 20, Linger: time.Minute}
 
 type server struct {
 	network *proof.Signer
@@ -175,6 +175,18 @@ func TestFrameThatExpiresBehindOthersNeverLeaves(t *testing.T) {
 	for frame, err := client.Next(); err == nil; frame, err = client.Next() {
 		require.EqualValues(t, 1, frame.Kind)
 	}
+}
+
+func TestWhatAPeerSentIsReadThoughWritingToItHasFailed(t *testing.T) {
+	server, client := accepted(t)
+	require.NoError(t, client.Send(7, nil))
+	client.Finish()
+	require.Eventually(t, func() bool { return server.Send(1, nil) != nil }, 10*time.Second, 10*time.Millisecond)
+	frame, err := server.Next()
+	require.NoError(t, err)
+	require.EqualValues(t, 7, frame.Kind)
+	_, err = server.Next()
+	require.Error(t, err)
 }
 
 func TestLinkIsCaughtUpOnlyWhenItsReaderHasAskedForMore(t *testing.T) {

@@ -17,8 +17,8 @@ import (
 // Protocol is the ALPN name.
 const Protocol = "tombola-work/1"
 
-// Limits applies to both ends.
-var Limits = wire.Limits{Head: 16 << 10, Payload: max(proof.MaxSourceBytes, proof.MaxOutputBytes), Backlog: 64 << 20}
+// Limits applies to both ends. A link lingers because results that a gateway has not yet read are earned, though their worker has gone.
+var Limits = wire.Limits{Head: 16 << 10, Payload: max(proof.MaxSourceBytes, proof.MaxOutputBytes), Backlog: 64 << 20, Linger: 10 * time.Second}
 
 // PulseEvery is the longest that a worker stays silent on a link while it holds, or is receiving, a task from it.
 const PulseEvery = 140 * time.Millisecond

@@ -93,6 +93,17 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			task.Claims = []record.Claim{{Worker: w.run.Workers[honest].Key, Output: w.reply.Output}}
 			return func() { task.Gateway = 1 }
 		}},
+		{"a disputed output is listed, unless the dispute followed a cancelled run's result", []rule{passedChecks}, func(w *world) mend {
+			w.falsify()
+			late, result := w.work(other, 20*ms, w.right)
+			add(w, &record.Cancel{TaskKey: late.TaskKey, At: result.At + ms})
+			task, reply := w.work(referee, result.At+2*ms, w.right)
+			w.drop(reply)
+			task.Claims = []record.Claim{{Worker: w.run.Workers[honest].Key, Output: w.reply.Output}}
+			made := w.reply.At
+			w.reply.At = task.At + ms
+			return func() { w.reply.At = made }
+		}},
 		{"other bytes are served", []rule{rightBytes}, func(w *world) mend {
 			f := w.fetch(1, sec, http.StatusOK)
 			f.Got = proof.Hash{1}

@@ -88,7 +88,7 @@ func (c *channel) checkOf(s *slot, wrong *run, seen *sighting) *run {
 		if r.Gateway != wrong.Gateway || r.Rendition != wrong.Rendition {
 			continue
 		}
-		if slices.Contains(r.Claims, claim) {
+		if slices.Contains(r.Claims, claim) && !c.mayFollowListing(s, r, wrong) {
 			return r
 		}
 		if c.arrived(r) && !r.gave(claim.Output) && c.before(r.reply.At, seen.read.Received) && !c.pushedAgain(s, r, wrong) && !c.pushedAgain(s, wrong, r) {
@@ -96,6 +96,23 @@ func (c *channel) checkOf(s *slot, wrong *run, seen *sighting) *run {
 		}
 	}
 	return nil
+}
+
+// mayFollowListing reports whether a dispute could have come of a result that was read after its cancel, once the
+// segment was settled. It cannot if some listed rendition had yet to be made.
+func (c *channel) mayFollowListing(s *slot, dispute, wrong *run) bool {
+	made := func(seen *sighting) bool {
+		return slices.ContainsFunc(s.runs, func(r *run) bool { return r.gave(seen.Hash) && !c.before(dispute.At, r.reply.At) })
+	}
+	for _, seen := range s.shown {
+		if seen != nil && !seen.Gap && !made(seen) {
+			return false
+		}
+	}
+	return slices.ContainsFunc(s.runs, func(r *run) bool {
+		return r.Gateway == wrong.Gateway && r.Rendition == wrong.Rendition && !c.run.Workers[r.Worker].Referee && r.reply != nil && !r.gave(wrong.reply.Output) &&
+			r.cancelled <= r.reply.At+crossing && !c.before(dispute.At, r.reply.At)
+	})
 }
 
 // pushedAgain reports whether two runs at one gateway may belong to two pushes: the first was over,
