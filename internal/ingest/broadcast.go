@@ -57,6 +57,8 @@ type broadcast struct {
 	// The next segment leaves when the last is done, or when it would be due in real time.
 	lastDone <-chan struct{}
 	due      time.Time
+	// uploaded is when the last byte came of the upload that is being cut, if any.
+	uploaded time.Time
 	// onFlight, if set, is told of each segment as it leaves.
 	onFlight func(*flight)
 	// trouble is the newest refusal that the encoder has not been told of.

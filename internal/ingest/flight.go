@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
@@ -45,7 +46,7 @@ func (b *broadcast) emit(cut segmenter.Segment) error {
 	}
 	b.slots <- struct{}{}
 
-	seg := Segment{Data: cut.Data, Delegated: true, Ingested: time.Now(), Source: proof.Source{
+	seg := Segment{Data: cut.Data, Delegated: true, Ingested: b.ingested(), Source: proof.Source{
 		Channel: b.channel, DurationMs: cut.DurationMs, LeadIn: cut.LeadIn, Frames: cut.Frames, Discontinuity: cut.Discontinuity,
 	}}
 	b.place(&seg.Source)
@@ -60,6 +61,14 @@ func (b *broadcast) emit(cut segmenter.Segment) error {
 		<-b.slots
 	})
 	return nil
+}
+
+// ingested returns when a segment's 6 s begin. An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.
+func (b *broadcast) ingested() time.Time {
+	if now := time.Now(); b.uploaded.IsZero() || b.due.After(now) {
+		return now
+	}
+	return slices.MaxFunc([]time.Time{b.uploaded, b.due}, time.Time.Compare)
 }
 
 // place gives a source the next position.

@@ -93,6 +93,19 @@ func TestUploadsOfAnyLengthBecomeTwoSeconds(t *testing.T) {
 	}
 }
 
+func TestAnUploadAgesWhileItsBroadcastStarts(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		sent := time.Now()
+		u.startTakes = 3 * time.Second
+		u.ok(0, piece(0, 6000))
+		var ingested []time.Duration
+		for _, s := range u.listed() {
+			ingested = append(ingested, s.Ingested.Sub(sent))
+		}
+		assert.Equal(u.t, []time.Duration{0, 2 * time.Second, 3 * time.Second}, ingested, "the last was still ahead of real time")
+	})
+}
+
 func TestAnUploadsRenditionsComeBackAndARetryIsSafe(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		for _, try := range []struct {

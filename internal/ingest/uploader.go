@@ -5,6 +5,7 @@ import (
 	"io"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/tombola-live/tombola/proof"
 )
@@ -79,6 +80,7 @@ func (u *uploader) take(request Request, seq int64, whole bool, body io.Reader) 
 	if err != nil {
 		return nil, err
 	}
+	uploaded := time.Now()
 	turn.wait()
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -90,9 +92,9 @@ func (u *uploader) take(request Request, seq int64, whole bool, body io.Reader) 
 	if err != nil {
 		return nil, err
 	}
-	b.onFlight = func(f *flight) { flights = append(flights, f) }
+	b.uploaded, b.onFlight = uploaded, func(f *flight) { flights = append(flights, f) }
 	b.feed(func() error { err = malformed(b.cutter.AddUpload(upload, whole)); return err })
-	if b.onFlight = nil; err != nil {
+	if b.uploaded, b.onFlight = (time.Time{}), nil; err != nil {
 		return nil, context.Cause(b.ctx)
 	}
 	turn.pass()

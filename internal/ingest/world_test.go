@@ -31,6 +31,8 @@ func TestMain(m *testing.M) {
 type pipeline struct {
 	// submit, if set, runs first, and may refuse.
 	submit func(ingest.Segment) error
+	// startTakes delays the start of a broadcast.
+	startTakes time.Duration
 
 	mu       sync.Mutex
 	revoked  bool
@@ -50,6 +52,7 @@ func (p *pipeline) Authorize(_ context.Context, r ingest.Request) (string, error
 }
 
 func (p *pipeline) Start(context.Context, ingest.Start) (playlist.Broadcast, error) {
+	time.Sleep(p.startTakes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.current.Number++
