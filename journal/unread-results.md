@@ -76,6 +76,8 @@ A review of the first version of all this found three ways to use it, each shown
 | Be accepted as a hedge, be found wrong through the honest run's late result, and still be listed | A dispute takes back what is accepted and not yet listed |
 | Send one-byte TLS records without pause, so that its link never caught up, and be paid for 60 jobs of 60 that it never ran | Without lag, a hedge waits 500 ms for a link and a void 4 s. A worker with 32 open cancels gets no more |
 
+A second review found that a late result with nothing to be compared with was paid unchecked, 99 times of 99, and that it kept its job from its whole operator. It is now sampled like any other, by a referee.
+
 I had argued that a late result was "like any other". It is not: its worker picks the moment, after the coins are flipped.
 
 On its own this did nothing for a gateway that stays short: 28,224 of 30,000 segments incomplete on four cores, against 28,006. [Shedding](falling-behind.md#shedding-running-channels) did.

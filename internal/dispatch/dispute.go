@@ -24,6 +24,10 @@ func (d *Dispatcher) compare(r *run) {
 		return o.output != nil && o.output.Receipt.Output != r.output.Receipt.Output
 	})
 	if !differs {
+		// Its job may end with nothing to compare it with, and its worker must not know that it is safe.
+		if r.revived && (r.doubted || d.dice.Float64() < checkRate) {
+			d.accuse(r)
+		}
 		return
 	}
 	j.disputed = true
@@ -33,11 +37,17 @@ func (d *Dispatcher) compare(r *run) {
 	for _, o := range j.runs {
 		cleared := o.output == nil || o.worker.referee ||
 			j.verdict != nil && o.output.Receipt.Output == j.verdict.output.Receipt.Output
-		if !cleared && !o.inDispute {
-			o.inDispute = true
-			o.worker.accusations++
-			d.disputes++
+		if !cleared {
+			d.accuse(o)
 		}
+	}
+}
+
+func (d *Dispatcher) accuse(r *run) {
+	if !r.inDispute {
+		r.inDispute = true
+		r.worker.accusations++
+		d.disputes++
 	}
 }
 

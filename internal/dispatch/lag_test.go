@@ -221,3 +221,55 @@ func TestWorkerThatKeepsItsLinkBusyIsStillHedgedAndUnpaid(t *testing.T) {
 		require.True(t, w.void[task.Pay])
 	}
 }
+
+func TestRevivedRunDoesNotKeepItsJobFromItsOperator(t *testing.T) {
+	w := newWorld(1, 0, 1)
+	for range 6 {
+		w.join(Member{Operator: "only"}, false)
+	}
+	w.load(4, 20*time.Second)
+	o := w.submit(0, 0)
+	r, holder := w.newestJob(0).runs[0], w.holderOfTop()
+	for holder.frozen = true; len(holder.runs) > 0; {
+		w.lag(TickEvery)
+	}
+	w.give(r, false)
+	w.run(time.Second)
+	requireComplete(t, []*outcome{o})
+}
+
+func TestRevivedRunWithNothingToBeComparedWithIsSampled(t *testing.T) {
+	w := warm(t, 20)
+	for _, f := range w.fleet[:20] {
+		f.answer = func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
+	}
+	tries := 0
+	for ; w.Counts.FoundWrong == 0 && tries < 200; tries++ {
+		for _, f := range w.fleet {
+			f.strikes, f.benchedUntil = 0, time.Time{}
+		}
+		o := w.submit(0, 0)
+		j := w.newestJob(0)
+		r := j.runs[0]
+		for !o.done {
+			w.lag(TickEvery)
+		}
+		if j.verdict == nil {
+			w.give(r, true)
+		}
+		w.run(lagGrace + time.Second)
+	}
+	require.Less(t, tries, 200)
+}
+
+func TestWorkerWithManyOpenCancelsGetsNoMore(t *testing.T) {
+	w := warm(t, 3)
+	idler := w.fleet[0]
+	idler.flooding, idler.answer = true, func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
+	for range 300 {
+		idler.strikes, idler.benchedUntil = 0, time.Time{}
+		w.submit(0, 0)
+		w.lag(time.Second)
+	}
+	require.InDelta(t, maxCancelled+idler.slots/2, len(idler.cancelled), float64(idler.slots)/2)
+}

@@ -61,7 +61,7 @@ func (d *Dispatcher) choose(jobs []*job, why purpose) *Worker {
 // allows reports whether w may run the job: within the cap, and under an operator that holds no other copy.
 func (j *job) allows(w *Worker) bool {
 	return w.Rate <= j.seg.RateCap && !slices.Contains(j.avoid, w) &&
-		!slices.ContainsFunc(j.runs, func(r *run) bool { return r.worker.Operator == w.Operator })
+		!slices.ContainsFunc(j.runs, func(r *run) bool { return !r.revived && r.worker.Operator == w.Operator })
 }
 
 func (d *Dispatcher) chooseReferee(j *job) (best *Worker) {

@@ -78,7 +78,7 @@ func (k *bank) audit(entry []byte, result money.Result, m *money.Machine) {
 	require(proto.Unmarshal(entry, &cmd) == nil, "a command changed on its way")
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_Redeem:
-		k.auditClaim(c.Redeem, result)
+		k.auditClaim(m, c.Redeem, result)
 	case *moneyv1.Command_Report:
 		k.auditVoid(c.Report.Voids[0], result.Reply.(*pb.ReportResponse))
 	case *moneyv1.Command_Draw:
@@ -142,7 +142,7 @@ func (k *bank) auditVoid(voids *pb.ReportRequest_Voids, reply *pb.ReportResponse
 	}
 }
 
-func (k *bank) auditClaim(claim *moneyv1.Claim, result money.Result) {
+func (k *bank) auditClaim(m *money.Machine, claim *moneyv1.Claim, result money.Result) {
 	b := k.book(claim.Book)
 	point, drawn := k.point(b)
 	owed := drawn && claim.Slice.Offset == point-point%ticketSize && k.claimable(b)
@@ -155,7 +155,9 @@ func (k *bank) auditClaim(claim *moneyv1.Claim, result money.Result) {
 	case result.Err == nil:
 		k.world.counts["repeated claim"]++
 		require(b.payment != nil, "book %s paid a ticket that had not won", b.ID)
-		require(proto.Equal(payment, b.payment) && bytes.Equal(claim.Worker, payment.Worker), "book %s paid twice, or a lodged win was not paid in its round", b.ID)
+		k.auditTotals(m) // A second payment shows here.
+		require(bytes.Equal(payment.GetWorker(), b.payment.Worker), "book %s paid the wrong holder of its winner", b.ID)
+		require(proto.Equal(payment, b.payment) && bytes.Equal(claim.Worker, payment.Worker), "book %s gave two different receipts", b.ID)
 	}
 }
 

@@ -127,7 +127,7 @@ func (c *Conn) write() {
 		err := c.writeAll(chunks)
 		release(tail)
 		c.mu.Lock()
-		if c.backlog -= taken; err != nil && c.limits.Linger > 0 {
+		if c.backlog -= taken; err != nil && c.err == nil && c.limits.Linger > 0 && c.socket.direct != nil {
 			c.linger()
 			return
 		} else if err != nil {

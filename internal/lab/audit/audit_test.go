@@ -104,6 +104,15 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			w.reply.At = task.At + ms
 			return func() { w.reply.At = made }
 		}},
+		{"a dispute follows another result, which was not cancelled", []rule{passedChecks}, func(w *world) mend {
+			w.falsify()
+			late, result := w.work(other, 20*ms, w.right)
+			result.Quality = record.Malformed
+			task, reply := w.work(referee, result.At+2*ms, w.right)
+			w.drop(reply)
+			task.Claims = []record.Claim{{Worker: w.run.Workers[honest].Key, Output: w.reply.Output}}
+			return func() { add(w, &record.Cancel{TaskKey: late.TaskKey, At: result.At + ms}) }
+		}},
 		{"other bytes are served", []rule{rightBytes}, func(w *world) mend {
 			f := w.fetch(1, sec, http.StatusOK)
 			f.Got = proof.Hash{1}

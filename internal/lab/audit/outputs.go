@@ -102,7 +102,9 @@ func (c *channel) checkOf(s *slot, wrong *run, seen *sighting) *run {
 // segment was settled. It cannot if some listed rendition had yet to be made.
 func (c *channel) mayFollowListing(s *slot, dispute, wrong *run) bool {
 	made := func(seen *sighting) bool {
-		return slices.ContainsFunc(s.runs, func(r *run) bool { return r.gave(seen.Hash) && !c.before(dispute.At, r.reply.At) })
+		return slices.ContainsFunc(s.runs, func(r *run) bool {
+			return r.Gateway == wrong.Gateway && r.gave(seen.Hash) && !c.before(dispute.At, r.reply.At)
+		})
 	}
 	for _, seen := range s.shown {
 		if seen != nil && !seen.Gap && !made(seen) {
@@ -111,7 +113,7 @@ func (c *channel) mayFollowListing(s *slot, dispute, wrong *run) bool {
 	}
 	return slices.ContainsFunc(s.runs, func(r *run) bool {
 		return r.Gateway == wrong.Gateway && r.Rendition == wrong.Rendition && !c.run.Workers[r.Worker].Referee && r.reply != nil && !r.gave(wrong.reply.Output) &&
-			r.cancelled <= r.reply.At+crossing && !c.before(dispute.At, r.reply.At)
+			r.reply.Quality != record.Declined && r.reply.Quality != record.Withheld && r.cancelled <= r.reply.At+crossing && !c.before(dispute.At, r.reply.At)
 	})
 }
 
