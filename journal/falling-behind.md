@@ -108,3 +108,14 @@ My wrong guesses:
 - That a looser aim for the lag would admit more. Past a wait of about a second readers give up, the cost of a channel jumps, and the share swings.
 
 In the brief load, the first three figures with shedding had that eager start.
+
+On a slower machine, `kestrel` for 40 s, alternately:
+
+| | Build | Incomplete of 120,000 | Of which gaps | `pay_ratio` | Audit |
+|---|---|---|---|---|---|
+| Its host took 210 to 366 s of CPU from each run | `54acfdd` | 111,151; 75,092; 88,470 | 104,588; 39,344; 51,299 | 6.76; 1.86; 2.27 | P9 in all three |
+| | `f26aefe` | 85,050; 90,090; 93,418 | 6,202; 7,694; 2,473 | 1.16; 1.21; 1.11 | P8 in two, [since fixed](unread-results.md#asking-the-link) |
+| Held to 18 cores, with a quiet host | `182f30c` | 62,481; 54,915; 55,013 | 1,294; 3,252; 8,677 | 1.08; 1.08; 1.14 | Clean |
+| | The same, aiming at 200 ms | 59,021; 58,010; 58,282 | 6,521; 5,261; 8,699 | 1.11; 1.10; 1.14 | Clean |
+
+So on a host that stalls, shedding saves money and the promises, but no segments. It also sheds too much at first, about 90%, and takes 10 s to settle.

@@ -66,6 +66,18 @@ The 15 s pause did not catch the 7 s deadline, which is why there is also a paus
 address that tests running beside it share, and their errors were discarded. A node whose port was taken would give exactly this, since three nodes start only together.
 That is the likely cause, not a proven one. Each node now has a loopback address of its own, and its errors are shown.
 
+## Checks from outside
+
+Each was made from the documents alone, with clients and a checker of its own, while nodes were killed, paused, starved of CPU and given old or empty disks.
+
+| Commit | Found |
+|---|---|
+| `fa10cc1` | Nothing in 13 runs, some on several machines with real power loss. [Earlier ones](audit.md) shaped the audit |
+| `95c23f9` | **P2.** The upload that starts a broadcast was listed up to 9 s after its last byte, when the ledger was slow. Its 6 s began when it was cut, which waits for the start. They now begin at its last byte |
+| `12ba818` | Nothing, in 8,700 segments, 101,556 playlist reads, 72,103 fetches and 1,325 payments under 142 faults. The checker caught all 14 faults planted in a copy of the record |
+
+The last two were on one machine, so they did not try real power loss. Neither's load made a gateway shed channels. In the second, a paused worker died of a signal once, which was not explained.
+
 ## A task that slept through its ban
 
 On a machine that also ran eleven emulated guests, `BanHoldsOnTenGatewaysThroughFaults` failed once: the paused gateway sent the cheat one job as it woke, 10.009 s after the cheat

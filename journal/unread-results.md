@@ -65,7 +65,7 @@ the last message, so that covers the kernel, TLS, the scheduler and the lock at 
 One run of `uneven` on three cores, about half of what it needs, still voided an earned ticket. Its record was not kept. The worker saw the cancel over 2 s after it had
 replied, which fits a machine too starved to move packets or to run that worker. So results now count until 2 s after the gateway last lagged.
 
-That guess was probably wrong. Two runs of `kestrel` on a very busy host then voided three earned tickets, all of one worker, about 2 to 4 s before that scenario kills one. A write to
+That guess was probably wrong. Two runs of `kestrel` on a very busy host then voided three earned tickets, all given to one worker, 3 to 4 s before the scenario kills it. A write to
 a dead worker failed, and closed the link with its results still unread in the kernel. A failed write now ends only the sending. The grace stays, for a whole machine that stalls.
 
 A review of the first version of all this found three ways to use it, each shown by a test:
