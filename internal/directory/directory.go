@@ -1,4 +1,4 @@
-// Package directory is a gateway's copy of the ledger's channels, accounts, workers and
+// Package directory is a gateway's copy of the ledger's channels, accounts, workers, engines and
 // gateways, with proof of how fresh it is.
 package directory
 
@@ -57,6 +57,7 @@ type Directory struct {
 	workers    map[proof.Key]*v1.Worker
 	gateways   map[string]*v1.Gateway
 	revoked    map[holder]bool
+	engines    map[string]*v1.Engine
 	// next is closed once a read that has not begun yet is done.
 	next chan struct{}
 }
@@ -69,6 +70,7 @@ func New(ledger Ledger) *Directory {
 		ledger: ledger, hurry: make(chan struct{}, 1), next: make(chan struct{}),
 		channels: map[string]*Channel{}, rateCaps: map[string]ticket.Rate{},
 		workers: map[proof.Key]*v1.Worker{}, gateways: map[string]*v1.Gateway{}, revoked: map[holder]bool{},
+		engines: map[string]*v1.Engine{},
 	}
 }
 
@@ -103,6 +105,9 @@ func (d *Directory) Sync(ctx context.Context) (Update, error) {
 	}
 	for _, g := range changes.GetGateways() {
 		d.gateways[g.GetName()] = g
+	}
+	for _, e := range changes.GetEngines() {
+		d.engines[e.GetId()] = e
 	}
 	for _, h := range changes.GetRevoked() {
 		d.revoked[holder{h.GetRole(), h.GetName()}] = true
@@ -220,4 +225,13 @@ func (d *Directory) Gateways() []*v1.Gateway {
 	present := slices.DeleteFunc(slices.Collect(maps.Values(d.gateways)), (*v1.Gateway).GetAbsent)
 	slices.SortFunc(present, func(a, b *v1.Gateway) int { return strings.Compare(a.GetName(), b.GetName()) })
 	return present
+}
+
+// Engines returns those that are approved and not retired, by ID.
+func (d *Directory) Engines() []*v1.Engine {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	live := slices.DeleteFunc(slices.Collect(maps.Values(d.engines)), (*v1.Engine).GetRetired)
+	slices.SortFunc(live, func(a, b *v1.Engine) int { return strings.Compare(a.GetId(), b.GetId()) })
+	return live
 }

@@ -81,19 +81,3 @@ func (s *service) Redeem(ctx context.Context, r *pb.RedeemRequest) (*pb.Payment,
 	}
 	return change[*pb.Payment](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Redeem{Redeem: claim}})
 }
-
-func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {
-	var receipt, verdict proof.Receipt
-	switch {
-	case canon.Unmarshal(r.Receipt, &receipt) != nil || !receipt.Worker.Signs(s.network.Key, &receipt):
-		return nil, money.Refuse(money.Invalid, "the receipt is not signed by the worker that it names")
-	case canon.Unmarshal(r.Verdict, &verdict) != nil || verdict.Worker != peerOf(ctx).Key || !verdict.Worker.Signs(s.network.Key, &verdict):
-		return nil, money.Refuse(money.Invalid, "the verdict is not signed by this referee")
-	case receipt.Job != verdict.Job:
-		return nil, money.Refuse(money.Invalid, "the receipt and the verdict are for different jobs")
-	case receipt.Output == verdict.Output:
-		return nil, money.Refuse(money.Invalid, "the receipt and the verdict agree")
-	}
-	conviction := &pb.Conviction{Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict}
-	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}})
-}

@@ -142,11 +142,11 @@ func TestBadStubsAreRefused(t *testing.T) {
 	}
 }
 
-// A node of version 1 stops at any command of another version.
-func TestOnlyNewKindsOfCommandHaveANewVersion(t *testing.T) {
-	for change, version := range map[proto.Message]uint32{&pb.Draw{}: 1, &pb.ReportRequest{}: 1, &moneyv1.Lodging{}: 2} {
+// An older node stops at a newer command, where it would otherwise give it the older meaning.
+func TestEveryCommandHasTheNewestVersion(t *testing.T) {
+	for _, change := range []proto.Message{&pb.Draw{}, &pb.Conviction{}, &moneyv1.Lodging{}} {
 		var cmd moneyv1.Command
 		require.NoError(t, proto.Unmarshal(money.Encode(command(nil, change)), &cmd))
-		require.Equal(t, version, cmd.Version)
+		require.EqualValues(t, 3, cmd.Version)
 	}
 }

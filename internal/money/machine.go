@@ -15,12 +15,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	// formatVersion marks snapshots, and the kinds of command that version 1 lacked. The other kinds
-	// keep version 1, so that old and new nodes can share a log while they are upgraded in turn.
-	formatVersion      = 2
-	lastVersion1Change = 20
-)
+// formatVersion marks snapshots and commands. An older command keeps the meaning that it had.
+const formatVersion = 3
 
 // A Machine is the money group's state. Its reads are safe beside Apply. Books and channels are
 // replaced and never changed in place, so replies share them, and callers must not change those.
@@ -46,6 +42,7 @@ type state struct {
 	// present names the gateways that are not absent, in order.
 	present []string
 	revoked map[holder]*pb.Holder
+	engines map[string]*pb.Engine
 
 	books map[ticket.BookID]*book
 	// due files each book under the next round in which something happens to it.
@@ -68,6 +65,7 @@ func newState() state {
 		workers:   map[proof.Key]*worker{},
 		gateways:  map[string]*gateway{},
 		revoked:   map[holder]*pb.Holder{},
+		engines:   map[string]*pb.Engine{},
 		books:     map[ticket.BookID]*book{},
 		due:       map[uint64][]*book{},
 		requests:  map[string][]byte{},
@@ -81,11 +79,7 @@ func New() *Machine { return &Machine{state: newState()} }
 
 // Encode turns a command into an entry for the log.
 func Encode(cmd *moneyv1.Command) []byte {
-	version, message := uint32(formatVersion), cmd.ProtoReflect()
-	if message.WhichOneof(message.Descriptor().Oneofs().ByName("change")).Number() <= lastVersion1Change {
-		version = 1
-	}
-	return encode(&moneyv1.Command{Version: version, Caller: cmd.Caller, Change: cmd.Change})
+	return encode(&moneyv1.Command{Version: formatVersion, Caller: cmd.Caller, Change: cmd.Change})
 }
 
 func readable(version uint32) bool { return version >= 1 && version <= formatVersion }
@@ -158,6 +152,10 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.redeem(c.Redeem)
 	case *moneyv1.Command_Convict:
 		return s.convict(c.Convict)
+	case *moneyv1.Command_ApproveEngine:
+		return s.approveEngine(cmd.Caller, c.ApproveEngine)
+	case *moneyv1.Command_RetireEngine:
+		return s.retireEngine(cmd.Caller, c.RetireEngine)
 	case *moneyv1.Command_Revoke:
 		return s.revoke(c.Revoke)
 	case *moneyv1.Command_StartRun:

@@ -66,6 +66,9 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	case *moneyv1.Command_Redeem:
 		err = s.checkClaim(c.Redeem)
 	case *moneyv1.Command_Convict:
+		if s.revoked[holder{proof.RoleReferee.String(), c.Convict.Referee}] != nil {
+			return Refuse(Denied, "the verdict is by referee %q, which is revoked", c.Convict.Referee)
+		}
 		_, err = s.worker(c.Convict.Worker)
 	case *moneyv1.Command_BuyBooks:
 		err = s.checkRun(caller.GetGateway(), c.BuyBooks.Run)

@@ -71,7 +71,7 @@ func (m *Machine) Operator(caller *moneyv1.Caller, name string) (*pb.GetOperator
 		if err != nil {
 			return nil, err
 		}
-		return &pb.GetOperatorResponse{Operator: o.Operator, Workers: o.appendWorkers(nil)}, nil
+		return &pb.GetOperatorResponse{Operator: o.Operator, Workers: o.appendWorkers(nil), Engines: m.liveEngines()}, nil
 	})
 }
 
@@ -93,7 +93,7 @@ func (s *state) gatewaysNamed(names []string) []*pb.Gateway {
 // Poll answers a referee or a worker that has joined. Only an active worker is given gateways.
 func (m *Machine) Poll(key proof.Key, referee bool, drawsFrom uint64) (*pb.PollResponse, error) {
 	return read(m, func() (*pb.PollResponse, error) {
-		reply := &pb.PollResponse{Rules: m.rules, Round: m.round}
+		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.liveEngines()}
 		if referee {
 			reply.Gateways = m.gatewaysNamed(m.present)
 		} else {
@@ -129,6 +129,8 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 				reply.Workers = append(reply.Workers, record)
 			case *pb.Gateway:
 				reply.Gateways = append(reply.Gateways, record)
+			case *pb.Engine:
+				reply.Engines = append(reply.Engines, record)
 			case *pb.Holder:
 				reply.Revoked = append(reply.Revoked, record)
 			}
@@ -156,6 +158,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt,
 			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
 			Revoked:  m.allRevoked(),
+			Engines:  m.allEngines(),
 		}
 		for _, name := range keys(m.accounts) {
 			reply.Accounts = append(reply.Accounts, m.accounts[name].Account)

@@ -111,6 +111,8 @@ func (c change) stored() *moneyv1.Record {
 		stored.Record = &moneyv1.Record_Worker{Worker: record}
 	case *pb.Gateway:
 		stored.Record = &moneyv1.Record_Gateway{Gateway: record}
+	case *pb.Engine:
+		stored.Record = &moneyv1.Record_Engine{Engine: record}
 	case *pb.Holder:
 		stored.Record = &moneyv1.Record_Revoked{Revoked: record}
 	}
@@ -188,6 +190,9 @@ func (s *state) restoreRecords(records []*moneyv1.Record) {
 				s.markPresent(r.Gateway.Name)
 			}
 			s.feed.touchAt(stored.Version, r.Gateway)
+		case *moneyv1.Record_Engine:
+			s.engines[r.Engine.Id] = r.Engine
+			s.feed.touchAt(stored.Version, r.Engine)
 		case *moneyv1.Record_Revoked:
 			s.revoked[holderOf(r.Revoked)] = r.Revoked
 			s.feed.touchAt(stored.Version, r.Revoked)

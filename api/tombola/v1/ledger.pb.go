@@ -722,9 +722,11 @@ func (x *GetOperatorRequest) GetOperator() string {
 }
 
 type GetOperatorResponse struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Operator      *Operator              `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
-	Workers       []*Worker              `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator *Operator              `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	Workers  []*Worker              `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
+	// As in PollResponse.
+	Engines       []*Engine `protobuf:"bytes,3,rep,name=engines,proto3" json:"engines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -769,6 +771,13 @@ func (x *GetOperatorResponse) GetOperator() *Operator {
 func (x *GetOperatorResponse) GetWorkers() []*Worker {
 	if x != nil {
 		return x.Workers
+	}
+	return nil
+}
+
+func (x *GetOperatorResponse) GetEngines() []*Engine {
+	if x != nil {
+		return x.Engines
 	}
 	return nil
 }
@@ -1010,7 +1019,9 @@ type PollResponse struct {
 	// Unset for a referee.
 	Worker *Worker `protobuf:"bytes,4,opt,name=worker,proto3" json:"worker,omitempty"`
 	// The gateways to dial: a worker's share, or all of them for a referee.
-	Gateways      []*Gateway `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Gateways []*Gateway `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// All that are live, by id.
+	Engines       []*Engine `protobuf:"bytes,6,rep,name=engines,proto3" json:"engines,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1080,6 +1091,13 @@ func (x *PollResponse) GetGateways() []*Gateway {
 	return nil
 }
 
+func (x *PollResponse) GetEngines() []*Engine {
+	if x != nil {
+		return x.Engines
+	}
+	return nil
+}
+
 type RedeemRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Ticket statement.
@@ -1130,9 +1148,11 @@ type ConvictRequest struct {
 	// The worker's Receipt statement.
 	Receipt []byte `protobuf:"bytes,1,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The referee's Receipt statement for the same job, with another output.
-	Verdict       []byte `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Verdict []byte `protobuf:"bytes,2,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	// The Certificate statement of the referee that signed the verdict. That referee itself may leave it out.
+	RefereeCertificate []byte `protobuf:"bytes,3,opt,name=referee_certificate,json=refereeCertificate,proto3" json:"referee_certificate,omitempty"`
+	unknownFields      protoimpl.UnknownFields
+	sizeCache          protoimpl.SizeCache
 }
 
 func (x *ConvictRequest) Reset() {
@@ -1175,6 +1195,13 @@ func (x *ConvictRequest) GetReceipt() []byte {
 func (x *ConvictRequest) GetVerdict() []byte {
 	if x != nil {
 		return x.Verdict
+	}
+	return nil
+}
+
+func (x *ConvictRequest) GetRefereeCertificate() []byte {
+	if x != nil {
+		return x.RefereeCertificate
 	}
 	return nil
 }
@@ -1364,11 +1391,13 @@ type SyncResponse struct {
 	Draws   []*Draw                `protobuf:"bytes,4,rep,name=draws,proto3" json:"draws,omitempty"`
 	// An account counts as changed when it is created, its cap is set, or money comes in, comes back
 	// or is withdrawn; not when it buys a book or pays a prize.
-	Accounts      []*Account `protobuf:"bytes,5,rep,name=accounts,proto3" json:"accounts,omitempty"`
-	Channels      []*Channel `protobuf:"bytes,6,rep,name=channels,proto3" json:"channels,omitempty"`
-	Workers       []*Worker  `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
-	Gateways      []*Gateway `protobuf:"bytes,8,rep,name=gateways,proto3" json:"gateways,omitempty"`
-	Revoked       []*Holder  `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	Accounts []*Account `protobuf:"bytes,5,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	Channels []*Channel `protobuf:"bytes,6,rep,name=channels,proto3" json:"channels,omitempty"`
+	Workers  []*Worker  `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
+	Gateways []*Gateway `protobuf:"bytes,8,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// Retired ones too.
+	Engines       []*Engine `protobuf:"bytes,9,rep,name=engines,proto3" json:"engines,omitempty"`
+	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1455,6 +1484,13 @@ func (x *SyncResponse) GetWorkers() []*Worker {
 func (x *SyncResponse) GetGateways() []*Gateway {
 	if x != nil {
 		return x.Gateways
+	}
+	return nil
+}
+
+func (x *SyncResponse) GetEngines() []*Engine {
+	if x != nil {
+		return x.Engines
 	}
 	return nil
 }
@@ -1912,8 +1948,10 @@ type InspectResponse struct {
 	Books []*Book `protobuf:"bytes,9,rep,name=books,proto3" json:"books,omitempty"`
 	Draws []*Draw `protobuf:"bytes,10,rep,name=draws,proto3" json:"draws,omitempty"`
 	// All money ever brought in, and all that convictions destroyed.
-	Funded        uint64    `protobuf:"varint,11,opt,name=funded,proto3" json:"funded,omitempty"`
-	Burnt         uint64    `protobuf:"varint,12,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	Funded uint64 `protobuf:"varint,11,opt,name=funded,proto3" json:"funded,omitempty"`
+	Burnt  uint64 `protobuf:"varint,12,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	// Live and retired, by id.
+	Engines       []*Engine `protobuf:"bytes,13,rep,name=engines,proto3" json:"engines,omitempty"`
 	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2033,11 +2071,131 @@ func (x *InspectResponse) GetBurnt() uint64 {
 	return 0
 }
 
+func (x *InspectResponse) GetEngines() []*Engine {
+	if x != nil {
+		return x.Engines
+	}
+	return nil
+}
+
 func (x *InspectResponse) GetRevoked() []*Holder {
 	if x != nil {
 		return x.Revoked
 	}
 	return nil
+}
+
+type ApproveEngineRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Id        string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	// Empty leaves an earlier one as it is.
+	Description   string `protobuf:"bytes,3,opt,name=description,proto3" json:"description,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ApproveEngineRequest) Reset() {
+	*x = ApproveEngineRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ApproveEngineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ApproveEngineRequest) ProtoMessage() {}
+
+func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
+func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+}
+
+func (x *ApproveEngineRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *ApproveEngineRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *ApproveEngineRequest) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+type RetireEngineRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Id            string                 `protobuf:"bytes,2,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RetireEngineRequest) Reset() {
+	*x = RetireEngineRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RetireEngineRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RetireEngineRequest) ProtoMessage() {}
+
+func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
+func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+}
+
+func (x *RetireEngineRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *RetireEngineRequest) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
 }
 
 // A Member is a ledger node.
@@ -2053,7 +2211,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2065,7 +2223,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2078,7 +2236,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *Member) GetName() string {
@@ -2104,7 +2262,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2116,7 +2274,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2129,7 +2287,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -2147,7 +2305,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2159,7 +2317,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2172,7 +2330,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 type RemoveMemberRequest struct {
@@ -2184,7 +2342,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2196,7 +2354,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2209,7 +2367,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -2227,7 +2385,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2239,7 +2397,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2252,7 +2410,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 type BackupResponse struct {
@@ -2264,7 +2422,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2434,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2447,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -2307,7 +2465,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2319,7 +2477,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2332,7 +2490,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 type GetNodeResponse struct {
@@ -2349,7 +2507,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2361,7 +2519,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2374,7 +2532,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -2423,7 +2581,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2435,7 +2593,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2507,7 +2665,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2677,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2567,7 +2725,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2579,7 +2737,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2620,7 +2778,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2632,7 +2790,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2677,7 +2835,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2689,7 +2847,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2702,7 +2860,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -2797,10 +2955,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\"0\n" +
 	"\x12GetOperatorRequest\x12\x1a\n" +
-	"\boperator\x18\x01 \x01(\tR\boperator\"u\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\"\xa3\x01\n" +
 	"\x13GetOperatorResponse\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12,\n" +
-	"\aworkers\x18\x02 \x03(\v2\x12.tombola.v1.WorkerR\aworkers\"l\n" +
+	"\aworkers\x18\x02 \x03(\v2\x12.tombola.v1.WorkerR\aworkers\x12,\n" +
+	"\aengines\x18\x03 \x03(\v2\x12.tombola.v1.EngineR\aengines\"l\n" +
 	"\x17WithdrawEarningsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -2817,18 +2976,20 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\",\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
-	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\"\xd2\x01\n" +
+	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\"\x80\x02\n" +
 	"\fPollResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
 	"\x05draws\x18\x03 \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12*\n" +
 	"\x06worker\x18\x04 \x01(\v2\x12.tombola.v1.WorkerR\x06worker\x12/\n" +
-	"\bgateways\x18\x05 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\"'\n" +
+	"\bgateways\x18\x05 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
+	"\aengines\x18\x06 \x03(\v2\x12.tombola.v1.EngineR\aengines\"'\n" +
 	"\rRedeemRequest\x12\x16\n" +
-	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"D\n" +
+	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"u\n" +
 	"\x0eConvictRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
-	"\averdict\x18\x02 \x01(\fR\averdict\"\x90\x01\n" +
+	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
+	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"\x90\x01\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
@@ -2840,7 +3001,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\"\xfe\x02\n" +
+	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\"\xac\x03\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -2850,6 +3011,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bchannels\x18\x06 \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12,\n" +
 	"\aworkers\x18\a \x03(\v2\x12.tombola.v1.WorkerR\aworkers\x12/\n" +
 	"\bgateways\x18\b \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
+	"\aengines\x18\t \x03(\v2\x12.tombola.v1.EngineR\aengines\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\xe6\x01\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
@@ -2892,7 +3054,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arefused\x18\x02 \x03(\fR\arefused\"B\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
-	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xab\x04\n" +
+	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xd9\x04\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -2907,7 +3069,17 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12\x16\n" +
 	"\x06funded\x18\v \x01(\x04R\x06funded\x12\x14\n" +
 	"\x05burnt\x18\f \x01(\x04R\x05burnt\x12,\n" +
-	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"6\n" +
+	"\aengines\x18\r \x03(\v2\x12.tombola.v1.EngineR\aengines\x12,\n" +
+	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"g\n" +
+	"\x14ApproveEngineRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\x12 \n" +
+	"\vdescription\x18\x03 \x01(\tR\vdescription\"D\n" +
+	"\x13RetireEngineRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x0e\n" +
+	"\x02id\x18\x02 \x01(\tR\x02id\"6\n" +
 	"\x06Member\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaddress\x18\x02 \x01(\tR\aaddress\"7\n" +
@@ -2930,7 +3102,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\xb8\x0f\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term2\xc4\x10\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -2957,7 +3129,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bBuyBooks\x12\x1b.tombola.v1.BuyBooksRequest\x1a\x1c.tombola.v1.BuyBooksResponse\x12<\n" +
 	"\x05Lodge\x12\x18.tombola.v1.LodgeRequest\x1a\x19.tombola.v1.LodgeResponse\x12?\n" +
 	"\x06Report\x12\x19.tombola.v1.ReportRequest\x1a\x1a.tombola.v1.ReportResponse\x12B\n" +
-	"\aInspect\x12\x1a.tombola.v1.InspectRequest\x1a\x1b.tombola.v1.InspectResponse\x120\n" +
+	"\aInspect\x12\x1a.tombola.v1.InspectRequest\x1a\x1b.tombola.v1.InspectResponse\x12E\n" +
+	"\rApproveEngine\x12 .tombola.v1.ApproveEngineRequest\x1a\x12.tombola.v1.Engine\x12C\n" +
+	"\fRetireEngine\x12\x1f.tombola.v1.RetireEngineRequest\x1a\x12.tombola.v1.Engine\x120\n" +
 	"\x06Revoke\x12\x12.tombola.v1.Holder\x1a\x12.tombola.v1.Holder\x12B\n" +
 	"\aGetNode\x12\x1a.tombola.v1.GetNodeRequest\x1a\x1b.tombola.v1.GetNodeResponse\x12B\n" +
 	"\vListMembers\x12\x1e.tombola.v1.ListMembersRequest\x1a\x13.tombola.v1.Members\x124\n" +
@@ -2977,7 +3151,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 46)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),    // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),      // 1: tombola.v1.FundAccountRequest
@@ -3012,134 +3186,145 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ReportResponse)(nil),          // 30: tombola.v1.ReportResponse
 	(*InspectRequest)(nil),          // 31: tombola.v1.InspectRequest
 	(*InspectResponse)(nil),         // 32: tombola.v1.InspectResponse
-	(*Member)(nil),                  // 33: tombola.v1.Member
-	(*Members)(nil),                 // 34: tombola.v1.Members
-	(*ListMembersRequest)(nil),      // 35: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),     // 36: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),           // 37: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),          // 38: tombola.v1.BackupResponse
-	(*GetNodeRequest)(nil),          // 39: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),         // 40: tombola.v1.GetNodeResponse
-	(*BuyBooksRequest_Order)(nil),   // 41: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),   // 42: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),     // 43: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),    // 44: tombola.v1.ReportRequest.Passed
-	(*GetNodeResponse_Group)(nil),   // 45: tombola.v1.GetNodeResponse.Group
-	(*Profile)(nil),                 // 46: tombola.v1.Profile
-	(*Channel)(nil),                 // 47: tombola.v1.Channel
-	(*Gateway)(nil),                 // 48: tombola.v1.Gateway
-	(*Operator)(nil),                // 49: tombola.v1.Operator
-	(*Worker)(nil),                  // 50: tombola.v1.Worker
-	(*Rules)(nil),                   // 51: tombola.v1.Rules
-	(*Draw)(nil),                    // 52: tombola.v1.Draw
-	(*Account)(nil),                 // 53: tombola.v1.Account
-	(*Holder)(nil),                  // 54: tombola.v1.Holder
-	(*Conviction)(nil),              // 55: tombola.v1.Conviction
-	(*Book)(nil),                    // 56: tombola.v1.Book
-	(*Slice)(nil),                   // 57: tombola.v1.Slice
-	(*Payment)(nil),                 // 58: tombola.v1.Payment
+	(*ApproveEngineRequest)(nil),    // 33: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),     // 34: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                  // 35: tombola.v1.Member
+	(*Members)(nil),                 // 36: tombola.v1.Members
+	(*ListMembersRequest)(nil),      // 37: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),     // 38: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),           // 39: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),          // 40: tombola.v1.BackupResponse
+	(*GetNodeRequest)(nil),          // 41: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),         // 42: tombola.v1.GetNodeResponse
+	(*BuyBooksRequest_Order)(nil),   // 43: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),   // 44: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),     // 45: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),    // 46: tombola.v1.ReportRequest.Passed
+	(*GetNodeResponse_Group)(nil),   // 47: tombola.v1.GetNodeResponse.Group
+	(*Profile)(nil),                 // 48: tombola.v1.Profile
+	(*Channel)(nil),                 // 49: tombola.v1.Channel
+	(*Gateway)(nil),                 // 50: tombola.v1.Gateway
+	(*Operator)(nil),                // 51: tombola.v1.Operator
+	(*Worker)(nil),                  // 52: tombola.v1.Worker
+	(*Engine)(nil),                  // 53: tombola.v1.Engine
+	(*Rules)(nil),                   // 54: tombola.v1.Rules
+	(*Draw)(nil),                    // 55: tombola.v1.Draw
+	(*Account)(nil),                 // 56: tombola.v1.Account
+	(*Holder)(nil),                  // 57: tombola.v1.Holder
+	(*Conviction)(nil),              // 58: tombola.v1.Conviction
+	(*Book)(nil),                    // 59: tombola.v1.Book
+	(*Slice)(nil),                   // 60: tombola.v1.Slice
+	(*Payment)(nil),                 // 61: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	46, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	46, // 1: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	47, // 2: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	48, // 3: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	49, // 4: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	50, // 5: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	51, // 6: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	52, // 7: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	50, // 8: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	48, // 9: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	51, // 10: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	52, // 11: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	53, // 12: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	47, // 13: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	50, // 14: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	48, // 15: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	54, // 16: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	41, // 17: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	42, // 18: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	26, // 19: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	43, // 20: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	44, // 21: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	51, // 22: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	53, // 23: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	49, // 24: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	50, // 25: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	48, // 26: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	55, // 27: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	47, // 28: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	56, // 29: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	52, // 30: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	54, // 31: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	33, // 32: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	45, // 33: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	54, // 34: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	57, // 35: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	33, // 36: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,  // 37: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,  // 38: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,  // 39: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,  // 40: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,  // 41: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,  // 42: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	6,  // 43: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	7,  // 44: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	9,  // 45: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	10, // 46: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	11, // 47: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	13, // 48: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	14, // 49: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	15, // 50: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	16, // 51: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	18, // 52: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	19, // 53: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	20, // 54: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	22, // 55: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	24, // 56: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	27, // 57: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	29, // 58: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	31, // 59: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	54, // 60: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	39, // 61: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	35, // 62: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	33, // 63: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	36, // 64: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	37, // 65: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53, // 66: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	53, // 67: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	53, // 68: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	53, // 69: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	53, // 70: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	47, // 71: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	47, // 72: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	8,  // 73: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	49, // 74: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	49, // 75: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	12, // 76: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	49, // 77: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	50, // 78: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	50, // 79: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	17, // 80: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	58, // 81: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	55, // 82: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	21, // 83: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	23, // 84: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	25, // 85: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	28, // 86: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	30, // 87: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	32, // 88: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	54, // 89: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	40, // 90: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	34, // 91: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	34, // 92: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	34, // 93: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	38, // 94: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	66, // [66:95] is the sub-list for method output_type
-	37, // [37:66] is the sub-list for method input_type
-	37, // [37:37] is the sub-list for extension type_name
-	37, // [37:37] is the sub-list for extension extendee
-	0,  // [0:37] is the sub-list for field type_name
+	48, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	48, // 1: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	49, // 2: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	50, // 3: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	51, // 4: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	52, // 5: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	53, // 6: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	54, // 7: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	55, // 8: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	52, // 9: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	50, // 10: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	53, // 11: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	54, // 12: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	55, // 13: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	56, // 14: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	49, // 15: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	52, // 16: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	50, // 17: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	53, // 18: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	57, // 19: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	43, // 20: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	44, // 21: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	26, // 22: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	45, // 23: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	46, // 24: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	54, // 25: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	56, // 26: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	51, // 27: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	52, // 28: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	50, // 29: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	58, // 30: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	49, // 31: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	59, // 32: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	55, // 33: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	53, // 34: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	57, // 35: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	35, // 36: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	47, // 37: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	57, // 38: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	60, // 39: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	35, // 40: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,  // 41: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,  // 42: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,  // 43: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,  // 44: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,  // 45: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,  // 46: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	6,  // 47: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	7,  // 48: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	9,  // 49: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	10, // 50: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	11, // 51: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	13, // 52: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	14, // 53: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	15, // 54: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	16, // 55: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	18, // 56: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	19, // 57: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	20, // 58: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	22, // 59: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	24, // 60: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	27, // 61: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	29, // 62: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	31, // 63: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	33, // 64: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	34, // 65: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	57, // 66: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	41, // 67: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	37, // 68: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	35, // 69: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	38, // 70: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	39, // 71: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	56, // 72: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	56, // 73: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	56, // 74: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	56, // 75: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	56, // 76: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	49, // 77: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	49, // 78: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	8,  // 79: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	51, // 80: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	51, // 81: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	12, // 82: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	51, // 83: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	52, // 84: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	52, // 85: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	17, // 86: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	61, // 87: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	58, // 88: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	21, // 89: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	23, // 90: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	25, // 91: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	28, // 92: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	30, // 93: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	32, // 94: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	53, // 95: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	53, // 96: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	57, // 97: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	42, // 98: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	36, // 99: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	36, // 100: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	36, // 101: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	40, // 102: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	72, // [72:103] is the sub-list for method output_type
+	41, // [41:72] is the sub-list for method input_type
+	41, // [41:41] is the sub-list for extension type_name
+	41, // [41:41] is the sub-list for extension extendee
+	0,  // [0:41] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -3154,7 +3339,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   46,
+			NumMessages:   48,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -127,7 +127,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -808,6 +808,70 @@ func (x *Gateway) GetSrtPort() uint32 {
 	return 0
 }
 
+// An Engine is one build of a transcoder that the admin has approved.
+type Engine struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// As in a job, such as "ffmpeg-3fa9c1d07be24a55".
+	Id string `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	// Tells an operator which build to install.
+	Description string `protobuf:"bytes,2,opt,name=description,proto3" json:"description,omitempty"`
+	// It gets no new jobs.
+	Retired       bool `protobuf:"varint,3,opt,name=retired,proto3" json:"retired,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Engine) Reset() {
+	*x = Engine{}
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Engine) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Engine) ProtoMessage() {}
+
+func (x *Engine) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Engine.ProtoReflect.Descriptor instead.
+func (*Engine) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *Engine) GetId() string {
+	if x != nil {
+		return x.Id
+	}
+	return ""
+}
+
+func (x *Engine) GetDescription() string {
+	if x != nil {
+		return x.Description
+	}
+	return ""
+}
+
+func (x *Engine) GetRetired() bool {
+	if x != nil {
+		return x.Retired
+	}
+	return false
+}
+
 // A Holder is whom a key was issued to.
 type Holder struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -820,7 +884,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -832,7 +896,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -845,7 +909,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Holder) GetRole() string {
@@ -873,7 +937,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -885,7 +949,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -898,7 +962,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -938,7 +1002,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -950,7 +1014,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -963,7 +1027,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Book) GetId() []byte {
@@ -1059,7 +1123,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1071,7 +1135,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1084,7 +1148,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -1132,7 +1196,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1144,7 +1208,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1157,7 +1221,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -1182,16 +1246,18 @@ type Conviction struct {
 	// The worker's Receipt statement.
 	Receipt []byte `protobuf:"bytes,4,opt,name=receipt,proto3" json:"receipt,omitempty"`
 	// The referee's Receipt statement for the same job.
-	Verdict       []byte `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
-	Refunded      uint64 `protobuf:"varint,6,opt,name=refunded,proto3" json:"refunded,omitempty"`
-	Burnt         uint64 `protobuf:"varint,7,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	Verdict  []byte `protobuf:"bytes,5,opt,name=verdict,proto3" json:"verdict,omitempty"`
+	Refunded uint64 `protobuf:"varint,6,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	Burnt    uint64 `protobuf:"varint,7,opt,name=burnt,proto3" json:"burnt,omitempty"`
+	// The name of the referee that signed the verdict.
+	Referee       string `protobuf:"bytes,8,opt,name=referee,proto3" json:"referee,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1203,7 +1269,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1216,7 +1282,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -1266,6 +1332,13 @@ func (x *Conviction) GetBurnt() uint64 {
 		return x.Burnt
 	}
 	return 0
+}
+
+func (x *Conviction) GetReferee() string {
+	if x != nil {
+		return x.Referee
+	}
+	return ""
 }
 
 var File_tombola_v1_records_proto protoreflect.FileDescriptor
@@ -1339,7 +1412,11 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x03url\x18\x04 \x01(\tR\x03url\x12\x16\n" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x1b\n" +
 	"\trtmp_port\x18( \x01(\rR\brtmpPort\x12\x19\n" +
-	"\bsrt_port\x18) \x01(\rR\asrtPort\"0\n" +
+	"\bsrt_port\x18) \x01(\rR\asrtPort\"T\n" +
+	"\x06Engine\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
+	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x18\n" +
+	"\aretired\x18\x03 \x01(\bR\aretired\"0\n" +
 	"\x06Holder\x12\x12\n" +
 	"\x04role\x18\x01 \x01(\tR\x04role\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
@@ -1374,7 +1451,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\"0\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\fR\x04seed\"\xbc\x01\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"\xd6\x01\n" +
 	"\n" +
 	"Conviction\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x1a\n" +
@@ -1383,7 +1460,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\areceipt\x18\x04 \x01(\fR\areceipt\x12\x18\n" +
 	"\averdict\x18\x05 \x01(\fR\averdict\x12\x1a\n" +
 	"\brefunded\x18\x06 \x01(\x04R\brefunded\x12\x14\n" +
-	"\x05burnt\x18\a \x01(\x04R\x05burntB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"\x05burnt\x18\a \x01(\x04R\x05burnt\x12\x18\n" +
+	"\areferee\x18\b \x01(\tR\arefereeB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_records_proto_rawDescOnce sync.Once
@@ -1398,7 +1476,7 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Worker_Standing)(0), // 0: tombola.v1.Worker.Standing
 	(Book_State)(0),      // 1: tombola.v1.Book.State
@@ -1409,19 +1487,20 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*Operator)(nil),     // 6: tombola.v1.Operator
 	(*Worker)(nil),       // 7: tombola.v1.Worker
 	(*Gateway)(nil),      // 8: tombola.v1.Gateway
-	(*Holder)(nil),       // 9: tombola.v1.Holder
-	(*Slice)(nil),        // 10: tombola.v1.Slice
-	(*Book)(nil),         // 11: tombola.v1.Book
-	(*Payment)(nil),      // 12: tombola.v1.Payment
-	(*Draw)(nil),         // 13: tombola.v1.Draw
-	(*Conviction)(nil),   // 14: tombola.v1.Conviction
+	(*Engine)(nil),       // 9: tombola.v1.Engine
+	(*Holder)(nil),       // 10: tombola.v1.Holder
+	(*Slice)(nil),        // 11: tombola.v1.Slice
+	(*Book)(nil),         // 12: tombola.v1.Book
+	(*Payment)(nil),      // 13: tombola.v1.Payment
+	(*Draw)(nil),         // 14: tombola.v1.Draw
+	(*Conviction)(nil),   // 15: tombola.v1.Conviction
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
 	4,  // 0: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
 	0,  // 1: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	10, // 2: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	11, // 2: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
 	1,  // 3: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	12, // 4: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	13, // 4: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
 	5,  // [5:5] is the sub-list for method output_type
 	5,  // [5:5] is the sub-list for method input_type
 	5,  // [5:5] is the sub-list for extension type_name
@@ -1440,7 +1519,7 @@ func file_tombola_v1_records_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   13,
+			NumMessages:   14,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

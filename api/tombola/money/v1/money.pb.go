@@ -51,6 +51,8 @@ type Command struct {
 	//	*Command_Report
 	//	*Command_Lodge
 	//	*Command_Revoke
+	//	*Command_ApproveEngine
+	//	*Command_RetireEngine
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -287,6 +289,24 @@ func (x *Command) GetRevoke() *v1.Holder {
 	return nil
 }
 
+func (x *Command) GetApproveEngine() *v1.ApproveEngineRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_ApproveEngine); ok {
+			return x.ApproveEngine
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRetireEngine() *v1.RetireEngineRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_RetireEngine); ok {
+			return x.RetireEngine
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -367,12 +387,21 @@ type Command_Report struct {
 }
 
 type Command_Lodge struct {
-	// From here on, commands have version 2.
+	// Since version 2.
 	Lodge *Lodging `protobuf:"bytes,21,opt,name=lodge,proto3,oneof"`
 }
 
 type Command_Revoke struct {
 	Revoke *v1.Holder `protobuf:"bytes,40,opt,name=revoke,proto3,oneof"`
+}
+
+type Command_ApproveEngine struct {
+	// Since version 3.
+	ApproveEngine *v1.ApproveEngineRequest `protobuf:"bytes,22,opt,name=approve_engine,json=approveEngine,proto3,oneof"`
+}
+
+type Command_RetireEngine struct {
+	RetireEngine *v1.RetireEngineRequest `protobuf:"bytes,23,opt,name=retire_engine,json=retireEngine,proto3,oneof"`
 }
 
 func (*Command_Found) isCommand_Change() {}
@@ -414,6 +443,10 @@ func (*Command_Report) isCommand_Change() {}
 func (*Command_Lodge) isCommand_Change() {}
 
 func (*Command_Revoke) isCommand_Change() {}
+
+func (*Command_ApproveEngine) isCommand_Change() {}
+
+func (*Command_RetireEngine) isCommand_Change() {}
 
 type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -821,6 +854,7 @@ type Record struct {
 	//	*Record_Channel
 	//	*Record_Worker
 	//	*Record_Gateway
+	//	*Record_Engine
 	//	*Record_Revoked
 	Record        isRecord_Record `protobuf_oneof:"record"`
 	unknownFields protoimpl.UnknownFields
@@ -907,6 +941,15 @@ func (x *Record) GetGateway() *v1.Gateway {
 	return nil
 }
 
+func (x *Record) GetEngine() *v1.Engine {
+	if x != nil {
+		if x, ok := x.Record.(*Record_Engine); ok {
+			return x.Engine
+		}
+	}
+	return nil
+}
+
 func (x *Record) GetRevoked() *v1.Holder {
 	if x != nil {
 		if x, ok := x.Record.(*Record_Revoked); ok {
@@ -936,6 +979,10 @@ type Record_Gateway struct {
 	Gateway *v1.Gateway `protobuf:"bytes,5,opt,name=gateway,proto3,oneof"`
 }
 
+type Record_Engine struct {
+	Engine *v1.Engine `protobuf:"bytes,6,opt,name=engine,proto3,oneof"`
+}
+
 type Record_Revoked struct {
 	Revoked *v1.Holder `protobuf:"bytes,40,opt,name=revoked,proto3,oneof"`
 }
@@ -947,6 +994,8 @@ func (*Record_Channel) isRecord_Record() {}
 func (*Record_Worker) isRecord_Record() {}
 
 func (*Record_Gateway) isRecord_Record() {}
+
+func (*Record_Engine) isRecord_Record() {}
 
 func (*Record_Revoked) isRecord_Record() {}
 
@@ -1343,8 +1392,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xbb\n" +
-	"\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xce\v\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12)\n" +
@@ -1370,7 +1418,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\tbuy_books\x18\x13 \x01(\v2\x1b.tombola.v1.BuyBooksRequestH\x00R\bbuyBooks\x123\n" +
 	"\x06report\x18\x14 \x01(\v2\x19.tombola.v1.ReportRequestH\x00R\x06report\x121\n" +
 	"\x05lodge\x18\x15 \x01(\v2\x19.tombola.money.v1.LodgingH\x00R\x05lodge\x12,\n" +
-	"\x06revoke\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revokeB\b\n" +
+	"\x06revoke\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revoke\x12I\n" +
+	"\x0eapprove_engine\x18\x16 \x01(\v2 .tombola.v1.ApproveEngineRequestH\x00R\rapproveEngine\x12F\n" +
+	"\rretire_engine\x18\x17 \x01(\v2\x1f.tombola.v1.RetireEngineRequestH\x00R\fretireEngineB\b\n" +
 	"\x06change\"J\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1403,13 +1453,14 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\vconvictions\x18\f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x126\n" +
 	"\brequests\x18\r \x03(\v2\x1a.tombola.money.v1.RequestsR\brequests\x12(\n" +
 	"\x06sealed\x18\x0e \x03(\v2\x10.tombola.v1.DrawR\x06sealed\x12*\n" +
-	"\awinners\x18\x0f \x03(\v2\x10.tombola.v1.StubR\awinners\"\x9d\x02\n" +
+	"\awinners\x18\x0f \x03(\v2\x10.tombola.v1.StubR\awinners\"\xcb\x02\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
 	"\achannel\x18\x03 \x01(\v2\x13.tombola.v1.ChannelH\x00R\achannel\x12,\n" +
 	"\x06worker\x18\x04 \x01(\v2\x12.tombola.v1.WorkerH\x00R\x06worker\x12/\n" +
-	"\agateway\x18\x05 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agateway\x12.\n" +
+	"\agateway\x18\x05 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agateway\x12,\n" +
+	"\x06engine\x18\x06 \x01(\v2\x12.tombola.v1.EngineH\x00R\x06engine\x12.\n" +
 	"\arevoked\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\arevokedB\b\n" +
 	"\x06record\"j\n" +
 	"\rOperatorState\x120\n" +
@@ -1480,15 +1531,18 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.BuyBooksRequest)(nil),         // 27: tombola.v1.BuyBooksRequest
 	(*v1.ReportRequest)(nil),           // 28: tombola.v1.ReportRequest
 	(*v1.Holder)(nil),                  // 29: tombola.v1.Holder
-	(*v1.JoinWorkerRequest)(nil),       // 30: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                   // 31: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),            // 32: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                    // 33: tombola.v1.Stub
-	(*v1.Account)(nil),                 // 34: tombola.v1.Account
-	(*v1.Worker)(nil),                  // 35: tombola.v1.Worker
-	(*v1.Gateway)(nil),                 // 36: tombola.v1.Gateway
-	(*v1.Operator)(nil),                // 37: tombola.v1.Operator
-	(*v1.Book)(nil),                    // 38: tombola.v1.Book
+	(*v1.ApproveEngineRequest)(nil),    // 30: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),     // 31: tombola.v1.RetireEngineRequest
+	(*v1.JoinWorkerRequest)(nil),       // 32: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                   // 33: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),            // 34: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                    // 35: tombola.v1.Stub
+	(*v1.Account)(nil),                 // 36: tombola.v1.Account
+	(*v1.Worker)(nil),                  // 37: tombola.v1.Worker
+	(*v1.Gateway)(nil),                 // 38: tombola.v1.Gateway
+	(*v1.Engine)(nil),                  // 39: tombola.v1.Engine
+	(*v1.Operator)(nil),                // 40: tombola.v1.Operator
+	(*v1.Book)(nil),                    // 41: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -1512,33 +1566,36 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	28, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
 	4,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
 	29, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	30, // 21: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	31, // 22: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	32, // 23: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	13, // 24: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	6,  // 25: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	7,  // 26: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	8,  // 27: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	9,  // 28: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	10, // 29: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	25, // 30: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	11, // 31: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	14, // 32: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	33, // 33: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	34, // 34: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	19, // 35: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	35, // 36: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	36, // 37: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	29, // 38: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	37, // 39: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	12, // 40: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	38, // 41: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	26, // 42: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	43, // [43:43] is the sub-list for method output_type
-	43, // [43:43] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	30, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	31, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	32, // 23: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	33, // 24: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	34, // 25: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	13, // 26: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	6,  // 27: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	7,  // 28: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	8,  // 29: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	9,  // 30: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	10, // 31: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	25, // 32: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	11, // 33: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	14, // 34: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	35, // 35: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	36, // 36: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	19, // 37: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	37, // 38: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	38, // 39: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	39, // 40: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	29, // 41: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	40, // 42: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	12, // 43: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	41, // 44: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	26, // 45: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	46, // [46:46] is the sub-list for method output_type
+	46, // [46:46] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -1567,12 +1624,15 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_Report)(nil),
 		(*Command_Lodge)(nil),
 		(*Command_Revoke)(nil),
+		(*Command_ApproveEngine)(nil),
+		(*Command_RetireEngine)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[6].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
 		(*Record_Gateway)(nil),
+		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[10].OneofWrappers = []any{

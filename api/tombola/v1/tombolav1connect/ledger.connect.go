@@ -93,6 +93,12 @@ const (
 	LedgerServiceReportProcedure = "/tombola.v1.LedgerService/Report"
 	// LedgerServiceInspectProcedure is the fully-qualified name of the LedgerService's Inspect RPC.
 	LedgerServiceInspectProcedure = "/tombola.v1.LedgerService/Inspect"
+	// LedgerServiceApproveEngineProcedure is the fully-qualified name of the LedgerService's
+	// ApproveEngine RPC.
+	LedgerServiceApproveEngineProcedure = "/tombola.v1.LedgerService/ApproveEngine"
+	// LedgerServiceRetireEngineProcedure is the fully-qualified name of the LedgerService's
+	// RetireEngine RPC.
+	LedgerServiceRetireEngineProcedure = "/tombola.v1.LedgerService/RetireEngine"
 	// LedgerServiceRevokeProcedure is the fully-qualified name of the LedgerService's Revoke RPC.
 	LedgerServiceRevokeProcedure = "/tombola.v1.LedgerService/Revoke"
 	// LedgerServiceGetNodeProcedure is the fully-qualified name of the LedgerService's GetNode RPC.
@@ -145,7 +151,7 @@ type LedgerServiceClient interface {
 	// Every refusal is final but "out_of_range", which says that the book is not drawn yet.
 	// "not_found" says that it was settled and forgotten.
 	Redeem(context.Context, *v1.RedeemRequest) (*v1.Payment, error)
-	// Referee.
+	// Referee or gateway, with the verdict of any referee that is not revoked.
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
 	// Gateway.
 	StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error)
@@ -160,6 +166,11 @@ type LedgerServiceClient interface {
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 	// Admin. One linearizable view of the ledger.
 	Inspect(context.Context, *v1.InspectRequest) (*v1.InspectResponse, error)
+	// Admin. Several engines can be live at once, and a retired one can be approved again.
+	// While the ledger has never had an engine, a referee may approve the first.
+	ApproveEngine(context.Context, *v1.ApproveEngineRequest) (*v1.Engine, error)
+	// Admin. The last live engine cannot be retired.
+	RetireEngine(context.Context, *v1.RetireEngineRequest) (*v1.Engine, error)
 	// Admin. Refuses every key of this role and name, for good. A gateway is also removed.
 	Revoke(context.Context, *v1.Holder) (*v1.Holder, error)
 	// Admin. The node that is asked answers for itself, even without a leader.
@@ -323,6 +334,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Inspect")),
 			connect.WithClientOptions(opts...),
 		),
+		approveEngine: connect.NewClient[v1.ApproveEngineRequest, v1.Engine](
+			httpClient,
+			baseURL+LedgerServiceApproveEngineProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ApproveEngine")),
+			connect.WithClientOptions(opts...),
+		),
+		retireEngine: connect.NewClient[v1.RetireEngineRequest, v1.Engine](
+			httpClient,
+			baseURL+LedgerServiceRetireEngineProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("RetireEngine")),
+			connect.WithClientOptions(opts...),
+		),
 		revoke: connect.NewClient[v1.Holder, v1.Holder](
 			httpClient,
 			baseURL+LedgerServiceRevokeProcedure,
@@ -387,6 +410,8 @@ type ledgerServiceClient struct {
 	lodge            *connect.Client[v1.LodgeRequest, v1.LodgeResponse]
 	report           *connect.Client[v1.ReportRequest, v1.ReportResponse]
 	inspect          *connect.Client[v1.InspectRequest, v1.InspectResponse]
+	approveEngine    *connect.Client[v1.ApproveEngineRequest, v1.Engine]
+	retireEngine     *connect.Client[v1.RetireEngineRequest, v1.Engine]
 	revoke           *connect.Client[v1.Holder, v1.Holder]
 	getNode          *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
 	listMembers      *connect.Client[v1.ListMembersRequest, v1.Members]
@@ -602,6 +627,24 @@ func (c *ledgerServiceClient) Inspect(ctx context.Context, req *v1.InspectReques
 	return nil, err
 }
 
+// ApproveEngine calls tombola.v1.LedgerService.ApproveEngine.
+func (c *ledgerServiceClient) ApproveEngine(ctx context.Context, req *v1.ApproveEngineRequest) (*v1.Engine, error) {
+	response, err := c.approveEngine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// RetireEngine calls tombola.v1.LedgerService.RetireEngine.
+func (c *ledgerServiceClient) RetireEngine(ctx context.Context, req *v1.RetireEngineRequest) (*v1.Engine, error) {
+	response, err := c.retireEngine.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // Revoke calls tombola.v1.LedgerService.Revoke.
 func (c *ledgerServiceClient) Revoke(ctx context.Context, req *v1.Holder) (*v1.Holder, error) {
 	response, err := c.revoke.CallUnary(ctx, connect.NewRequest(req))
@@ -692,7 +735,7 @@ type LedgerServiceHandler interface {
 	// Every refusal is final but "out_of_range", which says that the book is not drawn yet.
 	// "not_found" says that it was settled and forgotten.
 	Redeem(context.Context, *v1.RedeemRequest) (*v1.Payment, error)
-	// Referee.
+	// Referee or gateway, with the verdict of any referee that is not revoked.
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
 	// Gateway.
 	StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error)
@@ -707,6 +750,11 @@ type LedgerServiceHandler interface {
 	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 	// Admin. One linearizable view of the ledger.
 	Inspect(context.Context, *v1.InspectRequest) (*v1.InspectResponse, error)
+	// Admin. Several engines can be live at once, and a retired one can be approved again.
+	// While the ledger has never had an engine, a referee may approve the first.
+	ApproveEngine(context.Context, *v1.ApproveEngineRequest) (*v1.Engine, error)
+	// Admin. The last live engine cannot be retired.
+	RetireEngine(context.Context, *v1.RetireEngineRequest) (*v1.Engine, error)
 	// Admin. Refuses every key of this role and name, for good. A gateway is also removed.
 	Revoke(context.Context, *v1.Holder) (*v1.Holder, error)
 	// Admin. The node that is asked answers for itself, even without a leader.
@@ -866,6 +914,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Inspect")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceApproveEngineHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceApproveEngineProcedure,
+		svc.ApproveEngine,
+		connect.WithSchema(ledgerServiceMethods.ByName("ApproveEngine")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceRetireEngineHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceRetireEngineProcedure,
+		svc.RetireEngine,
+		connect.WithSchema(ledgerServiceMethods.ByName("RetireEngine")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceRevokeHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceRevokeProcedure,
 		svc.Revoke,
@@ -950,6 +1010,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceReportHandler.ServeHTTP(w, r)
 		case LedgerServiceInspectProcedure:
 			ledgerServiceInspectHandler.ServeHTTP(w, r)
+		case LedgerServiceApproveEngineProcedure:
+			ledgerServiceApproveEngineHandler.ServeHTTP(w, r)
+		case LedgerServiceRetireEngineProcedure:
+			ledgerServiceRetireEngineHandler.ServeHTTP(w, r)
 		case LedgerServiceRevokeProcedure:
 			ledgerServiceRevokeHandler.ServeHTTP(w, r)
 		case LedgerServiceGetNodeProcedure:
@@ -1061,6 +1125,14 @@ func (UnimplementedLedgerServiceHandler) Report(context.Context, *v1.ReportReque
 
 func (UnimplementedLedgerServiceHandler) Inspect(context.Context, *v1.InspectRequest) (*v1.InspectResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Inspect is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ApproveEngine(context.Context, *v1.ApproveEngineRequest) (*v1.Engine, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ApproveEngine is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) RetireEngine(context.Context, *v1.RetireEngineRequest) (*v1.Engine, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.RetireEngine is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) Revoke(context.Context, *v1.Holder) (*v1.Holder, error) {

@@ -1,0 +1,38 @@
+package ledger
+
+import (
+	"context"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/money"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Conviction, error) {
+	referee := peerOf(ctx)
+	if len(r.RefereeCertificate) > 0 {
+		var c proof.Certificate
+		if canon.Unmarshal(r.RefereeCertificate, &c) != nil || !s.network.Key.Signs(s.network.Key, &c) {
+			return nil, money.Refuse(money.Invalid, "the referee's certificate is not signed by this network")
+		}
+		referee = identity.Peer{Key: c.Key, Role: c.Role, Name: c.Name}
+	}
+	var receipt, verdict proof.Receipt
+	switch {
+	case referee.Role != proof.RoleReferee:
+		return nil, money.Refuse(money.Invalid, "%q is not a referee; send the certificate of the referee that signed the verdict", referee.Name)
+	case canon.Unmarshal(r.Receipt, &receipt) != nil || !receipt.Worker.Signs(s.network.Key, &receipt):
+		return nil, money.Refuse(money.Invalid, "the receipt is not signed by the worker that it names")
+	case canon.Unmarshal(r.Verdict, &verdict) != nil || verdict.Worker != referee.Key || !verdict.Worker.Signs(s.network.Key, &verdict):
+		return nil, money.Refuse(money.Invalid, "the verdict is not signed by referee %q", referee.Name)
+	case receipt.Job != verdict.Job:
+		return nil, money.Refuse(money.Invalid, "the receipt and the verdict are for different jobs")
+	case receipt.Output == verdict.Output:
+		return nil, money.Refuse(money.Invalid, "the receipt and the verdict agree")
+	}
+	conviction := &pb.Conviction{Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict, Referee: referee.Name}
+	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}})
+}

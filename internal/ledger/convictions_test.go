@@ -1,0 +1,46 @@
+package ledger_test
+
+import (
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// evidence has the worker and a judge disagree about a job.
+func (n *network) evidence(judge *identity.Identity, job proof.Job) *pb.ConvictRequest {
+	receipt := func(signer *proof.Signer, output byte) []byte {
+		r := &proof.Receipt{Job: job, Output: proof.Hash{output}, Worker: signer.Key()}
+		signer.Sign(n.public.Key, r)
+		return canon.Marshal(r)
+	}
+	return &pb.ConvictRequest{
+		Receipt: receipt(n.worker.Signer, 'w'), Verdict: receipt(judge.Signer, 'r'), RefereeCertificate: canon.Marshal(judge.Certificate),
+	}
+}
+
+func TestAGatewayFilesTheVerdictOfARefereeThatIsNotRevoked(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	job := proof.Job{Channel: "news"}
+	uncertified, own, borrowed := n.evidence(n.referee.Identity, job), n.evidence(n.gateway.Identity, job), n.evidence(n.gateway.Identity, job)
+	uncertified.RefereeCertificate, own.RefereeCertificate, borrowed.RefereeCertificate = nil, nil, canon.Marshal(n.referee.Certificate)
+	for name, request := range map[string]*pb.ConvictRequest{
+		"no certificate":            uncertified,
+		"its own verdict":           own,
+		"a referee's certificate":   borrowed,
+		"a gateway's certificate":   n.evidence(n.gateway.Identity, job),
+		"another network's referee": n.evidence(identity.Issue(proof.NewSigner(), proof.RoleReferee, "referee"), job),
+	} {
+		require.Equal(t, connect.CodeInvalidArgument, code(n.gateway.Convict(n.ctx, request)), name)
+	}
+	must(n.admin.Revoke(n.ctx, &pb.Holder{Role: "referee", Name: "stolen"}))
+	stolen := identity.Issue(n.secret.Signer, proof.RoleReferee, "stolen")
+	require.Equal(t, connect.CodePermissionDenied, code(n.gateway.Convict(n.ctx, n.evidence(stolen, job))))
+	require.Equal(t, "referee", must(n.gateway.Convict(n.ctx, n.evidence(n.referee.Identity, job))).Referee)
+}

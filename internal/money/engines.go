@@ -1,0 +1,75 @@
+package money
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+	"unicode"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+const (
+	// Every poll carries the live engines. Retired ones are never forgotten.
+	maxLiveEngines       = 16
+	maxEngines           = 1000
+	maxEngineDescription = 1024
+
+	enginesScope = "engines"
+)
+
+func (s *state) approveEngine(caller *moneyv1.Caller, r *pb.ApproveEngineRequest) (*pb.Engine, error) {
+	if err := CheckName("engine", r.Id); err != nil {
+		return nil, err
+	}
+	if len(r.Description) > maxEngineDescription || strings.ContainsFunc(r.Description, unicode.IsControl) {
+		return nil, Refuse(Invalid, "the description of engine %s must be one line of at most %d bytes", r.Id, maxEngineDescription)
+	}
+	e := cmp.Or(s.engines[r.Id], &pb.Engine{Id: r.Id, Retired: true})
+	// A referee may approve only the first, which lets a new network start unattended.
+	if !caller.GetAdmin() && len(s.engines) > 0 {
+		if e.Retired {
+			return nil, Refuse(Unmet, "engine %s is not approved; an admin can approve it with `tombola engine approve`", e.Id)
+		}
+		return e, nil
+	}
+	return e, s.once(caller, enginesScope, r, func() error {
+		switch {
+		case s.engines[e.Id] == nil && len(s.engines) >= maxEngines:
+			return Refuse(Full, "the ledger has its limit of %d engines, live and retired", maxEngines)
+		case e.Retired && len(s.liveEngines()) >= maxLiveEngines:
+			return Refuse(Full, "%d engines are live, which is the limit; retire one first", maxLiveEngines)
+		}
+		e.Description, e.Retired = cmp.Or(r.Description, e.Description), false
+		s.engines[e.Id] = e
+		s.feed.touch(e)
+		return nil
+	})
+}
+
+func (s *state) retireEngine(caller *moneyv1.Caller, r *pb.RetireEngineRequest) (*pb.Engine, error) {
+	e := s.engines[r.Id]
+	if e == nil {
+		return nil, Refuse(Unknown, "there is no engine %.80q; `tombola engine list` shows those that were approved", r.Id)
+	}
+	return e, s.once(caller, enginesScope, r, func() error {
+		if !e.Retired && len(s.liveEngines()) == 1 {
+			return Refuse(Unmet, "engine %s is the last one that is live, and without it no channel could be transcoded; approve another first", e.Id)
+		}
+		e.Retired = true
+		s.feed.touch(e)
+		return nil
+	})
+}
+
+func (s *state) allEngines() (all []*pb.Engine) {
+	for _, id := range keys(s.engines) {
+		all = append(all, s.engines[id])
+	}
+	return all
+}
+
+func (s *state) liveEngines() []*pb.Engine {
+	return slices.DeleteFunc(s.allEngines(), (*pb.Engine).GetRetired)
+}
