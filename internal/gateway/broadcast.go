@@ -107,45 +107,60 @@ func (g *gateway) awaitWorkers(ctx context.Context) error {
 	return nil
 }
 
-// Start implements ingest.Pipeline.
-func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+// Admit implements ingest.Admitter.
+func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 	if g.draining.Load() {
-		return playlist.Broadcast{}, errDraining
+		return errDraining
 	}
 	if g.cores.Short() {
-		return playlist.Broadcast{}, fmt.Errorf("%w: it is short of CPU, so no new broadcast can start here; try another", ingest.ErrUnavailable)
+		return fmt.Errorf("%w: it is short of CPU, so no new broadcast can start here; try another", ingest.ErrUnavailable)
 	}
 	if g.store.Crowded() {
-		return playlist.Broadcast{}, fmt.Errorf("%w: memory for segments is nearly full, so no new broadcast can start here; try another", ingest.ErrUnavailable)
+		return fmt.Errorf("%w: memory for segments is nearly full, so no new broadcast can start here; try another", ingest.ErrUnavailable)
 	}
 	// A broadcast keeps its ladder to its end, and the ladder or the key may have changed moments ago.
 	g.directory.Refresh(ctx)
 	if _, err := g.Authorize(ctx, s.Request); err != nil {
-		return playlist.Broadcast{}, err
+		return err
 	}
 	c, err := g.channel(s.Channel, s.Delegated)
 	if err != nil {
-		return playlist.Broadcast{}, err
+		return err
 	}
 	if s.Delegated {
 		if err := g.awaitWorkers(ctx); err != nil {
-			return playlist.Broadcast{}, err
+			return err
 		}
 	}
 	g.mu.Lock()
 	overloaded := g.dispatcher.Overloaded(time.Now())
 	g.mu.Unlock()
 	if overloaded {
-		return playlist.Broadcast{}, fmt.Errorf("%w: no new broadcast can start; try again shortly", ingest.ErrOverloaded)
+		return fmt.Errorf("%w: no new broadcast can start; try again shortly", ingest.ErrOverloaded)
 	}
 	approved, err := webhook.Approve(ctx, g.config.AuthWebhook, webhook.Broadcast{
 		Channel: s.Channel, Account: c.Account, Protocol: s.Protocol, Remote: s.Remote,
 	})
 	if err != nil {
-		return playlist.Broadcast{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
+		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	if !approved {
-		return playlist.Broadcast{}, fmt.Errorf("%w: the network's auth webhook refused this broadcast", ingest.ErrUnauthorized)
+		return fmt.Errorf("%w: the network's auth webhook refused this broadcast", ingest.ErrUnauthorized)
+	}
+	return nil
+}
+
+// Start implements ingest.Pipeline.
+func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+	// A gateway that has begun to drain since it admitted an encoder refuses it after all.
+	if !s.Admitted || g.draining.Load() {
+		if err := g.Admit(ctx, s); err != nil {
+			return playlist.Broadcast{}, err
+		}
+	}
+	c, err := g.channel(s.Channel, s.Delegated)
+	if err != nil {
+		return playlist.Broadcast{}, err
 	}
 	g.buyAhead(c)
 	broadcast, err := g.playlists.Start(ctx, s.Channel, s.Nonce, c.Ladder)

@@ -6,7 +6,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -15,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/playlist"
 )
@@ -87,6 +87,7 @@ func (s *Server) begin(ctx context.Context, r Request) (*broadcast, error) {
 	if b.current, err = b.start(ctx); err != nil {
 		return nil, err
 	}
+	b.request.Admitted = false // A restart is judged afresh.
 	b.ctx, b.stop = context.WithCancelCause(ctx)
 	b.idle = time.AfterFunc(idleTimeout, func() {
 		// Nobody reconnects a pipe, and nothing is gained by closing one.
@@ -94,7 +95,7 @@ func (s *Server) begin(ctx context.Context, r Request) (*broadcast, error) {
 			b.stop(errIdle)
 		}
 	})
-	b.cutter = segmenter.New(b.emit)
+	b.cutter = b.newCutter()
 	b.log.Info("broadcast started", "position", b.current.Next)
 	broadcasts.WithLabelValues(r.Protocol).Inc()
 
@@ -129,17 +130,23 @@ func (b *broadcast) number() uint64 {
 }
 
 // feed runs read, which hands frames to the cutter, and stops the broadcast for any cause that it returns.
+// Its panic stops only the broadcast, so it must do nothing but parse.
 func (b *broadcast) feed(read func() error) {
-	defer func() {
-		if p := recover(); p != nil {
-			b.log.Error("panic on a broadcaster's stream", "panic", p, "stack", string(debug.Stack()))
-			b.cutter = segmenter.New(b.emit)
-			b.stop(fmt.Errorf("%w stream: it could not be read", ErrMalformed))
-		}
-	}()
-	if err := read(); err != nil {
+	err := parse(read)
+	if errors.Is(err, crash.ErrParser) {
+		b.cutter = b.newCutter()
+	}
+	if err != nil {
 		b.stop(err)
 	}
+}
+
+// newCutter returns a segmenter whose segments leave the parser, and with it the place where a panic is contained.
+func (b *broadcast) newCutter() *segmenter.Segmenter {
+	return segmenter.New(func(cut segmenter.Segment) error {
+		defer crash.OnPanic()
+		return b.emit(cut)
+	})
 }
 
 func malformed(err error) error {

@@ -36,7 +36,7 @@ func (s *Server) ServePipe(ctx context.Context, streamKey string, input io.Reade
 			}
 		}
 	}()
-	b.feed(func() error { return readTS(b, pieces, &end) })
+	b.feed(func() error { return readTS(b, nil, pieces, &end) })
 	err = b.finish()
 	if refusal := b.trouble.Load(); err == nil && refusal != nil {
 		return fmt.Errorf("not all of the stream was taken: %w", *refusal)
@@ -44,9 +44,12 @@ func (s *Server) ServePipe(ctx context.Context, streamKey string, input io.Reade
 	return err
 }
 
-// readTS feeds a broadcast until it stops or pieces is closed, for the cause that is then in end.
-func readTS(b *broadcast, pieces <-chan []byte, end *error) error {
+// readTS feeds a broadcast head, and then pieces, until it stops or pieces is closed, for the cause that is then in end.
+func readTS(b *broadcast, head []byte, pieces <-chan []byte, end *error) error {
 	reader := mpegts.Reader{OnFrame: b.cutter.Add}
+	if _, err := reader.Write(head); err != nil {
+		return malformed(err)
+	}
 	for {
 		select {
 		case <-b.ctx.Done():

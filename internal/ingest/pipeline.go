@@ -37,6 +37,8 @@ type Request struct {
 	StreamKey string
 	Protocol  string
 	Remote    string
+	// Admitted says that an Admitter has just passed this request, and need not judge it again.
+	Admitted bool
 }
 
 // A Start asks for a new broadcast, which fences the channel's last one.

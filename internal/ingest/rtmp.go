@@ -6,11 +6,11 @@ import (
 	"io"
 	"log/slog"
 	"net"
-	"runtime/debug"
 	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
+	"github.com/tombola-live/tombola/internal/mpegts"
 )
 
 const (
@@ -52,7 +52,6 @@ func untilStopped(ctx context.Context) (_ context.Context, cancel func()) {
 
 func (s *Server) serveRTMP(ctx context.Context, conn net.Conn) {
 	defer conn.Close()
-	defer survive()
 	guest, err := s.limits.enter(conn.RemoteAddr(), func() { conn.Close() })
 	if err != nil {
 		turnAway(ProtocolRTMP, conn.RemoteAddr(), err)
@@ -62,23 +61,32 @@ func (s *Server) serveRTMP(ctx context.Context, conn net.Conn) {
 
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	release := context.AfterFunc(ctx, func() { conn.Close() })
-	encoder, key, err := rtmp.Open(conn)
+	r := Request{Protocol: ProtocolRTMP, Remote: conn.RemoteAddr().String()}
+	var encoder *rtmp.Conn
+	err = parse(func() (err error) { encoder, r.StreamKey, err = rtmp.Open(conn); return err })
 	if release(); err != nil {
 		slog.Debug("no RTMP broadcast", "remote", conn.RemoteAddr(), "error", err)
 		return
 	}
-	b, err := s.begin(ctx, Request{StreamKey: key, Protocol: ProtocolRTMP, Remote: conn.RemoteAddr().String()})
+	var b *broadcast
+	var first rtmpFrame
+	if err = s.admit(ctx, &r); err == nil {
+		guest.admit()
+		first, err = awaitRTMP(ctx, conn, encoder)
+	}
+	if err == nil {
+		b, err = s.begin(ctx, r)
+	}
 	if err != nil {
 		turnAway(ProtocolRTMP, conn.RemoteAddr(), err)
 		dismiss(conn, encoder, err)
 		return
 	}
-	guest.admit()
 
 	_ = conn.SetDeadline(time.Time{})
 	interrupted := make(chan struct{})
 	context.AfterFunc(b.ctx, func() { _ = conn.SetDeadline(time.Now()); close(interrupted) })
-	b.feed(func() error { return readRTMP(encoder, b) })
+	b.feed(func() error { return readRTMP(encoder, first, b) })
 	<-interrupted
 	var finished sync.WaitGroup
 	defer finished.Wait()
@@ -87,28 +95,47 @@ func (s *Server) serveRTMP(ctx context.Context, conn net.Conn) {
 	conn.Close()
 }
 
-func readRTMP(encoder *rtmp.Conn, b *broadcast) error {
-	if err := encoder.Accept(); err != nil {
-		return err
+type rtmpFrame struct {
+	codec mpegts.Codec
+	mpegts.Frame
+}
+
+func nextRTMP(encoder *rtmp.Conn) (f rtmpFrame, err error) {
+	switch f.codec, f.Frame, err = encoder.ReadFrame(); {
+	case errors.Is(err, io.EOF):
+		return f, errFinished
+	case errors.Is(err, rtmp.ErrMalformed):
+		return f, malformed(err)
 	}
-	for b.ctx.Err() == nil {
-		codec, frame, err := encoder.ReadFrame()
-		switch {
-		case errors.Is(err, io.EOF):
-			return errFinished
-		case errors.Is(err, rtmp.ErrMalformed):
-			return malformed(err)
-		case err != nil:
-			return err
-		}
-		if err := b.cutter.Add(codec, frame); err != nil {
+	return f, err
+}
+
+// awaitRTMP tells an encoder to start, and returns its first frame.
+func awaitRTMP(ctx context.Context, conn net.Conn, encoder *rtmp.Conn) (first rtmpFrame, err error) {
+	_ = conn.SetDeadline(time.Now().Add(idleTimeout))
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	if err = encoder.Accept(); err == nil {
+		err = parse(func() (err error) { first, err = nextRTMP(encoder); return err })
+	}
+	switch {
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case err != nil && !errors.Is(err, ErrMalformed):
+		err = errNoMedia
+	}
+	return first, err
+}
+
+func readRTMP(encoder *rtmp.Conn, f rtmpFrame, b *broadcast) (err error) {
+	for ; err == nil && b.ctx.Err() == nil; f, err = nextRTMP(encoder) {
+		if err := b.cutter.Add(f.codec, f.Frame); err != nil {
 			return malformed(err)
 		}
 		if trouble := b.trouble.Swap(nil); trouble != nil {
 			encoder.Warn(*trouble)
 		}
 	}
-	return nil
+	return err
 }
 
 // dismiss tells an encoder the cause, and reads on for a moment: closing over unread data would reset the connection first.
@@ -126,11 +153,4 @@ func turnAway(protocol string, remote net.Addr, cause error) {
 	refusalLog.Do(func() {
 		slog.Warn("broadcast refused", "protocol", protocol, "remote", remote.String(), "cause", cause)
 	})
-}
-
-// survive keeps a library's panic on one peer's bytes from ending the process.
-func survive() {
-	if p := recover(); p != nil {
-		slog.Error("panic on an encoder's connection", "panic", p, "stack", string(debug.Stack()))
-	}
 }

@@ -2,6 +2,7 @@ package ingest
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,7 @@ const (
 
 var (
 	errSRTLost    = errors.New("the SRT connection timed out")
+	errSRTMode    = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ErrMalformed)
 	errSRTOverrun = fmt.Errorf("%w: SRT must be sent in real time", ErrTooFast)
 )
 
@@ -82,24 +84,30 @@ func (s *Server) ServeSRT(ctx context.Context, listener *SRTListener) error {
 }
 
 // nextSRT parses strangers' handshakes. It returns no request for one that the library chokes on.
-func nextSRT(listener *SRTListener) (srt.ConnRequest, error) {
-	defer survive()
-	return listener.Accept2()
+func nextSRT(listener *SRTListener) (request srt.ConnRequest, err error) {
+	_ = parse(func() error { request, err = listener.Accept2(); return nil })
+	return request, err
 }
 
 // srtKey reads a stream id that is the key itself, or has it as the resource of SRT's access control syntax.
-func srtKey(id string) string {
+// It refuses any mode but publish. That syntax takes a missing mode for a player's, but encoders often leave it out.
+func srtKey(id string) (key string, err error) {
 	fields, structured := strings.CutPrefix(id, "#!::")
+	if !structured {
+		return id, nil
+	}
 	for field := range strings.SplitSeq(fields, ",") {
-		if key, ok := strings.CutPrefix(field, "r="); ok && structured {
-			return key
+		switch name, value, _ := strings.Cut(field, "="); {
+		case name == "r":
+			key = cmp.Or(key, value)
+		case name == "m" && value != "publish":
+			return "", errSRTMode
 		}
 	}
-	return id
+	return key, nil
 }
 
 func (s *Server) serveSRT(ctx context.Context, listener *SRTListener, request srt.ConnRequest) {
-	defer survive()
 	reject := func(err error) {
 		turnAway(ProtocolSRT, request.RemoteAddr(), err)
 		// SRT's access control codes are 1000 plus an HTTP status. The wire adds 1000, which gosrt leaves to us.
@@ -117,26 +125,45 @@ func (s *Server) serveSRT(ctx context.Context, listener *SRTListener, request sr
 		reject(fmt.Errorf("%w request: SRT with a passphrase is not supported", ErrMalformed))
 		return
 	}
-	b, err := s.begin(ctx, Request{StreamKey: srtKey(request.StreamId()), Protocol: ProtocolSRT, Remote: request.RemoteAddr().String()})
+	r := Request{Protocol: ProtocolSRT, Remote: request.RemoteAddr().String()}
+	if r.StreamKey, err = srtKey(request.StreamId()); err == nil {
+		err = s.admit(ctx, &r)
+	}
 	if err != nil {
 		reject(err)
 		return
 	}
 	guest.admit()
-	b.feed(func() error {
-		conn, err := request.Accept()
-		if err != nil {
-			return err
-		}
-		defer conn.Close()
-		peer := listener.goodbyes.watch(conn)
-		defer listener.goodbyes.peers.Delete(conn.SocketId())
-		pieces := make(chan []byte, srtBacklog)
-		var end error
-		go func() { end = peer.pump(pieces); close(pieces) }()
-		return readTS(b, pieces, &end)
-	})
+	b, err := s.readSRT(ctx, listener, request, r)
+	if err != nil {
+		turnAway(ProtocolSRT, request.RemoteAddr(), err)
+		return
+	}
 	_ = b.finish()
+}
+
+// readSRT accepts a caller, and returns its broadcast once that has stopped. It fails if none began.
+func (s *Server) readSRT(ctx context.Context, listener *SRTListener, request srt.ConnRequest, r Request) (*broadcast, error) {
+	var conn srt.Conn
+	if err := parse(func() (err error) { conn, err = request.Accept(); return err }); err != nil {
+		return nil, err
+	}
+	defer conn.Close()
+	peer := listener.goodbyes.watch(conn)
+	defer listener.goodbyes.peers.Delete(conn.SocketId())
+	pieces := make(chan []byte, srtBacklog)
+	var end error
+	go func() { end = peer.pump(pieces); close(pieces) }()
+	head, err := awaitFrame(ctx, pieces)
+	if err != nil {
+		return nil, err
+	}
+	b, err := s.begin(ctx, r)
+	if err != nil {
+		return nil, err
+	}
+	b.feed(func() error { return readTS(b, head, pieces, &end) })
+	return b, nil
 }
 
 type srtPeer struct {
