@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 
 	"github.com/tombola-live/tombola/internal/lab"
+	"github.com/tombola-live/tombola/internal/lab/network"
 	"github.com/tombola-live/tombola/internal/lab/report"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
@@ -68,8 +69,8 @@ func (c runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if plan.Has(scenario.CutOff) && !lab.Isolated() {
-		return lab.Isolate(ctx)
+	if lab.NeedsNamespace(plan) && !network.Isolated() {
+		return network.Isolate(ctx)
 	}
 	dir := c.Dir
 	if dir == "" {

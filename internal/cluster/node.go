@@ -74,6 +74,8 @@ type Node struct {
 	Binary string `json:"-"`
 	// Args replace the usual "ROLE --config FILE".
 	Args []string `json:"-"`
+	// Launcher is a command that replaces itself with the program, such as taskset.
+	Launcher []string `json:"-"`
 	// Env is added to the environment.
 	Env         []string             `json:"-"`
 	SysProcAttr *syscall.SysProcAttr `json:"-"`

@@ -30,7 +30,8 @@ func (n *Node) Start() error {
 	if args == nil {
 		args = []string{string(n.Role), "--config", n.ConfigFile()}
 	}
-	cmd := exec.Command(cmp.Or(n.Binary, n.cluster.Binary), args...)
+	args = slices.Concat(n.Launcher, []string{cmp.Or(n.Binary, n.cluster.Binary)}, args)
+	cmd := exec.Command(args[0], args[1:]...)
 	// Overrides that were meant for one node would send all of them to one port or disk.
 	cmd.Env = slices.DeleteFunc(os.Environ(), func(v string) bool {
 		return strings.HasPrefix(v, "TOMBOLA_") && !strings.HasPrefix(v, "TOMBOLA_LOG_")

@@ -22,13 +22,6 @@ import (
 // recoveryTimeout is how long a ledger node that lost its disk may take to catch up.
 const recoveryTimeout = 2 * time.Minute
 
-func (h *Host) prepareFaults(ctx context.Context) error {
-	if h.Plan.Has(scenario.CutOff) {
-		return prepareCutOff(ctx, h.Cluster.Nodes())
-	}
-	return nil
-}
-
 // strike makes the plan's faults on this host's nodes, and returns once all are undone.
 func (h *Host) strike(ctx context.Context) error {
 	faults, ctx := errgroup.WithContext(ctx)
@@ -37,6 +30,10 @@ func (h *Host) strike(ctx context.Context) error {
 	for _, f := range h.Plan.Faults {
 		if !h.clock.Sleep(ctx, f.At) {
 			break
+		}
+		if f.Do == scenario.Cut {
+			faults.Go(func() error { return h.cut(ctx, f) })
+			continue
 		}
 		for _, name := range f.Nodes {
 			faults.Go(func() error {
@@ -99,7 +96,7 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 		n.Resume()
 		return nil
 	case scenario.CutOff:
-		return cutOff(ctx, n.Node, wait)
+		return h.drop(ctx, record.Cut{Nodes: []string{n.Name}}, wait)
 	case scenario.OldDisk:
 		return rollBack(n.Node, wait)
 	case scenario.Stop:

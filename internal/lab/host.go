@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/cluster"
 	"github.com/tombola-live/tombola/internal/lab/audience"
 	"github.com/tombola-live/tombola/internal/lab/fleet"
+	"github.com/tombola-live/tombola/internal/lab/network"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
@@ -45,6 +46,10 @@ type Host struct {
 	clock  record.Clock
 	record *record.Writer
 	nodes  map[string]*node
+	// network is nil unless the plan cuts or shapes links.
+	network *network.Network
+	// cutsMu guards run.Cuts.
+	cutsMu sync.Mutex
 }
 
 // A node is one of this host's.
@@ -68,7 +73,7 @@ func (h *Host) Run(ctx context.Context) (err error) {
 	for _, n := range h.local(h.Cluster.Nodes()) {
 		h.nodes[n.Name] = &node{Node: n}
 	}
-	if err := h.prepareFaults(ctx); err != nil {
+	if err := errors.Join(h.pin(ctx), h.openNetwork(ctx)); err != nil {
 		return err
 	}
 	if h.Plan.Scratch != "" {

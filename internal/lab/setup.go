@@ -47,7 +47,7 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	if len(hosts) > 0 && plan.Has(scenario.CutOff) {
+	if len(hosts) > 0 && (plan.Has(scenario.CutOff) || plan.Has(scenario.Cut)) {
 		return errors.New("the lab cuts nodes off only on one machine; remove those faults, and partition the hosts' network instead")
 	}
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {

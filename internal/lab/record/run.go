@@ -40,17 +40,10 @@ type Run struct {
 	Channels  []Channel       `json:"channels"`
 	Operators []Operator      `json:"operators"`
 	Workers   []Worker        `json:"workers"`
-	// Cuts were made from outside the lab, and declared when the hosts' records were merged.
+	// Cuts were made by the fault cut, or from outside the lab and declared when the hosts' records were merged.
 	Cuts []Cut `json:"cuts,omitempty"`
-	// Outages were declared likewise. Their nodes were killed, or lost power, and were started again.
+	// Outages were declared there too. Their nodes were killed, or lost power, and were started again.
 	Outages []Cut `json:"outages,omitempty"`
-}
-
-// A Cut parted some nodes from all others. Links within either side were not touched.
-type Cut struct {
-	Nodes []string `json:"nodes"`
-	Began Time     `json:"began_ns"`
-	Ended Time     `json:"ended_ns"`
 }
 
 // An Account has the funds that the ledger acknowledged before the load began.

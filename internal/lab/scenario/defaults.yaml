@@ -42,7 +42,7 @@ viewers:
 observer:
   scatter: false     # Follow a channel's renditions through four gateways, not through one.
 
-# The next four sections hold named groups. "*" gives the defaults of a group, and null removes one.
+# The next sections hold named groups. "*" gives the defaults of a group, and null removes one.
 
 accounts:
   "*":
@@ -83,15 +83,24 @@ workers:
 
 faults:
   "*":
-    do: [kill]      # One is drawn: kill, stop, pause, cut-off, wipe, old-disk, wrong-clock.
+    do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock.
     on: [gateway]   # One is drawn: a node's name; a role, for any one of its nodes; all-ROLE;
-                    # operator-N, for all of its workers; money-leader.
+                    # operator-N, for all of its workers; workers.GROUP; money-leader.
+    from: []        # The other side of a cut: all of these. Written like on, and may name the audience.
+    direction: both # Of a cut. With out, only what on sends is lost; with in, only what it is sent.
     at_s: 0
     for_s: 5        # dist
     every_s: null   # dist; repeats, from start to start.
     gap_s: null     # dist; repeats, from the end of one to the start of the next.
     until_s: null   # No fault of the series ends later. By default, the end of the load.
     skew_s: {min: -86400, max: 86400}   # dist; the error of a wrong clock.
+
+# Pins nodes to cores. Everything else, the lab included, runs on the cores that are left.
+cpus:
+  "*":
+    on: []          # All of these: a node's name, all-ROLE, operator-N, workers.GROUP.
+    cores: 1        # For each node,
+    shared: false   # or for all of them together.
 
 # The key is a field of the report, such as wait_ms.p999. The value has min, max or below.
 targets: {}

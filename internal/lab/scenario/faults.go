@@ -7,6 +7,8 @@ import (
 	"slices"
 	"strings"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
 )
 
 // MoneyLeader stands for whichever ledger node leads the money group when a fault begins.
@@ -19,15 +21,33 @@ type Fault struct {
 	Nodes   []string
 	// Skew is the error of a wrong clock.
 	Skew time.Duration
+	// From is the other side of a cut.
+	From      []string
+	Direction Direction
 }
+
+// A Direction says which packets a cut drops, as seen from the nodes that it is on.
+type Direction string
+
+// The directions.
+const (
+	Both Direction = "both"
+	Out  Direction = "out"
+	In   Direction = "in"
+)
+
+var directions = []Direction{Both, Out, In}
 
 func (p *Plan) planFaults() error {
 	for _, name := range names(p.Scenario.Faults) {
 		g, r := p.Scenario.Faults[name], p.Rand("faults/"+name, 0)
 		candidates := map[string][]string{}
-		for _, on := range g.On {
-			if candidates[on] = p.candidates(on); len(candidates[on]) == 0 {
-				return fmt.Errorf("scenario %s: faults.%s.on: %q is no node, role, all-ROLE, operator or %s of this scenario", p.Name, name, on, MoneyLeader)
+		for i, entry := range slices.Concat(g.On, g.From) {
+			if candidates[entry] = p.candidates(entry); i >= len(g.On) && entry == record.Audience {
+				candidates[entry] = []string{entry}
+			}
+			if len(candidates[entry]) == 0 {
+				return fmt.Errorf("scenario %s: faults.%s: %q is no node, role, all-ROLE, operator, workers.GROUP or %s of this scenario", p.Name, name, entry, MoneyLeader)
 			}
 		}
 		until := min(p.Duration, g.UntilS.drawTime(r, p.Duration))
@@ -37,6 +57,12 @@ func (p *Plan) planFaults() error {
 			if f.Nodes = candidates[on]; slices.Contains(roles, on) {
 				f.Nodes = p.drawVictim(r, f)
 			}
+			if f.Do == Cut {
+				f.From, f.Direction = drawOtherSide(r, g.From, candidates, f.Nodes), cmp.Or(g.Direction, Both)
+				if len(f.From) == 0 {
+					return fmt.Errorf("scenario %s: faults.%s.from names no node besides %v, which the cut is on", p.Name, name, f.Nodes)
+				}
+			}
 			if len(f.Nodes) > 0 {
 				p.Faults = append(p.Faults, f)
 			}
@@ -45,6 +71,18 @@ func (p *Plan) planFaults() error {
 	}
 	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return nil
+}
+
+// drawOtherSide joins the entries of a cut's from, less the nodes that it is on. A role stands for one of its nodes.
+func drawOtherSide(r *rand.Rand, from []string, candidates map[string][]string, on []string) (side []string) {
+	for _, entry := range from {
+		nodes := slices.DeleteFunc(slices.Clone(candidates[entry]), func(n string) bool { return slices.Contains(on, n) || slices.Contains(side, n) })
+		if slices.Contains(roles, entry) && len(nodes) > 0 {
+			nodes = []string{pick(r, nodes)}
+		}
+		side = append(side, nodes...)
+	}
+	return side
 }
 
 // drawVictim picks one of a fault's nodes that no other fault holds at the time, if there is one.
@@ -73,7 +111,7 @@ func (p *Plan) candidates(on string) []string {
 	}
 	nodes := p.Nodes(strings.TrimPrefix(on, "all-"))
 	for _, w := range p.Workers {
-		if !w.Referee && p.Operators[w.Operator] == on {
+		if !w.Referee && (p.Operators[w.Operator] == on || "workers."+w.Group == on) {
 			nodes = append(nodes, w.Name)
 		}
 	}

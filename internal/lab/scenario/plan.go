@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"time"
@@ -19,7 +20,8 @@ type Plan struct {
 	// Workers has the referees last.
 	Workers []Worker
 	// Faults is in order of time.
-	Faults []Fault
+	Faults  []Fault
+	Budgets []Budget
 }
 
 // A Worker is the plan of one worker's or referee's process.
@@ -59,7 +61,7 @@ func (s *Scenario) Plan() (*Plan, error) {
 	p.planChannels()
 	p.planViewers()
 	p.planWorkers()
-	return p, p.planFaults()
+	return p, errors.Join(p.planFaults(), p.planBudgets())
 }
 
 // Nodes lists the names of a role's nodes.

@@ -28,6 +28,7 @@ type Scenario struct {
 	Viewers   Viewers             `yaml:"viewers"`
 	Observer  Observer            `yaml:"observer"`
 	Faults    map[string]Faults   `yaml:"faults"`
+	CPUs      map[string]CPUs     `yaml:"cpus"`
 	Targets   map[string]Target   `yaml:"targets"`
 }
 
@@ -148,6 +149,9 @@ type Faults struct {
 	GapS   Dist     `yaml:"gap_s"`
 	UntilS Dist     `yaml:"until_s"`
 	SkewS  Dist     `yaml:"skew_s"`
+
+	From      []string  `yaml:"from"`
+	Direction Direction `yaml:"direction"`
 }
 
 // An Action is what a fault does to a node.
@@ -159,12 +163,13 @@ const (
 	Stop       Action = "stop"
 	Pause      Action = "pause"
 	CutOff     Action = "cut-off"
+	Cut        Action = "cut"
 	Wipe       Action = "wipe"
 	OldDisk    Action = "old-disk"
 	WrongClock Action = "wrong-clock"
 )
 
-var actions = []Action{Kill, Stop, Pause, CutOff, Wipe, OldDisk, WrongClock}
+var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock}
 
 // A Target bounds the field of the report that is its key.
 type Target struct {

@@ -1,0 +1,74 @@
+package lab
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"os/exec"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/prometheus/procfs"
+
+	"github.com/tombola-live/tombola/internal/lab/scenario"
+)
+
+// pin gives this host's nodes their CPU budgets. It moves this process to the cores that are left,
+// and so all else that it starts.
+func (h *Host) pin(ctx context.Context) error {
+	budgets := slices.DeleteFunc(slices.Clone(h.Plan.Budgets), func(b scenario.Budget) bool {
+		return !slices.ContainsFunc(b.Nodes, func(name string) bool { return h.nodes[name] != nil })
+	})
+	if len(budgets) == 0 {
+		return nil
+	}
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	status, err := self.NewStatus()
+	if err != nil {
+		return err
+	}
+	pinned, rest, err := shareCores(status.CpusAllowedList, budgets)
+	if err != nil {
+		return err
+	}
+	for name, cores := range pinned {
+		if n := h.nodes[name]; n != nil {
+			n.Launcher = []string{"taskset", "--cpu-list", cores}
+		}
+	}
+	slog.Info("nodes are pinned", "nodes", len(pinned), "cores_left", rest)
+	output, err := exec.CommandContext(ctx, "taskset", "--all-tasks", "--cpu-list", "--pid", rest, strconv.Itoa(os.Getpid())).CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("taskset (cpus needs the package util-linux): %w: %s", err, output)
+	}
+	return nil
+}
+
+// shareCores hands out cores from the last down, since a kernel does its own chores on the first. It returns lists for taskset.
+func shareCores(allowed []uint64, budgets []scenario.Budget) (pinned map[string]string, rest string, err error) {
+	var cores []string
+	for _, core := range allowed {
+		cores = append(cores, strconv.FormatUint(core, 10))
+	}
+	wanted := 0
+	for _, b := range budgets {
+		wanted += b.Cores
+	}
+	if wanted >= len(cores) {
+		return nil, "", fmt.Errorf("cpus asks for %d cores and the lab needs one more, but only %d are allowed here; ask for fewer", wanted, len(cores))
+	}
+	pinned = map[string]string{}
+	for _, b := range budgets {
+		left := len(cores) - b.Cores
+		for _, name := range b.Nodes {
+			pinned[name] = strings.Join(cores[left:], ",")
+		}
+		cores = cores[:left]
+	}
+	return pinned, strings.Join(cores, ","), nil
+}

@@ -1,0 +1,126 @@
+package network
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+	"sync/atomic"
+)
+
+// A Node is one process.
+type Node struct {
+	// Ops is its first port, and also the mark of the connections that it opens. What is sent to that port is never touched.
+	Ops int
+	// Link is the port for other nodes, or 0. Public has those for the audience.
+	Link   int
+	Public []int
+}
+
+// Audience stands for whoever is no node, and connects to a public port.
+var Audience = Node{Ops: 1}
+
+// firstGroup plus a node's first port is its group.
+const firstGroup = 1 << 20
+
+// Group returns the id of the group in which the node's process must run.
+func (n Node) Group() uint32 { return uint32(firstGroup + n.Ops) }
+
+func (n Node) ports() []int {
+	if n.Link == 0 {
+		return n.Public
+	}
+	return append([]int{n.Link}, n.Public...)
+}
+
+// A Network is the loopback of this process's namespace.
+type Network struct {
+	cuts atomic.Int64
+}
+
+const markRules = `
+table ip lab {
+	map groups { type gid : mark; }
+	set public { type inet_service; }
+	chain out {
+		type filter hook output priority 0;
+		ct state new meta l4proto { tcp, udp } th dport @public ct mark set 1
+		ct state new ct mark set meta skgid map @groups
+	}
+}`
+
+// Open brings the loopback up, and starts to mark the nodes' connections. The process must be Isolated.
+func Open(ctx context.Context, nodes []Node) (*Network, error) {
+	if !Isolated() {
+		return nil, errors.New("the lab cuts and shapes links only inside a network namespace of its own")
+	}
+	rules := []string{markRules}
+	for _, n := range nodes {
+		rules = append(rules, fmt.Sprintf("add element ip lab groups { %d : %d }", n.Group(), n.Ops))
+		for _, port := range n.Public {
+			rules = append(rules, fmt.Sprintf("add element ip lab public { %d }", port))
+		}
+	}
+	if err := errors.Join(command(ctx, "", "ip", "link", "set", "lo", "up"), nft(ctx, strings.Join(rules, "\n"))); err != nil {
+		return nil, err
+	}
+	// The kernel's tracker sees packets that are then dropped. It must not disown a connection over a
+	// reset or a window that only one end knows of, or the connection's packets would pass unmarked.
+	return new(Network), errors.Join(
+		sysctl("netfilter/nf_conntrack_tcp_be_liberal", "1"),
+		sysctl("netfilter/nf_conntrack_tcp_timeout_close", "120"))
+}
+
+// Cut drops packets between two sides until heal is called: both ways, or only those that the first sends.
+// With no second side, that is everyone. Packets are dropped as they arrive, so the sender sees only silence.
+func (n *Network) Cut(ctx context.Context, side, others []Node, oneWay bool) (heal func() error, err error) {
+	rules := dropRules(side, others)
+	if !oneWay {
+		rules = append(rules, dropRules(others, side)...)
+	}
+	table := fmt.Sprint("table ip cut", n.cuts.Add(1))
+	err = nft(ctx, fmt.Sprintf("%s {\nchain in {\ntype filter hook input priority 10;\n%s\n}\n}", table, strings.Join(rules, "\n")))
+	return func() error { return nft(context.WithoutCancel(ctx), "delete "+table) }, err
+}
+
+// dropRules drops what some nodes send to others, whichever of them opened the connection.
+func dropRules(from, to []Node) (rules []string) {
+	add := func(direction string, clients, servers []Node) {
+		rule := "meta l4proto { tcp, udp } ct direction " + direction
+		if len(clients) > 0 {
+			rule += " ct mark " + set(marksOf(clients))
+		}
+		if ports := portsOf(servers); len(ports) > 0 {
+			rule += map[string]string{"original": " th dport ", "reply": " th sport "}[direction] + set(ports)
+		} else if len(servers) > 0 {
+			return // Workers accept no connections.
+		}
+		rules = append(rules, rule+" drop")
+	}
+	add("original", from, to)
+	add("reply", to, from)
+	return rules
+}
+
+func marksOf(nodes []Node) (marks []int) {
+	for _, n := range nodes {
+		marks = append(marks, n.Ops)
+	}
+	return marks
+}
+
+func portsOf(nodes []Node) (ports []int) {
+	for _, n := range nodes {
+		ports = append(ports, n.ports()...)
+	}
+	return ports
+}
+
+func set(numbers []int) string {
+	texts := make([]string, len(numbers))
+	for i, number := range numbers {
+		texts[i] = strconv.Itoa(number)
+	}
+	return "{ " + strings.Join(texts, ", ") + " }"
+}
