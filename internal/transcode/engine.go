@@ -51,18 +51,18 @@ type Starvation struct {
 	Share float64
 }
 
-// New returns the network's engine. Nothing shows that it works until SelfTest has run.
+// New returns this machine's engine of the network's kind, bound to the build that is installed now.
+// Nothing shows that it works until Identify has run.
 func New(network *identity.Network) (Engine, error) {
 	switch network.Engine {
 	case Builtin:
 		return builtin{cost: network.EngineCost}, nil
 	case FFmpeg:
-		engine, err := newFFmpeg()
+		engine, err := findInstallation()
 		if err != nil {
 			return nil, err
 		}
-		want, err := SelfTestHash(network)
-		return watch(engine, want), err
+		return engine, nil
 	}
 	return nil, unknownEngine(network.Engine)
 }
@@ -73,18 +73,34 @@ func unknownEngine(name string) error {
 
 // Run makes one rendition and waits for it.
 func Run(ctx context.Context, engine Engine, source *Expectation, profile proof.Profile) ([]byte, error) {
-	type result struct {
-		output []byte
-		err    error
+	outputs, err := runAll(ctx, engine, source, profile)
+	if err != nil {
+		return nil, err
 	}
-	done := make(chan result, 1)
-	engine.Transcode(source, []Rendition{{Ctx: ctx, Profile: profile, Done: func(output []byte, err error) { done <- result{output, err} }}})
-	select {
-	case r := <-done:
-		return r.output, r.err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+	return outputs[0], nil
+}
+
+// runAll makes renditions together, and waits for all of them or for the first error.
+func runAll(ctx context.Context, engine Engine, source *Expectation, profiles ...proof.Profile) ([][]byte, error) {
+	outputs, renditions, done := make([][]byte, len(profiles)), make([]Rendition, len(profiles)), make(chan error, len(profiles))
+	for i, profile := range profiles {
+		renditions[i] = Rendition{Ctx: ctx, Profile: profile, Done: func(output []byte, err error) {
+			outputs[i] = output
+			done <- err
+		}}
 	}
+	engine.Transcode(source, renditions)
+	for range profiles {
+		select {
+		case err := <-done:
+			if err != nil {
+				return nil, err
+			}
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+	return outputs, nil
 }
 
 // checked is the last step of every engine.

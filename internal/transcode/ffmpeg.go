@@ -20,6 +20,8 @@ type ffmpeg struct {
 	timeout time.Duration
 	// memoryBytes bounds the process's heap, for each rendition and once more for the decoder.
 	memoryBytes uint64
+	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
+	inspect func(pid int) error
 }
 
 func newFFmpeg() (*ffmpeg, error) {

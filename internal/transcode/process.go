@@ -13,6 +13,8 @@ import (
 	"strings"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tombola-live/tombola/internal/mpegts"
 )
 
 const (
@@ -20,7 +22,12 @@ const (
 	maxLogBytes   = 64 << 10
 )
 
-func environment() []string { return []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH")} }
+// plainMath keeps glibc from choosing, by the processor, versions of pow and others that round differently.
+const plainMath = "GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-FMA4"
+
+func environment() []string {
+	return []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH"), plainMath}
+}
 
 // run gives ffmpeg its input and returns an output for each limit, all through pipes.
 // It returns them only if the process ended by itself, without a complaint.
@@ -69,8 +76,8 @@ func (f *ffmpeg) run(ctx context.Context, args []string, input []byte, limits []
 	go watchCPU(running, cmd.Process.Pid, starved)
 	if err := confine(cmd.Process.Pid, f.memoryBytes*uint64(len(limits))); err != nil {
 		kill(fmt.Errorf("limit ffmpeg's memory: %w", err))
-	} else {
-		_, _ = stdin.Write(input) // If it stops reading early, its exit or its outputs say why.
+	} else if err := f.feed(running, cmd.Process.Pid, stdin, input); err != nil {
+		kill(err)
 	}
 	stdin.Close()
 	exit := errors.Join(cmd.Wait(), readers.Wait())
@@ -78,6 +85,21 @@ func (f *ffmpeg) run(ctx context.Context, args []string, input []byte, limits []
 		return nil, err
 	}
 	return outputs[:last], complaint(outputs[last], exit)
+}
+
+// feed writes the input, and has the process inspected after the first packet. If it stops reading early, its exit or its outputs say why.
+func (f *ffmpeg) feed(ctx context.Context, pid int, stdin io.Writer, input []byte) error {
+	if f.inspect != nil {
+		if _, _ = stdin.Write(input[:mpegts.PacketBytes]); !awaitRead(ctx, stdin) {
+			return nil
+		}
+		if err := f.inspect(pid); err != nil {
+			return err
+		}
+		input = input[mpegts.PacketBytes:]
+	}
+	_, _ = stdin.Write(input)
+	return nil
 }
 
 var (

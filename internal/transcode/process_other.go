@@ -4,6 +4,7 @@ package transcode
 
 import (
 	"context"
+	"io"
 	"syscall"
 )
 
@@ -15,3 +16,9 @@ func confine(int, uint64) error { return nil }
 
 // watchCPU does nothing, so a starved run is hedged only when it is overdue.
 func watchCPU(context.Context, int, func(Starvation)) {}
+
+// awaitRead does not wait, since loadedFiles has nothing to wait for.
+func awaitRead(context.Context, io.Writer) bool { return true }
+
+// loadedFiles returns none, since only Linux lists the files of another process.
+func loadedFiles(int) []string { return nil }

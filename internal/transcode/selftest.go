@@ -2,55 +2,72 @@ package transcode
 
 import (
 	"context"
+	"embed"
 	"fmt"
+	"io/fs"
+	"path"
+	"runtime"
+	"slices"
+	"strings"
 
-	"github.com/tombola-live/tombola/internal/identity"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tombola-live/tombola/internal/mpegts"
 	"github.com/tombola-live/tombola/internal/mpegts/clip"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// referenceFFmpeg is the self-test's hash under Debian 12's ffmpeg 5.1 and x264 0.164.3095.
-const referenceFFmpeg = "47820a3b1fd714f4dd2fbd23838319ed67195f72217c88d3d3691913871be3a6"
+//go:generate sh -c "cd awkward && ./make-sources.sh"
+//go:embed awkward/*.mpegts
+var awkward embed.FS
 
-// SelfTest hashes what an engine of that name makes of the known segment, with and without scaling it.
-func SelfTest(ctx context.Context, name string, engine Engine) (proof.Hash, error) {
-	data := clip.Segment(0)
-	src := proof.Source{Hash: proof.Sum(data), DurationMs: clip.SegmentMs, LeadIn: 15, Frames: 30}
-	source, err := Expect(name, &src, data)
+// A sample is a source of the self-test. It is made into one rendition of its own size, and one that is scaled.
+type sample struct {
+	name                       string
+	data                       []byte
+	durationMs, leadIn, frames uint32
+	height                     uint16
+}
+
+func clipSample() sample { return sample{"clip", clip.Segment(0), clip.SegmentMs, 15, 30, 360} }
+
+func builtinSamples() []sample {
+	filler, frames := mpegts.Filler(1, 0, 8192, 200)
+	return []sample{clipSample(), {"filler", filler, 200, 0, frames, 360}}
+}
+
+func ffmpegSamples() []sample {
+	samples := []sample{clipSample()}
+	files, _ := fs.Glob(awkward, "awkward/*") // They are part of the program.
+	for _, file := range files {
+		data, _ := awkward.ReadFile(file)
+		samples = append(samples, sample{strings.TrimSuffix(path.Base(file), ".mpegts"), data, 200, 0, 6, 96})
+	}
+	return samples
+}
+
+// selfTest returns a hash of what an engine of that kind makes of each sample.
+func selfTest(ctx context.Context, kind string, engine Engine, samples []sample) ([]proof.Hash, error) {
+	hashes := make([]proof.Hash, len(samples))
+	runs, ctx := errgroup.WithContext(ctx)
+	runs.SetLimit(min(runtime.GOMAXPROCS(0), 4))
+	for i, s := range samples {
+		runs.Go(func() (err error) {
+			if hashes[i], err = s.transcode(ctx, kind, engine); err != nil {
+				return fmt.Errorf("the %s engine failed its self-test, on the source %q: %w", kind, s.name, err)
+			}
+			return nil
+		})
+	}
+	return hashes, runs.Wait()
+}
+
+func (s sample) transcode(ctx context.Context, kind string, engine Engine) (proof.Hash, error) {
+	source, err := Expect(kind, &proof.Source{Hash: proof.Sum(s.data), DurationMs: s.durationMs, LeadIn: s.leadIn, Frames: s.frames}, s.data)
 	if err != nil {
 		return proof.Hash{}, err
 	}
-	var outputs []byte
-	for _, profile := range []proof.Profile{{Name: "360p", Height: 360, Kbps: 700}, {Name: "240p", Height: 240, Kbps: 100}} {
-		output, err := Run(ctx, engine, source, profile)
-		if err != nil {
-			return proof.Hash{}, fmt.Errorf("the %s engine failed its self-test: %w", name, err)
-		}
-		outputs = append(outputs, output...)
-	}
-	return proof.Sum(outputs), nil
-}
-
-// SelfTestHash returns what SelfTest must give in this network. It needs no ffmpeg.
-func SelfTestHash(network *identity.Network) (hash proof.Hash, err error) {
-	switch {
-	case network.Engine != Builtin && network.Engine != FFmpeg:
-		return hash, unknownEngine(network.Engine)
-	case network.EngineHash != proof.Hash{}:
-		return network.EngineHash, nil
-	case network.Engine == Builtin:
-		return SelfTest(context.Background(), Builtin, builtin{cost: network.EngineCost})
-	}
-	err = hash.UnmarshalText([]byte(referenceFFmpeg))
-	return hash, err
-}
-
-// Pin makes this machine's engine the standard for a network that is being created.
-func Pin(ctx context.Context, network *identity.Network) error {
-	engine, err := New(network)
-	if err != nil {
-		return err
-	}
-	network.EngineHash, err = SelfTest(ctx, network.Engine, engine)
-	return err
+	outputs, err := runAll(ctx, engine, source,
+		proof.Profile{Name: "whole", Height: s.height, Kbps: 700}, proof.Profile{Name: "scaled", Height: s.height * 2 / 3, Kbps: 100})
+	return proof.Sum(slices.Concat(outputs...)), err
 }

@@ -1,0 +1,59 @@
+package transcode
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/identity"
+)
+
+func identified(t testing.TB, kind string, cost uint32) (Engine, Build) {
+	t.Helper()
+	engine, err := New(&identity.Network{Engine: kind, EngineCost: cost})
+	require.NoError(t, err)
+	build, err := Identify(t.Context(), engine)
+	require.NoError(t, err)
+	return engine, build
+}
+
+func TestBuiltinHasOneIDOnEveryMachine(t *testing.T) {
+	_, free := identified(t, Builtin, 0)
+	require.Equal(t, "builtin-8f1611c80b68d108", free.ID, "staff would have to approve a new engine; say so in the changelog")
+	_, costly := identified(t, Builtin, 1)
+	require.NotEqual(t, free.ID, costly.ID)
+	require.Contains(t, costly.Description, "engine_cost 1,")
+}
+
+func TestFFmpegKeepsItsIDAndSaysWhatItIs(t *testing.T) {
+	_, first := identified(t, FFmpeg, 0)
+	_, second := identified(t, FFmpeg, 0)
+	require.Equal(t, first, second)
+	require.Regexp(t, `^ffmpeg-[0-9a-f]{16}$`, first.ID)
+	require.Regexp(t, `^ffmpeg \S*\d\S* in /\S*, x264 \d+.*, on \S.* \w+, recipe \d+$`, first.Description)
+}
+
+// Run with -v under each of two builds, this shows the sources on which they differ.
+func TestSelfTestNoticesADifferenceOnAwkwardSourcesAlone(t *testing.T) {
+	samples, engine := ffmpegSamples(), installed(t)
+	genuine, err := selfTest(t.Context(), FFmpeg, engine, samples)
+	require.NoError(t, err)
+	engine.path = script(t, "exec "+engine.path+` "${@/:flags=/:in_range=tv:out_range=tv:flags=}"`)
+	other, err := selfTest(t.Context(), FFmpeg, engine, samples)
+	require.NoError(t, err)
+	var differing []string
+	for i, s := range samples {
+		t.Log(genuine[i].String()[:8], s.name)
+		if genuine[i] != other[i] {
+			differing = append(differing, s.name)
+		}
+	}
+	require.Contains(t, differing, "full-range")
+	require.NotContains(t, differing, "clip")
+}
+
+func BenchmarkIdentify(b *testing.B) {
+	for b.Loop() {
+		identified(b, FFmpeg, 0)
+	}
+}

@@ -1,0 +1,127 @@
+package transcode
+
+import (
+	"context"
+	"debug/macho"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync/atomic"
+
+	"github.com/tombola-live/tombola/internal/mpegts"
+)
+
+var errReplaced = errors.New("ffmpeg or one of its libraries has been replaced")
+
+// mediaLibrary matches the libraries that can touch the bytes. x264 and the scaler compute with libm, which
+// under musl is part of the loader. A recipe that uses another library must add it here.
+var mediaLibrary = regexp.MustCompile(`^(libav(codec|filter|format|util)|libswscale|libx264|libm|ld-musl)[.-]`)
+
+// An installation is the ffmpeg that was on this machine at one time. It gives no output from any other.
+// Each job starts a new process, so a package upgrade would otherwise get a worker convicted, or make a referee convict others.
+type installation struct {
+	ffmpeg
+	// loaded is what a running process has: its executable, which may be behind a wrapper script, and its media libraries.
+	loaded []string
+	// files adds the program on the PATH to those, and holds each as it was.
+	files map[string]os.FileInfo
+	// strayed says that a run loaded other files, as it does after a symbolic link has been moved.
+	strayed atomic.Bool
+}
+
+func findInstallation() (*installation, error) {
+	engine, err := newFFmpeg()
+	if err != nil {
+		return nil, err
+	}
+	in := &installation{ffmpeg: *engine, files: map[string]os.FileInfo{}}
+	if in.loaded, err = trace(*engine); err != nil {
+		return nil, err
+	}
+	for _, path := range slices.Concat([]string{in.path}, in.loaded, machOLibraries(in.path)) {
+		if in.files[path], err = os.Stat(path); err != nil {
+			return nil, fmt.Errorf("look at ffmpeg's files: %w", err)
+		}
+	}
+	in.inspect = func(pid int) error {
+		if slices.Equal(loadedFiles(pid), in.loaded) {
+			return nil
+		}
+		in.strayed.Store(true)
+		return errReplaced
+	}
+	return in, nil
+}
+
+// trace starts ffmpeg as a job would, and ends it once it has loaded its libraries.
+func trace(engine ffmpeg) (loaded []string, err error) {
+	ctx, cancel := context.WithTimeout(context.Background(), engine.timeout)
+	defer cancel()
+	traced := errors.New("traced")
+	engine.inspect = func(pid int) error {
+		loaded = loadedFiles(pid)
+		return traced
+	}
+	args := strings.Fields(inputFlags + " -f null -")
+	if _, err = engine.run(ctx, args, make([]byte, mpegts.PacketBytes), nil, func(Starvation) {}); !errors.Is(err, traced) {
+		return nil, errors.Join(fmt.Errorf("%s does not run; install ffmpeg 5.1 or later, with libx264", engine.path), err)
+	}
+	return loaded, nil
+}
+
+// machOLibraries returns the media libraries that a macOS program names. A process there cannot be asked.
+func machOLibraries(program string) (paths []string) {
+	file, err := macho.Open(program)
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	program, _ = filepath.EvalSymlinks(program)
+	names, _ := file.ImportedLibraries()
+	for _, name := range names {
+		if mediaLibrary.MatchString(filepath.Base(name)) {
+			paths = append(paths, strings.Replace(name, "@rpath", filepath.Join(program, "../../lib"), 1))
+		}
+	}
+	return paths
+}
+
+// Transcode implements Engine.
+func (in *installation) Transcode(source *Expectation, renditions []Rendition) {
+	guarded := slices.Clone(renditions)
+	for i, r := range renditions {
+		guarded[i].Done = func(output []byte, err error) {
+			if in.replaced() {
+				output, err = nil, errReplaced
+			}
+			r.Done(output, err)
+		}
+	}
+	if !in.replaced() {
+		in.ffmpeg.Transcode(source, guarded)
+		return
+	}
+	for _, r := range renditions {
+		r.Done(nil, errReplaced)
+	}
+}
+
+func (in *installation) replaced() bool {
+	for path, then := range in.files {
+		now, err := os.Stat(path)
+		if err != nil || !os.SameFile(then, now) || now.Size() != then.Size() || !now.ModTime().Equal(then.ModTime()) {
+			return true
+		}
+	}
+	return in.strayed.Load()
+}
+
+// Replaced reports whether the build that New found has gone. The engine then fails every job, and New must be called again.
+func Replaced(engine Engine) bool {
+	in, ok := engine.(*installation)
+	return ok && in.replaced()
+}
