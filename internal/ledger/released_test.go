@@ -22,13 +22,23 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// released unpacks a network of one ledger node that commit 71b815b wrote, with throwaway keys, a
+// eachRelease runs a test on the data of every release: money versions 1 and 2.
+func eachRelease(t *testing.T, test func(*network)) {
+	for _, commit := range []string{"71b815b", "19020d4"} {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			test(released(t, commit))
+		})
+	}
+}
+
+// released unpacks a network of one ledger node that a commit wrote, with throwaway keys, a
 // backup and a last inspection. Each kind of record is there twice: in a snapshot, and in the log after it.
-func released(t *testing.T) *network {
+func released(t *testing.T, commit string) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	t.Cleanup(cancel)
 	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), stops: map[string]func(){}, run: proof.NewSigner()}
-	archive := must(zip.OpenReader("testdata/released-71b815b.zip"))
+	archive := must(zip.OpenReader("testdata/released-" + commit + ".zip"))
 	defer archive.Close()
 	require.NoError(t, os.CopyFS(n.dir, archive))
 	for _, key := range []string{"network.key", "ledger-0.key"} {
@@ -47,15 +57,16 @@ func released(t *testing.T) *network {
 
 func TestAReleasedFolderOpensWhole(t *testing.T) {
 	t.Parallel()
-	released(t).requireReleasedState()
+	eachRelease(t, (*network).requireReleasedState)
 }
 
 func TestAReleasedBackupRestoresWhole(t *testing.T) {
 	t.Parallel()
-	n := released(t)
-	require.NoError(t, os.RemoveAll(n.path("ledger-0")))
-	require.NoError(t, ledger.Restore(n.path("ledger-0"), "ledger-0", n.members, must(os.ReadFile(n.path("backup")))))
-	n.requireReleasedState()
+	eachRelease(t, func(n *network) {
+		require.NoError(n, os.RemoveAll(n.path("ledger-0")))
+		require.NoError(n, ledger.Restore(n.path("ledger-0"), "ledger-0", n.members, must(os.ReadFile(n.path("backup")))))
+		n.requireReleasedState()
+	})
 }
 
 func (n *network) requireReleasedState() {
@@ -67,13 +78,15 @@ func (n *network) requireReleasedState() {
 		n.stops["ledger-0"]()
 	}
 	n.start(n.members...)
+	paid := func() uint64 { return must(n.admin.GetAccount(n.ctx, &pb.GetAccountRequest{Account: "acme"})).Paid }
+	before := paid()
 	for _, part := range []string{"snapshot", "log"} {
 		for kind, prize := range map[string]uint64{"paid": 300, "unclaimed": 400} {
 			held := must(os.ReadFile(n.path(part + "-" + kind + ".ticket")))
 			require.Equal(n, prize, must(n.gateway.Redeem(n.ctx, &pb.RedeemRequest{Ticket: held})).Amount)
 		}
 	}
-	require.EqualValues(n, 2*(300+400), must(n.admin.GetAccount(n.ctx, &pb.GetAccountRequest{Account: "acme"})).Paid)
+	require.EqualValues(n, 2*400, paid()-before, "only the unclaimed wins are paid now")
 }
 
 func (n *network) requireReleasedMoney() {
