@@ -72,14 +72,14 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	decided, err := g.playlists.Open(ctx, seg.Source, in.Ingested)
+	opened, err := g.playlists.Open(ctx, seg.Source, in.Ingested)
 	if err != nil {
 		release()
 		return ingest.Result{}, passing(err)
 	}
-	if decided != nil {
+	if opened.Entry != nil {
 		release()
-		return result(decided, channel, nil), nil
+		return result(opened.Entry, channel, nil), nil
 	}
 	if in.Opened != nil {
 		in.Opened()

@@ -96,6 +96,23 @@ func (ch *channel) end(now Time, cmd *Command) Result {
 	return Result{}
 }
 
+// skip takes a sender's word for deadlines that passed while it could not open their positions.
+// Otherwise they would be settled only by the deadline of a later one.
+func (ch *channel) skip(now Time, cmd *Command) Result {
+	if cmd.Broadcast != ch.broadcast.Number {
+		return Result{Refusal: ErrFenced}
+	}
+	for i := range ch.pending {
+		s := &ch.pending[i]
+		if p := s.entry.Position; p >= ch.broadcast.Next && p < cmd.Position && !s.decided {
+			ch.gap(now, i)
+			// The next position may be opened later, and gap cannot see that.
+			s.entry.Discontinuity = s.entry.Discontinuity || !s.opened() && p+1 == cmd.Position
+		}
+	}
+	return Result{}
+}
+
 // segment runs Open and Decide.
 func (ch *channel) segment(now Time, cmd *Command) Result {
 	source, decided := ch.lookUp(cmd.Position)
@@ -125,7 +142,7 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 	case s.deadline <= now, s.ageUnknown:
 		ch.gap(now, i)
 	case cmd.Op == OpOpen:
-		return Result{}
+		return Result{Reopened: known}
 	case cmd.Listing.Gap():
 		ch.gap(now, i)
 	case cmd.Until <= now:

@@ -29,6 +29,8 @@ const (
 	MaxNameBytes = 255
 
 	formatVersion = 1
+	// logVersion 2 added OpSkip. An entry of version 1 reads as it always did.
+	logVersion = 2
 )
 
 // An Op is what a Command asks for.
@@ -44,6 +46,8 @@ const (
 	OpDecide
 	// OpEnd says that a broadcast has no positions from Position on.
 	OpEnd
+	// OpSkip says that a broadcast's positions before Position are overdue. Those that are pending become gaps.
+	OpSkip
 )
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -96,7 +100,7 @@ func (cmd *Command) Fields(c *canon.Codec) {
 	}
 	canon.U64(c, &cmd.Broadcast)
 	canon.U64(c, &cmd.Position)
-	if cmd.Op == OpEnd {
+	if cmd.Op == OpEnd || cmd.Op == OpSkip {
 		return
 	}
 	cmd.Source.Fields(c)
@@ -129,7 +133,7 @@ func (cmd *Command) Valid() bool {
 	case OpOpen, OpDecide:
 		return cmd.Source != proof.Hash{} && cmd.DurationMs > 0 && cmd.DurationMs <= proof.MaxDurationMs
 	}
-	return cmd.Op == OpEnd
+	return cmd.Op == OpEnd || cmd.Op == OpSkip
 }
 
 // A Batch is one entry of a group's log. With no commands it is a tick.
@@ -150,9 +154,9 @@ type Batch struct {
 
 // Fields implements canon.Value.
 func (b *Batch) Fields(c *canon.Codec) {
-	version := uint8(formatVersion)
+	version := uint8(logVersion)
 	canon.U8(c, &version)
-	c.Require(version == formatVersion)
+	c.Require(version >= 1 && version <= logVersion)
 	canon.U64(c, &b.Epoch)
 	c.Bool(&b.Begins)
 	canon.List(c, &b.Readings, MaxReadings)
@@ -168,6 +172,8 @@ type Result struct {
 	Broadcast Broadcast
 	// Entry answers Open and Decide, once the position is decided.
 	Entry *Entry
+	// Reopened answers an Open that was not the position's first. Workers may have seen the source before.
+	Reopened bool
 }
 
 // Fields implements canon.Value.
@@ -175,4 +181,5 @@ func (r *Result) Fields(c *canon.Codec) {
 	canon.U8(c, &r.Refusal)
 	r.Broadcast.Fields(c)
 	canon.Optional(c, &r.Entry)
+	c.Bool(&r.Reopened)
 }

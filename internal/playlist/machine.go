@@ -98,6 +98,8 @@ func (m *Machine) run(cmd *Command, out *Outcome) Result {
 		return ch.start(m.now, cmd)
 	case OpEnd:
 		return ch.end(m.now, cmd)
+	case OpSkip:
+		return ch.skip(m.now, cmd)
 	default:
 		return ch.segment(m.now, cmd)
 	}

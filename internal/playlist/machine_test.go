@@ -118,6 +118,20 @@ func TestABadSnapshotChangesNothing(t *testing.T) {
 	require.Equal(t, good, m.Snapshot())
 }
 
+func TestALogOfVersion1IsReplayed(t *testing.T) {
+	l := newLeader()
+	l.apply(startOf("c", "nonce"))
+	l.list("c", 30_000)
+	replica := NewMachine()
+	for _, entry := range l.log {
+		var b Batch
+		require.Error(t, canon.Unmarshal(append([]byte{logVersion + 1}, entry[1:]...), &b))
+		require.NoError(t, canon.Unmarshal(append([]byte{1}, entry[1:]...), &b))
+		replica.Apply(&b)
+	}
+	require.Equal(t, l.machine.Snapshot(), replica.Snapshot())
+}
+
 func FuzzRestoreAndApply(f *testing.F) {
 	l := newLeader()
 	l.apply(startOf("c", "nonce"))

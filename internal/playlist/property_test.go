@@ -48,7 +48,7 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 				t.Cleanup(func() { require.Equal(t, then, written(frozen), "later commands leave a frozen state alone") })
 			}
 			h := rapid.SampledFrom(m.channels).Draw(t, "channel")
-			switch n := rapid.IntRange(0, 29).Draw(t, "step"); {
+			switch n := rapid.IntRange(0, 31).Draw(t, "step"); {
 			case n < 16:
 				m.segment(t, h)
 			case n < 24:
@@ -60,6 +60,9 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 			case n < 29:
 				next := rapid.SampledFrom([]proof.Position{0, h.next, h.next + 2, math.MaxUint64}).Draw(t, "next")
 				m.check(t, m.apply(Command{Op: OpEnd, Channel: h.name, Broadcast: h.broadcast.Number, Position: next}))
+			case n < 31:
+				next := rapid.SampledFrom([]proof.Position{0, h.next - 2, h.next - 1, math.MaxUint64}).Draw(t, "next")
+				m.check(t, m.apply(Command{Op: OpSkip, Channel: h.name, Broadcast: h.broadcast.Number, Position: next}))
 			default:
 				m.restart(t)
 			}
@@ -108,6 +111,9 @@ func (m *model) segment(t *rapid.T, h *history) {
 	_, wasDecided := h.decided[p]
 	out := m.apply(cmd)
 	r := out.Results[0]
+	if _, opened := h.sources[p]; r.Refusal == 0 && r.Entry == nil {
+		require.Equal(t, opened, r.Reopened, "every open but the first says so")
+	}
 	if r.Refusal == 0 || r.Refusal == ErrExpired {
 		h.next = max(h.next, p+1)
 		if _, ok := h.sources[p]; !ok && (r.Entry == nil || !r.Entry.Gap()) {

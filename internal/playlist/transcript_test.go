@@ -20,6 +20,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
+//	skip BROADCAST NEXT
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
 // Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, and for elect, lost=GATEWAY.
@@ -77,8 +78,9 @@ func (l *leader) play(t *testing.T, words []string) string {
 		return fmt.Sprint("void=", l.machine.Apply(&Batch{Epoch: l.epoch - 1, Elapsed: 1 << 30}).Void)
 	case "start":
 		cmd = startOf("c", words[1])
-	case "end":
-		cmd = Command{Op: OpEnd, Channel: "c", Broadcast: uint64(number(words[1])), Position: proof.Position(number(words[2]))}
+	case "end", "skip":
+		op := map[string]Op{"end": OpEnd, "skip": OpSkip}[words[0]]
+		cmd = Command{Op: op, Channel: "c", Broadcast: uint64(number(words[1])), Position: proof.Position(number(words[2]))}
 	default:
 		cmd = l.openOf("c", uint64(number(words[1])), proof.Position(number(words[2])), words[3], uint64(option["via"]), option["age"])
 		cmd.DurationMs, cmd.Discontinuity = uint32(option["ms"]), option["break"] == 1
@@ -94,6 +96,8 @@ func (l *leader) play(t *testing.T, words []string) string {
 		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID"}[r.Refusal]
 	case cmd.Op == OpStart:
 		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
+	case r.Reopened:
+		return "reopened"
 	case r.Entry == nil:
 		return "ok"
 	case r.Entry.Gap():

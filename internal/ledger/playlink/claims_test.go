@@ -67,7 +67,7 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	claims.held[place{"c", 0}] = claim{&fakeLink{heard: later}, later}
 	claims.mu.Unlock()
 
-	var second *playlist.Entry
+	var second playlist.Result
 	opened := make(chan error)
 	go func() {
 		var err error
@@ -82,7 +82,7 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	first, err := a.decide(a.ctx(), src, ingested)
 	require.NoError(t, err)
 	require.NoError(t, <-opened)
-	require.Equal(t, &first, second)
+	require.Equal(t, &first, second.Entry)
 
 	a.open(source("c", 1, 1), time.Now())
 	a.freeze(true, c.hosts...)

@@ -93,6 +93,28 @@ func (c *Client) Ready() bool {
 	return true
 }
 
+// Group returns the index of a channel's group.
+func (c *Client) Group(channel string) int { return groupOf(channel, len(c.groups)) }
+
+// Down reports whether the channel's group has been out of reach for longer than an election takes.
+func (c *Client) Down(channel string) bool {
+	g := c.group(channel)
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	return g.down
+}
+
+// InTouch reports, for each group, whether its leader was heard a moment ago. An election makes it false.
+func (c *Client) InTouch() []bool {
+	heard := make([]bool, len(c.groups))
+	for i, g := range c.groups {
+		g.mu.Lock()
+		heard[i] = g.leader != nil && g.silent <= hintPatience
+		g.mu.Unlock()
+	}
+	return heard
+}
+
 // Clock returns the newest time known of the channel's group, which is never ahead of the group's own.
 func (c *Client) Clock(channel string) playlist.Time {
 	return playlist.Time(c.group(channel).clock.Load())
@@ -104,12 +126,12 @@ func (c *Client) Start(ctx context.Context, channel string, nonce [16]byte, ladd
 	return result.Broadcast, err
 }
 
-// Open records the source of a position. It returns the entry if the position is already decided.
+// Open records the source of a position. The result has the entry if the position is already decided,
+// and otherwise says whether it was opened before: by anyone, even by a try of this call whose answer was lost.
 // While another gateway works on the position, it waits for that one to decide it or to fail.
 // The 6 s run from ingested, which must come from time.Now in this process.
-func (c *Client) Open(ctx context.Context, src *proof.Source, ingested time.Time) (*playlist.Entry, error) {
-	result, err := c.call(ctx, c.about(playlist.OpOpen, src, ingested))
-	return result.Entry, err
+func (c *Client) Open(ctx context.Context, src *proof.Source, ingested time.Time) (playlist.Result, error) {
+	return c.call(ctx, c.about(playlist.OpOpen, src, ingested))
 }
 
 // Decide offers a listing, or a gap if it has no renditions, and returns the decision that stands.
@@ -121,6 +143,12 @@ func (c *Client) Decide(ctx context.Context, src *proof.Source, ingested time.Ti
 		return playlist.Entry{}, err
 	}
 	return *result.Entry, nil
+}
+
+// Skip makes gaps of a broadcast's undecided positions before next. It follows the Open of a later one.
+func (c *Client) Skip(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
+	_, err := c.call(ctx, playlist.Command{Op: playlist.OpSkip, Channel: channel, Broadcast: broadcast, Position: next})
+	return err
 }
 
 // End says that a broadcast has no positions from next on. Viewers are told once all before it are decided.
@@ -138,7 +166,7 @@ func (c *Client) Read(ctx context.Context, channel string, wait *proof.Position)
 	return c.group(channel).read(ctx, channel, wait)
 }
 
-func (c *Client) group(channel string) *remote { return c.groups[groupOf(channel, len(c.groups))] }
+func (c *Client) group(channel string) *remote { return c.groups[c.Group(channel)] }
 
 func (c *Client) reading(t time.Time) playlist.Reading {
 	return playlist.Reading{Clock: c.clock, Ms: t.Sub(c.born).Milliseconds()}

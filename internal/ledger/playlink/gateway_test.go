@@ -124,7 +124,7 @@ func (g *gateway) open(src *proof.Source, ingested time.Time) {
 	g.cluster.t.Helper()
 	decided, err := g.Open(g.ctx(), src, ingested)
 	require.NoError(g.cluster.t, err)
-	require.Nil(g.cluster.t, decided)
+	require.Nil(g.cluster.t, decided.Entry)
 }
 
 // list reports whether the position ended up listed.

@@ -106,8 +106,8 @@ func TestAResultJustBeforeAndJustAfterSixSeconds(t *testing.T) {
 
 	decided, err := a.Open(a.ctx(), source("c", 1, 3), time.Now().Add(-playlist.Deadline))
 	require.NoError(t, err)
-	require.True(t, decided.Gap())
-	require.EqualValues(t, 1900, decided.DurationMs)
+	require.True(t, decided.Entry.Gap())
+	require.EqualValues(t, 1900, decided.Entry.DurationMs)
 }
 
 func TestReadBlocksAndKeepsItsViewUntilAChange(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	protocolName = "tombola-playlist/1"
+	protocolName = "tombola-playlist/2"
 	// beatInterval is how often a node reports on each link, if nothing changes sooner.
 	beatInterval = 100 * time.Millisecond
 	// maxWatches bounds the channels that one gateway follows in one group.
