@@ -15,6 +15,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/status"
 	"github.com/tombola-live/tombola/proof"
@@ -86,7 +87,7 @@ func (c *Console) Link() string { return c.door.base.String() + "#token=" + c.do
 func (c *Console) Run(ctx context.Context) {
 	server := &http.Server{
 		Handler: c.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
-		IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10,
+		IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10, ErrorLog: crash.ServerLog(),
 	}
 	defer server.Close()
 	go server.Serve(c.listener) //nolint:errcheck // It retries failed accepts, and returns when it is closed.

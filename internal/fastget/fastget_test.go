@@ -38,8 +38,8 @@ func files(w http.ResponseWriter, r *http.Request) {
 	case "/fast/empty":
 	case "/fast/who":
 		fmt.Fprintf(w, "%T", w)
-	case "/fast/panic":
-		panic("a bug")
+	case "/fast/abort":
+		panic(http.ErrAbortHandler)
 	default:
 		body, _ := io.ReadAll(r.Body)
 		fmt.Fprintln(w, r.Method, r.Host, r.URL, len(r.Header.Get("Cookie")), r.RemoteAddr != "", string(body))
@@ -108,7 +108,7 @@ func TestAnswersAreThoseOfNetHTTP(t *testing.T) {
 		"a bad range":      get("/fast/film", "Range: bytes=900000-"),
 		"not modified":     get("/fast/film", `If-None-Match: "1"`),
 		"an error":         get("/fast/missing"),
-		"a panic":          get("/fast/panic"),
+		"an abort":         get("/fast/abort"),
 		"another path":     get("/other"),
 		"an unclean path":  get("/fast/../other"),
 		"a whole URL":      get("http://elsewhere/fast/a"),

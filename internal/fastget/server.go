@@ -8,14 +8,14 @@ package fastget
 import (
 	"context"
 	"io"
-	"log/slog"
 	"net"
 	"net/http"
 	"path"
-	"runtime/debug"
 	"strings"
 
 	"golang.org/x/net/http/httpguts"
+
+	"github.com/tombola-live/tombola/internal/crash"
 )
 
 // Handler serves the paths under prefix with h, as part of an http.Server, whose timeouts it follows.
@@ -69,13 +69,11 @@ func (h *handler) serve(server *http.Server, c *conn, r *http.Request) {
 	remote, returned := r.RemoteAddr, false
 	forget := context.AfterFunc(h.ctx, func() { _ = c.Close() })
 	defer func() {
-		if p := recover(); p != nil {
-			slog.Error("panic on a request", "panic", p, "stack", string(debug.Stack()))
-		}
 		if forget(); !returned {
 			_ = c.Close()
 		}
 	}()
+	defer crash.OnHandlerPanic()
 	for c.renew(server.IdleTimeout); answer(c.Conn, h.next, r) == nil; c.renew(server.IdleTimeout) {
 		var size int
 		var err error

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/crowd"
 	"github.com/tombola-live/tombola/internal/fastget"
 	"github.com/tombola-live/tombola/internal/hls"
@@ -88,7 +89,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		ErrorLog:          crash.ServerLog(),
 	}
 	defer server.Close()
 	encoders, ctx := errgroup.WithContext(ctx)

@@ -149,9 +149,12 @@ func readUpload(body io.Reader) (*segmenter.Upload, proof.Hash, error) {
 	}
 	var upload segmenter.Upload
 	reader := mpegts.Reader{OnFrame: upload.Add}
-	if _, err = reader.Write(data); err == nil {
-		err = reader.Flush()
-	}
+	err = parse(func() error {
+		if _, err := reader.Write(data); err != nil {
+			return err
+		}
+		return reader.Flush()
+	})
 	if err == nil && upload.Empty() {
 		err = errors.New("the upload has no video or audio")
 	}

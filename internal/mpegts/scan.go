@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"hash/crc32"
+
+	"github.com/tombola-live/tombola/internal/crash"
 )
 
 // MaxUnits bounds the units of one track: 30 s at 240 frames a second, and some more.
@@ -59,7 +61,12 @@ type Unit struct {
 var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Scan reads a whole segment. It refuses one that is cut short, has lost packets, or has no track that it knows.
-func Scan(data []byte) (Info, error) {
+func Scan(data []byte) (info Info, err error) {
+	err = crash.Contain(func() (err error) { info, err = scan(data); return err })
+	return info, err
+}
+
+func scan(data []byte) (Info, error) {
 	if len(data) == 0 || len(data)%PacketBytes != 0 {
 		return Info{}, fmt.Errorf("not MPEG-TS: %d bytes are not a whole number of %d-byte packets", len(data), PacketBytes)
 	}

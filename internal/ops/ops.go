@@ -12,8 +12,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/crowd"
 )
 
@@ -57,7 +59,10 @@ func Run(ctx context.Context, address string, node func(*Probe) error) error {
 	if err != nil {
 		return fmt.Errorf("ops port: %w; set ops to a free address", err)
 	}
-	server := &http.Server{Handler: probe.handler(ctx), ReadHeaderTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10, IdleTimeout: 2 * time.Minute}
+	server := &http.Server{
+		Handler: probe.handler(ctx), ErrorLog: crash.ServerLog(),
+		ReadHeaderTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10, IdleTimeout: 2 * time.Minute,
+	}
 	defer server.Close()
 	go server.Serve(crowd.NewRoom("ops", maxConnections).Listener(listener)) //nolint:errcheck // It returns only when it is closed.
 	return node(probe)
@@ -65,7 +70,8 @@ func Run(ctx context.Context, address string, node func(*Probe) error) error {
 
 func (p *Probe) handler(ctx context.Context) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("GET /metrics", promhttp.Handler())
+	metrics := promhttp.HandlerFor(prometheus.DefaultGatherer, promhttp.HandlerOpts{ErrorLog: crash.ServerLog()})
+	mux.Handle("GET /metrics", promhttp.InstrumentMetricHandler(prometheus.DefaultRegisterer, metrics))
 	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
 	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
 		if err := p.state(ctx); err != nil {

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/replica/core"
 	"github.com/tombola-live/tombola/internal/replica/disk"
@@ -171,6 +172,7 @@ func (n *Node) keepTime(ctx, running context.Context) error {
 func (n *Node) event(f func(*core.Core)) (ran bool) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
+	defer crash.OnPanic() // With the lock held, so that a broken core sends nothing more.
 	if n.stopped {
 		return false
 	}

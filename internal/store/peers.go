@@ -11,6 +11,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/pace"
 	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/proof"
@@ -104,6 +105,7 @@ func mix(x uint64) uint64 {
 func (s *Store) keepLinks(ctx context.Context) {
 	var wg sync.WaitGroup
 	defer wg.Wait()
+	defer crash.OnPanic()
 	running := map[*peer]context.CancelFunc{}
 	for {
 		peers := s.others()

@@ -8,6 +8,7 @@ import (
 	"net/http"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/crowd"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/pace"
@@ -48,7 +49,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, config *tls.Con
 				g.leave(conn)
 			}
 		},
-		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelDebug),
+		ErrorLog: crash.ServerLog(),
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)

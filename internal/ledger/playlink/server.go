@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/internal/replica"
@@ -79,6 +80,7 @@ func (s *Server) Protocol() wire.Protocol {
 func (s *Server) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
+	defer crash.OnPanic()
 	running.Go(func() { s.courier.run(ctx) })
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
@@ -153,6 +155,7 @@ func (s *Server) serve(_ context.Context, conn *wire.Conn) error {
 			g.leave(conn)
 		}
 	}()
+	defer crash.OnPanic()
 	for {
 		frame, err := conn.Next()
 		if err != nil {

@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"runtime"
+	"runtime/debug"
 	"syscall"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -53,10 +55,12 @@ func (d *Disk) damaged(err error) error {
 	return fmt.Errorf("ledger folder %s is damaged: %w; if the other nodes are healthy, move it away and start the node again, to copy their state", d.dir, err)
 }
 
-// catch turns a panic into an error, because that is how Pebble reports a failed write of its log.
+// catch turns a panic into an error, because that is how Pebble reports a failed write of its log. The node stops on it.
 func catch(err *error) {
 	switch p := recover().(type) {
 	case nil:
+	case runtime.Error: // A bug, or damage that Pebble did not expect.
+		*err = fmt.Errorf("%w\n\n%s", p, debug.Stack())
 	case error:
 		*err = p
 	default:
