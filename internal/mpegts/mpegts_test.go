@@ -147,9 +147,12 @@ func FuzzScan(f *testing.F) {
 		if err != nil {
 			return
 		}
-		again := scan(t, mpegts.Write(info.Video.Codec, info.Video.Frames(), info.Audio.Frames()))
+		_ = mpegts.Match(data, &info, &info.Audio) // It must not panic.
+		written := mpegts.Write(info.Video.Codec, info.Video.Frames(), info.Audio.Frames())
+		again := scan(t, written)
 		require.Equal(t, info.Video.Frames(), again.Video.Frames())
-		require.Equal(t, info.AudioSum, again.AudioSum)
+		require.Equal(t, info.Audio.Frames(), again.Audio.Frames())
+		require.NoError(t, mpegts.Match(written, &again, &info.Audio))
 		require.Equal(t, info.Picture, again.Picture)
 	})
 }

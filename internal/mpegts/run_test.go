@@ -15,7 +15,7 @@ import (
 func TestRunsAreReadAsSinglePacketsAre(t *testing.T) {
 	read := func(data []byte) string {
 		info, err := mpegts.Scan(data)
-		return fmt.Sprint(info.Video.Units, info.Video.Bytes, info.Video.Frames(), info.Audio.Units, info.AudioSum, err)
+		return fmt.Sprint(info.Video.Units, info.Video.Bytes, info.Video.Frames(), info.Audio.Units, info.Audio.Frames(), err)
 	}
 	whole, _ := mpegts.Filler(1, 1, 30_000, 2000)
 	rapid.Check(t, func(t *rapid.T) {

@@ -4,7 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"hash/crc32"
+	"slices"
 
 	"github.com/tombola-live/tombola/internal/crash"
 )
@@ -18,8 +18,6 @@ type Info struct {
 	Video, Audio Track
 	// Picture describes the first video frame.
 	Picture Picture
-	// AudioSum is a checksum of the audio's payload.
-	AudioSum uint32
 	// Filler says that the video is a load test's, and cannot be decoded.
 	Filler bool
 }
@@ -57,8 +55,6 @@ type Unit struct {
 
 	offset, bytes int
 }
-
-var castagnoli = crc32.MakeTable(crc32.Castagnoli)
 
 // Scan reads a whole segment. It refuses one that is cut short, has lost packets, or has no track that it knows.
 func Scan(data []byte) (info Info, err error) {
@@ -102,37 +98,34 @@ func (s *scanner) packet(p packet, at int) error {
 			return s.readPrograms(p.payload())
 		}
 	case pid == s.Video.pid:
-		_, err := s.Video.packet(p, at)
-		return err
+		return s.Video.packet(p, at)
 	case pid == s.Audio.pid:
-		payload, err := s.Audio.packet(p, at)
-		s.AudioSum = crc32.Update(s.AudioSum, castagnoli, payload)
-		return err
+		return s.Audio.packet(p, at)
 	case pid == s.mapPID && !s.mapped && p.starts():
 		return s.readProgramMap(p.payload())
 	}
 	return nil
 }
 
-// packet adds a packet to the track, and returns the part of it that is the codec's.
-func (t *Track) packet(p packet, at int) ([]byte, error) {
+// packet adds a packet to the track.
+func (t *Track) packet(p packet, at int) error {
 	if p[3]&0x10 == 0 || len(t.Units) == 0 && !p.starts() {
-		return nil, nil
+		return nil
 	}
 	counter := p[3] & 15
 	if len(t.Units) > 0 && counter != (t.counter+1)&15 && !p.flagged(flagDiscontinuity) {
-		return nil, fmt.Errorf("%s packets before it were lost", t.Codec)
+		return fmt.Errorf("%s packets before it were lost", t.Codec)
 	}
 	t.counter = counter
 	payload := p.payload()
 	if p.starts() {
 		var err error
 		if payload, err = t.start(payload, Unit{Key: p.flagged(flagRandomAccess), offset: at}); err != nil {
-			return nil, err
+			return err
 		}
 	}
 	t.count(len(payload))
-	return payload, nil
+	return nil
 }
 
 // takeRun does what packet would for the packets at the start of data that only continue the current unit,
@@ -234,9 +227,12 @@ func (t *Track) Frames() []Frame {
 }
 
 // prefix copies at most limit bytes from the start of the i-th unit.
-func (t *Track) prefix(i, limit int) []byte {
-	out := make([]byte, min(limit, t.Units[i].bytes))
-	for at, n := t.Units[i].offset, 0; n < len(out); at += PacketBytes {
+func (t *Track) prefix(i, limit int) []byte { return t.appendPrefix(nil, i, limit) }
+
+func (t *Track) appendPrefix(out []byte, i, limit int) []byte {
+	n, size := len(out), min(limit, t.Units[i].bytes)
+	out = slices.Grow(out, size)[:n+size]
+	for at := t.Units[i].offset; n < len(out); at += PacketBytes {
 		p := packet(t.data[at : at+PacketBytes])
 		if p.pid() != t.pid || p[3]&0x10 == 0 {
 			continue

@@ -10,6 +10,8 @@ const (
 	mapPID   = 0x1000
 	videoPID = 0x100
 	audioPID = 0x101
+
+	markBytes = 32
 )
 
 // A Frame is a unit with its bytes: Annex B for video, ADTS for audio.
@@ -52,7 +54,7 @@ func Write(codec Codec, video, audio []Frame) []byte {
 }
 
 // Stamp appends a packet that holds the mark, and that players skip.
-func Stamp(segment []byte, mark [32]byte) []byte {
+func Stamp(segment []byte, mark [markBytes]byte) []byte {
 	w := writer{out: segment}
 	p := w.blank()
 	copy(p, []byte{syncByte, nullPID >> 8, nullPID & 0xff, 0x10})

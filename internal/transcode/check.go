@@ -35,7 +35,8 @@ func (e *Expectation) MaxBytes(profile proof.Profile) int {
 }
 
 // Check reads an output's headers and holds them against the source: its size, tracks, picture and
-// timestamps, and its audio, which must be the source's own. It cannot tell whether the pictures are right.
+// timestamps. Every byte outside the video frames must be what an engine writes, the source's audio included.
+// It cannot tell whether the pictures are right.
 func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error) {
 	if limit := e.MaxBytes(profile); len(output) > limit {
 		return Shape{}, fmt.Errorf("the output has %d bytes; the limit is %d", len(output), limit)
@@ -47,10 +48,8 @@ func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error)
 	if err := e.checkVideo(profile, &got); err != nil {
 		return Shape{}, err
 	}
-	want := &e.info
-	sameTime := func(a, b mpegts.Unit) bool { return a.PTS == b.PTS }
-	if got.Audio.Bytes != want.Audio.Bytes || got.AudioSum != want.AudioSum || !slices.EqualFunc(got.Audio.Units, want.Audio.Units, sameTime) {
-		return Shape{}, errors.New("the output's audio is not the source's")
+	if err := mpegts.Match(output, &got, &e.info.Audio); err != nil {
+		return Shape{}, fmt.Errorf("the output's audio is not the source's, or its packets are not as an engine writes them: %w", err)
 	}
 	return Shape{uint16(got.Picture.Width), uint16(got.Picture.Height), got.Codecs()}, nil
 }
