@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/mpegts"
 )
@@ -37,8 +38,8 @@ func (s *Server) admit(ctx context.Context, r *Request) error {
 	return err
 }
 
-// awaitFrame reads MPEG-TS until it has held a frame, and returns all that it read.
-func awaitFrame(ctx context.Context, pieces <-chan []byte) (head []byte, err error) {
+// awaitFrame reads MPEG-TS until it has held a frame, and returns all that it read, which held then counts.
+func awaitFrame(ctx context.Context, pieces <-chan []byte, held *budget.Hold) (head []byte, err error) {
 	const maxHeadBytes = 2 * mpegts.MaxFrameBytes
 	ctx, cancel := context.WithTimeoutCause(ctx, idleTimeout, errNoMedia)
 	defer cancel()
@@ -50,6 +51,10 @@ func awaitFrame(ctx context.Context, pieces <-chan []byte) (head []byte, err err
 		case <-ctx.Done():
 			return nil, context.Cause(ctx)
 		case piece, more = <-pieces:
+		}
+		// Both head and the reader's frame grow by a quarter at a time.
+		if err := held.Resize((len(head) + len(piece)) * 5 / 2); err != nil {
+			return nil, err
 		}
 		head = append(head, piece...)
 		err := parse(func() error {

@@ -14,6 +14,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 	"golang.org/x/time/rate"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/playlist"
@@ -50,6 +51,8 @@ type broadcast struct {
 	idle *time.Timer
 	// cutter blocks while the encoder is ahead of the network.
 	cutter *segmenter.Segmenter
+	// held is the cutter's memory. Each segment takes its part along when it leaves.
+	held *budget.Hold
 
 	pace    *rate.Limiter
 	slots   chan struct{}
@@ -84,7 +87,12 @@ func (s *Server) begin(ctx context.Context, r Request) (*broadcast, error) {
 		log:  slog.With("channel", channel, "protocol", r.Protocol, "remote", r.Remote),
 		pace: rate.NewLimiter(maxSpeedMs, maxLeadMs), slots: make(chan struct{}, maxFlights),
 	}
+	b.held = s.memory.Hold(channel)
+	if err := b.held.Resize(broadcastBytes); err != nil {
+		return nil, err
+	}
 	if b.current, err = b.start(ctx); err != nil {
+		b.held.Release()
 		return nil, err
 	}
 	b.request.Admitted = false // A restart is judged afresh.
@@ -143,14 +151,17 @@ func (b *broadcast) feed(read func() error) {
 
 // newCutter returns a segmenter whose segments leave the parser, and with it the place where a panic is contained.
 func (b *broadcast) newCutter() *segmenter.Segmenter {
-	return segmenter.New(func(cut segmenter.Segment) error {
+	cutter := segmenter.New(func(cut segmenter.Segment) error {
 		defer crash.OnPanic()
 		return b.emit(cut)
 	})
+	// Rounding keeps the hold still for most frames.
+	cutter.Charge = func(bytes int) error { return b.held.Resize(broadcastBytes + bytes/pieceBytes*pieceBytes + pieceBytes) }
+	return cutter
 }
 
 func malformed(err error) error {
-	if err == nil || errors.Is(err, ErrMalformed) {
+	if err == nil || errors.Is(err, ErrMalformed) || outOfMemory(err) {
 		return err
 	}
 	return fmt.Errorf("%w stream: %w", ErrMalformed, err)
@@ -161,6 +172,8 @@ func malformed(err error) error {
 func (b *broadcast) finish() error {
 	cause := context.Cause(b.ctx)
 	b.feed(b.cutter.Flush)
+	b.cutter = b.newCutter() // This drops the frames of the last.
+	b.held.Release()
 	b.flights.Wait()
 	b.idle.Stop()
 
@@ -181,7 +194,7 @@ func (b *broadcast) finish() error {
 		b.log.Info("broadcast ended")
 		return nil
 	}
-	if errors.Is(cause, ErrMalformed) {
+	if errors.Is(cause, ErrMalformed) || outOfMemory(cause) {
 		countRefusal(cause)
 	}
 	b.log.Warn("broadcast broke off", "cause", cause)

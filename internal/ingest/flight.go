@@ -55,8 +55,12 @@ func (b *broadcast) emit(cut segmenter.Segment) error {
 	if b.onFlight != nil {
 		b.onFlight(f)
 	}
+	held := b.held.Split(len(seg.Data))
 	b.flights.Go(func() {
-		f.result, f.err = b.submit(seg)
+		defer held.Release()
+		if f.result, f.err = b.submit(seg); f.err == nil {
+			b.server.keepRoom(b.channel, len(seg.Data), streamBytes)
+		}
 		close(f.done)
 		<-b.slots
 	})
@@ -103,6 +107,7 @@ func (b *broadcast) submit(seg Segment) (result Result, err error) {
 		err = persist(ctx, call)
 	}
 	b.settle(&seg.Source, opened, err)
+	result.position, result.opened = seg.Source.Position, opened || err == nil
 	return result, err
 }
 

@@ -7,15 +7,13 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/crowd"
 )
 
 const (
 	// Far more than a stream in real time needs, because ffmpeg uploads a file without waiting for replies.
 	maxChannelRequests = 128
-	maxChannelBytes    = 128 << 20
-	// maxBodyBytes bounds the request bodies that a server holds for all channels.
-	maxBodyBytes = 2 << 30
 
 	maxEncoders  = 16 << 10
 	maxStrangers = 2048
@@ -26,52 +24,35 @@ const (
 
 // limits keeps one channel from taking what all of them share. Only authorized channels get an entry.
 type limits struct {
-	mu     sync.Mutex
-	held   map[string]usage
-	bytes  int64
-	starts map[string]int
-	since  time.Time
+	mu       sync.Mutex
+	requests map[string]int
+	starts   map[string]int
+	since    time.Time
 
 	encoders atomic.Int64
+	// strangers seats RTMP and SRT connections until they show a stream key, so that they take no encoder's place.
+	strangers *crowd.Room
 }
 
-type usage struct {
-	requests int
-	bytes    int64
-}
-
-// acquire admits a request with a body of the given size, until it is released.
-func (l *limits) acquire(channel string, bytes int64) error { return l.add(channel, 1, bytes) }
-
-// grow adds to the body of a request that was admitted.
-func (l *limits) grow(channel string, bytes int64) error { return l.add(channel, 0, bytes) }
-
-func (l *limits) add(channel string, requests int, bytes int64) error {
+// acquire admits a request, until it is released.
+func (l *limits) acquire(channel string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	u := l.held[channel]
-	if u.requests+requests > maxChannelRequests || u.bytes+bytes > maxChannelBytes {
-		return fmt.Errorf("%w: at most %d segments and %d MiB may be in flight", ErrTooFast, maxChannelRequests, maxChannelBytes>>20)
+	if l.requests[channel] >= maxChannelRequests {
+		return fmt.Errorf("%w: at most %d may be in flight", ErrTooFast, maxChannelRequests)
 	}
-	if l.bytes+bytes > maxBodyBytes {
-		return fmt.Errorf("%w: too many uploads are in flight", ErrOverloaded)
+	if l.requests == nil {
+		l.requests = map[string]int{}
 	}
-	if l.held == nil {
-		l.held = map[string]usage{}
-	}
-	l.held[channel] = usage{u.requests + requests, u.bytes + bytes}
-	l.bytes += bytes
+	l.requests[channel]++
 	return nil
 }
 
-func (l *limits) release(channel string, bytes int64) {
+func (l *limits) release(channel string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	l.bytes -= bytes
-	if u := l.held[channel]; u.requests > 1 {
-		l.held[channel] = usage{u.requests - 1, u.bytes - bytes}
-	} else {
-		delete(l.held, channel)
+	if l.requests[channel]--; l.requests[channel] == 0 {
+		delete(l.requests, channel)
 	}
 }
 
@@ -88,8 +69,12 @@ func (l *limits) allowStart(channel string, now time.Time) error {
 	return nil
 }
 
-// strangers seats RTMP and SRT connections until they show a stream key, so that they take no encoder's place.
-var strangers = crowd.NewRoom("encoders", maxStrangers)
+// seatStrangers sets aside up to an eighth of the memory for connections that have not shown a stream key.
+func (l *limits) seatStrangers(memory *budget.Budget) {
+	seats := min(max(memory.Limit()/8/connectionBytes, 1), maxStrangers)
+	memory.SetAside("/unauthenticated", seats*connectionBytes) // No channel's name has a slash.
+	l.strangers = crowd.NewRoom("encoders", seats)
+}
 
 // A guest is a connection that counts against the limits.
 type guest struct {
@@ -103,7 +88,7 @@ func (l *limits) enter(remote net.Addr, evict func()) (*guest, error) {
 	if l.encoders.Load() >= maxEncoders {
 		return nil, fmt.Errorf("%w: the gateway has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}
-	return &guest{limits: l, seat: strangers.Enter(crowd.Origin(remote), evict)}, nil
+	return &guest{limits: l, seat: l.strangers.Enter(crowd.Origin(remote), evict)}, nil
 }
 
 // admit records that the guest has shown a stream key.

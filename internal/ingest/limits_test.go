@@ -5,29 +5,28 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/budget"
 )
 
 func TestAChannelAtItsLimitsLeavesRoomForOthers(t *testing.T) {
 	var l limits
 	for range maxChannelRequests {
-		require.NoError(t, l.acquire("many", 1))
+		require.NoError(t, l.acquire("many"))
 	}
-	require.ErrorIs(t, l.acquire("many", 1), ErrTooFast)
-	require.NoError(t, l.acquire("large", maxChannelBytes))
-	require.ErrorIs(t, l.grow("large", 1), ErrTooFast)
-	require.NoError(t, l.acquire("other", 1))
+	require.ErrorIs(t, l.acquire("many"), ErrTooFast)
+	require.NoError(t, l.acquire("other"))
 
 	for range maxChannelRequests {
-		l.release("many", 1)
+		l.release("many")
 	}
-	l.release("large", maxChannelBytes)
-	l.release("other", 1)
-	require.Empty(t, l.held)
-	require.Zero(t, l.bytes)
+	l.release("other")
+	require.Empty(t, l.requests)
 }
 
 func TestStrangersCannotKeepAnEncoderOut(t *testing.T) {
 	var l limits
+	l.seatStrangers(budget.New(defaultMemory))
 	evicted := map[byte]int{}
 	enter := func(last byte) *guest {
 		g, err := l.enter(&net.TCPAddr{IP: net.IPv4(192, 0, 2, last), Port: 1}, func() { evicted[last]++ })

@@ -46,7 +46,8 @@ func (s *Server) ServePipe(ctx context.Context, streamKey string, input io.Reade
 
 // readTS feeds a broadcast head, and then pieces, until it stops or pieces is closed, for the cause that is then in end.
 func readTS(b *broadcast, head []byte, pieces <-chan []byte, end *error) error {
-	reader := mpegts.Reader{OnFrame: b.cutter.Add}
+	reader := demuxer{mpegts.Reader{OnFrame: b.cutter.Add}, b.server.memory.Hold(b.channel)}
+	defer reader.held.Release()
 	if _, err := reader.Write(head); err != nil {
 		return malformed(err)
 	}

@@ -76,6 +76,11 @@ type Result struct {
 	// Partial says that some of the ladder's renditions are missing.
 	Partial    bool
 	Renditions []Output
+
+	// A flight notes the position that its segment ended up with, and whether that was opened for it.
+	// If so, the playlist may list it even though Submit failed.
+	position proof.Position
+	opened   bool
 }
 
 // A Pipeline turns sources into playlist entries. The gateway is one.

@@ -13,6 +13,7 @@ import (
 // A progress tells a publisher that its segment is getting somewhere: bytes are arriving, or the
 // position is open. A gateway that cannot reach the ledger stays silent, and so is left.
 type progress struct {
+	body            io.Reader
 	arrived, opened atomic.Bool
 
 	mu    sync.Mutex
@@ -20,27 +21,19 @@ type progress struct {
 	timer *time.Timer
 }
 
-func startProgress(w http.ResponseWriter) *progress {
-	p := &progress{w: w}
+func startProgress(w http.ResponseWriter, body io.Reader) *progress {
+	p := &progress{w: w, body: body}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.timer = time.AfterFunc(push.FirstProgress, p.tick)
 	return p
 }
 
-// read fills data from the request's body.
-func (p *progress) read(body io.Reader, data []byte) error {
-	defer p.arrived.Store(false)
-	for {
-		n, err := body.Read(data)
-		if data = data[n:]; len(data) == 0 {
-			return nil
-		}
-		if err != nil {
-			return err
-		}
-		p.arrived.Store(true)
-	}
+// Read reads the request's body.
+func (p *progress) Read(data []byte) (int, error) {
+	n, err := p.body.Read(data)
+	p.arrived.Store(true)
+	return n, err
 }
 
 func (p *progress) open() { p.opened.Store(true) }

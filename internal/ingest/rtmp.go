@@ -70,8 +70,14 @@ func (s *Server) serveRTMP(ctx context.Context, conn net.Conn) {
 	}
 	var b *broadcast
 	var first rtmpFrame
+	held := s.memory.Hold(ChannelOf(r.StreamKey))
+	defer held.Release()
 	if err = s.admit(ctx, &r); err == nil {
+		err = held.Resize(connectionBytes)
+	}
+	if err == nil {
 		guest.admit()
+		encoder.ChargeTo(func(bytes int) error { return held.Resize(connectionBytes + bytes/pieceBytes*pieceBytes) })
 		first, err = awaitRTMP(ctx, conn, encoder)
 	}
 	if err == nil {
@@ -120,7 +126,7 @@ func awaitRTMP(ctx context.Context, conn net.Conn, encoder *rtmp.Conn) (first rt
 	switch {
 	case ctx.Err() != nil:
 		err = context.Cause(ctx)
-	case err != nil && !errors.Is(err, ErrMalformed):
+	case err != nil && !errors.Is(err, ErrMalformed) && !outOfMemory(err):
 		err = errNoMedia
 	}
 	return first, err

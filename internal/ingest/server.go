@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/ingest/push"
 )
 
@@ -17,6 +18,7 @@ var errStopping = fmt.Errorf("%w: it is stopping; connect to another", ErrUnavai
 type Server struct {
 	pipeline Pipeline
 	limits   limits
+	memory   *budget.Budget
 	// run and began make up the clock that publishers are shown.
 	run   string
 	began time.Time
@@ -32,9 +34,13 @@ type Server struct {
 	uploaders map[string]*uploader // by stream key
 }
 
-// NewServer returns a server that feeds p.
-func NewServer(p Pipeline) *Server {
-	s := &Server{pipeline: p, run: rand.Text()[:10], began: time.Now(), onAir: map[string]*broadcast{}, uploaders: map[string]*uploader{}}
+// NewServer returns a server that feeds p, with a memory budget of its own.
+func NewServer(p Pipeline) *Server { return NewServerWithin(p, budget.New(defaultMemory)) }
+
+// NewServerWithin returns a server that feeds p, and counts all that it holds against memory.
+func NewServerWithin(p Pipeline, memory *budget.Budget) *Server {
+	s := &Server{pipeline: p, memory: memory, run: rand.Text()[:10], began: time.Now(), onAir: map[string]*broadcast{}, uploaders: map[string]*uploader{}}
+	s.limits.seatStrangers(memory)
 	s.uploading, s.stopUploading = context.WithCancelCause(context.Background())
 	return s
 }

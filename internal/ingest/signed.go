@@ -81,10 +81,10 @@ func (s *Server) endSigned(w http.ResponseWriter, r *http.Request) error {
 	if err := readJSON(r, &body); err != nil {
 		return err
 	}
-	if err := s.limits.acquire(channel, 0); err != nil {
+	if err := s.limits.acquire(channel); err != nil {
 		return err
 	}
-	defer s.limits.release(channel, 0)
+	defer s.limits.release(channel)
 	return s.pipeline.End(r.Context(), channel, body.Number, body.Next)
 }
 
@@ -130,22 +130,31 @@ func (s *Server) submitSigned(w http.ResponseWriter, r *http.Request) (Result, e
 	case r.ContentLength > proof.MaxSourceBytes:
 		return Result{}, fmt.Errorf("%w: a segment may have %d MiB; lower the bitrate or the keyframe interval", ErrTooLarge, proof.MaxSourceBytes>>20)
 	}
-	if err := s.limits.acquire(channel, r.ContentLength); err != nil {
+	if err := s.limits.acquire(channel); err != nil {
 		return Result{}, err
 	}
-	defer s.limits.release(channel, r.ContentLength)
+	defer s.limits.release(channel)
+	held := s.memory.Hold(channel)
+	defer held.Release()
 
-	progress := startProgress(w)
+	progress := startProgress(w, r.Body)
 	defer progress.stop()
-	seg.Data, seg.Opened = make([]byte, r.ContentLength), progress.open
-	if err := progress.read(r.Body, seg.Data); err != nil {
+	seg.Opened = progress.open
+	seg.Data, err = readBody(progress, int(r.ContentLength), held)
+	if progress.arrived.Store(false); outOfMemory(err) {
+		return Result{}, err
+	} else if err != nil {
 		return Result{}, fmt.Errorf("%w: the segment's body did not arrive: %w", ErrUnavailable, err)
 	}
 	// This comes after the body, or the sender of a large one might never read the answer.
 	if !timed {
 		return Result{}, fmt.Errorf("%w: it cannot tell how long the request waited; send %s, from this reply's reading", ErrUnavailable, push.HeaderClock)
 	}
-	return s.pipeline.Submit(r.Context(), seg)
+	result, err := s.pipeline.Submit(r.Context(), seg)
+	if err == nil {
+		s.keepRoom(channel, len(seg.Data), 0)
+	}
+	return result, err
 }
 
 // ingestedAt takes the earlier of what the age and the publisher's reading of our clock say.

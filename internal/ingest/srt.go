@@ -13,11 +13,16 @@ import (
 	"time"
 
 	srt "github.com/datarhei/gosrt"
+
+	"github.com/tombola-live/tombola/internal/budget"
+	"github.com/tombola-live/tombola/internal/pace"
 )
 
 const (
 	// srtBacklog is how many packets may wait for the segmenter, about 20 MiB. SRT cannot slow its sender down.
 	srtBacklog = 16 << 10
+	// srtConnectionBytes covers a connection's queues while they are empty.
+	srtConnectionBytes = 512 << 10
 	// Linux gives at most net.core.rmem_max of srtSocketBytes.
 	srtSocketBytes = 4 << 20
 )
@@ -129,6 +134,11 @@ func (s *Server) serveSRT(ctx context.Context, listener *SRTListener, request sr
 	if r.StreamKey, err = srtKey(request.StreamId()); err == nil {
 		err = s.admit(ctx, &r)
 	}
+	held := s.memory.Hold(ChannelOf(r.StreamKey))
+	defer held.Release()
+	if err == nil {
+		err = held.Resize(srtConnectionBytes)
+	}
 	if err != nil {
 		reject(err)
 		return
@@ -154,7 +164,13 @@ func (s *Server) readSRT(ctx context.Context, listener *SRTListener, request srt
 	pieces := make(chan []byte, srtBacklog)
 	var end error
 	go func() { end = peer.pump(pieces); close(pieces) }()
-	head, err := awaitFrame(ctx, pieces)
+	ctx, stop := context.WithCancelCause(ctx)
+	defer stop(nil)
+	channel := ChannelOf(r.StreamKey)
+	go func() { stop(peer.count(ctx, pieces, s.memory.Hold(channel))) }()
+	held := s.memory.Hold(channel)
+	defer held.Release()
+	head, err := awaitFrame(ctx, pieces, held)
 	if err != nil {
 		return nil, err
 	}
@@ -169,6 +185,21 @@ func (s *Server) readSRT(ctx context.Context, listener *SRTListener, request srt
 type srtPeer struct {
 	conn srt.Conn
 	left atomic.Bool
+}
+
+// count charges for the packets that wait, in the library and in pieces, until ctx ends or memory is refused.
+// The library has no limit, and the sender chooses how long it keeps each packet, so it can only be watched.
+func (p *srtPeer) count(ctx context.Context, pieces chan []byte, held *budget.Hold) error {
+	const every, packetBytes = 50 * time.Millisecond, 2 << 10
+	defer held.Release()
+	var stats srt.Statistics
+	for pace.Sleep(ctx, every) {
+		p.conn.Stats(&stats)
+		if err := held.Resize((int(stats.Instantaneous.PktRecvBuf) + len(pieces)) * packetBytes); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // pump keeps the library's short queue empty, since it drops what does not fit.

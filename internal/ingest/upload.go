@@ -1,7 +1,10 @@
 package ingest
 
 import (
+	"bufio"
 	"bytes"
+	"cmp"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -10,10 +13,13 @@ import (
 	"net/textproto"
 	"path"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/budget"
+	"github.com/tombola-live/tombola/internal/ingest/push"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/mpegts"
 	"github.com/tombola-live/tombola/proof"
@@ -25,9 +31,12 @@ const (
 	uploadTimeout = 30 * time.Second
 )
 
+// headerRemainder says how many ms at an upload's end wait for the next upload, and so are not listed yet.
+const headerRemainder = "Tombola-Remainder"
+
 var (
-	segmentName    = regexp.MustCompile(`(\d{1,18})\.ts$`)
-	errNoRendition = fmt.Errorf("%w: no worker made a rendition in time, so the playlist has a gap", ErrUnavailable)
+	segmentName       = regexp.MustCompile(`(\d{1,18})\.ts$`)
+	errUploadTooLarge = fmt.Errorf("%w: an upload may have %d MiB; make the segments shorter", ErrTooLarge, maxUploadBytes>>20)
 )
 
 // upload serves Livepeer's HTTP push, and ffmpeg's HLS upload.
@@ -44,11 +53,22 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	if err != nil || r.Method == http.MethodDelete { // ffmpeg deletes old segments, which were never stored.
 		return err
 	}
-	if err := s.limits.acquire(channel, 0); err != nil {
+	if err := s.limits.acquire(channel); err != nil {
 		return err
 	}
-	body := &meteredBody{body: r.Body, limits: &s.limits, channel: channel}
-	defer func() { s.limits.release(channel, body.bytes) }()
+	defer s.limits.release(channel)
+	if r.ContentLength > maxUploadBytes {
+		return errUploadTooLarge
+	}
+	buffers := s.memory.Hold(channel)
+	defer buffers.Release()
+	if err := buffers.Resize(pieceBytes); err != nil {
+		return err
+	}
+	if _, err := buffers.Check(int(r.ContentLength)); err != nil {
+		return err
+	}
+	body := &uploadBody{body: r.Body}
 	u := s.holdUploader(request.StreamKey)
 	defer u.release()
 
@@ -71,86 +91,87 @@ func sequenceOf(name string) (seq int64, ok bool) {
 	return seq, err == nil
 }
 
-// A meteredBody charges a channel for an upload as it arrives, since ffmpeg does not say its length.
-type meteredBody struct {
-	body    io.Reader
-	limits  *limits
-	channel string
-	bytes   int64
+// An uploadBody holds an upload to its limit as it arrives, since ffmpeg does not say its length.
+type uploadBody struct {
+	body  io.Reader
+	bytes int
+	err   error
 }
 
-func (m *meteredBody) Read(p []byte) (int, error) {
-	n, err := m.body.Read(p)
-	if m.bytes+int64(n) > maxUploadBytes {
-		return 0, fmt.Errorf("%w: an upload may have %d MiB; make the segments shorter", ErrTooLarge, maxUploadBytes>>20)
+func (b *uploadBody) Read(p []byte) (n int, err error) {
+	if b.err != nil {
+		return 0, b.err
 	}
-	if err := m.limits.grow(m.channel, int64(n)); err != nil {
-		return 0, err
+	n, b.err = b.body.Read(p)
+	if b.bytes += n; b.bytes > maxUploadBytes {
+		n, b.err = 0, errUploadTooLarge
+	} else if b.err != nil && !errors.Is(b.err, io.EOF) {
+		b.err = fmt.Errorf("%w request: its body did not arrive: %w", ErrMalformed, b.err)
 	}
-	if m.bytes += int64(n); err != nil && !errors.Is(err, io.EOF) {
-		return n, fmt.Errorf("%w request: its body did not arrive: %w", ErrMalformed, err)
-	}
-	return n, err
+	return n, b.err
 }
 
 // servePlaylist looks only for the tag with which an encoder says that it has finished.
 func (u *uploader) servePlaylist(body io.Reader) error {
-	text, err := io.ReadAll(body)
-	if err != nil {
-		return err
-	}
+	lines := bufio.NewScanner(body)
+	lines.Buffer(nil, pieceBytes)
 	last, ended := int64(-1), false
-	for line := range bytes.Lines(text) {
-		if line = bytes.TrimSpace(line); string(line) == "#EXT-X-ENDLIST" {
+	for lines.Scan() {
+		if line := bytes.TrimSpace(lines.Bytes()); string(line) == "#EXT-X-ENDLIST" {
 			ended = true
 		} else if seq, ok := sequenceOf(string(line[max(0, len(line)-32):])); ok {
 			last = seq
 		}
 	}
-	if ended {
-		return u.end(last + 1)
+	switch err := lines.Err(); {
+	case errors.Is(err, bufio.ErrTooLong):
+		return fmt.Errorf("%w playlist: a line has more than %d KiB; upload MPEG-TS as NUMBER.ts", ErrMalformed, pieceBytes>>10)
+	case err != nil || !ended:
+		return err
 	}
-	return nil
+	return u.end(last + 1)
 }
 
-func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request Request, seq int64, body io.Reader) error {
-	reply := strings.Contains(r.Header.Get("Accept"), "multipart/mixed")
-	flights, err := u.take(request, seq, reply, body)
+func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request Request, seq int64, body *uploadBody) error {
+	whole := strings.Contains(r.Header.Get("Accept"), "multipart/mixed")
+	reply, err := u.take(request, seq, whole, body)
 	if err != nil {
 		return err
 	}
-	var renditions []Output
-	for i, f := range flights {
-		select {
-		case <-f.done:
-		case <-r.Context().Done():
-			return nil // ffmpeg does not wait for its answer.
-		}
-		switch {
-		case f.err != nil:
-			return f.err
-		case f.result.Gap:
-			return errNoRendition
-		case reply:
-			renditions = joinRenditions(renditions, f.result.Renditions, i == 0)
-		}
+	defer reply.close()
+	switch failure, err := reply.await(r.Context(), u.server.pipeline); {
+	case err != nil && r.Context().Err() != nil:
+		// ffmpeg does not wait for its answer, so this is no refusal. One that closed only its own half must not read 200.
+		http.Error(w, "the upload was taken, but its sender closed the connection before it was listed", http.StatusServiceUnavailable)
+		return nil
+	case err != nil:
+		return err
+	case failure != nil && reply.superseded:
+		return tooLate(seq, "failed before ("+failure.Error()+")")
+	case failure != nil:
+		return failure
 	}
-	if reply {
+	partial, renditions := reply.summary()
+	if reply.segments > 0 {
+		w.Header().Set(push.HeaderOutcome, string(Result{Partial: partial}.outcome()))
+	}
+	if reply.remainderMs > 0 {
+		w.Header().Set(headerRemainder, strconv.Itoa(reply.remainderMs))
+	}
+	if whole {
 		writeRenditions(w, seq, renditions)
 	}
 	return nil
 }
 
 // readUpload takes an upload apart before any of it reaches the broadcast, which a bad one then cannot harm.
-func readUpload(body io.Reader) (*segmenter.Upload, proof.Hash, error) {
-	data, err := io.ReadAll(body)
-	if err != nil {
-		return nil, proof.Hash{}, err
-	}
-	var upload segmenter.Upload
-	reader := mpegts.Reader{OnFrame: upload.Add}
-	err = parse(func() error {
-		if _, err := reader.Write(data); err != nil {
+// held counts its frames, and unfinished the one that is being read.
+func readUpload(body io.Reader, held, unfinished *budget.Hold) (*segmenter.Upload, proof.Hash, error) {
+	defer unfinished.Release()
+	upload, hash := &segmenter.Upload{Grow: held.Grow}, sha256.New()
+	reader := demuxer{mpegts.Reader{OnFrame: upload.Add}, unfinished}
+	err := parse(func() error {
+		if _, err := io.Copy(&reader, io.TeeReader(body, hash)); err != nil {
 			return err
 		}
 		return reader.Flush()
@@ -158,39 +179,50 @@ func readUpload(body io.Reader) (*segmenter.Upload, proof.Hash, error) {
 	if err == nil && upload.Empty() {
 		err = errors.New("the upload has no video or audio")
 	}
-	return &upload, proof.Sum(data), malformed(err)
-}
-
-// joinRenditions appends a segment's renditions to those before it, and keeps the ones that are whole.
-func joinRenditions(sofar, next []Output, first bool) (whole []Output) {
-	for _, o := range next {
-		for _, before := range sofar {
-			if before.Name == o.Name && o.Data != nil {
-				whole = append(whole, Output{o.Name, bytes.Join([][]byte{before.Data, o.Data}, nil)})
-			}
-		}
-		if first && o.Data != nil {
-			whole = append(whole, o)
-		}
+	if err != nil && !outOfMemory(err) {
+		// A body that is too large or cut short is the better explanation.
+		_, broken := io.Copy(io.Discard, body)
+		err = cmp.Or(broken, malformed(err))
 	}
-	return whole
+	return upload, proof.Hash(hash.Sum(nil)), err
 }
 
-func writeRenditions(w http.ResponseWriter, seq int64, renditions []Output) {
+// wholeRendition returns a rendition's piece of each segment, or nil if one is missing.
+func wholeRendition(name string, segments [][]Output) (pieces [][]byte, size int) {
+	for _, outputs := range segments {
+		i := slices.IndexFunc(outputs, func(o Output) bool { return o.Name == name && o.Data != nil })
+		if i < 0 {
+			return nil, 0
+		}
+		pieces, size = append(pieces, outputs[i].Data), size+len(outputs[i].Data)
+	}
+	return pieces, size
+}
+
+func writeRenditions(w http.ResponseWriter, seq int64, segments [][]Output) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(uploadTimeout))
 	parts := multipart.NewWriter(w)
 	defer parts.Close()
 	w.Header().Set("Content-Type", "multipart/mixed; boundary="+parts.Boundary())
-	for _, o := range renditions {
+	if len(segments) == 0 {
+		return
+	}
+	for _, o := range segments[0] {
+		pieces, size := wholeRendition(o.Name, segments)
+		if pieces == nil {
+			continue
+		}
 		part, err := parts.CreatePart(textproto.MIMEHeader{
 			"Content-Type":        {"video/MP2T"},
-			"Content-Length":      {strconv.Itoa(len(o.Data))},
+			"Content-Length":      {strconv.Itoa(size)},
 			"Content-Disposition": {fmt.Sprintf("attachment; filename=%q", fmt.Sprintf("%s_%d.ts", o.Name, seq))},
 			"Rendition-Name":      {o.Name},
 		})
 		if err != nil {
 			return
 		}
-		_, _ = part.Write(o.Data)
+		for _, piece := range pieces {
+			_, _ = part.Write(piece)
+		}
 	}
 }

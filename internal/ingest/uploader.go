@@ -2,53 +2,36 @@ package ingest
 
 import (
 	"context"
-	"io"
-	"slices"
+	"fmt"
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/internal/budget"
+	"github.com/tombola-live/tombola/internal/playlist"
 )
 
 const (
-	// An upload is known again, if it is retried, until rememberedUploads more have come.
-	rememberedUploads = 8
-	// The last repliedUploads of them keep their renditions for the reply.
-	repliedUploads = 3
+	// The history outlives its broadcast, since retries come when a broadcast has broken off. It goes historyAge after its last upload.
+	historyAge = 2 * time.Minute
+	// historyBytes covers a full history, and the one before it.
+	historyBytes = 2 * rememberedUploads * 512
 )
 
 // An uploader makes one broadcast of the uploads that bear a stream key.
 type uploader struct {
 	server *Server
 	key    string
-	// holders counts requests, and the broadcast. The server's lock guards it.
+	// holders counts requests, the broadcast and the history. The server's lock guards it.
 	holders int
 	turns   turnstile
 
 	mu        sync.Mutex
 	broadcast *broadcast
-	recent    []pastUpload
-}
-
-type pastUpload struct {
-	seq     int64
-	hash    proof.Hash
-	flights []*flight
-}
-
-// refused reports whether none of the upload was listed, so that a retry is not a repeat.
-func (p pastUpload) refused() bool {
-	for _, f := range p.flights {
-		select {
-		case <-f.done:
-			if f.err == nil {
-				return false
-			}
-		default:
-			return false
-		}
-	}
-	return len(p.flights) > 0
+	history   history
+	// held is the history's memory, and expiry its timer, or nil while it is empty.
+	held      *budget.Hold
+	expiry    *time.Timer
+	lastTaken time.Time
 }
 
 func (s *Server) holdUploader(key string) *uploader {
@@ -56,7 +39,7 @@ func (s *Server) holdUploader(key string) *uploader {
 	defer s.mu.Unlock()
 	u := s.uploaders[key]
 	if u == nil {
-		u = &uploader{server: s, key: key}
+		u = &uploader{server: s, key: key, held: s.memory.Hold(ChannelOf(key))}
 		s.uploaders[key] = u
 	}
 	u.holders++
@@ -71,39 +54,96 @@ func (u *uploader) release() {
 	}
 }
 
-// take adds an upload to the broadcast in its turn, and returns the segments that it completed.
-// With whole set, they hold all of it and nothing that comes later.
-func (u *uploader) take(request Request, seq int64, whole bool, body io.Reader) (flights []*flight, err error) {
+// A reply is one request's share of an upload's answer.
+type reply struct {
+	*answer
+	// superseded says that the request is a retry, and that a later upload has been taken.
+	superseded bool
+	close      func()
+}
+
+// take adds an upload to the broadcast in its turn, unless it was taken before or comes too late.
+// With whole set, its segments hold all of it and nothing that comes later.
+func (u *uploader) take(request Request, seq int64, whole bool, body *uploadBody) (reply, error) {
 	turn := u.turns.join(seq)
 	defer turn.leave()
-	upload, hash, err := readUpload(body)
+	memory, channel := u.server.memory, ChannelOf(u.key)
+	held := memory.Hold(channel)
+	defer held.Release()
+	upload, hash, err := readUpload(body, held, memory.Hold(channel))
 	if err != nil {
-		return nil, err
+		return reply{}, err
 	}
-	uploaded := time.Now()
+	id, uploaded := uploadID{seq, hash}, time.Now()
 	turn.wait()
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	u.recent = slices.DeleteFunc(u.recent, pastUpload.refused)
-	if i := slices.IndexFunc(u.recent, func(p pastUpload) bool { return p.seq == seq && p.hash == hash }); i >= 0 {
-		return u.recent[i].flights, nil
+	how, earlier := u.history.classify(id, u.broadcast == nil && time.Since(u.lastTaken) >= idleTimeout)
+	switch {
+	case how == late:
+		return reply{}, tooLate(seq, "is not listed")
+	case how == repeated && (!earlier.void() || !u.history.newest(earlier)):
+		return reply{earlier, !u.history.newest(earlier), earlier.use()}, nil
+	}
+	if err := u.remember(); err != nil {
+		return reply{}, err
 	}
 	b, err := u.onAir(request)
 	if err != nil {
-		return nil, err
+		return reply{}, err
 	}
-	b.uploaded, b.onFlight = uploaded, func(f *flight) { flights = append(flights, f) }
-	b.feed(func() error { err = malformed(b.cutter.AddUpload(upload, whole)); return err })
-	if b.uploaded, b.onFlight = (time.Time{}), nil; err != nil {
-		return nil, context.Cause(b.ctx)
+	a := newAnswer(channel, whole, memory.Hold(channel))
+	b.uploaded, b.onFlight = uploaded, a.follow
+	cut := false
+	b.feed(func() error { err := b.cutter.AddUpload(upload, whole); cut = err == nil; return malformed(err) })
+	if b.uploaded, b.onFlight = (time.Time{}), nil; !cut {
+		err = context.Cause(b.ctx)
 	}
+	a.seal(b.cutter.RemainderMs(), err)
 	turn.pass()
+	go u.keepRoom(a, body.bytes)
+	u.history.add(how, pastUpload{id, a})
+	u.lastTaken = time.Now()
+	return reply{a, false, a.use()}, nil
+}
 
-	u.recent = append(u.recent[max(0, len(u.recent)+1-rememberedUploads):], pastUpload{seq: seq, hash: hash, flights: flights})
-	if old := len(u.recent) - 1 - repliedUploads; old >= 0 {
-		u.recent[old].flights = nil
+// tooLate refuses an upload for good.
+func tooLate(seq int64, fate string) error {
+	return &remoteError{playlist.ErrTooLate, fmt.Sprintf("upload %d %s, and a later one has taken its turn; go on with the next", seq, fate)}
+}
+
+// keepRoom reserves memory for more uploads like one that was listed. Each is held whole, and so are the renditions of the last few.
+func (u *uploader) keepRoom(a *answer, uploadBytes int) {
+	if <-a.done; a.segments > 0 && !a.failed() {
+		u.server.keepRoom(a.channel, uploadBytes+a.renditionBytes, streamBytes)
 	}
-	return flights, nil
+}
+
+// remember makes sure that there is a history, and memory for it.
+func (u *uploader) remember() error {
+	if u.expiry != nil {
+		return nil
+	}
+	if err := u.held.Resize(historyBytes); err != nil {
+		return err
+	}
+	u.server.holdUploader(u.key)
+	u.expiry = time.AfterFunc(historyAge, u.forget)
+	return nil
+}
+
+// forget drops the history if it is old enough.
+func (u *uploader) forget() {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if left := historyAge - time.Since(u.lastTaken); left > 0 {
+		u.expiry.Reset(left)
+		return
+	}
+	u.history.dropRenditions(0)
+	u.history, u.expiry = history{}, nil
+	u.held.Release()
+	u.release()
 }
 
 // onAir returns the running broadcast, and starts one if there is none.
@@ -147,7 +187,7 @@ func (u *uploader) close() error {
 	}
 	defer u.server.uploaded.Done()
 	defer u.release()
-	u.broadcast, u.recent = nil, nil
+	u.broadcast = nil
 	return b.finish()
 }
 
@@ -161,5 +201,6 @@ func (u *uploader) end(seq int64) error {
 	if u.broadcast != nil {
 		u.broadcast.stop(errFinished)
 	}
+	u.history.ended = true
 	return u.close()
 }

@@ -14,6 +14,8 @@ import (
 
 const (
 	maxChunkStreams = 256
+	// A message's buffer starts with at least firstBytes, and doubles.
+	firstBytes = 4 << 10
 	// extendedMark, in place of a timestamp, says that one of four bytes follows the header.
 	extendedMark = 1<<24 - 1
 )
@@ -27,6 +29,9 @@ type chunkReader struct {
 	streams map[int]*chunkStream
 	// room is how many bytes further unfinished messages may have.
 	room int
+	// held is the memory in unfinished messages, and in the one that was read last. charge, if set, may refuse more.
+	held, last int
+	charge     func(bytes int) error
 	// repeats says whether the peer puts an extended timestamp in every chunk. It is nil until a chunk shows it.
 	repeats *bool
 }
@@ -43,35 +48,55 @@ type chunkStream struct {
 }
 
 func (r *chunkReader) read() (*rawmessage.Message, error) {
+	r.held, r.last = r.held-r.last, 0
 	for {
 		s, err := r.header()
 		if err != nil {
 			return nil, err
 		}
-		have := len(s.body)
-		s.body = s.body[:have+min(r.size, s.length-have)]
-		if _, err := io.ReadFull(r.in, s.body[have:]); err != nil {
+		if err := r.fill(s, min(len(s.body)+r.size, s.length)); err != nil {
 			return nil, err
 		}
 		if len(s.body) == s.length {
+			r.last = cap(s.body)
 			return &rawmessage.Message{Type: s.kind, Timestamp: time.Duration(s.ms) * time.Millisecond, Body: r.release(s)}, nil
 		}
 	}
 }
 
+// fill reads a message up to end. Its memory is taken as it arrives, so that merely claiming a length holds none.
+func (r *chunkReader) fill(s *chunkStream, end int) error {
+	for have := len(s.body); have < end; have = len(s.body) {
+		if have == cap(s.body) {
+			size := min(s.length, max(2*have, have+r.in.Buffered(), firstBytes))
+			if r.held += size - have; r.charge != nil {
+				if err := r.charge(r.held); err != nil {
+					return err
+				}
+			}
+			s.body = append(make([]byte, 0, size), s.body...)
+		}
+		s.body = s.body[:min(end, cap(s.body))]
+		if _, err := io.ReadFull(r.in, s.body[have:]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 func (r *chunkReader) release(s *chunkStream) (body []byte) {
 	body, s.body = s.body, nil
-	r.room += cap(body)
+	r.room += s.length
 	return body
 }
 
 func (r *chunkReader) abort(id int) {
-	if s := r.streams[id]; s != nil {
-		r.release(s)
+	if s := r.streams[id]; s != nil && s.body != nil {
+		r.held -= cap(r.release(s))
 	}
 }
 
-// header reads up to a chunk's data, and returns its stream with room for the whole message.
+// header reads up to a chunk's data, and returns its stream.
 func (r *chunkReader) header() (*chunkStream, error) {
 	format, s, err := r.stream()
 	switch {
@@ -94,7 +119,7 @@ func (r *chunkReader) header() (*chunkStream, error) {
 	case s.length > r.room:
 		return nil, errUnfinished
 	}
-	s.ms, s.body, r.room = s.ms+s.stamp, make([]byte, 0, s.length), r.room-s.length
+	s.ms, s.body, r.room = s.ms+s.stamp, []byte{}, r.room-s.length
 	return s, nil
 }
 

@@ -20,9 +20,10 @@ import (
 )
 
 const (
-	// A peer may send this much before it is accepted, and afterwards have this much in unfinished messages.
-	strangerBytes   = 128 << 10
-	unfinishedBytes = 2 * mpegts.MaxFrameBytes
+	// A peer may send strangerBytes before it is accepted.
+	strangerBytes = 128 << 10
+	// It may have this much in unfinished messages until then, and afterwards.
+	strangerUnfinishedBytes, unfinishedBytes = 2 * maxCommandBytes, 2 * mpegts.MaxFrameBytes
 	// maxCommandBytes also bounds the AMF decoder's recursion.
 	maxCommandBytes = 16 << 10
 
@@ -71,7 +72,7 @@ func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 	}
 	counted := bytecounter.NewWriter(rw)
 	c.writer = message.NewWriter(counted, counted, false)
-	c.reader = chunkReader{in: bufio.NewReaderSize(acknowledger{c}, 32<<10), size: 128, streams: map[int]*chunkStream{}, room: strangerBytes}
+	c.reader = chunkReader{in: bufio.NewReaderSize(acknowledger{c}, 32<<10), size: 128, streams: map[int]*chunkStream{}, room: strangerUnfinishedBytes}
 	app := ""
 	for {
 		msg, err := c.read()
@@ -136,9 +137,17 @@ func (c *Conn) prepare(call command) error {
 	return c.command("_result", call.id, 0, nil, amf0.Undefined{})
 }
 
+// ChargeTo has charge told how many bytes of messages the connection is about to hold in all. Its error ends the reading.
+func (c *Conn) ChargeTo(charge func(bytes int) error) {
+	c.reader.charge = func(bytes int) error {
+		c.source.failure = charge(bytes)
+		return c.source.failure
+	}
+}
+
 // Accept tells the encoder to start sending.
 func (c *Conn) Accept() error {
-	c.source.limit, c.reader.room = math.MaxInt64, c.reader.room+unfinishedBytes-strangerBytes
+	c.source.limit, c.reader.room = math.MaxInt64, c.reader.room+unfinishedBytes-strangerUnfinishedBytes
 	return errors.Join(
 		c.writer.Write(&message.UserControlStreamBegin{StreamID: 1}),
 		c.command("onStatus", 0, streamID, nil, status("status", "NetStream.Publish.Start", "publishing")),

@@ -109,7 +109,8 @@ func (s *Segmenter) addAudio(run mpegts.Frame) error {
 		} else if a.unplaced > 2 { // Fewer may be damage.
 			return errLayout
 		}
-		f.pts, f.data, data, a.due = a.due, data[:size], data[size:], a.due+f.duration
+		// A copy, or one frame would keep the whole run in memory.
+		f.pts, f.data, data, a.due = a.due, bytes.Clone(data[:size]), data[size:], a.due+f.duration
 		if err := s.placeAudio(f); err != nil {
 			return err
 		}

@@ -81,6 +81,7 @@ func (s *Segmenter) cutUpTo(end ticks) error {
 // cut emits the video that is shown before end, with the audio from before audioEnd.
 func (s *Segmenter) cut(end, audioEnd ticks) error {
 	seg := Segment{DurationMs: uint32(max(1, rounded(end)-rounded(s.start)))}
+	held := s.held()
 	var now tracks
 	var video, audio []mpegts.Frame
 	if video, seg.LeadIn, seg.Frames = s.video.take(end); seg.Frames > 0 {
@@ -101,6 +102,9 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	}
 	seg.Discontinuity = s.broken || s.tracks != tracks{} && s.tracks != now
 	s.broken, s.tracks = false, now
+	if err := s.charge(held + muxedBytes(video, audio)); err != nil {
+		return err
+	}
 	if seg.Data = mpegts.Write(now.codec, video, audio); len(seg.Data) > proof.MaxSourceBytes {
 		return errTooLarge
 	}

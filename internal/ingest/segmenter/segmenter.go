@@ -38,6 +38,10 @@ type Segment struct {
 
 // A Segmenter cuts one stream. After an error it is of no use, except to Flush.
 type Segmenter struct {
+	// Charge, if set, is told how many bytes the segmenter is about to hold in all, and may refuse.
+	// A segment counts until emit returns.
+	Charge func(bytes int) error
+
 	emit  func(Segment) error
 	video videoTrack
 	audio audioTrack
@@ -64,6 +68,9 @@ func New(emit func(Segment) error) *Segmenter { return &Segmenter{emit: emit} }
 
 // Add takes a video frame in Annex B or a run of AAC in ADTS. It does not keep the data.
 func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
+	if err := s.charge(s.held() + len(frame.Data) + frameOverhead); err != nil {
+		return err
+	}
 	if codec == mpegts.AAC {
 		return s.addAudio(frame)
 	}
@@ -72,6 +79,9 @@ func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 
 // An Upload holds the frames of a piece of the stream that ends between two of them.
 type Upload struct {
+	// Grow, if set, is asked for the memory of each frame, and may refuse.
+	Grow func(bytes int) error
+
 	frames []uploaded
 	// The last frame to be shown, and the end of the audio.
 	video, audio *mpegts.Time
@@ -84,6 +94,11 @@ type uploaded struct {
 
 // Add copies a frame into the upload.
 func (u *Upload) Add(codec mpegts.Codec, frame mpegts.Frame) error {
+	if u.Grow != nil {
+		if err := u.Grow(len(frame.Data) + frameOverhead); err != nil {
+			return err
+		}
+	}
 	frame.Data = bytes.Clone(frame.Data)
 	u.frames = append(u.frames, uploaded{codec, frame})
 	if codec == mpegts.AAC {
@@ -115,6 +130,9 @@ func (s *Segmenter) AddUpload(u *Upload, whole bool) error {
 	}
 	return nil
 }
+
+// RemainderMs returns how much has been added that is in no segment yet.
+func (s *Segmenter) RemainderMs() int { return int((s.end() - s.start + ms - 1) / ms) }
 
 // Flush emits all that has been added, however short. More may be added afterwards.
 func (s *Segmenter) Flush() error {

@@ -1,0 +1,158 @@
+// Package budget counts the bytes that clients make a gateway hold, before they are allocated.
+//
+// An owner, such as a channel, may have a reservation, within which it is never refused. Beyond that it shares
+// what is left, and may take only as much as it leaves free. Nothing waits, and nothing is taken back.
+package budget
+
+import (
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+)
+
+// ErrFull is the cause of every refusal.
+var ErrFull = errors.New("memory is full")
+
+// A reservation that is not renewed lapses after one to two terms.
+const term = 20 * time.Second
+
+// A Budget is safe for any goroutine.
+type Budget struct {
+	limit int
+
+	mu     sync.Mutex
+	owners map[string]*account
+	// committed sums the larger of each owner's use and its reservation, and never exceeds limit.
+	committed, used, reserved int
+	swept                     time.Time
+}
+
+type account struct {
+	used, reserved int
+	// renewed is the most that was asked of Reserve in this term.
+	renewed   int
+	permanent bool
+}
+
+// New returns a budget of that many bytes.
+func New(limit int) *Budget {
+	return &Budget{limit: limit, owners: map[string]*account{}, swept: time.Now()}
+}
+
+// Limit returns the budget's size.
+func (b *Budget) Limit() int { return b.limit }
+
+// Used returns how many bytes are held.
+func (b *Budget) Used() int {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return b.used
+}
+
+// Reserve keeps room for an owner for the next 20 to 40 s, as far as there is any. Earlier reservations stand.
+// One may have a quarter of the budget, and all together three quarters.
+func (b *Budget) Reserve(owner string, bytes int) { b.reserve(owner, bytes, false) }
+
+// SetAside is Reserve with no end.
+func (b *Budget) SetAside(owner string, bytes int) { b.reserve(owner, bytes, true) }
+
+func (b *Budget) reserve(owner string, bytes int, permanent bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.account(owner)
+	a.renewed, a.permanent = max(a.renewed, bytes), permanent
+	granted := min(bytes, b.limit/4, a.reserved+b.limit/4*3-b.reserved, max(a.used, a.reserved)+b.limit-b.committed)
+	b.set(owner, a, a.used, max(a.reserved, granted))
+}
+
+// account returns an owner's account, which is new until set stores it.
+func (b *Budget) account(owner string) *account {
+	if idle := time.Since(b.swept); idle >= term {
+		b.swept = time.Now()
+		for name, a := range b.owners {
+			if idle >= 2*term {
+				a.renewed = 0
+			}
+			if !a.permanent {
+				b.set(name, a, a.used, min(a.reserved, a.renewed))
+			}
+			a.renewed = 0
+		}
+	}
+	if a := b.owners[owner]; a != nil {
+		return a
+	}
+	return new(account)
+}
+
+func (b *Budget) set(owner string, a *account, used, reserved int) {
+	b.committed += max(used, reserved) - max(a.used, a.reserved)
+	b.used += used - a.used
+	b.reserved += reserved - a.reserved
+	if a.used, a.reserved = used, reserved; used+reserved > 0 {
+		b.owners[owner] = a
+	} else {
+		delete(b.owners, owner)
+	}
+}
+
+// refusal returns why an account may not hold more bytes, or nil.
+func (b *Budget) refusal(a *account, more int) error {
+	shared := a.used + more - a.reserved
+	free := b.limit - b.committed + max(a.used-a.reserved, 0) - shared
+	if more <= 0 || shared <= 0 || shared <= free {
+		return nil
+	}
+	return fmt.Errorf("this gateway's %w: it has no room for %d KiB beside the %d KiB that it holds for this channel; "+
+		"send less at a time, try another gateway, or raise gateway.memory_mb", ErrFull, (more+1023)>>10, a.used>>10)
+}
+
+// A Hold is some of one owner's bytes. It is for one goroutine at a time.
+type Hold struct {
+	budget *Budget
+	owner  string
+	size   int
+}
+
+// Hold returns an empty hold.
+func (b *Budget) Hold(owner string) *Hold { return &Hold{budget: b, owner: owner} }
+
+// Grow adds bytes to the hold, or is refused.
+func (h *Hold) Grow(bytes int) error { return h.Resize(h.size + bytes) }
+
+// Resize sets the hold's size. Only growth can be refused.
+func (h *Hold) Resize(size int) error {
+	if size == h.size {
+		return nil
+	}
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.account(h.owner)
+	if err := b.refusal(a, size-h.size); err != nil {
+		return err
+	}
+	b.set(h.owner, a, a.used+size-h.size, a.reserved)
+	h.size = size
+	return nil
+}
+
+// Release empties the hold, which can be used again.
+func (h *Hold) Release() { _ = h.Resize(0) }
+
+// Split moves up to that many bytes to a new hold.
+func (h *Hold) Split(bytes int) *Hold {
+	bytes = min(bytes, h.size)
+	h.size -= bytes
+	return &Hold{budget: h.budget, owner: h.owner, size: bytes}
+}
+
+// Check returns the error that Grow would, and holds nothing. reserved says that the bytes fit the owner's reservation.
+func (h *Hold) Check(bytes int) (reserved bool, err error) {
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.account(h.owner)
+	return a.used+bytes <= a.reserved, b.refusal(a, bytes)
+}

@@ -1,0 +1,17 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+var _ ingest.Lister = (*gateway)(nil)
+
+// AwaitListed implements ingest.Lister.
+func (g *gateway) AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error) {
+	view, err := g.playlists.Read(ctx, channel, &position)
+	return view, passing(err)
+}

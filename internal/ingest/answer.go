@@ -1,0 +1,205 @@
+package ingest
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"slices"
+	"sync"
+
+	"github.com/tombola-live/tombola/internal/budget"
+	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A Lister is a Pipeline that can read its playlists. A decided segment is listed only once all before it are decided too.
+type Lister interface {
+	// AwaitListed returns a channel's playlist once it has the position, or has ended.
+	AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error)
+}
+
+var errGap = fmt.Errorf("%w: no worker made a rendition in time, so the playlist has a gap", ErrUnavailable)
+
+// An answer gathers what became of one upload's segments, for its sender and for any retry.
+type answer struct {
+	channel string
+	// remainderMs is how much of the upload's end waits for the next upload.
+	remainderMs int
+	flights     sync.WaitGroup
+	// done is closed once every segment is decided or refused.
+	done chan struct{}
+
+	mu       sync.Mutex
+	segments int
+	err      error
+	partial  bool
+	// placed says that some of the upload has a place in the playlist, listed or as a gap.
+	placed bool
+	// unlisted is the highest of its positions, until the playlist has been seen to reach that.
+	unlisted *proof.Position
+	// doubts are segments that failed after their position was opened. Only the playlist knows what became of them.
+	doubts []doubt
+
+	// renditions has each segment's outputs, or is nil if they are not kept. They go when the history and all replies have done with them.
+	renditions     [][]Output
+	renditionBytes int
+	users          int
+	dropped        bool
+	held           *budget.Hold
+}
+
+type doubt struct {
+	position proof.Position
+	err      error
+}
+
+func newAnswer(channel string, keepRenditions bool, held *budget.Hold) *answer {
+	a := &answer{channel: channel, done: make(chan struct{}), held: held}
+	if keepRenditions {
+		a.renditions = [][]Output{}
+	}
+	return a
+}
+
+// follow adds the upload's next segment.
+func (a *answer) follow(f *flight) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	index := a.segments
+	if a.segments++; a.renditions != nil {
+		a.renditions = append(a.renditions, nil)
+	}
+	a.flights.Go(func() { <-f.done; a.record(index, f.result, f.err) })
+}
+
+// seal says that the upload has been cut, or why not all of it was.
+func (a *answer) seal(remainderMs int, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if err == nil && a.segments == 0 && remainderMs == 0 {
+		err = fmt.Errorf("%w upload: none of it can be played, since no keyframe has come yet; begin each upload with one", ErrMalformed)
+	}
+	a.remainderMs, a.err = remainderMs, cmp.Or(a.err, err)
+	go func() { a.flights.Wait(); close(a.done) }()
+}
+
+func (a *answer) record(index int, r Result, err error) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if r.opened && (a.unlisted == nil || r.position > *a.unlisted) {
+		a.unlisted = new(r.position)
+	}
+	switch {
+	case err != nil && r.opened:
+		a.doubts = append(a.doubts, doubt{r.position, err})
+	case err != nil:
+		a.err = cmp.Or(a.err, err)
+	case r.Gap:
+		a.placed, a.err = true, cmp.Or(a.err, errGap)
+	default:
+		a.placed, a.partial = true, a.partial || r.Partial
+		a.keep(index, r.Renditions)
+	}
+}
+
+// keep holds on to a segment's outputs. Without memory for them the reply has no parts, as when another gateway made them.
+func (a *answer) keep(index int, outputs []Output) {
+	if a.renditions == nil {
+		return
+	}
+	bytes := 0
+	for _, o := range outputs {
+		bytes += len(o.Data)
+	}
+	if a.renditionBytes += bytes; a.held.Grow(bytes) == nil {
+		a.renditions[index] = outputs
+	}
+}
+
+func (a *answer) failed() bool {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.err != nil || len(a.doubts) > 0
+}
+
+// void reports whether it is certain that none of the upload is listed or ever will be, so that it may be taken again.
+func (a *answer) void() bool {
+	select {
+	case <-a.done:
+	default:
+		return false
+	}
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.err != nil && !a.placed && len(a.doubts) == 0 && a.remainderMs == 0
+}
+
+// await waits until viewers can see the upload's segments. failure is final. err says only that the wait ended first.
+func (a *answer) await(ctx context.Context, p Pipeline) (failure, err error) {
+	select {
+	case <-a.done:
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+	a.mu.Lock()
+	unlisted := a.unlisted
+	if a.err != nil && len(a.doubts) == 0 {
+		unlisted = nil // No wait can change the answer.
+	}
+	a.mu.Unlock()
+
+	view := new(playlist.View)
+	if lister, ok := p.(Lister); ok && unlisted != nil {
+		err = persist(ctx, func(ctx context.Context) (err error) {
+			view, err = lister.AwaitListed(ctx, a.channel, *unlisted)
+			return err
+		})
+		if err != nil || view.Next() <= *unlisted {
+			return nil, fmt.Errorf("%w: the upload was taken, but the playlist does not show it yet; send it again to learn what became of it", ErrUnavailable)
+		}
+	}
+	return a.settle(view), nil
+}
+
+// settle resolves the doubts by a playlist that has reached all of the upload's positions.
+func (a *answer) settle(view *playlist.View) error {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	for _, d := range a.doubts {
+		entries := slices.Concat(view.Removed, view.Entries)
+		switch i := slices.IndexFunc(entries, func(e playlist.Entry) bool { return e.Position == d.position }); {
+		case i < 0: // It may have been listed, and have left the playlist since.
+			a.placed, a.err = true, cmp.Or(a.err, d.err)
+		case entries[i].Gap():
+			a.err = cmp.Or(a.err, d.err)
+		default:
+			a.placed, a.partial = true, a.partial || len(entries[i].Renditions) < len(view.Ladder)
+		}
+	}
+	a.unlisted, a.doubts = nil, nil
+	return a.err
+}
+
+// use keeps the renditions until done is called.
+func (a *answer) use() (done func()) {
+	a.change(func() { a.users++ })
+	return func() { a.change(func() { a.users-- }) }
+}
+
+func (a *answer) dropRenditions() { a.change(func() { a.dropped = true }) }
+
+func (a *answer) change(do func()) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if do(); a.dropped && a.users == 0 {
+		a.renditions = nil
+		a.held.Release()
+	}
+}
+
+// summary returns whether a rendition is missing, and each segment's outputs if they were kept.
+func (a *answer) summary() (partial bool, renditions [][]Output) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	return a.partial, a.renditions
+}

@@ -1,0 +1,34 @@
+package segmenter
+
+import "github.com/tombola-live/tombola/internal/mpegts"
+
+// frameOverhead covers a frame's place in a list, and the two packets that it may waste in a segment.
+const frameOverhead = 512
+
+// held returns the memory in the frames in hand: the growing segment and its pre-roll.
+func (s *Segmenter) held() int {
+	bytes := s.video.bytes + (len(s.video.frames)+len(s.audio.frames)+len(s.audio.strays))*frameOverhead
+	for _, frames := range [][]audioFrame{s.audio.frames, s.audio.strays} {
+		for i := range frames {
+			bytes += len(frames[i].data)
+		}
+	}
+	return bytes
+}
+
+func (s *Segmenter) charge(bytes int) error {
+	if s.Charge == nil {
+		return nil
+	}
+	return s.Charge(bytes)
+}
+
+// muxedBytes bounds the MPEG-TS that holds the frames.
+func muxedBytes(tracks ...[]mpegts.Frame) (bytes int) {
+	for _, frames := range tracks {
+		for i := range frames {
+			bytes += len(frames[i].Data) + len(frames[i].Data)/32 + frameOverhead
+		}
+	}
+	return bytes + 3*mpegts.PacketBytes
+}
