@@ -146,6 +146,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	p.click("[data-evidence]")
 	conviction := n.status().Convictions[0]
 	p.shows("#evidence", fmt.Sprintf("worker signed Key %s Output %s The referee signed Key %s Output %s", cheat.Key, conviction.Wrong, n.Referees[0].Key, conviction.Right))
+	p.shows("#evidence", "held for another [67] days If it is wrong tombola conviction overturn "+conviction.ID)
 	p.click("#evidence button")
 	p.openTable("operators")
 	p.shows("#rows", "^operator-1 0 0 0 0 1 .* operator-2 1 1 ")

@@ -182,7 +182,7 @@ func TestWorkerThatReturnsWrongBytesIsConvictedAndGetsNoMoreWork(t *testing.T) {
 	conviction := after.Convictions[0]
 	require.Equal(t, cheat.Key.String(), conviction.Worker)
 	require.NotEqual(t, conviction.Right, conviction.Wrong)
-	require.Equal(t, money.Bond(money.DefaultRules(), 100), conviction.Burnt+conviction.Refunded)
+	require.Equal(t, money.Bond(money.DefaultRules(), 100), conviction.Held)
 
 	// The cheat was on probation, so not one of its outputs got out.
 	for _, profile := range proof.DefaultLadder() {

@@ -33,6 +33,9 @@ type commands struct {
 	Ledger  ledgerCommands  `cmd:"" group:"Running a network" help:"Run a ledger node, or change the set of them."`
 	Gateway gatewayCommands `cmd:"" group:"Running a network" help:"Run a gateway, or remove one."`
 	Referee refereeCommand  `cmd:"" group:"Running a network" help:"Run a referee."`
+
+	Engine     engineCommands     `cmd:"" group:"Running a network" help:"Name this machine's engine, or list, approve or retire engines."`
+	Conviction convictionCommands `cmd:"" group:"Running a network" help:"List convictions, or overturn one."`
 }
 
 // The exit codes.

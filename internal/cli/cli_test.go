@@ -48,6 +48,7 @@ func TestMistakesInFlagsAreNamed(t *testing.T) {
 		"ledger create --member a=a:1 --rule round=5": `no rule "round"`,
 		"gateway --config typo.yaml":                  `unknown key "gateway.windwo"`,
 		"worker --config absent.yaml":                 "absent.yaml",
+		"conviction overturn 12":                      "32 hex digits",
 		"dev --engine x265":                           "--engine",
 	} {
 		expect(t, line, exitUsage, pattern)

@@ -34,6 +34,9 @@ func (r operatorResult) Print(w io.Writer) {
 		fmt.Fprintln(w, "\nWORKER\tSTANDING\tRATE\tBOND\tPROBATION\tWON")
 	}
 	for _, k := range r.Workers {
+		if k.HeldUntil > 0 {
+			k.Standing += ", bond held"
+		}
 		fmt.Fprintf(w, "%s\t%s\t%d\t%d\t%d\t%d\n", k.Key, k.Standing, k.Rate, k.Bond, k.Probation, k.Won)
 	}
 }
@@ -57,6 +60,9 @@ type workerResult struct {
 	Bond      uint64 `json:"bond"`
 	Probation uint32 `json:"probation"`
 	Won       uint64 `json:"won"`
+	// HeldUntil is the round in which a convict's bond and HeldWins are forfeited.
+	HeldUntil uint64 `json:"held_until_round,omitempty"`
+	HeldWins  uint64 `json:"held_wins,omitempty"`
 }
 
 func (r workerResult) Print(w io.Writer) {
@@ -66,7 +72,7 @@ func (r workerResult) Print(w io.Writer) {
 func describeWorker(k *tombolav1.Worker) workerResult {
 	return workerResult{
 		Key: hex.EncodeToString(k.Key), Operator: k.Operator, Standing: strings.ToLower(strings.TrimPrefix(k.Standing.String(), "STANDING_")),
-		Rate: k.Rate, Bond: k.Bond, Probation: k.Probation, Won: k.Won,
+		Rate: k.Rate, Bond: k.Bond, Probation: k.Probation, Won: k.Won, HeldUntil: k.HeldUntil, HeldWins: k.HeldWins,
 	}
 }
 

@@ -51,6 +51,7 @@ var tables = map[string]table{
 			"banned":       by(func(r status.Operator) int { return r.Banned }),
 			"bonded":       by(func(r status.Operator) uint64 { return r.Bonded }),
 			"won":          by(func(r status.Operator) uint64 { return r.Won }),
+			"held":         by(func(r status.Operator) uint64 { return r.Held }),
 			"balance":      by(func(r status.Operator) uint64 { return r.Balance }),
 		},
 	},
@@ -69,11 +70,13 @@ var tables = map[string]table{
 	},
 	"convictions": list[status.Conviction]{
 		rows:  func(s *status.Summary) []status.Conviction { return s.Convictions },
-		names: func(r status.Conviction) []string { return []string{r.Worker, r.Operator, r.Channel} },
+		names: func(r status.Conviction) []string { return []string{r.Worker, r.Operator, r.Channel, r.State} },
 		columns: columns[status.Conviction]{
 			"operator":    by(func(r status.Conviction) string { return r.Operator }),
 			"age_seconds": by(func(r status.Conviction) uint64 { return r.AgeSeconds }),
 			"channel":     by(func(r status.Conviction) string { return r.Channel }),
+			"state":       by(func(r status.Conviction) string { return r.State }),
+			"held":        by(func(r status.Conviction) uint64 { return r.Held }),
 			"refunded":    by(func(r status.Conviction) uint64 { return r.Refunded }),
 			"burnt":       by(func(r status.Conviction) uint64 { return r.Burnt }),
 		},

@@ -33,6 +33,10 @@ func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Convic
 	case receipt.Output == verdict.Output:
 		return nil, money.Refuse(money.Invalid, "the receipt and the verdict agree")
 	}
-	conviction := &pb.Conviction{Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict, Referee: referee.Name}
+	conviction := &pb.Conviction{Id: money.ConvictionID(&receipt), Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict, Referee: referee.Name}
 	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}})
+}
+
+func (s *service) Overturn(ctx context.Context, r *pb.OverturnRequest) (*pb.Conviction, error) {
+	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Overturn{Overturn: r}})
 }

@@ -44,3 +44,18 @@ func TestAGatewayFilesTheVerdictOfARefereeThatIsNotRevoked(t *testing.T) {
 	require.Equal(t, connect.CodePermissionDenied, code(n.gateway.Convict(n.ctx, n.evidence(stolen, job))))
 	require.Equal(t, "referee", must(n.gateway.Convict(n.ctx, n.evidence(n.referee.Identity, job))).Referee)
 }
+
+func TestOverturnedEvidenceConvictsNoMoreWhoeverJudgesIt(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	job := proof.Job{Channel: "news", Profile: proof.DefaultLadder()[0]}
+	conviction := must(n.referee.Convict(n.ctx, n.evidence(n.referee.Identity, job)))
+	require.True(t, must(n.admin.Overturn(n.ctx, &pb.OverturnRequest{Id: conviction.Id})).Overturned)
+
+	slow := identity.Issue(n.secret.Signer, proof.RoleReferee, "slow")
+	for _, job.Profile = range proof.DefaultLadder() {
+		require.Equal(t, connect.CodeFailedPrecondition, code(n.gateway.Convict(n.ctx, n.evidence(slow, job))))
+	}
+	job.Position++
+	require.Positive(t, must(n.gateway.Convict(n.ctx, n.evidence(slow, job))).Held, "another segment")
+}

@@ -55,6 +55,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServicePollProcedure:             worker,
 	api.LedgerServiceRedeemProcedure:           ticketHolder,
 	api.LedgerServiceConvictProcedure:          {proof.RoleReferee, proof.RoleGateway},
+	api.LedgerServiceOverturnProcedure:         admin,
 	api.LedgerServiceStartRunProcedure:         gateway,
 	api.LedgerServiceSyncProcedure:             {proof.RoleGateway, proof.RoleAdmin},
 	api.LedgerServiceBuyBooksProcedure:         gateway,

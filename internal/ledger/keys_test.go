@@ -69,6 +69,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"Poll":             {"worker referee", &pb.PollRequest{}},
 		"Redeem":           {"worker gateway", &pb.RedeemRequest{Ticket: canon.Marshal(n.winner(10))}},
 		"Convict":          {"referee gateway", &pb.ConvictRequest{}},
+		"Overturn":         {"admin", &pb.OverturnRequest{}},
 		"StartRun":         {"gateway", &pb.StartRunRequest{}},
 		"Sync":             {"gateway admin", &pb.SyncRequest{}},
 		"BuyBooks":         {"gateway", &pb.BuyBooksRequest{Run: run}},
@@ -163,7 +164,7 @@ func TestAConvictionNeedsBothReceipts(t *testing.T) {
 		require.Equal(t, connect.CodeInvalidArgument, code(n.referee.Convict(n.ctx, request)), name)
 	}
 	unredeemed, version := n.winner(10), must(n.gateway.Sync(n.ctx, &pb.SyncRequest{})).Version
-	require.EqualValues(t, 400_000, must(n.referee.Convict(n.ctx, &pb.ConvictRequest{Receipt: wrong, Verdict: right})).Burnt)
+	require.EqualValues(t, 400_000, must(n.referee.Convict(n.ctx, &pb.ConvictRequest{Receipt: wrong, Verdict: right})).Held)
 	require.Equal(t, pb.Worker_STANDING_BANNED, must(n.gateway.Sync(n.ctx, &pb.SyncRequest{Version: version})).Workers[0].Standing)
 	require.Equal(t, connect.CodeFailedPrecondition, code(n.redeem(n.worker, unredeemed)))
 }

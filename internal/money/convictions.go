@@ -8,20 +8,36 @@ import (
 	"slices"
 	"time"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
-	// rememberedConvictions bounds the evidence. A ban outlasts it.
+	// rememberedConvictions bounds the evidence, except that of bonds that are held. A ban outlasts it.
 	rememberedConvictions = 10_000
+	// rememberedEvidence is for each convict. It need only cover the segments that were in dispute at its ban.
+	rememberedEvidence = 1024
 	// suspicionPeriod keeps an operator's run of convictions from doubling its workers' load.
 	suspicionPeriod = 10 * time.Minute
 )
 
-func (s *state) convict(c *pb.Conviction) (*pb.Conviction, error) {
+// ConvictionID is the same for all of a worker's renditions of one segment, whichever referee judged them.
+func ConvictionID(receipt *proof.Receipt) []byte {
+	segment := receipt.Job
+	segment.Profile = proof.Profile{}
+	id := proof.Sum(slices.Concat([]byte("tombola/conviction/1\x00"), receipt.Worker[:], canon.Marshal(&segment)))
+	return id[:16]
+}
+
+// convict bans a worker, and holds its bond or forfeits it at once.
+func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 	w := s.workers[proof.Key(c.Worker)]
 	if w.Standing == pb.Worker_STANDING_BANNED {
+		if w.HeldUntil > 0 {
+			s.noteEvidence(w, c.Id)
+		}
 		for _, earlier := range slices.Backward(s.convictions) {
 			if bytes.Equal(earlier.Worker, w.Key) {
 				return earlier, nil
@@ -29,23 +45,47 @@ func (s *state) convict(c *pb.Conviction) (*pb.Conviction, error) {
 		}
 		return nil, errBanned(w)
 	}
+	if !s.noteEvidence(w, c.Id) {
+		return nil, Refuse(Unmet, "the conviction of worker %x for this segment was overturned", w.Key)
+	}
+	convict := s.convicts[string(w.Key)]
+	convict.Standing, convict.Refunds = w.Standing, refunds(w)
 	c.Operator, c.Round = w.Operator, s.round
-	c.Refunded = s.refund(w)
-	c.Burnt = w.Bond - c.Refunded
-	s.burnt += c.Burnt
-	w.Bond, w.Standing = 0, pb.Worker_STANDING_BANNED
-	s.feed.touch(w.Worker)
+	w.Standing = pb.Worker_STANDING_BANNED
+	if hold {
+		s.holdBond(c, w)
+	} else {
+		s.forfeit(c, w)
+	}
 	s.suspect(s.operators[w.Operator])
-	if len(s.convictions) == rememberedConvictions {
+	for len(s.convictions) >= rememberedConvictions && s.convictions[0].HeldUntil == 0 {
 		s.convictions = s.convictions[1:]
 	}
 	s.convictions = append(s.convictions, c)
 	return c, nil
 }
 
-// refund gives accounts back what they paid a cheat, in proportion if the bond falls short.
+// noteEvidence remembers evidence against a worker, and reports whether it is new.
+func (s *state) noteEvidence(w *worker, id []byte) bool {
+	convict := s.convicts[string(w.Key)]
+	if convict == nil {
+		convict = &moneyv1.Convict{Worker: w.Key}
+		s.convicts[string(w.Key)] = convict
+	}
+	if slices.ContainsFunc(convict.Evidence, func(earlier []byte) bool { return bytes.Equal(earlier, id) }) {
+		return false
+	}
+	if len(convict.Evidence) == rememberedEvidence {
+		convict.Evidence = convict.Evidence[1:]
+	}
+	convict.Evidence = append(convict.Evidence, id)
+	return true
+}
+
+// refunds give accounts back what they paid a cheat, in proportion if the bond falls short.
 // Only half of the bond serves: a cheat could otherwise save it all by being its own customer.
-func (s *state) refund(w *worker) (refunded uint64) {
+// They are worked out at the conviction, because the ledger forgets payments long before a hold ends.
+func refunds(w *worker) (all []*moneyv1.Convict_Refund) {
 	var paid uint64
 	for _, amount := range w.paidBy {
 		paid += amount
@@ -54,13 +94,25 @@ func (s *state) refund(w *worker) (refunded uint64) {
 	for _, name := range slices.Sorted(maps.Keys(w.paidBy)) {
 		high, low := bits.Mul64(w.paidBy[name], pool)
 		share, _ := bits.Div64(high, low, paid)
-		a := s.accounts[name]
-		a.Deposit += share
-		a.Refunded += share
-		refunded += share
+		all = append(all, &moneyv1.Convict_Refund{Account: name, Amount: share})
+	}
+	return all
+}
+
+// forfeit pays the refunds and burns the rest of the bond. The ban is then for good.
+func (s *state) forfeit(c *pb.Conviction, w *worker) {
+	for _, refund := range s.convicts[string(w.Key)].Refunds {
+		a := s.accounts[refund.Account]
+		a.Deposit += refund.Amount
+		a.Refunded += refund.Amount
+		c.Refunded += refund.Amount
 		s.feed.touch(a.Account)
 	}
-	return refunded
+	delete(s.convicts, string(w.Key))
+	c.Burnt = w.Bond - c.Refunded
+	s.burnt += c.Burnt
+	w.Bond = 0
+	s.feed.touch(w.Worker)
 }
 
 func (s *state) suspect(o *operator) {

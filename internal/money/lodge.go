@@ -51,7 +51,7 @@ func (m *Machine) DropLosers(r *pb.LodgeRequest) {
 
 // loses is false while the book's seed is open.
 func (s *state) loses(b *book, stub *pb.Stub) bool {
-	if b.State != pb.Book_STATE_ESCROWED {
+	if b.State != pb.Book_STATE_ESCROWED || b.isHeld() {
 		return true
 	}
 	if b.Draw <= s.round {
@@ -87,6 +87,6 @@ func (s *state) seal(round uint64, entropy []byte) {
 }
 
 func (s *state) payLodged(b *book, winner *pb.Stub) {
-	// The one refusal is of a banned worker, and it settles the book too.
+	// The one refusal is of a banned worker, and it settles or holds the book too.
 	_, _ = s.pay(b, s.workers[proof.Key(winner.Worker)], winner.Offset)
 }

@@ -65,6 +65,7 @@ func TestWhatBecomesOfALodgedTicket(t *testing.T) {
 	// All but a millionth, or the book would go back before its draw.
 	void := func(w *world, book *ticket.Book) { w.must(gateway("g0"), voids(book, 1, 1e6-1)) }
 	ban := func(w *world, _ *ticket.Book) { w.convict("w1") }
+	forfeit := func(w *world, _ *ticket.Book) { w.forfeit() }
 	retire := func(w *world, _ *ticket.Book) { w.must(as("op"), &pb.RetireWorkerRequest{Worker: key("w1")}) }
 	draw := func(w *world, _ *ticket.Book) { w.advance(1) }
 	expire := func(w *world, _ *ticket.Book) { w.advance(w.rules.ClaimRounds + 2) }
@@ -82,8 +83,9 @@ func TestWhatBecomesOfALodgedTicket(t *testing.T) {
 		"voided after":      {steps{whole, void, draw}, pb.Book_STATE_RETURNED},
 		"voided before":     {steps{void, whole, draw}, pb.Book_STATE_RETURNED},
 		"void and late":     {steps{void, draw, whole}, pb.Book_STATE_RETURNED},
-		"banned":            {steps{whole, ban, draw}, pb.Book_STATE_RETURNED},
-		"banned and late":   {steps{draw, ban, whole}, pb.Book_STATE_RETURNED},
+		"held":              {steps{whole, ban, draw}, pb.Book_STATE_ESCROWED},
+		"banned":            {steps{whole, ban, forfeit}, pb.Book_STATE_RETURNED},
+		"banned and late":   {steps{draw, ban, whole, forfeit}, pb.Book_STATE_RETURNED},
 		"too late to claim": {steps{expire, whole}, pb.Book_STATE_RETURNED},
 		"retired":           {steps{whole, retire, draw}, pb.Book_STATE_PAID},
 		"late":              {steps{draw, draw, whole}, pb.Book_STATE_PAID},

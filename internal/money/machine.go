@@ -15,11 +15,15 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// formatVersion marks snapshots and commands. An older command keeps the meaning that it had.
-const formatVersion = 3
+const (
+	// formatVersion marks snapshots and commands. An older command keeps the meaning that it had.
+	formatVersion = 3
+	// A conviction of an earlier version forfeits the bond at once.
+	firstHoldingVersion = 3
+)
 
-// A Machine is the money group's state. Its reads are safe beside Apply. Books and channels are
-// replaced and never changed in place, so replies share them, and callers must not change those.
+// A Machine is the money group's state. Its reads are safe beside Apply. Books, channels and convictions
+// are replaced and never changed in place, so replies share them, and callers must not change those.
 type Machine struct {
 	mu sync.RWMutex
 	state
@@ -50,7 +54,10 @@ type state struct {
 
 	unlocks     []*moneyv1.Unlock
 	convictions []*pb.Conviction
-	requests    map[string][]byte
+	// held lists the convictions whose bonds are held. All holds are equally long, so the first ends first.
+	held     []*pb.Conviction
+	convicts map[string]*moneyv1.Convict
+	requests map[string][]byte
 	// callers has, for each record, the keys with requests on it, in order.
 	callers map[string][]string
 	feed    *feed
@@ -66,6 +73,7 @@ func newState() state {
 		gateways:  map[string]*gateway{},
 		revoked:   map[holder]*pb.Holder{},
 		engines:   map[string]*pb.Engine{},
+		convicts:  map[string]*moneyv1.Convict{},
 		books:     map[ticket.BookID]*book{},
 		due:       map[uint64][]*book{},
 		requests:  map[string][]byte{},
@@ -151,7 +159,9 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_Redeem:
 		return s.redeem(c.Redeem)
 	case *moneyv1.Command_Convict:
-		return s.convict(c.Convict)
+		return s.convict(c.Convict, cmd.Version >= firstHoldingVersion)
+	case *moneyv1.Command_Overturn:
+		return s.overturn(c.Overturn)
 	case *moneyv1.Command_ApproveEngine:
 		return s.approveEngine(cmd.Caller, c.ApproveEngine)
 	case *moneyv1.Command_RetireEngine:

@@ -84,10 +84,55 @@ func (s *story) redeemOne(t *rapid.T) {
 	require.EqualValues(t, book.Prize, s.payments[book.ID].Amount, "a win is paid in full")
 }
 
+// judge convicts or overturns. There is so little evidence that it often comes again.
+func (s *story) judge(t *rapid.T) {
+	worker := workerNames.Draw(t, "worker")
+	id := key(worker + rapid.StringMatching("[a-c]").Draw(t, "segment"))
+	if rapid.Bool().Draw(t, "convict") {
+		s.do(nil, &pb.Conviction{Id: id, Worker: key(worker)})
+	} else if all := s.inspect().Convictions; len(all) > 0 {
+		s.do(admin, &pb.OverturnRequest{Id: rapid.SampledFrom(all).Draw(t, "conviction").Id})
+	}
+}
+
+// checkConvictions holds the convictions against the workers, books and totals.
+func checkConvictions(t *rapid.T, all *pb.InspectResponse) {
+	var burnt, refunded, heldWins uint64
+	ids, standing := map[string]bool{}, map[string]*pb.Conviction{}
+	for _, c := range all.Convictions {
+		require.False(t, ids[string(c.Id)], "the same evidence convicted twice")
+		ids[string(c.Id)] = true
+		burnt, refunded = burnt+c.Burnt, refunded+c.Refunded
+		if c.Overturned || c.HeldUntil > 0 {
+			require.Zero(t, c.Burnt+c.Refunded)
+		}
+		if !c.Overturned {
+			standing[string(c.Worker)] = c
+			require.Equal(t, all.Round < c.Round+all.Rules.HoldRounds, c.HeldUntil > 0)
+		}
+	}
+	for _, w := range all.Workers {
+		c := standing[string(w.Key)]
+		require.Equal(t, c != nil, w.Standing == pb.Worker_STANDING_BANNED)
+		require.Equal(t, c.GetHeldUntil(), w.HeldUntil)
+		require.True(t, c == nil || c.Held == w.Bond, "a convict has only the bond that is held")
+		heldWins += w.HeldWins
+	}
+	for _, b := range all.Books {
+		if b.State == pb.Book_STATE_ESCROWED && b.Seed != nil {
+			heldWins -= b.Prize
+		}
+	}
+	for _, a := range all.Accounts {
+		refunded -= a.Refunded
+	}
+	require.Equal(t, []uint64{all.Burnt, 0, 0}, []uint64{burnt, refunded, heldWins})
+}
+
 func (s *story) anyOtherChange(t *rapid.T) (*moneyv1.Caller, proto.Message) {
 	id, account, worker := requestIDs.Draw(t, "id"), accountNames.Draw(t, "account"), workerNames.Draw(t, "worker")
 	a, b := amounts.Draw(t, "a"), amounts.Draw(t, "b")
-	switch rapid.IntRange(0, 9).Draw(t, "kind") {
+	switch rapid.IntRange(0, 10).Draw(t, "kind") {
 	case 0:
 		return admin, &pb.FundAccountRequest{RequestId: id, Account: account, Deposit: a, Reserve: b}
 	case 1:
@@ -101,7 +146,9 @@ func (s *story) anyOtherChange(t *rapid.T) (*moneyv1.Caller, proto.Message) {
 	case 5:
 		return as("op"), &pb.RetireWorkerRequest{Worker: key(worker)}
 	case 6:
-		return nil, &pb.Conviction{Worker: key(worker)}
+		return admin, &pb.ApproveEngineRequest{RequestId: s.id(), Id: id}
+	case 9:
+		return admin, &pb.RetireEngineRequest{RequestId: s.id(), Id: id}
 	case 8:
 		return admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: id, StreamKeyHash: key(s.id())}
 	case 7:
@@ -112,6 +159,7 @@ func (s *story) anyOtherChange(t *rapid.T) (*moneyv1.Caller, proto.Message) {
 
 func (s *story) check(t *rapid.T) {
 	all := s.inspect()
+	checkConvictions(t, all)
 	possible := map[string]uint64{}
 	for _, b := range all.Books {
 		if b.State == pb.Book_STATE_ESCROWED {
@@ -170,6 +218,7 @@ func TestRandomCommandsKeepEveryInvariant(t *testing.T) {
 				"freeze":  s.freeze,
 				"redeem":  s.redeemOne,
 				"restore": restore,
+				"judge":   s.judge,
 				"other":   func(t *rapid.T) { s.do(s.anyOtherChange(t)) },
 				"advance": func(t *rapid.T) { s.advance(rapid.Uint64Range(1, 8).Draw(t, "rounds")) },
 				"void": func(t *rapid.T) {

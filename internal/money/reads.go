@@ -153,7 +153,7 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 		seeds       []byte
 	)
 	reply, err := read(m, func() (*pb.InspectResponse, error) {
-		convictions, seeds = slices.Clip(m.convictions), m.seeds
+		convictions, seeds = slices.Clone(m.convictions), m.seeds
 		reply := &pb.InspectResponse{
 			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt,
 			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
@@ -180,17 +180,17 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 	}
 	slices.SortFunc(channels, byName)
 	reply.Channels, reply.Convictions = channels, convictions
-	drawn := map[uint64]bool{}
+	drawn := map[uint64][]byte{}
 	for _, due := range books {
 		reply.Books = append(reply.Books, due.Books...)
 		for _, b := range due.Books {
 			if b.Draw <= reply.Round {
-				drawn[b.Draw] = true
+				drawn[b.Draw] = seedOf(b, seeds, reply.Round)
 			}
 		}
 	}
 	for _, round := range keys(drawn) {
-		reply.Draws = append(reply.Draws, &pb.Draw{Round: round, Seed: seedBefore(seeds, reply.Round-round)})
+		reply.Draws = append(reply.Draws, &pb.Draw{Round: round, Seed: drawn[round]})
 	}
 	return reply, nil
 }

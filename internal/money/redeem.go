@@ -51,6 +51,9 @@ func (s *state) checkClaim(c *moneyv1.Claim) error {
 	case b.Payment != nil && (!bytes.Equal(b.Payment.Worker, c.Worker) || b.Payment.Offset != c.Slice.Offset):
 		return Refuse(Taken, "book %x has paid another ticket", b.Id)
 	}
+	if b.isHeld() && (!bytes.Equal(b.winner.Worker, c.Worker) || b.winner.Offset != c.Slice.Offset) {
+		return Refuse(Taken, "book %x is held for another ticket", b.Id)
+	}
 	_, err := s.worker(c.Worker)
 	return err
 }
@@ -63,6 +66,10 @@ func (s *state) redeem(c *moneyv1.Claim) (*pb.Payment, error) {
 func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 	if b.State == pb.Book_STATE_PAID {
 		return b.Payment, nil
+	}
+	if w.HeldUntil > 0 {
+		s.holdWin(b, w, offset)
+		return nil, errBanned(w)
 	}
 	if w.Standing == pb.Worker_STANDING_BANNED {
 		// Nobody else can win it, so the account need not wait out the claim period.

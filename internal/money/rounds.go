@@ -37,6 +37,7 @@ func (s *state) advance(draw *pb.Draw) error {
 	if kept := s.rules.ClaimRounds + s.rules.ReceiptRounds + 1; uint64(len(s.seeds)/seedBytes) > kept {
 		s.seeds = s.seeds[seedBytes:]
 	}
+	s.forfeitDue()
 	for books := s.due[s.round]; len(books) > 0; books = s.due[s.round] {
 		s.visit(books[len(books)-1])
 	}
@@ -70,9 +71,17 @@ func seedBefore(seeds []byte, rounds uint64) []byte {
 	return seeds[end-seedBytes : end : end]
 }
 
+// seedOf returns the seed of a book that has been drawn, given the seeds that end with that of a round.
+func seedOf(b *pb.Book, seeds []byte, round uint64) []byte {
+	if len(b.Seed) > 0 {
+		return b.Seed
+	}
+	return seedBefore(seeds, round-b.Draw)
+}
+
 // point returns the winning point of a book that has been drawn.
 func (s *state) point(b *book) ticket.Amount {
-	return b.statement().Point(ticket.Seed(s.seed(b.Draw)))
+	return b.statement().Point(ticket.Seed(seedOf(b.Book, s.seeds, s.round)))
 }
 
 // draws returns those from a round on that can still be claimed; none for round 0.

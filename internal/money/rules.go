@@ -43,8 +43,8 @@ func CheckRules(r *pb.Rules) error {
 		return fmt.Errorf("book_rounds is %d; it must exceed %d, the rounds before its draw in which a book is not used", r.BookRounds, ticket.GatewayMargin)
 	case r.UnlockRounds <= r.BookRounds:
 		return fmt.Errorf("unlock_rounds is %d; it must exceed book_rounds (%d), so that a bond outlasts its worker's tickets", r.UnlockRounds, r.BookRounds)
-	case max(r.UnlockRounds, r.ClaimRounds, r.ReceiptRounds) > maxRounds:
-		return fmt.Errorf("unlock_rounds, claim_rounds and receipt_rounds must be at most %d", maxRounds)
+	case max(r.UnlockRounds, r.ClaimRounds, r.ReceiptRounds, r.HoldRounds) > maxRounds:
+		return fmt.Errorf("unlock_rounds, claim_rounds, receipt_rounds and hold_rounds must be at most %d", maxRounds)
 	}
 	return nil
 }

@@ -50,9 +50,12 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	for _, round := range keys(m.sealed) {
 		live.Sealed = append(live.Sealed, &pb.Draw{Round: round, Seed: new(m.sealed[round])[:]})
 	}
+	for _, worker := range keys(m.convicts) {
+		live.Convicts = append(live.Convicts, m.convicts[worker])
+	}
 	books, winners := m.dueBooks()
 	head, requests := encode(live), maps.Clone(m.requests)
-	rest := &moneyv1.Snapshot{Seeds: m.seeds, Convictions: m.convictions, Winners: winners}
+	rest := &moneyv1.Snapshot{Seeds: m.seeds, Convictions: slices.Clone(m.convictions), Winners: winners}
 
 	// Encoded messages in a row read as one, so the whole is never in memory.
 	return func(w io.Writer) error {
@@ -131,6 +134,14 @@ func (m *Machine) Restore(snapshot []byte) error {
 	s := newState()
 	s.rules, s.round, s.seeds = snap.Rules, snap.Round, snap.Seeds
 	s.funded, s.burnt, s.convictions = snap.Funded, snap.Burnt, snap.Convictions
+	for _, c := range snap.Convictions {
+		if c.HeldUntil > 0 {
+			s.held = append(s.held, c)
+		}
+	}
+	for _, c := range snap.Convicts {
+		s.convicts[string(c.Worker)] = c
+	}
 	for _, o := range snap.Operators {
 		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil}
 	}

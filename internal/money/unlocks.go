@@ -1,6 +1,9 @@
 package money
 
 import (
+	"bytes"
+	"slices"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -48,9 +51,20 @@ func (s *state) unlockDue() {
 			o.Withdrawn += u.Amount
 		case *moneyv1.Unlock_Worker:
 			w := s.workers[proof.Key(h.Worker)]
+			if w.HeldUntil > 0 {
+				continue // An overturn starts the unlock period again.
+			}
 			s.operators[w.Operator].Balance += w.Bond
 			w.Bond = 0
 			s.feed.touch(w.Worker)
 		}
 	}
+}
+
+func (s *state) lockBond(w *worker) {
+	s.lock(&moneyv1.Unlock{Holder: &moneyv1.Unlock_Worker{Worker: w.Key}})
+}
+
+func (s *state) cancelUnlock(w *worker) {
+	s.unlocks = slices.DeleteFunc(s.unlocks, func(u *moneyv1.Unlock) bool { return bytes.Equal(u.GetWorker(), w.Key) })
 }

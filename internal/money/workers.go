@@ -24,6 +24,10 @@ type worker struct {
 }
 
 func errBanned(w *worker) error {
+	if w.HeldUntil > 0 {
+		return Refuse(Unmet, "worker %x was convicted of wrong output, and is banned; its bond and wins are held until round %d, "+
+			"and the network's staff can overturn a mistake until then", w.Key, w.HeldUntil)
+	}
 	return Refuse(Unmet, "worker %x was convicted of wrong output, and is banned for good", w.Key)
 }
 
@@ -63,7 +67,7 @@ func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
 		s.addWorker(w)
 		w.Probation = s.rules.ProbationJobs
 	case pb.Worker_STANDING_RETIRED:
-		s.unlocks = slices.DeleteFunc(s.unlocks, func(u *moneyv1.Unlock) bool { return bytes.Equal(u.GetWorker(), w.Key) })
+		s.cancelUnlock(w)
 		w.Probation = max(w.Probation, s.rules.ProbationJobs)
 	}
 	o.Balance -= more
@@ -88,7 +92,7 @@ func (s *state) retireWorker(r *pb.RetireWorkerRequest) (*pb.Worker, error) {
 		return nil, errBanned(w)
 	case pb.Worker_STANDING_ACTIVE:
 		w.Standing = pb.Worker_STANDING_RETIRED
-		s.lock(&moneyv1.Unlock{Holder: &moneyv1.Unlock_Worker{Worker: w.Key}})
+		s.lockBond(w)
 		s.feed.touch(w.Worker)
 	}
 	return w.Worker, nil

@@ -43,6 +43,7 @@ func as(name string) *moneyv1.Caller { return &moneyv1.Caller{Key: key(name)} }
 func shortRules() *pb.Rules {
 	rules := money.DefaultRules()
 	rules.BookRounds, rules.ClaimRounds, rules.UnlockRounds, rules.ReceiptRounds = 10, 20, 15, 8
+	rules.HoldRounds = 40 // Longer than the ledger keeps a seed.
 	return rules
 }
 
@@ -184,7 +185,14 @@ func (w *world) pay(account, worker string, prize uint64) {
 }
 
 func (w *world) convict(worker string) *pb.Conviction {
-	return w.must(nil, &pb.Conviction{Worker: key(worker)}).(*pb.Conviction)
+	return w.must(nil, &pb.Conviction{Id: key(w.id()), Worker: key(worker)}).(*pb.Conviction)
+}
+
+// forfeit waits out the hold, and returns the newest conviction.
+func (w *world) forfeit() *pb.Conviction {
+	w.advance(w.rules.HoldRounds)
+	all := w.inspect().Convictions
+	return all[len(all)-1]
 }
 
 func (w *world) account(name string) *pb.Account {

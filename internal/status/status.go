@@ -31,6 +31,8 @@ type Totals struct {
 	Funded    uint64 `json:"funded"`
 	Paid      uint64 `json:"paid"`
 	Burnt     uint64 `json:"burnt"`
+	// Held is the sum of the convicts' bonds that an overturn would give back.
+	Held uint64 `json:"held"`
 }
 
 // A Channel is a channel and its current playlist.
@@ -59,6 +61,7 @@ type Account struct {
 }
 
 // An Operator is the sum of its workers. Active says that they are bonded, not that they run.
+// Bonded leaves out the bonds of convicts, which are Held.
 type Operator struct {
 	Name      string `json:"name"`
 	Active    int    `json:"active"`
@@ -67,6 +70,7 @@ type Operator struct {
 	Retired   int    `json:"retired"`
 	Banned    int    `json:"banned"`
 	Bonded    uint64 `json:"bonded"`
+	Held      uint64 `json:"held"`
 	Won       uint64 `json:"won"`
 	Balance   uint64 `json:"balance"`
 }
@@ -83,10 +87,16 @@ type Worker struct {
 	Rate      uint32 `json:"rate"`
 	Bond      uint64 `json:"bond"`
 	Won       uint64 `json:"won"`
+	// BondHeld says that it is banned, and that the conviction can still be overturned.
+	BondHeld bool `json:"bond_held"`
 }
 
 // A Conviction is a ban, with the job on which the worker and the referee differed.
 type Conviction struct {
+	// ID is empty in convictions from before bonds were held.
+	ID string `json:"id"`
+	// State is held, forfeited or overturned.
+	State    string `json:"state"`
 	Worker   string `json:"worker"`
 	Operator string `json:"operator"`
 	Round    uint64 `json:"round"`
@@ -105,4 +115,8 @@ type Conviction struct {
 	Verdict  []byte `json:"verdict"`
 	Refunded uint64 `json:"refunded"`
 	Burnt    uint64 `json:"burnt"`
+	// While it is held: the bond, the prizes that the worker has won since, and the time left to overturn it.
+	Held        uint64 `json:"held"`
+	HeldWins    uint64 `json:"held_wins"`
+	SecondsLeft uint64 `json:"seconds_left"`
 }

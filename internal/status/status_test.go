@@ -61,3 +61,22 @@ func TestTroubleShowsOnOneScreenAmongThousands(t *testing.T) {
 	require.Regexp(t, `ch-17/480p/9 +bad0`, text.String())
 	require.Contains(t, text.String(), "and 5990 more")
 }
+
+func TestHeldBondsAndOverturnedConvictionsAreToldApart(t *testing.T) {
+	s := Summarize(&tombolav1.InspectResponse{
+		Round: 100, Rules: &tombolav1.Rules{RoundMs: 2000}, Operators: []*tombolav1.Operator{{Name: "o"}},
+		Workers: []*tombolav1.Worker{
+			{Key: []byte{1}, Operator: "o", Standing: tombolav1.Worker_STANDING_BANNED, Bond: 400, HeldUntil: 130, HeldWins: 7},
+			{Key: []byte{2}, Operator: "o", Standing: tombolav1.Worker_STANDING_ACTIVE, Bond: 500},
+		},
+		Convictions: []*tombolav1.Conviction{
+			{Worker: []byte{3}, Round: 10, Burnt: 300},
+			{Worker: []byte{1}, Round: 20, Held: 400, HeldUntil: 130},
+			{Worker: []byte{2}, Round: 30, Overturned: true},
+		},
+	}, nil)
+	require.Equal(t, []uint64{400, 400, 500, 7}, []uint64{s.Totals.Held, s.Operators[0].Held, s.Operators[0].Bonded, s.Convictions[0].HeldWins})
+	var text strings.Builder
+	s.WriteText(&text, 10)
+	require.Regexp(t, `(?s)Convictions: 3, 1 overturned.*held, 60 s left +400 +0 +0 .*overturned +0 +0 +0 .*forfeited +0 +0 +300`, text.String())
+}

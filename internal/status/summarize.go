@@ -25,7 +25,7 @@ func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *
 	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Absent, b.Absent) })
 	s.addOperators(state)
 	s.addAccounts(state, s.addChannels(state, playlists))
-	s.addConvictions(state)
+	s.Convictions = Convictions(state)
 	return s
 }
 
@@ -108,11 +108,16 @@ func (s *Summary) addOperators(state *tombolav1.InspectResponse) {
 	for i, w := range state.Workers {
 		s.Workers[i] = Worker{
 			Operator: w.Operator, Standing: strings.ToLower(strings.TrimPrefix(w.Standing.String(), "STANDING_")),
-			Probation: w.Probation, Rate: w.Rate, Bond: w.Bond, Won: w.Won,
+			Probation: w.Probation, Rate: w.Rate, Bond: w.Bond, Won: w.Won, BondHeld: w.HeldUntil > 0,
 		}
 		copy(s.Workers[i].Key[:], w.Key)
 		o := byName[w.Operator]
-		o.Bonded += w.Bond
+		if w.HeldUntil > 0 {
+			o.Held += w.Bond
+			s.Totals.Held += w.Bond
+		} else {
+			o.Bonded += w.Bond
+		}
 		o.Won += w.Won
 		switch w.Standing {
 		case tombolav1.Worker_STANDING_ACTIVE:
@@ -131,23 +136,38 @@ func (s *Summary) addOperators(state *tombolav1.InspectResponse) {
 	})
 }
 
-func (s *Summary) addConvictions(state *tombolav1.InspectResponse) {
-	s.Convictions = make([]Conviction, len(state.Convictions))
+// Convictions lists those that can still be overturned first, and otherwise the newest.
+func Convictions(state *tombolav1.InspectResponse) []Conviction {
+	seconds := func(rounds uint64) uint64 { return rounds * uint64(state.Rules.GetRoundMs()) / 1000 }
+	heldWins := map[string]uint64{}
+	for _, w := range state.Workers {
+		if w.HeldWins > 0 {
+			heldWins[string(w.Key)] = w.HeldWins
+		}
+	}
+	all := make([]Conviction, len(state.Convictions))
 	for i, c := range state.Convictions {
 		// The ledger decoded and checked both before it convicted.
 		var receipt, verdict proof.Receipt
 		_ = canon.Unmarshal(c.Receipt, &receipt)
 		_ = canon.Unmarshal(c.Verdict, &verdict)
-		s.Convictions[i] = Conviction{
+		all[i] = Conviction{
+			ID: hex.EncodeToString(c.Id), State: either(c.Overturned, "overturned", "forfeited"),
 			Worker: hex.EncodeToString(c.Worker), Operator: c.Operator, Round: c.Round,
-			AgeSeconds: (state.Round - c.Round) * uint64(state.Rules.GetRoundMs()) / 1000,
+			AgeSeconds: seconds(state.Round - c.Round),
 			Referee:    verdict.Worker, Source: receipt.Job.Source, Engine: receipt.Job.Engine,
 			Channel: receipt.Job.Channel, Position: receipt.Job.Position, Rendition: receipt.Job.Profile.Name,
 			Wrong: receipt.Output, Right: verdict.Output, Receipt: c.Receipt, Verdict: c.Verdict,
-			Refunded: c.Refunded, Burnt: c.Burnt,
+			Refunded: c.Refunded, Burnt: c.Burnt, Held: c.Held,
+		}
+		if c.HeldUntil > 0 {
+			all[i].State, all[i].HeldWins, all[i].SecondsLeft = "held", heldWins[string(c.Worker)], seconds(c.HeldUntil-state.Round)
 		}
 	}
-	slices.SortStableFunc(s.Convictions, func(a, b Conviction) int { return cmp.Compare(b.Round, a.Round) })
+	slices.SortStableFunc(all, func(a, b Conviction) int {
+		return cmp.Or(trueFirst(a.State == "held", b.State == "held"), cmp.Compare(b.Round, a.Round))
+	})
+	return all
 }
 
 func trueFirst(a, b bool) int {

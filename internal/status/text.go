@@ -11,13 +11,18 @@ import (
 
 // WriteText prints the totals, and at most so many rows of each list.
 func (s *Summary) WriteText(w io.Writer, rows int) {
-	t := s.Totals
-	fmt.Fprintf(w, "Round %d. Live channels: %d of %d, %d with gaps. Active workers: %d, %d connected. Convictions: %d.\n",
-		s.Round, t.Live, len(s.Channels), t.WithGaps, t.Workers, t.Connected, len(s.Convictions))
+	t, overturned := s.Totals, 0
+	for _, c := range s.Convictions {
+		if c.State == "overturned" {
+			overturned++
+		}
+	}
+	fmt.Fprintf(w, "Round %d. Live channels: %d of %d, %d with gaps. Active workers: %d, %d connected. Convictions: %d, %d overturned.\n",
+		s.Round, t.Live, len(s.Channels), t.WithGaps, t.Workers, t.Connected, len(s.Convictions), overturned)
 	m := s.LastMinute
 	fmt.Fprintf(w, "Last minute: %d segments listed, %d partial, %d gaps, %d requests refused. Wait p50/p99/p99.9: %s.\n",
 		m.Listed, m.Partial, m.Gaps, m.Refused, waits(m.Wait))
-	fmt.Fprintf(w, "Funded %d, paid %d, burnt %d.\n", t.Funded, t.Paid, t.Burnt)
+	fmt.Fprintf(w, "Funded %d, paid %d, burnt %d, held from convicts %d.\n", t.Funded, t.Paid, t.Burnt, t.Held)
 
 	table(w, rows, "GATEWAY\tSTATE\tWORKERS\tSEGMENTS/S\tP50/P99/P99.9\tGAPS\tURL", s.Gateways, func(g Gateway) []any {
 		m := g.LastMinute
@@ -32,12 +37,20 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 	table(w, rows, "ACCOUNT\tLIVE\tDEPOSIT\tRESERVE\tESCROW\tPAID\tPER HOUR\tLASTS", s.Accounts, func(a Account) []any {
 		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, a.PerHour, span(a.LastsSeconds)}
 	})
-	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tWON\tBALANCE", s.Operators, func(o Operator) []any {
-		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Won, o.Balance}
+	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tHELD\tWON\tBALANCE", s.Operators, func(o Operator) []any {
+		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}
 	})
-	table(w, rows, "CONVICTED\tOPERATOR\tROUND\tJOB\tITS OUTPUT\tREFEREE'S\tREFUNDED\tBURNT", s.Convictions, func(c Conviction) []any {
+	WriteConvictions(w, rows, s.Convictions)
+}
+
+// WriteConvictions prints a table of at most so many rows.
+func WriteConvictions(w io.Writer, rows int, convictions []Conviction) {
+	table(w, rows, "CONVICTED\tOPERATOR\tROUND\tJOB\tITS OUTPUT\tREFEREE'S\tSTATE\tHELD\tREFUNDED\tBURNT\tID", convictions, func(c Conviction) []any {
 		job := fmt.Sprintf("%s/%s/%d", c.Channel, c.Rendition, c.Position)
-		return []any{fmt.Sprintf("%.12s", c.Worker), c.Operator, c.Round, job, c.Wrong.String()[:12], c.Right.String()[:12], c.Refunded, c.Burnt}
+		return []any{
+			fmt.Sprintf("%.12s", c.Worker), c.Operator, c.Round, job, c.Wrong.String()[:12], c.Right.String()[:12],
+			either(c.State == "held", "held, "+span(&c.SecondsLeft)+" left", c.State), c.Held, c.Refunded, c.Burnt, cmp.Or(c.ID, "-"),
+		}
 	})
 }
 

@@ -22,7 +22,7 @@ const (
 	unknownRound = time.Second
 )
 
-// ErrBanned ends a worker that a referee has convicted.
+// ErrBanned ends a convict once its bond is forfeited. Until then it goes on claiming its wins, in case of an overturn.
 var ErrBanned = errors.New("this worker was convicted of a wrong output, and its key is banned for good")
 
 // follow polls the ledger until ctx ends or the worker cannot go on.
@@ -69,9 +69,16 @@ func (w *worker) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	standing := reply.GetWorker().GetStanding()
-	if standing == pb.Worker_STANDING_BANNED {
+	standing, heldUntil := reply.GetWorker().GetStanding(), reply.GetWorker().GetHeldUntil()
+	banned := standing == pb.Worker_STANDING_BANNED
+	switch was := w.currentTerms(); {
+	case banned && heldUntil == 0:
 		return ErrBanned
+	case banned && !was.banned:
+		slog.Error("this worker was convicted of a wrong output and gets no jobs; if that is a mistake, ask the network's staff to overturn it",
+			"bond_held_for", time.Duration(heldUntil-reply.Round)*time.Duration(reply.GetRules().GetRoundMs())*time.Millisecond)
+	case !banned && was.banned:
+		slog.Info("this worker's conviction was overturned")
 	}
 	w.mu.Lock()
 	w.terms = terms{
@@ -79,6 +86,7 @@ func (w *worker) poll(ctx context.Context) error {
 		round:       max(w.terms.round, ticket.Round(reply.Round)),
 		roundLength: time.Duration(reply.GetRules().GetRoundMs()) * time.Millisecond,
 		learned:     time.Now(),
+		banned:      banned,
 	}
 	w.mu.Unlock()
 	if w.wallet != nil {

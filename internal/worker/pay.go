@@ -16,6 +16,7 @@ type terms struct {
 	round       ticket.Round
 	roundLength time.Duration
 	learned     time.Time
+	banned      bool
 }
 
 // roundAt assumes that rounds have gone on unheard, so a worker that is cut off takes no ticket that may have been drawn.

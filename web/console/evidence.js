@@ -1,6 +1,6 @@
 /** @import { Row } from "./api.js" */
 import { element, html } from "./dom.js";
-import { whole } from "./format.js";
+import { duration, whole } from "./format.js";
 
 const dialog = /** @type {HTMLDialogElement} */ (element("evidence"));
 
@@ -11,6 +11,16 @@ const facts = (entries) =>
 /** @type {(tone: string, title: string, key: string, output: string) => Element} */
 const statement = (tone, title, key, output) =>
   html("section", { class: tone }, html("h3", {}, title), facts({ Key: key, Output: output }));
+
+/** @param {Row} c @returns {Record<string, string>} */
+function outcome(c) {
+  if (c.state === "overturned") return { Bond: "Given back, because the conviction was overturned" };
+  if (c.state === "forfeited") return { Bond: `${whole(c.refunded)} refunded, ${whole(c.burnt)} burnt` };
+  return {
+    Bond: `${whole(c.held)} and wins of ${whole(c.held_wins)} are held for another ${duration(c.seconds_left)}`,
+    "If it is wrong": `tombola conviction overturn ${c.id}`,
+  };
+}
 
 /** Shows the two signed statements that convicted a worker. @param {Row} c */
 export function showEvidence(c) {
@@ -29,7 +39,7 @@ export function showEvidence(c) {
       Job: `${c.channel}, ${c.rendition}, segment ${c.position}`,
       Source: c.source,
       Engine: c.engine,
-      Bond: `${whole(c.refunded)} refunded, ${whole(c.burnt)} burnt`,
+      ...outcome(c),
     }),
     statement("bad", "The worker signed", c.worker, c.worker_output),
     statement("good", "The referee signed", c.referee, c.referee_output),

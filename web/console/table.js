@@ -28,8 +28,8 @@ search.addEventListener("input", () => go({ q: search.value, page: "" }));
 element("previous").addEventListener("click", () => go({ page: String(shown.page - 1) }));
 element("next").addEventListener("click", () => go({ page: String(shown.page + 1) }));
 element("rows").addEventListener("click", ({ target }) => {
-  const worker = /** @type {HTMLElement} */ (target).dataset.evidence;
-  const conviction = worker && shown.rows.find((row) => row.worker === worker);
+  const receipt = /** @type {HTMLElement} */ (target).dataset.evidence;
+  const conviction = receipt && shown.rows.find((row) => row.receipt === receipt);
   if (conviction) showEvidence(conviction);
 });
 

@@ -50,9 +50,15 @@ function lasts(r) {
 
 /** @param {Row} r */
 function standing(r) {
-  if (r.standing === "banned") return link("convictions", r.key, "banned: see why");
+  if (r.standing === "banned") return link("convictions", r.key, `banned${r.bond_held ? ", bond held" : ""}: see why`);
   if (r.standing !== "active") return pill("dim", r.standing);
   return r.gateways ? pill("good", "connected") : pill("gold", "not connected");
+}
+
+/** @param {Row} r */
+function outcome(r) {
+  if (r.state === "held") return pill("gold", `held, ${duration(r.seconds_left)} left`);
+  return pill(r.state === "overturned" ? "good" : "bad", r.state);
 }
 
 /** @param {number[]} groups */
@@ -102,6 +108,7 @@ export const tables = {
       number("Retired", "retired"),
       number("Banned", "banned", "bad"),
       number("Bonded", "bonded"),
+      number("Held", "held", "gold"),
       number("Won", "won"),
       number("Balance", "balance"),
     ],
@@ -125,15 +132,17 @@ export const tables = {
   },
   convictions: {
     title: "Convictions",
-    search: "key, operator or channel",
+    search: "key, operator, channel or state",
     columns: [
       { title: "Worker", cell: (r) => shortKey(r.worker) },
       operator,
       { title: "When", sort: "age_seconds", cell: (r) => `${duration(r.age_seconds)} ago` },
       { title: "Job", sort: "channel", cell: (r) => `${r.channel}, ${r.rendition}, segment ${r.position}` },
+      { title: "State", sort: "state", cell: outcome },
+      number("Held", "held"),
       number("Refunded", "refunded"),
       number("Burnt", "burnt"),
-      { title: "Evidence", numeric: true, cell: (r) => html("button", { "data-evidence": r.worker }, "Show") },
+      { title: "Evidence", numeric: true, cell: (r) => html("button", { "data-evidence": r.receipt }, "Show") },
     ],
   },
   gateways: {

@@ -1206,6 +1206,51 @@ func (x *ConvictRequest) GetRefereeCertificate() []byte {
 	return nil
 }
 
+type OverturnRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The conviction's id.
+	Id            []byte `protobuf:"bytes,1,opt,name=id,proto3" json:"id,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *OverturnRequest) Reset() {
+	*x = OverturnRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *OverturnRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*OverturnRequest) ProtoMessage() {}
+
+func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
+func (*OverturnRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+}
+
+func (x *OverturnRequest) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
 type StartRunRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Run         []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1220,7 +1265,7 @@ type StartRunRequest struct {
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1232,7 +1277,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1245,7 +1290,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -1293,7 +1338,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1305,7 +1350,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1318,7 +1363,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -1340,7 +1385,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1352,7 +1397,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1365,7 +1410,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -1404,7 +1449,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1416,7 +1461,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1429,7 +1474,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -1513,7 +1558,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1525,7 +1570,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1538,7 +1583,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -1565,7 +1610,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1577,7 +1622,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1590,7 +1635,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -1613,7 +1658,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1625,7 +1670,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1638,7 +1683,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -1680,7 +1725,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1692,7 +1737,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1705,7 +1750,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -1730,7 +1775,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1742,7 +1787,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1755,7 +1800,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 type ReportRequest struct {
@@ -1772,7 +1817,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1829,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1842,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -1840,7 +1885,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1852,7 +1897,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1865,7 +1910,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -1892,7 +1937,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1904,7 +1949,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1917,7 +1962,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -1959,7 +2004,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1971,7 +2016,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1984,7 +2029,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -2097,7 +2142,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2109,7 +2154,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2122,7 +2167,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -2156,7 +2201,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2168,7 +2213,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2181,7 +2226,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -2211,7 +2256,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2223,7 +2268,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2236,7 +2281,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Member) GetName() string {
@@ -2262,7 +2307,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2274,7 +2319,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2287,7 +2332,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -2305,7 +2350,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2317,7 +2362,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2330,7 +2375,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 type RemoveMemberRequest struct {
@@ -2342,7 +2387,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2354,7 +2399,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2367,7 +2412,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -2385,7 +2430,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2397,7 +2442,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2410,7 +2455,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 type BackupResponse struct {
@@ -2422,7 +2467,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2434,7 +2479,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2447,7 +2492,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -2465,7 +2510,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2477,7 +2522,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2490,7 +2535,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 type GetNodeResponse struct {
@@ -2507,7 +2552,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2519,7 +2564,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2532,7 +2577,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -2581,7 +2626,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2593,7 +2638,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2606,7 +2651,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -2665,7 +2710,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2677,7 +2722,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2690,7 +2735,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -2725,7 +2770,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2737,7 +2782,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2750,7 +2795,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -2778,7 +2823,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2790,7 +2835,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2803,7 +2848,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -2835,7 +2880,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2847,7 +2892,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2860,7 +2905,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -2989,7 +3034,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x0eConvictRequest\x12\x18\n" +
 	"\areceipt\x18\x01 \x01(\fR\areceipt\x12\x18\n" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
-	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"\x90\x01\n" +
+	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"!\n" +
+	"\x0fOverturnRequest\x12\x0e\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\x90\x01\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
@@ -3102,7 +3149,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\xc4\x10\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term2\x85\x11\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -3123,7 +3170,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\fRetireWorker\x12\x1f.tombola.v1.RetireWorkerRequest\x1a\x12.tombola.v1.Worker\x129\n" +
 	"\x04Poll\x12\x17.tombola.v1.PollRequest\x1a\x18.tombola.v1.PollResponse\x128\n" +
 	"\x06Redeem\x12\x19.tombola.v1.RedeemRequest\x1a\x13.tombola.v1.Payment\x12=\n" +
-	"\aConvict\x12\x1a.tombola.v1.ConvictRequest\x1a\x16.tombola.v1.Conviction\x12E\n" +
+	"\aConvict\x12\x1a.tombola.v1.ConvictRequest\x1a\x16.tombola.v1.Conviction\x12?\n" +
+	"\bOverturn\x12\x1b.tombola.v1.OverturnRequest\x1a\x16.tombola.v1.Conviction\x12E\n" +
 	"\bStartRun\x12\x1b.tombola.v1.StartRunRequest\x1a\x1c.tombola.v1.StartRunResponse\x129\n" +
 	"\x04Sync\x12\x17.tombola.v1.SyncRequest\x1a\x18.tombola.v1.SyncResponse\x12E\n" +
 	"\bBuyBooks\x12\x1b.tombola.v1.BuyBooksRequest\x1a\x1c.tombola.v1.BuyBooksResponse\x12<\n" +
@@ -3151,7 +3199,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 48)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),    // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),      // 1: tombola.v1.FundAccountRequest
@@ -3173,91 +3221,92 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*PollResponse)(nil),            // 17: tombola.v1.PollResponse
 	(*RedeemRequest)(nil),           // 18: tombola.v1.RedeemRequest
 	(*ConvictRequest)(nil),          // 19: tombola.v1.ConvictRequest
-	(*StartRunRequest)(nil),         // 20: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),        // 21: tombola.v1.StartRunResponse
-	(*SyncRequest)(nil),             // 22: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),            // 23: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),         // 24: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),        // 25: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                    // 26: tombola.v1.Stub
-	(*LodgeRequest)(nil),            // 27: tombola.v1.LodgeRequest
-	(*LodgeResponse)(nil),           // 28: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),           // 29: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),          // 30: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),          // 31: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),         // 32: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),    // 33: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),     // 34: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                  // 35: tombola.v1.Member
-	(*Members)(nil),                 // 36: tombola.v1.Members
-	(*ListMembersRequest)(nil),      // 37: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),     // 38: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),           // 39: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),          // 40: tombola.v1.BackupResponse
-	(*GetNodeRequest)(nil),          // 41: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),         // 42: tombola.v1.GetNodeResponse
-	(*BuyBooksRequest_Order)(nil),   // 43: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),   // 44: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),     // 45: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),    // 46: tombola.v1.ReportRequest.Passed
-	(*GetNodeResponse_Group)(nil),   // 47: tombola.v1.GetNodeResponse.Group
-	(*Profile)(nil),                 // 48: tombola.v1.Profile
-	(*Channel)(nil),                 // 49: tombola.v1.Channel
-	(*Gateway)(nil),                 // 50: tombola.v1.Gateway
-	(*Operator)(nil),                // 51: tombola.v1.Operator
-	(*Worker)(nil),                  // 52: tombola.v1.Worker
-	(*Engine)(nil),                  // 53: tombola.v1.Engine
-	(*Rules)(nil),                   // 54: tombola.v1.Rules
-	(*Draw)(nil),                    // 55: tombola.v1.Draw
-	(*Account)(nil),                 // 56: tombola.v1.Account
-	(*Holder)(nil),                  // 57: tombola.v1.Holder
-	(*Conviction)(nil),              // 58: tombola.v1.Conviction
-	(*Book)(nil),                    // 59: tombola.v1.Book
-	(*Slice)(nil),                   // 60: tombola.v1.Slice
-	(*Payment)(nil),                 // 61: tombola.v1.Payment
+	(*OverturnRequest)(nil),         // 20: tombola.v1.OverturnRequest
+	(*StartRunRequest)(nil),         // 21: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),        // 22: tombola.v1.StartRunResponse
+	(*SyncRequest)(nil),             // 23: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),            // 24: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),         // 25: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),        // 26: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                    // 27: tombola.v1.Stub
+	(*LodgeRequest)(nil),            // 28: tombola.v1.LodgeRequest
+	(*LodgeResponse)(nil),           // 29: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),           // 30: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),          // 31: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),          // 32: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),         // 33: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),    // 34: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),     // 35: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                  // 36: tombola.v1.Member
+	(*Members)(nil),                 // 37: tombola.v1.Members
+	(*ListMembersRequest)(nil),      // 38: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),     // 39: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),           // 40: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),          // 41: tombola.v1.BackupResponse
+	(*GetNodeRequest)(nil),          // 42: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),         // 43: tombola.v1.GetNodeResponse
+	(*BuyBooksRequest_Order)(nil),   // 44: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),   // 45: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),     // 46: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),    // 47: tombola.v1.ReportRequest.Passed
+	(*GetNodeResponse_Group)(nil),   // 48: tombola.v1.GetNodeResponse.Group
+	(*Profile)(nil),                 // 49: tombola.v1.Profile
+	(*Channel)(nil),                 // 50: tombola.v1.Channel
+	(*Gateway)(nil),                 // 51: tombola.v1.Gateway
+	(*Operator)(nil),                // 52: tombola.v1.Operator
+	(*Worker)(nil),                  // 53: tombola.v1.Worker
+	(*Engine)(nil),                  // 54: tombola.v1.Engine
+	(*Rules)(nil),                   // 55: tombola.v1.Rules
+	(*Draw)(nil),                    // 56: tombola.v1.Draw
+	(*Account)(nil),                 // 57: tombola.v1.Account
+	(*Holder)(nil),                  // 58: tombola.v1.Holder
+	(*Conviction)(nil),              // 59: tombola.v1.Conviction
+	(*Book)(nil),                    // 60: tombola.v1.Book
+	(*Slice)(nil),                   // 61: tombola.v1.Slice
+	(*Payment)(nil),                 // 62: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	48, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	48, // 1: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	49, // 2: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	50, // 3: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	51, // 4: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	52, // 5: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	53, // 6: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	54, // 7: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	55, // 8: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	52, // 9: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	50, // 10: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	53, // 11: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	54, // 12: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	55, // 13: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	56, // 14: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	49, // 15: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	52, // 16: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	50, // 17: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	53, // 18: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	57, // 19: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	43, // 20: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	44, // 21: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	26, // 22: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	45, // 23: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	46, // 24: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	54, // 25: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	56, // 26: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	51, // 27: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	52, // 28: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	50, // 29: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	58, // 30: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	49, // 31: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	59, // 32: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	55, // 33: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	53, // 34: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	57, // 35: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	35, // 36: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	47, // 37: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	57, // 38: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	60, // 39: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	35, // 40: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	49, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	49, // 1: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	50, // 2: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	51, // 3: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	52, // 4: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	53, // 5: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	54, // 6: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	55, // 7: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	56, // 8: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	53, // 9: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	51, // 10: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	54, // 11: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	55, // 12: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	56, // 13: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	57, // 14: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	50, // 15: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	53, // 16: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	51, // 17: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	54, // 18: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	58, // 19: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	44, // 20: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	45, // 21: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	27, // 22: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	46, // 23: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	47, // 24: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	55, // 25: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	57, // 26: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	52, // 27: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	53, // 28: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	51, // 29: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	59, // 30: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	50, // 31: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	60, // 32: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	56, // 33: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	54, // 34: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	58, // 35: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	36, // 36: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	48, // 37: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	58, // 38: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	61, // 39: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	36, // 40: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
 	0,  // 41: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
 	1,  // 42: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
 	2,  // 43: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
@@ -3275,53 +3324,55 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	16, // 55: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
 	18, // 56: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
 	19, // 57: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	20, // 58: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	22, // 59: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	24, // 60: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	27, // 61: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	29, // 62: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	31, // 63: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	33, // 64: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	34, // 65: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	57, // 66: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	41, // 67: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	37, // 68: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	35, // 69: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	38, // 70: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	39, // 71: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	56, // 72: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	56, // 73: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	56, // 74: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	56, // 75: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	56, // 76: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	49, // 77: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	49, // 78: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	8,  // 79: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	51, // 80: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	51, // 81: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	12, // 82: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	51, // 83: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	52, // 84: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	52, // 85: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	17, // 86: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	61, // 87: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	58, // 88: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	21, // 89: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	23, // 90: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	25, // 91: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	28, // 92: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	30, // 93: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	32, // 94: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	53, // 95: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	53, // 96: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	57, // 97: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	42, // 98: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	36, // 99: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	36, // 100: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	36, // 101: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	40, // 102: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	72, // [72:103] is the sub-list for method output_type
-	41, // [41:72] is the sub-list for method input_type
+	20, // 58: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	21, // 59: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	23, // 60: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	25, // 61: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	28, // 62: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	30, // 63: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	32, // 64: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	34, // 65: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	35, // 66: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	58, // 67: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	42, // 68: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	38, // 69: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	36, // 70: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	39, // 71: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	40, // 72: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	57, // 73: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	57, // 74: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	57, // 75: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	57, // 76: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	57, // 77: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	50, // 78: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	50, // 79: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	8,  // 80: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	52, // 81: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	52, // 82: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	12, // 83: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	52, // 84: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	53, // 85: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	53, // 86: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	17, // 87: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	62, // 88: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	59, // 89: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	59, // 90: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	22, // 91: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	24, // 92: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	26, // 93: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	29, // 94: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	31, // 95: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	33, // 96: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	54, // 97: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	54, // 98: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	58, // 99: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	43, // 100: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	37, // 101: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	37, // 102: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	37, // 103: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	41, // 104: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	73, // [73:105] is the sub-list for method output_type
+	41, // [41:73] is the sub-list for method input_type
 	41, // [41:41] is the sub-list for extension type_name
 	41, // [41:41] is the sub-list for extension extendee
 	0,  // [0:41] is the sub-list for field type_name
@@ -3339,7 +3390,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   48,
+			NumMessages:   49,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -150,6 +150,8 @@ type Rules struct {
 	// How long a book is remembered once it is drawn and settled: for repeated redemptions,
 	// and for refunds from a bond.
 	ReceiptRounds uint64 `protobuf:"varint,9,opt,name=receipt_rounds,json=receiptRounds,proto3" json:"receipt_rounds,omitempty"`
+	// How long a convict's bond is held before it is forfeited. 0 means a week, whatever the length of a round.
+	HoldRounds    uint64 `protobuf:"varint,10,opt,name=hold_rounds,json=holdRounds,proto3" json:"hold_rounds,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -243,6 +245,13 @@ func (x *Rules) GetGatewaysPerWorker() uint32 {
 func (x *Rules) GetReceiptRounds() uint64 {
 	if x != nil {
 		return x.ReceiptRounds
+	}
+	return 0
+}
+
+func (x *Rules) GetHoldRounds() uint64 {
+	if x != nil {
+		return x.HoldRounds
 	}
 	return 0
 }
@@ -620,7 +629,13 @@ type Worker struct {
 	// Chosen by the ledger. It decides which gateways the worker serves.
 	Salt uint64 `protobuf:"varint,7,opt,name=salt,proto3" json:"salt,omitempty"`
 	// The sum of the prizes paid to it.
-	Won           uint64 `protobuf:"varint,8,opt,name=won,proto3" json:"won,omitempty"`
+	Won uint64 `protobuf:"varint,8,opt,name=won,proto3" json:"won,omitempty"`
+	// While it is banned and its bond is held: the round in which the bond is forfeited. Otherwise 0.
+	HeldUntil uint64 `protobuf:"varint,9,opt,name=held_until,json=heldUntil,proto3" json:"held_until,omitempty"`
+	// The sum of the prizes that it won while banned. They are in escrow while the bond is held.
+	HeldWins uint64 `protobuf:"varint,10,opt,name=held_wins,json=heldWins,proto3" json:"held_wins,omitempty"`
+	// How many of its convictions were overturned.
+	Overturned    uint32 `protobuf:"varint,11,opt,name=overturned,proto3" json:"overturned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -707,6 +722,27 @@ func (x *Worker) GetSalt() uint64 {
 func (x *Worker) GetWon() uint64 {
 	if x != nil {
 		return x.Won
+	}
+	return 0
+}
+
+func (x *Worker) GetHeldUntil() uint64 {
+	if x != nil {
+		return x.HeldUntil
+	}
+	return 0
+}
+
+func (x *Worker) GetHeldWins() uint64 {
+	if x != nil {
+		return x.HeldWins
+	}
+	return 0
+}
+
+func (x *Worker) GetOverturned() uint32 {
+	if x != nil {
+		return x.Overturned
 	}
 	return 0
 }
@@ -995,7 +1031,9 @@ type Book struct {
 	State   Book_State `protobuf:"varint,9,opt,name=state,proto3,enum=tombola.v1.Book_State" json:"state,omitempty"`
 	Payment *Payment   `protobuf:"bytes,10,opt,name=payment,proto3" json:"payment,omitempty"`
 	// The sum of the sizes of all voids, which outlasts them.
-	VoidTotal     uint64 `protobuf:"varint,11,opt,name=void_total,json=voidTotal,proto3" json:"void_total,omitempty"`
+	VoidTotal uint64 `protobuf:"varint,11,opt,name=void_total,json=voidTotal,proto3" json:"void_total,omitempty"`
+	// The seed of its draw, if a convict won it. Such a book can outlast the ledger's list of seeds.
+	Seed          []byte `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1105,6 +1143,13 @@ func (x *Book) GetVoidTotal() uint64 {
 		return x.VoidTotal
 	}
 	return 0
+}
+
+func (x *Book) GetSeed() []byte {
+	if x != nil {
+		return x.Seed
+	}
+	return nil
 }
 
 // A Payment is the receipt for a win.
@@ -1238,6 +1283,7 @@ func (x *Draw) GetSeed() []byte {
 	return nil
 }
 
+// A Conviction's bond is first held. Then it is either refunded and burnt, or the conviction is overturned.
 type Conviction struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Worker   []byte                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
@@ -1250,7 +1296,13 @@ type Conviction struct {
 	Refunded uint64 `protobuf:"varint,6,opt,name=refunded,proto3" json:"refunded,omitempty"`
 	Burnt    uint64 `protobuf:"varint,7,opt,name=burnt,proto3" json:"burnt,omitempty"`
 	// The name of the referee that signed the verdict.
-	Referee       string `protobuf:"bytes,8,opt,name=referee,proto3" json:"referee,omitempty"`
+	Referee string `protobuf:"bytes,8,opt,name=referee,proto3" json:"referee,omitempty"`
+	// 16 bytes that name the worker and the segment. Empty in convictions from before bonds were held.
+	Id []byte `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
+	// The bond, and the round in which it is forfeited. Both are 0 once it is no longer held.
+	Held          uint64 `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
+	HeldUntil     uint64 `protobuf:"varint,11,opt,name=held_until,json=heldUntil,proto3" json:"held_until,omitempty"`
+	Overturned    bool   `protobuf:"varint,12,opt,name=overturned,proto3" json:"overturned,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1341,12 +1393,40 @@ func (x *Conviction) GetReferee() string {
 	return ""
 }
 
+func (x *Conviction) GetId() []byte {
+	if x != nil {
+		return x.Id
+	}
+	return nil
+}
+
+func (x *Conviction) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Conviction) GetHeldUntil() uint64 {
+	if x != nil {
+		return x.HeldUntil
+	}
+	return 0
+}
+
+func (x *Conviction) GetOverturned() bool {
+	if x != nil {
+		return x.Overturned
+	}
+	return false
+}
+
 var File_tombola_v1_records_proto protoreflect.FileDescriptor
 
 const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"\x18tombola/v1/records.proto\x12\n" +
-	"tombola.v1\"\xc3\x02\n" +
+	"tombola.v1\"\xe4\x02\n" +
 	"\x05Rules\x12\x19\n" +
 	"\bround_ms\x18\x01 \x01(\rR\aroundMs\x12\x1b\n" +
 	"\tbook_jobs\x18\x02 \x01(\rR\bbookJobs\x12\x1f\n" +
@@ -1357,7 +1437,10 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\tbond_jobs\x18\x06 \x01(\rR\bbondJobs\x12%\n" +
 	"\x0eprobation_jobs\x18\a \x01(\rR\rprobationJobs\x12.\n" +
 	"\x13gateways_per_worker\x18\b \x01(\rR\x11gatewaysPerWorker\x12%\n" +
-	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\"\x9e\x02\n" +
+	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
+	"\vhold_rounds\x18\n" +
+	" \x01(\x04R\n" +
+	"holdRounds\"\x9e\x02\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -1390,7 +1473,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\abalance\x18\x03 \x01(\x04R\abalance\x12\x1c\n" +
 	"\tunlocking\x18\x04 \x01(\x04R\tunlocking\x12\x1c\n" +
 	"\twithdrawn\x18\x05 \x01(\x04R\twithdrawn\x12\x16\n" +
-	"\x06funded\x18\x06 \x01(\x04R\x06funded\"\xc1\x02\n" +
+	"\x06funded\x18\x06 \x01(\x04R\x06funded\"\x9d\x03\n" +
 	"\x06Worker\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +
@@ -1399,7 +1482,14 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\bstanding\x18\x05 \x01(\x0e2\x1b.tombola.v1.Worker.StandingR\bstanding\x12\x1c\n" +
 	"\tprobation\x18\x06 \x01(\rR\tprobation\x12\x12\n" +
 	"\x04salt\x18\a \x01(\x04R\x04salt\x12\x10\n" +
-	"\x03won\x18\b \x01(\x04R\x03won\"d\n" +
+	"\x03won\x18\b \x01(\x04R\x03won\x12\x1d\n" +
+	"\n" +
+	"held_until\x18\t \x01(\x04R\theldUntil\x12\x1b\n" +
+	"\theld_wins\x18\n" +
+	" \x01(\x04R\bheldWins\x12\x1e\n" +
+	"\n" +
+	"overturned\x18\v \x01(\rR\n" +
+	"overturned\"d\n" +
 	"\bStanding\x12\x18\n" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTANDING_ACTIVE\x10\x01\x12\x14\n" +
@@ -1422,7 +1512,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
 	"\x05Slice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xa2\x03\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb6\x03\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x10\n" +
@@ -1436,7 +1526,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\apayment\x18\n" +
 	" \x01(\v2\x13.tombola.v1.PaymentR\apayment\x12\x1d\n" +
 	"\n" +
-	"void_total\x18\v \x01(\x04R\tvoidTotal\"V\n" +
+	"void_total\x18\v \x01(\x04R\tvoidTotal\x12\x12\n" +
+	"\x04seed\x18\f \x01(\fR\x04seed\"V\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_ESCROWED\x10\x01\x12\x0e\n" +
@@ -1451,7 +1542,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\"0\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\fR\x04seed\"\xd6\x01\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"\xb9\x02\n" +
 	"\n" +
 	"Conviction\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x1a\n" +
@@ -1461,7 +1552,15 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\averdict\x18\x05 \x01(\fR\averdict\x12\x1a\n" +
 	"\brefunded\x18\x06 \x01(\x04R\brefunded\x12\x14\n" +
 	"\x05burnt\x18\a \x01(\x04R\x05burnt\x12\x18\n" +
-	"\areferee\x18\b \x01(\tR\arefereeB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"\areferee\x18\b \x01(\tR\areferee\x12\x0e\n" +
+	"\x02id\x18\t \x01(\fR\x02id\x12\x12\n" +
+	"\x04held\x18\n" +
+	" \x01(\x04R\x04held\x12\x1d\n" +
+	"\n" +
+	"held_until\x18\v \x01(\x04R\theldUntil\x12\x1e\n" +
+	"\n" +
+	"overturned\x18\f \x01(\bR\n" +
+	"overturnedB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_records_proto_rawDescOnce sync.Once

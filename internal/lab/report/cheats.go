@@ -58,7 +58,8 @@ func (f *facts) cheats() Cheats {
 	if f.ledger != nil {
 		for _, conviction := range f.ledger.Ledger.Convictions {
 			convictions[proof.Key(conviction.Worker)] = conviction.Round
-			lost[proof.Key(conviction.Worker)] = Number(conviction.Refunded + conviction.Burnt)
+			// Nobody overturns a conviction in the lab, so a bond that is held is lost.
+			lost[proof.Key(conviction.Worker)] = Number(conviction.Held + conviction.Refunded + conviction.Burnt)
 		}
 	}
 	active := map[uint32]bool{}

@@ -110,7 +110,7 @@ func TestWorkPayStallsAndCheats(t *testing.T) {
 	for _, voids := range [][]*tombolav1.Slice{{{Offset: 0, Size: 100}}, nil} {
 		s.Write(&record.Inspection{Ledger: &tombolav1.InspectResponse{
 			Books:       []*tombolav1.Book{{Id: make([]byte, 16), Prize: 600, VoidTotal: 100, Voids: voids}},
-			Convictions: []*tombolav1.Conviction{{Worker: cheat[:], Round: 5, Burnt: 700, Refunded: 300}},
+			Convictions: []*tombolav1.Conviction{{Worker: cheat[:], Round: 5, Held: 1000, HeldUntil: 500}},
 		}})
 	}
 	r := s.report(t)

@@ -53,6 +53,7 @@ type Command struct {
 	//	*Command_Revoke
 	//	*Command_ApproveEngine
 	//	*Command_RetireEngine
+	//	*Command_Overturn
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -307,6 +308,15 @@ func (x *Command) GetRetireEngine() *v1.RetireEngineRequest {
 	return nil
 }
 
+func (x *Command) GetOverturn() *v1.OverturnRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Overturn); ok {
+			return x.Overturn
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -370,7 +380,7 @@ type Command_Redeem struct {
 }
 
 type Command_Convict struct {
-	// With its worker, receipt and verdict.
+	// With its id, worker, receipt, verdict and referee. Before version 3, the bond was forfeited at once.
 	Convict *v1.Conviction `protobuf:"bytes,17,opt,name=convict,proto3,oneof"`
 }
 
@@ -402,6 +412,10 @@ type Command_ApproveEngine struct {
 
 type Command_RetireEngine struct {
 	RetireEngine *v1.RetireEngineRequest `protobuf:"bytes,23,opt,name=retire_engine,json=retireEngine,proto3,oneof"`
+}
+
+type Command_Overturn struct {
+	Overturn *v1.OverturnRequest `protobuf:"bytes,24,opt,name=overturn,proto3,oneof"`
 }
 
 func (*Command_Found) isCommand_Change() {}
@@ -447,6 +461,8 @@ func (*Command_Revoke) isCommand_Change() {}
 func (*Command_ApproveEngine) isCommand_Change() {}
 
 func (*Command_RetireEngine) isCommand_Change() {}
+
+func (*Command_Overturn) isCommand_Change() {}
 
 type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -686,6 +702,7 @@ func (x *Lodging) GetEntropy() []byte {
 }
 
 // Version 1 had no sealed seeds and no winners, and its records were in order of version.
+// Version 2 had no engines and no convicts.
 type Snapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -705,6 +722,7 @@ type Snapshot struct {
 	// The secret seeds of rounds to come, and the lodged tickets that they will pick.
 	Sealed        []*v1.Draw `protobuf:"bytes,14,rep,name=sealed,proto3" json:"sealed,omitempty"`
 	Winners       []*v1.Stub `protobuf:"bytes,15,rep,name=winners,proto3" json:"winners,omitempty"`
+	Convicts      []*Convict `protobuf:"bytes,16,rep,name=convicts,proto3" json:"convicts,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -844,6 +862,85 @@ func (x *Snapshot) GetWinners() []*v1.Stub {
 	return nil
 }
 
+func (x *Snapshot) GetConvicts() []*Convict {
+	if x != nil {
+		return x.Convicts
+	}
+	return nil
+}
+
+// A Convict is a worker whose bond is held, or whose conviction was overturned.
+type Convict struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker []byte                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// What accounts get if the bond is forfeited.
+	Refunds []*Convict_Refund `protobuf:"bytes,2,rep,name=refunds,proto3" json:"refunds,omitempty"`
+	// What an overturn gives back.
+	Standing v1.Worker_Standing `protobuf:"varint,3,opt,name=standing,proto3,enum=tombola.v1.Worker_Standing" json:"standing,omitempty"`
+	// The ids of the evidence that was filed against it, oldest first. None of it can convict again.
+	Evidence      [][]byte `protobuf:"bytes,4,rep,name=evidence,proto3" json:"evidence,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Convict) Reset() {
+	*x = Convict{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Convict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Convict) ProtoMessage() {}
+
+func (x *Convict) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Convict.ProtoReflect.Descriptor instead.
+func (*Convict) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *Convict) GetWorker() []byte {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+func (x *Convict) GetRefunds() []*Convict_Refund {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
+func (x *Convict) GetStanding() v1.Worker_Standing {
+	if x != nil {
+		return x.Standing
+	}
+	return v1.Worker_Standing(0)
+}
+
+func (x *Convict) GetEvidence() [][]byte {
+	if x != nil {
+		return x.Evidence
+	}
+	return nil
+}
+
 // A Record is something that gateways follow, with the version at which it last changed.
 type Record struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -863,7 +960,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -875,7 +972,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -888,7 +985,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1010,7 +1107,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1022,7 +1119,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1035,7 +1132,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -1062,7 +1159,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1074,7 +1171,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1087,7 +1184,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Runs) GetGateway() string {
@@ -1115,7 +1212,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1127,7 +1224,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1140,7 +1237,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -1174,7 +1271,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1283,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1296,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -1284,7 +1381,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1296,7 +1393,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1309,7 +1406,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -1326,6 +1423,58 @@ func (x *Requests) GetSeen() []byte {
 	return nil
 }
 
+type Convict_Refund struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Amount        uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Convict_Refund) Reset() {
+	*x = Convict_Refund{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Convict_Refund) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Convict_Refund) ProtoMessage() {}
+
+func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
+func (*Convict_Refund) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6, 0}
+}
+
+func (x *Convict_Refund) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Convict_Refund) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
 type Runs_Run struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Start *v1.StartRunRequest    `protobuf:"bytes,1,opt,name=start,proto3" json:"start,omitempty"`
@@ -1339,7 +1488,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1351,7 +1500,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1364,7 +1513,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -1392,7 +1541,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xce\v\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\x89\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12)\n" +
@@ -1420,7 +1569,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x05lodge\x18\x15 \x01(\v2\x19.tombola.money.v1.LodgingH\x00R\x05lodge\x12,\n" +
 	"\x06revoke\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revoke\x12I\n" +
 	"\x0eapprove_engine\x18\x16 \x01(\v2 .tombola.v1.ApproveEngineRequestH\x00R\rapproveEngine\x12F\n" +
-	"\rretire_engine\x18\x17 \x01(\v2\x1f.tombola.v1.RetireEngineRequestH\x00R\fretireEngineB\b\n" +
+	"\rretire_engine\x18\x17 \x01(\v2\x1f.tombola.v1.RetireEngineRequestH\x00R\fretireEngine\x129\n" +
+	"\boverturn\x18\x18 \x01(\v2\x1b.tombola.v1.OverturnRequestH\x00R\boverturnB\b\n" +
 	"\x06change\"J\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1436,7 +1586,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xf4\x04\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xab\x05\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -1453,7 +1603,16 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\vconvictions\x18\f \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x126\n" +
 	"\brequests\x18\r \x03(\v2\x1a.tombola.money.v1.RequestsR\brequests\x12(\n" +
 	"\x06sealed\x18\x0e \x03(\v2\x10.tombola.v1.DrawR\x06sealed\x12*\n" +
-	"\awinners\x18\x0f \x03(\v2\x10.tombola.v1.StubR\awinners\"\xcb\x02\n" +
+	"\awinners\x18\x0f \x03(\v2\x10.tombola.v1.StubR\awinners\x125\n" +
+	"\bconvicts\x18\x10 \x03(\v2\x19.tombola.money.v1.ConvictR\bconvicts\"\xee\x01\n" +
+	"\aConvict\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\fR\x06worker\x12:\n" +
+	"\arefunds\x18\x02 \x03(\v2 .tombola.money.v1.Convict.RefundR\arefunds\x127\n" +
+	"\bstanding\x18\x03 \x01(\x0e2\x1b.tombola.v1.Worker.StandingR\bstanding\x12\x1a\n" +
+	"\bevidence\x18\x04 \x03(\fR\bevidence\x1a:\n" +
+	"\x06Refund\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\"\xcb\x02\n" +
 	"\x06Record\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12/\n" +
 	"\aaccount\x18\x02 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
@@ -1499,7 +1658,7 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 13)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                    // 0: tombola.money.v1.Command
 	(*Caller)(nil),                     // 1: tombola.money.v1.Caller
@@ -1507,95 +1666,103 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Claim)(nil),                      // 3: tombola.money.v1.Claim
 	(*Lodging)(nil),                    // 4: tombola.money.v1.Lodging
 	(*Snapshot)(nil),                   // 5: tombola.money.v1.Snapshot
-	(*Record)(nil),                     // 6: tombola.money.v1.Record
-	(*OperatorState)(nil),              // 7: tombola.money.v1.OperatorState
-	(*Runs)(nil),                       // 8: tombola.money.v1.Runs
-	(*DueBooks)(nil),                   // 9: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                     // 10: tombola.money.v1.Unlock
-	(*Requests)(nil),                   // 11: tombola.money.v1.Requests
-	(*Runs_Run)(nil),                   // 12: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                   // 13: tombola.v1.Rules
-	(*v1.Draw)(nil),                    // 14: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),    // 15: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),      // 16: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),       // 17: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),    // 18: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                 // 19: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),    // 20: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),   // 21: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),     // 22: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil), // 23: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),     // 24: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),              // 25: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),         // 26: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),         // 27: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),           // 28: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                  // 29: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),    // 30: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),     // 31: tombola.v1.RetireEngineRequest
-	(*v1.JoinWorkerRequest)(nil),       // 32: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                   // 33: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),            // 34: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                    // 35: tombola.v1.Stub
-	(*v1.Account)(nil),                 // 36: tombola.v1.Account
-	(*v1.Worker)(nil),                  // 37: tombola.v1.Worker
-	(*v1.Gateway)(nil),                 // 38: tombola.v1.Gateway
-	(*v1.Engine)(nil),                  // 39: tombola.v1.Engine
-	(*v1.Operator)(nil),                // 40: tombola.v1.Operator
-	(*v1.Book)(nil),                    // 41: tombola.v1.Book
+	(*Convict)(nil),                    // 6: tombola.money.v1.Convict
+	(*Record)(nil),                     // 7: tombola.money.v1.Record
+	(*OperatorState)(nil),              // 8: tombola.money.v1.OperatorState
+	(*Runs)(nil),                       // 9: tombola.money.v1.Runs
+	(*DueBooks)(nil),                   // 10: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                     // 11: tombola.money.v1.Unlock
+	(*Requests)(nil),                   // 12: tombola.money.v1.Requests
+	(*Convict_Refund)(nil),             // 13: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                   // 14: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                   // 15: tombola.v1.Rules
+	(*v1.Draw)(nil),                    // 16: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),    // 17: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),      // 18: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),       // 19: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),    // 20: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                 // 21: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),    // 22: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),   // 23: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),     // 24: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil), // 25: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),     // 26: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),              // 27: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),         // 28: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),         // 29: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),           // 30: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                  // 31: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),    // 32: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),     // 33: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),         // 34: tombola.v1.OverturnRequest
+	(*v1.JoinWorkerRequest)(nil),       // 35: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                   // 36: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),            // 37: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                    // 38: tombola.v1.Stub
+	(v1.Worker_Standing)(0),            // 39: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                 // 40: tombola.v1.Account
+	(*v1.Worker)(nil),                  // 41: tombola.v1.Worker
+	(*v1.Gateway)(nil),                 // 42: tombola.v1.Gateway
+	(*v1.Engine)(nil),                  // 43: tombola.v1.Engine
+	(*v1.Operator)(nil),                // 44: tombola.v1.Operator
+	(*v1.Book)(nil),                    // 45: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	13, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	14, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	15, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	16, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	17, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	18, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	20, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	21, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	22, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	23, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	15, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	16, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	17, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	18, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	19, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	20, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	21, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	22, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	23, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	24, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	25, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	2,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	24, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	26, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
 	3,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	25, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	26, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	27, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	28, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	27, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	28, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	29, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	30, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
 	4,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	29, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	30, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	31, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	32, // 23: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	33, // 24: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	34, // 25: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	13, // 26: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	6,  // 27: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	7,  // 28: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	8,  // 29: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	9,  // 30: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	10, // 31: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	25, // 32: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	11, // 33: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	14, // 34: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	35, // 35: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	36, // 36: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	19, // 37: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	37, // 38: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	38, // 39: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	39, // 40: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	29, // 41: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	40, // 42: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	12, // 43: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	41, // 44: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	26, // 45: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	46, // [46:46] is the sub-list for method output_type
-	46, // [46:46] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	31, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	32, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	33, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	34, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	35, // 24: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	36, // 25: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	37, // 26: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	15, // 27: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	7,  // 28: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	8,  // 29: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	9,  // 30: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	10, // 31: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	11, // 32: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	27, // 33: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	12, // 34: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	16, // 35: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	38, // 36: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	6,  // 37: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	13, // 38: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	39, // 39: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	40, // 40: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	21, // 41: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	41, // 42: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	42, // 43: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	43, // 44: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	31, // 45: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	44, // 46: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	14, // 47: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	45, // 48: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	28, // 49: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	50, // [50:50] is the sub-list for method output_type
+	50, // [50:50] is the sub-list for method input_type
+	50, // [50:50] is the sub-list for extension type_name
+	50, // [50:50] is the sub-list for extension extendee
+	0,  // [0:50] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -1626,8 +1793,9 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_Revoke)(nil),
 		(*Command_ApproveEngine)(nil),
 		(*Command_RetireEngine)(nil),
+		(*Command_Overturn)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[6].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[7].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -1635,7 +1803,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[10].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[11].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -1646,7 +1814,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   13,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

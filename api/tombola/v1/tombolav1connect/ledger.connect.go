@@ -81,6 +81,8 @@ const (
 	LedgerServiceRedeemProcedure = "/tombola.v1.LedgerService/Redeem"
 	// LedgerServiceConvictProcedure is the fully-qualified name of the LedgerService's Convict RPC.
 	LedgerServiceConvictProcedure = "/tombola.v1.LedgerService/Convict"
+	// LedgerServiceOverturnProcedure is the fully-qualified name of the LedgerService's Overturn RPC.
+	LedgerServiceOverturnProcedure = "/tombola.v1.LedgerService/Overturn"
 	// LedgerServiceStartRunProcedure is the fully-qualified name of the LedgerService's StartRun RPC.
 	LedgerServiceStartRunProcedure = "/tombola.v1.LedgerService/StartRun"
 	// LedgerServiceSyncProcedure is the fully-qualified name of the LedgerService's Sync RPC.
@@ -149,10 +151,14 @@ type LedgerServiceClient interface {
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
 	// The ticket's worker, or a gateway for it. A ticket that has been paid gets its receipt again.
 	// Every refusal is final but "out_of_range", which says that the book is not drawn yet.
-	// "not_found" says that it was settled and forgotten.
+	// "not_found" says that it was settled and forgotten. A convict's win is refused, but is held
+	// with its bond, and paid unasked if the conviction is overturned.
 	Redeem(context.Context, *v1.RedeemRequest) (*v1.Payment, error)
-	// Referee or gateway, with the verdict of any referee that is not revoked.
+	// Referee or gateway, with the verdict of any referee that is not revoked. A worker that is banned
+	// already gets its conviction again. Evidence that was overturned is a "failed_precondition".
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
+	// Admin, while the bond is held. Lifts the ban, and pays the wins that were held.
+	Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error)
 	// Gateway.
 	StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error)
 	// Gateway or admin. A linearizable read.
@@ -298,6 +304,12 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Convict")),
 			connect.WithClientOptions(opts...),
 		),
+		overturn: connect.NewClient[v1.OverturnRequest, v1.Conviction](
+			httpClient,
+			baseURL+LedgerServiceOverturnProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Overturn")),
+			connect.WithClientOptions(opts...),
+		),
 		startRun: connect.NewClient[v1.StartRunRequest, v1.StartRunResponse](
 			httpClient,
 			baseURL+LedgerServiceStartRunProcedure,
@@ -404,6 +416,7 @@ type ledgerServiceClient struct {
 	poll             *connect.Client[v1.PollRequest, v1.PollResponse]
 	redeem           *connect.Client[v1.RedeemRequest, v1.Payment]
 	convict          *connect.Client[v1.ConvictRequest, v1.Conviction]
+	overturn         *connect.Client[v1.OverturnRequest, v1.Conviction]
 	startRun         *connect.Client[v1.StartRunRequest, v1.StartRunResponse]
 	sync             *connect.Client[v1.SyncRequest, v1.SyncResponse]
 	buyBooks         *connect.Client[v1.BuyBooksRequest, v1.BuyBooksResponse]
@@ -573,6 +586,15 @@ func (c *ledgerServiceClient) Convict(ctx context.Context, req *v1.ConvictReques
 	return nil, err
 }
 
+// Overturn calls tombola.v1.LedgerService.Overturn.
+func (c *ledgerServiceClient) Overturn(ctx context.Context, req *v1.OverturnRequest) (*v1.Conviction, error) {
+	response, err := c.overturn.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StartRun calls tombola.v1.LedgerService.StartRun.
 func (c *ledgerServiceClient) StartRun(ctx context.Context, req *v1.StartRunRequest) (*v1.StartRunResponse, error) {
 	response, err := c.startRun.CallUnary(ctx, connect.NewRequest(req))
@@ -733,10 +755,14 @@ type LedgerServiceHandler interface {
 	Poll(context.Context, *v1.PollRequest) (*v1.PollResponse, error)
 	// The ticket's worker, or a gateway for it. A ticket that has been paid gets its receipt again.
 	// Every refusal is final but "out_of_range", which says that the book is not drawn yet.
-	// "not_found" says that it was settled and forgotten.
+	// "not_found" says that it was settled and forgotten. A convict's win is refused, but is held
+	// with its bond, and paid unasked if the conviction is overturned.
 	Redeem(context.Context, *v1.RedeemRequest) (*v1.Payment, error)
-	// Referee or gateway, with the verdict of any referee that is not revoked.
+	// Referee or gateway, with the verdict of any referee that is not revoked. A worker that is banned
+	// already gets its conviction again. Evidence that was overturned is a "failed_precondition".
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
+	// Admin, while the bond is held. Lifts the ban, and pays the wins that were held.
+	Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error)
 	// Gateway.
 	StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error)
 	// Gateway or admin. A linearizable read.
@@ -878,6 +904,12 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Convict")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceOverturnHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceOverturnProcedure,
+		svc.Overturn,
+		connect.WithSchema(ledgerServiceMethods.ByName("Overturn")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceStartRunHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceStartRunProcedure,
 		svc.StartRun,
@@ -998,6 +1030,8 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceRedeemHandler.ServeHTTP(w, r)
 		case LedgerServiceConvictProcedure:
 			ledgerServiceConvictHandler.ServeHTTP(w, r)
+		case LedgerServiceOverturnProcedure:
+			ledgerServiceOverturnHandler.ServeHTTP(w, r)
 		case LedgerServiceStartRunProcedure:
 			ledgerServiceStartRunHandler.ServeHTTP(w, r)
 		case LedgerServiceSyncProcedure:
@@ -1101,6 +1135,10 @@ func (UnimplementedLedgerServiceHandler) Redeem(context.Context, *v1.RedeemReque
 
 func (UnimplementedLedgerServiceHandler) Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Convict is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Overturn is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error) {

@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/status"
+	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// A referee with a fault convicts the only worker, which runs throughout.
+func TestAnOverturnedWorkerWorksAndIsPaidAgain(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Workers: 1})
+	b := n.broadcaster("news", n.Gateways[0])
+	record := func() *tombolav1.Worker { return n.inspect().Workers[0] }
+	bond := record().Bond
+	receipt := n.viewer("news").confirm(b.push(b.next()))[0].Receipts[0]
+	for range 24 { // These use up several books, so the worker is sure to win some after its ban.
+		b.push(b.next())
+	}
+
+	secret, err := identity.Load(n.NetworkKey())
+	require.NoError(t, err)
+	faulty := identity.Issue(secret.Signer, proof.RoleReferee, "faulty")
+	ledger := client.New(n.Network, faulty)
+	defer ledger.Close()
+	verdict := proof.Receipt{Job: receipt.Job, Worker: faulty.Key()}
+	faulty.Sign(n.Network.Key, &verdict)
+	evidence := &tombolav1.ConvictRequest{Receipt: canon.Marshal(&receipt), Verdict: canon.Marshal(&verdict)}
+	_, err = ledger.Convict(bounded(t), evidence)
+	require.NoError(t, err)
+
+	var listed struct{ Convictions []status.Conviction }
+	n.tombola("conviction", "list", "--operator", "operator-1", "--json").into(&listed)
+	require.Equal(t, bond, listed.Convictions[0].Held)
+	require.Contains(t, n.tombola("operator", "show", "operator-1").ok(), "banned, bond held")
+	eventually(t, "every book to be drawn", func() bool {
+		state := n.inspect()
+		return state.Round > state.Convictions[0].Round+state.Rules.BookRounds
+	})
+	banned := record()
+	require.Positive(t, banned.HeldWins)
+	require.True(t, n.Workers[0].Running())
+
+	for range 2 {
+		n.tombola("conviction", "overturn", listed.Convictions[0].ID).ok()
+	}
+	require.GreaterOrEqual(t, record().Won, banned.Won+banned.HeldWins)
+	_, err = ledger.Convict(bounded(t), evidence)
+	require.ErrorContains(t, err, "was overturned")
+	b.stream()
+	b.awaitListed(2)
+	eventually(t, "a win for new work", func() bool { return record().Won > banned.Won+banned.HeldWins })
+	require.Equal(t, bond, record().Bond)
+	require.Regexp(t, `(?s)1 overturned.*burnt 0, held from convicts 0`, n.tombola("status").ok())
+}
+
+func TestEnginesAreApprovedAndRetiredByCommand(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: -1, Referees: -1, Workers: -1})
+	var own transcode.Build
+	n.tombola("engine", "show", "--json").into(&own)
+	require.Contains(t, n.tombola("engine", "approve").ok(), own.ID)
+	n.tombola("engine", "retire", own.ID).fails(1, "last one that is live.*approve another first")
+
+	const other = "builtin-0123456789abcdef"
+	n.tombola("engine", "approve", "ffmpeg-0123456789abcdef").fails(2, "builtin- and 16 hex digits")
+	n.tombola("engine", "approve", other).fails(2, "--description")
+	n.tombola("engine", "retire", other).fails(1, "no engine")
+	n.tombola("engine", "approve", other, "--description", "The next build").ok()
+	n.tombola("engine", "retire", own.ID).ok()
+	require.Regexp(t, other+` +live +The next build\n`+own.ID+` +retired +Tombola`, n.tombola("engine", "list").ok())
+	require.Contains(t, n.tombola("engine", "approve", own.ID).ok(), own.Description)
+
+	n.tombola("engine", "retire", other).ok()
+	n.tombola("operator", "create", "north").ok()
+	require.Regexp(t, `DESCRIPTION\n`+own.ID+` +live .*\n$`, n.tombola("engine", "list", "--operator", "north").ok())
+}

@@ -1,0 +1,90 @@
+package money
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// While a conviction can be overturned, no money moves: the bond stays in the worker's record,
+// and the books that the worker wins stay in escrow. So nothing ever has to be taken back.
+
+// defaultHold is for rules that name no period. An operator must notice the ban and staff must
+// repeat the job, and a long weekend can come between.
+const defaultHold = 7 * 24 * time.Hour
+
+func (s *state) holdBond(c *pb.Conviction, w *worker) {
+	w.HeldUntil = s.round + cmp.Or(s.rules.HoldRounds, roundsIn(s.rules, defaultHold))
+	c.Held, c.HeldUntil = w.Bond, w.HeldUntil
+	s.held = append(s.held, c)
+	s.feed.touch(w.Worker)
+}
+
+// isHeld reports whether a book waits for the end of its winner's hold.
+func (b *book) isHeld() bool { return b.winner != nil && len(b.Seed) > 0 }
+
+// holdWin keeps a drawn book for a convict. If it is still in escrow when the hold ends, it goes back to its account.
+func (s *state) holdWin(b *book, w *worker, offset uint64) {
+	if b.isHeld() {
+		return
+	}
+	b.edit()
+	b.Seed, b.Voids, b.winner = slices.Clone(s.seed(b.Draw)), nil, &pb.Stub{Book: b.Id, Offset: offset, Worker: w.Key}
+	s.refile(b, w.HeldUntil)
+	w.HeldWins += b.Prize
+	s.feed.touch(w.Worker)
+}
+
+// endHold returns a copy of the conviction, which has taken its place and may be changed.
+func (s *state) endHold(held *pb.Conviction) (*pb.Conviction, *worker) {
+	c, w := proto.CloneOf(held), s.workers[proof.Key(held.Worker)]
+	s.convictions[slices.Index(s.convictions, held)] = c
+	s.held = slices.DeleteFunc(s.held, func(other *pb.Conviction) bool { return other == held })
+	c.Held, c.HeldUntil, w.HeldUntil, w.HeldWins = 0, 0, 0, 0
+	return c, w
+}
+
+func (s *state) forfeitDue() {
+	for len(s.held) > 0 && s.held[0].HeldUntil <= s.round {
+		s.forfeit(s.endHold(s.held[0]))
+	}
+}
+
+func (s *state) overturn(r *pb.OverturnRequest) (*pb.Conviction, error) {
+	for _, c := range slices.Backward(s.convictions) {
+		switch {
+		case len(r.Id) == 0 || !bytes.Equal(c.Id, r.Id):
+		case c.Overturned:
+			return c, nil
+		case c.HeldUntil == 0:
+			return nil, Refuse(Unmet, "the bond of worker %x has been forfeited, so it is too late to overturn; fund its operator instead", c.Worker)
+		default:
+			return s.acquit(c), nil
+		}
+	}
+	return nil, Refuse(Unknown, "there is no conviction %.16x", r.Id)
+}
+
+func (s *state) acquit(held *pb.Conviction) *pb.Conviction {
+	c, w := s.endHold(held)
+	convict := s.convicts[string(w.Key)]
+	c.Overturned, w.Standing, convict.Refunds = true, convict.Standing, nil
+	w.Overturned++
+	if w.Standing == pb.Worker_STANDING_RETIRED {
+		s.cancelUnlock(w)
+		s.lockBond(w)
+	}
+	for _, b := range slices.Clone(s.due[held.HeldUntil]) {
+		if b.isHeld() && bytes.Equal(b.winner.Worker, w.Key) {
+			s.payLodged(b, b.winner)
+		}
+	}
+	s.feed.touch(w.Worker)
+	return c
+}
