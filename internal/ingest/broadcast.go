@@ -67,10 +67,13 @@ type broadcast struct {
 	// trouble is the newest refusal that the encoder has not been told of.
 	trouble atomic.Pointer[error]
 
+	unanswered Unanswered
 	restarting sync.Mutex
 
 	mu      sync.Mutex
 	current playlist.Broadcast
+	// placed is the ingest of the last segment that was given a position in current.
+	placed time.Time
 	// broken says that a segment with a discontinuity was lost, or that its position is used again.
 	broken  bool
 	refused string
@@ -203,12 +206,18 @@ func (b *broadcast) finish() error {
 
 // persist makes a call that is safe to repeat, again and again while the pipeline is unavailable.
 func persist(ctx context.Context, call func(context.Context) error) error {
-	const retryFor, pause = 5 * time.Second, 200 * time.Millisecond
+	return persistUntil(ctx, time.Now().Add(5*time.Second), call)
+}
+
+// persistUntil is persist, whose last try is the first to begin after until.
+func persistUntil(ctx context.Context, until time.Time, call func(context.Context) error) error {
+	const pause = 200 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for began := time.Now(); ; time.Sleep(pause) {
+	for ; ; time.Sleep(pause) {
+		last := !time.Now().Before(until)
 		err := call(ctx)
-		if !errors.Is(err, ErrUnavailable) || time.Since(began) >= retryFor || ctx.Err() != nil {
+		if !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrSentAway) || last || ctx.Err() != nil {
 			return err
 		}
 	}

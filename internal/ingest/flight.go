@@ -49,7 +49,7 @@ func (b *broadcast) emit(cut segmenter.Segment) error {
 	seg := Segment{Data: cut.Data, Delegated: true, Ingested: b.ingested(), Source: proof.Source{
 		Channel: b.channel, DurationMs: cut.DurationMs, LeadIn: cut.LeadIn, Frames: cut.Frames, Discontinuity: cut.Discontinuity,
 	}}
-	b.place(&seg.Source)
+	b.place(&seg)
 	f := &flight{done: make(chan struct{})}
 	b.lastDone, b.due = f.done, seg.Ingested.Add(max(0, b.due.Sub(seg.Ingested))+time.Duration(cost)*time.Millisecond)
 	if b.onFlight != nil {
@@ -75,14 +75,20 @@ func (b *broadcast) ingested() time.Time {
 	return slices.MaxFunc([]time.Time{b.uploaded, b.due}, time.Time.Compare)
 }
 
-// place gives a source the next position.
-func (b *broadcast) place(src *proof.Source) {
+// place gives a segment the next position. It reports false for one that would then follow a later part of the stream.
+func (b *broadcast) place(seg *Segment) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
+	src := &seg.Source
+	if moving := src.Broadcast != 0; moving && seg.Ingested.Before(b.placed) {
+		return false
+	}
+	b.placed = seg.Ingested
 	src.Broadcast, src.Position = b.current.Number, b.current.Next
 	src.Discontinuity = src.Discontinuity || b.broken
 	b.current.Next++
 	b.broken = false
+	return true
 }
 
 func (b *broadcast) submit(seg Segment) (result Result, err error) {
@@ -93,18 +99,27 @@ func (b *broadcast) submit(seg Segment) (result Result, err error) {
 		if _, err := b.server.pipeline.Authorize(ctx, b.request); err != nil {
 			return err
 		}
+		seg.Overdue = b.unanswered.Overdue(&seg.Source)
 		result, err = b.server.pipeline.Submit(ctx, seg)
 		return err
 	}
-	err = persist(ctx, call)
+	// The last try comes when the segment is overdue. It cannot be listed then, but it becomes a gap at once.
+	send := func() error {
+		b.unanswered.Sent(&seg.Source, seg.Ingested)
+		err := persistUntil(ctx, seg.Ingested.Add(playlist.Deadline), call)
+		if err == nil {
+			b.unanswered.Answered(&seg.Source, seg.Ingested)
+		}
+		return err
+	}
+	err = send()
 	if errors.Is(err, playlist.ErrTooFarAhead) {
 		err = b.restart(ctx, seg.Source.Broadcast, err)
 	} else if errors.Is(err, playlist.ErrConflict) || errors.Is(err, playlist.ErrTooLate) {
 		err = errMoved // The position was used again, but a gateway had opened it after all.
 	}
-	if errors.Is(err, errMoved) {
-		b.place(&seg.Source)
-		err = persist(ctx, call)
+	if errors.Is(err, errMoved) && b.place(&seg) {
+		err = send()
 	}
 	b.settle(&seg.Source, opened, err)
 	result.position, result.opened = seg.Source.Position, opened || err == nil
@@ -125,7 +140,7 @@ func (b *broadcast) restart(ctx context.Context, number uint64, cause error) err
 		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.current = started
+		b.current, b.placed = started, time.Time{}
 	}
 	return errMoved
 }
@@ -145,7 +160,7 @@ func (b *broadcast) settle(src *proof.Source, opened bool, err error) {
 	switch {
 	case src.Broadcast != b.current.Number:
 		return
-	case errors.Is(err, playlist.ErrFenced), errors.Is(err, ErrUnauthorized), errors.Is(err, ErrMalformed):
+	case errors.Is(err, playlist.ErrFenced), errors.Is(err, ErrUnauthorized), errors.Is(err, ErrMalformed), errors.Is(err, ErrSentAway):
 		b.trouble.Store(&err)
 		b.stop(err)
 		return

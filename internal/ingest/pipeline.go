@@ -60,6 +60,8 @@ type Segment struct {
 	Delegated bool
 	// Ingested is when the last byte reached the segmenter, on this machine's monotonic clock.
 	Ingested time.Time
+	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
+	Overdue proof.Position
 	// Opened, if set, is called on Submit's goroutine once the position is open.
 	Opened func()
 }
@@ -88,7 +90,7 @@ type Pipeline interface {
 	// Authorize returns the channel of a stream key. It is cheap, and is asked for every request.
 	Authorize(ctx context.Context, r Request) (channel string, err error)
 	Start(ctx context.Context, s Start) (playlist.Broadcast, error)
-	// Submit blocks until the segment is decided. It is safe to repeat.
+	// Submit blocks until the segment is decided. It is safe to repeat, and a repeat buys nothing again.
 	Submit(ctx context.Context, s Segment) (Result, error)
 	// End closes the playlist once the positions before next are decided.
 	End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error

@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -122,7 +123,11 @@ func (s *Server) submitSigned(w http.ResponseWriter, r *http.Request) (Result, e
 	if err := push.ParseSource(r.Header.Get(push.HeaderSource), &seg.Source); err != nil {
 		return Result{}, fmt.Errorf("%w request: %w", ErrMalformed, err)
 	}
+	overdue, err := strconv.ParseUint(cmp.Or(r.Header.Get(push.HeaderOverdue), "0"), 10, 64)
+	seg.Overdue = proof.Position(overdue)
 	switch {
+	case err != nil || seg.Overdue > seg.Source.Position:
+		return Result{}, fmt.Errorf("%w request: %s must be a position, no later than the segment's own", ErrMalformed, push.HeaderOverdue)
 	case seg.Source.Channel != channel:
 		return Result{}, fmt.Errorf("%w: the stream key is not for channel %q", ErrUnauthorized, seg.Source.Channel)
 	case r.ContentLength <= 0:

@@ -86,6 +86,9 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request) (reply, e
 		req.Header[push.HeaderSource] = []string{push.FormatSource(r.source)}
 		age := max(0, time.Since(r.since)) + time.Millisecond - 1
 		req.Header[push.HeaderAge] = []string{strconv.FormatInt(age.Milliseconds(), 10)}
+		if overdue := s.unanswered.Overdue(r.source); overdue > 0 {
+			req.Header[push.HeaderOverdue] = []string{strconv.FormatUint(uint64(overdue), 10)}
+		}
 		if reading, ok := s.reading(g, r.since); ok {
 			req.Header[push.HeaderClock] = []string{reading.String()}
 		}

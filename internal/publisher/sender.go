@@ -55,6 +55,8 @@ type Sender struct {
 	bearer   []string
 	gateways []gateway
 
+	unanswered ingest.Unanswered
+
 	mu      sync.Mutex
 	current int
 	// quiet is the silence that is put up with, where that is more than push.Quiet.
@@ -126,7 +128,11 @@ func (s *Sender) Sign(src *proof.Source, data []byte) {
 // Send pushes a signed segment whose last byte was in hand at ingested, and returns once it is decided.
 // An abandoned request may go on reading src and data for a moment: do not reuse them.
 func (s *Sender) Send(ctx context.Context, src *proof.Source, data []byte, ingested time.Time) (push.Outcome, error) {
+	s.unanswered.Sent(src, ingested)
 	got, err := s.call(ctx, &request{path: push.PathSegment, source: src, body: data, since: ingested})
+	if err == nil {
+		s.unanswered.Answered(src, ingested)
+	}
 	return got.outcome, err
 }
 

@@ -37,24 +37,28 @@ type Report struct {
 // Handler serves reports to admins. Its server must use Identity.ServerTLS.
 func Handler(report func() Report) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+path, func(w http.ResponseWriter, r *http.Request) {
-		if identity.PeerOf(*r.TLS).Role != proof.RoleAdmin {
-			http.Error(w, "only an admin may read a gateway's vitals", http.StatusForbidden)
+	mux.Handle("GET "+path, answer(proof.RoleAdmin, "only an admin may read a gateway's vitals", report))
+	return mux
+}
+
+func answer[T any](role proof.Role, refusal string, read func() T) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if identity.PeerOf(*r.TLS).Role != role {
+			http.Error(w, refusal, http.StatusForbidden)
 			return
 		}
 		w.Header().Set("Content-Type", "application/json")
-		_ = json.NewEncoder(w).Encode(report()) // It fails only if the caller has left.
-	})
-	return mux
+		_ = json.NewEncoder(w).Encode(read()) // It fails only if the caller has left.
+	}
 }
 
 // A Client asks gateways for reports, and keeps its connections between calls.
 type Client struct{ transport *http.Transport }
 
-// NewClient returns a client that calls as admin.
-func NewClient(network proof.Key, admin *identity.Identity) *Client {
+// NewClient returns a client that calls as id.
+func NewClient(network proof.Key, id *identity.Identity) *Client {
 	return &Client{&http.Transport{
-		TLSClientConfig:     admin.ClientTLS(network, proof.RoleGateway, "http/1.1"),
+		TLSClientConfig:     id.ClientTLS(network, proof.RoleGateway, "http/1.1"),
 		TLSHandshakeTimeout: 5 * time.Second, IdleConnTimeout: 30 * time.Second, MaxConnsPerHost: 1,
 	}}
 }
@@ -64,6 +68,10 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 
 // Ask returns the report of the gateway with this link address.
 func (c *Client) Ask(ctx context.Context, address string) (*Report, error) {
+	return get[Report](ctx, c, address, path)
+}
+
+func get[T any](ctx context.Context, c *Client, address, path string) (*T, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
 	if err != nil {
 		return nil, err
@@ -80,7 +88,7 @@ func (c *Client) Ask(ctx context.Context, address string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	var report Report
+	var report T
 	if err := json.Unmarshal(body, &report); err != nil {
 		return nil, fmt.Errorf("read the gateway's report: %w", err)
 	}

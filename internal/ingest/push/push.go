@@ -26,6 +26,8 @@ const (
 	HeaderAge = "Tombola-Age"
 	// HeaderClock is a Reading: the present in a reply, and the segment's ingest in a request.
 	HeaderClock = "Tombola-Clock"
+	// HeaderOverdue, if it is sent, is a position. All before it are over 6 s old, and some may have reached no gateway.
+	HeaderOverdue = "Tombola-Overdue"
 	// HeaderOutcome is an Outcome.
 	HeaderOutcome = "Tombola-Outcome"
 	// HeaderRefusal names the cause of a refusal. The body says it in words.

@@ -1,0 +1,52 @@
+package vitals
+
+import (
+	"context"
+	"net/http"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+const readinessPath = "/readiness/1"
+
+// NoWorkers is what Lacks says of a gateway that lacks nothing else.
+const NoWorkers = "it has no workers"
+
+// Readiness says what a gateway has, at this moment, of all that it needs to list a segment.
+// Gateways ask each other for it, to tell their own trouble from the whole network's.
+type Readiness struct {
+	// Money and Groups say that it is in touch with the money group, and with each playlist group.
+	Money  bool   `json:"money"`
+	Groups []bool `json:"groups"`
+	// Copy says that another gateway answers, or that it is the only one.
+	Copy    bool `json:"copy"`
+	Workers bool `json:"workers"`
+}
+
+// Lacks says what keeps the gateway from serving the channels of a playlist group. It is empty if nothing does.
+func (r *Readiness) Lacks(group int) string {
+	switch {
+	case group >= len(r.Groups) || !r.Groups[group]:
+		return "it cannot reach the channel's playlist group"
+	case !r.Money:
+		return "it cannot reach the ledger's money group"
+	case !r.Copy:
+		return "it cannot reach another gateway to keep the second copy"
+	case !r.Workers:
+		return NoWorkers
+	}
+	return ""
+}
+
+// WithReadiness adds to next the answer to other gateways.
+func WithReadiness(next http.Handler, readiness func() Readiness) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	mux.Handle("GET "+readinessPath, answer(proof.RoleGateway, "only a gateway may read a gateway's readiness", readiness))
+	return mux
+}
+
+// AskReadiness returns the readiness of the gateway with this link address. The client must call as a gateway.
+func (c *Client) AskReadiness(ctx context.Context, address string) (*Readiness, error) {
+	return get[Readiness](ctx, c, address, readinessPath)
+}
