@@ -97,11 +97,11 @@ func (a *audit) checkPayouts(e *record.Inspection) {
 			h.won[string(b.Payment.GetWorker())] += b.Payment.GetAmount()
 		}
 	}
-	if h.paid = paid; h.blind {
-		return
-	}
+	h.paid = paid
 	compare := func(who string, total, receipts uint64) {
-		if a.breaks(paidOnce, total > receipts) {
+		if more := a.breaks(paidOnce, total > receipts); more && h.blind {
+			a.excuse(receiptsUnseen)
+		} else if more {
 			a.report(paidOnce, "at %s, %s %d, but its books' receipts add up to %d", at(e.Received), who, total, receipts)
 		}
 		if a.breaks(winSurvives, total < receipts) {

@@ -72,28 +72,16 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			w.read(1, 9*sec, 10*sec, *w.entry)
 			return func() { w.run.Cuts[0].Ended = 7 * sec }
 		}},
-		{"a failed push does not explain two runs side by side", []rule{passedChecks}, func(w *world) mend {
-			w.falsify()
-			task, reply := w.work(other, 5*ms, w.right)
-			w.failPush(-sec, 0)
-			return func() { task.At, reply.At = -900*ms, -500*ms }
-		}},
-		{"a push that failed afterwards explains nothing", []rule{passedChecks}, func(w *world) mend {
-			w.falsify()
-			w.work(other, -900*ms, w.right)
-			push := w.failPush(-sec, 450*ms)
-			return func() { push.Received = 0 }
-		}},
 		{"a fault long after both results explains nothing", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
-			w.work(other, 20*ms, w.right)
+			w.hedge()
 			w.first.Received = 5 * sec
-			f := w.fault("pause", "gateway-1", 4*sec, 5*sec)
-			return func() { f.Began = 300 * ms }
+			f := w.fault("kill", "gateway-1", 4*sec, 5*sec)
+			return func() { f.Began = 415 * ms }
 		}},
 		{"a cancel long after a result does not undo it", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
-			task, _ := w.work(other, 20*ms, w.right)
+			task, _ := w.hedge()
 			cancel := add(w, &record.Cancel{TaskKey: task.TaskKey, At: 3 * sec})
 			return func() { cancel.At = 500 * ms }
 		}},
@@ -158,11 +146,11 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			w.fault("pause", "referee", sec, 20*sec)
 			return func() { add(w, &record.Ban{Worker: other, After: 21 * sec, By: 22 * sec}) }
 		}},
-		{"the 10 s run from the referee's finding", []rule{cheatBanned}, func(w *world) mend {
+		{"the 10 s run from the referee's finding", []rule{banHolds}, func(w *world) mend {
 			w.catch()
 			add(w, &record.Ban{Worker: other, After: 8 * sec, By: 9 * sec})
-			segment := w.leaveOpen(t, 15*sec, 15*sec)
-			return func() { segment.Sent = 10 * sec }
+			task := w.feed(t, 10*sec, 15*sec)
+			return func() { task.At = 10 * sec }
 		}},
 		{"a later ban does not explain a refused winner", []rule{paidInFull}, func(w *world) mend {
 			w.falsify()

@@ -1,7 +1,8 @@
-// Package audit holds a run's record against the nine promises of docs/promises.md.
+// Package audit holds a run's record against the ten promises of docs/promises.md.
 //
 // It is written from the promises, and shares only formats with the system. A rule is broken
-// only if no order of the recorded events that their times allow would keep it.
+// only if no order of the recorded events that their times allow would keep it. A case that
+// the record cannot settle, or that a fault explains, is counted under a named allowance.
 //
 // The record is sorted into temporary files, first by channel and then by book, and those are
 // checked a few at a time. So memory follows the busiest channel and the ledger's size, not the run's.

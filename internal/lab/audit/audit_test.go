@@ -63,7 +63,7 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			w.read(1, 9*sec, 10*sec, *w.entry)
 			return func() { w.fault("kill", "ledger-1", 7*sec, 20*sec) }
 		}},
-		{"an output is made too late", []rule{listedOnTime}, func(w *world) mend {
+		{"an output is made too late", []rule{listedOnTime, listable}, func(w *world) mend {
 			w.segment.Due = -7 * sec
 			return func() { w.segment.Due = -5 * sec }
 		}},
@@ -76,15 +76,10 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			w.reply.Quality = record.Malformed
 			return func() { w.reply.Quality = record.Wrong }
 		}},
-		{"a check is ignored, unless it crossed its cancel", []rule{passedChecks}, func(w *world) mend {
+		{"a hedge that differs is ignored, unless it crossed its cancel", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
-			task, reply := w.work(other, 20*ms, w.right)
+			task, reply := w.hedge()
 			return func() { add(w, &record.Cancel{TaskKey: task.TaskKey, At: reply.At + ms}) }
-		}},
-		{"a check is ignored, unless it was of an earlier push", []rule{passedChecks}, func(w *world) mend {
-			w.falsify()
-			w.work(other, -900*ms, w.right)
-			return func() { w.failPush(-sec, 0) }
 		}},
 		{"a disputed output is listed, unless by another gateway", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
@@ -95,7 +90,7 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 		}},
 		{"a disputed output is listed, unless the dispute followed a cancelled run's result", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
-			late, result := w.work(other, 20*ms, w.right)
+			late, result := w.hedge()
 			add(w, &record.Cancel{TaskKey: late.TaskKey, At: result.At + ms})
 			task, reply := w.work(referee, result.At+2*ms, w.right)
 			w.drop(reply)
@@ -106,7 +101,7 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 		}},
 		{"a dispute follows another result, which was not cancelled", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
-			late, result := w.work(other, 20*ms, w.right)
+			late, result := w.hedge()
 			result.Quality = record.Malformed
 			task, reply := w.work(referee, result.At+2*ms, w.right)
 			w.drop(reply)
@@ -194,8 +189,7 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 		{"a convict gets work, unless a cut held the frame back", []rule{banHolds}, func(w *world) mend {
 			w.falsify()
 			add(w, &record.Ban{Worker: honest, After: sec, By: 2 * sec})
-			_, reply := w.work(honest, 13*sec, w.right)
-			w.drop(reply)
+			w.feed(t, 9*sec, 13*sec).Worker = honest
 			w.run.Cuts = []record.Cut{{Nodes: []string{"honest", "gateway-1"}, Began: sec, Ended: 13 * sec}}
 			return func() { w.run.Cuts[0].Nodes = []string{"honest"} }
 		}},
@@ -212,17 +206,20 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 		{"a second copy is void, unless a cut crossed its own link", []rule{earnedStands}, func(w *world) mend {
 			w.work(other, 20*ms, w.right)
 			w.ledger.Books[1].Voids = []*tombolav1.Slice{{Size: 1}}
+			w.disconnect(other, sec)
 			w.run.Cuts = []record.Cut{{Nodes: []string{"other", "gateway-1"}, Ended: sec}, {Nodes: []string{"honest", "gateway-2"}, Ended: sec}}
 			return func() { w.run.Cuts[0].Nodes = []string{"gateway-1"} }
 		}},
 		{"a second copy is void, unless its link was cut just then", []rule{earnedStands}, func(w *world) mend {
 			w.work(other, 20*ms, w.right)
 			w.ledger.Books[1].Voids = []*tombolav1.Slice{{Size: 1}}
-			w.run.Cuts = []record.Cut{{Nodes: []string{"other"}, Began: -9 * sec, Ended: -sec}, {Nodes: []string{"other"}, Began: 3 * sec, Ended: 9 * sec}}
+			w.disconnect(other, 7*sec)
+			w.run.Cuts = []record.Cut{{Nodes: []string{"other"}, Began: -9 * sec, Ended: -6 * sec}, {Nodes: []string{"other"}, Began: 3 * sec, Ended: 9 * sec}}
 			return func() { w.run.Cuts[1].Began = 400 * ms }
 		}},
 		{"a listed output is void, whatever was cut", []rule{earnedStands, earnedPaid}, func(w *world) mend {
 			w.run.Cuts = []record.Cut{{Nodes: []string{"gateway-1"}, Ended: sec}}
+			w.disconnect(honest, sec)
 			w.leaveUnpaid(returned)
 			w.book.VoidTotal = prize
 			return func() { w.work(other, 20*ms, w.right) }
@@ -287,7 +284,7 @@ func TestEvidenceIsBoundedAndEveryCaseIsCounted(t *testing.T) {
 	result := w.audit(t)
 	assert.Len(t, result.Violations, maxEvidence)
 	assert.Equal(t, Tally{"P1", rules[neverLess].text, 3 * maxEvidence, 3 * maxEvidence, 0}, result.Rules[neverLess])
-	assert.Len(t, result.Promises(), 9)
+	assert.Len(t, result.Promises(), 10)
 }
 
 func TestARecordOfAnotherRunIsRefused(t *testing.T) {

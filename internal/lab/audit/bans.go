@@ -7,58 +7,120 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 )
 
-const banWithin = 10 * time.Second
+const (
+	banWithin = 10 * time.Second
+	// longestTransit is how long a cut or a narrow link may hold a task. After that the gateway must have aborted the link.
+	longestTransit = 5 * time.Second
+)
 
-// checkBan judges a task of a worker that was banned at some time.
-func (c *channel) checkBan(s *slot, r *run) {
-	ban := c.bans[r.Worker]
-	if ban != nil && len(s.segments) > 0 {
-		c.mu.Lock()
-		c.fed[r.Worker] = max(c.fed[r.Worker], s.firstSent())
-		c.mu.Unlock()
+// caught is when a referee first found a worker wrong, or Never.
+func (a *audit) caught(worker uint32) record.Time {
+	first := record.Never
+	for _, f := range a.findings[worker] {
+		first = min(first, f.At)
 	}
-	if ban == nil || !c.breaks(banHolds, c.before(ban.By+banWithin, r.At)) {
-		return
-	}
-	// A frame that was sent in time is read late if its worker is paused or its link cut.
-	worker, gateway, sent := c.run.Workers[r.Worker].Name, c.run.Gateways[r.Gateway], s.firstSent()
-	delayed := c.struck(worker, sent, r.At, "pause", "cut-off") || c.struck(gateway, sent, r.At, "cut-off") || c.parted(r, sent, r.At)
-	if !c.before(ban.By+banWithin, sent) && delayed {
-		c.excuse(banHolds)
-		return
-	}
-	c.report(banHolds, "%s was banned by %s, and got %s from %s at %s", worker, at(ban.By), c.job(r.Position, r.Rendition), gateway, at(r.At))
+	return first
 }
 
-// noteVerdict notes the workers whose claims differ from a referee's result.
-func (c *channel) noteVerdict(r *run) {
-	if r.reply == nil || r.reply.Quality != record.Right || len(r.Claims) == 0 {
+// checkBan judges a task of a worker that was caught or banned at some time.
+func (c *channel) checkBan(s *slot, r *run) {
+	caught, banned := c.caught(r.Worker), record.Never
+	if ban := c.bans[r.Worker]; ban != nil {
+		banned = ban.By
+	}
+	since := min(caught, banned)
+	if since == record.Never || !c.breaks(banHolds, c.before(since+banWithin, r.At)) || c.excuse(c.whyDelayed(s, r, since+banWithin)) {
 		return
 	}
-	// A referee files once it is awake and in touch, and keeps nothing on disk.
-	referee, able, found := c.run.Workers[r.Worker].Name, r.reply.At, c.caught
-	for _, f := range c.faults[referee] {
-		if overlaps(f, r.At, r.reply.At+recovery) && !slices.Contains(deaths, f.Do) {
-			able = max(able, f.Ended)
+	worker, gateway := c.ends(r)
+	told := min(banned, c.toldBy(r.Worker, func(referee string, from, to record.Time) bool {
+		// A gateway that dies forgets the verdict, and must read it on the ledger.
+		direct := c.reaches(referee, gateway, from-recovery, to) && !c.struck(gateway, to, r.At, deaths...)
+		return direct || c.canFile(referee, from, to) && !c.ledgerShaky(from, to)
+	}))
+	if !c.before(told+banWithin, r.At) || c.whyDelayed(s, r, told+banWithin) != none {
+		c.excuse(taskRefereeAway)
+		return
+	}
+	c.report(banHolds, "%s was caught by %s, and got %s from %s at %s", worker, at(since), c.job(r.Position, r.Rendition), gateway, at(r.At))
+}
+
+// whyDelayed says what may have held a task that left its gateway by a deadline, until its worker read it.
+func (c *channel) whyDelayed(s *slot, r *run, deadline record.Time) allowance {
+	if len(s.segments) == 0 || c.before(deadline, s.firstSent()) {
+		return none
+	}
+	worker, gateway := c.ends(r)
+	left := min(deadline, s.lastDue()+gapAfter)
+	switch {
+	case slices.ContainsFunc(c.spans(worker, "pause"), func(p span) bool {
+		return !c.before(left+transit, p.began) && !c.before(p.ended+2*transit, r.At)
+	}):
+		return taskWorkerPaused
+	case c.parted(worker, s.firstSent(), left+transit, gateway) && !c.before(left+longestTransit, r.At):
+		return taskInTransit
+	}
+	return none
+}
+
+// toldBy is the first time when a referee that had found a worker wrong was alive and had a path for its verdict, or Never.
+func (a *audit) toldBy(worker uint32, path func(referee string, from, to record.Time) bool) record.Time {
+	first := record.Never
+	for _, f := range a.findings[worker] {
+		referee := a.run.Workers[f.Referee].Name
+		for _, t := range a.respites(f.At) {
+			// After a fault, links have to be made again.
+			until := t + transit
+			if t > f.At {
+				until = t + recovery
+			}
+			if t >= first || a.struck(referee, f.At, until, deaths...) {
+				break
+			}
+			if path(referee, t, until) {
+				first = t
+			}
 		}
 	}
-	if c.struck(referee, r.At, able+recovery, deaths...) || c.ledgerShaky(able, able+recovery) && c.struck(referee, r.At, able+banWithin, deaths...) {
-		found = c.unfiled
-	}
-	for _, claim := range r.Claims {
-		if worker, ok := c.workers[claim.Worker]; ok && claim.Output != r.reply.Output {
-			c.noteFirst(found, worker, able)
+	return first
+}
+
+// respites lists a time, and in order each later one at which some fault had just ended, or been recovered from.
+func (a *audit) respites(from record.Time) []record.Time {
+	times := []record.Time{from}
+	add := func(ended record.Time) {
+		for _, t := range []record.Time{ended, ended + recovery} {
+			if t += a.run.ClockError + time.Millisecond; t > from && ended != record.Never {
+				times = append(times, t)
+			}
 		}
 	}
+	for _, cut := range a.run.Cuts {
+		add(cut.Ended)
+	}
+	for node, faults := range a.faults {
+		if !a.isWorker[node] {
+			for _, f := range faults {
+				add(f.Ended)
+			}
+		}
+	}
+	slices.Sort(times)
+	return times
+}
+
+// canFile reports whether a referee's verdict had a path to the ledger: its own, or through a gateway.
+func (a *audit) canFile(referee string, from, to record.Time) bool {
+	return !a.struck(referee, from, to) && !a.cutFromLedger(referee, from, to) || slices.ContainsFunc(a.run.Gateways, func(gateway string) bool {
+		return a.reaches(referee, gateway, from-recovery, to) && !a.cutFromLedger(gateway, from, to)
+	})
 }
 
 func (a *audit) checkBans() {
 	for i, w := range a.run.Workers {
 		ban := a.bans[uint32(i)]
-		if caught, ok := a.caught[uint32(i)]; ok {
-			a.checkCaught(w, caught, a.fed[uint32(i)], ban)
-		} else if _, ok := a.unfiled[uint32(i)]; ok && a.breaks(cheatBanned, ban == nil) {
-			a.excuse(cheatBanned)
+		if len(a.findings[uint32(i)]) > 0 {
+			a.checkCaught(uint32(i), ban)
 		}
 		cheated, guilty := a.cheated[uint32(i)]
 		guilty = guilty && (ban == nil || !a.before(ban.By, cheated))
@@ -78,18 +140,29 @@ func (a *audit) checkBans() {
 }
 
 // checkCaught counts the 10 s from a referee's finding. A fault of the ledger stops that clock only while it stops the rounds.
-func (a *audit) checkCaught(w record.Worker, caught, fed record.Time, ban *record.Ban) {
+func (a *audit) checkCaught(worker uint32, ban *record.Ban) {
+	caught := a.caught(worker)
 	free := caught
 	if ban != nil {
-		free = max(ban.After, fed)
+		free = ban.After
 	} else if n := len(a.ledger.views); n > 0 {
 		free = a.ledger.views[n-1].sent
 	}
-	switch deadline := caught + banWithin; {
-	case !a.breaks(cheatBanned, a.before(deadline, free)):
-	case a.ledgerShaky(caught, deadline) && a.ledgerTime(caught, free) <= banWithin, ban != nil && a.split(caught, deadline):
-		a.excuse(cheatBanned)
+	noLedger := func(from record.Time) bool {
+		return a.ledgerShaky(from, from+banWithin) && a.ledgerTime(from, free) <= banWithin
+	}
+	// While the ledger is down the verdict is only in memory, so one of its holders must outlast that.
+	filed := a.toldBy(worker, func(referee string, from, to record.Time) bool {
+		return a.canFile(referee, from, to) && !(a.ledgerShaky(from, to) && a.struck(referee, from, from+banWithin, deaths...) &&
+			a.countStruck(a.run.Gateways, from-recovery, from+banWithin, deaths...) == len(a.run.Gateways))
+	})
+	switch {
+	case !a.breaks(cheatBanned, a.before(caught+banWithin, free)):
+	case noLedger(caught):
+		a.excuse(banNoLedger)
+	case !a.before(filed+banWithin, free) || noLedger(filed):
+		a.excuse(banRefereeAway)
 	default:
-		a.report(cheatBanned, "a referee found %s wrong at %s, and at %s it was not banned or still got work", w.Name, at(caught), at(free))
+		a.report(cheatBanned, "a referee found %s wrong at %s, and at %s it was not banned", a.run.Workers[worker].Name, at(caught), at(free))
 	}
 }

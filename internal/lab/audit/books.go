@@ -33,7 +33,9 @@ type book struct {
 // issued is a ticket as its worker got it.
 type issued struct {
 	*record.Task
-	earned bool
+	// delivered says that an honest worker sent its result. declined is set if the worker said that there would be none.
+	delivered bool
+	declined  *record.Acknowledgement
 }
 
 func (a *audit) checkBooks(dir string) error {
@@ -51,7 +53,9 @@ func (a *audit) checkBooks(dir string) error {
 			tickets[e.TaskKey] = &issued{Task: e}
 			b.tickets = append(b.tickets, tickets[e.TaskKey])
 		case *record.Reply:
-			tickets[e.TaskKey].earned = true
+			tickets[e.TaskKey].delivered = true
+		case *record.Acknowledgement:
+			tickets[e.TaskKey].declined = e
 		case *record.Redemption:
 			b := of(e.Book)
 			b.redemptions = append(b.redemptions, e)
@@ -66,6 +70,7 @@ func (a *audit) checkBooks(dir string) error {
 		b.checkTickets()
 		b.checkRedemptions()
 		b.checkVoids()
+		b.checkUnearned()
 		b.checkWinner()
 	}
 	return err
@@ -190,7 +195,9 @@ func (b *book) checkRefusal(e, paid *record.Redemption) {
 	name := b.run.Workers[e.Worker].Name
 	if paid != nil && paid.Slice == e.Slice && b.before(paid.Received, e.Sent) {
 		forgotten := b.seeds[paid.PaidRound+ticket.Round(b.ledger.rules.GetReceiptRounds())-1]
-		if b.breaks(winSurvives, forgotten == nil || e.Received < forgotten.At) {
+		if b.breaks(winSurvives, true); forgotten != nil && e.Received >= forgotten.At {
+			b.excuse(receiptExpired)
+		} else {
 			b.report(winSurvives, "%s: %s was paid at %s, and refused at %s: %s", b, name, at(paid.Received), at(e.Received), e.Error)
 		}
 		return
@@ -228,6 +235,8 @@ func (b *book) checkWinner() {
 		}
 		if b.breaks(paidToWinner, wrong) {
 			b.report(paidToWinner, "%s drew %d in round %d, and paid offset %d to %.4x in round %d", b, point, b.last.Draw, p.GetOffset(), p.GetWorker(), p.GetRound())
+		} else if winner == nil && !b.sampled() {
+			b.excuse(ticketUnread)
 		}
 		void := slices.ContainsFunc(b.voids, func(v *tombolav1.Slice) bool { return v.Offset <= uint64(point) && uint64(point) < v.Offset+v.Size })
 		convicted, guilty := b.ledger.convicted[string(p.GetWorker())]
@@ -238,7 +247,7 @@ func (b *book) checkWinner() {
 			b.report(paidInFull, "%s has a prize of %d, and paid %d", b, b.last.Prize, p.GetAmount())
 		}
 	}
-	if winner != nil && winner.earned {
+	if winner != nil && winner.delivered {
 		b.checkPaid(winner)
 	}
 }

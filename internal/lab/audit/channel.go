@@ -20,7 +20,9 @@ type channel struct {
 	reads           []read
 	discontinuities map[proof.Position]uint64
 	failures        []failure
-	proofs          []*record.Proof
+	// offered has every segment, even one that got no position.
+	offered []*record.Segment
+	proofs  []*record.Proof
 }
 
 // A slot is one position. It has several segments if a new broadcast took it over.
@@ -28,7 +30,7 @@ type slot struct {
 	position proof.Position
 	segments []*record.Segment
 	runs     []*run
-	// failed has the pushes that failed. A gateway may have begun the jobs afresh after one.
+	// failed has the pushes that failed.
 	failed []*record.Attempt
 	// shown is by rendition.
 	shown []*sighting
@@ -49,6 +51,8 @@ type run struct {
 	*record.Task
 	reply     *record.Reply
 	cancelled record.Time
+	// acknowledged says that the worker answered the cancel with no result.
+	acknowledged bool
 }
 
 // gave reports whether the run's result had this output in its receipt.
@@ -68,7 +72,7 @@ func (a *audit) checkChannels(dir string) error {
 	err := record.Read(dir, func(e record.Event) {
 		switch e := e.(type) {
 		case *record.Segment:
-			if e.Placed {
+			if of(e.Channel).offered = append(of(e.Channel).offered, e); e.Placed {
 				s := of(e.Channel).slot(e.Source.Position)
 				s.segments = append(s.segments, e)
 			}
@@ -91,6 +95,8 @@ func (a *audit) checkChannels(dir string) error {
 			runs[e.TaskKey].reply = e
 		case *record.Cancel:
 			runs[e.TaskKey].cancelled = min(runs[e.TaskKey].cancelled, e.At)
+		case *record.Acknowledgement:
+			runs[e.TaskKey].acknowledged = true
 		}
 	})
 	for _, c := range channels {
@@ -112,14 +118,16 @@ func (c *channel) check() error {
 	slices.SortFunc(c.reads, func(x, y read) int { return cmp.Compare(x.Sent, y.Sent) })
 	slots := slices.SortedFunc(maps.Values(c.slots), func(x, y *slot) int { return cmp.Compare(x.position, y.position) })
 	for _, s := range slots {
+		slices.SortStableFunc(s.runs, func(x, y *run) int { return cmp.Compare(x.At, y.At) })
 		if err := c.checkOutputs(s); err != nil {
 			return err
 		}
 		c.checkAnswers(s)
 		c.checkMadeOnTime(s)
+		c.checkPurchases(s)
+		c.checkListable(s)
 		for _, r := range s.runs {
 			c.checkBan(s, r)
-			c.noteVerdict(r)
 			c.passTicketOn(s, r)
 		}
 	}
@@ -128,6 +136,7 @@ func (c *channel) check() error {
 	c.checkDeadlines(slots)
 	c.checkProofs()
 	c.checkFailures()
+	c.checkDeaths()
 	return nil
 }
 
@@ -138,6 +147,16 @@ func (s *slot) firstSent() record.Time {
 		first = min(first, segment.Sent)
 	}
 	return first
+}
+
+// lastDue is the latest ingest of a segment for the slot, which must have one.
+func (s *slot) lastDue() record.Time {
+	return slices.MaxFunc(s.segments, func(x, y *record.Segment) int { return cmp.Compare(x.Due, y.Due) }).Due
+}
+
+// shows reports whether a rendition was listed.
+func (s *slot) shows(rendition uint8) bool {
+	return s.shown[rendition] != nil && !s.shown[rendition].Gap
 }
 
 func (c *channel) job(position proof.Position, rendition uint8) string {

@@ -12,35 +12,45 @@ import (
 
 // An audit holds the few facts that concern the whole run.
 type audit struct {
-	findings
-	run               *record.Run
-	workers           map[proof.Key]uint32
+	tallies
+	run     *record.Run
+	workers map[proof.Key]uint32
+	// isWorker has the names of the workers, referees apart.
+	isWorker          map[string]bool
 	byChannel, byBook *bins
 
-	// mu guards the rest while the files are sorted, and caught, unfiled and fed after that.
+	// mu guards the rest while the files are sorted, and doubts after that.
 	mu       sync.Mutex
 	faults   faults
 	slow     map[moment]bool
 	seeds    map[ticket.Round]*record.Draw
 	fundings map[uint32][]*record.Funding
 	bans     map[uint32]*record.Ban
-	// cheated is when each worker first sent what no honest one would, and caught when a referee first saw that.
-	cheated, caught map[uint32]record.Time
-	// unfiled is like caught, for referees that died just then. fed is when the newest segment was sent that a convict got.
-	unfiled, fed map[uint32]record.Time
-	ledger       ledgerHistory
+	// cheated is when each worker first sent what no honest one would. findings are by cheat.
+	cheated  map[uint32]record.Time
+	findings map[uint32][]*record.Finding
+	// disconnects has, in no order, when each link ended.
+	disconnects map[link][]record.Time
+	// covered has the results that must be paid even if they were late.
+	covered map[record.TaskKey]bool
+	// doubts has the right results that may not have been earned, and why.
+	doubts map[record.TaskKey]allowance
+	// quickest is, by rendition, the least time that any right result of an honest worker took.
+	quickest map[uint8]time.Duration
+	ledger   ledgerHistory
 }
 
 func newAudit(run *record.Run) *audit {
 	a := &audit{
-		run: run, workers: map[proof.Key]uint32{}, faults: faults{}, slow: map[moment]bool{},
+		run: run, workers: map[proof.Key]uint32{}, isWorker: map[string]bool{}, faults: faults{}, slow: map[moment]bool{},
 		seeds:    map[ticket.Round]*record.Draw{},
 		fundings: map[uint32][]*record.Funding{}, bans: map[uint32]*record.Ban{},
-		cheated: map[uint32]record.Time{}, caught: map[uint32]record.Time{},
-		unfiled: map[uint32]record.Time{}, fed: map[uint32]record.Time{},
+		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
+		disconnects: map[link][]record.Time{}, covered: map[record.TaskKey]bool{},
+		doubts: map[record.TaskKey]allowance{}, quickest: map[uint8]time.Duration{},
 	}
 	for i, w := range run.Workers {
-		a.workers[w.Key] = uint32(i)
+		a.workers[w.Key], a.isWorker[w.Name] = uint32(i), !w.Referee
 	}
 	for _, outage := range run.Outages {
 		for _, node := range outage.Nodes {
@@ -52,7 +62,7 @@ func newAudit(run *record.Run) *audit {
 
 // sortFile sends a file's events to their channels' bins, and keeps the others.
 func (a *audit) sortFile(path string) error {
-	channelOf := map[record.TaskKey]uint32{}
+	log := newWorkLog()
 	var stranger record.Event
 	ofChannel := func(channel uint32, known bool, e record.Event) {
 		if !known || int(channel) >= len(a.run.Channels) {
@@ -62,7 +72,13 @@ func (a *audit) sortFile(path string) error {
 		a.byChannel.write(channel, e)
 	}
 	ofRequest := func(r *record.Request, e record.Event) { ofChannel(r.Channel, a.knows(r.Gateway, r.Rendition), e) }
+	ofTask := func(key record.TaskKey, e record.Event) {
+		if t := log.tasks[key]; t != nil {
+			ofChannel(t.channel, true, e)
+		}
+	}
 	err := record.ReadFile(path, func(e record.Event) {
+		log.note(e)
 		switch e := e.(type) {
 		case *record.Segment:
 			ofChannel(e.Channel, true, e)
@@ -76,19 +92,21 @@ func (a *audit) sortFile(path string) error {
 		case *record.Proof:
 			ofRequest(&e.Request, e)
 		case *record.Task:
-			channelOf[e.TaskKey] = e.Channel
 			ofChannel(e.Channel, a.knows(e.Gateway, e.Rendition) && int(e.Worker) < len(a.run.Workers), e)
 		case *record.Reply:
 			if e.Quality != record.Right && e.Quality != record.Declined {
-				a.noteFirst(a.cheated, e.Worker, e.At)
+				a.noteCheating(e)
 			}
-			if channel, ok := channelOf[e.TaskKey]; ok {
-				ofChannel(channel, true, e)
-			}
+			ofTask(e.TaskKey, e)
 		case *record.Cancel:
-			if channel, ok := channelOf[e.TaskKey]; ok {
-				ofChannel(channel, true, e)
+			ofTask(e.TaskKey, e)
+		case *record.Acknowledgement:
+			ofTask(e.TaskKey, e)
+		case *record.Finding:
+			if int(e.Referee) >= len(a.run.Workers) {
+				stranger = e
 			}
+			a.keep(e)
 		case *record.Redemption:
 			a.byBook.write(bookKey(e.Book), e)
 		default:
@@ -97,6 +115,9 @@ func (a *audit) sortFile(path string) error {
 	})
 	if err == nil && stranger != nil {
 		return fmt.Errorf("%s names what run.json does not have: %+v", path, stranger)
+	}
+	if err == nil {
+		a.readLog(log)
 	}
 	return err
 }
@@ -119,6 +140,13 @@ func (a *audit) keep(e record.Event) {
 		a.fundings[e.Account] = append(a.fundings[e.Account], e)
 	case *record.Ban:
 		a.bans[e.Worker] = e
+	case *record.Finding:
+		if cheat, ok := a.workers[e.Cheat]; ok {
+			a.findings[cheat] = append(a.findings[cheat], e)
+		}
+	case *record.Disconnect:
+		l := link{e.Worker, e.Gateway}
+		a.disconnects[l] = append(a.disconnects[l], e.At)
 	case *record.Draw:
 		a.noteDraw(e)
 	}
@@ -133,12 +161,18 @@ func (a *audit) noteDraw(e *record.Draw) {
 	}
 }
 
-func (a *audit) noteFirst(times map[uint32]record.Time, worker uint32, t record.Time) {
+func (a *audit) noteCheating(e *record.Reply) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if first, ok := times[worker]; !ok || t < first {
-		times[worker] = t
+	if first, ok := a.cheated[e.Worker]; !ok || e.At < first {
+		a.cheated[e.Worker] = e.At
 	}
+}
+
+// honest reports whether a worker sent nothing wrong in the whole run.
+func (a *audit) honest(worker uint32) bool {
+	_, cheated := a.cheated[worker]
+	return !cheated && (!a.sampled() || a.run.Workers[worker].Honest())
 }
 
 // before reports whether one time is surely before another, though different hosts took them.

@@ -8,8 +8,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 )
 
-// recovery is how long after a fault a node may take to serve again, a group to elect a
-// leader, or a gateway to copy what a dead one held.
+// recovery is how long after a fault a node may take to serve again, or a group to elect a leader.
 const recovery = 4 * time.Second
 
 // deaths are the faults in which a process loses its memory.
@@ -27,18 +26,59 @@ func (a *audit) struck(node string, from, to record.Time, kinds ...string) bool 
 	})
 }
 
-// parted reports whether a cut lay between a run's worker and its gateway, between two times.
-func (a *audit) parted(r *run, from, to record.Time) bool {
-	return slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
-		return !a.before(to, cut.Began) && !a.before(cut.Ended, from) &&
-			slices.Contains(cut.Nodes, a.run.Workers[r.Worker].Name) != slices.Contains(cut.Nodes, a.run.Gateways[r.Gateway])
+// linkFaults lists the times when the link between two nodes was cut, in either direction, or narrow.
+func (a *audit) linkFaults(x, y string) (spans []span) {
+	for _, cut := range a.run.Cuts {
+		if cut.Parts(x, y) {
+			spans = append(spans, span{cut.Began, cut.Ended})
+		}
+	}
+	return append(spans, append(a.spans(x, "cut-off"), a.spans(y, "cut-off")...)...)
+}
+
+// A span is when a fault lasted.
+type span struct{ began, ended record.Time }
+
+// spans lists a node's faults: of these kinds, or else of any.
+func (a *audit) spans(node string, kinds ...string) (spans []span) {
+	for _, f := range a.faults[node] {
+		if len(kinds) == 0 || slices.Contains(kinds, f.Do) {
+			spans = append(spans, span{f.Began, f.Ended})
+		}
+	}
+	return spans
+}
+
+// during reports whether any of the spans may have touched the time between two.
+func (a *audit) during(spans []span, from, to record.Time) bool {
+	return slices.ContainsFunc(spans, func(s span) bool { return !a.before(to, s.began) && !a.before(s.ended, from) })
+}
+
+// parted reports whether the link between a node and any of some others had a fault between two times.
+func (a *audit) parted(node string, from, to record.Time, others ...string) bool {
+	return slices.ContainsFunc(others, func(other string) bool { return other != node && a.during(a.linkFaults(node, other), from, to) })
+}
+
+// reaches reports whether two nodes, and the link between them, had no fault between two times.
+func (a *audit) reaches(x, y string, from, to record.Time) bool {
+	return !a.struck(x, from, to) && !a.struck(y, from, to) && !a.parted(x, from, to, y)
+}
+
+// ledgerSplit reports whether ledger nodes were cut from each other between two times, or just before.
+func (a *audit) ledgerSplit(from, to record.Time) bool {
+	return slices.ContainsFunc(a.run.Ledgers, func(node string) bool {
+		return slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
+			return a.during([]span{{cut.Began, cut.Ended}}, from-recovery, to) &&
+				slices.ContainsFunc(a.run.Ledgers, func(other string) bool { return cut.Parts(node, other) })
+		})
 	})
 }
 
-// split reports whether any hosts were parted from the rest between two times, or just before.
-func (a *audit) split(from, to record.Time) bool {
-	return slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
-		return !a.before(to, cut.Began) && !a.before(cut.Ended+recovery, from)
+// cutFromLedger reports whether a node was cut from a ledger node that may have led, between two times.
+func (a *audit) cutFromLedger(node string, from, to record.Time) bool {
+	return a.struck(node, from, to, "cut-off") || slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
+		return a.during([]span{{cut.Began, cut.Ended}}, from, to) &&
+			slices.ContainsFunc(a.run.Ledgers, func(ledger string) bool { return cut.Parts(node, ledger) })
 	})
 }
 
@@ -52,7 +92,7 @@ func (a *audit) ledgerChanged(from, to record.Time) bool {
 
 // ledgerShaky reports whether a group may have lacked a leader at some time between two.
 func (a *audit) ledgerShaky(from, to record.Time) bool {
-	return a.ledgerChanged(from-recovery, to) || a.split(from, to) || 2*a.countStruck(a.run.Ledgers, from, to) >= len(a.run.Ledgers)
+	return a.ledgerChanged(from-recovery, to) || a.ledgerSplit(from, to) || 2*a.countStruck(a.run.Ledgers, from, to) >= len(a.run.Ledgers)
 }
 
 func (a *audit) countStruck(nodes []string, from, to record.Time, kinds ...string) (n int) {
@@ -73,23 +113,6 @@ func (a *audit) ledgerTime(from, to record.Time) time.Duration {
 		}
 	}
 	return time.Duration(max(0, rounds)) * time.Duration(a.ledger.rules.GetRoundMs()) * time.Millisecond
-}
-
-// twoGatewaysOut reports whether, between two times, a gateway failed before another was back.
-func (a *audit) twoGatewaysOut(from, to record.Time) bool {
-	for i, node := range a.run.Gateways {
-		for _, f := range a.faults[node] {
-			if !overlaps(f, from-recovery, to) {
-				continue
-			}
-			for j, other := range a.run.Gateways {
-				if i != j && a.struck(other, max(f.Began, from)-recovery, min(f.Ended, to)) {
-					return true
-				}
-			}
-		}
-	}
-	return false
 }
 
 // A moment is one second at one gateway.

@@ -15,6 +15,8 @@ const (
 	timedOut = time.Second
 	// maxRounds is how often one thing may fail, with a playlist served after each, and still be blamed on an election or a slow machine.
 	maxRounds = 2
+	// recopy is how long a holder may take to notice that the other has died, and to make a new copy.
+	recopy = 2 * time.Second
 )
 
 // A wish is an entry's bytes, or its proof.
@@ -66,42 +68,113 @@ func (c *channel) checkFailures() {
 	for _, f := range c.failures {
 		s := c.slot(f.position)
 		seen, later := s.shown[f.Rendition], c.readAfter(f.Received)
-		if seen == nil || later == nil || later.first > f.position {
-			continue // It may have left the playlist.
-		}
-		what, succeeded := "bytes", seen.fetched
-		if f.proof {
-			what, succeeded = "proof", seen.proved
-		}
-		denied := f.Status == http.StatusNotFound
-		if !denied && (succeeded > f.Received || c.struck(c.run.Gateways[f.Gateway], f.Sent-recovery, f.Received)) {
-			continue
-		}
-		if c.beyondLimits(s, f) {
-			c.excuse(fetchable)
+		if c.excuse(c.whyFailed(s, f, later)) {
 			continue
 		}
 		if last := rounds[f.wish]; last.number == 0 || c.before(last.ended, f.Sent) {
 			rounds[f.wish] = round{last.number + 1, later.Received}
 		}
-		slow := f.Status == 0 && f.Received-f.Sent >= timedOut && c.sluggish(f.Sent, f.Received)
-		if !denied && rounds[f.wish].number <= maxRounds && (slow || c.ledgerShaky(f.Sent, f.Received)) {
-			c.excuse(fetchable)
-			continue
+		switch passing := f.Status != http.StatusNotFound && rounds[f.wish].number <= maxRounds; {
+		case passing && c.ledgerShaky(f.Sent, f.Received):
+			c.excuse(fetchNoLeader)
+		case passing && f.Status == 0 && f.Received-f.Sent >= timedOut && c.sluggish(f.Sent, f.Received):
+			c.excuse(fetchSlow)
+		default:
+			c.report(fetchable, "%s: %s (proof: %t) had status %d, though %s still listed it",
+				c.job(f.position, seen.read.Rendition), c.describe(f.Request), f.proof, f.Status, c.describe(later.Request))
 		}
-		c.report(fetchable, "%s: %s for its %s had status %d, though %s still listed it",
-			c.job(f.position, f.Rendition), c.describe(f.Request), what, f.Status, c.describe(later.Request))
 	}
 }
 
-// beyondLimits reports whether both holders may have been out. Only two deaths lose the bytes; other faults hide them while they last.
-func (c *channel) beyondLimits(s *slot, f failure) bool {
-	since, denied := min(s.firstSent(), f.Sent), f.Status == http.StatusNotFound
-	if !denied && c.split(f.Sent, f.Received) {
-		return true
+// whyFailed returns the allowance that a failure has however often it is repeated. later is the next playlist.
+func (c *channel) whyFailed(s *slot, f failure, later *read) allowance {
+	seen, asked := s.shown[f.Rendition], c.run.Gateways[f.Gateway]
+	if seen == nil {
+		return fetchUnlisted
 	}
-	return c.twoGatewaysOut(since, f.Received) && (c.countStruck(c.run.Gateways, since-recovery, f.Received, deaths...) >= 2 ||
-		!denied && c.countStruck(c.run.Gateways, f.Sent-recovery, f.Received) > 0)
+	succeeded := seen.fetched
+	if f.proof {
+		succeeded = seen.proved
+	}
+	switch passing := f.Status != http.StatusNotFound; {
+	case passing && c.struck(asked, f.Sent-recovery, f.Received):
+		return fetchGatewayDown
+	case later == nil || later.first > f.position:
+		return fetchUnlisted
+	case passing && succeeded > f.Received:
+		return fetchRetried
+	case c.holdersDied(s, seen, f.Received):
+		return fetchHoldersDied
+	case passing && c.cutFromPeers(asked, f.Sent-recovery, f.Received):
+		return fetchCut
+	case passing && c.holdersAway(s, seen, f):
+		return fetchHoldersAway
+	}
+	return none
+}
+
+// cutFromPeers reports whether a cut lay between a gateway and viewers, the ledger or another gateway.
+func (a *audit) cutFromPeers(gateway string, from, to record.Time) bool {
+	peers := slices.Concat(a.run.Gateways, a.run.Ledgers, []string{record.Audience})
+	return slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
+		return a.during([]span{{cut.Began, cut.Ended}}, from, to) && slices.ContainsFunc(peers, func(peer string) bool { return cut.Parts(gateway, peer) })
+	})
+}
+
+// listerStruck reports whether a gateway that may have listed an entry had a fault between its making and a time.
+// That gateway is one of the holders for as long as it lives.
+func (c *channel) listerStruck(s *slot, seen *sighting, by record.Time, kinds ...string) bool {
+	return slices.ContainsFunc(s.runs, func(r *run) bool {
+		return r.gave(seen.Hash) && c.struck(c.run.Gateways[r.Gateway], r.reply.At, by, kinds...)
+	})
+}
+
+// holdersDied reports whether two gateways that may have been the holders died by a time, the second before it could make a new copy.
+func (c *channel) holdersDied(s *slot, seen *sighting, by record.Time) bool {
+	for _, x := range c.run.Gateways {
+		for _, first := range c.spans(x, deaths...) {
+			if c.before(first.began, s.madeAt()) {
+				continue
+			}
+			for _, y := range c.run.Gateways {
+				if x != y && slices.ContainsFunc(c.spans(y, deaths...), func(second span) bool {
+					return second.began >= first.began && !c.before(by, second.began) &&
+						c.listerStruck(s, seen, second.began, deaths...) && !c.couldCopy(y, first.began, second.began)
+				}) {
+					return true
+				}
+			}
+		}
+	}
+	return false
+}
+
+// holdersAway reports whether both holders may have been out at a request: one was, and another went before it could make a new copy.
+func (c *channel) holdersAway(s *slot, seen *sighting, f failure) bool {
+	if !c.listerStruck(s, seen, f.Received) {
+		return false
+	}
+	for _, y := range c.run.Gateways {
+		for _, second := range c.spans(y) {
+			if c.during([]span{second}, f.Sent-recovery, f.Received) && slices.ContainsFunc(c.run.Gateways, func(x string) bool {
+				return x != y && slices.ContainsFunc(c.spans(x), func(first span) bool {
+					return !c.before(first.began, s.madeAt()) && !c.before(f.Received, first.began) && !c.couldCopy(y, first.began, second.began)
+				})
+			}) {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// couldCopy reports whether a gateway had long enough, between two times, to copy what it held to a healthy one.
+func (a *audit) couldCopy(holder string, from, to record.Time) bool {
+	return slices.ContainsFunc(a.respites(from), func(t record.Time) bool {
+		return a.before(t+recopy, to) && slices.ContainsFunc(a.run.Gateways, func(taker string) bool {
+			return taker != holder && a.reaches(holder, taker, t-recovery, t+recopy)
+		})
+	})
 }
 
 // readAfter returns the first playlist that was asked for after a time, or nil.

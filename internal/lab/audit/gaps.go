@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -25,13 +24,7 @@ func (c *channel) checkMadeOnTime(s *slot) {
 		if seen == nil || seen.Gap {
 			continue
 		}
-		made := record.Never
-		for _, r := range s.runs {
-			if r.gave(seen.Hash) {
-				made = min(made, r.reply.At)
-			}
-		}
-		if made != record.Never && c.breaks(listedOnTime, c.before(s.listed.Due+gapAfter, made)) {
+		if made := s.firstMade(seen); made != record.Never && c.breaks(listedOnTime, c.before(s.listed.Due+gapAfter, made)) {
 			c.report(listedOnTime, "%s was ingested at %s, and its listed output was first sent at %s",
 				c.job(s.position, uint8(rendition)), at(s.listed.Due), at(made))
 		}
@@ -48,28 +41,43 @@ func (c *channel) checkDeadlines(slots []*slot) {
 		if len(reads) == 0 {
 			return
 		}
-		r := reads[len(reads)-1]
-		// If the read stopped short of the position, an earlier one may have been hiding it.
-		if s.listed != nil && r.end == s.position && c.breaks(listedOnTime, c.before(s.listed.Due+gapAfter+transit, r.Sent)) {
-			c.report(listedOnTime, "%s position %d was ingested at %s, was undecided in %s, and was listed after that",
-				c.Name, s.position, at(s.listed.Due), c.describe(r.Request))
-		}
+		c.checkListedOnTime(s, reads[len(reads)-1])
 		c.checkDecided(s, reads)
+	}
+}
+
+// checkListedOnTime judges the last read that did not show a position.
+func (c *channel) checkListedOnTime(s *slot, r read) {
+	switch {
+	case s.listed == nil || !c.breaks(listedOnTime, c.before(s.listed.Due+gapAfter, r.Sent)):
+	case !c.before(s.listed.Due+gapAfter+transit, r.Sent):
+		c.excuse(listingInTransit)
+	case r.end < s.position:
+		c.excuse(listingHidden)
+	default:
+		c.report(listedOnTime, "%s position %d was ingested at %s, was undecided in %s, and was listed after that",
+			c.Name, s.position, at(s.listed.Due), c.describe(r.Request))
 	}
 }
 
 // checkDecided judges the reads that showed a position undecided.
 func (c *channel) checkDecided(s *slot, reads []read) {
 	last, opened := reads[len(reads)-1], s.openedBy()
-	if opened == record.Never {
-		return
-	}
 	due := opened + gapAfter
 	if len(s.segments) > 0 {
-		latest := slices.MaxFunc(s.segments, func(x, y *record.Segment) int { return cmp.Compare(x.Due, y.Due) })
-		due = max(opened, latest.Due+gapAfter)
+		due = s.lastDue() + gapAfter
 	}
-	if !c.breaks(gapOnTime, c.before(due+transit, last.Sent)) {
+	// A refused segment was never ingested, and its channel's next one takes its place.
+	refused := !slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return !wasRefused(e) })
+	if opened == record.Never && refused || !c.breaks(gapOnTime, c.before(due, last.Sent)) {
+		return
+	}
+	if !c.before(due+transit, last.Sent) {
+		c.excuse(gapInTransit)
+		return
+	}
+	if due = max(due, opened); !c.before(due+transit, last.Sent) {
+		c.excuse(gapUnopened)
 		return
 	}
 	// A new leader may answer a read before it has made its gaps, but not for long.
@@ -78,10 +86,10 @@ func (c *channel) checkDecided(s *slot, reads []read) {
 		lag = reconnect + transit
 	}
 	led := slices.ContainsFunc(reads, func(r read) bool {
-		return c.before(due, r.Sent) && c.before(r.Received+lag, last.Sent) && !c.ledgerChanged(r.Sent, last.Sent) && !c.split(r.Sent, last.Sent)
+		return c.before(due, r.Sent) && c.before(r.Received+lag, last.Sent) && !c.ledgerChanged(r.Sent, last.Sent) && !c.ledgerSplit(r.Sent, last.Sent)
 	})
 	if !led && c.ledgerShaky(last.Sent, last.Sent) {
-		c.excuse(gapOnTime)
+		c.excuse(gapNoLeader)
 		return
 	}
 	c.report(gapOnTime, "%s position %d was open by %s and due at %s, but %s showed only [%d, %d)",
@@ -113,4 +121,8 @@ func (s *slot) openedBy() record.Time {
 		}
 	}
 	return opened
+}
+
+func wasRefused(e *record.Segment) bool {
+	return e.Outcome == record.NoFunds || e.Outcome == record.Overloaded
 }

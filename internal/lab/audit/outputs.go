@@ -60,69 +60,8 @@ func (c *channel) checkOutput(s *slot, seen *sighting, right bool) {
 		c.report(signedOutput, "%s, but %s", c.describeEntry(seen), origin)
 		return
 	}
-	for _, r := range s.runs {
-		if r.Rendition == seen.read.Rendition && r.reply != nil && r.reply.Quality == record.Wrong {
-			c.checkWrong(s, seen, r, makers)
-		}
-	}
-}
-
-// checkWrong judges a wrong output. If several runs gave it, one that met no check is enough to let it pass.
-func (c *channel) checkWrong(s *slot, seen *sighting, wrong *run, makers []*run) {
-	check := c.checkOf(s, wrong, seen)
-	if check == nil {
-		return
-	}
-	unchecked := slices.ContainsFunc(makers, func(r *run) bool { return c.checkOf(s, r, seen) == nil })
-	if c.breaks(passedChecks, wrong.gave(seen.Hash) && !unchecked) {
-		c.report(passedChecks, "%s, a wrong output of %s, though %s had the job from %s at %s (dispute: %t)", c.describeEntry(seen),
-			c.run.Workers[wrong.Worker].Name, c.run.Workers[check.Worker].Name, c.run.Gateways[check.Gateway], at(check.At), len(check.Claims) > 0)
-	}
-}
-
-// checkOf returns a run that gave the same gateway cause to doubt a wrong output: a dispute of it, or another
-// result. One that came after the job was closed does not count, and the gateway will have cancelled it.
-func (c *channel) checkOf(s *slot, wrong *run, seen *sighting) *run {
-	claim := record.Claim{Worker: c.run.Workers[wrong.Worker].Key, Output: wrong.reply.Output}
-	for _, r := range s.runs {
-		if r.Gateway != wrong.Gateway || r.Rendition != wrong.Rendition {
-			continue
-		}
-		if slices.Contains(r.Claims, claim) && !c.mayFollowListing(s, r, wrong) {
-			return r
-		}
-		if c.arrived(r) && !r.gave(claim.Output) && c.before(r.reply.At, seen.read.Received) && !c.pushedAgain(s, r, wrong) && !c.pushedAgain(s, wrong, r) {
-			return r
-		}
-	}
-	return nil
-}
-
-// mayFollowListing reports whether a dispute could have come of a result that was read after its cancel, once the
-// segment was settled. It cannot if some listed rendition had yet to be made.
-func (c *channel) mayFollowListing(s *slot, dispute, wrong *run) bool {
-	made := func(seen *sighting) bool {
-		return slices.ContainsFunc(s.runs, func(r *run) bool {
-			return r.Gateway == wrong.Gateway && r.gave(seen.Hash) && !c.before(dispute.At, r.reply.At)
-		})
-	}
-	for _, seen := range s.shown {
-		if seen != nil && !seen.Gap && !made(seen) {
-			return false
-		}
-	}
-	return slices.ContainsFunc(s.runs, func(r *run) bool {
-		return r.Gateway == wrong.Gateway && r.Rendition == wrong.Rendition && !c.run.Workers[r.Worker].Referee && r.reply != nil && !r.gave(wrong.reply.Output) &&
-			r.reply.Quality != record.Declined && r.reply.Quality != record.Withheld && r.cancelled <= r.reply.At+crossing && !c.before(dispute.At, r.reply.At)
-	})
-}
-
-// pushedAgain reports whether two runs at one gateway may belong to two pushes: the first was over,
-// and its push had failed, before the second began.
-func (c *channel) pushedAgain(s *slot, first, second *run) bool {
-	return !c.before(second.At, first.reply.At) && slices.ContainsFunc(s.failed, func(push *record.Attempt) bool {
-		return push.Gateway == first.Gateway && !c.before(first.At, push.Sent) && !c.before(second.At, push.Received)
-	})
+	c.checkWrong(s, seen, makers)
+	c.checkConfirmed(s, seen, makers)
 }
 
 func (c *channel) checkProofs() {

@@ -2,51 +2,66 @@ package audit
 
 import (
 	"slices"
-	"time"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/ticket"
 )
 
-const (
-	// crossing is the longest that a result and a cancel can be on the wire together, without a fault.
-	crossing = 2 * time.Second
-	// redeemRounds is how long after its draw a winner may stay unpaid.
-	redeemRounds = 12
-)
+// redeemRounds is how long after its draw a winner may stay unpaid.
+const redeemRounds = 12
 
-// passTicketOn sends a run's task to its book's bin, and its reply too if that earned the ticket.
+// passTicketOn sends a run's task to its book's bin, with its answer if that was an honest worker's result, or no result.
 func (c *channel) passTicketOn(s *slot, r *run) {
 	if c.run.Workers[r.Worker].Referee {
 		return
 	}
-	c.byBook.write(bookKey(r.Book.ID), r.Task)
-	if c.earned(s, r) {
-		c.byBook.write(bookKey(r.Book.ID), r.reply)
+	key := bookKey(r.Book.ID)
+	c.byBook.write(key, r.Task)
+	switch {
+	case r.acknowledged:
+		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.cancelled})
+	case r.reply == nil:
+	case r.reply.Quality == record.Declined:
+		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.reply.At})
+	case c.honest(r.Worker):
+		if doubt := c.doubt(s, r); doubt != none {
+			c.mu.Lock()
+			c.doubts[r.TaskKey] = doubt
+			c.mu.Unlock()
+		}
+		c.byBook.write(key, r.reply)
 	}
 }
 
-// earned reports whether an honest worker's right output surely reached the gateway before it cancelled the task.
-func (c *channel) earned(s *slot, r *run) bool {
-	_, cheated := c.cheated[r.Worker]
-	if cheated || c.sampled() && !c.run.Workers[r.Worker].Honest() || r.reply == nil || r.reply.Quality != record.Right {
-		return false
-	}
+// doubt says why a right result may not have earned its ticket. It was sent in place of any acknowledgement,
+// so it is earned unless it was lost, or came after its rendition was listed.
+func (c *channel) doubt(s *slot, r *run) allowance {
 	// An output that was listed, and that nobody else made, arrived whatever failed.
 	if seen := s.shown[r.Rendition]; seen != nil && r.gave(seen.Hash) &&
 		!slices.ContainsFunc(s.runs, func(other *run) bool { return other != r && other.gave(seen.Hash) }) {
-		return true
+		return none
 	}
-	return c.arrived(r)
+	// Nobody may have seen a listing that was there.
+	mayBeListed := s.shown[r.Rendition] == nil || s.shows(r.Rendition)
+	switch {
+	case c.mayBeLost(r):
+		return resultLost
+	case mayBeListed && c.mayBeLate(s, r) && !c.covered[r.TaskKey]:
+		return resultLate
+	}
+	return none
 }
 
-// arrived reports whether a well-formed result was sent well before any cancel, while no fault could lose or delay either.
-func (c *channel) arrived(r *run) bool {
-	return r.reply != nil && (r.reply.Quality == record.Right || r.reply.Quality == record.Wrong) && r.cancelled > r.reply.At+crossing &&
-		!c.struck(c.run.Workers[r.Worker].Name, r.At-transit, r.reply.At+crossing) &&
-		!c.struck(c.run.Gateways[r.Gateway], r.At-transit, r.reply.At+crossing) &&
-		!c.parted(r, r.At-transit, r.reply.At+crossing)
+// isVoid reports whether an inspection caught any of a ticket as void.
+func (b *book) isVoid(t *issued) bool {
+	i, _ := slices.BinarySearchFunc(b.voids, t.Slice.Offset, func(v *tombolav1.Slice, offset ticket.Amount) int {
+		if ticket.Amount(v.Offset+v.Size) <= offset {
+			return -1
+		}
+		return 1
+	})
+	return i < len(b.voids) && ticket.Amount(b.voids[i].Offset) < t.Slice.Offset+t.Slice.Size
 }
 
 // checkVoids uses the voids that an inspection caught before the draw, and their total, which outlasts them.
@@ -54,44 +69,88 @@ func (b *book) checkVoids() {
 	if b.last == nil {
 		return
 	}
-	var earned ticket.Amount
-	voids, named := b.voids, false
+	var standing, doubted ticket.Amount
+	var unsure []*issued
 	for _, t := range b.tickets {
-		if !t.earned {
-			continue
-		}
-		earned += t.Slice.Size
-		for len(voids) > 0 && ticket.Amount(voids[0].Offset+voids[0].Size) <= t.Slice.Offset {
-			voids = voids[1:]
-		}
-		if b.breaks(earnedStands, len(voids) > 0 && ticket.Amount(voids[0].Offset) < t.Slice.Offset+t.Slice.Size) {
-			b.report(earnedStands, "%s: the %s was earned, but [%d, %d) is void", b, b.describe(t), voids[0].Offset, voids[0].Offset+voids[0].Size)
-			named = true
+		switch doubt := b.doubts[t.TaskKey]; {
+		case !t.delivered:
+		case b.breaks(earnedStands, b.isVoid(t)):
+			if !b.excuse(doubt) {
+				b.report(earnedStands, "%s: the %s was earned, but is void", b, b.describe(t))
+			}
+		case doubt != none:
+			unsure, doubted = append(unsure, t), doubted+t.Slice.Size
+		default:
+			standing += t.Slice.Size
 		}
 	}
-	if earned > 0 && !named && b.breaks(earnedStands, uint64(earned)+b.last.VoidTotal > b.last.Prize) {
-		b.report(earnedStands, "%s has a prize of %d, of which %d was earned and %d is void", b, b.last.Prize, earned, b.last.VoidTotal)
+	room := ticket.Amount(b.last.Prize - min(b.last.Prize, b.last.VoidTotal))
+	if standing > 0 && b.breaks(earnedStands, standing > room) {
+		b.report(earnedStands, "%s has a prize of %d, of which %d was earned and %d is void", b, b.last.Prize, standing, b.last.VoidTotal)
+	}
+	// If the total shows more voids than were caught, they are put down to the doubted results.
+	for _, t := range unsure {
+		if standing+doubted > room {
+			b.excuse(b.doubts[t.TaskKey])
+			doubted -= t.Slice.Size
+		}
 	}
 }
 
-// checkPaid judges an earned ticket that won.
-func (b *book) checkPaid(t *issued) {
-	last, worker := b.ledger.views[b.lastView], b.run.Workers[t.Worker].Name
-	if b.last.State != tombolav1.Book_STATE_ESCROWED {
-		if b.breaks(earnedPaid, b.last.State != tombolav1.Book_STATE_PAID) {
-			b.report(earnedPaid, "%s: the %s was earned and won, but the prize went back to the account", b, b.describe(t))
+// checkUnearned judges the tasks that had no result, once the draw has closed the book to voids. It needs all
+// of the voids, or else the ticket to have won.
+func (b *book) checkUnearned() {
+	point, drawn := b.point()
+	if !drawn {
+		return
+	}
+	var caught uint64
+	for _, v := range b.voids {
+		caught += v.Size
+	}
+	draw := b.seeds[ticket.Round(b.last.Draw)].At
+	for _, t := range b.tickets {
+		won := t.Slice.Covers(point)
+		if t.declined == nil || caught != b.last.VoidTotal && !won {
+			continue
 		}
-		return
+		stands := caught == b.last.VoidTotal && !b.isVoid(t) || won && b.last.State == tombolav1.Book_STATE_PAID
+		if !b.breaks(unearnedVoid, stands) {
+			continue
+		}
+		r, until := &run{Task: t.Task}, min(draw, t.declined.At+recovery)
+		if gateway := b.run.Gateways[t.Gateway]; b.heldUp(r, t.At, until) || b.cutFromLedger(gateway, t.At, until) || b.ledgerShaky(t.At, until) {
+			b.excuse(voidNotFiled)
+		} else {
+			b.report(unearnedVoid, "%s: the %s was declined at %s, but was not void at the draw", b, b.describe(t), at(t.declined.At))
+		}
 	}
+}
+
+// checkPaid judges an honest worker's result that won.
+func (b *book) checkPaid(t *issued) {
+	if b.breaks(earnedPaid, b.last.State != tombolav1.Book_STATE_PAID) && !b.excuse(b.whyUnpaid(t)) {
+		b.report(earnedPaid, "%s: the %s was earned and won in round %d, but in round %d the book is %s", b, b.describe(t),
+			t.Book.Draw, b.ledger.views[b.lastView].round, b.last.State)
+	}
+}
+
+func (b *book) whyUnpaid(t *issued) allowance {
+	last, worker := b.ledger.views[b.lastView], b.run.Workers[t.Worker].Name
 	since := b.seeds[last.round-redeemRounds]
-	if last.round < t.Book.Draw+redeemRounds || since == nil {
-		return
-	}
+	switch doubt := b.doubts[t.TaskKey]; {
+	case doubt == resultLost:
+		return winLost
+	case doubt == resultLate:
+		return winLate
+	case b.last.State != tombolav1.Book_STATE_ESCROWED:
+		return none
+	case last.round < t.Book.Draw+redeemRounds || since == nil:
+		return winPending
 	// A gateway that died may have left the ticket with its worker alone, who needs time to redeem it.
-	if b.struck(b.run.Gateways[t.Gateway], t.At, last.received, deaths...) && b.struck(worker, since.At-recovery, last.received) &&
-		!b.struck(worker, t.At, last.received, "wipe") {
-		return
+	case b.struck(b.run.Gateways[t.Gateway], t.At, last.received, deaths...) && b.struck(worker, since.At-recovery, last.received) &&
+		!b.struck(worker, t.At, last.received, "wipe"):
+		return winWorkerAway
 	}
-	b.breaks(earnedPaid, true)
-	b.report(earnedPaid, "%s: the %s was earned and won in round %d, but is unpaid in round %d", b, b.describe(t), t.Book.Draw, last.round)
+	return none
 }

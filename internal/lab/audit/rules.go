@@ -3,6 +3,7 @@ package audit
 import (
 	"fmt"
 	"io"
+	"maps"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -21,6 +22,7 @@ const (
 	gapStays
 	signedOutput
 	passedChecks
+	checkAwaited
 	rightBytes
 	proofHolds
 	issuedOnce
@@ -38,6 +40,10 @@ const (
 	earnedStands
 	earnedPaid
 	fetchable
+	boughtOnce
+	unearnedVoid
+	listable
+	deathIsCheap
 	ruleCount
 )
 
@@ -51,6 +57,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	gapStays:       {"P2", "a gap is never filled"},
 	signedOutput:   {"P3", "a listed output is well-formed, and signed for its source"},
 	passedChecks:   {"P3", "a wrong output that met a check is not listed"},
+	checkAwaited:   {"P3", "an output is not listed before its check"},
 	rightBytes:     {"P3", "the bytes served are the ones listed"},
 	proofHolds:     {"P3", "a proof leads from the broadcaster's source to the listed bytes"},
 	issuedOnce:     {"P4", "no two tickets overlap"},
@@ -68,6 +75,10 @@ var rules = [ruleCount]struct{ promise, text string }{
 	earnedStands:   {"P8", "an earned ticket is not void"},
 	earnedPaid:     {"P8", "an earned ticket that wins is paid"},
 	fetchable:      {"P9", "a listed segment and its proof can be fetched"},
+	boughtOnce:     {"P10", "a rendition is bought once, checks and hedges apart"},
+	unearnedVoid:   {"P10", "a task with no result is not paid"},
+	listable:       {"P10", "a gateway starts no work that it cannot list"},
+	deathIsCheap:   {"P10", "a gateway's death costs only the segments in flight"},
 }
 
 // maxEvidence is how many violations of one rule are described.
@@ -78,6 +89,8 @@ type Result struct {
 	// Violations describes the first few of each rule. It is empty, not nil, if all promises held.
 	Violations []Violation `json:"violations"`
 	Rules      []Tally     `json:"rules"`
+	// Allowances has every one, by name, used or not.
+	Allowances map[string]Allowance `json:"allowances"`
 }
 
 // A Violation is one case of a broken promise.
@@ -93,7 +106,7 @@ type Tally struct {
 	Rule    string `json:"rule"`
 	Checked int64  `json:"checked"`
 	Broken  int64  `json:"broken"`
-	// Excused cases would have been broken, but for faults beyond the promise's limits.
+	// Excused cases would have been broken, but for an allowance. They are among those checked.
 	Excused int64 `json:"excused"`
 }
 
@@ -109,13 +122,19 @@ func (r *Result) Promises() (sums []Tally) {
 	return sums
 }
 
-// Summarize prints what was checked, by promise or by rule, and the violations.
+// Summarize prints what was checked, by promise or by rule, the allowances that were used, and the violations.
 func (r *Result) Summarize(w io.Writer, byRule bool) {
 	var text []byte
+	used := slices.DeleteFunc(slices.Sorted(maps.Keys(r.Allowances)), func(name string) bool { return r.Allowances[name].Cases == 0 })
 	if byRule {
-		text = fmt.Appendf(text, "   %10s %7s %7s\n", "checked", "broken", "excused")
+		text = fmt.Appendf(text, "    %10s %7s %7s\n", "checked", "broken", "excused")
 		for _, t := range r.Rules {
-			text = fmt.Appendf(text, "%s %10d %7d %7d  %s\n", t.Promise, t.Checked, t.Broken, t.Excused, t.Rule)
+			text = fmt.Appendf(text, "%-3s %10d %7d %7d  %s\n", t.Promise, t.Checked, t.Broken, t.Excused, t.Rule)
+			for _, name := range used {
+				if a := r.Allowances[name]; a.Rule == t.Rule {
+					text = fmt.Appendf(text, "%30d    %s: %s\n", a.Cases, name, a.Reason)
+				}
+			}
 		}
 	} else {
 		text = append(text, "audit     broken/checked:"...)
@@ -123,6 +142,10 @@ func (r *Result) Summarize(w io.Writer, byRule bool) {
 			text = fmt.Appendf(text, " %s %d/%d", t.Promise, t.Broken, t.Checked)
 		}
 		text = append(text, '\n')
+		for _, name := range used {
+			a := r.Allowances[name]
+			text = fmt.Appendf(text, "excused   %d of %d, %s %s: %s\n", a.Cases, a.Checked, a.Promise, name, a.Reason)
+		}
 	}
 	for _, v := range r.Violations {
 		text = fmt.Appendf(text, "BROKEN %s, %s: %s\n", v.Promise, v.Rule, v.Evidence)
@@ -130,36 +153,55 @@ func (r *Result) Summarize(w io.Writer, byRule bool) {
 	_, _ = w.Write(text) // The verdict is in the exit code too.
 }
 
-// findings collects from any goroutine.
-type findings [ruleCount]struct {
-	checked, excused atomic.Int64
-	mu               sync.Mutex
-	broken           int64
-	evidence         []string
+// tallies collects from any goroutine.
+type tallies struct {
+	rules [ruleCount]struct {
+		checked  atomic.Int64
+		mu       sync.Mutex
+		broken   int64
+		evidence []string
+	}
+	excused [allowanceCount]atomic.Int64
 }
 
-// breaks counts a case of a rule, and returns broken. The caller then reports or excuses it.
-func (f *findings) breaks(r rule, broken bool) bool {
-	f[r].checked.Add(1)
+// breaks counts a case of a rule, and returns broken. The caller must then report or excuse it.
+func (t *tallies) breaks(r rule, broken bool) bool {
+	t.rules[r].checked.Add(1)
 	return broken
 }
 
-func (f *findings) excuse(r rule) { f[r].excused.Add(1) }
+// excuse counts a case under an allowance, and reports false if there is none.
+func (t *tallies) excuse(a allowance) bool {
+	if a != none {
+		t.excused[a].Add(1)
+	}
+	return a != none
+}
 
-func (f *findings) report(r rule, format string, args ...any) {
-	f[r].mu.Lock()
-	defer f[r].mu.Unlock()
-	if f[r].broken++; len(f[r].evidence) < maxEvidence {
-		f[r].evidence = append(f[r].evidence, fmt.Sprintf(format, args...))
+func (t *tallies) report(r rule, format string, args ...any) {
+	f := &t.rules[r]
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if f.broken++; len(f.evidence) < maxEvidence {
+		f.evidence = append(f.evidence, fmt.Sprintf(format, args...))
 	}
 }
 
-func (f *findings) result() *Result {
-	result := &Result{Violations: []Violation{}}
+func (t *tallies) result() *Result {
+	result := &Result{Violations: []Violation{}, Allowances: map[string]Allowance{}}
 	for r, rule := range rules {
-		result.Rules = append(result.Rules, Tally{rule.promise, rule.text, f[r].checked.Load(), f[r].broken, f[r].excused.Load()})
-		for _, evidence := range slices.Sorted(slices.Values(f[r].evidence)) {
+		f := &t.rules[r]
+		result.Rules = append(result.Rules, Tally{Promise: rule.promise, Rule: rule.text, Checked: f.checked.Load(), Broken: f.broken})
+		for _, evidence := range slices.Sorted(slices.Values(f.evidence)) {
 			result.Violations = append(result.Violations, Violation{rule.promise, rule.text, evidence})
+		}
+	}
+	for a := none + 1; a < allowanceCount; a++ {
+		tally, cases := &result.Rules[allowances[a].rule], t.excused[a].Load()
+		tally.Excused += cases
+		result.Allowances[allowances[a].name] = Allowance{
+			Promise: tally.Promise, Rule: tally.Rule, Reason: allowances[a].reason,
+			Checked: tally.Checked, Cases: cases, Share: float64(cases) / float64(max(1, tally.Checked)),
 		}
 	}
 	return result

@@ -21,7 +21,7 @@ const (
 	sec = time.Second
 
 	honest, other, referee = 0, 1, 2
-	deposit, prize         = 1000, 100
+	deposit, prize         = 10_000, 100
 )
 
 // A world is a record that keeps every promise, for a test to change. One segment is ingested at 0 s
@@ -46,7 +46,10 @@ func newWorld(t *testing.T) *world {
 	w := &world{run: record.Run{
 		Ladder: proof.DefaultLadder()[:1], Gateways: []string{"gateway-1", "gateway-2", "gateway-3"}, Ledgers: []string{"ledger-1", "ledger-2", "ledger-3"},
 		Accounts: []record.Account{{Name: "acme", Deposit: deposit}}, Channels: []record.Channel{{Name: "news"}},
-		Workers: []record.Worker{{Name: "honest", Key: proof.Key{1}}, {Name: "other", Key: proof.Key{2}}, {Name: "referee", Key: proof.Key{3}, Referee: true}},
+		Workers: []record.Worker{
+			{Name: "honest", Key: proof.Key{1}, Strategy: "honest"}, {Name: "other", Key: proof.Key{2}, Operator: 1, Strategy: "honest"},
+			{Name: "referee", Key: proof.Key{3}, Referee: true},
+		},
 	}}
 	w.segment, w.right = w.send(t, 0, 0)
 	w.task, w.reply = w.work(honest, 10*ms, w.right)
@@ -124,6 +127,59 @@ func (w *world) catch() {
 	wrong.Quality = record.Wrong
 	task, _ := w.work(referee, 420*ms, w.right)
 	task.Claims = []record.Claim{{Worker: w.run.Workers[other].Key, Output: wrong.Output}}
+	add(w, &record.Finding{Referee: referee, Cheat: w.run.Workers[other].Key, At: 820 * ms})
+}
+
+// hedge has the worker "other" run the first job too, from 0.3 to 0.42 s.
+func (w *world) hedge() (*record.Task, *record.Reply) {
+	task, reply := w.work(other, 300*ms, w.right)
+	reply.At = 420 * ms
+	return task, reply
+}
+
+func (w *world) cancel(task *record.Task, at record.Time) *record.Cancel {
+	return add(w, &record.Cancel{TaskKey: task.TaskKey, At: at})
+}
+
+// abandon has a worker take the first job and acknowledge its cancel.
+func (w *world) abandon(worker uint32, at, cancelled record.Time) *record.Task {
+	task, reply := w.work(worker, at, w.right)
+	w.drop(reply)
+	w.cancel(task, cancelled)
+	add(w, &record.Acknowledgement{TaskKey: task.TaskKey, At: cancelled})
+	return task
+}
+
+func (w *world) disconnect(worker uint32, at record.Time) {
+	add(w, &record.Disconnect{Worker: worker, At: at})
+}
+
+// sever has a brief cut end a worker's link to the first gateway.
+func (w *world) sever(worker uint32, at record.Time) {
+	w.cut(at-ms, at, w.run.Workers[worker].Name, "gateway-1")
+	w.disconnect(worker, at)
+}
+
+// voidLast voids the ticket of the latest run.
+func (w *world) voidLast() *tombolav1.Book {
+	b := w.ledger.Books[len(w.ledger.Books)-1]
+	b.Voids, b.VoidTotal = []*tombolav1.Slice{{Size: 1}}, 1
+	return b
+}
+
+func (w *world) cut(began, ended record.Time, node string, others ...string) *record.Cut {
+	if w.run.Cuts == nil {
+		w.run.Cuts = make([]record.Cut, 0, 8) // So that those returned stay in place.
+	}
+	w.run.Cuts = append(w.run.Cuts, record.Cut{Nodes: []string{node}, Others: others, Began: began, Ended: ended})
+	return &w.run.Cuts[len(w.run.Cuts)-1]
+}
+
+// feed gives the worker "other" a task of a second segment, which is then a gap.
+func (w *world) feed(t *testing.T, sent, read record.Time) *record.Task {
+	t.Helper()
+	w.leaveOpen(t, sent, read)
+	return w.events[len(w.events)-1].(*record.Task)
 }
 
 // falsify makes the listed output a wrong one.

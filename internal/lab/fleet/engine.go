@@ -37,6 +37,7 @@ func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.
 			a.builtin.Transcode(source, []transcode.Rendition{r}) // The self-test.
 			continue
 		}
+		r = a.watchDispute(offer, r)
 		service, slow, chance := a.drawJob(offer)
 		if slow && a.scenario.Service.Starved && r.Starved != nil {
 			go starve(r, 1/a.scenario.Service.SlowFactor)

@@ -41,6 +41,8 @@ type agent struct {
 	id    *identity.Identity
 	// banned is called when the ledger first says so.
 	banned func()
+	// firstRuns has, by offer, the output of each dispute whose second run has yet to end.
+	firstRuns sync.Map
 
 	mu       sync.Mutex
 	random   *rand.Rand

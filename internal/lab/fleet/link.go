@@ -25,6 +25,8 @@ type link struct {
 	// trickle is nil except for the strategy Endless.
 	trickle *trickle
 	last    message
+	// used says that a task has come. Only the reader touches it.
+	used bool
 }
 
 type message struct {
@@ -52,6 +54,7 @@ func (l *link) key(id worklink.TaskID) record.TaskKey {
 
 func (l *link) Next() (wire.Frame, error) {
 	frame, err := l.Conn.Next()
+	l.noteEnd(err)
 	switch frame.Kind {
 	case worklink.KindAssign:
 		if assign := new(worklink.Assign); frame.Decode(assign) == nil {
@@ -65,11 +68,27 @@ func (l *link) Next() (wire.Frame, error) {
 	return frame, err
 }
 
+func (l *link) Payload() ([]byte, error) {
+	data, err := l.Conn.Payload()
+	l.noteEnd(err)
+	return data, err
+}
+
+func (l *link) gatewayIndex() uint16 { return uint16(slices.Index(l.agent.Gateways, l.gateway)) }
+
+// noteEnd records the error that ends the link. One that never had a task may end before there is a clock.
+func (l *link) noteEnd(err error) {
+	if err != nil && l.used {
+		l.agent.record.Write(&record.Disconnect{Worker: l.agent.index, Gateway: l.gatewayIndex(), At: l.agent.clock().Now()})
+	}
+}
+
 func (l *link) noteAssign(assign *worklink.Assign) {
+	l.used = true
 	channel, _ := scenario.ChannelIndex(assign.Source.Channel)
 	for _, t := range assign.Tasks {
 		e := &record.Task{
-			TaskKey: l.key(t.ID), At: l.agent.clock().Now(), Gateway: uint16(slices.Index(l.agent.Gateways, l.gateway)),
+			TaskKey: l.key(t.ID), At: l.agent.clock().Now(), Gateway: l.gatewayIndex(),
 			Channel: uint32(channel), Position: assign.Source.Position, Rendition: uint8(renditionIndex(t.Profile)),
 		}
 		if t.Pay != nil {
@@ -86,7 +105,11 @@ func (l *link) Send(kind wire.Kind, head canon.Value, payload ...[]byte) error {
 	m := message{kind: kind, head: head, payload: payload}
 	switch head := head.(type) {
 	case *worklink.Decline:
-		l.agent.record.Write(&record.Reply{TaskKey: l.key(head.ID), At: l.agent.clock().Now(), Cause: uint8(head.Cause)})
+		if key, now := l.key(head.ID), l.agent.clock().Now(); head.Cause == worklink.Failed+1 {
+			l.agent.record.Write(&record.Acknowledgement{TaskKey: key, At: now})
+		} else {
+			l.agent.record.Write(&record.Reply{TaskKey: key, At: now, Cause: uint8(head.Cause)})
+		}
 	case *worklink.Result:
 		m = l.result(m, *head)
 	}

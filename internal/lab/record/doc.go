@@ -29,16 +29,19 @@
 //   - P4, no ticket twice: [Task] has every ticket that a worker got, [Redemption] every answer.
 //   - P5, no lost win: each [Redemption] that succeeded against later [Inspection] events.
 //   - P6, no overspending: [Run.Accounts] and [Funding] against the books in [Task] and [Inspection].
-//   - P7, bans: [Ban] against later [Task] events of that worker.
+//   - P7, bans: [Finding] and [Ban] against later [Task] events of that worker.
 //   - P8, honest workers: [Ban] against [Reply.Quality]. A ticket was earned if its [Reply] was
-//     Right and was sent before any [Cancel] of it; a cancel can cross a reply on the wire, and is then
-//     noted after it. It won if it covers [ticket.Book.Point] of the seed in its round's [Draw].
+//     Right, and reached the gateway before its rendition was listed. A [Cancel] that crosses a reply is
+//     noted after it, and a [Disconnect] says that a reply may have been lost. A ticket won if it covers [ticket.Book.Point] of the seed in its round's [Draw].
 //     The last [Inspection] shows what was paid.
 //   - P9, listed bytes can be fetched: [Fetch] and [Proof]. After a failure the viewer tries
 //     other gateways and reads the playlist again, which shows whether the entry was still listed.
+//   - P10, no pay for the network's trouble: each [Task] of a job against its earlier ones, against each
+//     [Attempt] that failed, and against the faults. A task with an [Acknowledgement] must be void.
 //
-// # Format, version 1
+// # Format
 //
+// run.json has version 2. Version 1 had no Acknowledgement, Disconnect or Finding, so it cannot be audited.
 // An event file is the line "tombola-lab-record/1", then frames: a kind byte, a 32-bit length and the
 // event in the canonical encoding. Kind 0 ends the file. Frames go to a shared mapping with the
 // kind last, so a process that is killed loses at most the event that it was writing.

@@ -33,6 +33,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Task](), reflect.TypeFor[Reply](), reflect.TypeFor[Cancel](), reflect.TypeFor[Redemption](),
 	reflect.TypeFor[Funding](), reflect.TypeFor[Inspection](), reflect.TypeFor[Draw](), reflect.TypeFor[Ban](),
 	reflect.TypeFor[Fault](), reflect.TypeFor[Usage](), reflect.TypeFor[Floor](), reflect.TypeFor[Attempt](),
+	reflect.TypeFor[Acknowledgement](), reflect.TypeFor[Disconnect](), reflect.TypeFor[Finding](),
 }
 
 func kindOf(e Event) byte {

@@ -12,7 +12,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const version = 1
+const version = 2
 
 // A Run says who took part. Events name them by their index in its lists.
 type Run struct {
@@ -114,7 +114,7 @@ func LoadRun(dir string) (*Run, error) {
 		return nil, fmt.Errorf("%s: %w", path, err)
 	}
 	if r.Version != version {
-		return nil, fmt.Errorf("%s has version %d; this build reads version %d", path, r.Version, version)
+		return nil, fmt.Errorf("%s has version %d; this build reads version %d: use the tombola-lab that made it, or run the scenario again", path, r.Version, version)
 	}
 	return &r, nil
 }

@@ -19,8 +19,8 @@ func (k *TaskKey) fields(c *canon.Codec) {
 }
 
 // A Task is one run of one job, written as a worker or referee reads it from a gateway and before it
-// decides to take it. Its Reply and Cancel, if any, follow in the same file. With neither, the
-// worker died or lost the link.
+// decides to take it. Its Reply, Cancel and Acknowledgement, if any, follow in the same file.
+// With none, the worker died or lost the link.
 type Task struct {
 	TaskKey
 	At        Time
@@ -115,6 +115,47 @@ type Cancel struct {
 // Fields implements canon.Value.
 func (e *Cancel) Fields(c *canon.Codec) {
 	e.fields(c)
+	times(c, &e.At)
+}
+
+// An Acknowledgement is written just before a worker answers a Cancel with no result. A task has this or a Reply, never both.
+type Acknowledgement struct {
+	TaskKey
+	At Time
+}
+
+// Fields implements canon.Value.
+func (e *Acknowledgement) Fields(c *canon.Codec) {
+	e.fields(c)
+	times(c, &e.At)
+}
+
+// A Disconnect is written as a worker finds that a link has ended, after every Task of that link and before any of the next.
+type Disconnect struct {
+	Worker  uint32
+	Gateway uint16
+	At      Time
+}
+
+// Fields implements canon.Value.
+func (e *Disconnect) Fields(c *canon.Codec) {
+	canon.U32(c, &e.Worker)
+	canon.U16(c, &e.Gateway)
+	times(c, &e.At)
+}
+
+// A Finding is written as a referee's two runs of a dispute agree, for each claim that differs from them.
+// It comes from the referee's engine, so it does not depend on whom the referee can tell.
+type Finding struct {
+	Referee uint32
+	Cheat   proof.Key
+	At      Time
+}
+
+// Fields implements canon.Value.
+func (e *Finding) Fields(c *canon.Codec) {
+	canon.U32(c, &e.Referee)
+	e.Cheat.Fields(c)
 	times(c, &e.At)
 }
 

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/audit"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
 
 // A Report leaves out the warm-up. docs/lab.md defines each field.
@@ -29,18 +30,22 @@ type Report struct {
 	Overload Overload `json:"overload"`
 	Costs
 
-	ViewerRequests int               `json:"viewer_requests"`
-	ViewerFailures int               `json:"viewer_failures"`
-	Errors         map[string]int    `json:"errors"`
-	Crashes        []string          `json:"crashes"`
-	Violations     []audit.Violation `json:"violations"`
-	Audit          []audit.Tally     `json:"audit"`
-	Targets        []Verdict         `json:"targets"`
-	Windows        []Window          `json:"windows"`
-	Slowest        []Story           `json:"slowest"`
+	ViewerRequests int                        `json:"viewer_requests"`
+	ViewerFailures int                        `json:"viewer_failures"`
+	Errors         map[string]int             `json:"errors"`
+	Crashes        []string                   `json:"crashes"`
+	Violations     []audit.Violation          `json:"violations"`
+	Audit          []audit.Tally              `json:"audit"`
+	Allowances     map[string]audit.Allowance `json:"allowances"`
+	// Excused adds up the allowances' cases, by promise.
+	Excused map[string]int64 `json:"excused"`
+	Targets []Verdict        `json:"targets"`
+	Windows []Window         `json:"windows"`
+	Slowest []Story          `json:"slowest"`
 
-	tally  *tally
-	faults []*record.Fault
+	tally   *tally
+	faults  []*record.Fault
+	targets map[string]scenario.Target
 }
 
 // A Window holds the segments that were due in one stretch of the run.
@@ -60,8 +65,17 @@ func Build(dir string) (*Report, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Violations, r.Audit = verdict.Violations, verdict.Rules
-	return r, nil
+	return r, r.conclude(verdict)
+}
+
+// conclude adds an audit's verdict, and then holds the whole report against its targets.
+func (r *Report) conclude(verdict *audit.Result) (err error) {
+	r.Violations, r.Audit, r.Allowances, r.Excused = verdict.Violations, verdict.Rules, verdict.Allowances, map[string]int64{}
+	for _, t := range verdict.Promises() {
+		r.Excused[t.Promise] = t.Excused
+	}
+	r.Targets, err = r.judge(r.targets)
+	return err
 }
 
 func figures(dir string) (*Report, error) {
@@ -95,6 +109,6 @@ func figures(dir string) (*Report, error) {
 			r.Crashes = append(r.Crashes, fault.Node+" by "+fault.Began.Round(time.Second).String())
 		}
 	}
-	r.Targets, err = r.judge(f.plan.Targets)
-	return r, err
+	r.targets = f.plan.Targets
+	return r, r.conclude(audit.Blank())
 }

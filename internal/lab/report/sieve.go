@@ -48,6 +48,8 @@ func (s *sieve) keeps(event record.Event) bool {
 		return s.tasks[e.TaskKey]
 	case *record.Reply:
 		return s.tasks[e.TaskKey]
+	case *record.Acknowledgement:
+		return s.tasks[e.TaskKey]
 	case *record.Cancel:
 		return s.tasks[e.TaskKey]
 	case *record.Inspection:

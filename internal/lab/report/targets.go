@@ -26,8 +26,8 @@ func CheckTargets(s *scenario.Scenario) error {
 	for name := range s.Workers {
 		blank.Cheats.Strategies[name] = new(CheatFigures)
 	}
-	_, err := blank.judge(s.Targets)
-	return err
+	blank.targets = s.Targets
+	return blank.conclude(audit.Blank())
 }
 
 func (r *Report) judge(targets map[string]scenario.Target) ([]Verdict, error) {
@@ -115,5 +115,5 @@ func (r *Report) Summarize(w io.Writer) {
 	if len(r.Crashes) > 0 {
 		line("CRASHED", "%s", strings.Join(r.Crashes[:min(10, len(r.Crashes))], ", "))
 	}
-	(&audit.Result{Violations: r.Violations, Rules: r.Audit}).Summarize(w, false)
+	(&audit.Result{Violations: r.Violations, Rules: r.Audit, Allowances: r.Allowances}).Summarize(w, false)
 }

@@ -1,0 +1,111 @@
+package audit
+
+// An allowance is a reason to forgive a case that would otherwise break its rule.
+type allowance uint8
+
+const (
+	none allowance = iota
+	gapInTransit
+	gapNoLeader
+	gapUnopened
+	listingInTransit
+	listingHidden
+	unsampled
+	checkLate
+	checkElsewhere
+	checkMayBeRerun
+	receiptsUnseen
+	ticketUnread
+	receiptExpired
+	banNoLedger
+	banRefereeAway
+	taskRefereeAway
+	taskInTransit
+	taskWorkerPaused
+	resultLost
+	resultLate
+	winLost
+	winLate
+	winPending
+	winWorkerAway
+	fetchUnlisted
+	fetchGatewayDown
+	fetchRetried
+	fetchCut
+	fetchHoldersAway
+	fetchHoldersDied
+	fetchNoLeader
+	fetchSlow
+	boughtAsCheck
+	boughtAfterLoss
+	boughtElsewhere
+	voidNotFiled
+	workInTransit
+	workBeforeNotice
+	lostInFlight
+	lostRefused
+	lostOtherFault
+	allowanceCount
+)
+
+// A scenario's targets use these names.
+var allowances = [allowanceCount]struct {
+	name   string
+	rule   rule
+	reason string
+}{
+	gapInTransit:     {"gap_in_transit", gapOnTime, "the read came within 500 ms of the deadline"},
+	gapNoLeader:      {"gap_without_leader", gapOnTime, "the playlist group may have had no leader"},
+	gapUnopened:      {"gap_unopened", gapOnTime, "the playlist group may not have known of the position"},
+	listingInTransit: {"listing_in_transit", listedOnTime, "the read came within 500 ms of the deadline"},
+	listingHidden:    {"listing_hidden", listedOnTime, "an earlier position may have hidden the listing"},
+	unsampled:        {"unsampled", passedChecks, "no other run of the job gave a result"},
+	checkLate:        {"check_late", passedChecks, "the other result may have come after the listing, or been lost"},
+	checkElsewhere:   {"check_elsewhere", passedChecks, "the gateway that listed it had the segment before the one that checked it"},
+	checkMayBeRerun:  {"check_interrupted", checkAwaited, "a fault or a conviction may have made the second run a replacement"},
+	receiptsUnseen:   {"receipts_unseen", paidOnce, "the record may lack some of the receipts"},
+	ticketUnread:     {"ticket_unread", paidToWinner, "no worker recorded the ticket that was paid"},
+	receiptExpired:   {"receipt_expired", winSurvives, "the ledger may forget a receipt after receipt_rounds"},
+	banNoLedger:      {"ban_without_ledger", cheatBanned, "the ledger drew rounds for under 10 s of that time"},
+	banRefereeAway:   {"ban_referee_away", cheatBanned, "the referee died, was paused or had no path to the ledger"},
+	taskRefereeAway:  {"task_referee_away", banHolds, "the verdict had no path to that gateway"},
+	taskInTransit:    {"task_in_transit", banHolds, "the task was sent in time, and its own link was cut or narrow"},
+	taskWorkerPaused: {"task_worker_paused", banHolds, "the task was sent in time, and its worker read it on waking"},
+	resultLost:       {"result_lost", earnedStands, "the link ended while the result may have been on it"},
+	resultLate:       {"result_late", earnedStands, "the result may have come after the listing, and beyond the one in 20"},
+	winLost:          {"win_lost", earnedPaid, "the link ended while the result may have been on it"},
+	winLate:          {"win_late", earnedPaid, "the result may have come after the listing, and beyond the one in 20"},
+	winPending:       {"win_pending", earnedPaid, "the record ends within 12 rounds of the draw"},
+	winWorkerAway:    {"win_worker_away", earnedPaid, "the gateway died, and the worker was away when the record ended"},
+	fetchUnlisted:    {"fetch_unlisted", fetchable, "the entry may have left the playlist"},
+	fetchGatewayDown: {"fetch_gateway_down", fetchable, "the gateway that was asked had a fault"},
+	fetchRetried:     {"fetch_retried", fetchable, "a later request succeeded"},
+	fetchCut:         {"fetch_cut", fetchable, "a link that the request needed was cut or narrow"},
+	fetchHoldersAway: {"fetch_holders_away", fetchable, "both holders may have been out of reach"},
+	fetchHoldersDied: {"fetch_holders_died", fetchable, "both holders may have died before a new copy could be made"},
+	fetchNoLeader:    {"fetch_without_leader", fetchable, "the playlist group may have had no leader"},
+	fetchSlow:        {"fetch_slow", fetchable, "it timed out while healthy gateways were slow to serve playlists"},
+	boughtAsCheck:    {"bought_as_check", boughtOnce, "a second run after the first result may have been its check"},
+	boughtAfterLoss:  {"bought_after_loss", boughtOnce, "the earlier result may have been lost, or have crossed its cancel"},
+	boughtElsewhere:  {"bought_elsewhere", boughtOnce, "the push failed, and another gateway, or a restarted one, took the segment"},
+	voidNotFiled:     {"void_not_filed", unearnedVoid, "the gateway died, or could not reach the ledger, before the draw"},
+	workInTransit:    {"work_in_transit", listable, "the task may have been sent in time"},
+	workBeforeNotice: {"work_before_notice", listable, "the gateway had been cut off for under 2 s"},
+	lostInFlight:     {"lost_in_flight", deathIsCheap, "the segment was in flight"},
+	lostRefused:      {"lost_refused", deathIsCheap, "the segment was refused, for lack of funds or of room"},
+	lostOtherFault:   {"lost_other_fault", deathIsCheap, "the ledger, another gateway or the workers failed too"},
+}
+
+// An Allowance counts the cases of a rule that were forgiven for one reason.
+type Allowance struct {
+	Promise string `json:"promise"`
+	Rule    string `json:"rule"`
+	Reason  string `json:"reason"`
+	// Share is Cases over all that the rule Checked.
+	Checked int64   `json:"checked"`
+	Cases   int64   `json:"cases"`
+	Share   float64 `json:"share"`
+}
+
+// Blank returns the verdict on an empty record, which names every rule and allowance.
+func Blank() *Result { return new(tallies).result() }

@@ -1,0 +1,134 @@
+package audit
+
+import (
+	"net/http"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/lab/record"
+)
+
+// Each record has one case that only its allowance forgives.
+func forgiven(t *testing.T) map[allowance]func(w *world) {
+	t.Helper()
+	const escrowed, returned = tombolav1.Book_STATE_ESCROWED, tombolav1.Book_STATE_RETURNED
+	undecided := func(w *world, at record.Time) { w.leaveOpen(t, 2*sec, 2*sec); w.read(1, at, at+ms, *w.entry) }
+	failFetch := func(w *world, status uint16) *record.Fetch {
+		w.read(1, 8*sec, 9*sec, *w.entry)
+		return w.fetch(2, 2*sec, status)
+	}
+	banned := func(w *world, by record.Time) {
+		w.catch()
+		add(w, &record.Ban{Worker: other, After: by - ms, By: by})
+	}
+	return map[allowance]func(w *world){
+		gapInTransit: func(w *world) { undecided(w, 8400*ms) },
+		gapNoLeader:  func(w *world) { undecided(w, 9*sec); w.fault("kill", "ledger-1", 8*sec, 20*sec) },
+		gapUnopened:  func(w *world) { w.lose(t, 2*sec); w.read(1, 9*sec, 10*sec, *w.entry) },
+		listingInTransit: func(w *world) {
+			w.first.Received = 7 * sec
+			w.read(1, 6400*ms, 6401*ms)
+		},
+		listingHidden: func(w *world) {
+			second, output := w.send(t, 1, 1)
+			task, _ := w.work(other, 20*ms, output)
+			task.Position, second.Due, w.first.Received = 1, -2*sec, 7*sec
+			w.read(1, 5*sec, 5*sec+ms)
+			w.fault("kill", "ledger-1", 4*sec, 5*sec)
+			w.read(1, 6*sec, 7*sec, *w.entry, record.Entry{Position: 1, Named: 1, Hash: output})
+		},
+		unsampled:       func(w *world) { w.falsify() },
+		checkLate:       func(w *world) { w.falsify(); task, _ := w.hedge(); w.cancel(task, 460*ms) },
+		checkElsewhere:  func(w *world) { w.falsify(); task, _ := w.hedge(); task.Gateway = 1 },
+		checkMayBeRerun: func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
+		receiptsUnseen: func(w *world) {
+			w.ledger.Rules.ReceiptRounds = 20
+			w.ledger.Books = nil
+		},
+		ticketUnread: func(w *world) { w.drop(w.task); w.work(other, 20*ms, w.right) },
+		receiptExpired: func(w *world) {
+			w.ledger.Rules.ReceiptRounds = 10
+			again := *w.win
+			again.Sent, again.Received, again.Code = 50*sec, 51*sec, uint32(connect.CodeNotFound)
+			add(w, &again)
+		},
+		banNoLedger:      func(w *world) { banned(w, 21*sec); w.stopLedger(sec, 17*sec) },
+		banRefereeAway:   func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec) },
+		taskRefereeAway:  func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec); w.feed(t, 18*sec, 18*sec) },
+		taskInTransit:    func(w *world) { banned(w, sec); w.feed(t, 9*sec, 12*sec); w.cut(9*sec, 12*sec, "other", "gateway-1") },
+		taskWorkerPaused: func(w *world) { banned(w, sec); w.feed(t, 9*sec, 19*sec); w.fault("pause", "other", 9*sec, 19*sec) },
+		resultLost:       func(w *world) { w.hedge(); w.voidLast(); w.sever(other, 460*ms) },
+		resultLate: func(w *world) {
+			task, _ := w.hedge()
+			w.cancel(task, 460*ms)
+			w.ledger.Books[1].VoidTotal = prize // No inspection caught the void itself.
+		},
+		winLost:    func(w *world) { w.hedge(); w.leaveUnpaid(returned); w.sever(honest, 420*ms) },
+		winLate:    func(w *world) { w.hedge(); w.leaveUnpaid(returned); w.cancel(w.task, 420*ms) },
+		winPending: func(w *world) { w.leaveUnpaid(escrowed); w.ledger.Round = 16 },
+		winWorkerAway: func(w *world) {
+			w.leaveUnpaid(escrowed)
+			w.fault("kill", "honest", 5*sec, 59*sec)
+			w.fault("kill", "gateway-1", 7*sec, 8*sec)
+		},
+		fetchUnlisted:    func(w *world) { w.fetch(1, sec, http.StatusNotFound) },
+		fetchGatewayDown: func(w *world) { failFetch(w, 0); w.fault("kill", "gateway-3", sec, 3*sec) },
+		fetchRetried:     func(w *world) { failFetch(w, 0); w.fetch(1, 3*sec, http.StatusOK) },
+		fetchCut:         func(w *world) { failFetch(w, 0); w.cut(sec, 3*sec, "gateway-3", record.Audience) },
+		fetchHoldersAway: func(w *world) {
+			failFetch(w, 0)
+			w.fault("pause", "gateway-1", sec, 3*sec)
+			w.fault("pause", "gateway-2", sec, 3*sec)
+		},
+		fetchHoldersDied: func(w *world) {
+			failFetch(w, http.StatusNotFound)
+			w.fault("kill", "gateway-1", sec, 3*sec)
+			w.fault("kill", "gateway-2", sec, 3*sec)
+		},
+		fetchNoLeader: func(w *world) { failFetch(w, 0); w.fault("kill", "ledger-1", sec, 3*sec) },
+		fetchSlow: func(w *world) {
+			failFetch(w, 0).Received = 4 * sec
+			w.read(1, 2*sec, 3*sec, *w.entry).Blocking = false
+		},
+		boughtAsCheck:    func(w *world) { w.work(other, 420*ms, w.right) },
+		boughtAfterLoss:  func(w *world) { w.work(other, 420*ms, w.right); w.cancel(w.task, 415*ms) },
+		boughtElsewhere:  func(w *world) { task, _ := w.work(other, 420*ms, w.right); task.Gateway = 1; w.failPush(0, 415*ms) },
+		voidNotFiled:     func(w *world) { w.unpaidWinner(); w.cut(0, 20*sec, "gateway-1", "ledger-1") },
+		workInTransit:    func(w *world) { w.feed(t, 2*sec, 9*sec); w.fault("pause", "other", 2*sec, 9*sec) },
+		workBeforeNotice: func(w *world) { w.feed(t, 3*sec, 3*sec); w.cut(2*sec, 20*sec, "gateway-1", w.run.Ledgers...) },
+		lostInFlight:     func(w *world) { w.lose(t, 3*sec); w.fault("kill", "gateway-2", 3500*ms, 20*sec) },
+		lostRefused:      func(w *world) { w.lose(t, 8*sec).Outcome = record.NoFunds; w.fault("kill", "gateway-2", 3*sec, 20*sec) },
+		lostOtherFault: func(w *world) {
+			w.lose(t, 8*sec)
+			w.fault("kill", "gateway-2", 3*sec, 20*sec)
+			w.stopLedger(7*sec, 15*sec)
+		},
+	}
+}
+
+func TestEveryForgivenCaseIsCountedUnderItsAllowance(t *testing.T) {
+	records := forgiven(t)
+	for a := none + 1; a < allowanceCount; a++ {
+		t.Run(allowances[a].name, func(t *testing.T) {
+			require.Contains(t, records, a, "this allowance has no test")
+			w := newWorld(t)
+			records[a](w)
+			result := w.audit(t)
+			assert.Empty(t, result.Violations)
+			assert.EqualValues(t, 1, result.Allowances[allowances[a].name].Cases)
+			tally := result.Rules[allowances[a].rule]
+			assert.EqualValues(t, 1, tally.Excused)
+			assert.Positive(t, tally.Checked)
+		})
+	}
+}
+
+func TestACleanRecordNeedsNoAllowance(t *testing.T) {
+	for _, tally := range newWorld(t).audit(t).Rules {
+		assert.Zero(t, tally.Broken+tally.Excused, tally.Rule)
+	}
+}

@@ -1,0 +1,109 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+)
+
+// crossing is how long after a result has arrived its worker may still read a cancel, from a gateway that is behind.
+const crossing = 1500 * time.Millisecond
+
+// The record has only a worker's end of a link. These say what follows from it about the gateway's end.
+
+func (a *audit) ends(r *run) (worker, gateway string) {
+	return a.run.Workers[r.Worker].Name, a.run.Gateways[r.Gateway]
+}
+
+// delivered reports whether the run sent a well-formed result.
+func (r *run) delivered() bool {
+	return r.reply != nil && (r.reply.Quality == record.Right || r.reply.Quality == record.Wrong)
+}
+
+// heldUp reports whether a fault of a run's worker, gateway or link may have delayed a message between two times.
+func (a *audit) heldUp(r *run, from, to record.Time) bool {
+	worker, gateway := a.ends(r)
+	return !a.reaches(worker, gateway, from, to)
+}
+
+// linkEnd is when the link that carried a run's task ended, or Never.
+func (a *audit) linkEnd(r *run) record.Time {
+	worker, gateway := a.ends(r)
+	end := record.Never
+	for _, t := range a.disconnects[link{r.Worker, r.Gateway}] {
+		if t >= r.At {
+			end = min(end, t)
+		}
+	}
+	for _, death := range append(a.spans(worker, deaths...), a.spans(gateway, deaths...)...) {
+		if !a.before(death.ended, r.At) {
+			end = min(end, death.began)
+		}
+	}
+	return end
+}
+
+// arrivedBy is the latest that a run's result can have reached its gateway, if it did. TCP's retransmissions
+// double their wait, so a cut can hold a message for as long again as it lasted.
+func (a *audit) arrivedBy(r *run) record.Time {
+	worker, gateway := a.ends(r)
+	by := r.reply.At + transit
+	spans := a.linkFaults(worker, gateway)
+	for i, s := range spans {
+		spans[i].ended += s.ended - s.began
+	}
+	spans = slices.Concat(spans, a.spans(worker, "pause"), a.spans(gateway, "pause"))
+	for again := true; again; {
+		again = false
+		for _, s := range spans {
+			if until := s.ended + 2*transit; until > by && !a.before(by, s.began) && !a.before(until, r.reply.At) {
+				by, again = until, true
+			}
+		}
+	}
+	return by
+}
+
+// mayBeLost reports whether the link ended while a run's result may have been on it. A link that lasts
+// loses nothing, and one that is closed for no fault must first be read to its end.
+func (a *audit) mayBeLost(r *run) bool {
+	by := a.arrivedBy(r)
+	return !a.before(by, a.linkEnd(r)) &&
+		(by > r.reply.At+transit || a.heldUp(r, r.At-transit, by) || a.sluggish(r.At, by) || !a.honest(r.Worker))
+}
+
+// mayBeLate reports whether a run's result may have reached the gateway only after the segment's outputs were chosen.
+// The gateway will then have cancelled the run, before it read the result.
+func (c *channel) mayBeLate(s *slot, r *run) bool {
+	return r.cancelled != record.Never && r.cancelled <= c.arrivedBy(r)+crossing && !c.before(c.arrivedBy(r), s.madeAt())
+}
+
+// madeAt is the earliest that all of the listed outputs had been made, and so that any can have been listed.
+func (s *slot) madeAt() record.Time {
+	all := -record.Never
+	for rendition, seen := range s.shown {
+		if s.shows(uint8(rendition)) {
+			if first := s.firstMade(seen); first != record.Never {
+				all = max(all, first)
+			}
+		}
+	}
+	return all
+}
+
+// firstMade is when any worker first sent an entry's bytes, or Never.
+func (s *slot) firstMade(seen *sighting) record.Time {
+	made := record.Never
+	for _, r := range s.runs {
+		if r.gave(seen.Hash) {
+			made = min(made, r.reply.At)
+		}
+	}
+	return made
+}
+
+// sameIncarnation reports whether two runs came from one gateway that did not die between them.
+func (a *audit) sameIncarnation(x, y *run) bool {
+	return x.Gateway == y.Gateway && !a.struck(a.run.Gateways[x.Gateway], min(x.At, y.At), max(x.At, y.At), deaths...)
+}

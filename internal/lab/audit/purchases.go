@@ -1,0 +1,106 @@
+package audit
+
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+)
+
+// checkPurchases judges each result that was paid for, against the earlier runs of its job.
+func (c *channel) checkPurchases(s *slot) {
+	// A position that was taken over has jobs of two sources, which the record does not tell apart.
+	if len(slices.DeleteFunc(slices.Clone(s.segments), wasRefused)) > 1 {
+		return
+	}
+	for i, r := range s.runs {
+		if !c.bought(r) {
+			continue
+		}
+		earlier := c.inHand(s.runs[:i], r)
+		if c.breaks(boughtOnce, len(earlier) > 0 && !c.hedges(s.runs[:i], r)) && !c.excuse(c.whyBoughtAgain(s, r, earlier)) {
+			worker, gateway := c.ends(r)
+			c.report(boughtOnce, "%s bought %s from %s at %s, though it had %d right results, the first from %s at %s", gateway,
+				c.job(r.Position, r.Rendition), worker, at(r.At), len(earlier), c.run.Workers[earlier[0].Worker].Name, at(earlier[0].reply.At))
+		}
+	}
+}
+
+// bought reports whether a run had a ticket, and gave a result that no gateway had cause to drop.
+func (c *channel) bought(r *run) bool {
+	return r.delivered() && !c.run.Workers[r.Worker].Referee && c.honest(r.Worker)
+}
+
+// inHand returns those of some runs that had given what r was to make, before it began.
+func (c *channel) inHand(runs []*run, r *run) []*run {
+	return slices.DeleteFunc(slices.Clone(runs), func(o *run) bool {
+		return o.Rendition != r.Rendition || !c.bought(o) || !c.before(o.reply.At, r.At)
+	})
+}
+
+// hedges reports whether r may have stood in for an earlier run, such as a check, that was slow, failed or was lost.
+// Only a run that overlapped a result in hand can be that: one that began after the job was done is itself bought again.
+func (c *channel) hedges(runs []*run, r *run) bool {
+	return slices.ContainsFunc(runs, func(o *run) bool {
+		inHand := c.bought(o) && c.before(o.reply.At, r.At)
+		overdue := !c.bought(o) || !c.before(r.At, o.At+c.hedgeAfter(r.Rendition))
+		return o.Rendition == r.Rendition && c.sameIncarnation(o, r) && !inHand && overdue && (c.bought(o) || c.endedAbout(o, r.At))
+	})
+}
+
+// endedAbout reports whether a run that gave nothing of use was still going at a time, or had only just ended.
+func (c *channel) endedAbout(r *run, t record.Time) bool {
+	ended := min(r.cancelled, c.linkEnd(r))
+	// A cheat's result is dropped whenever it is caught.
+	if r.reply != nil && c.honest(r.Worker) {
+		ended = min(ended, c.arrivedBy(r))
+	}
+	return !c.before(ended+transit, t)
+}
+
+// whyBoughtAgain explains a run that began after others had given its output.
+func (c *channel) whyBoughtAgain(s *slot, r *run, earlier []*run) allowance {
+	own := slices.DeleteFunc(slices.Clone(earlier), func(o *run) bool { return !c.sameIncarnation(o, r) })
+	if len(own) == 0 {
+		// The record has no pushes of an encoder that connects directly. It moves only if its gateway fails.
+		if len(s.failed) > 0 || c.struck(c.run.Gateways[earlier[0].Gateway], earlier[0].At, r.At) {
+			return boughtElsewhere
+		}
+		return none
+	}
+	// A result that was on its way, or whose run had been taken away, was of no use when r was sent.
+	own = slices.DeleteFunc(own, func(o *run) bool { return o.cancelled != record.Never || c.mayBeLost(o) })
+	settled := slices.DeleteFunc(slices.Clone(own), func(o *run) bool { return !c.before(c.arrivedBy(o), r.At) || c.heldUp(r, o.reply.At, r.At) })
+	confirmed := slices.ContainsFunc(settled, func(o *run) bool {
+		return c.run.Workers[o.Worker].Operator != c.run.Workers[settled[0].Worker].Operator
+	})
+	switch {
+	case len(own) == 0:
+		return boughtAfterLoss
+	case confirmed || c.startedOver(s, r):
+		return none
+	}
+	return boughtAsCheck
+}
+
+// startedOver reports whether a gateway had every rendition when a push to it failed, and ran them all again after that.
+// A check begins as soon as a result calls for it, and does not wait for the next push.
+func (c *channel) startedOver(s *slot, r *run) bool {
+	return slices.ContainsFunc(s.failed, func(push *record.Attempt) bool {
+		if push.Gateway != r.Gateway || c.before(r.At, push.Received) {
+			return false
+		}
+		for rendition := range c.run.Ladder {
+			var had, again bool
+			for _, o := range s.runs {
+				if int(o.Rendition) == rendition && c.sameIncarnation(o, r) && !c.run.Workers[o.Worker].Referee {
+					had = had || c.bought(o) && o.cancelled == record.Never && !c.mayBeLost(o) && c.before(o.reply.At, push.Received)
+					again = again || !c.before(o.At, push.Received) && !c.heldUp(o, push.Sent, o.At)
+				}
+			}
+			if !had || !again {
+				return false
+			}
+		}
+		return true
+	})
+}
