@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -62,6 +63,7 @@ func (c *Client) Run(ctx context.Context) error {
 			g.close()
 		}
 	}()
+	defer crash.OnPanic()
 	running.Go(func() { c.courier.run(ctx) })
 	for _, address := range c.network.Ledgers {
 		c.connect(ctx, &running, address, true)
