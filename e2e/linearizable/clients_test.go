@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -20,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -66,6 +68,35 @@ func (w *watcher) look(ctx context.Context) error {
 	return nil
 }
 
+// A judge is a referee that is always wrong, and an admin who puts it right.
+type judge struct {
+	history
+	cluster          *cluster.Cluster
+	ledger           *client.Client
+	referee, suspect *identity.Identity
+	job              proof.Job
+}
+
+func (j *judge) convictAndOverturn(ctx context.Context) error {
+	pause(10 * round)
+	j.job.Position++
+	signed := func(by *identity.Identity) []byte {
+		r := &proof.Receipt{Job: j.job, Output: proof.Hash(by.Key()), Worker: by.Key()}
+		by.Sign(j.cluster.Network.Key, r)
+		return canon.Marshal(r)
+	}
+	called := now()
+	conviction, err := j.ledger.Convict(ctx, &pb.ConvictRequest{Receipt: signed(j.suspect), Verdict: signed(j.referee)})
+	if j.add(called, convict{}); err != nil {
+		return err
+	}
+	pause(6 * round)
+	called = now()
+	_, err = j.cluster.Admin.Overturn(ctx, &pb.OverturnRequest{Id: conviction.Id})
+	j.add(called, overturn{})
+	return err
+}
+
 // A customer is one account's traffic, with connections of its own, so that customers differ on who leads.
 type customer struct {
 	history
@@ -76,6 +107,8 @@ type customer struct {
 	watcher        *watcher
 	// wins holds each acknowledged *pb.Payment, by book.
 	wins sync.Map
+	// held holds the books that the ledger said it was holding for the suspect.
+	held sync.Map
 }
 
 func (c *customer) fund(ctx context.Context) error {
@@ -166,6 +199,9 @@ func (c *customer) redeem(ctx context.Context, b buy, t, worker int) error {
 			to := slices.IndexFunc(c.cluster.Workers, func(n *cluster.Node) bool { return bytes.Equal(n.Key[:], payment.Worker) })
 			op.receipt = receipt{to, payment.Offset, payment.Amount, payment.Round}
 			c.wins.LoadOrStore(b.id, payment)
+		} else if strings.Contains(err.Error(), "wins are held") {
+			op.answer = held
+			c.held.Store(b.id, nil)
 		} else if op.answer = answers[connect.CodeOf(err)]; op.answer == "" {
 			return fmt.Errorf("redeem a ticket of book %s: %w", b.id, err)
 		}

@@ -55,7 +55,7 @@ func TestMoneyUnderFaults(t *testing.T) {
 			}
 			answers := w.answers()
 			t.Log(answers)
-			assert.Subset(t, slices.Collect(maps.Keys(answers)), []answer{sold, noFunds, early, lost, taken, paid})
+			assert.Subset(t, slices.Collect(maps.Keys(answers)), []answer{sold, noFunds, early, lost, taken, paid, held})
 		})
 	}
 }
@@ -83,6 +83,7 @@ func TestBrokenLedgersAreCaught(t *testing.T) {
 type world struct {
 	*cluster.Cluster
 	watcher    *watcher
+	judge      *judge
 	customers  []*customer
 	firstRound uint64
 }
@@ -107,6 +108,13 @@ func newWorld(t *testing.T, tombola string, nodes int) *world {
 	}
 
 	w := &world{Cluster: c, watcher: &watcher{admin: c.Admin}}
+	w.judge = &judge{cluster: c, referee: identity.Issue(network.Signer, proof.RoleReferee, "referee"), job: proof.Job{Engine: "engine"}}
+	w.judge.ledger = client.New(c.Network, w.judge.referee)
+	t.Cleanup(w.judge.ledger.Close)
+	w.judge.suspect, err = identity.Load(c.Workers[suspect].KeyFile())
+	require.NoError(t, err)
+	_, err = c.Admin.ApproveEngine(ctx, &pb.ApproveEngineRequest{Id: w.judge.job.Engine})
+	require.NoError(t, err)
 	for i := range *accounts {
 		name := fmt.Sprint("account-", i)
 		customer := &customer{
@@ -143,6 +151,7 @@ func (w *world) play(t *testing.T) error {
 		pause(round / 4)
 		return w.watcher.look(ctx)
 	})
+	keep(w.judge.convictAndOverturn)
 	for _, c := range w.customers {
 		keep(c.fund)
 		keep(c.read)
@@ -167,7 +176,7 @@ func (w *world) play(t *testing.T) error {
 }
 
 func (w *world) check(c *customer) (porcupine.CheckResult, porcupine.LinearizationInfo) {
-	return porcupine.CheckOperationsVerbose(model(w.firstRound), slices.Concat(c.ops, w.watcher.ops), 2*time.Minute)
+	return porcupine.CheckOperationsVerbose(model(w.firstRound), slices.Concat(c.ops, w.watcher.ops, w.judge.ops), 2*time.Minute)
 }
 
 // checkBooks finds every acknowledged win on the ledger, and all the money that was paid in.
@@ -181,6 +190,11 @@ func (w *world) checkBooks(t *testing.T) {
 	}
 	var funded, won, held, bonds uint64
 	for _, c := range w.customers {
+		for id := range c.held.Range {
+			payment := payments[id.(ticket.BookID)]
+			assert.Equal(t, w.Workers[suspect].Key[:], payment.GetWorker(), "the held win of book %s", id)
+			c.wins.LoadOrStore(id, payment)
+		}
 		for id, told := range c.wins.Range {
 			won += prize
 			assert.True(t, proto.Equal(told.(*pb.Payment), payments[id.(ticket.BookID)]), "the win of book %s is gone", id)

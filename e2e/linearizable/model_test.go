@@ -14,24 +14,29 @@ const (
 	tickets     = 4
 	ticketPrice = 25
 	prize       = tickets * ticketPrice
+	// suspect is the worker that is convicted again and again, and always wrongly.
+	suspect = 1
 )
 
 type balances struct{ funded, deposit, escrow, paid uint64 }
 
-// An account is the model's whole state. Accounts share nothing but the draws.
+// An account is the model's whole state. Accounts share nothing but the draws and the suspect's ban.
 type account struct {
 	balances
 	round uint64
 	books [buyers]book
+	// held sums the prizes that the suspect has won during its ban.
+	banned bool
+	held   uint64
 }
 
 type book struct {
-	id              ticket.BookID
-	draw            uint64
-	void            [tickets]bool
-	drawn, returned bool
-	winner          int
-	receipt         receipt
+	id                    ticket.BookID
+	draw                  uint64
+	void                  [tickets]bool
+	drawn, returned, held bool
+	winner                int
+	receipt               receipt
 }
 
 type receipt struct {
@@ -94,6 +99,7 @@ const (
 	lost    answer = "lost"
 	taken   answer = "taken"
 	paid    answer = "paid"
+	held    answer = "held"
 )
 
 type buy struct {
@@ -146,6 +152,13 @@ func (op redeem) apply(a *account) bool {
 		return op.answer == early
 	case op.ticket != b.winner || b.returned:
 		return op.answer == lost
+	case b.held && op.worker != suspect:
+		return op.answer == taken
+	case b.receipt == receipt{} && a.banned && op.worker == suspect:
+		if !b.held {
+			b.held, a.held = true, a.held+prize
+		}
+		return op.answer == held
 	case b.receipt == receipt{}:
 		b.receipt = receipt{op.worker, uint64(op.ticket) * ticketPrice, prize, a.round}
 		a.escrow, a.paid = a.escrow-prize, a.paid+prize
@@ -153,4 +166,23 @@ func (op redeem) apply(a *account) bool {
 		return op.answer == taken
 	}
 	return op.answer == paid && op.receipt == b.receipt
+}
+
+type convict struct{}
+
+func (convict) apply(a *account) bool {
+	a.banned = true
+	return true
+}
+
+type overturn struct{}
+
+func (overturn) apply(a *account) bool {
+	a.banned, a.escrow, a.paid, a.held = false, a.escrow-a.held, a.paid+a.held, 0
+	for i := range a.books {
+		if b := &a.books[i]; b.held {
+			b.held, b.receipt = false, receipt{suspect, uint64(b.winner) * ticketPrice, prize, a.round}
+		}
+	}
+	return true
 }

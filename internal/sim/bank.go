@@ -30,6 +30,9 @@ type bank struct {
 	wins []*pb.Payment
 	// lodged holds the stubs whose lodging clients were told of.
 	lodged []*pb.Stub
+	ban    ban
+	// evidence holds all that has been filed against the suspect.
+	evidence map[string]bool
 }
 
 type book struct {
@@ -39,10 +42,13 @@ type book struct {
 	// stubs holds the first that was lodged of each ticket, by offset. The machine keeps only the winner.
 	stubs   map[uint64]*pb.Stub
 	payment *pb.Payment
+	// held is the suspect's winner while its bond is held. forfeited says that such a win went back.
+	held      *pb.Stub
+	forfeited bool
 }
 
 func newBank(w *world) *bank {
-	return &bank{world: w, fundings: map[string]bool{}, sealed: map[ticket.Round]ticket.Seed{}}
+	return &bank{world: w, fundings: map[string]bool{}, evidence: map[string]bool{}, sealed: map[ticket.Round]ticket.Seed{}}
 }
 
 func (k *bank) round() uint64 { return uint64(len(k.seeds)) }
@@ -69,7 +75,7 @@ func (k *bank) claimable(b *book) bool {
 	if !drawn {
 		return len(b.voids) < int(b.Prize/ticketSize)
 	}
-	return b.payment == nil && !b.voids[point-point%ticketSize] && k.round() <= uint64(b.Draw)+rules().ClaimRounds
+	return b.held != nil || b.payment == nil && !b.forfeited && !b.voids[point-point%ticketSize] && k.round() <= uint64(b.Draw)+rules().ClaimRounds
 }
 
 // audit sees each command once, when the first node has applied it.
@@ -84,8 +90,13 @@ func (k *bank) audit(entry []byte, result money.Result, m *money.Machine) {
 	case *moneyv1.Command_Draw:
 		if result.Err == nil {
 			k.seeds = append(k.seeds, cmp.Or(k.sealed[ticket.Round(c.Draw.Round)], ticket.Seed(c.Draw.Seed)))
+			k.forfeitIfDue()
 			k.payLodged()
 		}
+	case *moneyv1.Command_Convict:
+		k.convict(c.Convict.Id, result)
+	case *moneyv1.Command_Overturn:
+		k.overturn(c.Overturn.Id, result)
 	case *moneyv1.Command_Lodge:
 		require(result.Err == nil, "a lodging was refused: %v", result.Err)
 		k.lodge(c.Lodge)
@@ -117,12 +128,16 @@ func (k *bank) lodge(l *moneyv1.Lodging) {
 func (k *bank) payLodged() {
 	for _, b := range k.books {
 		point, drawn := k.point(b)
-		if stub := b.stubs[point-point%ticketSize]; drawn && stub != nil && k.claimable(b) {
+		if stub := b.stubs[point-point%ticketSize]; drawn && stub != nil && k.claimable(b) && !k.withhold(b, stub) {
 			k.world.counts["lodged win"]++
-			b.payment = &pb.Payment{Book: b.ID[:], Worker: stub.Worker, Amount: uint64(b.Prize), Round: k.round(), Offset: stub.Offset}
-			k.paid += uint64(b.Prize)
+			k.pay(b, stub)
 		}
 	}
+}
+
+func (k *bank) pay(b *book, winner *pb.Stub) {
+	b.payment = &pb.Payment{Book: b.ID[:], Worker: winner.Worker, Amount: uint64(b.Prize), Round: k.round(), Offset: winner.Offset}
+	k.paid += uint64(b.Prize)
 }
 
 func (k *bank) fund(id string, amount uint64) {
@@ -148,6 +163,8 @@ func (k *bank) auditClaim(m *money.Machine, claim *moneyv1.Claim, result money.R
 	owed := drawn && claim.Slice.Offset == point-point%ticketSize && k.claimable(b)
 	payment, _ := result.Reply.(*pb.Payment)
 	switch {
+	case owed && k.withhold(b, &pb.Stub{Worker: claim.Worker, Offset: claim.Slice.Offset}):
+		require(result.Err != nil, "book %s paid a convict's win", b.ID)
 	case owed:
 		require(payment.GetAmount() == uint64(b.Prize), "a winner of book %s was not paid in full: %v", b.ID, result.Err)
 		b.payment = payment
@@ -184,6 +201,8 @@ func (k *bank) auditTotals(m *money.Machine) {
 	}
 	require(won >= k.paid, "a lodged win was not paid: workers have won %d, and are owed %d", won, k.paid)
 	require(won == k.paid, "a book paid twice: workers have won %d, from books worth %d", won, k.paid)
+	k.auditBan(state)
+	held += state.Burnt
 	require(held == k.funded, "money is not conserved: %d came in, and the ledger holds %d", k.funded, held)
 	require(escrow == liable, "escrow is %d, but the books can pay %d", escrow, liable)
 }
@@ -195,7 +214,7 @@ func (k *bank) checkWins(m *money.Machine) {
 	// The stubs as they were sent, before any leader dropped some.
 	for _, stub := range k.lodged {
 		b := k.book(stub.Book)
-		if point, drawn := k.point(b); drawn && point-point%ticketSize == stub.Offset && !b.voids[stub.Offset] {
+		if point, drawn := k.point(b); drawn && point-point%ticketSize == stub.Offset && !b.voids[stub.Offset] && b.held == nil && !b.forfeited {
 			require(b.payment != nil, "a lodged win was not paid: book %s", b.ID)
 			k.wins = append(k.wins, b.payment)
 		}

@@ -26,12 +26,14 @@ var (
 	// One caller plays every part.
 	callerKey, runKey = proof.Key{1}, proof.Key{2}
 	caller            = &moneyv1.Caller{Key: callerKey[:], Admin: true, Gateway: "gateway"}
-	workers           = [...]proof.Key{{3}, {4}}
+	workers           = [...]proof.Key{{3}, {4}, suspect}
+	// Only this worker is convicted, so the others go on winning once its ban is for good.
+	suspect = proof.Key{5}
 )
 
 func rules() *pb.Rules {
 	r := money.DefaultRules()
-	r.BookRounds, r.UnlockRounds, r.ClaimRounds = 6, 8, 20
+	r.BookRounds, r.UnlockRounds, r.ClaimRounds, r.HoldRounds = 6, 8, 20, 25
 	return r
 }
 
@@ -72,6 +74,12 @@ func (w *world) work() {
 			})
 		} else {
 			pick(w, w.draw, w.draw, w.buy, w.lodge, w.void, w.redeem, w.redeem, w.redeem, w.moveFunds)()
+		}
+		return !w.idle
+	})
+	w.every(400*time.Millisecond, func() bool {
+		if next == len(steps) {
+			w.judge()
 		}
 		return !w.idle
 	})
@@ -156,7 +164,7 @@ func (w *world) lodge() {
 	})
 }
 
-// redeem gives every ticket to both workers, as two processes that shared a book would.
+// redeem gives every ticket to any worker, as two processes that shared a book would.
 func (w *world) redeem() {
 	b, slice := w.ticket()
 	if b == nil {
@@ -181,4 +189,17 @@ func (w *world) moveFunds() {
 	}
 	withdraw := &pb.WithdrawFundsRequest{RequestId: id, Account: account, Deposit: 50}
 	w.command(&moneyv1.Command{Change: &moneyv1.Command_WithdrawFunds{WithdrawFunds: withdraw}}, ignore)
+}
+
+// judge convicts or overturns, sometimes with evidence that was used before.
+func (w *world) judge() {
+	evidence := []byte{byte(w.rand.IntN(16))}
+	if w.chance(0.5) {
+		w.command(&moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: &pb.Conviction{Id: evidence, Worker: suspect[:]}}}, ignore)
+		return
+	}
+	if w.bank.ban.id != nil && w.chance(0.4) {
+		evidence = w.bank.ban.id
+	}
+	w.command(&moneyv1.Command{Change: &moneyv1.Command_Overturn{Overturn: &pb.OverturnRequest{Id: evidence}}}, ignore)
 }

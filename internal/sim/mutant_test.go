@@ -53,6 +53,9 @@ func TestDeliberateFaultsAreCaught(t *testing.T) {
 		"dropping stubs before their seed is sealed": {"TestSeeds", "lodged win was not paid", []mutant.Edit{{
 			File: "internal/money/lodge.go", Old: "return sealed && !", New: "return !sealed || !",
 		}}},
+		"keeping held wins after an overturn": {"TestSeeds", "lodged win was not paid", []mutant.Edit{{
+			File: "internal/money/holds.go", Old: "s.payLodged(b, b.winner)", New: "",
+		}}},
 		"accepting a void after the draw": {"TestSeeds", "accepted after its draw", []mutant.Edit{{
 			File: "internal/money/voids.go", Old: "b == nil || b.Draw <= s.round", New: "b == nil",
 		}}},

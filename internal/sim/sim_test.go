@@ -44,7 +44,7 @@ func TestSeeds(t *testing.T) {
 	for _, what := range []string{
 		"lost write", "empty disk", "old disk", "power loss", "partition", "one-way cut", "pause", "bad network", "wrong clock",
 		"snapshot sent", "members changed", "down for good", "read", "win", "repeated claim", "late void",
-		"lodged win", "loser dropped",
+		"lodged win", "loser dropped", "held win paid", "held win forfeited", "overturned evidence",
 	} {
 		assert.Positive(t, counts[what], "no run had %q", what)
 	}
