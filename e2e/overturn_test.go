@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -49,6 +50,7 @@ func TestAnOverturnedWorkerWorksAndIsPaidAgain(t *testing.T) {
 	banned := record()
 	require.Positive(t, banned.HeldWins)
 	require.True(t, n.Workers[0].Running())
+	require.Regexp(t, fmt.Sprintf(`Wins held with the bond +%d\n`, banned.HeldWins), tombola(t, "worker", "status", "--config", n.Workers[0].ConfigFile()).ok())
 
 	for range 2 {
 		n.tombola("conviction", "overturn", listed.Convictions[0].ID).ok()

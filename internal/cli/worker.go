@@ -129,6 +129,9 @@ func (r workerStatusResult) Print(w io.Writer) {
 	lines(w, "Worker", r.Key, "Operator", r.Operator, "Standing", r.Standing, "The ledger said", r.LedgerError,
 		"Rate", r.Rate, "Bond", r.Bond, "Jobs of probation left", r.Probation, "Gateways", strings.Join(r.Gateways, ", "),
 		"Jobs done", r.Jobs, "Expected earnings", r.Expected, "  of which not yet drawn", r.PendingValue, "Actual earnings", r.Earned)
+	if r.HeldUntil > 0 {
+		lines(w, "Wins held with the bond", r.HeldWins, "Both forfeited in round", r.HeldUntil)
+	}
 }
 
 func (c workerStatus) Run(ctx context.Context, w io.Writer) error {

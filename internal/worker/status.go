@@ -23,6 +23,9 @@ type Status struct {
 	Operator    string        `json:"operator"`
 	Rate        ticket.Rate   `json:"rate"`
 	Bond        ticket.Amount `json:"bond"`
+	// HeldUntil is the round in which a convict's bond and HeldWins are forfeited. It is 0 if nothing is held.
+	HeldUntil ticket.Round  `json:"held_until_round"`
+	HeldWins  ticket.Amount `json:"held_wins"`
 	// Probation is how many more jobs are sure to be checked.
 	Probation uint32 `json:"probation"`
 	// Earned is all that the ledger has paid for this worker, with the wins that gateways redeemed for it.
@@ -60,6 +63,7 @@ func (s *Status) addLedger(reply *pb.PollResponse) {
 	s.Standing = strings.ToLower(strings.TrimPrefix(w.GetStanding().String(), "STANDING_"))
 	s.Operator, s.Rate, s.Probation = w.GetOperator(), ticket.Rate(w.GetRate()), w.GetProbation()
 	s.Bond, s.Earned = ticket.Amount(w.GetBond()), ticket.Amount(w.GetWon())
+	s.HeldUntil, s.HeldWins = ticket.Round(w.GetHeldUntil()), ticket.Amount(w.GetHeldWins())
 	for _, g := range reply.Gateways {
 		s.Gateways = append(s.Gateways, g.Name)
 	}
