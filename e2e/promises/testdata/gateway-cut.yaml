@@ -1,0 +1,4 @@
+# One gateway keeps its publishers and its workers, and loses a healthy ledger.
+extends: base.yaml
+faults:
+  cut: {do: [cut], on: [gateway-1], from: [all-ledger], at_s: 2, for_s: 9}
