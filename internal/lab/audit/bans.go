@@ -57,7 +57,7 @@ func (c *channel) whyDelayed(s *slot, r *run, deadline record.Time) allowance {
 		return !c.before(left+transit, p.began) && !c.before(p.ended+2*transit, r.At)
 	}):
 		return taskWorkerPaused
-	case c.parted(worker, s.firstSent(), left+transit, gateway) && !c.before(left+longestTransit, r.At):
+	case c.during(c.stalls(worker, gateway), s.firstSent(), left+transit) && !c.before(left+longestTransit, r.At):
 		return taskInTransit
 	}
 	return none

@@ -44,16 +44,11 @@ func (a *audit) linkEnd(r *run) record.Time {
 	return end
 }
 
-// arrivedBy is the latest that a run's result can have reached its gateway, if it did. TCP's retransmissions
-// double their wait, so a cut can hold a message for as long again as it lasted.
+// arrivedBy is the latest that a run's result can have reached its gateway, if it did.
 func (a *audit) arrivedBy(r *run) record.Time {
 	worker, gateway := a.ends(r)
 	by := r.reply.At + transit
-	spans := a.linkFaults(worker, gateway)
-	for i, s := range spans {
-		spans[i].ended += s.ended - s.began
-	}
-	spans = slices.Concat(spans, a.spans(worker, "pause"), a.spans(gateway, "pause"))
+	spans := slices.Concat(a.stalls(worker, gateway), a.spans(worker, "pause"), a.spans(gateway, "pause"))
 	for again := true; again; {
 		again = false
 		for _, s := range spans {

@@ -26,15 +26,27 @@ func (a *audit) struck(node string, from, to record.Time, kinds ...string) bool 
 	})
 }
 
-// linkFaults lists the times when the link between two nodes was cut, in either direction, or narrow.
-func (a *audit) linkFaults(x, y string) (spans []span) {
-	for _, cut := range a.run.Cuts {
+// cuts lists when the link between two nodes was cut, in either direction.
+func cuts(all []record.Cut, x, y string) (spans []span) {
+	for _, cut := range all {
 		if cut.Parts(x, y) {
 			spans = append(spans, span{cut.Began, cut.Ended})
 		}
 	}
-	return append(spans, append(a.spans(x, "cut-off"), a.spans(y, "cut-off")...)...)
+	return spans
 }
+
+// stalls lists when the link between two nodes may have held messages up: while it was cut or full, and after a
+// cut for as long again, since TCP doubles its wait at each retransmission.
+func (a *audit) stalls(x, y string) []span {
+	spans := slices.Concat(cuts(a.run.Cuts, x, y), a.spans(x, "cut-off"), a.spans(y, "cut-off"))
+	for i, s := range spans {
+		spans[i].ended += s.ended - s.began
+	}
+	return append(spans, cuts(a.narrow(), x, y)...)
+}
+
+func (a *audit) narrow() []record.Cut { return nil }
 
 // A span is when a fault lasted.
 type span struct{ began, ended record.Time }
@@ -54,9 +66,11 @@ func (a *audit) during(spans []span, from, to record.Time) bool {
 	return slices.ContainsFunc(spans, func(s span) bool { return !a.before(to, s.began) && !a.before(s.ended, from) })
 }
 
-// parted reports whether the link between a node and any of some others had a fault between two times.
+// parted reports whether a node's link to any of some others was cut or full between two times.
 func (a *audit) parted(node string, from, to record.Time, others ...string) bool {
-	return slices.ContainsFunc(others, func(other string) bool { return other != node && a.during(a.linkFaults(node, other), from, to) })
+	return slices.ContainsFunc(others, func(other string) bool {
+		return other != node && (a.during(cuts(a.run.Cuts, node, other), from, to) || a.during(cuts(a.narrow(), node, other), from, to))
+	})
 }
 
 // reaches reports whether two nodes, and the link between them, had no fault between two times.
@@ -66,20 +80,12 @@ func (a *audit) reaches(x, y string, from, to record.Time) bool {
 
 // ledgerSplit reports whether ledger nodes were cut from each other between two times, or just before.
 func (a *audit) ledgerSplit(from, to record.Time) bool {
-	return slices.ContainsFunc(a.run.Ledgers, func(node string) bool {
-		return slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
-			return a.during([]span{{cut.Began, cut.Ended}}, from-recovery, to) &&
-				slices.ContainsFunc(a.run.Ledgers, func(other string) bool { return cut.Parts(node, other) })
-		})
-	})
+	return slices.ContainsFunc(a.run.Ledgers, func(node string) bool { return a.parted(node, from-recovery, to, a.run.Ledgers...) })
 }
 
-// cutFromLedger reports whether a node was cut from a ledger node that may have led, between two times.
+// cutFromLedger reports whether a node was cut from a ledger node, which may have led, between two times.
 func (a *audit) cutFromLedger(node string, from, to record.Time) bool {
-	return a.struck(node, from, to, "cut-off") || slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
-		return a.during([]span{{cut.Began, cut.Ended}}, from, to) &&
-			slices.ContainsFunc(a.run.Ledgers, func(ledger string) bool { return cut.Parts(node, ledger) })
-	})
+	return a.struck(node, from, to, "cut-off") || a.parted(node, from, to, a.run.Ledgers...)
 }
 
 // ledgerChanged reports whether a ledger node failed or returned between two times.

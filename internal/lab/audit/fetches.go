@@ -115,10 +115,7 @@ func (c *channel) whyFailed(s *slot, f failure, later *read) allowance {
 
 // cutFromPeers reports whether a cut lay between a gateway and viewers, the ledger or another gateway.
 func (a *audit) cutFromPeers(gateway string, from, to record.Time) bool {
-	peers := slices.Concat(a.run.Gateways, a.run.Ledgers, []string{record.Audience})
-	return slices.ContainsFunc(a.run.Cuts, func(cut record.Cut) bool {
-		return a.during([]span{{cut.Began, cut.Ended}}, from, to) && slices.ContainsFunc(peers, func(peer string) bool { return cut.Parts(gateway, peer) })
-	})
+	return a.parted(gateway, from, to, slices.Concat(a.run.Gateways, a.run.Ledgers, []string{record.Audience})...)
 }
 
 // listerStruck reports whether a gateway that may have listed an entry had a fault between its making and a time.

@@ -33,7 +33,7 @@ func (c *channel) checkListable(s *slot) {
 // delayed reports whether a fault may have held a task that a gateway was about to send at some time.
 func (c *channel) delayed(r *run, since record.Time) bool {
 	worker, gateway := c.ends(r)
-	return c.parted(worker, since, r.At, gateway) || c.struck(worker, since, r.At, "pause") || c.struck(gateway, since, r.At, "pause")
+	return c.during(c.stalls(worker, gateway), since, r.At) || c.struck(worker, since, r.At, "pause") || c.struck(gateway, since, r.At, "pause")
 }
 
 // hopeless returns from when a run's gateway could not have listed its output, how long it has to learn that, and the cause.
@@ -61,12 +61,7 @@ func (a *audit) isolatedSince(node string, peers []string, from, to record.Time)
 		if peer == node {
 			continue
 		}
-		out := a.spans(peer, "kill", "pause", "cut-off", "wipe", record.Crash)
-		for _, cut := range a.run.Cuts {
-			if cut.Parts(node, peer) {
-				out = append(out, span{cut.Began, cut.Ended})
-			}
-		}
+		out := append(a.spans(peer, "kill", "pause", "cut-off", "wipe", record.Crash), cuts(a.run.Cuts, node, peer)...)
 		i := slices.IndexFunc(out, func(s span) bool { return a.before(s.began, from) && a.before(to, s.ended) })
 		if i < 0 {
 			return record.Never
