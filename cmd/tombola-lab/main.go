@@ -14,6 +14,7 @@ import (
 
 type commands struct {
 	Run    runCommand    `cmd:"" help:"Run a scenario on this machine, audit it and report on it."`
+	Sweep  sweepCommand  `cmd:"" help:"Run a scenario at rising loads, find the most that is listed whole, and go on past it."`
 	Audit  auditCommand  `cmd:"" help:"Audit a saved run again, rule by rule."`
 	Report reportCommand `cmd:"" help:"Audit and report on a saved run."`
 

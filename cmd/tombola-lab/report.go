@@ -21,11 +21,8 @@ type reportFlags struct {
 	Strict bool   `help:"Also fail if a target is missed."`
 }
 
-func (f reportFlags) report(dir string) error {
-	r, err := report.Build(dir)
-	if err != nil {
-		return err
-	}
+// write saves the files that were asked for.
+func (f reportFlags) write(r interface{ Plot() []byte }) (err error) {
 	if f.Report != "" {
 		text, _ := json.MarshalIndent(r, "", "  ")
 		err = os.WriteFile(f.Report, append(text, '\n'), 0o644)
@@ -33,6 +30,15 @@ func (f reportFlags) report(dir string) error {
 	if f.Plot != "" {
 		err = errors.Join(err, os.WriteFile(f.Plot, r.Plot(), 0o644))
 	}
+	return err
+}
+
+func (f reportFlags) report(dir string) error {
+	r, err := report.Build(dir)
+	if err != nil {
+		return err
+	}
+	err = f.write(r)
 	r.Summarize(os.Stdout)
 	switch {
 	case err != nil:

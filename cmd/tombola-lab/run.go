@@ -69,7 +69,7 @@ func (c runCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if lab.NeedsNamespace(plan) && !network.Isolated() {
+	if !network.Isolated() && lab.WantsNamespace(ctx, plan) {
 		return network.Isolate(ctx)
 	}
 	dir := c.Dir

@@ -46,8 +46,9 @@ type Host struct {
 	clock  record.Clock
 	record *record.Writer
 	nodes  map[string]*node
-	// network is nil unless the plan cuts or shapes links.
+	// network is nil unless the plan cuts or shapes links, and shaper unless it shapes them.
 	network *network.Network
+	shaper  *network.Shaper
 	// cutsMu guards run.Cuts.
 	cutsMu sync.Mutex
 }
@@ -73,6 +74,7 @@ func (h *Host) Run(ctx context.Context) (err error) {
 	for _, n := range h.local(h.Cluster.Nodes()) {
 		h.nodes[n.Name] = &node{Node: n}
 	}
+	defer func() { err = errors.Join(err, h.closeNetwork()) }()
 	if err := errors.Join(h.pin(ctx), h.openNetwork(ctx)); err != nil {
 		return err
 	}

@@ -2,6 +2,7 @@ package lab
 
 import (
 	"context"
+	"errors"
 	"log/slog"
 	"slices"
 	"syscall"
@@ -13,24 +14,49 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
 
-// NeedsNamespace reports whether a plan, run on one machine, needs a network namespace of its own.
-func NeedsNamespace(plan *scenario.Plan) bool {
-	return plan.Has(scenario.CutOff) || plan.Has(scenario.Cut)
+// WantsNamespace reports whether to run a plan, on one machine, in a network namespace of its own.
+func WantsNamespace(ctx context.Context, plan *scenario.Plan) bool {
+	return plan.NeedsPackets() || len(plan.Links) > 0 && network.CanShape(ctx) == nil
 }
 
-// openNetwork takes charge of the packets between the nodes, if the plan needs that.
+// openNetwork takes charge of the packets between the nodes, if the plan asks for that.
 func (h *Host) openNetwork(ctx context.Context) (err error) {
-	if len(h.Hosts) > 0 || !NeedsNamespace(h.Plan) {
+	if !h.Plan.NeedsPackets() && (len(h.Plan.Links) == 0 || len(h.Hosts) > 0 || !network.Isolated()) {
+		if len(h.Plan.Links) > 0 {
+			slog.Warn("workers add all of round_trip_ms to their replies; delaying packets needs one machine, root, iproute2, nftables and iptables")
+		}
 		return nil
 	}
 	var nodes []network.Node
 	for _, n := range h.Cluster.Nodes() {
 		end := endOf(n)
+		end.Shape = h.Plan.Links[n.Name]
 		n.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: end.Group(), NoSetGroups: true}}
 		nodes = append(nodes, end)
 	}
-	h.network, err = network.Open(ctx, nodes)
+	if h.network, err = network.Open(ctx, nodes); err != nil || len(h.Plan.Links) == 0 {
+		return err
+	}
+	for i := range h.Plan.Workers {
+		h.Plan.Workers[i].RoundTrip = 0 // Its packets are delayed instead.
+	}
+	h.shaper, err = h.network.Shape(ctx)
 	return err
+}
+
+// closeNetwork ends the nodes before their links, and records what those carried.
+func (h *Host) closeNetwork() (err error) {
+	if h.shaper == nil {
+		return nil
+	}
+	h.Cluster.Close()
+	h.run.Packets, err = h.shaper.Close()
+	for _, n := range h.Cluster.Nodes() {
+		for _, span := range h.shaper.Full(endOf(n), h.run.Zero) {
+			h.run.Narrow = append(h.run.Narrow, record.Cut{Nodes: []string{n.Name}, Began: span[0], Ended: span[1]})
+		}
+	}
+	return errors.Join(err, h.run.Save(h.Dir))
 }
 
 // endOf sorts a node's ports. They are for ops, for other nodes, and then for the audience.

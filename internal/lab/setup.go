@@ -47,8 +47,8 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 	if err != nil {
 		return err
 	}
-	if len(hosts) > 0 && (plan.Has(scenario.CutOff) || plan.Has(scenario.Cut)) {
-		return errors.New("the lab cuts nodes off only on one machine; remove those faults, and partition the hosts' network instead")
+	if len(hosts) > 0 && plan.NeedsPackets() {
+		return errors.New("the lab cuts and shapes links only on one machine; remove those faults, links and sites, and change the hosts' network instead")
 	}
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; name a new folder", dir)

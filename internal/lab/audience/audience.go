@@ -48,10 +48,11 @@ type audience struct {
 // Run returns when the load is over and the last segments have been seen.
 func Run(ctx context.Context, cfg Config) error {
 	a := &audience{Config: cfg, ladder: proof.DefaultLadder(), push: publisher.NewHTTPClient()}
-	a.push.Transport.(*http.Transport).Proxy = nil
+	transport, dialer := a.push.Transport.(*http.Transport), &dialer{shard: cfg.Shard}
+	transport.Proxy, transport.DialContext = nil, dialer.dial
 	for _, n := range cfg.Cluster.Gateways {
 		a.urls = append(a.urls, n.URL())
-		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://")})
+		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://"), dialer: dialer})
 	}
 	var broadcasters []*broadcaster
 	for i := cfg.Shard; i < len(cfg.Plan.Channels); i += cfg.Shards {

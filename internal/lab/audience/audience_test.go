@@ -53,7 +53,7 @@ func TestObserverLeavesASilentGatewayAndAFailingOne(t *testing.T) {
 	} {
 		server := httptest.NewServer(handler)
 		defer server.Close()
-		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(server.URL, "http://")})
+		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(server.URL, "http://"), dialer: new(dialer)})
 	}
 	agenda := newAgenda()
 	agenda.add(7, 0)

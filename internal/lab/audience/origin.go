@@ -3,6 +3,7 @@ package audience
 import (
 	"bufio"
 	"bytes"
+	"context"
 	"errors"
 	"io"
 	"net"
@@ -18,6 +19,7 @@ import (
 // http.Transport would add two goroutines to each of 24,000 connections, and three hand-offs to each request.
 type origin struct {
 	address string
+	dialer  *dialer
 	mu      sync.Mutex
 	idle    []*connection
 }
@@ -35,7 +37,9 @@ func (o *origin) get(path string, deadline time.Time, use func(status int, body 
 	for {
 		c, reused := o.take()
 		if !reused {
-			conn, err := (&net.Dialer{Deadline: deadline, KeepAlive: -1}).Dial("tcp", o.address)
+			ctx, cancel := context.WithDeadline(context.Background(), deadline)
+			conn, err := o.dialer.dial(ctx, "tcp", o.address)
+			cancel()
 			if err != nil {
 				return 0
 			}

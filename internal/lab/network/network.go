@@ -7,6 +7,8 @@ import (
 	"strconv"
 	"strings"
 	"sync/atomic"
+
+	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
 
 // A Node is one process.
@@ -16,6 +18,7 @@ type Node struct {
 	// Link is the port for other nodes, or 0. Public has those for the audience.
 	Link   int
 	Public []int
+	Shape  scenario.Link
 }
 
 // Audience stands for whoever is no node, and connects to a public port.
@@ -36,7 +39,8 @@ func (n Node) ports() []int {
 
 // A Network is the loopback of this process's namespace.
 type Network struct {
-	cuts atomic.Int64
+	nodes []Node
+	cuts  atomic.Int64
 }
 
 const markRules = `
@@ -67,7 +71,7 @@ func Open(ctx context.Context, nodes []Node) (*Network, error) {
 	}
 	// The kernel's tracker sees packets that are then dropped. It must not disown a connection over a
 	// reset or a window that only one end knows of, or the connection's packets would pass unmarked.
-	return new(Network), errors.Join(
+	return &Network{nodes: nodes}, errors.Join(
 		sysctl("netfilter/nf_conntrack_tcp_be_liberal", "1"),
 		sysctl("netfilter/nf_conntrack_tcp_timeout_close", "120"))
 }

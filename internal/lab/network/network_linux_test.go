@@ -13,13 +13,20 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sys/unix"
+
+	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
 
 var (
-	ledger   = Node{Ops: 10000, Link: 10001}
-	gateway  = Node{Ops: 10002, Link: 10003, Public: []int{10004}}
-	worker   = Node{Ops: 10005}
-	referee  = Node{Ops: 10006}
+	ledger  = Node{Ops: 10000, Link: 10001}
+	gateway = Node{Ops: 10002, Link: 10003, Public: []int{10004}}
+	worker  = Node{Ops: 10005}
+	referee = Node{Ops: 10006}
+
+	// Only these are shaped.
+	narrow   = Node{Ops: 10010, Link: 10011, Shape: scenario.Link{Up: 20e6, Down: 40e6, Queue: 50 * time.Millisecond}}
+	distant  = Node{Ops: 10012, Link: 10013, Shape: scenario.Link{RoundTrip: 80 * time.Millisecond}}
+	abroad   = Node{Ops: 10014, Link: 10015, Shape: scenario.Link{Site: "west", SiteRoundTrip: 70 * time.Millisecond}}
 	loopback *Network
 )
 
@@ -31,7 +38,10 @@ func TestMain(m *testing.M) {
 	case !Isolated():
 		err = Isolate(ctx)
 	default:
-		loopback, err = Open(ctx, []Node{ledger, gateway, worker, referee})
+		loopback, err = Open(ctx, []Node{ledger, gateway, worker, referee, narrow, distant, abroad})
+		if err == nil {
+			_, err = loopback.Shape(ctx)
+		}
 	}
 	if err != nil {
 		panic(err)
@@ -59,7 +69,12 @@ func connect(t *testing.T, from Node, port int) (client, server *net.TCPConn) {
 	require.NoError(t, err)
 	server, err = listener.AcceptTCP()
 	require.NoError(t, err)
-	t.Cleanup(func() { client.Close(); server.Close() })
+	t.Cleanup(func() {
+		_ = client.SetLinger(0) // Unsent bytes would take the next test's bandwidth.
+		_ = server.SetLinger(0)
+		client.Close()
+		server.Close()
+	})
 	return client, server
 }
 

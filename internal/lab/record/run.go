@@ -44,6 +44,18 @@ type Run struct {
 	Cuts []Cut `json:"cuts,omitempty"`
 	// Outages were declared there too. Their nodes were killed, or lost power, and were started again.
 	Outages []Cut `json:"outages,omitempty"`
+	// Narrow has each stretch of whole seconds in which a node's link was over 80% busy, in either direction.
+	Narrow  []Cut   `json:"narrow,omitempty"`
+	Packets Packets `json:"packets,omitzero"`
+}
+
+// Packets counts what crossed links that had a bandwidth or a delay, in the whole run.
+type Packets struct {
+	Shaped int `json:"shaped"`
+	// Dropped packets found a link's queue full, as they would in life.
+	Dropped int `json:"dropped"`
+	// Late packets were held over 5 ms too long, since the lab lacked CPU.
+	Late int `json:"late"`
 }
 
 // An Account has the funds that the ledger acknowledged before the load began.

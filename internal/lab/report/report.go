@@ -18,11 +18,12 @@ type Report struct {
 	Sample uint32 `json:"sample"`
 
 	Counts
-	JobsPerS      Number    `json:"jobs_per_s"`
-	WaitMs        Quantiles `json:"wait_ms"`
-	FloorMs       Quantiles `json:"floor_ms"`
-	WaitOverFloor Quantiles `json:"wait_over_floor"`
-	LabLateMs     Quantiles `json:"lab_late_ms"`
+	JobsPerS      Number         `json:"jobs_per_s"`
+	WaitMs        Quantiles      `json:"wait_ms"`
+	FloorMs       Quantiles      `json:"floor_ms"`
+	WaitOverFloor Quantiles      `json:"wait_over_floor"`
+	LabLateMs     Quantiles      `json:"lab_late_ms"`
+	Packets       record.Packets `json:"packets"`
 
 	Work
 	Cheats   Cheats   `json:"cheats"`
@@ -89,7 +90,7 @@ func figures(dir string) (*Report, error) {
 	}
 	r := &Report{
 		Version: 1, Scenario: f.plan.Name, Seed: f.plan.Seed, Sample: max(1, f.run.Sample), tally: t, faults: f.faults,
-		WaitMs: t.Wait.quantiles(), FloorMs: t.Floor.quantiles(), LabLateMs: t.Late.quantiles(),
+		WaitMs: t.Wait.quantiles(), FloorMs: t.Floor.quantiles(), LabLateMs: t.Late.quantiles(), Packets: f.run.Packets,
 		Work: f.work(), Cheats: f.cheats(), Funds: f.funds(), Overload: overload(f.plan, t), Slowest: f.slowest(),
 		ViewerRequests: t.Asked, ViewerFailures: t.Failed, Errors: t.Errors, Crashes: []string{},
 	}

@@ -102,6 +102,9 @@ func (r *Report) Summarize(w io.Writer) {
 	line("gateways", "%.2f cores, %v MB at most, %.0f channels a core", r.GatewayCores, r.GatewayPeakRSSMB, r.ChannelsPerGatewayCore)
 	line("others", "ledger %.2f cores, workers %.2f, audience %.2f; %d of %d viewer requests failed",
 		r.LedgerCores, r.WorkerCores, r.AudienceCores, r.ViewerFailures, r.ViewerRequests)
+	if p := r.Packets; p.Shaped > 0 {
+		line("packets", "%d shaped, %d dropped by full links, %d held too long by the lab", p.Shaped, p.Dropped, p.Late)
+	}
 	if c := r.Cheats; c.Total+c.HonestConvicted > 0 {
 		line("cheats", "%d of %d caught, %d honest convicted, %d bad published, bans in %v ms, best net gain %v (%v of those that sign)",
 			c.Caught, c.Total, c.HonestConvicted, c.BadPublished, c.MaxBanMs, c.NetGain, c.SignersNetGain)

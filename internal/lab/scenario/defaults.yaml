@@ -42,6 +42,17 @@ viewers:
 observer:
   scatter: false     # Follow a channel's renditions through four gateways, not through one.
 
+# For tombola-lab sweep. A run ignores it.
+sweep:
+  key: ""                  # The load: a key that takes a whole number, such as channels.main.count.
+  from: 0                  # Its first value,
+  to: 0                    # and the largest at which to look for the knee.
+  step: 1.44               # Multiplies the load until it is not listed whole.
+  precision: 1.1           # The search ends when a load within this factor of the knee has failed.
+  incomplete_share: 0.001  # A run with no more than this share of incomplete segments is whole.
+  over: [1.2, 1.5, 2, 3]   # The multiples of the knee to run afterwards.
+  grace_s: 90              # A run is stopped this long after its warm-up, load and settle_s.
+
 # The next sections hold named groups. "*" gives the defaults of a group, and null removes one.
 
 accounts:
@@ -72,7 +83,7 @@ workers:
     count: 1
     slots: 6           # dist
     speed: 1           # dist; divides service times.
-    round_trip_ms: 0   # dist; added to every reply.
+    round_trip_ms: 0   # dist; half is added each way, on top of any in links.
     rate: 0            # dist; 0 is the ledger's default.
     operators: 0       # Above 0, the group has this many operators to itself.
     strategy: honest
@@ -95,10 +106,25 @@ faults:
     until_s: null   # No fault of the series ends later. By default, the end of the load.
     skew_s: {min: -86400, max: 86400}   # dist; the error of a wrong clock.
 
+# Gives each node a connection that all of its traffic shares.
+links:
+  "*":
+    on: []            # All of these: a node's name, all-ROLE, operator-N, workers.GROUP.
+    up_mbit_s: 0      # dist; what the node can send. 0 is no limit.
+    down_mbit_s: 0    # dist; what it can be sent.
+    round_trip_ms: 0  # dist; half is added each way.
+    queue_ms: 50      # A packet that would wait longer for the link is dropped.
+
+# Puts nodes away from the audience, and from all nodes that are in no site.
+sites:
+  "*":
+    on: []            # As in links.
+    round_trip_ms: 0  # To anywhere outside the site. Between two sites, the larger counts.
+
 # Pins nodes to cores. Everything else, the lab included, runs on the cores that are left.
 cpus:
   "*":
-    on: []          # All of these: a node's name, all-ROLE, operator-N, workers.GROUP.
+    on: []          # As in links.
     cores: 1        # For each node,
     shared: false   # or for all of them together.
 

@@ -39,7 +39,7 @@ func Resolve(path string, overrides []string) ([]byte, error) {
 		}
 		merge(all, value.(tree))
 	}
-	for _, section := range []string{"accounts", "channels", "workers", "faults", "cpus", "targets"} {
+	for _, section := range []string{"accounts", "channels", "workers", "faults", "links", "sites", "cpus", "targets"} {
 		groups, _ := all[section].(tree)
 		base, _ := groups["*"].(tree)
 		delete(groups, "*")

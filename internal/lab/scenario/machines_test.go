@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 )
@@ -29,6 +30,23 @@ func TestCoresAreForEachNodeOrShared(t *testing.T) {
 	require.Equal(t, []Budget{{[]string{"gateway-1"}, 2}, {[]string{"gateway-2"}, 2}, {[]string{"ledger-1", "referee-1"}, 1}}, p.Budgets)
 }
 
+func TestALinkAddsUpFromWorkersLinksAndSites(t *testing.T) {
+	p, err := load("smoke.yaml", "workers.far={count: 1, round_trip_ms: 30}")
+	require.NoError(t, err)
+	require.False(t, p.NeedsPackets(), "such a scenario needs no root")
+
+	p, err = load("smoke.yaml", "workers.far={count: 1, round_trip_ms: 30}",
+		"links.home={on: [workers.far], up_mbit_s: 20, down_mbit_s: 100, round_trip_ms: 10}",
+		"sites.west={on: [worker-1, ledger-2], round_trip_ms: 70}")
+	require.NoError(t, err)
+	require.True(t, p.NeedsPackets())
+	const ms = time.Millisecond
+	require.Equal(t, map[string]Link{
+		"worker-1": {Up: 20e6, Down: 100e6, Queue: 50 * ms, RoundTrip: 40 * ms, Site: "west", SiteRoundTrip: 70 * ms},
+		"ledger-2": {Site: "west", SiteRoundTrip: 70 * ms},
+	}, p.Links)
+}
+
 func TestMistakesAboutMachinesAreNamed(t *testing.T) {
 	for override, want := range map[string]string{
 		"faults.x.do=[cut]":                                      "cut needs from",
@@ -37,6 +55,8 @@ func TestMistakesAboutMachinesAreNamed(t *testing.T) {
 		"faults.x={do: [cut], from: [ledger], direction: up}":    `"up" is not one of`,
 		"faults.x={do: [cut], from: [ledger-9]}":                 `"ledger-9" is no node`,
 		"faults.x={do: [cut], on: [ledger-1], from: [ledger-1]}": "names no node besides",
+		"links.x={on: [gateway-1], up_mbit_s: -1}":               "no rate or round trip below",
+		"sites.x.on=[ledger-1]":                                  "sites.x.round_trip_ms must be above 0",
 		"cpus.x.cores=2":                                         "cpus.x needs on",
 		"cpus.x={on: [gateway-1], cores: 0}":                     "at least 1",
 		"cpus.x.on=[money-leader]":                               `"money-leader" is no node`,

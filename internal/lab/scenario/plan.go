@@ -22,6 +22,8 @@ type Plan struct {
 	// Faults is in order of time.
 	Faults  []Fault
 	Budgets []Budget
+	// Links has the nodes whose connection is not perfect.
+	Links map[string]Link
 }
 
 // A Worker is the plan of one worker's or referee's process.
@@ -61,7 +63,7 @@ func (s *Scenario) Plan() (*Plan, error) {
 	p.planChannels()
 	p.planViewers()
 	p.planWorkers()
-	return p, errors.Join(p.planFaults(), p.planBudgets())
+	return p, errors.Join(p.planFaults(), p.planLinks(), p.planBudgets())
 }
 
 // Nodes lists the names of a role's nodes.

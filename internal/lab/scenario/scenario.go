@@ -28,6 +28,9 @@ type Scenario struct {
 	Viewers   Viewers             `yaml:"viewers"`
 	Observer  Observer            `yaml:"observer"`
 	Faults    map[string]Faults   `yaml:"faults"`
+	Links     map[string]Links    `yaml:"links"`
+	Sites     map[string]Site     `yaml:"sites"`
+	Sweep     Sweep               `yaml:"sweep"`
 	CPUs      map[string]CPUs     `yaml:"cpus"`
 	Targets   map[string]Target   `yaml:"targets"`
 }
