@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -10,8 +11,10 @@ import (
 	"github.com/tombola-live/tombola/internal/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/money"
 	"github.com/tombola-live/tombola/internal/status"
 	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -85,4 +88,36 @@ func TestEnginesAreApprovedAndRetiredByCommand(t *testing.T) {
 	n.tombola("engine", "retire", other).ok()
 	n.tombola("operator", "create", "north").ok()
 	require.Regexp(t, `DESCRIPTION\n`+own.ID+` +live .*\n$`, n.tombola("engine", "list", "--operator", "north").ok())
+}
+
+// Here the gateways hear of the verdict from the referee, and not only from the ledger.
+func TestGatewaysUseAWorkerAgainOnceItsConvictionIsOverturned(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Workers: 1, Rules: money.DefaultRules()})
+	honest, err := transcode.New(n.Network)
+	require.NoError(t, err)
+	engine := &repairedEngine{wrongEngine: wrongEngine{honest, new(atomic.Int64)}}
+	n.impersonate(n.Workers[0], func(cfg *worker.Config) { cfg.Engine = engine })
+	b := n.broadcaster("news", n.Gateways[0])
+	b.push(b.next())
+	eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
+	engine.repaired.Store(true)
+
+	n.tombola("conviction", "overturn", n.status().Convictions[0].ID).ok()
+	b.stream()
+	b.awaitListed(3)
+	require.Equal(t, tombolav1.Worker_STANDING_ACTIVE, n.inspect().Workers[0].Standing)
+}
+
+type repairedEngine struct {
+	wrongEngine
+	repaired atomic.Bool
+}
+
+func (e *repairedEngine) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+	if e.repaired.Load() {
+		e.Engine.Transcode(source, renditions)
+	} else {
+		e.wrongEngine.Transcode(source, renditions)
+	}
 }
