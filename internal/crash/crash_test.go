@@ -22,7 +22,6 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tombola-live/tombola/internal/crash"
-	"github.com/tombola-live/tombola/internal/fastget"
 )
 
 func plantedBug() { panic("planted") }
@@ -52,9 +51,8 @@ func http2(s *httptest.Server) { s.EnableHTTP2 = true }
 // This also holds the libraries to the wording that ServerLog knows.
 func TestAPanicEndsTheProcessWithItsStack(t *testing.T) {
 	places := map[string]func(){
-		"http":    func() { _ = get(handler(plantedBug)) },
-		"http2":   func() { _ = get(handler(plantedBug), http2) },
-		"fastget": func() { _ = get(fastget.Handler(t.Context(), "/", handler(plantedBug))) },
+		"http":  func() { _ = get(handler(plantedBug)) },
+		"http2": func() { _ = get(handler(plantedBug), http2) },
 		"hook": func() {
 			_ = get(handler(func() {}), func(s *httptest.Server) {
 				s.Config.ConnState = func(_ net.Conn, state http.ConnState) {
@@ -106,7 +104,6 @@ func TestAnAbortedHandlerEndsOnlyItsRequest(t *testing.T) {
 	abort := handler(func() { panic(http.ErrAbortHandler) })
 	require.Error(t, get(abort))
 	require.Error(t, get(abort, http2))
-	require.Error(t, get(fastget.Handler(t.Context(), "/", abort)))
 }
 
 func TestAPeerCannotPassOffItsTextAsAPanic(t *testing.T) {

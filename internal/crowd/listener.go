@@ -1,7 +1,9 @@
 package crowd
 
 import (
+	"context"
 	"net"
+	"sync/atomic"
 
 	"github.com/tombola-live/tombola/internal/tcp"
 )
@@ -20,13 +22,24 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &seated{tcp.Direct(conn), l.room.Enter(Origin(conn.RemoteAddr()), func() { _ = conn.Close() })}, nil
+	c := &seated{Conn: tcp.Direct(conn)}
+	c.seat = l.room.Enter(Origin(conn.RemoteAddr()), func() { _ = conn.Close(); c.endRequests() })
+	return c, nil
 }
 
 // seated embeds the concrete type, which keeps vectored writes and half-closing.
 type seated struct {
 	*tcp.Conn
 	seat *Seat
+	// These are used only under BoundRequests.
+	head   headCounter
+	cancel atomic.Pointer[context.CancelFunc]
+}
+
+func (c *seated) endRequests() {
+	if cancel := c.cancel.Load(); cancel != nil {
+		(*cancel)()
+	}
 }
 
 func (c *seated) Read(p []byte) (int, error) {
@@ -34,10 +47,14 @@ func (c *seated) Read(p []byte) (int, error) {
 	if n > 0 {
 		c.seat.renew()
 	}
+	if err := c.head.count(p[:n]); err != nil {
+		return 0, err
+	}
 	return n, err
 }
 
 func (c *seated) Close() error {
 	c.seat.Leave()
+	c.endRequests()
 	return c.Conn.Close()
 }

@@ -12,9 +12,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/crowd"
-	"github.com/tombola-live/tombola/internal/fastget"
 	"github.com/tombola-live/tombola/internal/hls"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/wire"
@@ -23,7 +23,7 @@ import (
 )
 
 const (
-	// An HTTP connection takes about 32 KB, so these take the quarter of memory_mb that media leaves.
+	// An HTTP connection takes about 25 KB, so these take what media leaves of memory_mb.
 	connectionsPerMB = 8
 	// drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
 	drainTimeout = 12 * time.Second
@@ -81,16 +81,17 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs the public ports, and then drains.
 func (g *gateway) serve(ctx context.Context, ports ports) error {
-	intake := ingest.NewServer(g)
-	serving, stop := context.WithCancel(context.WithoutCancel(ctx))
-	defer stop()
+	memory, unexport := newBudget(g.config.MemoryMB)
+	defer unexport()
+	intake := ingest.NewServerWithin(g, memory)
 	server := &http.Server{
-		Handler:           g.routes(serving, intake.Handler()),
+		Handler:           g.routes(intake.Handler(), memory),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          crash.ServerLog(),
 	}
+	crowd.BoundRequests(server)
 	defer server.Close()
 	encoders, ctx := errgroup.WithContext(ctx)
 	go server.Serve(lineUp(ports.http)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
@@ -130,11 +131,11 @@ func (g *gateway) drain(ctx context.Context) error {
 	return last.Wait()
 }
 
-func (g *gateway) routes(ctx context.Context, intake http.Handler) http.Handler {
+func (g *gateway) routes(intake http.Handler, memory *budget.Budget) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", intake)
 	mux.Handle("/push/", intake)
-	mux.Handle("/hls/", fastget.Handler(ctx, "/hls/", hls.NewHandler(g.playlists, g.store, g.mayExist)))
+	mux.Handle("/hls/", hls.NewHandler(g.playlists, g.store, g.mayExist, memory))
 	mux.Handle("/watch/", web.Player(g.network.Key, func() (urls []string) {
 		for _, gw := range g.directory.Gateways() {
 			urls = append(urls, gw.GetUrl())

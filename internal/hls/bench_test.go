@@ -11,7 +11,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/fastget"
 	"github.com/tombola-live/tombola/internal/playlist"
 )
 
@@ -43,7 +42,7 @@ func BenchmarkPlaylistRead(b *testing.B) {
 		o.handler.ServeHTTP(discard{}, request)
 	})
 
-	server := httptest.NewServer(fastget.Handler(b.Context(), "/hls/", o.handler))
+	server := httptest.NewServer(o.handler)
 	defer server.Close()
 	conn, err := net.Dial("tcp", server.Listener.Addr().String())
 	require.NoError(b, err)

@@ -9,6 +9,7 @@ import (
 	"net/http/httptest"
 	"sync"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -32,7 +33,7 @@ func newOrigin() *origin {
 
 // restart stands for a gateway that has never read the channel.
 func (o *origin) restart() {
-	o.handler = NewHandler(o, o, func(_ context.Context, channel string) bool { return channel == "news" })
+	o.handler = NewHandler(o, o, func(_ context.Context, channel string) bool { return channel == "news" }, budget.New(64<<20))
 }
 
 func (o *origin) show(view playlist.View) {

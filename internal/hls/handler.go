@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -37,11 +38,13 @@ type handler struct {
 	bytes     Bytes
 	known     func(ctx context.Context, channel string) bool
 	pages     pages
+	transfers *transfers
 }
 
 // NewHandler serves all paths under /hls/. known keeps requests for made-up channels away from the ledger.
-func NewHandler(playlists Playlists, bytes Bytes, known func(ctx context.Context, channel string) bool) http.Handler {
-	return &handler{playlists: playlists, bytes: bytes, known: known}
+// Segments on their way to viewers count against memory.
+func NewHandler(playlists Playlists, bytes Bytes, known func(ctx context.Context, channel string) bool, memory *budget.Budget) http.Handler {
+	return &handler{playlists: playlists, bytes: bytes, known: known, transfers: newTransfers(memory)}
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
@@ -163,10 +166,11 @@ func (h *handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, 
 	if err != nil {
 		return err
 	}
-	if !slices.ContainsFunc(entry.Renditions, func(r playlist.Rendition) bool { return r.Name == rendition && r.Hash == hash }) {
+	i := slices.IndexFunc(entry.Renditions, func(r playlist.Rendition) bool { return r.Name == rendition && r.Hash == hash })
+	if i < 0 {
 		return errNoSegment
 	}
-	return h.serveBlob(w, r, segment, channel, entry, hash)
+	return h.serveBlob(w, r, segment, channel, entry, hash, int(entry.Renditions[i].Bytes))
 }
 
 func (h *handler) serveProof(w http.ResponseWriter, r *http.Request, channel, number string) error {
@@ -174,7 +178,7 @@ func (h *handler) serveProof(w http.ResponseWriter, r *http.Request, channel, nu
 	if err != nil {
 		return err
 	}
-	return h.serveBlob(w, r, proofFile, channel, entry, entry.Proof)
+	return h.serveBlob(w, r, proofFile, channel, entry, entry.Proof, smallBytes)
 }
 
 // entry finds a position that is listed or was lately. A decision is final, so an old page serves as well as a current one.
@@ -196,7 +200,14 @@ func (h *handler) entry(ctx context.Context, channel, number string) (*playlist.
 	return nil, errNoSegment
 }
 
-func (h *handler) serveBlob(w http.ResponseWriter, r *http.Request, kind *resource, channel string, entry *playlist.Entry, hash proof.Hash) error {
+func (h *handler) serveBlob(w http.ResponseWriter, r *http.Request, kind *resource, channel string, entry *playlist.Entry, hash proof.Hash, size int) error {
+	control := http.NewResponseController(w)
+	_ = control.SetWriteDeadline(time.Now().Add(sendLimit))
+	end, err := h.transfers.begin(hash, size, func() { _ = control.SetWriteDeadline(time.Now()) })
+	if err != nil {
+		return err
+	}
+	defer end()
 	data, err := h.bytes.Get(r.Context(), channel, hash, entry.Holders, entry.Until)
 	if err == nil {
 		sendBlob(w, r, kind, hash, data)

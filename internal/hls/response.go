@@ -21,6 +21,8 @@ var (
 		Name: "tombola_hls_served_total", Help: "Requests of viewers that were answered, by what was asked for."}, []string{"kind"})
 	refused = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "tombola_hls_refused_total", Help: "Requests of viewers that were refused, by HTTP status."}, []string{"status"})
+	cutOff = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_hls_cut_off_total", Help: "Slow downloads of segments that were cut off, to free their memory for newer ones."})
 )
 
 // A resource is a kind of response. Its header values are shared by all responses.
@@ -63,6 +65,7 @@ var (
 	errNoFile       = &refusal{http.StatusNotFound, "there is no such file; start from index.m3u8"}
 	errNoSegment    = &refusal{http.StatusNotFound, "the playlist lists no such segment"}
 	errNotCurrent   = &refusal{http.StatusServiceUnavailable, "no current playlist came in time; try again, or try another gateway"}
+	errNoMemory     = &refusal{http.StatusServiceUnavailable, "this gateway has no memory for so large a segment now; try again, or try another gateway"}
 	errNoHolder     = &refusal{http.StatusServiceUnavailable, "the gateways that hold the segment did not answer; try again, or try another gateway"}
 )
 
@@ -114,7 +117,6 @@ func send(w http.ResponseWriter, r *http.Request, kind *resource, body []byte) {
 }
 
 func sendBlob(w http.ResponseWriter, r *http.Request, kind *resource, hash proof.Hash, data []byte) {
-	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(sendLimit))
 	w.Header().Set("Etag", `"`+hash.String()+`"`)
 	w.Header().Set("Accept-Ranges", "bytes")
 	if r.Header["Range"] == nil && r.Header["If-None-Match"] == nil && r.Header["If-Match"] == nil {

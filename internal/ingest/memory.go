@@ -17,8 +17,8 @@ const (
 	broadcastBytes = 256 << 10
 	// streamBytes is the most that a broadcast and its connection need beside media. SRT's queues need the most.
 	streamBytes = 2 << 20
-	// A body is read in pieces of pieceBytes.
-	pieceBytes = 32 << 10
+	// A stream is read in pieces of pieceBytes. A body's buffer starts at firstBytes, and doubles.
+	pieceBytes, firstBytes = 32 << 10, 4 << 10
 )
 
 // keepRoom reserves memory for a channel whose media was just listed, so that no other can take it off air.
@@ -30,7 +30,7 @@ func (s *Server) keepRoom(channel string, listedBytes, fixedBytes int) {
 // readBody reads a body of known length. Its memory is taken as it arrives, so that merely claiming a length holds none.
 // A body that fits its channel's reservation takes nobody else's room, and is read without copying.
 func readBody(body io.Reader, length int, held *budget.Hold) (data []byte, err error) {
-	size := min(length, pieceBytes)
+	size := min(length, firstBytes)
 	if reserved, err := held.Check(length); err != nil {
 		return nil, err
 	} else if reserved {

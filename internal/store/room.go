@@ -39,13 +39,18 @@ func (s *Store) offered() fill {
 // Reserve sets aside room for a segment of at most this size, or reports that it could not be held twice.
 // The caller gives reserved to Release once Hold has returned or will not be called.
 func (s *Store) Reserve(bytes int) (reserved int64, ok bool) {
-	// A loose bound on one large segment must not shut it out of an empty store.
-	reserved = min(int64(bytes), s.cfg.LimitBytes/8)
+	reserved = s.reservation(bytes)
 	if !s.roomFor(s.reserved.Add(reserved), reserved) {
 		s.Release(reserved)
 		return 0, false
 	}
 	return reserved, true
+}
+
+// reservation trims the loose bound on a large segment, which might shut it out of an empty store.
+// Half of the bound still covers its outputs, since roomFor counts each reservation twice.
+func (s *Store) reservation(bytes int) int64 {
+	return min(int64(bytes), max(s.cfg.LimitBytes/8, int64(bytes)/2))
 }
 
 // Release ends a reservation.

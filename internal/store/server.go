@@ -81,6 +81,11 @@ func (s *Store) takeCopy(conn *wire.Conn, frame wire.Frame) (bool, error) {
 	if s.offered().spare() <= int64(total) {
 		return false, nil
 	}
+	// Copies arrive from all peers at once, so each takes its room before it is read.
+	defer s.Release(int64(total))
+	if s.reserved.Add(int64(total)); s.fill().spare() <= 0 {
+		return false, nil
+	}
 	seg := &segment{
 		id: m.id, channel: m.channel, until: m.until, lingerUntil: m.lingerUntil,
 		blobs: make([]Blob, len(m.blobs)), custody: custody{partner: m.partner, first: m.first},

@@ -69,6 +69,7 @@ type Store struct {
 	serial   atomic.Uint64
 	reserved atomic.Int64
 	draining atomic.Bool
+	usages   usages
 	fetches  singleflight.Group
 
 	peersMu sync.Mutex // orders writers of peers
@@ -89,6 +90,7 @@ func New(cfg Config) *Store {
 		life:    life(rand.Uint64() | 1),
 		tls:     cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
 		shelf:   newShelf(cfg.LimitBytes),
+		usages:  usages{byChannel: map[string]usage{}},
 		changed: make(chan struct{}, 1),
 	}
 }

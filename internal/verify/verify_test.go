@@ -12,6 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/hls"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/internal/verify"
@@ -68,7 +69,7 @@ type cdn func(path string, body []byte, fetch func(path string) []byte) []byte
 
 func serve(t *testing.T, alter cdn) string {
 	b := newBroadcast()
-	gateway := hls.NewHandler(b, b, func(context.Context, string) bool { return true })
+	gateway := hls.NewHandler(b, b, func(context.Context, string) bool { return true }, budget.New(64<<20))
 	fetch := func(path string) *httptest.ResponseRecorder {
 		w := httptest.NewRecorder()
 		gateway.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))

@@ -1,0 +1,33 @@
+package store
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAFillingStoreKeepsItsRoomForChannelsThatGoOnAsTheyWere(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := &Store{cfg: Config{LimitBytes: 1000, Window: DefaultWindow}, shelf: newShelf(1000), usages: usages{byChannel: map[string]usage{}}}
+		admits := func(channel string, bytes int) bool { return s.Admits(channel, bytes, 2*time.Second) }
+		for range 10 {
+			require.True(t, admits("steady", 10) && admits("grows", 10))
+			require.True(t, admits("fast", 10) && admits("fast", 10), "while there is room")
+			time.Sleep(2 * time.Second)
+		}
+		s.shelf.heldBytes.Store(600)
+		require.False(t, admits("fast", 10))
+		require.True(t, admits("new", 10))
+
+		s.shelf.heldBytes.Store(850)
+		for range 10 {
+			require.True(t, admits("steady", 10))
+			require.False(t, admits("new", 10))
+			require.False(t, admits("grows", 30))
+			require.True(t, admits("grows", 10))
+			time.Sleep(2 * time.Second)
+		}
+	})
+}
