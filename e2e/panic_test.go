@@ -35,7 +35,8 @@ func TestAPanicInANodesOwnStateEndsItsProcess(t *testing.T) {
 		plant("internal/dispatch/reply.go", "id worklink.TaskID, out *Output) {", "true"),
 		plant("internal/mpegts/reader.go", "Write(data []byte) (int, error) {", `string(data) == "bad"`),
 	)
-	n := startNetwork(t, cluster.Spec{Ledgers: 1, Customize: func(node *cluster.Node) { node.Binary = broken }})
+	// The third gateway is for second copies, without which the survivor of the first two would dispatch nothing.
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Customize: func(node *cluster.Node) { node.Binary = broken }})
 	requireCrash := func(node *cluster.Node, function string) {
 		t.Helper()
 		eventually(t, node.Name+" to stop", func() bool { return !node.Running() })
@@ -50,9 +51,11 @@ func TestAPanicInANodesOwnStateEndsItsProcess(t *testing.T) {
 	require.Equal(t, http.StatusBadRequest, response.StatusCode)
 	require.Contains(t, n.Gateways[0].LogTail(100), "a parser panicked")
 
-	submit, deliver := n.broadcaster("submit", n.Gateways[0]), n.broadcaster("deliver", n.Gateways[1])
-	submit.stream()
-	deliver.stream()
+	for i, name := range []string{"submit", "deliver"} {
+		b := n.broadcaster(name, n.Gateways[i])
+		s := b.next()
+		go b.sender.Send(t.Context(), &s.Source, s.data, time.Now()) //nolint:errcheck // Its gateway dies.
+	}
 	requireCrash(n.Gateways[0], `Dispatcher\).Submit`)
 	requireCrash(n.Gateways[1], `Dispatcher\).Delivered`)
 

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"log"
 	"log/slog"
-	"net/http"
 	"os"
 	"runtime/debug"
 	"strings"
@@ -27,25 +26,17 @@ func exit(report string) {
 	os.Exit(ExitCode)
 }
 
-func exitWithStack(value any) { exit(fmt.Sprintf("%v\n\n%s", value, debug.Stack())) }
-
-// OnPanic, when deferred, stops the process at a panic before any call that was deferred earlier can run.
+// OnPanic is deferred. It stops the process at a panic, before any call that was deferred earlier can run.
 // Such a call might recover, release a lock on broken state, or wait for ever for a lock that is still held.
 func OnPanic() {
 	if value := recover(); value != nil {
-		exitWithStack(value)
-	}
-}
-
-// OnHandlerPanic is OnPanic for a goroutine that calls an http.Handler itself. It lets http.ErrAbortHandler end the request alone.
-func OnHandlerPanic() {
-	if value := recover(); value != nil && value != http.ErrAbortHandler { //nolint:errorlint // net/http compares it so.
-		exitWithStack(value)
+		exit(fmt.Sprintf("%v\n\n%s", value, debug.Stack()))
 	}
 }
 
 // ServerLog is the ErrorLog of every http.Server and metrics handler. Those recover from panics, in handlers,
 // hooks and collectors alike, and tell only their log. This one stops the process. Other lines are debug messages.
+// net/http does not log http.ErrAbortHandler, so that still ends only its request.
 func ServerLog() *log.Logger { return log.New(serverLog{}, "", 0) }
 
 type serverLog struct{}
@@ -70,7 +61,9 @@ func Contain(parse func() error) (err error) {
 	defer func() {
 		if value := recover(); value != nil {
 			err = ErrParser
-			containedLog.Do(func() { slog.Error("a parser panicked on a peer's bytes", "panic", value, "stack", string(debug.Stack())) })
+			containedLog.Do(func() {
+				slog.Error("a parser panicked on a peer's bytes", "panic", value, "stack", string(debug.Stack()))
+			})
 		}
 	}()
 	return parse()
