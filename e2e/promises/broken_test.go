@@ -76,16 +76,13 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P7 gateways ignore bans", "cheats",
 	[]string{"P7, a ban holds everywhere after 10 s, and for good"},
-	[]mutant.Edit{
-		{File: "internal/gateway/workers.go", Old: "Banned: w.GetStanding() == v1.Worker_STANDING_BANNED", New: "Banned: false"},
-		{File: "internal/dispatch/dispute.go", Old: "quarantine = time.Minute", New: "quarantine = time.Millisecond"},
-	},
+	[]mutant.Edit{{File: "internal/gateway/workers.go", Old: "Banned: w.GetStanding() == v1.Worker_STANDING_BANNED ||", New: "Banned: false &&"}},
 }, {
 	"P8 a conviction bans every worker", "cheats",
 	[]string{"P8, no honest worker is convicted"},
 	[]mutant.Edit{{
-		File: "internal/money/convictions.go", Old: "s.burnt += c.Burnt",
-		New: "s.burnt += c.Burnt\nfor _, o := range s.workers { o.Standing = pb.Worker_STANDING_BANNED; s.feed.touch(o.Worker) }",
+		File: "internal/money/convictions.go", Old: "c.Operator, c.Round = w.Operator, s.round",
+		New: "c.Operator, c.Round = w.Operator, s.round\nfor _, o := range s.workers { o.Standing = pb.Worker_STANDING_BANNED; s.feed.touch(o.Worker) }",
 	}},
 }, {
 	"P8 the ticket of a listed output is voided", "base",

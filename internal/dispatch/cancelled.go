@@ -3,66 +3,74 @@ package dispatch
 import (
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/worklink"
 )
 
 const (
-	// A run cancelled while on time is paid, up to one part in goodwillShare of the worker's delivered work.
-	goodwillShare = 50
-	// A machine that is short of CPU holds up packets too, so results count until this long after the gateway last lagged.
-	lagGrace = 2 * time.Second
-	// Each holds its source in memory, so a worker with this many that are not closed gets no more.
+	// cancelTimeout is how long a worker has to answer a cancel before it loses its link.
+	cancelTimeout = 4 * time.Second
+	// A result that comes after its rendition was listed may be a copy. One is paid for this many that came on time.
+	onTimePerLate = 20
+	// Each holds its source in memory, so a worker with this many unanswered cancels gets no more.
 	maxCancelled = 32
 )
 
-// A cancelled run may have a result that came in time and is still unread. It is closed once the link is read up to its time.
-type cancelled struct {
-	*run
-	at     time.Time
-	onTime bool
-}
-
-// cancel stops a run. Its ticket is dealt with when it is closed.
-func (d *Dispatcher) cancel(r *run, onTime bool) {
+// cancel stops a run. Its ticket stands until the worker answers, with a result or with a decline.
+func (d *Dispatcher) cancel(r *run) {
 	w := r.worker
 	w.release(r)
 	d.forget(r)
 	if r.warned {
 		w.warned = max(w.warned-warningCost, 0)
 	}
-	if w.link != nil {
-		w.link.Cancel(r.id)
-	}
-	if r.pay == nil {
+	if w.link == nil {
+		d.void(r)
 		return
 	}
-	if len(w.cancelled) == 0 {
-		d.cancelling = append(d.cancelling, w)
-	}
-	w.cancelled = append(w.cancelled, cancelled{r, later(d.now, d.laggedAt.Add(lagGrace)), onTime})
+	w.link.Cancel(r.id)
+	r.due, w.cancelled = d.now.Add(cancelTimeout), append(w.cancelled, r)
 }
 
-// closeCancelled voids the tickets of the cancelled runs that are now known to have had no result. It does not wait for the worker named.
-func (d *Dispatcher) closeCancelled(gone *Worker) {
-	d.cancelling = slices.DeleteFunc(d.cancelling, func(w *Worker) bool {
-		w.cancelled = slices.DeleteFunc(w.cancelled, func(c cancelled) bool {
-			switch {
-			case c.output != nil:
-			case w != gone && (d.now.Before(c.at) || !d.caughtUp(w, c.at, voidAnyway)):
-				return false
-			case c.onTime && w.goodwill/goodwillShare >= c.pay.Ticket.Size:
-				w.goodwill -= goodwillShare * c.pay.Ticket.Size
-			default:
-				d.void(c.run)
-			}
-			return true
-		})
-		return len(w.cancelled) == 0
-	})
+// takeCancelled returns the cancelled run that a message answers, if any.
+func (w *Worker) takeCancelled(id worklink.TaskID) *run {
+	r := findRun(w.cancelled, id)
+	w.cancelled = slices.DeleteFunc(w.cancelled, func(o *run) bool { return o == r })
+	return r
 }
 
-func later(a, b time.Time) time.Time {
-	if a.After(b) {
-		return a
+// revive takes back a cancelled run whose result came before the cancel was acknowledged.
+func (d *Dispatcher) revive(r *run, out *Output) {
+	w, j := r.worker, r.job
+	switch {
+	case !out.AfterListing || out.Missing || out.Malformed:
+	case w.onTime >= onTimePerLate:
+		w.onTime -= onTimePerLate
+	default:
+		d.void(r)
 	}
-	return b
+	if r.engine != j.Engine {
+		j = j.forDisputes(r.engine)
+	}
+	r.revived, r.job, j.runs = true, j, append(j.runs, r)
+}
+
+// awaitAnswers closes the link of a worker that has left a cancel unanswered. What it has already sent is still read.
+func (d *Dispatcher) awaitAnswers(w *Worker) {
+	if len(w.cancelled) == 0 || w.closing {
+		return
+	}
+	if due := w.cancelled[0].due; d.now.After(due) && d.caughtUp(w, due) {
+		w.closing = true
+		w.link.Abort()
+		d.reassign(w)
+	}
+}
+
+// voidCancelled gives up on the answers that a worker owes.
+func (d *Dispatcher) voidCancelled(w *Worker) {
+	for _, r := range w.cancelled {
+		d.void(r)
+	}
+	w.cancelled = nil
 }

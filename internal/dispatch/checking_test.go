@@ -49,6 +49,49 @@ func TestProbationEndsAfterItsChecks(t *testing.T) {
 	require.Zero(t, novice.probation)
 }
 
+func TestProbationPassCountsOnce(t *testing.T) {
+	w := newWorld(1, 0, 1)
+	novice := w.join(Member{Operator: "novice", Probation: 20}, false)
+	w.run(TickEvery)
+	novice.answer = func(task *fakeTask) {
+		if task.Profile.Height == 720 {
+			task.ready = task.sent.Add(2 * time.Second)
+		}
+	}
+	w.submit(0, 0, func(seg *Segment) { seg.Jobs = slices.Delete(seg.Jobs, 1, 3) })
+	j := w.newestJob(1)
+	w.run(500 * time.Millisecond)
+	require.NotNil(t, j.accepted)
+	j.accepted = nil // As when another worker's output for it is dropped.
+	w.advance(j)
+	require.NotNil(t, j.accepted)
+	require.EqualValues(t, 1, w.TakePasses()[novice.Key])
+}
+
+func TestEveryJobOfAResentSegmentIsChecked(t *testing.T) {
+	w := warm(t, 4)
+	w.fleet[0].answer = lie
+	var all []*outcome
+	for channel := range 4 {
+		all = append(all, w.submit(channel, 0, func(seg *Segment) { seg.Resent = true }))
+	}
+	w.run(gapAfter)
+	require.NotEmpty(t, w.fleet[0].history)
+	requireComplete(t, all)
+}
+
+func TestOverturnedBanIsLifted(t *testing.T) {
+	w := warm(t, 2)
+	f := w.fleet[0]
+	innocent := f.Member
+	w.ban(f.Key)
+	w.load(2, 4*time.Second)
+	require.Empty(t, f.history)
+	w.Update(w.clock, innocent)
+	requireComplete(t, w.load(2, 4*time.Second))
+	require.NotEmpty(t, f.history)
+}
+
 func TestTrustedWorkerThatTurnsIsCaught(t *testing.T) {
 	w := warm(t, 10)
 	w.fleet[0].answer = lie
@@ -132,9 +175,7 @@ func TestBanDropsUnlistedOutputs(t *testing.T) {
 	o := w.submit(0, 0)
 	w.run(200 * time.Millisecond) // The two cheapest renditions are in.
 	w.join(Member{Operator: "honest"}, false)
-	banned := cheat.Member
-	banned.Banned = true
-	w.Update(w.clock, banned)
+	w.ban(cheat.Key)
 	w.run(time.Second)
 	requireComplete(t, []*outcome{o})
 	for _, out := range o.outputs {
@@ -150,9 +191,7 @@ func TestWhatReplacesABannedWorkersOutputIsChecked(t *testing.T) {
 	w.run(200 * time.Millisecond)
 	second := w.join(Member{Operator: "second"}, false)
 	second.answer = func(task *fakeTask) { task.wrong = task.Profile.Height == 240 }
-	banned := first.Member
-	banned.Banned = true
-	w.Update(w.clock, banned)
+	w.ban(first.Key)
 	w.run(2 * time.Second)
 	_, wrong := count([]*outcome{o})
 	require.Zero(t, wrong)
@@ -170,7 +209,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 			func(task *fakeTask) { task.missing, task.wrong = true, w.noise.IntN(2) == 0 },
 			func(task *fakeTask) { task.ready = task.sent },
 			func(task *fakeTask) { task.ready = task.ready.Add(3 * time.Second) },
-			func(task *fakeTask) { task.decline = worklink.Cause(1 + w.noise.IntN(4)) },
+			func(task *fakeTask) { task.decline = worklink.Cause(1 + w.noise.IntN(5)) },
 		}
 		var all []*outcome
 		t.Repeat(map[string]func(*rapid.T){
@@ -184,17 +223,14 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 			},
 			"ban": func(t *rapid.T) {
 				if f := anyone.Draw(t, "worker"); !f.referee {
-					m := f.Member
-					m.Banned = true
-					w.Update(w.clock, m)
+					w.ban(f.Key)
 				}
 			},
-			"reconnect": func(t *rapid.T) {
-				f := anyone.Draw(t, "worker")
-				w.Disconnect(w.clock, f.Worker)
-				f.tasks, f.declines, f.seen, f.pinged = nil, nil, 0, true
-				w.Connect(w.clock, f.Member, f.referee, f.slots, f)
+			"reconnect": func(t *rapid.T) { anyone.Draw(t, "worker").reconnect() },
+			"upgrade": func(t *rapid.T) {
+				anyone.Draw(t, "worker").upgrade(rapid.SampledFrom([]string{"old", "new"}).Draw(t, "engine"))
 			},
+			"deafen": func(t *rapid.T) { f := anyone.Draw(t, "worker"); f.deaf = !f.deaf },
 		})
 		w.run(disputeFor + gapAfter + 5*time.Second)
 		for _, o := range all {
@@ -207,6 +243,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 		require.Empty(t, slices.Concat(w.waiting[:]...))
 		for _, f := range w.fleet {
 			require.Empty(t, f.runs)
+			require.Empty(t, f.cancelled)
 			require.Zero(t, f.accusations)
 		}
 	})

@@ -22,12 +22,13 @@ const (
 	settleAfter = 4 * time.Second
 	lastCall    = 5200 * time.Millisecond
 	gapAfter    = 6 * time.Second
-	// A task may leave this long after the lease that it was started under. The two make less than the 10 s in which a ban must hold.
-	leaveWithin = 4 * time.Second
+	// A task may leave this long after the lease that it was started under.
+	// With the lease and worklink.AckTimeout, that is less than the 10 s in which a ban must hold.
+	leaveWithin = time.Second
 	// A longer pause between ticks means that the gateway itself stalled.
 	ownStallAfter = 80 * time.Millisecond
-	// A link that does not catch up holds up a hedge, and a void, for this long.
-	hedgeAnyway, voidAnyway = 500 * time.Millisecond, 4 * time.Second
+	// A link that does not catch up puts off a timeout for this long.
+	catchUpWithin = 500 * time.Millisecond
 )
 
 // A Link sends to one worker or referee, without blocking.
@@ -36,6 +37,8 @@ type Link interface {
 	Assign(seg *Segment, tasks []worklink.Task, expiry time.Time)
 	Cancel(worklink.TaskID)
 	Ping()
+	// Abort drops what is unsent. The messages that have come are still passed on, and then Disconnect is called.
+	Abort()
 	// Heard returns when bytes last came from the worker.
 	Heard() time.Time
 	// CaughtUp reports whether the gateway has written all that it sent, and passed on all that came by t.
@@ -71,6 +74,7 @@ type Dispatcher struct {
 	linked   []*Worker
 	ready    []*Worker // those with room, referees apart
 	referees []*Worker
+	engines  map[string]int // how many of the linked use each
 	topRate  ticket.Rate
 	speeds   speeds
 
@@ -78,8 +82,6 @@ type Dispatcher struct {
 	waiting  [queues][]*job
 	hedges   float64
 	disputes int
-	// cancelling holds the workers with cancelled runs whose results may yet be read.
-	cancelling []*Worker
 
 	// Counts only ever rise.
 	Counts Counts
@@ -93,7 +95,9 @@ type Counts struct {
 
 // New returns a dispatcher that starts nothing until it has a Lease.
 func New(purse Purse, dice rand.Source) *Dispatcher {
-	return &Dispatcher{purse: purse, dice: rand.New(dice), workers: map[proof.Key]*Worker{}, speeds: newSpeeds(), hedges: hedgeBurst}
+	return &Dispatcher{
+		purse: purse, dice: rand.New(dice), workers: map[proof.Key]*Worker{}, engines: map[string]int{}, speeds: newSpeeds(), hedges: hedgeBurst,
+	}
 }
 
 // Lease allows new runs until the given time, when the gateway's view of bans goes stale.
@@ -112,6 +116,7 @@ func (d *Dispatcher) Tick(now time.Time) {
 	d.at(now)
 	for _, w := range d.linked {
 		d.watch(w)
+		d.awaitAnswers(w)
 	}
 	for e := d.segments.Front(); e != nil; {
 		seg := e.Value.(*Segment)
@@ -126,7 +131,6 @@ func (d *Dispatcher) Tick(now time.Time) {
 		}
 		d.settle(seg)
 	}
-	d.closeCancelled(nil)
 	d.pump(queues)
 	d.noteBacklog()
 	if now.Sub(d.sweptAt) >= time.Second {
@@ -158,13 +162,16 @@ func (d *Dispatcher) excuse(now time.Time, pause time.Duration) {
 				r.due = r.due.Add(pause)
 			}
 		}
+		for _, r := range w.cancelled {
+			r.due = r.due.Add(pause)
+		}
 	}
 }
 
 // caughtUp reports whether a worker's link has been read up to t. A worker could keep its own from ever
 // being so, by sending without pause. So while the gateway is not lagging, it waits for only so long.
-func (d *Dispatcher) caughtUp(w *Worker, t time.Time, patience time.Duration) bool {
-	return w.link == nil || d.now.Sub(later(t, d.laggedAt)) > patience || w.link.CaughtUp(t)
+func (d *Dispatcher) caughtUp(w *Worker, t time.Time) bool {
+	return w.link == nil || d.now.Sub(later(t, d.laggedAt)) > catchUpWithin || w.link.CaughtUp(t)
 }
 
 // Lagging says how late the gateway reads its messages. Times and backlogs that include much of that say nothing of the fleet.
@@ -172,4 +179,11 @@ func (d *Dispatcher) Lagging(now time.Time, lag time.Duration) {
 	if lag > ownStallAfter {
 		d.laggedAt, d.clearAt = now, now
 	}
+}
+
+func later(a, b time.Time) time.Time {
+	if a.After(b) {
+		return a
+	}
+	return b
 }

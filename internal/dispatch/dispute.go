@@ -9,8 +9,6 @@ const (
 	// Evidence holds its source in memory, so it waits only so long for a referee, and only so much of it.
 	disputeFor  = 30 * time.Second
 	maxDisputes = 256
-	// A worker that a referee found wrong is set aside while its conviction travels through the ledger.
-	quarantine = time.Minute
 )
 
 // compare sets a new output beside the others in hand. Any difference goes to a referee.
@@ -51,7 +49,7 @@ func (d *Dispatcher) accuse(r *run) {
 	}
 }
 
-// rule applies a referee's output to the claims that it was sent.
+// rule applies a referee's output to the claims that it was sent. The ban comes apart, through Update.
 func (d *Dispatcher) rule(verdict *run) {
 	for _, claim := range verdict.claims {
 		d.acquit(claim)
@@ -59,8 +57,6 @@ func (d *Dispatcher) rule(verdict *run) {
 			d.Counts.FoundWrong++
 			d.void(claim)
 			d.forget(claim)
-			claim.worker.benchedUntil = d.now.Add(quarantine)
-			d.distrust(claim.worker, verdict.job)
 		}
 	}
 }
@@ -73,19 +69,21 @@ func (d *Dispatcher) acquit(r *run) {
 	}
 }
 
-// distrust takes a cheat's jobs away and drops its unlisted outputs. The caller advances the job named.
-func (d *Dispatcher) distrust(w *Worker, except *job) {
+// distrust takes a cheat's jobs away and drops its unlisted outputs.
+func (d *Dispatcher) distrust(w *Worker) {
 	d.rank(w)
 	var touched []*job
 	for e := d.segments.Front(); e != nil; e = e.Next() {
 		seg := e.Value.(*Segment)
 		for i := range seg.jobs {
-			if j := &seg.jobs[i]; d.dropRuns(j, w) && j != except {
+			if j := &seg.jobs[i]; d.dropRuns(j, w) {
 				touched = append(touched, j)
 			}
 		}
 	}
-	d.closeCancelled(w)
+	for _, r := range w.cancelled {
+		d.void(r)
+	}
 	for _, j := range touched {
 		d.advance(j)
 	}
@@ -98,7 +96,7 @@ func (d *Dispatcher) dropRuns(j *job, w *Worker) (dropped bool) {
 		case r.worker != w:
 			continue
 		case r.output == nil:
-			d.cancel(r, false)
+			d.cancel(r)
 		default:
 			d.acquit(r)
 			d.void(r)

@@ -20,6 +20,8 @@ type world struct {
 	position proof.Position
 	// stale stops the lease from being renewed.
 	stale bool
+	// unlisted stops segments that are done from being listed.
+	unlisted bool
 	// expiry is that of the last task sent.
 	expiry time.Time
 
@@ -40,13 +42,15 @@ type fakeWorker struct {
 	// flooding says that the worker sends without pause. Otherwise its link was last found empty at drained.
 	flooding bool
 	drained  time.Time
+	// deaf says that it never answers a cancel.
+	deaf, aborted bool
 	// answer says what the worker makes of a task; nil means the right output.
 	answer func(*fakeTask)
 
 	tasks    []*fakeTask
 	history  []*fakeTask
 	seen     worklink.TaskID
-	declines []worklink.TaskID
+	declines []worklink.Decline
 	heard    time.Time
 	pinged   bool
 }
@@ -65,6 +69,7 @@ type outcome struct {
 	done    bool
 	wait    time.Duration
 	outputs []Output
+	segment *Segment
 }
 
 func newWorld(seed uint64, workers, referees int) *world {
@@ -104,21 +109,28 @@ func (w *world) Issue(_ string, rerun bool, price ticket.Amount, worker proof.Ke
 
 func (w *world) Void(pay *worklink.Pay) { w.void[pay] = true }
 
-func (w *world) submit(channel int, sourceBytes int) *outcome {
+func (w *world) submit(channel int, sourceBytes int, changes ...func(*Segment)) *outcome {
 	w.position++
 	o, began := new(outcome), w.clock
-	seg := &Segment{
+	var seg *Segment
+	seg = &Segment{
 		Source: &proof.Source{Channel: fmt.Sprint("channel", channel), Position: w.position, DurationMs: 2000},
 		Data:   make([]byte, sourceBytes), RateCap: ticket.DefaultRateCap, Ingested: began,
 		Done: func(outputs []Output) {
 			if o.done {
 				panic("a segment was handed over twice")
 			}
-			*o = outcome{true, w.clock.Sub(began), outputs}
+			*o = outcome{true, w.clock.Sub(began), outputs, seg}
+			if !w.unlisted {
+				w.Listed(w.clock, seg)
+			}
 		},
 	}
 	for _, p := range proof.DefaultLadder() {
 		seg.Jobs = append(seg.Jobs, proof.Job{Channel: seg.Source.Channel, Position: w.position, Profile: p})
+	}
+	for _, change := range changes {
+		change(seg)
 	}
 	w.Submit(w.clock, seg)
 	return o
@@ -148,6 +160,9 @@ func (w *world) run(length time.Duration) {
 			if !f.frozen && !f.unread && f.link != nil {
 				f.step()
 			}
+			if f.aborted && !f.unread {
+				f.reconnect()
+			}
 		}
 	}
 }
@@ -159,12 +174,12 @@ func (f *fakeWorker) Assign(seg *Segment, tasks []worklink.Task, expiry time.Tim
 	for _, task := range tasks {
 		f.seen = task.ID
 		if len(f.tasks) >= f.slots {
-			f.declines = append(f.declines, task.ID)
+			f.declines = append(f.declines, worklink.Decline{ID: task.ID, Cause: worklink.Full})
 			continue
 		}
 		took := serviceTime[task.Profile.Height] * f.slow * (1 + 0.1*f.world.noise.NormFloat64())
 		t := &fakeTask{Task: task, sent: f.world.clock, ready: f.world.clock.Add(time.Duration(took * float64(time.Second)))}
-		t.job = &seg.Jobs[slices.IndexFunc(seg.Jobs, func(j proof.Job) bool { return j.Profile == task.Profile })]
+		t.job = &proof.Job{Channel: seg.Source.Channel, Position: seg.Source.Position, Profile: task.Profile, Engine: f.Engine}
 		if f.answer != nil {
 			f.answer(t)
 		}
@@ -177,8 +192,25 @@ func (f *fakeWorker) Cancel(id worklink.TaskID) {
 		t := f.tasks[i]
 		if t.cancelled = f.world.clock; !f.unread || t.ready.After(t.cancelled) {
 			f.tasks = slices.Delete(f.tasks, i, i+1)
+			if !f.deaf {
+				f.declines = append(f.declines, worklink.Decline{ID: id, Cause: worklink.Cancelled})
+			}
 		}
 	}
+}
+
+func (f *fakeWorker) Abort() { f.aborted = true }
+
+func (f *fakeWorker) reconnect() {
+	f.world.Disconnect(f.world.clock, f.Worker)
+	f.tasks, f.declines, f.seen, f.pinged, f.aborted = nil, nil, 0, true, false
+	f.world.Connect(f.world.clock, f.Member, f.referee, f.slots, f)
+}
+
+func (w *world) ban(key proof.Key) {
+	m := w.workers[key].Member
+	m.Banned = true
+	w.Update(w.clock, m)
 }
 
 func (f *fakeWorker) CaughtUp(t time.Time) bool {
@@ -200,7 +232,7 @@ func (f *fakeWorker) say(message func(now time.Time)) {
 func (f *fakeWorker) step() {
 	w := f.world
 	for ; len(f.declines) > 0; f.declines = f.declines[1:] {
-		f.say(func(now time.Time) { w.Declined(now, f.Worker, f.declines[0], worklink.Full) })
+		f.say(func(now time.Time) { w.Declined(now, f.Worker, f.declines[0].ID, f.declines[0].Cause) })
 	}
 	for {
 		i := slices.IndexFunc(f.tasks, func(t *fakeTask) bool { return !t.ready.After(w.clock) })
@@ -216,9 +248,16 @@ func (f *fakeWorker) step() {
 		f.say(func(now time.Time) {
 			if t.decline != 0 {
 				w.Declined(now, f.Worker, t.ID, t.decline)
-			} else {
-				w.Delivered(now, f.Worker, t.ID, out)
+				return
 			}
+			for _, claim := range t.Claims {
+				if claim.Job == *t.job && claim.Output != out.Receipt.Output {
+					w.ban(claim.Worker)
+				}
+			}
+			task, _ := f.Assignment(t.ID)
+			out.AfterListing = task.Listed
+			w.Delivered(now, f.Worker, t.ID, out)
 		})
 	}
 	if f.pinged || len(f.tasks) > 0 && w.clock.Sub(f.heard) >= worklink.PulseEvery {
@@ -229,11 +268,14 @@ func (f *fakeWorker) step() {
 	}
 }
 
-// give has a run's worker deliver at once.
+// give has a run's worker deliver at once, ahead of any answer to a cancel.
 func (w *world) give(r *run, wrong bool) {
 	f := w.fleet[slices.IndexFunc(w.fleet, func(f *fakeWorker) bool { return f.Worker == r.worker })]
+	f.declines = slices.DeleteFunc(f.declines, func(d worklink.Decline) bool { return d.ID == r.id })
+	job := *r.job.Job
+	job.Engine = f.Engine
 	f.tasks = append(slices.DeleteFunc(f.tasks, func(t *fakeTask) bool { return t.ID == r.id }),
-		&fakeTask{Task: worklink.Task{ID: r.id}, job: r.job.Job, wrong: wrong})
+		&fakeTask{Task: worklink.Task{ID: r.id}, job: &job, wrong: wrong})
 	f.step()
 }
 

@@ -14,8 +14,8 @@ const (
 	pairSpotRate = 0.05
 	// maxFailures bounds the runs of one job that end badly, declines for lack of room apart.
 	maxFailures = 8
-	// After this many workers call a source damaged, a referee has the last word.
-	maxBadSource = 2
+	// After this many workers fail to transcode a source, a referee has the last word.
+	maxEngineFailures = 2
 )
 
 // A job is one rendition of a segment, with every run of it that is going or has delivered.
@@ -26,8 +26,11 @@ type job struct {
 	top bool
 
 	runs []*run
-	// avoid holds the workers that failed this job; blamers, those that called its source damaged.
-	avoid, blamers []*Worker
+	// avoid holds the workers that failed this job. engineFailures counts those whose failure may be the source's.
+	avoid          []*Worker
+	engineFailures int
+	// left holds its runs on an engine where they could not be checked, if any.
+	left *job
 
 	// Once set, these stay set: losing a copy never waives a check.
 	check, spot, disputed bool
@@ -37,6 +40,8 @@ type job struct {
 	accepted *run
 	hopeless bool
 	queued   bool
+	// handedOver says that the segment's Done had an output for it.
+	handedOver bool
 }
 
 // closed reports whether the job's output is no longer wanted. A dispute may still be owed.
@@ -101,15 +106,12 @@ func (j *job) seconded(r *run) bool {
 func (d *Dispatcher) accept(j *job, r *run) {
 	j.accepted = r
 	for _, o := range j.runs {
-		if w := o.worker; o.delivered() && w.probation > 0 && j.seconded(o) && o.output.Receipt.Output == r.output.Receipt.Output {
+		if w := o.worker; o.delivered() && !o.passed && w.probation > 0 && j.seconded(o) && o.output.Receipt.Output == r.output.Receipt.Output {
+			o.passed = true
 			w.probation--
 			w.passed++
 		}
 	}
-	for _, w := range j.blamers {
-		d.strike(w)
-	}
-	j.blamers = nil
 	d.cancelRuns(j)
 }
 
@@ -117,7 +119,7 @@ func (d *Dispatcher) accept(j *job, r *run) {
 func (d *Dispatcher) fill(j *job) bool {
 	if !j.closed() {
 		// While no referee answers, another operator checks in its place.
-		if j.spot && !slices.ContainsFunc(d.referees, func(w *Worker) bool { return !w.silent }) {
+		if j.spot && !d.hasReferee(j.Engine) {
 			j.spot, j.check = false, true
 		}
 		if r := j.listable(); r != nil {
@@ -130,9 +132,13 @@ func (d *Dispatcher) fill(j *job) bool {
 			return true
 		}
 		// What no worker can be found or paid for is checked by a referee.
-		if d.start([]*job{j}, why) == 0 && (why != purposeCheck || d.start([]*job{j}, purposeReferee) == 0) {
+		if d.start([]*job{j}, why) > 0 || why == purposeCheck && d.start([]*job{j}, purposeReferee) > 0 {
+			continue
+		}
+		if !d.stranded(j, why) {
 			return false
 		}
+		d.leaveEngine(j)
 	}
 }
 
@@ -163,7 +169,7 @@ func (d *Dispatcher) lack(j *job) (why purpose, lacking bool) {
 		return 0, false
 	}
 	switch {
-	case j.disputed, len(j.blamers) >= maxBadSource:
+	case j.disputed, j.engineFailures >= maxEngineFailures && d.hasReferee(j.Engine):
 		return purposeReferee, !referee
 	case j.spot && !referee:
 		return purposeReferee, true

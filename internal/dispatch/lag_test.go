@@ -57,16 +57,16 @@ func TestGatewayThatReadsLateVoidsNothingAndBlamesNobody(t *testing.T) {
 	for _, f := range w.fleet {
 		f.unread = true
 	}
-	w.lag(gapAfter + 2*voidAnyway)
+	w.lag(gapAfter + 2*cancelTimeout)
 	require.Equal(t, before.Stalls, w.Counts.Stalls)
 	require.Equal(t, before.Runs[purposeHedge], w.Counts.Runs[purposeHedge])
 	for _, f := range w.fleet {
 		f.unread = false
 	}
-	w.run(lagGrace + time.Second)
+	w.run(3 * time.Second)
 	require.Len(t, w.void, voids)
-	require.Empty(t, w.cancelling)
 	for _, f := range w.fleet {
+		require.Empty(t, f.cancelled)
 		require.Zero(t, f.strikes)
 	}
 }
@@ -87,7 +87,7 @@ func TestUnreadRunIsPaidOnlyIfItsResultCameAndWasRight(t *testing.T) {
 		task := holder.tasks[0]
 		c.answer(task)
 		// It is hedged, and from then on its link goes unread.
-		holder.frozen, holder.goodwill = true, 0
+		holder.frozen, holder.onTime = true, onTimePerLate
 		for ; len(holder.runs) > 0 && !holder.runs[0].overdue; w.run(TickEvery) {
 			holder.heard = w.clock
 		}
@@ -145,24 +145,6 @@ func TestGatewayThatOftenStallsPaysNothingForUndoneWork(t *testing.T) {
 	require.Zero(t, paid)
 }
 
-func TestResultAfterItsCancelIsPaidOnlyJustAfterALag(t *testing.T) {
-	for _, lagged := range []bool{true, false} {
-		w := warm(t, 20)
-		w.submit(0, 0)
-		r, holder := w.newestJob(0).runs[0], w.holderOfTop()
-		pay, goodwill := r.pay, holder.goodwill
-		if holder.frozen = true; lagged {
-			w.lag(TickEvery)
-		}
-		w.run(time.Second)
-		w.give(r, false)
-		w.run(lagGrace)
-		require.Equal(t, !lagged, w.void[pay])
-		require.Equal(t, goodwill, holder.goodwill)
-		require.NotZero(t, holder.strikes)
-	}
-}
-
 func TestRevivedRunTakesBackAWrongOutputThatIsNotYetListed(t *testing.T) {
 	w := warm(t, 20)
 	for _, f := range w.fleet[:20] {
@@ -187,8 +169,9 @@ func TestRevivedRunCannotStandInForACheck(t *testing.T) {
 	w := warm(t, 20)
 	for checked := 0; checked < 20; w.run(3 * time.Second) {
 		for _, f := range w.fleet {
-			f.strikes, f.benchedUntil = 0, time.Time{}
+			f.strikes, f.benchedUntil, f.Banned = 0, time.Time{}, false
 		}
+		w.run(TickEvery)
 		o := w.submit(0, 0)
 		j, first := w.newestJob(0), w.holderOfTop()
 		if j.check || j.spot {
@@ -214,7 +197,7 @@ func TestWorkerThatKeepsItsLinkBusyIsStillHedgedAndUnpaid(t *testing.T) {
 	w := warm(t, 20)
 	idler := w.fleet[0]
 	idler.flooding, idler.answer = true, func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
-	idler.goodwill = 0
+	idler.deaf = true
 	requireComplete(t, w.load(40, time.Minute))
 	require.NotEmpty(t, idler.history)
 	for _, task := range idler.history {
@@ -241,7 +224,7 @@ func TestRevivedRunDoesNotKeepItsJobFromItsOperator(t *testing.T) {
 func TestRevivedRunWithNothingToBeComparedWithIsSampled(t *testing.T) {
 	w := warm(t, 20)
 	for _, f := range w.fleet[:20] {
-		f.answer = func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
+		f.deaf, f.answer = true, func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
 	}
 	tries := 0
 	for ; w.Counts.FoundWrong == 0 && tries < 200; tries++ {
@@ -257,7 +240,7 @@ func TestRevivedRunWithNothingToBeComparedWithIsSampled(t *testing.T) {
 		if j.verdict == nil {
 			w.give(r, true)
 		}
-		w.run(lagGrace + time.Second)
+		w.run(3 * time.Second)
 	}
 	require.Less(t, tries, 200)
 }
@@ -266,6 +249,7 @@ func TestWorkerWithManyOpenCancelsGetsNoMore(t *testing.T) {
 	w := warm(t, 3)
 	idler := w.fleet[0]
 	idler.flooding, idler.answer = true, func(task *fakeTask) { task.ready = task.sent.Add(time.Hour) }
+	idler.deaf = true
 	for range 300 {
 		idler.strikes, idler.benchedUntil = 0, time.Time{}
 		w.submit(0, 0)

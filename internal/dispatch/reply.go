@@ -1,6 +1,7 @@
 package dispatch
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/worklink"
@@ -10,28 +11,33 @@ import (
 // An Assignment is what a worker's result is checked against.
 type Assignment struct {
 	Segment *Segment
-	Job     *proof.Job
+	Job     proof.Job
 	Pay     *worklink.Pay
+	// Listed says that the job's rendition can already be fetched.
+	Listed bool
 }
 
 // Assignment looks up a task whose result would count.
 func (w *Worker) Assignment(id worklink.TaskID) (Assignment, bool) {
-	r := w.awaited(id)
+	r := cmp.Or(w.run(id), findRun(w.cancelled, id))
 	if r == nil {
 		return Assignment{}, false
 	}
-	return Assignment{r.job.seg, r.job.Job, r.pay}, true
+	a := Assignment{r.job.seg, *r.job.Job, r.pay, r.job.handedOver && r.job.seg.listed}
+	a.Job.Engine = r.engine
+	return a, true
 }
 
-// Delivered takes a task's output. One for a cancelled run that is closed is dropped.
+// Delivered takes a task's output.
 func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out *Output) {
 	d.at(now)
-	r := w.awaited(id)
+	r := w.run(id)
 	if r == nil {
-		return
-	}
-	if w.run(id) == nil {
-		r.revived, r.job.runs = true, append(r.job.runs, r)
+		// A referee's late output is of no use, and a banned worker's needs no judging.
+		if r = w.takeCancelled(id); r == nil || w.referee || w.Banned {
+			return
+		}
+		d.revive(r, out)
 	}
 	w.release(r)
 	if w.referee && (out.Malformed || out.Missing) {
@@ -59,7 +65,7 @@ func (d *Dispatcher) Delivered(now time.Time, w *Worker, id worklink.TaskID, out
 	w.warned = max(w.warned-1, 0)
 	if r.pay != nil && !r.revived {
 		w.strikes, w.emptyOffers = 0, 0
-		w.goodwill = min(w.goodwill+r.pay.Ticket.Size, 20*goodwillShare*r.pay.Ticket.Size)
+		w.onTime++
 	}
 	d.compare(r)
 	d.advance(r.job)
@@ -70,6 +76,9 @@ func (d *Dispatcher) Declined(now time.Time, w *Worker, id worklink.TaskID, caus
 	d.at(now)
 	r := w.run(id)
 	if r == nil {
+		if r = w.takeCancelled(id); r != nil {
+			d.void(r)
+		}
 		return
 	}
 	d.Counts.Declined++
@@ -77,13 +86,15 @@ func (d *Dispatcher) Declined(now time.Time, w *Worker, id worklink.TaskID, caus
 	w.release(r)
 	d.forget(r)
 	d.void(r)
+	engineFailed := cause == worklink.BadSource || cause == worklink.Failed
 	switch {
-	case cause == worklink.Full && now.Sub(r.sent) < w.transit+stallAfter:
+	case cause == worklink.Full:
 		d.full(r)
-	case cause == worklink.BadSource && w.referee:
+	case w.referee && (cause == worklink.BadSource || engineFailed && j.engineFailures >= maxEngineFailures):
 		d.giveUp(j)
-	case cause == worklink.BadSource:
-		j.blamers = append(j.blamers, w)
+	case engineFailed:
+		j.engineFailures++
+		j.seg.suspects = append(j.seg.suspects, w)
 		d.failed(j, w)
 	default:
 		d.strike(w)

@@ -14,7 +14,7 @@ const (
 // choose returns the worker for the first of the jobs, or nil. It prefers one with room for them all.
 func (d *Dispatcher) choose(jobs []*job, why purpose) *Worker {
 	j := jobs[0]
-	if why == purposeReferee || why == purposeDispute {
+	if why.forReferee() {
 		return d.chooseReferee(j)
 	}
 	if len(d.ready) == 0 {
@@ -43,8 +43,13 @@ func (d *Dispatcher) choose(jobs []*job, why purpose) *Worker {
 		score += 0.25 * float64(w.Rate) / float64(j.seg.RateCap)
 		score += 0.2 / float64(w.room()) // Another gateway may have taken a last slot already.
 		score += 0.5 * float64(max(len(jobs)-w.room(), 0))
+		// Only a referee on its engine can convict a worker.
+		refereed := len(d.engines) == 1 || d.hasReferee(w.Engine)
+		if !refereed {
+			score++
+		}
 		if score < bestScore {
-			best, bestScore, suits = w, score, finish < 1.1*enough && w.room() >= len(jobs)
+			best, bestScore, suits = w, score, finish < 1.1*enough && w.room() >= len(jobs) && refereed
 		}
 	}
 	for range min(mostChoices, 2*len(d.ready)) {
@@ -58,16 +63,16 @@ func (d *Dispatcher) choose(jobs []*job, why purpose) *Worker {
 	return best
 }
 
-// allows reports whether w may run the job: within the cap, and under an operator that holds no other copy.
+// allows reports whether w may run the job: within the cap, on its engine, and under an operator that holds no other copy.
 func (j *job) allows(w *Worker) bool {
-	return w.Rate <= j.seg.RateCap && !slices.Contains(j.avoid, w) &&
+	return w.Rate <= j.seg.RateCap && j.fits(w) && !slices.Contains(j.avoid, w) &&
 		!slices.ContainsFunc(j.runs, func(r *run) bool { return !r.revived && r.worker.Operator == w.Operator })
 }
 
 func (d *Dispatcher) chooseReferee(j *job) (best *Worker) {
 	for _, w := range d.referees {
 		busy := slices.ContainsFunc(j.runs, func(r *run) bool { return r.worker == w && r.output == nil })
-		if d.available(w) && !busy && (best == nil || w.room() > best.room()) {
+		if d.available(w) && j.fits(w) && !busy && (best == nil || w.room() > best.room()) {
 			best = w
 		}
 	}

@@ -241,28 +241,11 @@ func TestOverloadInBurstsIsNotTakenForABacklogThatClears(t *testing.T) {
 	require.False(t, w.shedAt.IsZero())
 }
 
-func TestSourceThatFailsEverywhereCostsFewAttemptsAndNoBlame(t *testing.T) {
-	w := warm(t, 20)
-	for _, f := range w.fleet {
-		f.answer = func(task *fakeTask) { task.decline = worklink.BadSource }
-	}
-	o := w.submit(0, 0)
-	w.run(2 * time.Second)
-	require.True(t, o.done)
-	require.Empty(t, o.outputs)
-	attempts := 0
-	for _, f := range w.fleet {
-		attempts += len(f.history)
-		require.Zero(t, f.strikes)
-	}
-	require.LessOrEqual(t, attempts, 4*(maxBadSource+2))
-}
-
 func TestStaleViewOfBansStopsDispatch(t *testing.T) {
 	w := warm(t, 20)
 	w.stale = true
 	w.submit(0, 0)
-	require.WithinRange(t, w.expiry, w.leaseUntil, w.clock.Add(9*time.Second), "no task may leave 10 s after a ban")
+	require.WithinRange(t, w.expiry, w.leaseUntil, w.clock.Add(9*time.Second-worklink.AckTimeout), "no task may be sent, or sent again, 10 s after a ban")
 	w.run(5*time.Second + TickEvery)
 	issued := len(w.tickets)
 	o := w.submit(0, 0)

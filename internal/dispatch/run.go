@@ -31,19 +31,25 @@ const (
 // Purposes names the entries of Counts.Runs.
 var Purposes = [purposes]string{"first", "hedge", "check", "referee", "dispute"}
 
+func (p purpose) forReferee() bool { return p == purposeReferee || p == purposeDispute }
+
 // A run is one task on one worker.
 type run struct {
 	job     *job
 	worker  *Worker
 	id      worklink.TaskID
 	purpose purpose
+	engine  string
 	pay     *worklink.Pay
 	cost    *estimate
 	// claims are the runs that this dispute settles.
 	claims []*run
 
+	// due is when its result is overdue or, once it is cancelled, the answer to that.
 	sent, due       time.Time
 	overdue, warned bool
+	// passed says that it has counted toward its worker's probation.
+	passed bool
 	// spared says that its own coins asked for no check. Those of a later hedge do not hold it up.
 	spared bool
 	// doubted says that the output cannot be listed on this worker's word alone.
@@ -63,7 +69,7 @@ func (r *run) accused() bool { return r.inDispute }
 
 // late reports whether the run is past its prediction, and not for a result that waits unread.
 func (d *Dispatcher) late(r *run) bool {
-	return r.overdue || d.now.After(r.due) && d.caughtUp(r.worker, r.due, hedgeAnyway)
+	return r.overdue || d.now.After(r.due) && d.caughtUp(r.worker, r.due)
 }
 
 // start sends jobs of one segment to one worker, as many as it has room for, and returns how many.
@@ -78,7 +84,8 @@ func (d *Dispatcher) start(jobs []*job, why purpose) int {
 	jobs = jobs[:min(len(jobs), w.room())]
 	tasks := make([]worklink.Task, 0, len(jobs))
 	for _, j := range jobs {
-		r := &run{job: j, worker: w, purpose: why, sent: d.now, doubted: w.probation > 0 || w.accusations > 0}
+		j.useEngine(w.Engine)
+		r := &run{job: j, worker: w, purpose: why, engine: w.Engine, sent: d.now, doubted: w.probation > 0 || w.accusations > 0}
 		if !w.referee {
 			if r.pay = d.pay(j, w, why); r.pay == nil {
 				break
@@ -154,14 +161,21 @@ func (d *Dispatcher) cancelRuns(j *job) {
 		if r.output != nil || r.purpose == purposeDispute {
 			continue
 		}
-		late := d.late(r)
-		if late && d.now.Sub(d.wokeAt) > stallAfter {
+		if d.late(r) && d.now.Sub(d.wokeAt) > stallAfter {
 			d.learn(r)
 			if !tooHard {
-				d.strike(r.worker)
+				d.blame(j.seg, r.worker)
 			}
 		}
-		d.cancel(r, !late)
+		d.cancel(r)
+	}
+}
+
+// blame counts a failure once for each segment, or one hard source would set aside a worker that had all of its renditions.
+func (d *Dispatcher) blame(seg *Segment, w *Worker) {
+	if !slices.Contains(seg.blamed, w) {
+		seg.blamed = append(seg.blamed, w)
+		d.strike(w)
 	}
 }
 

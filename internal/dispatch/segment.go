@@ -22,11 +22,13 @@ type Segment struct {
 	Data   []byte
 	// Expect is for whoever checks the structure of outputs before calling Delivered.
 	Expect *transcode.Expectation
-	// Jobs has one job for each rung of the ladder, highest first.
+	// Jobs has one job for each rung of the ladder, highest first. The dispatcher sets each one's Engine, which is final once Done is called.
 	Jobs     []proof.Job
 	Account  string
 	RateCap  ticket.Rate
 	Ingested time.Time
+	// Resent says that its jobs may have run before, and failed a check. All of them are checked.
+	Resent bool
 	// Done is called once, with the outputs that passed their checks, and must not block.
 	Done func([]Output)
 
@@ -35,6 +37,9 @@ type Segment struct {
 	bundled   bool
 	element   *list.Element
 	submitted time.Time
+	listed    bool
+	// suspects are the workers whose engines failed on it. That is their fault only if others make every rendition.
+	suspects, blamed []*Worker
 	// Nothing about the segment can fall due before lookAt.
 	lookAt time.Time
 }
@@ -54,6 +59,8 @@ type Output struct {
 	Malformed bool
 	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.
 	Missing bool
+	// AfterListing says that the receipt came once the rendition could be fetched, so the output may be a copy.
+	AfterListing bool
 }
 
 // Submit starts a segment's jobs.
@@ -65,7 +72,7 @@ func (d *Dispatcher) Submit(now time.Time, seg *Segment) {
 	seg.jobs = make([]job, len(seg.Jobs))
 	all := make([]*job, len(seg.Jobs))
 	for i := range seg.jobs {
-		seg.jobs[i] = job{seg: seg, Job: &seg.Jobs[i], id: seg.Jobs[i].ID(), top: i == 0 && len(seg.Jobs) > 1}
+		seg.jobs[i] = job{seg: seg, Job: &seg.Jobs[i], top: i == 0 && len(seg.Jobs) > 1, check: seg.Resent}
 		all[i] = &seg.jobs[i]
 	}
 	seg.bundled = d.worthBundling(all[0])
@@ -126,15 +133,37 @@ func (d *Dispatcher) settle(seg *Segment) {
 	if open > 0 && age < gapAfter && (have == 0 || age < limit) {
 		return
 	}
+	d.handOver(seg)
+}
+
+// Abandon cancels the runs of a segment that is no longer wanted, and calls its Done if that is still to come.
+func (d *Dispatcher) Abandon(now time.Time, seg *Segment) {
+	if d.at(now); seg.element != nil {
+		d.handOver(seg)
+	}
+}
+
+// Listed says that the segment's position is decided, so workers can fetch the outputs that it was done with.
+func (d *Dispatcher) Listed(now time.Time, seg *Segment) {
+	d.at(now)
+	seg.listed = true
+}
+
+func (d *Dispatcher) handOver(seg *Segment) {
 	d.segments.Remove(seg.element)
 	seg.element = nil
-	outputs := make([]Output, 0, have)
+	outputs := make([]Output, 0, len(seg.jobs))
 	for i := range seg.jobs {
 		j := &seg.jobs[i]
-		if j.accepted != nil {
+		if j.handedOver = j.accepted != nil; j.handedOver {
 			outputs = append(outputs, *j.accepted.output)
 		}
 		d.cancelRuns(j)
+	}
+	if len(outputs) == len(seg.jobs) {
+		for _, w := range seg.suspects {
+			d.blame(seg, w)
+		}
 	}
 	seg.Done(outputs)
 }

@@ -18,10 +18,11 @@ const (
 	longestBench          = time.Minute
 )
 
-// A Member is what the ledger says of a worker.
+// A Member is what the ledger says of a worker, and the engine that its link named.
 type Member struct {
 	Key       proof.Key
 	Operator  string
+	Engine    string
 	Rate      ticket.Rate
 	Probation uint32
 	Retired   bool
@@ -38,8 +39,8 @@ type Worker struct {
 	load      worklink.Load
 	lastTask  worklink.TaskID
 	runs      []*run
-	cancelled []cancelled
-	readyAt   int // 1 + its index in Dispatcher.ready, or 0
+	cancelled []*run // whose cancels it has yet to answer, oldest first
+	readyAt   int    // 1 + its index in Dispatcher.ready, or 0
 	pingedAt  time.Time
 	roundTrip time.Duration
 	busySince time.Time
@@ -48,13 +49,16 @@ type Worker struct {
 	excused time.Duration
 	// silent is set from linking or stalling until the next message.
 	silent bool
+	// closing says that its link has been aborted.
+	closing bool
 
 	speed   estimate
 	timedAt time.Time
 
 	strikes      int
 	benchedUntil time.Time
-	goodwill     ticket.Amount
+	// onTime counts its results that came before any cancel, less those that have paid for a late one.
+	onTime int
 	// warned is the deliveries that it owes for warnings that have not come true.
 	warned       int
 	starvedUntil time.Time
@@ -73,19 +77,13 @@ func (w *Worker) room() int {
 	return min(int(w.load.Free)-int(unseen), w.slots-len(w.runs))
 }
 
-func (w *Worker) run(id worklink.TaskID) *run {
-	if i := slices.IndexFunc(w.runs, func(r *run) bool { return r.id == id }); i >= 0 {
-		return w.runs[i]
+func (w *Worker) run(id worklink.TaskID) *run { return findRun(w.runs, id) }
+
+func findRun(runs []*run, id worklink.TaskID) *run {
+	if i := slices.IndexFunc(runs, func(r *run) bool { return r.id == id }); i >= 0 {
+		return runs[i]
 	}
 	return nil
-}
-
-// awaited returns a run whose result would count.
-func (w *Worker) awaited(id worklink.TaskID) *run {
-	if i := slices.IndexFunc(w.cancelled, func(c cancelled) bool { return c.id == id && c.output == nil }); i >= 0 {
-		return w.cancelled[i].run
-	}
-	return w.run(id)
 }
 
 func (w *Worker) release(r *run) {
@@ -105,7 +103,8 @@ func (d *Dispatcher) Connect(now time.Time, m Member, referee bool, slots int, l
 		d.workers[m.Key] = w
 	}
 	w.link, w.slots, w.load, w.lastTask, w.offerEnd = link, slots, worklink.Load{}, 0, 0
-	w.silent, w.pingedAt, w.roundTrip = true, now, 0
+	w.silent, w.closing, w.pingedAt, w.roundTrip, w.Engine = true, false, now, 0, m.Engine
+	d.engines[w.Engine]++
 	d.linked = append(d.linked, w)
 	if referee {
 		d.referees = append(d.referees, w)
@@ -114,21 +113,24 @@ func (d *Dispatcher) Connect(now time.Time, m Member, referee bool, slots int, l
 	return w
 }
 
-// Disconnect moves a worker's jobs elsewhere.
+// Disconnect follows the last message of a link. It moves the worker's jobs elsewhere.
 func (d *Dispatcher) Disconnect(now time.Time, w *Worker) {
 	d.at(now)
 	is := func(o *Worker) bool { return o == w }
 	w.link = nil
 	d.linked = slices.DeleteFunc(d.linked, is)
 	d.referees = slices.DeleteFunc(d.referees, is)
+	if d.engines[w.Engine]--; d.engines[w.Engine] == 0 {
+		delete(d.engines, w.Engine)
+	}
 	if len(w.runs) > 0 {
 		d.strike(w)
 	}
 	d.reassign(w)
-	d.closeCancelled(w)
+	d.voidCancelled(w)
 }
 
-// Update applies a change on the ledger.
+// Update applies a change on the ledger, or a referee's verdict. Only a new link changes a worker's engine.
 func (d *Dispatcher) Update(now time.Time, m Member) {
 	d.at(now)
 	w := d.workers[m.Key]
@@ -140,11 +142,12 @@ func (d *Dispatcher) Update(now time.Time, m Member) {
 		w.probation = m.Probation
 	}
 	newlyBanned := m.Banned && !w.Banned
+	m.Engine = w.Engine
 	w.Member = m
 	d.topRate = max(d.topRate, m.Rate)
 	d.rank(w)
 	if newlyBanned {
-		d.distrust(w, nil)
+		d.distrust(w)
 	}
 }
 
@@ -177,9 +180,13 @@ func (d *Dispatcher) TakePasses() map[proof.Key]uint32 {
 	return passes
 }
 
+// serving reports whether the worker would be given jobs, if it had room.
+func (w *Worker) serving() bool {
+	return w.link != nil && !w.silent && !w.closing && !w.Banned && !w.Retired
+}
+
 func (d *Dispatcher) available(w *Worker) bool {
-	return w.link != nil && !w.silent && !w.Banned && !w.Retired && w.room() > 0 &&
-		!d.now.Before(w.benchedUntil) && len(w.cancelled) < maxCancelled
+	return w.serving() && w.room() > 0 && !d.now.Before(w.benchedUntil) && len(w.cancelled) < maxCancelled
 }
 
 // rank keeps the ready list true to the worker's state.
@@ -230,7 +237,7 @@ func (d *Dispatcher) reassign(w *Worker) {
 	d.rank(w)
 	lost := slices.Clone(w.runs)
 	for _, r := range lost {
-		d.cancel(r, false)
+		d.cancel(r)
 	}
 	for _, r := range lost {
 		d.advance(r.job)
@@ -257,7 +264,7 @@ func (d *Dispatcher) sweep() {
 	d.topRate = 0
 	for _, w := range d.linked {
 		d.topRate = max(d.topRate, w.Rate)
-		// Cancelling frees a slot without a word from the worker.
+		// In case its news of a free slot never comes.
 		if !w.silent && len(w.runs) == 0 && w.room() <= 0 {
 			d.ping(w)
 		}

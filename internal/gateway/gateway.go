@@ -63,6 +63,8 @@ type gateway struct {
 	dispatcher *dispatch.Dispatcher
 	purse      *purse.Purse
 	links      map[proof.Key]*workerLink
+	// verdicts counts those against each worker that the directory may not show yet.
+	verdicts map[proof.Key]int
 	// purchase and lodging are closed when the next purchase of books, and the next lodging of tickets, end.
 	purchase, lodging chan struct{}
 	reports           uint64
@@ -92,6 +94,7 @@ func open(config Config) (*gateway, error) {
 		lodgeNow:    make(chan struct{}, 1),
 		lodging:     make(chan struct{}),
 		links:       map[proof.Key]*workerLink{},
+		verdicts:    map[proof.Key]int{},
 		purchase:    make(chan struct{}),
 	}
 	g.directory = directory.New(g.ledger)
@@ -148,9 +151,9 @@ func (g *gateway) apply(update directory.Update) {
 	defer g.mu.Unlock()
 	now := time.Now()
 	for _, w := range update.GetWorkers() {
-		m := member(w)
+		m := g.member(proof.Key(w.GetKey()))
 		g.dispatcher.Update(now, m)
-		if m.Banned {
+		if w.GetStanding() == v1.Worker_STANDING_BANNED {
 			g.events.Convicted(m.Key, m.Operator)
 		}
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -13,7 +14,7 @@ import (
 )
 
 // receive handles one message. An error ends the link.
-func (g *gateway) receive(link *workerLink) error {
+func (g *gateway) receive(ctx context.Context, link *workerLink) error {
 	frame, err := link.Next()
 	if err != nil {
 		return err
@@ -37,6 +38,11 @@ func (g *gateway) receive(link *workerLink) error {
 		if err = frame.Decode(&m); err == nil {
 			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Starved(now, link.worker, m) })
 		}
+	case worklink.KindVerdict:
+		var m worklink.Verdict
+		if err = frame.Decode(&m); err == nil {
+			err = g.takeVerdict(ctx, link, &m)
+		}
 	case worklink.KindResult:
 		return g.receiveResult(link, frame)
 	default:
@@ -45,16 +51,14 @@ func (g *gateway) receive(link *workerLink) error {
 	return cmp.Or(err, link.allow(frame))
 }
 
-// hear gives the dispatcher a worker's message, unless a newer link has replaced this one.
+// hear gives the dispatcher a worker's message.
 func (g *gateway) hear(link *workerLink, load worklink.Load, message func(now time.Time)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.links[link.key] == link {
-		now := time.Now()
-		g.dispatcher.Heard(now, link.worker, load)
-		message(now)
-		g.dispatcher.Pump(link.worker)
-	}
+	now := time.Now()
+	g.dispatcher.Heard(now, link.worker, load)
+	message(now)
+	g.dispatcher.Pump(link.worker)
 }
 
 func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
@@ -74,7 +78,7 @@ func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
 		return errors.New("the receipt is not for this job and ticket")
 	}
 	// From here the receipt is evidence, even if the bytes are too many to read or are not the ones that it names.
-	out := &dispatch.Output{Receipt: m.Receipt, Missing: true}
+	out := &dispatch.Output{Receipt: m.Receipt, Missing: true, AfterListing: task.Listed}
 	if limit := task.Segment.Expect.MaxBytes(task.Job.Profile); frame.PayloadBytes > limit {
 		err = fmt.Errorf("an output of %d bytes is over its limit of %d", frame.PayloadBytes, limit)
 	} else if out.Data, err = link.Payload(); err != nil {
@@ -94,5 +98,5 @@ func (g *gateway) binds(receipt *proof.Receipt, task dispatch.Assignment, worker
 	if task.Pay != nil {
 		paid = proof.Digest(g.network.Key, &task.Pay.Ticket)
 	}
-	return receipt.Job == *task.Job && receipt.Ticket == paid && receipt.Worker == worker && worker.Signs(g.network.Key, receipt)
+	return receipt.Job == task.Job && receipt.Ticket == paid && receipt.Worker == worker && worker.Signs(g.network.Key, receipt)
 }

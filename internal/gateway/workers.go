@@ -33,6 +33,8 @@ type workerLink struct {
 	worker  *dispatch.Worker
 	key     proof.Key
 	chatter *rate.Limiter
+	// ended is closed once the dispatcher has had its last message.
+	ended chan struct{}
 }
 
 func (l *workerLink) allow(frame wire.Frame) error {
@@ -52,10 +54,12 @@ func (l *workerLink) Cancel(id worklink.TaskID) {
 
 func (l *workerLink) Ping() { _ = l.Send(worklink.KindPing, nil) }
 
-func member(w *v1.Worker) dispatch.Member {
+// member joins the ledger's record of a worker with the verdicts that it may not show yet. The caller holds g.mu.
+func (g *gateway) member(key proof.Key) dispatch.Member {
+	w := g.directory.Worker(key)
 	return dispatch.Member{
-		Key: proof.Key(w.GetKey()), Operator: w.GetOperator(), Rate: ticket.Rate(w.GetRate()), Probation: w.GetProbation(),
-		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED, Banned: w.GetStanding() == v1.Worker_STANDING_BANNED,
+		Key: key, Operator: w.GetOperator(), Rate: ticket.Rate(w.GetRate()), Probation: w.GetProbation(),
+		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED, Banned: w.GetStanding() == v1.Worker_STANDING_BANNED || g.verdicts[key] > 0,
 	}
 }
 
@@ -88,12 +92,19 @@ func (g *gateway) serveWorker(ctx context.Context, conn *wire.Conn) error {
 		return refusal
 	}
 	impatient.Stop()
+	if err := conn.DropUnacknowledged(worklink.AckTimeout); err != nil {
+		return err
+	}
 
-	link := &workerLink{Conn: conn, key: peer.Key, chatter: rate.NewLimiter(messagesPerSecond, messageBurst)}
-	g.connect(link, peer, int(hello.Slots))
+	link := &workerLink{Conn: conn, key: peer.Key, chatter: rate.NewLimiter(messagesPerSecond, messageBurst), ended: make(chan struct{})}
+	// The link that this one replaces may hold results that are earned.
+	for old := g.connect(link, peer, &hello); old != nil; old = g.connect(link, peer, &hello) {
+		old.Abort()
+		<-old.ended
+	}
 	defer g.disconnect(link)
 	for {
-		if err := g.receive(link); err != nil {
+		if err := g.receive(ctx, link); err != nil {
 			return err
 		}
 	}
@@ -124,33 +135,33 @@ func (g *gateway) vet(peer identity.Peer, hello *worklink.Hello) error {
 	return nil
 }
 
-func (g *gateway) connect(link *workerLink, peer identity.Peer, slots int) {
+// connect welcomes a worker, or returns the link that it still has.
+func (g *gateway) connect(link *workerLink, peer identity.Peer, hello *worklink.Hello) *workerLink {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	now := time.Now()
 	if old := g.links[link.key]; old != nil {
-		old.Close()
-		g.dispatcher.Disconnect(now, old.worker)
+		return old
 	}
 	g.links[link.key] = link
 	m, referee := dispatch.Member{Key: link.key}, peer.Role == proof.RoleReferee
 	if !referee {
 		// Read under the lock, so that a ban is either in this record or still to be applied.
-		m = member(g.directory.Worker(link.key))
+		m = g.member(link.key)
 	}
+	m.Engine = hello.Engine
 	_ = link.Send(worklink.KindWelcome, &worklink.Welcome{Run: *g.run.Certificate})
-	link.worker = g.dispatcher.Connect(now, m, referee, slots, link)
+	link.worker = g.dispatcher.Connect(time.Now(), m, referee, int(hello.Slots), link)
 	g.noteStaff()
+	return nil
 }
 
 func (g *gateway) disconnect(link *workerLink) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.links[link.key] == link {
-		delete(g.links, link.key)
-		g.dispatcher.Disconnect(time.Now(), link.worker)
-		g.noteStaff()
-	}
+	delete(g.links, link.key)
+	g.dispatcher.Disconnect(time.Now(), link.worker)
+	g.noteStaff()
+	close(link.ended)
 }
 
 // noteStaff follows each change of links. The caller holds g.mu.

@@ -28,7 +28,7 @@ type Limits struct {
 	Head, Payload int
 	// Backlog is how many bytes may wait to be sent before the connection is closed.
 	Backlog int
-	// Linger is how long a TCP link can still be read after a write has failed.
+	// Linger is how long an aborted TCP link may take to read what had come. A failed write or a full backlog aborts it.
 	Linger time.Duration
 }
 
@@ -49,11 +49,12 @@ type Conn struct {
 	head   []byte
 	unread int
 
-	mu                 sync.Mutex
-	queue              [][]byte // whole chunks, oldest first
-	tail               *[]byte  // the chunk that small frames are still being added to
-	backlog            int
-	err                error
+	mu      sync.Mutex
+	queue   [][]byte // whole chunks, oldest first
+	tail    *[]byte  // the chunk that small frames are still being added to
+	backlog int
+	// err says why the link is closed, and aborted why it can only be read.
+	err, aborted       error
 	writing, finishing bool
 	wroteAt            time.Duration
 	expiry             time.Time // of the oldest frame that has one, and that no writer has taken
@@ -96,6 +97,37 @@ func (c *Conn) Close() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	c.fail(net.ErrClosed)
+}
+
+// Abort ends the link as Close does, except that the reader still gets what has already come, and then an error.
+func (c *Conn) Abort() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.abort(net.ErrClosed)
+}
+
+func (c *Conn) abort(err error) {
+	switch {
+	case c.limits.Linger == 0 || c.socket.direct == nil:
+		c.fail(err)
+	case c.aborted == nil:
+		c.aborted, c.queue, c.tail = err, nil, nil
+		// Reads return what the kernel holds, and then no longer wait. Both fail on a link that the peer has reset.
+		_, _ = c.socket.direct.CloseRead(), c.socket.direct.CloseWrite()
+		time.AfterFunc(c.limits.Linger, c.Close)
+	}
+}
+
+// DropUnacknowledged keeps what is sent from arriving much later. The link fails if the peer
+// acknowledges nothing for the timeout, and the kernel stops retransmitting once it is closed.
+func (c *Conn) DropUnacknowledged(timeout time.Duration) error {
+	raw, err := c.socket.direct.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var refused error
+	err = raw.Control(func(fd uintptr) { refused = setAckTimeout(int(fd), timeout) })
+	return errors.Join(err, refused, c.socket.direct.SetLinger(0))
 }
 
 func (c *Conn) fail(err error) {

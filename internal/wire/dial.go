@@ -5,7 +5,11 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net"
+	"time"
 )
+
+// keepAlive lets an idle dialler learn soon that its peer dropped the link during a partition.
+var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15}
 
 // Dial opens a link. The config comes from Identity.ClientTLS, and names one protocol.
 func Dial(ctx context.Context, address string, config *tls.Config, limits Limits) (*Conn, error) {
@@ -18,7 +22,7 @@ func DialDirect(ctx context.Context, address string, config *tls.Config, limits 
 }
 
 func dial(ctx context.Context, address string, config *tls.Config, limits Limits, direct bool) (*Conn, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout}
+	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}
 	raw, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)

@@ -18,7 +18,7 @@ const (
 	// Waking a goroutine costs more than a write, so a lone frame is written by its sender.
 	// One that comes within busyFor of the last is left to a goroutine, which writes many together.
 	busyFor = 100 * time.Microsecond
-	// finishFor is how long a peer has to close a finished link, once the kernel has the last of it.
+	// finishFor is how long a peer has to close a finished link, once the kernel has the last of it. One that lingers has longer.
 	finishFor = 2 * time.Second
 )
 
@@ -80,10 +80,10 @@ func (c *Conn) flush(inline bool) {
 
 func (c *Conn) enqueue(kind Kind, head canon.Value, payload [][]byte) error {
 	if c.backlog > c.limits.Backlog {
-		c.fail(ErrBacklog)
+		c.abort(ErrBacklog)
 	}
-	if c.err != nil || c.finishing {
-		return cmp.Or(c.err, net.ErrClosed)
+	if c.err != nil || c.finishing || c.aborted != nil {
+		return cmp.Or(c.aborted, c.err, net.ErrClosed)
 	}
 	if c.tail == nil {
 		c.tail = buffers.Get().(*[]byte)
@@ -116,7 +116,7 @@ func (c *Conn) enqueue(kind Kind, head canon.Value, payload [][]byte) error {
 func (c *Conn) write() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for first := true; c.err == nil && (first || c.backlog > 0); first = false {
+	for first := true; c.err == nil && c.aborted == nil && (first || c.backlog > 0); first = false {
 		chunks, tail, taken := c.queue, c.tail, c.backlog
 		c.socket.expire(c.expiry)
 		c.queue, c.tail, c.expiry = nil, nil, time.Time{}
@@ -127,24 +127,14 @@ func (c *Conn) write() {
 		err := c.writeAll(chunks)
 		release(tail)
 		c.mu.Lock()
-		if c.backlog -= taken; err != nil && c.err == nil && c.limits.Linger > 0 && c.socket.direct != nil {
-			c.linger()
-			return
-		} else if err != nil {
-			c.fail(err)
+		if c.backlog -= taken; err != nil {
+			c.abort(err)
 		}
 	}
 	c.writing, c.wroteAt = false, time.Since(c.born)
-	if c.finishing {
+	if c.finishing && c.aborted == nil {
 		c.halfClose()
 	}
-}
-
-// linger ends the sending after a failed write. The reader still gets what has come, and then the peer's close.
-func (c *Conn) linger() {
-	c.queue, c.tail, c.backlog, c.writing, c.finishing = nil, nil, 0, false, true
-	_ = c.socket.direct.CloseWrite() // The peer may have gone.
-	time.AfterFunc(c.limits.Linger, c.Close)
 }
 
 func (c *Conn) writeAll(chunks [][]byte) error {
@@ -179,5 +169,5 @@ func (c *Conn) halfClose() {
 	if tcp, ok := c.socket.Conn.(interface{ CloseWrite() error }); !ok || tcp.CloseWrite() != nil {
 		c.fail(net.ErrClosed)
 	}
-	time.AfterFunc(finishFor, c.Close)
+	time.AfterFunc(max(finishFor, c.limits.Linger), c.Close)
 }

@@ -180,13 +180,37 @@ func TestFrameThatExpiresBehindOthersNeverLeaves(t *testing.T) {
 func TestWhatAPeerSentIsReadThoughWritingToItHasFailed(t *testing.T) {
 	server, client := accepted(t)
 	require.NoError(t, client.Send(7, nil))
-	client.Finish()
+	time.AfterFunc(100*time.Millisecond, client.Close)
 	require.Eventually(t, func() bool { return server.Send(1, nil) != nil }, 10*time.Second, 10*time.Millisecond)
 	frame, err := server.Next()
 	require.NoError(t, err)
 	require.EqualValues(t, 7, frame.Kind)
 	_, err = server.Next()
 	require.Error(t, err)
+}
+
+func TestWhatHadComeIsReadAfterTheLinkIsGivenUp(t *testing.T) {
+	for name, giveUp := range map[string]func(*wire.Conn){
+		"aborted": (*wire.Conn).Abort,
+		"backlog": func(server *wire.Conn) {
+			for server.Send(1, nil, make([]byte, 1<<20)) == nil {
+				continue
+			}
+		},
+	} {
+		server, client := accepted(t)
+		require.NoError(t, client.Send(7, nil, []byte("earned")))
+		time.Sleep(100 * time.Millisecond)
+		giveUp(server)
+		require.Error(t, server.Send(1, nil), name)
+		_, err := server.Next()
+		require.NoError(t, err, name)
+		payload, err := server.Payload()
+		require.NoError(t, err, name)
+		require.Equal(t, "earned", string(payload), name)
+		_, err = server.Next()
+		require.Error(t, err, name)
+	}
 }
 
 func TestLinkIsCaughtUpOnlyWhenItsReaderHasAskedForMore(t *testing.T) {

@@ -20,7 +20,9 @@ type link struct {
 	w       *worker
 	gateway string
 	run     proof.Key
-	conn    Link
+	// engine is the one that its Hello named.
+	engine string
+	conn   Link
 
 	// The worker's lock guards the rest.
 	tasks map[worklink.TaskID]*task
@@ -37,10 +39,14 @@ func (w *worker) attach(gateway string, run proof.Key, conn Link) *link {
 	l := &link{w: w, gateway: gateway, run: run, conn: conn, tasks: map[worklink.TaskID]*task{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	l.engine = w.hello.Engine
 	l.pulse = time.AfterFunc(worklink.PulseEvery, l.beat)
 	w.links[l] = struct{}{}
 	linkCount.Inc()
 	l.sendLoad()
+	for verdict := range w.unfiled {
+		l.sendVerdict(verdict)
+	}
 	return l
 }
 
@@ -51,7 +57,8 @@ func (l *link) detach() {
 	delete(l.w.links, l)
 	linkCount.Dec()
 	for _, t := range l.tasks {
-		t.abandon()
+		t.end()
+		cancelledTasks.Inc()
 	}
 	l.pulse.Stop()
 	l.w.offerRoom()
@@ -97,10 +104,8 @@ func (l *link) cancelled(frame wire.Frame) error {
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
 	if t := l.tasks[cancel.ID]; t != nil {
-		t.abandon()
-		if len(l.tasks) == 0 {
-			l.sendLoad() // No pulse would follow to tell of the free slot.
-		}
+		t.end()
+		l.sendDecline(cancel.ID, worklink.Cancelled, "")
 		l.w.offerRoom()
 	}
 	return nil

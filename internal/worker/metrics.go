@@ -16,6 +16,7 @@ var (
 		worklink.BadPay:    endedTasks.WithLabelValues("bad_pay"),
 		worklink.BadSource: endedTasks.WithLabelValues("bad_source"),
 		worklink.Failed:    endedTasks.WithLabelValues("failed"),
+		worklink.Cancelled: cancelledTasks,
 	}
 
 	busySlots      = promauto.NewGauge(prometheus.GaugeOpts{Name: "tombola_worker_busy_slots", Help: "Tasks in hand."})

@@ -10,17 +10,14 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/pace"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
+	"github.com/tombola-live/tombola/internal/worklink"
 )
 
 const refileWait = 250 * time.Millisecond
 
 // settle decides a dispute, or fails it with the source's error. Any doubt convicts nobody.
-// It answers only once the convictions are filed, so that the gateway asks again if this referee dies first.
 func (t *task) settle(source *transcode.Expectation, err error) {
 	w := t.link.w
 	defer w.background.Done()
@@ -29,10 +26,10 @@ func (t *task) settle(source *transcode.Expectation, err error) {
 		output, err = t.runTwice(source)
 	}
 	if err == nil {
-		verdict := t.receipt(output)
+		finding := t.receipt(output)
 		for _, claim := range t.Task.Claims {
-			if claim.Job == t.Job && claim.Output != verdict.Output && claim.Worker.Signs(w.network.Key, &claim) {
-				err = errors.Join(err, w.convict(&claim, &verdict))
+			if claim.Job == t.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) {
+				w.announce(&worklink.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
 			}
 		}
 	}
@@ -67,23 +64,41 @@ func (t *task) runTwice(source *transcode.Expectation) ([]byte, error) {
 	return outputs[0], nil
 }
 
-// convict asks until the ledger answers. It fails only if the referee has stopped.
-func (w *worker) convict(claim, verdict *proof.Receipt) error {
-	request := &pb.ConvictRequest{Receipt: canon.Marshal(claim), Verdict: canon.Marshal(verdict)}
+// announce tells every gateway of a verdict, and the ledger. Any of them that hears it is enough for a conviction.
+func (w *worker) announce(verdict *worklink.Verdict) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unfiled[verdict] = struct{}{}
+	for l := range w.links {
+		l.sendVerdict(verdict)
+	}
+	w.background.Go(func() {
+		w.convict(verdict)
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		delete(w.unfiled, verdict)
+	})
+}
+
+func (l *link) sendVerdict(verdict *worklink.Verdict) {
+	_ = l.conn.Send(worklink.KindVerdict, verdict) // The link that replaces a broken one is told again.
+}
+
+// convict asks until the ledger answers, or the referee has stopped.
+func (w *worker) convict(verdict *worklink.Verdict) {
+	claim := &verdict.Claim
 	for {
 		ctx, cancel := context.WithTimeout(w.alive, callTimeout)
-		_, err := w.ledger.Convict(ctx, request)
+		_, err := w.ledger.Convict(ctx, verdict.Request())
 		cancel()
 		switch {
 		case err == nil:
 			slog.Info("convicted a worker", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position)
 			convictions.Inc()
-			return nil
-		case refused(err):
+			return
+		case refused(err) || !pace.Sleep(w.alive, refileWait):
 			slog.Error("could not convict a worker of a wrong output", "worker", claim.Worker, "error", err)
-			return nil
-		case !pace.Sleep(w.alive, refileWait):
-			return fmt.Errorf("file a conviction: %w", err)
+			return
 		}
 	}
 }

@@ -3,7 +3,6 @@ package worker
 import (
 	"slices"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -50,6 +49,9 @@ func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 	assign.Tasks[0].ID = s.last
 	assign.Tasks[0].Claims = []proof.Receipt{s.claim(assign, proof.Sum(right)), framed, s.claim(elsewhere, proof.Hash{2}), cheat}
 	s.send(worklink.KindAssign, assign, data)
+	var announced worklink.Verdict
+	s.expect(worklink.KindVerdict, &announced)
+	require.Equal(t, cheat, announced.Claim)
 	verdict, output := s.result()
 	require.Equal(t, right, output)
 	require.Equal(t, uint16(2), verdict.Free)
@@ -62,15 +64,27 @@ func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 	require.Equal(t, canon.Marshal(&verdict.Receipt), filed.Verdict)
 }
 
-func TestAVerdictWaitsUntilItsConvictionIsFiled(t *testing.T) {
+func TestAVerdictReachesEveryGatewayWhileTheLedgerIsOutOfReach(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, proof.RoleReferee, transcode.Builtin)
 	w.ledger.answers = slices.Repeat([]error{errDown}, 10_000)
+	second := w.gateway("gateway-2")
 	s := w.link()
-	s.dispute()
-	time.AfterFunc(2*refileWait, func() { w.ledger.set(func() { w.ledger.answers = nil }) })
+	other := second.welcome()
+	cheat := s.dispute()
+	hears := func(s *session) {
+		var verdict worklink.Verdict
+		s.expect(worklink.KindVerdict, &verdict)
+		require.Equal(t, cheat, verdict.Claim)
+		require.Equal(t, *w.id.Certificate, verdict.Referee)
+	}
+	hears(s)
 	s.result()
-	require.Len(t, w.ledger.convicted, 1)
+	hears(other)
+	hears(w.gateway("gateway-3").welcome())
+
+	w.ledger.set(func() { w.ledger.answers = nil })
+	require.Equal(t, canon.Marshal(&cheat), receive(t, w.ledger.convicted).Receipt)
 }
 
 func TestSettlesACancelledDispute(t *testing.T) {
@@ -80,8 +94,7 @@ func TestSettlesACancelledDispute(t *testing.T) {
 	cheat := s.dispute()
 	first, second := receive(t, held), receive(t, held)
 	s.send(worklink.KindCancel, &worklink.Cancel{ID: 1})
-	s.send(worklink.KindPing, nil)
-	s.awaitLoad(worklink.Load{Free: 1, Seen: 1})
+	require.Equal(t, worklink.Load{Free: 1, Seen: 1}, s.declined(worklink.Cancelled, "").Load)
 	first.release()
 	second.release()
 	require.Equal(t, canon.Marshal(&cheat), receive(t, w.ledger.convicted).Receipt)

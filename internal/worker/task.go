@@ -81,7 +81,7 @@ func (l *link) assigned(frame wire.Frame) error {
 // reserve gives slots to as many tasks as there is room for, and declines the rest.
 func (l *link) reserve(assign *worklink.Assign) ([]*task, error) {
 	w, src := l.w, &assign.Source
-	job := proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(w.network.Key, src), Engine: w.network.Engine}
+	job := proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(w.network.Key, src), Engine: l.engine}
 	tasks := make([]*task, 0, len(assign.Tasks))
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -209,11 +209,6 @@ func (t *task) answer(send func()) {
 }
 
 // The rest need the worker's lock.
-
-func (t *task) abandon() {
-	t.end()
-	cancelledTasks.Inc()
-}
 
 func (t *task) end() {
 	t.cancel()

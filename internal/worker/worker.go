@@ -42,13 +42,15 @@ type worker struct {
 	// bundling says that tasks have come several at a time. Then a decline wastes a large source.
 	bundling bool
 	links    map[*link]struct{}
-	terms    terms
+	// unfiled holds a referee's verdicts until the ledger has them.
+	unfiled map[*worklink.Verdict]struct{}
+	terms   terms
 }
 
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
 // engine does not give the network's bytes, the disk fails, or the worker is banned.
 func Run(ctx context.Context, cfg Config) (err error) {
-	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}}
+	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*worklink.Verdict]struct{}{}}
 	if w.network, w.id, err = cfg.load(); err != nil {
 		return err
 	}

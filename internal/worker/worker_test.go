@@ -135,11 +135,12 @@ func TestNeverQueuesAndTellsOfRoom(t *testing.T) {
 	require.Equal(t, "gateway-1", OfferOf(first.Ctx).Gateway)
 	a.send(worklink.KindCancel, &worklink.Cancel{ID: 1})
 	receive(t, first.Ctx.Done())
+	require.Equal(t, worklink.TaskID(1), a.declined(worklink.Cancelled, "").ID)
 	require.Equal(t, worklink.Load{Free: 1, Seen: 1}, b.pulse())
 	first.release()
 	other.release()
 	result, _ := a.result()
-	require.Equal(t, worklink.TaskID(2), result.ID, "a cancelled task is not answered")
+	require.Equal(t, worklink.TaskID(2), result.ID, "a cancelled task is answered only once")
 	require.Equal(t, uint16(2), result.Free)
 }
 

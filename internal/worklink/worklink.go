@@ -1,13 +1,14 @@
 // Package worklink is the protocol between a gateway and a worker or referee.
 //
 // The worker dials and sends Hello. The gateway answers Welcome or Refusal. Then the
-// gateway sends Assign and Cancel, and the worker answers each task, unless it is
-// cancelled, with one Result or one Decline.
+// gateway sends Assign and Cancel, and the worker answers each task, cancelled
+// or not, with one Result or one Decline. A referee also sends each Verdict to all of its gateways.
 package worklink
 
 import (
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ticket"
 	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/proof"
@@ -19,6 +20,10 @@ const Protocol = "tombola-work/1"
 
 // Limits applies to both ends. A link lingers because results that a gateway has not yet read are earned, though their worker has gone.
 var Limits = wire.Limits{Head: 16 << 10, Payload: max(proof.MaxSourceBytes, proof.MaxOutputBytes), Backlog: 64 << 20, Linger: 10 * time.Second}
+
+// AckTimeout is how long what a gateway sends may go unacknowledged by TCP. Then it aborts
+// the link, or a task could be retransmitted long after its worker's ban.
+const AckTimeout = 3 * time.Second
 
 // PulseEvery is the longest that a worker stays silent on a link while it holds, or is receiving, a task from it.
 const PulseEvery = 140 * time.Millisecond
@@ -44,6 +49,7 @@ const (
 	// KindPing has no head.
 	KindPing
 	KindStarved
+	KindVerdict
 )
 
 // A TaskID names one task on one link. IDs rise.
@@ -137,7 +143,7 @@ func (m *Assign) Fields(c *canon.Codec) {
 	canon.List(c, &m.Tasks, proof.MaxRenditions)
 }
 
-// Cancel frees a task's slot. A referee still settles a cancelled dispute.
+// Cancel asks for a task's answer now. Unless the worker has sent one, it declines the task as Cancelled. A referee still settles a cancelled dispute.
 type Cancel struct {
 	ID TaskID
 }
@@ -157,6 +163,24 @@ func (m *Result) Fields(c *canon.Codec) {
 	m.Load.Fields(c)
 	canon.U64(c, &m.ID)
 	m.Receipt.Fields(c)
+}
+
+// A Verdict is a referee's finding that a worker signed a wrong output. It holds all that the ledger needs to convict.
+type Verdict struct {
+	Claim, Finding proof.Receipt
+	Referee        proof.Certificate
+}
+
+// Fields implements canon.Value.
+func (m *Verdict) Fields(c *canon.Codec) {
+	m.Claim.Fields(c)
+	m.Finding.Fields(c)
+	m.Referee.Fields(c)
+}
+
+// Request returns the call that files it.
+func (m *Verdict) Request() *pb.ConvictRequest {
+	return &pb.ConvictRequest{Receipt: canon.Marshal(&m.Claim), Verdict: canon.Marshal(&m.Finding), RefereeCertificate: canon.Marshal(&m.Referee)}
 }
 
 // Starved warns that a task's machine is holding it back.
@@ -189,6 +213,8 @@ const (
 	BadSource
 	// Failed means a fault of the worker's own, such as a full disk or two runs that differ.
 	Failed
+	// Cancelled acknowledges a Cancel.
+	Cancelled
 )
 
 // Decline ends a task without an output.

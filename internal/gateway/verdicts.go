@@ -1,0 +1,45 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"time"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/directory"
+	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// takeVerdict bans a cheat here at once, and files its conviction, in case the referee cannot reach the ledger.
+func (g *gateway) takeVerdict(ctx context.Context, link *workerLink, verdict *worklink.Verdict) error {
+	if link.Peer().Role != proof.RoleReferee {
+		return errors.New("only a referee may send a verdict")
+	}
+	cheat := verdict.Claim.Worker
+	if g.directory.Worker(cheat).GetStanding() == v1.Worker_STANDING_BANNED {
+		return nil
+	}
+	g.countVerdict(cheat, 1)
+	go func() {
+		defer g.countVerdict(cheat, -1)
+		if _, err := g.ledger.Convict(ctx, verdict.Request()); err != nil {
+			slog.Warn("could not file a referee's verdict", "worker", cheat, "error", err)
+			return
+		}
+		// After this, any view of the ledger that is fresh enough to dispatch under has the conviction.
+		pace.Sleep(ctx, directory.MaxAge)
+	}()
+	return nil
+}
+
+func (g *gateway) countVerdict(cheat proof.Key, change int) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	if g.verdicts[cheat] += change; g.verdicts[cheat] == 0 {
+		delete(g.verdicts, cheat)
+	}
+	g.dispatcher.Update(time.Now(), g.member(cheat))
+}
