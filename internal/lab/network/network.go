@@ -6,7 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
-	"sync/atomic"
+	"sync"
 
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
@@ -40,13 +40,17 @@ func (n Node) ports() []int {
 // A Network is the loopback of this process's namespace.
 type Network struct {
 	nodes []Node
-	cuts  atomic.Int64
+	mu    sync.Mutex
+	cuts  map[*cut]bool
 }
+
+type cut struct{ rules []string }
 
 const markRules = `
 table ip lab {
 	map groups { type gid : mark; }
 	set public { type inet_service; }
+	chain cuts { type filter hook input priority 10; }
 	chain out {
 		type filter hook output priority 0;
 		ct state new meta l4proto { tcp, udp } th dport @public ct mark set 1
@@ -71,7 +75,7 @@ func Open(ctx context.Context, nodes []Node) (*Network, error) {
 	}
 	// The kernel's tracker sees packets that are then dropped. It must not disown a connection over a
 	// reset or a window that only one end knows of, or the connection's packets would pass unmarked.
-	return &Network{nodes: nodes}, errors.Join(
+	return &Network{nodes: nodes, cuts: map[*cut]bool{}}, errors.Join(
 		sysctl("netfilter/nf_conntrack_tcp_be_liberal", "1"),
 		sysctl("netfilter/nf_conntrack_tcp_timeout_close", "120"))
 }
@@ -83,9 +87,26 @@ func (n *Network) Cut(ctx context.Context, side, others []Node, oneWay bool) (he
 	if !oneWay {
 		rules = append(rules, dropRules(others, side)...)
 	}
-	table := fmt.Sprint("table ip cut", n.cuts.Add(1))
-	err = nft(ctx, fmt.Sprintf("%s {\nchain in {\ntype filter hook input priority 10;\n%s\n}\n}", table, strings.Join(rules, "\n")))
-	return func() error { return nft(context.WithoutCancel(ctx), "delete "+table) }, err
+	c := &cut{rules}
+	heal = func() error {
+		return n.changeCuts(context.WithoutCancel(ctx), func() { delete(n.cuts, c) })
+	}
+	return heal, n.changeCuts(ctx, func() { n.cuts[c] = true })
+}
+
+// changeCuts refills one chain, all at once. A chain for each cut would not do: the kernel
+// drops every packet that it holds for the Shaper when a chain leaves a hook.
+func (n *Network) changeCuts(ctx context.Context, change func()) error {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	change()
+	script := "flush chain ip lab cuts"
+	for c := range n.cuts {
+		for _, rule := range c.rules {
+			script += "\nadd rule ip lab cuts " + rule
+		}
+	}
+	return nft(ctx, script)
 }
 
 // dropRules drops what some nodes send to others, whichever of them opened the connection.

@@ -28,6 +28,7 @@ var (
 	distant  = Node{Ops: 10012, Link: 10013, Shape: scenario.Link{RoundTrip: 80 * time.Millisecond}}
 	abroad   = Node{Ops: 10014, Link: 10015, Shape: scenario.Link{Site: "west", SiteRoundTrip: 70 * time.Millisecond}}
 	loopback *Network
+	shaper   *Shaper
 )
 
 func TestMain(m *testing.M) {
@@ -40,7 +41,7 @@ func TestMain(m *testing.M) {
 	default:
 		loopback, err = Open(ctx, []Node{ledger, gateway, worker, referee, narrow, distant, abroad})
 		if err == nil {
-			_, err = loopback.Shape(ctx)
+			shaper, err = loopback.Shape(ctx)
 		}
 	}
 	if err != nil {

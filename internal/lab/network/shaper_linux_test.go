@@ -101,3 +101,30 @@ func TestBandwidthIsSharedByAllOfANodesConnections(t *testing.T) {
 		})
 	}
 }
+
+func TestAnotherLinksCutLosesNoPacketInFlight(t *testing.T) {
+	client, server := connect(t, distant, ledger.Link)
+	stop, sent := make(chan struct{}), make(chan int)
+	go func() {
+		for n := 1; ; n++ {
+			_, _ = client.Write([]byte{1}) // A failure shows as a missing byte.
+			select {
+			case <-stop:
+				sent <- n
+				return
+			case <-time.After(5 * time.Millisecond):
+			}
+		}
+	}()
+	heal, err := loopback.Cut(t.Context(), []Node{worker}, []Node{gateway}, false)
+	require.NoError(t, err)
+	require.NoError(t, heal())
+	close(stop)
+	for range <-sent {
+		require.True(t, arrives(server, 10*time.Second))
+	}
+	require.Zero(t, tcpInfo(t, server).Rcv_ooopack)
+	shaper.mu.Lock()
+	defer shaper.mu.Unlock()
+	require.NoError(t, shaper.err)
+}
