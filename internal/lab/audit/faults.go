@@ -43,10 +43,8 @@ func (a *audit) stalls(x, y string) []span {
 	for i, s := range spans {
 		spans[i].ended += s.ended - s.began
 	}
-	return append(spans, cuts(a.narrow(), x, y)...)
+	return append(spans, cuts(a.run.Narrow, x, y)...)
 }
-
-func (a *audit) narrow() []record.Cut { return nil }
 
 // A span is when a fault lasted.
 type span struct{ began, ended record.Time }
@@ -69,7 +67,7 @@ func (a *audit) during(spans []span, from, to record.Time) bool {
 // parted reports whether a node's link to any of some others was cut or full between two times.
 func (a *audit) parted(node string, from, to record.Time, others ...string) bool {
 	return slices.ContainsFunc(others, func(other string) bool {
-		return other != node && (a.during(cuts(a.run.Cuts, node, other), from, to) || a.during(cuts(a.narrow(), node, other), from, to))
+		return other != node && (a.during(cuts(a.run.Cuts, node, other), from, to) || a.during(cuts(a.run.Narrow, node, other), from, to))
 	})
 }
 

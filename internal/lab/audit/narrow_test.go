@@ -84,6 +84,13 @@ func TestACancelExplainsOnlyAResultThatMayHaveFollowedItsListing(t *testing.T) {
 			cut := w.cut(400*ms, 5*sec, "other", "gateway-2", "ledger-1")
 			return func() { cut.Others[0] = "gateway-1" }
 		}},
+		{"a result is lost while another link is full", []rule{earnedStands}, func(w *world) mend {
+			w.hedge()
+			w.voidLast()
+			w.disconnect(other, 4*sec)
+			w.run.Narrow = []record.Cut{{Nodes: []string{"honest"}, Ended: 5 * sec}}
+			return func() { w.run.Narrow[0].Nodes[0] = "other" }
+		}},
 		{"a differing result is ignored, though the listing was still far off", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
 			top := w.slowTop(t, 2*sec)

@@ -118,8 +118,11 @@ func (b *book) checkUnearned() {
 		if !b.breaks(unearnedVoid, stands) {
 			continue
 		}
-		r, until := &run{Task: t.Task}, min(draw, t.declined.At+recovery)
-		if gateway := b.run.Gateways[t.Gateway]; b.heldUp(r, t.At, until) || b.cutFromLedger(gateway, t.At, until) || b.ledgerShaky(t.At, until) {
+		// A task that was held up may be read even after its draw.
+		r, from, until := &run{Task: t.Task}, min(t.At, draw), min(draw, t.declined.At+recovery)
+		worker, gateway := b.ends(r)
+		if b.heldUp(r, from, until) || b.during(b.stalls(worker, gateway), from, t.declined.At) ||
+			b.cutFromLedger(gateway, from-recovery, until) || b.ledgerShaky(from, until) {
 			b.excuse(voidNotFiled)
 		} else {
 			b.report(unearnedVoid, "%s: the %s was declined at %s, but was not void at the draw", b, b.describe(t), at(t.declined.At))
