@@ -92,8 +92,11 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 	switch f.Do {
 	case scenario.Pause:
 		n.Pause()
+		defer n.Resume()
+		if h.Plan.RealVideo() {
+			defer freezeChildren(n.Process().PID())()
+		}
 		wait()
-		n.Resume()
 		return nil
 	case scenario.CutOff:
 		return h.drop(ctx, record.Cut{Nodes: []string{n.Name}}, wait)

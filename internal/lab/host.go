@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/cluster"
 	"github.com/tombola-live/tombola/internal/lab/audience"
 	"github.com/tombola-live/tombola/internal/lab/fleet"
+	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/network"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
@@ -69,6 +70,9 @@ func (h *Host) Run(ctx context.Context) (err error) {
 	}
 	if !h.run.Zero.IsZero() {
 		return fmt.Errorf("%s has been run before; prepare a new folder", h.Dir)
+	}
+	if err := footage.Make(ctx, h.Dir, h.Plan.Scenario); err != nil {
+		return err
 	}
 	h.nodes = map[string]*node{}
 	for _, n := range h.local(h.Cluster.Nodes()) {
@@ -127,7 +131,9 @@ func (h *Host) start(ctx context.Context) error {
 		if err := fleet.NewPart(h.Dir, h.Plan, h.Cluster, n, i).Save(part); err != nil {
 			return err
 		}
-		n.Binary, n.Args, n.Env = h.Self, []string{"worker", part}, []string{"GOMAXPROCS=1"}
+		if n.Binary, n.Args = h.Self, []string{"worker", part}; !h.Plan.RealVideo() {
+			n.Env = []string{"GOMAXPROCS=1"}
+		}
 	}
 	if err := cluster.Start(ctx, h.local(workers)...); err != nil {
 		return err
@@ -195,7 +201,10 @@ func (h *Host) play(ctx context.Context) error {
 	}
 	slog.Info("the load is over; waiting for draws and redemptions")
 	if h.isAdmin() {
-		err = h.settle(ctx)
+		after, ctx := errgroup.WithContext(ctx)
+		after.Go(func() error { return h.settle(ctx) })
+		after.Go(func() error { return h.examineVideo(ctx) })
+		err = after.Wait()
 	}
 	if len(h.Hosts) > 0 {
 		// No host knows when the admin is done, and it needs their nodes until then.
@@ -227,10 +236,14 @@ func (s *Setup) Audience(ctx context.Context, shard, shards int) error {
 	if err != nil {
 		return err
 	}
+	clips, err := footage.Load(s.Dir, s.Plan.Scenario)
+	if err != nil {
+		return err
+	}
 	w, err := record.Create(s.Dir, "audience")
 	if err != nil {
 		return err
 	}
-	err = audience.Run(ctx, audience.Config{Plan: s.Plan, Cluster: s.Cluster, Shard: shard, Shards: shards, Clock: clock, Record: w})
+	err = audience.Run(ctx, audience.Config{Plan: s.Plan, Cluster: s.Cluster, Shard: shard, Shards: shards, Clock: clock, Record: w, Clips: clips})
 	return errors.Join(err, w.Close())
 }

@@ -53,6 +53,7 @@ func addUsage(e *record.Usage, p *cluster.Process) {
 			stat, statErr := proc.Stat()
 			status, statusErr := proc.NewStatus()
 			if statErr == nil && statusErr == nil {
+				stat.UTime, stat.STime = stat.UTime+uint(stat.CUTime), stat.STime+uint(stat.CSTime) // A worker's ffmpeg.
 				e.CPU += scenario.Seconds(stat.CPUTime())
 				e.RSSBytes += status.VmRSS
 				e.PeakRSS = max(e.PeakRSS, status.VmHWM)

@@ -24,6 +24,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/money"
 	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -50,6 +51,9 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 	if len(hosts) > 0 && plan.NeedsPackets() {
 		return errors.New("the lab cuts and shapes links only on one machine; remove those faults, links and sites, and change the hosts' network instead")
 	}
+	if len(hosts) > 0 && plan.RealVideo() {
+		return errors.New("the lab runs real video only on one machine; use its run command")
+	}
 	if entries, _ := os.ReadDir(dir); len(entries) > 0 {
 		return fmt.Errorf("%s is not empty; name a new folder", dir)
 	}
@@ -58,6 +62,9 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 		Ledgers: n.Ledgers, Gateways: n.Gateways, Referees: n.Referees, Workers: len(plan.Workers) - n.Referees,
 		PlaylistGroups: n.PlaylistGroups, Rules: rules,
 		Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: plan.Gateway, cluster.Ledger: plan.Ledger},
+	}
+	if plan.RealVideo() {
+		spec.Engine = transcode.FFmpeg
 	}
 	if len(hosts) > 0 {
 		spec.Customize = placement(plan, hosts)

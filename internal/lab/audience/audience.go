@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/publisher"
@@ -26,13 +27,19 @@ type Config struct {
 	Shard, Shards int
 	Clock         record.Clock
 	Record        *record.Writer
+	// Clips is empty without real video.
+	Clips map[scenario.Clip]*footage.Clip
 }
 
 // Shards returns how many processes a plan needs, for open files and for CPU.
 func Shards(plan *scenario.Plan) int {
 	var bytesPerSecond float64
 	for _, c := range plan.Channels {
-		bytesPerSecond += c.Bytes.Median() / c.Period.Seconds()
+		if c.Format != "" {
+			bytesPerSecond += float64(c.Kbps) * 1000 / 8
+		} else {
+			bytesPerSecond += c.Bytes.Median() / c.Period.Seconds()
+		}
 	}
 	return 1 + max((len(plan.Channels)-1)/750, len(plan.Viewers)/2000, int(bytesPerSecond/50e6))
 }
@@ -55,11 +62,16 @@ func Run(ctx context.Context, cfg Config) error {
 		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://"), dialer: dialer})
 	}
 	var broadcasters []*broadcaster
+	var encoders []*encoder
 	for i := cfg.Shard; i < len(cfg.Plan.Channels); i += cfg.Shards {
 		c := &cfg.Plan.Channels[i]
 		owner, err := identity.Load(cfg.Cluster.AccountKey(cfg.Plan.Accounts[c.Account].Name))
 		if err != nil {
 			return err
+		}
+		if c.Format != "" {
+			encoders = append(encoders, a.newEncoder(c, owner))
+			continue
 		}
 		b, err := a.newBroadcaster(c, owner)
 		if err != nil {
@@ -68,6 +80,9 @@ func Run(ctx context.Context, cfg Config) error {
 		broadcasters = append(broadcasters, b)
 	}
 	var actors sync.WaitGroup
+	for _, e := range encoders {
+		actors.Go(func() { e.run(ctx) })
+	}
 	for _, b := range broadcasters {
 		actors.Go(func() { b.run(ctx) })
 		for rendition := range a.ladder {

@@ -67,16 +67,22 @@ func (a *agenda) next(from proof.Position, now record.Time) (expected, bool) {
 	}
 }
 
-// observe follows one media playlist with blocking reloads, through a gateway other than the entry.
-// Like a CDN, it moves to another that fails, or that is silent well past the time that the work should take.
-func (a *audience) observe(ctx context.Context, c *scenario.Channel, rendition int, agenda *agenda) {
+// newObserver starts at a gateway other than the entry.
+func (a *audience) newObserver(c *scenario.Channel, rendition int) *reader {
 	r := a.newReader(0, c, rendition)
-	patience := 200*time.Millisecond + 2*a.Plan.Service.Median(0, c.Cost, c.Period)
 	others := len(a.gateways) - 1
 	r.gateway = c.Gateway + 1 + a.Plan.Rand("observer", c.Index).IntN(others)
 	if a.Plan.Observer.Scatter {
 		r.gateway += rendition
 	}
+	return r
+}
+
+// observe follows one media playlist with blocking reloads.
+// Like a CDN, it moves to another that fails, or that is silent well past the time that the work should take.
+func (a *audience) observe(ctx context.Context, c *scenario.Channel, rendition int, agenda *agenda) {
+	r := a.newObserver(c, rendition)
+	patience := 200*time.Millisecond + 2*a.Plan.Service.Median(0, c.Cost, c.Period)
 	var next proof.Position
 	for failures := 0; ctx.Err() == nil; {
 		want, ok := agenda.next(next, a.Clock.Now())

@@ -21,9 +21,10 @@ type reader struct {
 	path    string
 	// gateway is the one to ask, modulo their number.
 	gateway int
-	// entries is the last playlist, and end the position after it.
+	// entries is the last playlist, end the position after it, and ended whether it was closed.
 	entries, spare []record.Entry
 	end            proof.Position
+	ended          bool
 }
 
 func (a *audience) newReader(viewer uint32, c *scenario.Channel, rendition int) *reader {
@@ -61,6 +62,7 @@ func (r *reader) playlist(wait *proof.Position, deadline record.Time) (status in
 		}
 		e.Count, e.Changes = uint32(len(entries)), changes(r.entries, entries)
 		r.entries, r.spare, r.end = entries, r.entries, e.First+proof.Position(len(entries))
+		r.ended = e.Ended
 	})
 	r.Record.Write(e)
 	return int(e.Status)

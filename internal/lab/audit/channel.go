@@ -36,6 +36,8 @@ type slot struct {
 	shown []*sighting
 	// listed is the segment whose outputs were shown, if any.
 	listed *record.Segment
+	// examined has an entry for each segment of real video.
+	examined []*record.Examination
 }
 
 // A sighting is an entry, and the first read that showed it.
@@ -81,6 +83,8 @@ func (a *audit) checkChannels(dir string) error {
 				s := of(e.Channel).slot(e.Position)
 				s.failed = append(s.failed, e)
 			}
+		case *record.Examination:
+			of(e.Channel).noteExamination(e)
 		case *record.Playlist:
 			of(e.Channel).notePlaylist(e)
 		case *record.Fetch:
@@ -122,6 +126,7 @@ func (c *channel) check() error {
 		if err := c.checkOutputs(s); err != nil {
 			return err
 		}
+		c.checkVideo(s)
 		c.checkAnswers(s)
 		c.checkMadeOnTime(s)
 		c.checkPurchases(s)

@@ -82,6 +82,8 @@ func (a *audit) sortFile(path string) error {
 		switch e := e.(type) {
 		case *record.Segment:
 			ofChannel(e.Channel, true, e)
+		case *record.Examination:
+			ofChannel(e.Channel, len(e.Outputs) == len(a.run.Ladder), e)
 		case *record.Attempt:
 			ofChannel(e.Channel, true, e)
 		case *record.Playlist:

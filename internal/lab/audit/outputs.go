@@ -16,7 +16,7 @@ func (c *channel) checkOutputs(s *slot) error {
 	}
 	var right []proof.Hash
 	for _, segment := range s.segments {
-		outputs, err := segment.Outputs(c.run.Ladder)
+		outputs, err := c.rightOutputs(s, segment)
 		if err != nil {
 			return err
 		}

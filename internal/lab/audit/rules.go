@@ -25,6 +25,8 @@ const (
 	checkAwaited
 	rightBytes
 	proofHolds
+	sentFrames
+	remadeOutput
 	issuedOnce
 	paidOnce
 	paidToWinner
@@ -60,6 +62,8 @@ var rules = [ruleCount]struct{ promise, text string }{
 	checkAwaited:   {"P3", "an output is not listed before its check"},
 	rightBytes:     {"P3", "the bytes served are the ones listed"},
 	proofHolds:     {"P3", "a proof leads from the broadcaster's source to the listed bytes"},
+	sentFrames:     {"P3", "a listed source of real video holds the frames that were sent"},
+	remadeOutput:   {"P3", "a sample of real outputs is made again, and plays as its source does"},
 	issuedOnce:     {"P4", "no two tickets overlap"},
 	paidOnce:       {"P4", "a book pays once"},
 	paidToWinner:   {"P4", "only the winning ticket is paid"},

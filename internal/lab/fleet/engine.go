@@ -30,6 +30,10 @@ type intent struct {
 
 // Transcode implements transcode.Engine: the builtin engine's output, after a service time.
 func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+	if a.network.Engine == transcode.FFmpeg {
+		a.transcodeVideo(source, renditions)
+		return
+	}
 	began := time.Now()
 	for _, r := range renditions {
 		offer := worker.OfferOf(r.Ctx)

@@ -7,6 +7,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worklink"
@@ -25,6 +26,8 @@ type link struct {
 	// trickle is nil except for the strategy Endless.
 	trickle *trickle
 	last    message
+	// unread is real video that the current frame carries, until its payload is read.
+	unread *record.Source
 	// used says that a task has come. Only the reader touches it.
 	used bool
 }
@@ -53,6 +56,9 @@ func (l *link) key(id worklink.TaskID) record.TaskKey {
 }
 
 func (l *link) Next() (wire.Frame, error) {
+	if l.unread != nil {
+		_, _ = l.Payload() // The worker declined it. A failure is also the next frame's.
+	}
 	frame, err := l.Conn.Next()
 	l.noteEnd(err)
 	switch frame.Kind {
@@ -71,6 +77,10 @@ func (l *link) Next() (wire.Frame, error) {
 func (l *link) Payload() ([]byte, error) {
 	data, err := l.Conn.Payload()
 	l.noteEnd(err)
+	if err == nil && l.unread != nil {
+		l.agent.keepSource(l.unread, data)
+	}
+	l.unread = nil
 	return data, err
 }
 
@@ -85,6 +95,9 @@ func (l *link) noteEnd(err error) {
 
 func (l *link) noteAssign(assign *worklink.Assign) {
 	l.used = true
+	if l.agent.network.Engine == transcode.FFmpeg {
+		l.unread = &record.Source{At: l.agent.clock().Now(), Statement: assign.Source}
+	}
 	channel, _ := scenario.ChannelIndex(assign.Source.Channel)
 	for _, t := range assign.Tasks {
 		e := &record.Task{

@@ -39,6 +39,11 @@
 //   - P10, no pay for the network's trouble: each [Task] of a job against its earlier ones, against each
 //     [Attempt] that failed, and against the faults. A task with an [Acknowledgement] must be void.
 //
+// # Real video
+//
+// An encoder writes a [Capture] for each two seconds, and a worker a [Source] for each that it is sent, with
+// the bytes under sources/. After the load, the lab joins them into a [Segment] and an [Examination].
+//
 // # Format
 //
 // run.json has version 2. Version 1 had no Acknowledgement, Disconnect or Finding, so it cannot be audited.

@@ -34,6 +34,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Funding](), reflect.TypeFor[Inspection](), reflect.TypeFor[Draw](), reflect.TypeFor[Ban](),
 	reflect.TypeFor[Fault](), reflect.TypeFor[Usage](), reflect.TypeFor[Floor](), reflect.TypeFor[Attempt](),
 	reflect.TypeFor[Acknowledgement](), reflect.TypeFor[Disconnect](), reflect.TypeFor[Finding](),
+	reflect.TypeFor[Capture](), reflect.TypeFor[Source](), reflect.TypeFor[Examination](), reflect.TypeFor[Reference](),
 }
 
 func kindOf(e Event) byte {

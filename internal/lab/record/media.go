@@ -23,6 +23,8 @@ const (
 	Overloaded
 	// Unknown is any other error, or no answer. The segment may have been listed all the same.
 	Unknown
+	// Short is real video whose source lacks its last frames. That part may have been listed.
+	Short
 )
 
 // A Segment is one that a broadcaster offered. It is written when the publisher is done with it,

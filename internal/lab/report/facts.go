@@ -28,6 +28,9 @@ type facts struct {
 	usage    []*record.Usage
 	floor    *record.Floor
 	ledger   *record.Inspection
+	// references is by clip, and remade counts the segments of real video whose outputs were made again.
+	references map[string]*record.Reference
+	remade     int
 	// failed counts viewers' requests that got no 200, and asked counts all.
 	asked, failed int
 }
@@ -98,6 +101,7 @@ type book struct {
 
 func gather(dir string) (f *facts, err error) {
 	f = &facts{slots: map[place]*slot{}, books: map[ticket.BookID]*book{}, bans: map[uint32]*record.Ban{}}
+	f.references = map[string]*record.Reference{}
 	if f.run, err = record.LoadRun(dir); err != nil {
 		return nil, err
 	}
@@ -177,6 +181,12 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.usage = append(f.usage, e)
 	case *record.Floor:
 		f.floor = e
+	case *record.Reference:
+		f.references[e.Clip] = e
+	case *record.Examination:
+		if e.Remade {
+			f.remade++
+		}
 	}
 }
 

@@ -29,6 +29,7 @@ type Report struct {
 	Cheats   Cheats   `json:"cheats"`
 	Funds    Funds    `json:"funds"`
 	Overload Overload `json:"overload"`
+	Video    *Video   `json:"video,omitempty"`
 	Costs
 
 	ViewerRequests int                        `json:"viewer_requests"`
@@ -94,6 +95,7 @@ func figures(dir string) (*Report, error) {
 		Work: f.work(), Cheats: f.cheats(), Funds: f.funds(), Overload: overload(f.plan, t), Slowest: f.slowest(),
 		ViewerRequests: t.Asked, ViewerFailures: t.Failed, Errors: t.Errors, Crashes: []string{},
 	}
+	r.Video = f.video()
 	r.WaitOverFloor = r.WaitMs.over(r.FloorMs)
 	for i, w := range t.Windows {
 		r.add(w.Counts)

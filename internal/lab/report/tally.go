@@ -71,7 +71,7 @@ func refused(e *record.Segment) bool {
 // waitOf returns the time until the observer had seen every rendition listed, and which it saw.
 func (f *facts) waitOf(e *record.Segment) (wait time.Duration, listed []int) {
 	s := f.slots[place{e.Channel, e.Source.Position}]
-	if refused(e) || s.segment != e {
+	if refused(e) || s.segment != e || e.Outcome == record.Short {
 		return record.Never, nil
 	}
 	for i, seen := range s.seen {
@@ -98,6 +98,9 @@ func (f *facts) tally() *tally {
 			floor = max(floor, f.plan.Service.Time(random, i, c.Cost, c.Period))
 			sec.Demand += f.plan.Service.Median(i, c.Cost, c.Period)
 		}
+		if c.Format != "" {
+			floor = f.videoFloor(c)
+		}
 		wait, listed := f.waitOf(e)
 		t.Wait.add(wait)
 		t.Floor.add(floor)
@@ -112,7 +115,7 @@ func (f *facts) tally() *tally {
 		if len(listed) < renditions {
 			w.Incomplete++
 		}
-		if sec.Segments++; wait > 2*floor {
+		if sec.Segments++; wait/2 > floor {
 			sec.Slow++
 		}
 		sec.Listed += len(listed)

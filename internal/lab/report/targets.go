@@ -26,6 +26,7 @@ func CheckTargets(s *scenario.Scenario) error {
 	for name := range s.Workers {
 		blank.Cheats.Strategies[name] = new(CheatFigures)
 	}
+	blank.Video = blankVideo(s)
 	blank.targets = s.Targets
 	return blank.conclude(audit.Blank())
 }
@@ -105,6 +106,7 @@ func (r *Report) Summarize(w io.Writer) {
 	if p := r.Packets; p.Shaped > 0 {
 		line("packets", "%d shaped, %d dropped by full links, %d held too long by the lab", p.Shaped, p.Dropped, p.Late)
 	}
+	r.Video.summarize(line)
 	if c := r.Cheats; c.Total+c.HonestConvicted > 0 {
 		line("cheats", "%d of %d caught, %d honest convicted, %d bad published, bans in %v ms, best net gain %v (%v of those that sign)",
 			c.Caught, c.Total, c.HonestConvicted, c.BadPublished, c.MaxBanMs, c.NetGain, c.SignersNetGain)

@@ -16,12 +16,14 @@ import (
 type Channel struct {
 	Index   int
 	Name    string
+	Group   string
 	Account int
 	// Gateway is the index of the one that it tries first.
 	Gateway int
 	Period  time.Duration
 	Bytes   Dist
 	Cost    float32
+	Encoder
 	// Broadcasts are in order.
 	Broadcasts []Broadcast
 }
@@ -97,6 +99,7 @@ func (p *Plan) planChannels() {
 		for i, owner := range zipf(p.Rand("owners/"+name, 0), g.Count, accounts.Count, accounts.Skew) {
 			r, index := p.Rand("channel/"+name, i), len(p.Channels)
 			c := Channel{Index: index, Name: fmt.Sprint(channelPrefix, index+1), Account: firstAccount[g.Accounts] + owner, Bytes: g.Bytes, Cost: costs[index]}
+			c.Group, c.Encoder = name, g.Encoder
 			c.Period = time.Duration(min(max(g.SegmentMs.Draw(r), 100), proof.MaxDurationMs)) * time.Millisecond
 			if c.Gateway = index % p.Network.Gateways; len(g.Gateways) > 0 {
 				c.Gateway = g.Gateways[i%len(g.Gateways)] - 1

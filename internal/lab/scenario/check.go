@@ -55,5 +55,6 @@ func (s *Scenario) check() error {
 			need(slices.Contains(actions, do), "faults.%s.do: %q is not one of %v", name, do, actions)
 		}
 	}
+	s.checkVideo(need)
 	return errors.Join(errs...)
 }

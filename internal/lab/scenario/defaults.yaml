@@ -29,6 +29,12 @@ service:
   slow_factor: 5
   starved: false             # Those jobs are slow for lack of CPU, which their worker can see.
 
+# For channels with video. Their workers run ffmpeg, and so have no service times.
+video:
+  clip_segments: 4     # The length of the clip that a channel plays in a loop.
+  remake_share: 0.03   # Of the listed segments, whose outputs the audit makes again and decodes.
+  reference: true      # After the load, measure ffmpeg alone on the workers' cores.
+
 operators: {count: 10, skew: 1}   # Workers are shared out by Zipf's law.
 
 viewers:
@@ -77,6 +83,10 @@ channels:
     segment_ms: 2000         # dist
     cost: 1                  # dist; multiplies service times.
     gateways: []             # Numbers of the entry gateways, from 1; by default all.
+    video: ""                # Such as 720p30: real H.264 and AAC in place of filler. For all groups or none.
+    kbps: 4000               # Of that video.
+    protocol: rtmp           # Or srt, publisher or upload.
+    footage: ""              # A video file to encode, in place of the lab's own grain.
 
 workers:
   "*":

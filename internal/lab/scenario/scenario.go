@@ -20,6 +20,7 @@ type Scenario struct {
 	Gateway map[string]any `yaml:"gateway"`
 	Ledger  map[string]any `yaml:"ledger"`
 	Service Service        `yaml:"service"`
+	Video   Video          `yaml:"video"`
 
 	Accounts  map[string]Accounts `yaml:"accounts"`
 	Channels  map[string]Channels `yaml:"channels"`
@@ -84,6 +85,7 @@ type Channels struct {
 	SegmentMs Dist   `yaml:"segment_ms"`
 	Cost      Dist   `yaml:"cost"`
 	Gateways  []int  `yaml:"gateways"`
+	Encoder   `yaml:",inline"`
 }
 
 // Operators own the workers.

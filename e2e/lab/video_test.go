@@ -1,0 +1,64 @@
+package lab_test
+
+import (
+	"encoding/json"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/mutant"
+)
+
+type videoReport struct {
+	Video struct {
+		Groups map[string]struct {
+			Segments, Incomplete int
+			FloorMs              float64 `json:"floor_ms"`
+			Fit                  float64
+		}
+		Remade int
+	}
+	Violations []struct{ Rule, Evidence string }
+}
+
+func runVideo(t *testing.T, flags ...string) (r videoReport, failure error) {
+	dir := t.TempDir()
+	file := filepath.Join(dir, "report.json")
+	args := append([]string{"run", "../../scenarios/real-video-small.yaml", "--report", file, "--dir", filepath.Join(dir, "run")}, flags...)
+	cmd := exec.CommandContext(t.Context(), filepath.Join(bin, "tombola-lab"), args...)
+	cmd.Env = append(os.Environ(), "XDG_CACHE_HOME="+dir)
+	output, failure := cmd.CombinedOutput()
+	t.Logf("%s", output)
+	text, err := os.ReadFile(file)
+	require.NoError(t, err)
+	require.NoError(t, json.Unmarshal(text, &r))
+	return r, failure
+}
+
+func TestRealVideo(t *testing.T) {
+	r, err := runVideo(t)
+	require.NoError(t, err)
+	require.Len(t, r.Video.Groups, 4)
+	for protocol, g := range r.Video.Groups {
+		require.Equal(t, 3, g.Segments, protocol)
+		require.Less(t, g.Incomplete, g.Segments, protocol)
+		require.Positive(t, g.FloorMs, protocol)
+		require.Positive(t, g.Fit, protocol)
+	}
+	require.Equal(t, 4, r.Video.Remade)
+}
+
+// Every signature and hash holds in this build, since the gateway signs what it cut.
+func TestAGatewayThatLosesTheAudioIsCaught(t *testing.T) {
+	const cut = "seg.Data = mpegts.Write(now.codec, video, audio"
+	mute := mutant.Build(t, "./cmd/tombola", mutant.Edit{File: "internal/ingest/segmenter/cut.go", Old: cut, New: cut + "[:0]"})
+	r, err := runVideo(t, "--tombola", mute, "--set", "duration_s=4", "--set", "settle_s=0", "--set", "video.reference=false")
+	require.Error(t, err)
+	require.NotEmpty(t, r.Violations)
+	for _, v := range r.Violations {
+		require.Contains(t, v.Evidence, "it has 0s of audio", v.Rule)
+	}
+}

@@ -1,0 +1,77 @@
+package audit
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// cutWithin is how long after its last frame a healthy gateway has cut a segment. It waits for the next
+// frame or two, and SRT holds packets back for 120 ms, or 420 at the end of a broadcast.
+const cutWithin = time.Second
+
+// noteExamination follows its Segment in the record. Nothing tells an encoder when its segment was
+// ingested, so the 6 s count from the latest time at which that can have been.
+func (c *channel) noteExamination(e *record.Examination) {
+	s := c.slot(e.Position)
+	s.examined = append(s.examined, e)
+	for _, segment := range s.segments {
+		if segment.Source.Hash != e.Source {
+			continue
+		}
+		// A stream that was once held up stays behind for as long as its segments are slow.
+		heldUp := len(c.run.Cuts) > 0 || c.countStruck(c.run.Gateways, -c.run.Warmup, e.IngestedBy) > 0 || c.sluggish(segment.Sent, e.IngestedBy)
+		if segment.Due = e.IngestedBy; !heldUp {
+			segment.Due = min(segment.Due, segment.Sent+cutWithin)
+		}
+	}
+}
+
+func (s *slot) examinationOf(segment *record.Segment) *record.Examination {
+	i := slices.IndexFunc(s.examined, func(e *record.Examination) bool { return segment != nil && e.Source == segment.Source.Hash })
+	if i < 0 {
+		return nil
+	}
+	return s.examined[i]
+}
+
+// rightOutputs returns the hash of the one right output for each rendition of a segment.
+func (c *channel) rightOutputs(s *slot, segment *record.Segment) (hashes []proof.Hash, err error) {
+	e := s.examinationOf(segment)
+	if e == nil {
+		return segment.Outputs(c.run.Ladder)
+	}
+	for _, output := range e.Outputs {
+		hashes = append(hashes, output.Hash)
+	}
+	return hashes, nil
+}
+
+// checkVideo judges the source of a listed segment of real video, and its outputs if they were made again.
+func (c *channel) checkVideo(s *slot) {
+	e := s.examinationOf(s.listed)
+	if e == nil {
+		return
+	}
+	if c.breaks(sentFrames, e.Altered != "") {
+		c.report(sentFrames, "%s position %d, the encoder's segment %d: %s", c.Name, s.position, s.listed.Index, e.Altered)
+	}
+	for rendition, seen := range s.shown {
+		if !e.Remade || seen == nil || seen.Gap {
+			continue
+		}
+		right := e.Outputs[rendition]
+		if seen.Hash != right.Hash && slices.ContainsFunc(s.runs, func(r *run) bool { return r.gave(seen.Hash) && r.reply.Quality != record.Right }) {
+			continue // A cheat's output is for checkOutput to judge.
+		}
+		switch {
+		case !c.breaks(remadeOutput, seen.Hash != right.Hash || right.Defect != ""):
+		case right.Defect != "":
+			c.report(remadeOutput, "%s, but %s", c.describeEntry(seen), right.Defect)
+		default:
+			c.report(remadeOutput, "%s, but ffmpeg makes %.8s of its source", c.describeEntry(seen), right.Hash)
+		}
+	}
+}

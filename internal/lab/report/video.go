@@ -1,0 +1,157 @@
+package report
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
+)
+
+// Video holds real video against ffmpeg alone. A load is the CPU that some segments take as continuous
+// ladders, over that of the workers' cores: at 1, just so many channels fit.
+type Video struct {
+	Groups      map[string]*VideoGroup `json:"groups"`
+	WorkerCores Number                 `json:"worker_cores"`
+	// WholeOverFit is the highest WholeLoad of any window.
+	WholeOverFit Number        `json:"whole_over_fit"`
+	Windows      []VideoWindow `json:"windows"`
+	// Listed segments, the warm-up's too, and those of them whose outputs the lab made again.
+	Listed int `json:"listed"`
+	Remade int `json:"remade"`
+}
+
+// A VideoGroup is one of the scenario's groups of channels.
+type VideoGroup struct {
+	Format   string            `json:"format"`
+	Protocol scenario.Protocol `json:"protocol"`
+	Channels int               `json:"channels"`
+	// Whole channels had no incomplete segment. So many Fit the workers' cores as continuous ladders.
+	Whole         int       `json:"whole"`
+	Fit           Number    `json:"fit"`
+	Segments      int       `json:"segments"`
+	Incomplete    int       `json:"incomplete"`
+	WaitMs        Quantiles `json:"wait_ms"`
+	WaitOverFloor Quantiles `json:"wait_over_floor"`
+	// The rest is ffmpeg alone, as in record.Reference.
+	FloorMs         Number `json:"floor_ms"`
+	LadderMs        Number `json:"ladder_ms"`
+	LadderCPUS      Number `json:"ladder_cpu_s"`
+	ContinuousCores Number `json:"continuous_cores"`
+}
+
+// A VideoWindow counts the channels on air in one stretch of the run, and those that had no incomplete segment in it.
+type VideoWindow struct {
+	FromS     Number `json:"from_s"`
+	Channels  int    `json:"channels"`
+	Whole     int    `json:"whole"`
+	Load      Number `json:"load"`
+	WholeLoad Number `json:"whole_load"`
+}
+
+// blankVideo has a group for each of the scenario's, or is nil without real video.
+func blankVideo(s *scenario.Scenario) *Video {
+	if !s.RealVideo() {
+		return nil
+	}
+	v := &Video{Groups: map[string]*VideoGroup{}, WorkerCores: unknown}
+	for name, g := range s.Channels {
+		v.Groups[name] = &VideoGroup{
+			Format: g.Format, Protocol: g.Protocol, Channels: g.Count,
+			FloorMs: unknown, LadderMs: unknown, LadderCPUS: unknown, ContinuousCores: unknown,
+		}
+	}
+	return v
+}
+
+// videoFloor is ffmpeg's time for the top rendition of one of a channel's segments, or Never if that was not measured.
+func (f *facts) videoFloor(c *scenario.Channel) time.Duration {
+	if r := f.references[c.Clip.Name()]; r != nil {
+		return r.Top
+	}
+	return record.Never
+}
+
+// An airing is one channel's segments in some stretch of time.
+type airing struct{ segments, incomplete int }
+
+func (a *airing) add(wait time.Duration) {
+	if a.segments++; wait == record.Never {
+		a.incomplete++
+	}
+}
+
+func (f *facts) video() *Video {
+	v := blankVideo(f.plan.Scenario)
+	if v == nil {
+		return nil
+	}
+	for name, g := range v.Groups {
+		if r := f.references[f.plan.Scenario.Channels[name].Name()]; r != nil {
+			g.FloorMs, g.LadderMs, g.LadderCPUS = ms(r.Top), ms(r.Ladder), ratio(r.LadderCPU, time.Second)
+			g.ContinuousCores, v.WorkerCores = ratio(r.ContinuousCPU, time.Second), Number(r.Cores)
+		}
+	}
+	length := scenario.Seconds(f.plan.WindowS)
+	waits, channels, windows := map[string]histogram{}, map[uint32]*airing{}, make([]map[uint32]*airing, f.plan.Duration/length)
+	for name := range v.Groups {
+		waits[name] = histogram{}
+	}
+	for i := range windows {
+		windows[i] = map[uint32]*airing{}
+	}
+	for _, e := range f.segments {
+		wait, listed := f.waitOf(e)
+		if len(listed) > 0 {
+			v.Listed++
+		}
+		if e.Due < 0 {
+			continue
+		}
+		waits[f.plan.Channels[e.Channel].Group].add(wait)
+		obtain(channels, e.Channel).add(wait)
+		if i := int(e.Due / length); i < len(windows) {
+			obtain(windows[i], e.Channel).add(wait)
+		}
+	}
+	for channel, a := range channels {
+		g := v.Groups[f.plan.Channels[channel].Group]
+		if g.Segments, g.Incomplete = g.Segments+a.segments, g.Incomplete+a.incomplete; a.incomplete == 0 {
+			g.Whole++
+		}
+	}
+	for name, g := range v.Groups {
+		g.WaitMs, g.Fit = waits[name].quantiles(), v.WorkerCores/g.ContinuousCores
+		g.WaitOverFloor = g.WaitMs.over(Quantiles{g.FloorMs, g.FloorMs, g.FloorMs, g.FloorMs})
+	}
+	for i, airings := range windows {
+		w := VideoWindow{FromS: Number(float64(i) * f.plan.WindowS), Channels: len(airings)}
+		for channel, a := range airings {
+			// A window whose length is odd holds more of some channels' segments than their share.
+			onAir := min(1, ratio(time.Duration(a.segments)*scenario.VideoPeriod, length))
+			load := onAir / v.Groups[f.plan.Channels[channel].Group].Fit
+			if w.Load += load; a.incomplete == 0 {
+				w.Whole, w.WholeLoad = w.Whole+1, w.WholeLoad+load
+			}
+		}
+		v.Windows, v.WholeOverFit = append(v.Windows, w), max(v.WholeOverFit, w.WholeLoad)
+	}
+	if v.Remade = f.remade; len(windows) == 0 {
+		v.WholeOverFit = unknown
+	}
+	return v
+}
+
+func (v *Video) summarize(line func(label, format string, args ...any)) {
+	if v == nil {
+		return
+	}
+	for _, name := range slices.Sorted(maps.Keys(v.Groups)) {
+		g := v.Groups[name]
+		line("video", "%s: wait p50 %v ms, p99 %v; over the floor of %v ms %v, %v; %d of %d channels whole, %v fit",
+			name, g.WaitMs.P50, g.WaitMs.P99, g.FloorMs, g.WaitOverFloor.P50, g.WaitOverFloor.P99, g.Whole, g.Channels, g.Fit)
+	}
+	line("capacity", "%v of what fits %v cores as continuous ladders was whole; %d of %d listed segments were made again",
+		v.WholeOverFit, v.WorkerCores, v.Remade, v.Listed)
+}

@@ -1,0 +1,33 @@
+package report
+
+import (
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
+)
+
+func TestVideoIsHeldAgainstFFmpegAlone(t *testing.T) {
+	s := newScript(t, 0)
+	resolved, err := scenario.Resolve("../../../scenarios/real-video-steady.yaml", []string{"duration_s=2", "window_s=2", "channels.main.count=5"})
+	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(s.dir, scenario.FileName), resolved, 0o600))
+	s.Write(&record.Reference{Clip: "720p30-4000k", Top: time.Second, ContinuousCPU: 500 * milli, Cores: 10})
+	for channel := range uint32(3) {
+		s.segment(channel, record.Unknown, 100*milli, 400*milli, 100*milli, 100*milli)
+	}
+	s.segment(3, record.Unknown, milli, milli, milli)
+	s.segment(4, record.Short, milli, milli, milli, milli)
+
+	r := s.report(t)
+	g := r.Video.Groups["main"]
+	require.Equal(t, []int{5, 2, 3}, []int{g.Segments, g.Incomplete, g.Whole})
+	require.Equal(t, "20 0.4 null 0.4", g.Fit.String()+" "+g.WaitOverFloor.P50.String()+" "+g.WaitOverFloor.P99.String()+" "+r.WaitOverFloor.P50.String())
+	require.InDelta(t, 0.25, float64(r.Video.Windows[0].Load), 1e-9)
+	require.InDelta(t, 0.15, float64(r.Video.WholeOverFit), 1e-9)
+}

@@ -1,0 +1,16 @@
+# Real video with one worker after another frozen. The load is 75% of the capacity target, which is itself 75% of what
+# fits as continuous ladders: video.windows should show a load near 0.56. If it does not, change the count.
+extends: real-video-steady.yaml
+duration_s: 90
+channels:
+  main: {count: 10}
+workers:
+  normal: {count: 8}
+operators: {count: 8}
+cpus:
+  fleet: {cores: 16}
+faults:
+  freezes: {do: [pause], on: [worker], at_s: 2, every_s: {min: 4, max: 6}, for_s: 3}
+targets:
+  incomplete: {max: 0}
+  video.groups.main.wait_over_floor.p99: {max: 1}
