@@ -29,9 +29,13 @@ type hold struct {
 
 // startGated starts a network in which nothing is transcoded but through the gate.
 func startGated(t *testing.T) (*network, *gate) {
-	n := startNetwork(t, cluster.Spec{Gateways: 3, Referees: -1, Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 256}}})
+	return gated(startNetwork(t, cluster.Spec{Gateways: 3, Referees: -1, Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 256}}}))
+}
+
+// gated puts a network's workers behind a gate.
+func gated(n *network) (*network, *gate) {
 	engine, err := transcode.New(n.Network)
-	require.NoError(t, err)
+	require.NoError(n.t, err)
 	g := &gate{Engine: engine}
 	for _, w := range n.Workers {
 		n.impersonate(w, func(cfg *worker.Config) { cfg.Engine = g })

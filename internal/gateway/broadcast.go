@@ -41,6 +41,10 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 		c := g.directory.Channel(name)
 		return c != nil && subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1
 	}
+	// A publisher chooses its gateway by itself.
+	if err := g.sentAway(name); err != nil && r.Protocol != ingest.ProtocolPush && opens() {
+		return "", err
+	}
 	if !opens() {
 		// The channel or its key may be moments old.
 		g.directory.Refresh(ctx)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	mathrand "math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -57,6 +58,12 @@ type gateway struct {
 	staffed atomic.Bool
 	// ladders holds a broadcastLadder for each channel of the directory that has sent a segment here.
 	ladders sync.Map
+	// submissions holds a *submission for each submissionKey that is on its way through.
+	submissions sync.Map
+	// These count the ticks since the money group, and any other gateway, last answered.
+	moneySilence, peerSilence atomic.Int64
+	// sendingAway has a failover's causes, once there has been one.
+	sendingAway atomic.Pointer[[]string]
 
 	// mu orders the events of the two state machines, and guards what follows it.
 	mu         sync.Mutex
@@ -140,6 +147,7 @@ func dice() mathrand.Source {
 
 // apply passes news from the ledger on. Bans take hold before the lease that they came with.
 func (g *gateway) apply(update directory.Update) {
+	g.moneySilence.Store(0)
 	if len(update.GetGateways()) > 0 {
 		var peers []store.Peer
 		for _, gw := range g.directory.Gateways() {
@@ -206,12 +214,13 @@ func every(ctx context.Context, period time.Duration, do func()) {
 	}
 }
 
+// health is what a load balancer follows. A playlist group that no gateway can reach must not take them all out.
 func (g *gateway) health() error {
 	switch {
 	case !g.directory.Fresh():
 		return errors.New("no word from the ledger's money group for 5 s")
-	case !g.playlists.Ready():
+	case !g.playlists.Ready() && !slices.Contains(g.playlists.InTouch(), true):
 		return errors.New("out of touch with the ledger's playlist groups")
 	}
-	return nil
+	return g.cutOff()
 }

@@ -20,8 +20,6 @@ const (
 	lodgeEvery = 100 * time.Millisecond
 	// A faster segment has them sent at once, but calls are at least lodgeGap apart.
 	lodgeGap = 10 * time.Millisecond
-	// lodgeTimeout rides out an election, and leaves a publisher time to try another gateway.
-	lodgeTimeout = 2500 * time.Millisecond
 )
 
 var lodgeWaits = promauto.NewCounter(prometheus.CounterOpts{
@@ -67,7 +65,7 @@ func (g *gateway) lodgeOnce(ctx context.Context) error {
 }
 
 // awaitLodged returns once the ledger has every standing ticket of these jobs. Their outputs are not used before.
-func (g *gateway) awaitLodged(ctx context.Context, jobs []proof.Job, delegated bool) error {
+func (g *gateway) awaitLodged(ctx context.Context, jobs []proof.Job) error {
 	ids := make([]proof.Hash, 0, proof.MaxRenditions)
 	for i := range jobs {
 		ids = append(ids, jobs[i].ID())
@@ -77,12 +75,6 @@ func (g *gateway) awaitLodged(ctx context.Context, jobs []proof.Job, delegated b
 		return nil
 	}
 	lodgeWaits.Inc()
-	// An encoder's segment has nowhere else to go, so it waits for as long as it can.
-	if !delegated {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, lodgeTimeout)
-		defer cancel()
-	}
 	for ; lodging != nil; lodging = g.hurryLodging(ids) {
 		select {
 		case <-lodging:

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -9,6 +10,8 @@ import (
 	"github.com/tombola-live/tombola/internal/directory"
 	"github.com/tombola-live/tombola/internal/dispatch"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/pace"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/internal/store"
 	"github.com/tombola-live/tombola/internal/transcode"
@@ -17,12 +20,10 @@ import (
 )
 
 const (
-	// submitTimeout is well past the 6 s after which a segment can only be a gap.
-	submitTimeout = 10 * time.Second
-	// A segment that is still out after lookUpEvery is given back if the gateway is cut off.
-	lookUpEvery = 700 * time.Millisecond
 	// A gateway with no workers sends a publisher elsewhere for this long. After that it waits for one, or lists a gap.
 	passOnFor = time.Second
+	// retryEvery spaces the tries of a copy or a commit.
+	retryEvery = 50 * time.Millisecond
 )
 
 var (
@@ -30,14 +31,18 @@ var (
 	errShort = fmt.Errorf("%w: this gateway has too little CPU for all of its channels", ingest.ErrOverloaded)
 )
 
-// Submit implements ingest.Pipeline. It is a segment's whole path through the gateway.
-func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result, error) {
+// process is a segment's whole path through the gateway.
+func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment) (ingest.Result, error) {
 	// A publisher can go elsewhere, but an encoder's last segments cannot.
 	if g.draining.Load() && !in.Delegated {
 		return ingest.Result{}, errDraining
 	}
 	if !g.staffed.Load() && !in.Delegated && time.Since(in.Ingested) < passOnFor {
 		return ingest.Result{}, fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
+	}
+	// A segment that is overdue buys nothing, and opening it makes its gap.
+	if err := g.cannotList(in.Source.Channel); err != nil && time.Since(in.Ingested) < playlist.Deadline {
+		return ingest.Result{}, err
 	}
 	if !g.valve.Admits(in.Source.Channel) {
 		return ingest.Result{}, errShort
@@ -47,10 +52,6 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 		return ingest.Result{}, errFull
 	}
 	defer g.sourceBytes.Release(size)
-
-	// Work that has been paid for is listed even if its sender has gone.
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitTimeout)
-	defer cancel()
 
 	channel, err := g.channel(in.Source.Channel, in.Delegated)
 	if err == nil {
@@ -81,26 +82,29 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 		release()
 		return result(opened.Entry, channel, nil), nil
 	}
-	if in.Opened != nil {
-		in.Opened()
+	close(s.opened)
+	if in.Overdue > 0 {
+		// If this fails, the deadline of this position settles them.
+		go g.playlists.Skip(ctx, in.Source.Channel, in.Source.Broadcast, in.Overdue) //nolint:errcheck // See above.
 	}
-	if !g.store.CanHold() {
-		release()
-		return ingest.Result{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, store.ErrNoCopy)
-	}
+
 	whole := false
 	defer func() { g.valve.Ended(whole) }()
-	outputs, err := g.transcode(seg, release)
-	if err == nil && len(outputs) > 0 {
-		err = g.awaitLodged(ctx, seg.Jobs, in.Delegated)
+	seg.Resent = opened.Reopened
+	outputs, abandoned := g.transcode(seg, release)
+	s.transcoded.Store(new(time.Now()))
+	if abandoned && !in.Delegated {
+		// Its publisher has gone to a gateway that can list all of it.
+		outputs = nil
+		pace.Sleep(ctx, time.Until(in.Ingested.Add(playlist.Deadline)))
 	}
+	entry, err := g.list(ctx, channel, &in, seg, outputs)
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	entry, err := g.list(ctx, channel, &in, outputs)
-	if err != nil {
-		return ingest.Result{}, passing(err)
-	}
+	g.mu.Lock()
+	g.dispatcher.Listed(time.Now(), seg)
+	g.mu.Unlock()
 	r := result(&entry, channel, outputs)
 	g.count(&in, r)
 	whole = !r.Gap && !r.Partial
@@ -144,7 +148,8 @@ func mostBytes(seg *dispatch.Segment) (bytes int) {
 }
 
 // transcode waits for the outputs that pass their checks in time. It calls dispatched once the first tickets are out.
-func (g *gateway) transcode(seg *dispatch.Segment, dispatched func()) ([]dispatch.Output, error) {
+// It abandons the jobs if this gateway cannot list them while others could.
+func (g *gateway) transcode(seg *dispatch.Segment, dispatched func()) (outputs []dispatch.Output, abandoned bool) {
 	done := make(chan []dispatch.Output, 1)
 	seg.Done = func(outputs []dispatch.Output) { done <- outputs }
 	g.mu.Lock()
@@ -152,25 +157,42 @@ func (g *gateway) transcode(seg *dispatch.Segment, dispatched func()) ([]dispatc
 	g.mu.Unlock()
 	dispatched()
 
-	lookUp := time.NewTicker(lookUpEvery)
-	defer lookUp.Stop()
+	check := time.NewTicker(checkEvery)
+	defer check.Stop()
 	for {
 		select {
-		case outputs := <-done:
-			return outputs, nil
-		case <-lookUp.C:
-			if !g.playlists.Ready() {
-				return nil, fmt.Errorf("%w: it is cut off from the ledger", ingest.ErrUnavailable)
+		case outputs = <-done:
+			return outputs, abandoned && len(outputs) < len(seg.Jobs)
+		case <-check.C:
+			if channel := seg.Source.Channel; g.sentAway(channel) != nil && g.cannotList(channel) != nil {
+				abandoned = true
+				g.mu.Lock()
+				g.dispatcher.Abandon(time.Now(), seg)
+				g.mu.Unlock()
 			}
 		}
 	}
 }
 
-// list seals the outputs, has a second gateway hold them, and decides the position.
-func (g *gateway) list(ctx context.Context, channel *directory.Channel, in *ingest.Segment, outputs []dispatch.Output) (playlist.Entry, error) {
-	if len(outputs) == 0 {
-		return g.playlists.Decide(ctx, &in.Source, in.Ingested, playlist.Listing{}, g.playlists.Clock(in.Source.Channel).Add(g.config.Window))
+// list decides the position. It keeps trying with the outputs in hand until the segment is overdue, and then offers a gap.
+func (g *gateway) list(ctx context.Context, channel *directory.Channel, in *ingest.Segment, seg *dispatch.Segment, outputs []dispatch.Output) (playlist.Entry, error) {
+	timely, cancel := context.WithDeadline(ctx, in.Ingested.Add(playlist.Deadline))
+	defer cancel()
+	var listing playlist.Listing
+	var until playlist.Time
+	if len(outputs) > 0 && g.awaitLodged(timely, seg.Jobs) == nil {
+		listing, until = g.hold(timely, channel, in, outputs)
 	}
+	for {
+		entry, err := g.playlists.Decide(ctx, &in.Source, in.Ingested, listing, until)
+		if !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery) {
+			return entry, passing(err)
+		}
+	}
+}
+
+// hold seals the outputs, and has a second gateway hold them. It returns a gap if none has when ctx ends.
+func (g *gateway) hold(ctx context.Context, channel *directory.Channel, in *ingest.Segment, outputs []dispatch.Output) (playlist.Listing, playlist.Time) {
 	listing := playlist.Listing{Renditions: make([]playlist.Rendition, len(outputs))}
 	blobs := make([]store.Blob, len(outputs), len(outputs)+1)
 	for i, out := range outputs {
@@ -182,12 +204,17 @@ func (g *gateway) list(ctx context.Context, channel *directory.Channel, in *inge
 	}
 	sealed := g.seal(channel, in, outputs)
 	listing.Proof = proof.Sum(sealed)
-	holders, until, err := g.store.Hold(ctx, in.Source.Channel, append(blobs, store.Blob{Hash: listing.Proof, Data: sealed}))
-	if err != nil {
-		return playlist.Entry{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
+	blobs = append(blobs, store.Blob{Hash: listing.Proof, Data: sealed})
+	for {
+		holders, until, err := g.store.Hold(ctx, in.Source.Channel, blobs)
+		if err == nil {
+			listing.Holders = holders
+			return listing, until
+		}
+		if !pace.Sleep(ctx, retryEvery) {
+			return playlist.Listing{}, 0
+		}
 	}
-	listing.Holders = holders
-	return g.playlists.Decide(ctx, &in.Source, in.Ingested, listing, until)
 }
 
 // seal returns the encoded proof of a segment's accepted outputs.

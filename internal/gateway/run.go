@@ -59,7 +59,7 @@ func Run(ctx context.Context, config Config) error {
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
-	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.events.Run} {
+	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.countSilence, g.events.Run} {
 		core.Go(func() error { loop(life); return nil })
 	}
 	core.Go(func() error { return g.directory.Follow(life, g.apply) })
@@ -95,6 +95,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	defer server.Close()
 	encoders, ctx := errgroup.WithContext(ctx)
 	go server.Serve(lineUp(ports.http)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+	go g.failOver(ctx, intake)
 	if ports.rtmp != nil {
 		encoders.Go(func() error { return intake.ServeRTMP(ctx, ports.rtmp) })
 	}

@@ -11,21 +11,24 @@ import (
 	"github.com/tombola-live/tombola/internal/vitals"
 )
 
-// vitals answers `tombola status` and the console until ctx ends.
+// vitals answers `tombola status`, the console and other gateways until ctx ends.
 func (g *gateway) vitals(ctx context.Context) http.Handler {
 	meter := vitals.NewMeter(prometheus.DefaultGatherer)
 	go meter.Run(ctx)
-	return vitals.Handler(func() vitals.Report {
+	reports := vitals.Handler(func() vitals.Report {
 		report := meter.Read()
 		report.Run = g.run.Key()
 		if g.draining.Load() {
 			report.Problem = "stopping"
 		} else if err := g.health(); err != nil {
 			report.Problem = err.Error()
+		} else if !g.playlists.Ready() {
+			report.Problem = "out of touch with some of the ledger's playlist groups"
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		report.Linked = slices.Collect(maps.Keys(g.links))
 		return report
 	})
+	return vitals.WithReadiness(reports, g.readiness)
 }

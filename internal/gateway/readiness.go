@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/store"
+	"github.com/tombola-live/tombola/internal/vitals"
+)
+
+// Silence is counted in ticks, so that a gateway that wakes from a pause does not take it for an outage.
+const (
+	silenceTick = 100 * time.Millisecond
+	// quietTicks covers four reads of the money group.
+	quietTicks = int64(time.Second / silenceTick)
+	// outageTicks outlasts an election.
+	outageTicks = int64(2500 * time.Millisecond / silenceTick)
+)
+
+// countSilence times how long the money group and the other gateways have not answered.
+func (g *gateway) countSilence(ctx context.Context) {
+	pace.Repeat(ctx, silenceTick, func() {
+		g.moneySilence.Add(1)
+		if g.peerSilence.Add(1); g.store.InTouch() {
+			g.peerSilence.Store(0)
+		}
+	})
+}
+
+// readiness is quick to show trouble, even that of an election. A gateway that is stopping is ready for nothing.
+func (g *gateway) readiness() vitals.Readiness {
+	if g.draining.Load() {
+		return vitals.Readiness{}
+	}
+	return vitals.Readiness{
+		Money: g.moneySilence.Load() <= quietTicks, Groups: g.playlists.InTouch(),
+		Copy: g.peerSilence.Load() == 0, Workers: g.staffed.Load(),
+	}
+}
+
+// cannotList says why a channel's renditions could not be listed now, if the cause has outlasted an election.
+func (g *gateway) cannotList(channel string) error {
+	switch {
+	case g.playlists.Down(channel):
+		return passing(playlink.ErrUnavailable)
+	case g.moneySilence.Load() > outageTicks:
+		return fmt.Errorf("%w: it cannot reach the ledger's money group", ingest.ErrUnavailable)
+	case g.peerSilence.Load() > outageTicks || !g.store.CanHold():
+		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, store.ErrNoCopy)
+	}
+	return nil
+}
