@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/dispatch"
 	"github.com/tombola-live/tombola/internal/wire"
 	"github.com/tombola-live/tombola/internal/worklink"
@@ -15,6 +16,7 @@ import (
 
 // receive handles one message. An error ends the link.
 func (g *gateway) receive(ctx context.Context, link *workerLink) error {
+	defer crash.OnPanic() // The link's clean-up needs the lock, which a panic may leave held.
 	frame, err := link.Next()
 	if err != nil {
 		return err

@@ -1,0 +1,44 @@
+package e2e
+
+import (
+	"bytes"
+	"os/exec"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/ingest/samples"
+	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func TestAStreamThatFailsOnEveryWorkerHarmsNoOtherChannel(t *testing.T) {
+	t.Parallel()
+	const video = "-f lavfi -i testsrc2=s=160x90:r=15 -c:v libx264 -preset veryfast -g 30 -sc_threshold 0 -pix_fmt yuv420p -bf 3 -x264-params b-adapt=0 "
+	// Its B-frames claim to be shown as they are decoded. It decodes cleanly, and then ffmpeg aborts.
+	poison := samples.Encode(t, "poison.flv", video+"-t 10 -bsf:v setts=pts=DTS")
+	healthy := samples.Encode(t, "healthy.flv", video+"-t 8")
+	// A referee would stand in for ejected workers, and at this small size hide their loss.
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Referees: -1, Engine: transcode.FFmpeg})
+	g, bad, good := n.Gateways[0], n.createChannel("poison"), n.createChannel("healthy")
+
+	background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-stream_loop", "-1", "-i", poison, "-c", "copy", "-f", "flv", bad.RTMPURL))
+	// It has the workers to itself at first, since any success would clear their record.
+	eventually(t, "three gaps", func() bool {
+		_, text := httpGet(t, beside(bad.PlaylistURL, "240p.m3u8"))
+		return bytes.Count(text, []byte("#EXT-X-GAP")) >= 3
+	})
+	streamFile(t, healthy, good.RTMPURL).ok()
+
+	for _, profile := range proof.DefaultLadder() {
+		for _, e := range n.viewer(good.Name).await(g, profile.Name, 4) {
+			assert.False(t, e.gap, "the healthy channel lost %s of position %d", profile.Name, e.position)
+		}
+	}
+	for _, e := range n.viewer(bad.Name).await(g, "240p", 5) {
+		require.True(t, e.gap, "the engine now takes this stream, so the test needs one that it fails on")
+	}
+	n.requireNobodyConvicted()
+}
