@@ -14,6 +14,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -22,6 +23,8 @@ import (
 	"github.com/tombola-live/tombola/internal/cluster"
 	"github.com/tombola-live/tombola/internal/ingest/push"
 	"github.com/tombola-live/tombola/internal/mpegts/clip"
+	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -265,4 +268,38 @@ func TestGatewayWithoutWorkersOrPeersSendsItsEncodersAway(t *testing.T) {
 		defer g.Resume()
 	}
 	require.Regexp(t, "second copy.*connect to another gateway", uploadClip(bounded(t), staffed, c.StreamKey, 1))
+}
+
+// An endless engine finishes nothing, and counts the renditions that have not been cancelled.
+type endless struct {
+	transcode.Engine
+	running atomic.Int64
+}
+
+func (e *endless) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+	for _, r := range renditions {
+		if worker.OfferOf(r.Ctx) != nil {
+			e.running.Add(1)
+			<-r.Ctx.Done()
+			e.running.Add(-1)
+		}
+	}
+	e.Engine.Transcode(source, renditions)
+}
+
+func TestGatewayThatIsCutOffCancelsItsJobs(t *testing.T) {
+	t.Parallel()
+	n, relay := startWithCuttableGateway(t, "")
+	engine, err := transcode.New(n.Network)
+	require.NoError(t, err)
+	stuck := &endless{Engine: engine}
+	for _, w := range n.Workers {
+		n.impersonate(w, func(cfg *worker.Config) { cfg.Engine = stuck })
+	}
+	b, sent := n.broadcaster("abandoned", n.Gateways[0]), time.Now()
+	go b.push(b.next())
+	eventually(t, "a job", func() bool { return stuck.running.Load() > 0 })
+	relay.cut.Store(true)
+	eventually(t, "the cancels", func() bool { return stuck.running.Load() == 0 })
+	require.Less(t, time.Since(sent), deadline-500*time.Millisecond, "only the deadline ended them")
 }
