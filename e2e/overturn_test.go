@@ -22,11 +22,20 @@ import (
 // A referee with a fault convicts the only worker, which runs throughout.
 func TestAnOverturnedWorkerWorksAndIsPaidAgain(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, cluster.Spec{Workers: 1})
+	hooks, spec := startHooks(t)
+	spec.Workers = 1
+	n := startNetwork(t, spec)
 	b := n.broadcaster("news", n.Gateways[0])
 	record := func() *tombolav1.Worker { return n.inspect().Workers[0] }
 	bond := record().Bond
-	receipt := n.viewer("news").confirm(b.push(b.next()))[0].Receipts[0]
+	var receipts []proof.Receipt
+	eventually(t, "the worker's receipts for two segments", func() bool { // A job that was checked can have the referee's.
+		s := b.push(b.next())
+		if receipt := n.viewer("news").confirm(s)[s.Position].Receipts[0]; receipt.Worker == n.Workers[0].Key {
+			receipts = append(receipts, receipt)
+		}
+		return len(receipts) == 2
+	})
 	for range 24 { // These use up several books, so the worker is sure to win some after its ban.
 		b.push(b.next())
 	}
@@ -36,11 +45,13 @@ func TestAnOverturnedWorkerWorksAndIsPaidAgain(t *testing.T) {
 	faulty := identity.Issue(secret.Signer, proof.RoleReferee, "faulty")
 	ledger := client.New(n.Network, faulty)
 	defer ledger.Close()
-	verdict := proof.Receipt{Job: receipt.Job, Worker: faulty.Key()}
-	faulty.Sign(n.Network.Key, &verdict)
-	evidence := &tombolav1.ConvictRequest{Receipt: canon.Marshal(&receipt), Verdict: canon.Marshal(&verdict)}
-	_, err = ledger.Convict(bounded(t), evidence)
-	require.NoError(t, err)
+	convict := func(receipt proof.Receipt) error {
+		verdict := proof.Receipt{Job: receipt.Job, Worker: faulty.Key()}
+		faulty.Sign(n.Network.Key, &verdict)
+		_, err := ledger.Convict(bounded(t), &tombolav1.ConvictRequest{Receipt: canon.Marshal(&receipt), Verdict: canon.Marshal(&verdict)})
+		return err
+	}
+	require.NoError(t, convict(receipts[0]))
 
 	var listed struct{ Convictions []status.Conviction }
 	n.tombola("conviction", "list", "--operator", "operator-1", "--json").into(&listed)
@@ -59,13 +70,15 @@ func TestAnOverturnedWorkerWorksAndIsPaidAgain(t *testing.T) {
 		n.tombola("conviction", "overturn", listed.Convictions[0].ID).ok()
 	}
 	require.GreaterOrEqual(t, record().Won, banned.Won+banned.HeldWins)
-	_, err = ledger.Convict(bounded(t), evidence)
-	require.ErrorContains(t, err, "was overturned")
+	require.ErrorContains(t, convict(receipts[0]), "was overturned")
 	b.stream()
 	b.awaitListed(2)
 	eventually(t, "a win for new work", func() bool { return record().Won > banned.Won+banned.HeldWins })
 	require.Equal(t, bond, record().Bond)
 	require.Regexp(t, `(?s)1 overturned.*burnt 0, held from convicts 0`, n.tombola("status").ok())
+
+	require.NoError(t, convict(receipts[1]))
+	hooks.await(fmt.Sprintf("worker.convicted/operator-1/%s/2", n.Workers[0].Key))
 }
 
 func TestEnginesAreApprovedAndRetiredByCommand(t *testing.T) {

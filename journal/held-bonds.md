@@ -69,6 +69,7 @@ that the released build applied, and compares the result with the snapshot that 
 ## What the tests saw
 
 - On real processes, a wrong verdict banned the only worker with several books undrawn. It kept running, its wins were held and then paid, and it won again for new work.
+- After a real referee's conviction was overturned, the test took 61.6 s, because the gateway set a cheat aside for a fixed minute. With gateways following the ledger instead, it takes 5.9 s.
 - The simulator convicts one of three workers. In its 50 usual seeds, 130 held wins were paid, 31 were forfeited, and overturned evidence came again 58 times. With overturns twice as likely, only 4 were forfeited, which was too few to rely on.
 - The linearizability test convicts and overturns through every fault. Its two runs had 38 and 27 redemptions answered as held.
 

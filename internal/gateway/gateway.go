@@ -161,8 +161,8 @@ func (g *gateway) apply(update directory.Update) {
 	for _, w := range update.GetWorkers() {
 		m := g.member(proof.Key(w.GetKey()))
 		g.dispatcher.Update(now, m)
-		if w.GetStanding() == v1.Worker_STANDING_BANNED {
-			g.events.Convicted(m.Key, m.Operator)
+		if w.GetHeldUntil() > 0 { // The record changes again when the bond is forfeited, which is no news.
+			g.events.Convicted(m.Key, m.Operator, w.GetOverturned())
 		}
 	}
 	for _, account := range update.GetAccounts() {

@@ -72,9 +72,13 @@ func (e *Events) Gap(channel string, position proof.Position) {
 	e.add(Event{Type: "segment.gap", Channel: channel, Position: &position}, channel, position)
 }
 
-// Convicted reports a ban.
-func (e *Events) Convicted(worker proof.Key, operator string) {
-	e.add(Event{Type: "worker.convicted", Worker: worker, Operator: operator}, operator, worker)
+// Convicted reports a ban. A worker is convicted again only after an overturn, and that is a new event.
+func (e *Events) Convicted(worker proof.Key, operator string, overturned uint32) {
+	instance := worker.String()
+	if overturned > 0 {
+		instance += fmt.Sprint("/", overturned+1)
+	}
+	e.add(Event{Type: "worker.convicted", Worker: worker, Operator: operator}, operator, instance)
 }
 
 // LowFunds reports an account whose books are shrinking, or which can buy none.
