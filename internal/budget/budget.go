@@ -5,6 +5,7 @@
 package budget
 
 import (
+	"sync/atomic"
 	"errors"
 	"fmt"
 	"sync"
@@ -113,6 +114,8 @@ type Hold struct {
 	budget *Budget
 	owner  string
 	size   int
+	// sharers counts the calls of Share that Release has yet to match.
+	sharers atomic.Int32
 }
 
 // Hold returns an empty hold.
@@ -138,8 +141,16 @@ func (h *Hold) Resize(size int) error {
 	return nil
 }
 
-// Release empties the hold, which can be used again.
-func (h *Hold) Release() { _ = h.Resize(0) }
+// Share lets another goroutine keep the bytes: it then takes one more Release to free them. The size must no longer change.
+func (h *Hold) Share() { h.sharers.Add(1) }
+
+// Release empties the hold, which can then be used again.
+func (h *Hold) Release() {
+	if h.sharers.Add(-1) < 0 {
+		h.sharers.Store(0)
+		_ = h.Resize(0)
+	}
+}
 
 // Split moves up to that many bytes to a new hold.
 func (h *Hold) Split(bytes int) *Hold {

@@ -27,7 +27,7 @@ type Config struct {
 	AdvertiseLink string `yaml:"advertise_link"`
 	// URL is the base URL at which others reach HTTP. Empty means http:// and that address.
 	URL string `yaml:"url"`
-	// MemoryMB bounds the process. Half holds renditions and a quarter sources; past either, ingest is refused.
+	// MemoryMB bounds the process. Half holds listed segments, and 5/16 media on its way in or out. Past either, ingest is refused.
 	MemoryMB int `yaml:"memory_mb"`
 	// Window is how long a segment stays listed.
 	Window time.Duration `yaml:"window"`

@@ -13,8 +13,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"golang.org/x/sync/semaphore"
-
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/cores"
 	"github.com/tombola-live/tombola/internal/directory"
@@ -49,9 +47,7 @@ type gateway struct {
 	events    *webhook.Events
 	cores     cores.Governor
 	valve     cores.Valve
-	// sourceBytes bounds the sources in flight.
-	sourceBytes *semaphore.Weighted
-	draining    atomic.Bool
+	draining  atomic.Bool
 	// shop and lodgeNow hurry the next purchase and the next lodging.
 	shop, lodgeNow chan struct{}
 	// staffed says that a worker is linked.
@@ -93,16 +89,15 @@ func open(config Config) (*gateway, error) {
 	memory := int64(config.MemoryMB) << 20
 	g := &gateway{
 		config: config, network: network, id: id, selfTest: selfTest, run: *identity.New(),
-		ledger:      client.New(network, id),
-		playlists:   playlink.NewClient(network, id),
-		events:      webhook.NewEvents(config.EventWebhook, id.Certificate.Name),
-		sourceBytes: semaphore.NewWeighted(memory / 4),
-		shop:        make(chan struct{}, 1),
-		lodgeNow:    make(chan struct{}, 1),
-		lodging:     make(chan struct{}),
-		links:       map[proof.Key]*workerLink{},
-		verdicts:    map[proof.Key]int{},
-		purchase:    make(chan struct{}),
+		ledger:    client.New(network, id),
+		playlists: playlink.NewClient(network, id),
+		events:    webhook.NewEvents(config.EventWebhook, id.Certificate.Name),
+		shop:      make(chan struct{}, 1),
+		lodgeNow:  make(chan struct{}, 1),
+		lodging:   make(chan struct{}),
+		links:     map[proof.Key]*workerLink{},
+		verdicts:  map[proof.Key]int{},
+		purchase:  make(chan struct{}),
 	}
 	g.directory = directory.New(g.ledger)
 	g.store = store.New(store.Config{

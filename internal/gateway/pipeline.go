@@ -47,11 +47,9 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 	if !g.valve.Admits(in.Source.Channel) {
 		return ingest.Result{}, errShort
 	}
-	size := int64(len(in.Data))
-	if g.store.Full() || !g.sourceBytes.TryAcquire(size) {
+	if g.store.Full() {
 		return ingest.Result{}, errFull
 	}
-	defer g.sourceBytes.Release(size)
 
 	channel, err := g.channel(in.Source.Channel, in.Delegated)
 	if err == nil {
@@ -63,6 +61,9 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 	seg, err := g.read(channel, &in)
 	if err != nil {
 		return ingest.Result{}, err
+	}
+	if !g.store.Admits(seg.Source.Channel, mostBytes(seg), time.Duration(seg.Source.DurationMs)*time.Millisecond) {
+		return ingest.Result{}, errFull
 	}
 	reserved, ok := g.store.Reserve(mostBytes(seg))
 	if !ok {

@@ -123,7 +123,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 }
 
 func (g *gateway) drain(ctx context.Context) error {
-	if err := g.sourceBytes.Acquire(ctx, int64(g.config.MemoryMB)<<20/4); err != nil {
+	if err := g.awaitSubmissions(ctx); err != nil {
 		return fmt.Errorf("finish the segments in flight: %w", err)
 	}
 	var last errgroup.Group

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -44,7 +45,9 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 	key, fresh := submissionKey{in.Source, in.Delegated}, &submission{opened: make(chan struct{}), done: make(chan struct{})}
 	found, repeat := g.submissions.LoadOrStore(key, fresh)
 	if !repeat {
+		in.Memory.Share()
 		go func() {
+			defer in.Memory.Release()
 			// Work that has been paid for is listed even if its sender has gone.
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitTimeout)
 			defer cancel()
@@ -54,6 +57,20 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 		}()
 	}
 	return g.await(ctx, found.(*submission), &in)
+}
+
+// awaitSubmissions returns once no segment is in flight.
+func (g *gateway) awaitSubmissions(ctx context.Context) error {
+	for {
+		busy := false
+		g.submissions.Range(func(_, _ any) bool { busy = true; return false })
+		if !busy {
+			return nil
+		}
+		if !pace.Sleep(ctx, 10*time.Millisecond) {
+			return ctx.Err()
+		}
+	}
 }
 
 // await returns a submission's end, or lets its caller go early if another gateway may do better.

@@ -55,9 +55,9 @@ func (b *broadcast) emit(cut segmenter.Segment) error {
 	if b.onFlight != nil {
 		b.onFlight(f)
 	}
-	held := b.held.Split(len(seg.Data))
+	seg.Memory = b.held.Split(len(seg.Data))
 	b.flights.Go(func() {
-		defer held.Release()
+		defer seg.Memory.Release()
 		if f.result, f.err = b.submit(seg); f.err == nil {
 			b.server.keepRoom(b.channel, len(seg.Data), streamBytes)
 		}

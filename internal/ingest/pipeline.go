@@ -7,6 +7,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -56,6 +57,8 @@ type Segment struct {
 	Source proof.Source
 	// Data belongs to the Pipeline from here on. Nobody changes it.
 	Data []byte
+	// Memory counts Data. A Pipeline that keeps Data after Submit has returned must share it.
+	Memory *budget.Hold
 	// Delegated asks the gateway to fill in the hash and sign. Otherwise it checks both.
 	Delegated bool
 	// Ingested is when the last byte reached the segmenter, on this machine's monotonic clock.

@@ -139,13 +139,13 @@ func (s *Server) submitSigned(w http.ResponseWriter, r *http.Request) (Result, e
 		return Result{}, err
 	}
 	defer s.limits.release(channel)
-	held := s.memory.Hold(channel)
-	defer held.Release()
+	seg.Memory = s.memory.Hold(channel)
+	defer seg.Memory.Release()
 
 	progress := startProgress(w, r.Body)
 	defer progress.stop()
 	seg.Opened = progress.open
-	seg.Data, err = readBody(progress, int(r.ContentLength), held)
+	seg.Data, err = readBody(progress, int(r.ContentLength), seg.Memory)
 	if progress.arrived.Store(false); outOfMemory(err) {
 		return Result{}, err
 	} else if err != nil {
