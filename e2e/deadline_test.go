@@ -52,12 +52,10 @@ func (g *gate) hold(channel string) *hold {
 func (h *hold) open() { close(h.opened) }
 
 func (g *gate) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
-	if offer := worker.OfferOf(renditions[0].Ctx); offer != nil {
-		if held, ok := g.holds.Load(offer.Source.Channel); ok {
-			h := held.(*hold)
-			h.once.Do(func() { close(h.reached) })
-			<-h.opened
-		}
+	if held, ok := g.holds.Load(worker.OfferOf(renditions[0].Ctx).Source.Channel); ok {
+		h := held.(*hold)
+		h.once.Do(func() { close(h.reached) })
+		<-h.opened
 	}
 	g.Engine.Transcode(source, renditions)
 }

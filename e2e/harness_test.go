@@ -83,6 +83,9 @@ func startNetwork(t *testing.T, spec cluster.Spec) *network {
 	})
 	ctx := bounded(t)
 	require.NoError(t, cluster.Start(ctx, c.Ledgers...))
+	if len(c.Referees) == 0 {
+		require.NoError(t, c.ApproveEngine(ctx))
+	}
 	require.NoError(t, c.AddAccounts(ctx, &cluster.Account{Name: "demo", Deposit: 100_000_000, Reserve: 10_000_000}))
 	var operators []*cluster.Operator
 	for i, w := range c.Workers {

@@ -278,11 +278,9 @@ type endless struct {
 
 func (e *endless) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
 	for _, r := range renditions {
-		if worker.OfferOf(r.Ctx) != nil {
-			e.running.Add(1)
-			<-r.Ctx.Done()
-			e.running.Add(-1)
-		}
+		e.running.Add(1)
+		<-r.Ctx.Done()
+		e.running.Add(-1)
 	}
 	e.Engine.Transcode(source, renditions)
 }

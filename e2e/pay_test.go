@@ -114,7 +114,7 @@ func TestWinIsPaidFromTheDepositOnce(t *testing.T) {
 	require.Equal(t, after.Operators, n.status().Operators)
 }
 
-// wrongEngine passes the self-test, then returns well-formed output that is wrong.
+// wrongEngine returns well-formed output that is wrong.
 type wrongEngine struct {
 	transcode.Engine
 	jobs *atomic.Int64
@@ -122,14 +122,13 @@ type wrongEngine struct {
 
 func (e wrongEngine) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
 	for _, r := range renditions {
-		if done := r.Done; worker.OfferOf(r.Ctx) != nil {
-			e.jobs.Add(1)
-			r.Done = func(output []byte, err error) {
-				if err == nil {
-					output[len(output)-1]++
-				}
-				done(output, err)
+		done := r.Done
+		e.jobs.Add(1)
+		r.Done = func(output []byte, err error) {
+			if err == nil {
+				output[len(output)-1]++
 			}
+			done(output, err)
 		}
 		e.Engine.Transcode(source, []transcode.Rendition{r})
 	}

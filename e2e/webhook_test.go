@@ -150,14 +150,13 @@ func TestEventWebhookHearsOfBroadcastsGapsFundsAndConvictions(t *testing.T) {
 	}
 }
 
-// truncatingEngine passes the self-test, then returns one packet of each output.
+// truncatingEngine returns one packet of each output.
 type truncatingEngine struct{ transcode.Engine }
 
 func (e truncatingEngine) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
 	for _, r := range renditions {
-		if done := r.Done; worker.OfferOf(r.Ctx) != nil {
-			r.Done = func(output []byte, err error) { done(output[:min(len(output), 188)], err) }
-		}
+		done := r.Done
+		r.Done = func(output []byte, err error) { done(output[:min(len(output), 188)], err) }
 		e.Engine.Transcode(source, []transcode.Rendition{r})
 	}
 }

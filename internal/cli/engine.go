@@ -25,11 +25,8 @@ func (l Location) build(ctx context.Context) (transcode.Build, error) {
 	if err != nil {
 		return transcode.Build{}, err
 	}
-	engine, err := transcode.New(network)
-	if err != nil {
-		return transcode.Build{}, err
-	}
-	return transcode.Identify(ctx, engine)
+	_, build, err := transcode.Open(ctx, network)
+	return build, err
 }
 
 type engineShow struct {

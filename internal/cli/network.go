@@ -2,7 +2,6 @@ package cli
 
 import (
 	"cmp"
-	"context"
 	"fmt"
 	"io"
 	"net"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -38,7 +36,7 @@ func (a *address) UnmarshalText(text []byte) error {
 type networkInit struct {
 	Dir            string    `help:"Folder to write into." required:"" placeholder:"DIR"`
 	Ledger         []address `help:"A ledger node's address. Give three or five." required:"" placeholder:"HOST:PORT"`
-	Engine         string    `help:"What every worker transcodes with: ffmpeg or builtin. This machine's build sets the standard." enum:"ffmpeg,builtin" default:"ffmpeg"`
+	Engine         string    `help:"What every worker transcodes with: ffmpeg or builtin. The first referee's build is approved." enum:"ffmpeg,builtin" default:"ffmpeg"`
 	PlaylistGroups uint32    `help:"Raft groups to spread the channels over. It cannot be changed later." default:"4"`
 	Output
 }
@@ -54,7 +52,7 @@ func (r networkResult) Print(w io.Writer) {
 	lines(w, "Public key", r.Key, "Network file (public)", r.NetworkFile, "Network key (secret)", r.NetworkKey, "Admin key (secret)", r.AdminKey)
 }
 
-func (c networkInit) Run(ctx context.Context, w io.Writer) error {
+func (c networkInit) Run(w io.Writer) error {
 	if c.PlaylistGroups < 1 || c.PlaylistGroups > 64 {
 		return misuse("--playlist-groups is %d; it must be from 1 to 64", c.PlaylistGroups)
 	}
@@ -70,9 +68,6 @@ func (c networkInit) Run(ctx context.Context, w io.Writer) error {
 		if _, err := os.Lstat(path); err == nil {
 			return fmt.Errorf("%s exists, and is never overwritten; name another folder", path)
 		}
-	}
-	if err := transcode.Pin(ctx, &network); err != nil {
-		return err
 	}
 	if err := saveNew(root, folder.NetworkKey()); err != nil {
 		return err

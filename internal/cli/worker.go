@@ -14,6 +14,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/money"
+	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -40,12 +41,14 @@ type workerJoin struct {
 
 type joinResult struct {
 	workerResult
-	Config string `json:"config_file"`
+	Config      string          `json:"config_file"`
+	Engine      transcode.Build `json:"engine"`
+	EngineError string          `json:"engine_error,omitempty"`
 }
 
 func (r joinResult) Print(w io.Writer) {
 	r.workerResult.Print(w)
-	lines(w, "Config", r.Config)
+	lines(w, "Config", r.Config, "Engine", r.Engine, "No jobs yet", r.EngineError)
 }
 
 // joinedConfig leaves the private port off, so that a worker listens on nothing.
@@ -65,8 +68,8 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	// A machine whose bytes differ must not get as far as a bond. --timeout is for the ledger alone.
-	if err := worker.SelfTest(ctx, network); err != nil {
+	// --timeout is for the ledger alone.
+	if _, result.Engine, err = transcode.Open(ctx, network); err != nil {
 		return err
 	}
 	err = c.asOperator(ctx, c.Operator, func(ctx context.Context, ledger caller) error {
@@ -78,6 +81,13 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 		operator, err := ledger.GetOperator(ctx, &tombolav1.GetOperatorRequest{Operator: string(c.Operator)})
 		if err != nil {
 			return err
+		}
+		// A machine that gateways would refuse must not get as far as a bond, unless there is nothing to compare it with yet.
+		if err := worker.CheckApproved(result.Engine, operator.Engines); err != nil {
+			if len(operator.Engines) > 0 {
+				return err
+			}
+			result.EngineError = err.Error()
 		}
 		for _, known := range operator.Workers {
 			if proof.Key(known.Key) == key {
@@ -132,6 +142,7 @@ func (r workerStatusResult) Print(w io.Writer) {
 	if r.HeldUntil > 0 {
 		lines(w, "Wins held with the bond", r.HeldWins, "Both forfeited in round", r.HeldUntil)
 	}
+	lines(w, "Engine", r.Engine.ID, "Build", r.Engine.Description, "Gets no jobs", r.EngineError)
 }
 
 func (c workerStatus) Run(ctx context.Context, w io.Writer) error {

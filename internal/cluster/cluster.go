@@ -2,7 +2,7 @@
 // child processes. It serves `tombola dev`, the lab and the end-to-end tests.
 //
 // A cluster comes up in this order: Create or Open, Start the ledger nodes,
-// AddAccounts and AddOperators, Start the gateways, then referees and workers.
+// ApproveEngine, AddAccounts and AddOperators, Start the gateways, then referees and workers.
 package cluster
 
 import (
@@ -170,7 +170,8 @@ func (c *Cluster) write(spec Spec) error {
 		Key: root.Key(), PlaylistGroups: cmp.Or(spec.PlaylistGroups, 4),
 		Engine: cmp.Or(spec.Engine, transcode.Builtin), EngineCost: spec.EngineCost,
 	}
-	if err := transcode.Pin(context.Background(), network); err != nil {
+	// This finds a missing ffmpeg before any file is written.
+	if _, err := transcode.New(network); err != nil {
 		return err
 	}
 	for _, sub := range []string{"accounts", "operators"} {

@@ -79,6 +79,10 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	if err := cluster.Start(starting, c.Ledgers...); err != nil {
 		return err
 	}
+	// At each start, because ffmpeg may have been upgraded since the last.
+	if err := c.ApproveEngine(starting); err != nil {
+		return err
+	}
 	account, err := register(starting, c)
 	if err != nil {
 		return err

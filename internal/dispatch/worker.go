@@ -71,6 +71,12 @@ type Worker struct {
 	accusations int
 }
 
+// IsReferee reports whether it linked with a referee's key.
+func (w *Worker) IsReferee() bool { return w.referee }
+
+// Idle reports whether it has answered every task that it was sent, so that closing its link would lose nothing.
+func (w *Worker) Idle() bool { return len(w.runs)+len(w.cancelled) == 0 }
+
 // room is how many more tasks the worker should have room for.
 func (w *Worker) room() int {
 	unseen := w.lastTask - min(w.load.Seen, w.lastTask)

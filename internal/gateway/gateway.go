@@ -31,10 +31,9 @@ import (
 )
 
 type gateway struct {
-	config   Config
-	network  *identity.Network
-	id       *identity.Identity
-	selfTest proof.Hash
+	config  Config
+	network *identity.Network
+	id      *identity.Identity
 	// run signs this start's tickets, seals and delegated sources.
 	run   identity.Identity
 	rules *v1.Rules
@@ -82,13 +81,12 @@ func open(config Config) (*gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	selfTest, err := transcode.SelfTestHash(network)
-	if err != nil {
+	if err := transcode.CheckKind(network.Engine); err != nil {
 		return nil, err
 	}
 	memory := int64(config.MemoryMB) << 20
 	g := &gateway{
-		config: config, network: network, id: id, selfTest: selfTest, run: *identity.New(),
+		config: config, network: network, id: id, run: *identity.New(),
 		ledger:    client.New(network, id),
 		playlists: playlink.NewClient(network, id),
 		events:    webhook.NewEvents(config.EventWebhook, id.Certificate.Name),
@@ -160,6 +158,7 @@ func (g *gateway) apply(update directory.Update) {
 			g.events.Convicted(m.Key, m.Operator, w.GetOverturned())
 		}
 	}
+	g.drainRetiredEngines(now)
 	for _, account := range update.GetAccounts() {
 		g.purse.Funded(account.GetName())
 	}

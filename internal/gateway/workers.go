@@ -33,6 +33,8 @@ type workerLink struct {
 	worker  *dispatch.Worker
 	key     proof.Key
 	chatter *rate.Limiter
+	// draining says that its engine has been retired. g.mu guards it.
+	draining bool
 	// ended is closed once the dispatcher has had its last message.
 	ended chan struct{}
 }
@@ -81,7 +83,7 @@ func (g *gateway) serveWorker(ctx context.Context, conn *wire.Conn) error {
 	peer := conn.Peer()
 	refusal := g.vet(peer, &hello)
 	if refusal != nil {
-		// The worker may have heard of its joining, or of this gateway, first.
+		// The worker may have heard of its joining, its engine or this gateway first.
 		g.directory.Refresh(ctx)
 		refusal = g.vet(peer, &hello)
 	}
@@ -111,8 +113,8 @@ func (g *gateway) serveWorker(ctx context.Context, conn *wire.Conn) error {
 }
 
 func (g *gateway) vet(peer identity.Peer, hello *worklink.Hello) error {
-	if hello.Engine != g.network.Engine || hello.SelfTest != g.selfTest {
-		return fmt.Errorf("this network needs the exact bytes of its %s engine, and yours differ; install the same build", g.network.Engine)
+	if !includes(g.directory.Engines(), hello.Engine) {
+		return fmt.Errorf("engine %.64s is not approved, or has been retired", hello.Engine)
 	}
 	if peer.Role == proof.RoleReferee {
 		return nil

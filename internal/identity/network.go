@@ -22,10 +22,9 @@ type Network struct {
 	Ledgers []string `json:"ledgers"`
 	// PlaylistGroups is fixed when the network is created.
 	PlaylistGroups int `json:"playlist_groups"`
-	// Engine is "builtin" or "ffmpeg". All workers of a network run the same one.
+	// Engine is the kind that all workers run: "builtin" or "ffmpeg". The ledger lists the approved builds.
 	Engine string `json:"engine"`
-	// EngineHash is what the engine must make of the known segment. It pins the network to builds
-	// of ffmpeg that agree with the one it was created with. Unset, it is the reference build's.
+	// EngineHash is ignored. It is here so that older files load.
 	EngineHash proof.Hash `json:"engine_hash,omitzero"`
 	// EngineCost is the builtin engine's work for two seconds of 360p, in thousands of hashes.
 	EngineCost uint32 `json:"engine_cost,omitempty"`

@@ -107,6 +107,9 @@ func (h *Host) start(ctx context.Context) error {
 		return err
 	}
 	if h.isAdmin() {
+		if err := h.Cluster.ApproveEngine(ctx); err != nil {
+			return err
+		}
 		if err := h.register(ctx, h.run); err != nil {
 			return err
 		}

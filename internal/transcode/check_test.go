@@ -8,7 +8,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/mpegts"
 	"github.com/tombola-live/tombola/internal/mpegts/clip"
 	"github.com/tombola-live/tombola/proof"
@@ -159,26 +158,6 @@ func TestBuiltinKeepsVideoPlayable(t *testing.T) {
 	first := run(t, builtin{}, expect(t, Builtin, data, 0, 25), small)
 	second := run(t, builtin{}, expect(t, Builtin, data, 25, 35), small)
 	requireFrames(t, slices.Concat(first, second), 0, 60)
-}
-
-func TestSelfTest(t *testing.T) {
-	for _, name := range []string{Builtin, FFmpeg} {
-		network := &identity.Network{Engine: name}
-		unpinned, err := SelfTestHash(network)
-		require.NoError(t, err)
-		require.NoError(t, Pin(t.Context(), network))
-		want, err := SelfTestHash(network)
-		require.NoError(t, err)
-		engine, err := New(network)
-		require.NoError(t, err)
-		got, err := SelfTest(t.Context(), name, engine)
-		require.NoError(t, err)
-		require.Equal(t, want, got)
-		if name == Builtin {
-			require.Equal(t, unpinned, got)
-			require.Equal(t, "687ec50ccd80a0b265fc9c724a7e99c1eed7c096b5298af4446a0cefdff82b48", got.String(), "workers of the last release would be refused")
-		}
-	}
 }
 
 // FuzzCheck demands that a source that Expect takes has a builtin output, and that no output breaks Check.

@@ -12,7 +12,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// The names of the engines.
+// The kinds of engine.
 const (
 	Builtin = "builtin"
 	FFmpeg  = "ffmpeg"
@@ -64,10 +64,14 @@ func New(network *identity.Network) (Engine, error) {
 		}
 		return engine, nil
 	}
-	return nil, unknownEngine(network.Engine)
+	return nil, CheckKind(network.Engine)
 }
 
-func unknownEngine(name string) error {
+// CheckKind refuses a name that is not a kind of engine.
+func CheckKind(name string) error {
+	if name == Builtin || name == FFmpeg {
+		return nil
+	}
 	return fmt.Errorf("unknown engine %q; the network file must name %q or %q", name, Builtin, FFmpeg)
 }
 

@@ -37,8 +37,8 @@ type Expectation struct {
 
 // Expect reads a source and holds its statement against its bytes. The caller checks the statement's hash.
 func Expect(engine string, src *proof.Source, data []byte) (*Expectation, error) {
-	if engine != Builtin && engine != FFmpeg {
-		return nil, unknownEngine(engine)
+	if err := CheckKind(engine); err != nil {
+		return nil, err
 	}
 	if len(data) > proof.MaxSourceBytes {
 		return nil, fmt.Errorf("the source has %d bytes; the limit is %d", len(data), proof.MaxSourceBytes)

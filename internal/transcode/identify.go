@@ -12,6 +12,7 @@ import (
 	"runtime"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,6 +27,16 @@ type Build struct {
 }
 
 func (b Build) String() string { return fmt.Sprintf("%s (%s)", b.ID, b.Description) }
+
+// Open is New and then Identify.
+func Open(ctx context.Context, network *identity.Network) (Engine, Build, error) {
+	engine, err := New(network)
+	if err != nil {
+		return nil, Build{}, err
+	}
+	build, err := Identify(ctx, engine)
+	return engine, build, err
+}
 
 // Identify self-tests an engine that New returned, and names it by its recipe, its files and the test's output.
 func Identify(ctx context.Context, engine Engine) (Build, error) {

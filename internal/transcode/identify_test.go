@@ -10,9 +10,7 @@ import (
 
 func identified(t testing.TB, kind string, cost uint32) (Engine, Build) {
 	t.Helper()
-	engine, err := New(&identity.Network{Engine: kind, EngineCost: cost})
-	require.NoError(t, err)
-	build, err := Identify(t.Context(), engine)
+	engine, build, err := Open(t.Context(), &identity.Network{Engine: kind, EngineCost: cost})
 	require.NoError(t, err)
 	return engine, build
 }

@@ -34,7 +34,7 @@ type Config struct {
 	Ready func() `yaml:"-"`
 	// Health, if set, is given a check that fails while no gateway has admitted the worker.
 	Health func(check func() error) `yaml:"-"`
-	// Engine, if set, takes the place of the network's own. It must pass the same self-test.
+	// Engine, if set, does the jobs in place of this machine's own, whose ID they still carry.
 	Engine transcode.Engine `yaml:"-"`
 	// WrapLink and WrapLedger, if set, stand between the worker and its peers.
 	WrapLink   func(gateway string, conn *wire.Conn) Link `yaml:"-"`
@@ -56,6 +56,7 @@ type Ledger interface {
 	Poll(context.Context, *pb.PollRequest) (*pb.PollResponse, error)
 	Redeem(context.Context, *pb.RedeemRequest) (*pb.Payment, error)
 	Convict(context.Context, *pb.ConvictRequest) (*pb.Conviction, error)
+	ApproveEngine(context.Context, *pb.ApproveEngineRequest) (*pb.Engine, error)
 }
 
 // Defaults returns the settings that a config file may leave out.

@@ -46,6 +46,7 @@ type world struct {
 	cfg     Config
 	ledger  *fakeLedger
 	honest  transcode.Engine
+	build   transcode.Build
 }
 
 func newWorld(t testing.TB, role proof.Role, engine string) *world {
@@ -59,12 +60,12 @@ func newWorld(t testing.TB, role proof.Role, engine string) *world {
 		Network: filepath.Join(dir, "network.json"), Key: filepath.Join(dir, "key"), Dir: filepath.Join(dir, "data"),
 		Slots: 2, DrainTimeout: patience, WrapLedger: func(Ledger) Ledger { return w.ledger },
 	}
-	require.NoError(t, transcode.Pin(t.Context(), w.network))
 	require.NoError(t, w.network.Save(w.cfg.Network))
 	require.NoError(t, w.id.Save(w.cfg.Key))
 	var err error
-	w.honest, err = transcode.New(w.network)
+	w.honest, w.build, err = transcode.Open(t.Context(), w.network)
 	require.NoError(t, err)
+	w.ledger.engines = []*pb.Engine{{Id: w.build.ID}}
 	return w
 }
 
@@ -98,12 +99,7 @@ type heldRendition struct {
 
 func (g gatedEngine) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
 	for _, r := range renditions {
-		release := func() { g.honest.Transcode(source, []transcode.Rendition{r}) }
-		if OfferOf(r.Ctx) == nil {
-			release()
-		} else {
-			g.held <- heldRendition{r, release}
-		}
+		g.held <- heldRendition{r, func() { g.honest.Transcode(source, []transcode.Rendition{r}) }}
 	}
 }
 
@@ -115,6 +111,7 @@ type fakeLedger struct {
 	standing pb.Worker_Standing
 	round    uint64
 	gateways []*pb.Gateway
+	engines  []*pb.Engine
 	// answers are the errors that the next changes get.
 	answers []error
 }
@@ -139,7 +136,7 @@ func (l *fakeLedger) answer() (err error) {
 func (l *fakeLedger) Poll(_ context.Context, request *pb.PollRequest) (reply *pb.PollResponse, _ error) {
 	l.set(func() {
 		reply = &pb.PollResponse{
-			Rules: &pb.Rules{RoundMs: 100}, Round: l.round, Gateways: slices.Clone(l.gateways),
+			Rules: &pb.Rules{RoundMs: 100}, Round: l.round, Gateways: slices.Clone(l.gateways), Engines: l.engines,
 			Worker: &pb.Worker{Standing: l.standing, Rate: uint32(ticket.DefaultRate)},
 		}
 	})
@@ -164,6 +161,12 @@ func (l *fakeLedger) Convict(_ context.Context, request *pb.ConvictRequest) (*pb
 	}
 	l.convicted <- request
 	return &pb.Conviction{}, nil
+}
+
+func (l *fakeLedger) ApproveEngine(_ context.Context, request *pb.ApproveEngineRequest) (*pb.Engine, error) {
+	approved := &pb.Engine{Id: request.Id, Description: request.Description}
+	l.set(func() { l.engines = append(l.engines, approved) })
+	return approved, nil
 }
 
 type fakeGateway struct {
@@ -230,7 +233,7 @@ func (g *fakeGateway) accept() *session {
 	}()
 	var hello worklink.Hello
 	s.expect(worklink.KindHello, &hello)
-	require.Equal(g.t, worklink.Hello{Engine: g.network.Engine, SelfTest: g.network.EngineHash, Slots: uint16(g.cfg.Slots)}, hello)
+	require.Equal(g.t, worklink.Hello{Engine: g.build.ID, Slots: uint16(g.cfg.Slots)}, hello)
 	s.newBook(draw)
 	return s
 }
@@ -295,7 +298,7 @@ func (s *session) declined(cause worklink.Cause, detail string) (decline worklin
 }
 
 func (s *session) job(src *proof.Source, profile proof.Profile) proof.Job {
-	return proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(s.network.Key, src), Profile: profile, Engine: s.network.Engine}
+	return proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(s.network.Key, src), Profile: profile, Engine: s.build.ID}
 }
 
 // offer makes an Assign of the ladder's first renditions, with tickets unless it is for a referee.

@@ -95,6 +95,7 @@ func (w *worker) poll(ctx context.Context) error {
 	if standing == pb.Worker_STANDING_RETIRED {
 		reply.Gateways = nil
 	}
+	w.heedEngines(call, reply.Engines)
 	w.steer(reply.Gateways)
 	if request.DrawsFrom == 0 || uint64(w.wallet.NextDraw()) < request.DrawsFrom {
 		return nil // No ticket, or one with an earlier draw has just come.

@@ -21,7 +21,7 @@ type link struct {
 	gateway string
 	run     proof.Key
 	// engine is the one that its Hello named.
-	engine string
+	engine *engine
 	conn   Link
 
 	// The worker's lock guards the rest.
@@ -35,11 +35,10 @@ type link struct {
 	draining  bool
 }
 
-func (w *worker) attach(gateway string, run proof.Key, conn Link) *link {
-	l := &link{w: w, gateway: gateway, run: run, conn: conn, tasks: map[worklink.TaskID]*task{}}
+func (w *worker) attach(gateway string, run proof.Key, e *engine, conn Link) *link {
+	l := &link{w: w, gateway: gateway, run: run, engine: e, conn: conn, tasks: map[worklink.TaskID]*task{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	l.engine = w.hello.Engine
 	l.pulse = time.AfterFunc(worklink.PulseEvery, l.beat)
 	w.links[l] = struct{}{}
 	linkCount.Inc()

@@ -48,7 +48,7 @@ func (t *task) runTwice(source *transcode.Expectation) ([]byte, error) {
 	runs, ctx := errgroup.WithContext(context.WithValue(w.alive, offerKey{}, &t.Offer))
 	for i := range outputs {
 		runs.Go(func() (err error) {
-			outputs[i], err = transcode.Run(ctx, w.cfg.Engine, source, t.Job.Profile)
+			outputs[i], err = transcode.Run(ctx, t.link.engine, source, t.Job.Profile)
 			return err
 		})
 	}

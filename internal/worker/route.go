@@ -68,17 +68,21 @@ func (w *worker) dropRun(run []byte) {
 func (w *worker) keepLinked(ctx context.Context, r *route) {
 	config := w.id.ClientTLS(w.network.Key, proof.RoleGateway, worklink.Protocol)
 	pause, lastError := minRedial, ""
-	for {
+	for e := w.awaitEngine(ctx); e != nil; e = w.awaitEngine(ctx) {
 		limit, began := maxRedial, time.Now()
 		conn, err := wire.Dial(ctx, r.address, config, worklink.Limits)
 		if err == nil {
-			limit, err = maxReapply, w.use(ctx, r.name, conn)
+			limit, err = maxReapply, w.use(ctx, r.name, e, conn)
 			if time.Since(began) > maxReapply {
 				pause = minRedial
 			}
 		}
 		if ctx.Err() != nil {
 			return
+		}
+		if e.current.Err() != nil {
+			pause = minRedial
+			continue
 		}
 		if pause == minRedial || err.Error() != lastError && pause < limit {
 			slog.Warn("no link to a gateway; dialling again", "gateway", r.name, "error", err)
@@ -90,8 +94,8 @@ func (w *worker) keepLinked(ctx context.Context, r *route) {
 	}
 }
 
-// use runs a link until it fails, or until ctx has ended and the link has drained.
-func (w *worker) use(ctx context.Context, gateway string, raw *wire.Conn) error {
+// use runs a link until it fails, or until it has drained because ctx has ended or the engine was replaced.
+func (w *worker) use(ctx context.Context, gateway string, e *engine, raw *wire.Conn) error {
 	var conn Link = raw
 	if w.cfg.WrapLink != nil {
 		conn = w.cfg.WrapLink(gateway, raw)
@@ -101,25 +105,26 @@ func (w *worker) use(ctx context.Context, gateway string, raw *wire.Conn) error 
 	if name := raw.Peer().Name; name != gateway {
 		return fmt.Errorf("its address leads to gateway %q", name)
 	}
-	run, err := w.greet(ctx, conn)
+	run, err := w.greet(ctx, e, conn)
 	if err != nil {
 		return err
 	}
-	l := w.attach(gateway, run, conn)
+	l := w.attach(gateway, run, e, conn)
 	defer l.detach()
 	defer context.AfterFunc(ctx, l.drain)()
+	defer context.AfterFunc(e.current, l.drain)()
 	defer context.AfterFunc(w.alive, conn.Close)()
-	slog.Info("serving a gateway", "gateway", gateway)
+	slog.Info("serving a gateway", "gateway", gateway, "engine", e.ID)
 	w.ready()
 	return l.read()
 }
 
 // greet returns the key that signs the link's tickets.
-func (w *worker) greet(ctx context.Context, conn Link) (proof.Key, error) {
+func (w *worker) greet(ctx context.Context, e *engine, conn Link) (proof.Key, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
-	if err := conn.Send(worklink.KindHello, &w.hello); err != nil {
+	if err := conn.Send(worklink.KindHello, &worklink.Hello{Engine: e.ID, Slots: w.slots}); err != nil {
 		return proof.Key{}, err
 	}
 	frame, err := conn.Next()

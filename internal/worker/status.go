@@ -8,6 +8,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -31,6 +32,10 @@ type Status struct {
 	// Earned is all that the ledger has paid for this worker, with the wins that gateways redeemed for it.
 	Earned   ticket.Amount `json:"earned"`
 	Gateways []string      `json:"gateways"`
+
+	// Engine is the one that a worker would use if it were started now. EngineError says why it could take no job with it.
+	Engine      transcode.Build `json:"engine,omitzero"`
+	EngineError string          `json:"engine_error,omitempty"`
 }
 
 // ReadStatus works beside a running worker, whose totals it sees up to a round late.
@@ -45,6 +50,9 @@ func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
 	status := Status{Key: id.Key(), Standing: "unknown", Gateways: []string{}}
 	if status.Summary, err = wallet.Read(cfg.Dir, wallet.Owner{Network: network.Key, Worker: id.Key()}); err != nil {
 		return Status{}, err
+	}
+	if _, status.Engine, err = transcode.Open(ctx, network); err != nil {
+		status.EngineError = err.Error()
 	}
 	ledger := client.New(network, id)
 	defer ledger.Close()
@@ -66,5 +74,8 @@ func (s *Status) addLedger(reply *pb.PollResponse) {
 	s.HeldUntil, s.HeldWins = ticket.Round(w.GetHeldUntil()), ticket.Amount(w.GetHeldWins())
 	for _, g := range reply.Gateways {
 		s.Gateways = append(s.Gateways, g.Name)
+	}
+	if err := CheckApproved(s.Engine, reply.Engines); err != nil && s.EngineError == "" {
+		s.EngineError = err.Error()
 	}
 }

@@ -24,7 +24,7 @@ type Offer struct {
 
 type offerKey struct{}
 
-// OfferOf returns the task behind a rendition, given its Ctx. It is nil in the self-test.
+// OfferOf returns the task behind a rendition, given its Ctx.
 func OfferOf(ctx context.Context) *Offer {
 	offer, _ := ctx.Value(offerKey{}).(*Offer)
 	return offer
@@ -73,7 +73,7 @@ func (l *link) assigned(frame wire.Frame) error {
 		}
 	}
 	if len(tasks) > 0 {
-		go l.w.start(&assign.Source, data, tasks)
+		go l.start(&assign.Source, data, tasks)
 	}
 	return nil
 }
@@ -81,7 +81,7 @@ func (l *link) assigned(frame wire.Frame) error {
 // reserve gives slots to as many tasks as there is room for, and declines the rest.
 func (l *link) reserve(assign *worklink.Assign) ([]*task, error) {
 	w, src := l.w, &assign.Source
-	job := proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(w.network.Key, src), Engine: l.engine}
+	job := proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(w.network.Key, src), Engine: l.engine.ID}
 	tasks := make([]*task, 0, len(assign.Tasks))
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -112,8 +112,8 @@ func (l *link) reserve(assign *worklink.Assign) ([]*task, error) {
 }
 
 // start reads the source, and hands the tasks to the engine together.
-func (w *worker) start(src *proof.Source, data []byte, tasks []*task) {
-	source, err := transcode.Expect(w.network.Engine, src, data)
+func (l *link) start(src *proof.Source, data []byte, tasks []*task) {
+	source, err := transcode.Expect(l.w.network.Engine, src, data)
 	if proof.Sum(data) != src.Hash {
 		err = errors.New("its bytes are not the ones that its statement names")
 	}
@@ -132,7 +132,7 @@ func (w *worker) start(src *proof.Source, data []byte, tasks []*task) {
 		}
 	}
 	if len(renditions) > 0 {
-		w.cfg.Engine.Transcode(source, renditions)
+		l.engine.Transcode(source, renditions)
 	}
 }
 

@@ -293,10 +293,5 @@ func TestRefusesToStart(t *testing.T) {
 	cfg.Dir, cfg.Slots = t.TempDir(), -1
 	require.ErrorContains(t, Run(t.Context(), cfg), "worker.slots")
 
-	other, err := transcode.New(&identity.Network{Engine: transcode.Builtin, EngineCost: 1})
-	require.NoError(t, err)
-	cfg.Slots, cfg.Engine = 1, other
-	require.ErrorContains(t, Run(t.Context(), cfg), "install the build that the network uses")
-
 	require.ErrorContains(t, Run(t.Context(), newWorld(t, proof.RoleGateway, transcode.Builtin).cfg), "worker.key")
 }

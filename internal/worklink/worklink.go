@@ -71,16 +71,14 @@ func (m *Load) Fields(c *canon.Codec) {
 
 // Hello opens a link.
 type Hello struct {
+	// Engine is the ID of the build that does all of this link's tasks.
 	Engine string
-	// SelfTest is the hash of what the worker's engine made of the known segment.
-	SelfTest proof.Hash
-	Slots    uint16
+	Slots  uint16
 }
 
 // Fields implements canon.Value.
 func (m *Hello) Fields(c *canon.Codec) {
 	c.String(&m.Engine)
-	m.SelfTest.Fields(c)
 	canon.U16(c, &m.Slots)
 }
 

@@ -37,10 +37,6 @@ func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.
 	began := time.Now()
 	for _, r := range renditions {
 		offer := worker.OfferOf(r.Ctx)
-		if offer == nil {
-			a.builtin.Transcode(source, []transcode.Rendition{r}) // The self-test.
-			continue
-		}
 		r = a.watchDispute(offer, r)
 		service, slow, chance := a.drawJob(offer)
 		if slow && a.scenario.Service.Starved && r.Starved != nil {

@@ -19,9 +19,6 @@ func (a *agent) transcodeVideo(source *transcode.Expectation, renditions []trans
 	renditions = slices.Clone(renditions)
 	for i, r := range renditions {
 		offer := worker.OfferOf(r.Ctx)
-		if offer == nil {
-			continue // The self-test.
-		}
 		r = a.watchDispute(offer, r)
 		if renditions[i] = r; a.Strategy == scenario.Honest {
 			continue
