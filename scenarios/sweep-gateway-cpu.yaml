@@ -9,9 +9,10 @@ network:
 accounts:
   main: {count: 100}
 channels:
-  main: {count: 2000}
+  main: {count: 3000}
 workers:
   normal: {count: 40, slots: 128}
+viewers: {count: 2000}
 cpus:
   gateways: {on: [all-gateway], cores: 1}
-sweep: {key: channels.main.count, from: 2000, to: 8000}
+sweep: {key: channels.main.count, from: 3000, to: 8000}

@@ -50,6 +50,7 @@ type Point struct {
 	AudienceCores    Number         `json:"audience_cores"`
 	LabLateMs        Quantiles      `json:"lab_late_ms"`
 	Packets          record.Packets `json:"packets"`
+	Windows          []Window       `json:"windows"`
 
 	Crashes []string `json:"crashes"`
 	// Findings has the rules of the audit that were broken.
@@ -70,7 +71,7 @@ func (r *Report) Point(seconds, incompleteShare float64) Point {
 		OfferedPerS: ratio(r.Segments, seconds), GoodputPerS: ratio(r.Segments-r.Incomplete, seconds), Counts: r.Counts,
 		WaitMs: r.WaitMs, PayRatio: r.PayRatio, SourceCopies: r.SourceCopies, LabLateMs: r.LabLateMs, Packets: r.Packets,
 		GatewayCores: r.GatewayCores, GatewayPeakRSSMB: r.GatewayPeakRSSMB, WorkerCores: r.WorkerCores, AudienceCores: r.AudienceCores,
-		Crashes: r.Crashes, Violations: r.Violations[:min(keptViolations, len(r.Violations))],
+		Windows: r.Windows, Crashes: r.Crashes, Violations: r.Violations[:min(keptViolations, len(r.Violations))],
 		Findings: slices.DeleteFunc(slices.Clone(r.Audit), func(t audit.Tally) bool { return t.Broken == 0 }),
 	}
 }
