@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"strconv"
 	"strings"
 	"sync"
@@ -75,9 +76,10 @@ func Open(ctx context.Context, nodes []Node) (*Network, error) {
 	}
 	// The kernel's tracker sees packets that are then dropped. It must not disown a connection over a
 	// reset or a window that only one end knows of, or the connection's packets would pass unmarked.
-	return &Network{nodes: nodes, cuts: map[*cut]bool{}}, errors.Join(
-		sysctl("netfilter/nf_conntrack_tcp_be_liberal", "1"),
-		sysctl("netfilter/nf_conntrack_tcp_timeout_close", "120"))
+	if err := errors.Join(sysctl("netfilter/nf_conntrack_tcp_be_liberal", "1"), sysctl("netfilter/nf_conntrack_tcp_timeout_close", "120")); err != nil {
+		slog.Warn("some packets of a connection that was reset may cross a cut; make /proc/sys writable to stop that", "error", err)
+	}
+	return &Network{nodes: nodes, cuts: map[*cut]bool{}}, nil
 }
 
 // Cut drops packets between two sides until heal is called: both ways, or only those that the first sends.
@@ -100,13 +102,13 @@ func (n *Network) changeCuts(ctx context.Context, change func()) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	change()
-	script := "flush chain ip lab cuts"
+	script := []string{"flush chain ip lab cuts"}
 	for c := range n.cuts {
 		for _, rule := range c.rules {
-			script += "\nadd rule ip lab cuts " + rule
+			script = append(script, "add rule ip lab cuts "+rule)
 		}
 	}
-	return nft(ctx, script)
+	return nft(ctx, strings.Join(script, "\n"))
 }
 
 // dropRules drops what some nodes send to others, whichever of them opened the connection.

@@ -42,11 +42,11 @@ table ip shape {
 
 // queueRules are for iptables, which unlike nft can queue packets on kernels without nft_queue.
 func queueRules() string {
-	rules := "*filter\n-A INPUT -m mark --mark 0 -j ACCEPT\n"
+	rules := []string{"*filter", "-A INPUT -m mark --mark 0 -j ACCEPT"}
 	for lane := range lanes {
-		rules += fmt.Sprintf("-A INPUT -m mark --mark %d/%d -j NFQUEUE --queue-num %[1]d\n", lane, lanes-1)
+		rules = append(rules, fmt.Sprintf("-A INPUT -m mark --mark %d/%d -j NFQUEUE --queue-num %[1]d", lane, lanes-1))
 	}
-	return rules + "COMMIT"
+	return strings.Join(append(rules, "COMMIT"), "\n")
 }
 
 // CanShape returns why links cannot be shaped here, or nil. It tries in a namespace that it then discards.
