@@ -5,7 +5,7 @@ window_s: 6
 network:
   gateways: 2
   referee_slots: 4
-  rules: {round_ms: 500, book_rounds: 10, probation_jobs: 1}
+  rules: {round_ms: 500, book_rounds: 30, probation_jobs: 1}
 video: {clip_segments: 2, remake_share: 0.3}
 accounts:
   main: {count: 2}

@@ -3,15 +3,15 @@ warmup_s: 12
 duration_s: 30
 window_s: 30
 network:
-  referee_slots: 4
-  rules: {round_ms: 1000, book_rounds: 10, probation_jobs: 4}
+  referee_slots: 8
+  rules: {round_ms: 1000, book_rounds: 30, probation_jobs: 4}
 accounts:
   main: {count: 4}
 channels:
   main: {count: 4, video: 720p30, kbps: 4000}
-operators: {count: 5}
+operators: {count: 4}
 workers:
-  normal: {count: 5, slots: 4}
+  normal: {count: 4, slots: 8}   # As in `tombola dev`.
 cpus:
   fleet: {on: [all-worker, all-referee], cores: 10, shared: true}
 viewers: {fetch_all: true}

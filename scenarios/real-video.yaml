@@ -4,8 +4,8 @@ warmup_s: 12
 duration_s: 132
 window_s: 12
 network:
-  referee_slots: 4
-  rules: {round_ms: 1000, book_rounds: 10, probation_jobs: 4}
+  referee_slots: 8
+  rules: {round_ms: 1000, book_rounds: 30, probation_jobs: 4}
 accounts:
   main: {count: 4}
 channels:
@@ -26,7 +26,7 @@ channels:
   ramp-6: {arrive_s: 120, count: 4}
 operators: {count: 4}
 workers:
-  normal: {count: 4, slots: 4}
+  normal: {count: 4, slots: 8}   # As in `tombola dev`.
 cpus:
   fleet: {on: [all-worker, all-referee], cores: 16, shared: true}
 viewers: {fetch_all: true, proof_share: 0.25}
