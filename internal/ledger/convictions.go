@@ -29,9 +29,12 @@ func (s *service) Convict(ctx context.Context, r *pb.ConvictRequest) (*pb.Convic
 	case canon.Unmarshal(r.Verdict, &verdict) != nil || verdict.Worker != referee.Key || !verdict.Worker.Signs(s.network.Key, &verdict):
 		return nil, money.Refuse(money.Invalid, "the verdict is not signed by referee %q", referee.Name)
 	case receipt.Job != verdict.Job:
-		return nil, money.Refuse(money.Invalid, "the receipt and the verdict are for different jobs")
+		return nil, money.Refuse(money.Invalid, "the receipt and the verdict are for different jobs or engines")
 	case receipt.Output == verdict.Output:
 		return nil, money.Refuse(money.Invalid, "the receipt and the verdict agree")
+	}
+	if _, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.CheckApproved(receipt.Job.Engine) }); err != nil {
+		return nil, err
 	}
 	conviction := &pb.Conviction{Id: money.ConvictionID(&receipt), Worker: receipt.Worker[:], Receipt: r.Receipt, Verdict: r.Verdict, Referee: referee.Name}
 	return change[*pb.Conviction](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Convict{Convict: conviction}})

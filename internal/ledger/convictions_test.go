@@ -12,6 +12,10 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
+func (n *network) approve(engine string) string {
+	return must(n.admin.ApproveEngine(n.ctx, &pb.ApproveEngineRequest{Id: engine})).Id
+}
+
 // evidence has the worker and a judge disagree about a job.
 func (n *network) evidence(judge *identity.Identity, job proof.Job) *pb.ConvictRequest {
 	receipt := func(signer *proof.Signer, output byte) []byte {
@@ -27,7 +31,7 @@ func (n *network) evidence(judge *identity.Identity, job proof.Job) *pb.ConvictR
 func TestAGatewayFilesTheVerdictOfARefereeThatIsNotRevoked(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	job := proof.Job{Channel: "news"}
+	job := proof.Job{Channel: "news", Engine: n.approve("engine")}
 	uncertified, own, borrowed := n.evidence(n.referee.Identity, job), n.evidence(n.gateway.Identity, job), n.evidence(n.gateway.Identity, job)
 	uncertified.RefereeCertificate, own.RefereeCertificate, borrowed.RefereeCertificate = nil, nil, canon.Marshal(n.referee.Certificate)
 	for name, request := range map[string]*pb.ConvictRequest{
@@ -48,7 +52,7 @@ func TestAGatewayFilesTheVerdictOfARefereeThatIsNotRevoked(t *testing.T) {
 func TestOverturnedEvidenceConvictsNoMoreWhoeverJudgesIt(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	job := proof.Job{Channel: "news", Profile: proof.DefaultLadder()[0]}
+	job := proof.Job{Channel: "news", Engine: n.approve("engine"), Profile: proof.DefaultLadder()[0]}
 	conviction := must(n.referee.Convict(n.ctx, n.evidence(n.referee.Identity, job)))
 	require.True(t, must(n.admin.Overturn(n.ctx, &pb.OverturnRequest{Id: conviction.Id})).Overturned)
 
@@ -58,4 +62,20 @@ func TestOverturnedEvidenceConvictsNoMoreWhoeverJudgesIt(t *testing.T) {
 	}
 	job.Position++
 	require.Positive(t, must(n.gateway.Convict(n.ctx, n.evidence(slow, job))).Held, "another segment")
+}
+
+func TestAConvictionNeedsOneEngineThatWasApproved(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	on := func(engine string) *pb.ConvictRequest {
+		return n.evidence(n.referee.Identity, proof.Job{Engine: engine})
+	}
+	mixed := on(n.approve("old"))
+	mixed.Verdict = on(n.approve("new")).Verdict
+	require.Equal(t, connect.CodeInvalidArgument, code(n.referee.Convict(n.ctx, mixed)))
+	for _, engine := range []string{"", "builtin", "never-approved"} {
+		require.Equal(t, connect.CodeFailedPrecondition, code(n.referee.Convict(n.ctx, on(engine))), engine)
+	}
+	must(n.admin.RetireEngine(n.ctx, &pb.RetireEngineRequest{Id: "old"}))
+	require.Positive(t, must(n.referee.Convict(n.ctx, on("old"))).Held, "a job that was in flight at the retirement")
 }

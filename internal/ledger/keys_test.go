@@ -148,8 +148,9 @@ func TestForgedAndOversizedRequests(t *testing.T) {
 func TestAConvictionNeedsBothReceipts(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
+	engine := n.approve("engine")
 	receipt := func(worker proof.Key, signer *proof.Signer, position proof.Position, output byte) []byte {
-		r := &proof.Receipt{Job: proof.Job{Channel: "news", Position: position}, Output: proof.Hash{output}, Worker: worker}
+		r := &proof.Receipt{Job: proof.Job{Channel: "news", Position: position, Engine: engine}, Output: proof.Hash{output}, Worker: worker}
 		signer.Sign(n.public.Key, r)
 		return canon.Marshal(r)
 	}

@@ -63,6 +63,16 @@ func (s *state) retireEngine(caller *moneyv1.Caller, r *pb.RetireEngineRequest) 
 	})
 }
 
+// CheckApproved passes an engine that is live or retired. An approval is never forgotten, so any node may say yes.
+func (m *Machine) CheckApproved(engine string) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	if m.engines[engine] == nil {
+		return Refuse(Unmet, "engine %.80q was never approved, so its outputs convict nobody", engine)
+	}
+	return nil
+}
+
 func (s *state) allEngines() (all []*pb.Engine) {
 	for _, id := range keys(s.engines) {
 		all = append(all, s.engines[id])

@@ -155,7 +155,8 @@ type LedgerServiceClient interface {
 	// with its bond, and paid unasked if the conviction is overturned.
 	Redeem(context.Context, *v1.RedeemRequest) (*v1.Payment, error)
 	// Referee or gateway, with the verdict of any referee that is not revoked. A worker that is banned
-	// already gets its conviction again. Evidence that was overturned is a "failed_precondition".
+	// already gets its conviction again. Evidence that was overturned, or whose engine was never
+	// approved, is a "failed_precondition".
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
 	// Admin, while the bond is held. Lifts the ban, and pays the wins that were held.
 	Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error)
@@ -759,7 +760,8 @@ type LedgerServiceHandler interface {
 	// with its bond, and paid unasked if the conviction is overturned.
 	Redeem(context.Context, *v1.RedeemRequest) (*v1.Payment, error)
 	// Referee or gateway, with the verdict of any referee that is not revoked. A worker that is banned
-	// already gets its conviction again. Evidence that was overturned is a "failed_precondition".
+	// already gets its conviction again. Evidence that was overturned, or whose engine was never
+	// approved, is a "failed_precondition".
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
 	// Admin, while the bond is held. Lifts the ban, and pays the wins that were held.
 	Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error)
