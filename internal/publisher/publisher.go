@@ -34,6 +34,8 @@ type Config struct {
 	Input io.Reader `yaml:"-"`
 	// Ready, if set, is called once an encoder can send.
 	Ready func() `yaml:"-"`
+	// OnAttempt, if set, is told of each request to a gateway, in place of the log.
+	OnAttempt func(Attempt) `yaml:"-"`
 }
 
 // Defaults returns a publisher that reads standard input.
@@ -49,10 +51,13 @@ func Run(ctx context.Context, cfg Config) error {
 	if err != nil {
 		return err
 	}
+	if cfg.OnAttempt == nil {
+		cfg.OnAttempt = logFailure
+	}
 	client := NewHTTPClient()
 	defer client.CloseIdleConnections()
 	sender, err := NewSender(SenderConfig{
-		Client: client, Gateways: cfg.Gateways, Network: network.Key, Signer: id.Signer, StreamKey: cfg.StreamKey, OnAttempt: logFailure,
+		Client: client, Gateways: cfg.Gateways, Network: network.Key, Signer: id.Signer, StreamKey: cfg.StreamKey, OnAttempt: cfg.OnAttempt,
 	})
 	if err != nil {
 		return err

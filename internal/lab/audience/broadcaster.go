@@ -49,7 +49,7 @@ func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity)
 		Network:   a.Cluster.Network.Key,
 		Signer:    owner.Signer,
 		StreamKey: (&cluster.Account{Owner: owner}).StreamKey(c.Name),
-		OnAttempt: b.noteAttempt,
+		OnAttempt: a.noteAttempts(c),
 	})
 	return b, err
 }
@@ -142,17 +142,20 @@ func (b *broadcaster) finish(e *record.Segment, outcome push.Outcome, err error)
 	b.Record.Write(e)
 }
 
-func (b *broadcaster) noteAttempt(a publisher.Attempt) {
-	if a.Err == nil {
-		return
+// noteAttempts records the requests of a channel's publisher that fail.
+func (a *audience) noteAttempts(c *scenario.Channel) func(publisher.Attempt) {
+	return func(attempt publisher.Attempt) {
+		if attempt.Err == nil {
+			return
+		}
+		zero := a.Clock.At(0)
+		e := &record.Attempt{
+			Channel: uint32(c.Index), Gateway: uint16(slices.Index(a.urls, attempt.Gateway)), Path: attempt.Path,
+			Sent: attempt.Sent.Sub(zero), Received: attempt.Ended.Sub(zero), Error: attempt.Err.Error(),
+		}
+		if attempt.Source != nil {
+			e.Position = attempt.Source.Position
+		}
+		a.Record.Write(e)
 	}
-	zero := b.Clock.At(0)
-	e := &record.Attempt{
-		Channel: uint32(b.channel.Index), Gateway: uint16(slices.Index(b.urls, a.Gateway)), Path: a.Path,
-		Sent: a.Sent.Sub(zero), Received: a.Ended.Sub(zero), Error: a.Err.Error(),
-	}
-	if a.Source != nil {
-		e.Position = a.Source.Position
-	}
-	b.Record.Write(e)
 }
