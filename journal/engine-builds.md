@@ -70,3 +70,16 @@ Naming an engine takes 0.39 s with 5.1.9 and 0.28 s with 9.0.2 (`go test ./inter
 The gateway alone decides, so a worker that ignores the ledger gains nothing. It stops giving jobs to the engine's links, and closes
 each when the dispatcher holds no unanswered task for it. Closing at once would void work in hand, and a timer would have to guess.
 A referee's link stays until its engine's workers have gone, since their last outputs may be disputed.
+
+The first test of this failed, with the links dropped at once. The gateway was right: it had hedged the held jobs to the referee,
+and the workers had acknowledged their cancels. The test now has no referee.
+
+## On running processes
+
+A `tombola dev` folder from the previous release was resumed, with the same full-range stream on air for 44 s. `worker join` on 9.0.2 was
+refused, and named Debian's build. After approval it joined, and got no jobs while it was alone on its engine with no referee.
+Then ffmpeg was replaced under all four workers and the referee at once, and the old engine was retired. A worker was serving again
+0.5 s after the replacement. All 23 segments had four renditions, and nobody was convicted.
+
+The end-to-end test moves the nodes one at a time with every job checked. `SECOND_FFMPEG` names a real second build for it. From 5.1.9 to 9.0.2,
+all 8 segments were whole and no ticket of a listed output was void.

@@ -40,7 +40,7 @@ be kinder to viewers, but a referee may not convict on such a source, so nothing
 ## Which bytes are right
 
 A hash in the program would tie every network to one distribution's x264, and `tombola dev` would fail on
-the others. So a network records its own hash when it is created. The builtin engine's cost is in the network file
+the others. So a network recorded its own hash when it was created, until [engines became builds](engine-builds.md). The builtin engine's cost is in the network file
 for a like reason: were it each worker's setting it could not change the bytes, and the work could be skipped.
 
 ## Cost on the hot path

@@ -46,6 +46,9 @@ func (w *worker) openEngine(ctx context.Context) (*engine, error) {
 
 // watchEngine moves the worker to each build that is installed in place of the last, until ctx ends.
 func (w *worker) watchEngine(ctx context.Context) {
+	if w.network.Engine == transcode.Builtin {
+		return // It is part of this program.
+	}
 	for old := w.engine.Load(); pace.Sleep(ctx, watchEngineEvery); old = w.engine.Load() {
 		if !transcode.Replaced(old.installed) {
 			continue
