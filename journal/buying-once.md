@@ -32,6 +32,8 @@ Its memory is the source's share of the gateway's budget and the room reserved f
 A publisher is let go when the gateway cannot list the channel, or 2.5 s after the outputs came. The goroutine carries on, in case
 the publisher finds nothing better.
 
+It is not free. With 800 channels on two gateways, in two runs of each build, gateway CPU went from 0.87 and 0.88 cores to 0.89 and 0.93. Waits did not rise.
+
 ## Starting, and giving up
 
 No work starts once the channel's playlist group, the money group or every peer has been silent for 2.5 s. Work that starts within

@@ -26,7 +26,7 @@ const (
 	HeaderAge = "Tombola-Age"
 	// HeaderClock is a Reading: the present in a reply, and the segment's ingest in a request.
 	HeaderClock = "Tombola-Clock"
-	// HeaderOverdue, if it is sent, is a position. All before it are over 6 s old, and some may have reached no gateway.
+	// HeaderOverdue is an optional position. All before it are over 6 s old, and some may have reached no gateway.
 	HeaderOverdue = "Tombola-Overdue"
 	// HeaderOutcome is an Outcome.
 	HeaderOutcome = "Tombola-Outcome"
