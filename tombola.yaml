@@ -40,7 +40,7 @@ gateway:
   advertise_link: ""
   # The base URL at which others reach http. "" means http:// and that address.
   url: ""
-  # Bounds the process. Half holds renditions and a quarter sources; past either, ingest is refused.
+  # Bounds the process. Half holds listed segments, and 5/16 media on its way in or out. Past either, ingest is refused.
   # http takes 8 connections for each MB.
   memory_mb: 4096
   # How long a segment stays listed.

@@ -22,9 +22,9 @@ const (
 )
 
 // keepRoom reserves memory for a channel whose media was just listed, so that no other can take it off air.
-// The room is for the frames of the next segment, the segment made of them, and two more in flight.
+// The room is for the frames of the next segment, the segment made of them, and three more in flight, as in an outage.
 func (s *Server) keepRoom(channel string, listedBytes, fixedBytes int) {
-	s.memory.Reserve(channel, 4*listedBytes+fixedBytes)
+	s.memory.Reserve(channel, 5*listedBytes+fixedBytes)
 }
 
 // readBody reads a body of known length. Its memory is taken as it arrives, so that merely claiming a length holds none.

@@ -1,0 +1,37 @@
+package e2e
+
+import (
+	"bytes"
+	"net/http"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/mpegts"
+)
+
+func TestAnUploadIsNotAnsweredWhileItWaitsBehindAnother(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 1})
+	key := n.addAccount("news", plenty).StreamKey("news")
+	first, second := n.Gateways[0], n.Gateways[1]
+	piece := func(i uint64) []byte { data, _ := mpegts.Filler(1, i, 400<<10, 2000); return data }
+	put(t, first.URL()+"/live/"+key, "0.ts", piece(0), "")
+
+	// The first gateway dies with the next position open, which then stays undecided for its 6 s.
+	n.Workers[0].Pause()
+	client := http.Client{Timeout: time.Second}
+	if response, err := client.Post(first.URL()+"/live/"+key+"/1.ts", "video/mp2t", bytes.NewReader(piece(1))); err == nil {
+		response.Body.Close()
+	}
+	first.Kill()
+	n.Workers[0].Resume()
+
+	put(t, second.URL()+"/live/"+key, "2.ts", piece(2), "")
+	entries, err := n.viewer("news").read(second, "720p")
+	require.NoError(t, err)
+	require.Len(t, slices.DeleteFunc(entries, func(e entry) bool { return e.gap }), 2, "200 came before the listing")
+}
