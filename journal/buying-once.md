@@ -36,8 +36,11 @@ It is not free. With 800 channels on two gateways, in two runs of each build, ga
 
 ## Starting, and giving up
 
-No work starts once the channel's playlist group, the money group or every peer has been silent for 2.5 s. Work that starts within
-those 2.5 s can be wasted: until then, a cut looks like an election. That is one or two segments of a channel.
+No work starts before the playlist group has answered `Open`, nor once the money group has been silent for 1 s, or every peer has left a
+request unanswered for about 0.7 s. Work that starts before a cut shows can be wasted, which is at most one segment of a channel.
+
+The first version waited 2.5 s for both, so as to ride out an election. The audit found segments begun 3 s after a gateway had lost all its peers.
+That patience is right for work in hand, and wrong for work not begun: a refused segment is simply sent again.
 
 The first plan was to abandon the jobs whenever the group was out of reach. But in an outage of the whole ledger that ends within the 6 s, the
 segment would then be lost or bought again. So jobs are abandoned only when [other gateways are known to be better off](sending-encoders-away.md).

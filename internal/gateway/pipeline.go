@@ -41,7 +41,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 		return ingest.Result{}, fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 	}
 	// A segment that is overdue buys nothing, and opening it makes its gap.
-	if err := g.cannotList(in.Source.Channel); err != nil && time.Since(in.Ingested) < playlist.Deadline {
+	if err := g.cannotStart(in.Source.Channel); err != nil && time.Since(in.Ingested) < playlist.Deadline {
 		return ingest.Result{}, err
 	}
 	if !g.valve.Admits(in.Source.Channel) {
@@ -103,9 +103,11 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	g.mu.Lock()
-	g.dispatcher.Listed(time.Now(), seg)
-	g.mu.Unlock()
+	if !entry.Gap() {
+		g.mu.Lock()
+		g.dispatcher.Listed(time.Now(), seg)
+		g.mu.Unlock()
+	}
 	r := result(&entry, channel, outputs)
 	g.count(&in, r)
 	whole = !r.Gap && !r.Partial

@@ -17,6 +17,8 @@ const (
 	silenceTick = 100 * time.Millisecond
 	// quietTicks covers four reads of the money group.
 	quietTicks = int64(time.Second / silenceTick)
+	// peerTicks comes on top of the second that a ping may take to show a peer's silence.
+	peerTicks = int64(500 * time.Millisecond / silenceTick)
 	// outageTicks outlasts an election.
 	outageTicks = int64(2500 * time.Millisecond / silenceTick)
 )
@@ -42,14 +44,21 @@ func (g *gateway) readiness() vitals.Readiness {
 	}
 }
 
-// cannotList says why a channel's renditions could not be listed now, if the cause has outlasted an election.
+// cannotStart says why a channel's segment should not be bought now. A refusal costs nothing, so it comes early.
+func (g *gateway) cannotStart(channel string) error { return g.outage(channel, quietTicks, peerTicks) }
+
+// cannotList says why renditions that were bought could not be listed now, if the cause has outlasted an election.
 func (g *gateway) cannotList(channel string) error {
+	return g.outage(channel, outageTicks, outageTicks)
+}
+
+func (g *gateway) outage(channel string, moneyLimit, peerLimit int64) error {
 	switch {
 	case g.playlists.Down(channel):
 		return passing(playlink.ErrUnavailable)
-	case g.moneySilence.Load() > outageTicks:
+	case g.moneySilence.Load() > moneyLimit:
 		return fmt.Errorf("%w: it cannot reach the ledger's money group", ingest.ErrUnavailable)
-	case g.peerSilence.Load() > outageTicks || !g.store.CanHold():
+	case g.peerSilence.Load() > peerLimit || !g.store.CanHold():
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, store.ErrNoCopy)
 	}
 	return nil
