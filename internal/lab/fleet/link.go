@@ -118,7 +118,7 @@ func (l *link) Send(kind wire.Kind, head canon.Value, payload ...[]byte) error {
 	m := message{kind: kind, head: head, payload: payload}
 	switch head := head.(type) {
 	case *worklink.Decline:
-		if key, now := l.key(head.ID), l.agent.clock().Now(); head.Cause == worklink.Failed+1 {
+		if key, now := l.key(head.ID), l.agent.clock().Now(); head.Cause == worklink.Cancelled {
 			l.agent.record.Write(&record.Acknowledgement{TaskKey: key, At: now})
 		} else {
 			l.agent.record.Write(&record.Reply{TaskKey: key, At: now, Cause: uint8(head.Cause)})
