@@ -44,6 +44,10 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/dispatch/job.go", Old: "return o.delivered() && o.output.Receipt.Output == r.output.Receipt.Output &&", New: "return o.delivered() &&"},
 	},
 }, {
+	"P3 the first result is listed, and its check cancelled", "cheats",
+	[]string{"P3, an output is not listed before its check"},
+	[]mutant.Edit{{File: "internal/dispatch/job.go", Old: "if r.delivered() && (r.spared && !r.doubted || !j.spot && j.seconded(r)) {", New: "if r.delivered() {"}},
+}, {
 	"P3 the structural check is ignored", "cheats",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
 	[]mutant.Edit{{File: "internal/gateway/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
@@ -89,6 +93,13 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P8, an earned ticket is not void", "P8, an earned ticket that wins is paid"},
 	[]mutant.Edit{{File: "internal/dispatch/job.go", Old: "j.accepted = r\n", New: "j.accepted = r\nd.void(r)\n"}},
 }, {
+	"P8 a check that came in time is cancelled and voided", "slow-top",
+	[]string{"P8, an earned ticket is not void"},
+	[]mutant.Edit{{
+		File: "internal/dispatch/job.go", Old: "j.accepted = r\n",
+		New: "j.accepted = r\nfor _, o := range j.runs { if o != r && o.delivered() && o.worker.link != nil { o.worker.link.Cancel(o.id); d.void(o) } }\n",
+	}},
+}, {
 	"P8 the ledger never hears of a ticket", "double-loss",
 	[]string{"P8, an earned ticket that wins is paid"},
 	[]mutant.Edit{{
@@ -102,6 +113,20 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/store/store.go", Old: "peers == nil || len(*peers) > 0 {", New: "peers == nil {"},
 		{File: "internal/store/store.go", Old: "s.keepCopies(ctx)", New: ""},
 	},
+}, {
+	"P10 a gateway buys each segment again", "slow-top",
+	[]string{"P10, a rendition is bought once, checks and hedges apart"},
+	[]mutant.Edit{{
+		File: "internal/gateway/pipeline.go", Old: "outputs, abandoned := g.transcode(seg, release)",
+		New: "first := *seg\ng.transcode(&first, release)\noutputs, abandoned := g.transcode(seg, func() {})",
+	}},
+}, {
+	"P10 a gateway drops what it bought, and the next buys it again", "base",
+	[]string{"P10, a rendition is bought once, checks and hedges apart"},
+	[]mutant.Edit{{
+		File: "internal/gateway/pipeline.go", Old: "entry, err := g.list(",
+		New: "if !seg.Resent { return ingest.Result{}, errFull }\nentry, err := g.list(",
+	}},
 }}
 
 func TestTheAuditCatchesBrokenBuilds(t *testing.T) {

@@ -15,7 +15,6 @@ const (
 	checkElsewhere
 	checkMayBeRerun
 	receiptsUnseen
-	ticketUnread
 	receiptExpired
 	banNoLedger
 	banRefereeAway
@@ -40,6 +39,7 @@ const (
 	boughtAfterLoss
 	boughtElsewhere
 	voidNotFiled
+	voidShortBook
 	workInTransit
 	workBeforeNotice
 	lostInFlight
@@ -64,7 +64,6 @@ var allowances = [allowanceCount]struct {
 	checkElsewhere:   {"check_elsewhere", passedChecks, "the gateway that listed it had the segment before the one that checked it"},
 	checkMayBeRerun:  {"check_interrupted", checkAwaited, "a fault or a conviction may have made the second run a replacement"},
 	receiptsUnseen:   {"receipts_unseen", paidOnce, "the record may lack some of the receipts"},
-	ticketUnread:     {"ticket_unread", paidToWinner, "no worker recorded the ticket that was paid"},
 	receiptExpired:   {"receipt_expired", winSurvives, "the ledger may forget a receipt after receipt_rounds"},
 	banNoLedger:      {"ban_without_ledger", cheatBanned, "the ledger drew rounds for under 10 s of that time"},
 	banRefereeAway:   {"ban_referee_away", cheatBanned, "the referee died, was paused or had no path to the ledger"},
@@ -88,7 +87,8 @@ var allowances = [allowanceCount]struct {
 	boughtAsCheck:    {"bought_as_check", boughtOnce, "a second run after the first result may have been its check"},
 	boughtAfterLoss:  {"bought_after_loss", boughtOnce, "the earlier result may have been lost, or have crossed its cancel"},
 	boughtElsewhere:  {"bought_elsewhere", boughtOnce, "the push failed, and another gateway, or a restarted one, took the segment"},
-	voidNotFiled:     {"void_not_filed", unearnedVoid, "the gateway died, or could not reach the ledger, before the draw"},
+	voidNotFiled:     {"void_not_filed", unearnedVoid, "the gateway had a fault, or could not reach the ledger, before the draw"},
+	voidShortBook:    {"void_short_book", unearnedVoid, "the rules draw books so soon that the draw came before the answer"},
 	workInTransit:    {"work_in_transit", listable, "the task may have been sent in time"},
 	workBeforeNotice: {"work_before_notice", listable, "the gateway had been cut off for under 2 s"},
 	lostInFlight:     {"lost_in_flight", deathIsCheap, "the segment was in flight"},

@@ -33,7 +33,7 @@ type book struct {
 // issued is a ticket as its worker got it.
 type issued struct {
 	*record.Task
-	// delivered says that an honest worker sent its result. declined is set if the worker said that there would be none.
+	// delivered says that an honest worker sent its result. declined is set if no worker did.
 	delivered bool
 	declined  *record.Acknowledgement
 }
@@ -226,7 +226,6 @@ func (b *book) checkWinner() {
 		winner = b.tickets[i]
 	}
 	if p := b.last.Payment; b.last.State == tombolav1.Book_STATE_PAID {
-		// The ledger also pays a worker that died before it read its ticket.
 		wrong := ticket.Amount(p.GetOffset()) > point || p.GetRound() < b.last.Draw
 		if winner != nil {
 			var to proof.Key
@@ -236,7 +235,7 @@ func (b *book) checkWinner() {
 		if b.breaks(paidToWinner, wrong) {
 			b.report(paidToWinner, "%s drew %d in round %d, and paid offset %d to %.4x in round %d", b, point, b.last.Draw, p.GetOffset(), p.GetWorker(), p.GetRound())
 		} else if winner == nil && !b.sampled() {
-			b.excuse(ticketUnread)
+			b.checkUnread()
 		}
 		void := slices.ContainsFunc(b.voids, func(v *tombolav1.Slice) bool { return v.Offset <= uint64(point) && uint64(point) < v.Offset+v.Size })
 		convicted, guilty := b.ledger.convicted[string(p.GetWorker())]

@@ -234,16 +234,17 @@ func (w *world) lose(t *testing.T, due record.Time) *record.Segment {
 
 func TestABroadcasterDoesNotPayForTheNetworksTrouble(t *testing.T) {
 	judge(t, []line{
-		{"a segment is bought again after a failed push, unless by another gateway", []rule{boughtOnce}, func(w *world) mend {
+		{"a segment is bought again after a failed push", []rule{boughtOnce}, func(w *world) mend {
 			w.failPush(0, 700*ms)
 			task, _ := w.work(other, 750*ms, w.right)
-			return func() { task.Gateway = 1 }
+			return func() { w.drop(task) }
 		}},
-		{"another gateway buys it, though no push failed", []rule{boughtOnce}, func(w *world) mend {
+		{"another gateway buys it after a push that failed for no cause", []rule{boughtOnce}, func(w *world) mend {
 			w.first.Received = 2 * sec
 			task, _ := w.work(other, 750*ms, w.right)
 			task.Gateway = 1
-			return func() { w.failPush(0, 700*ms) }
+			w.failPush(0, 700*ms)
+			return func() { w.cut(600*ms, 5*sec, "gateway-1", "ledger-2") }
 		}},
 		{"a checked job is bought a third time, unless the check was lost", []rule{boughtOnce}, func(w *world) mend {
 			w.work(other, 11*ms, w.right)
@@ -253,6 +254,16 @@ func TestABroadcasterDoesNotPayForTheNetworksTrouble(t *testing.T) {
 		{"a cancelled task is paid, unless its gateway died", []rule{unearnedVoid}, func(w *world) mend {
 			w.unpaidWinner()
 			return func() { w.fault("kill", "gateway-1", sec, 2*sec) }
+		}},
+		{"a ticket that no worker read is paid, unless its gateway died", []rule{unearnedVoid}, func(w *world) mend {
+			w.drop(w.task)
+			w.work(other, 20*ms, w.right)
+			return func() { w.fault("kill", "gateway-1", sec, 2*sec) }
+		}},
+		{"short books do not explain a void that had time", []rule{unearnedVoid}, func(w *world) mend {
+			w.unpaidWinner()
+			w.ledger.Rules.BookRounds = 5
+			return func() { w.cut(300*ms, 9*sec, "honest") }
 		}},
 		{"a cancelled task is not void at the draw", []rule{unearnedVoid}, func(w *world) mend {
 			w.abandon(other, 300*ms, 420*ms).Book.Draw = 6

@@ -2,16 +2,23 @@ package audit
 
 import (
 	"slices"
+	"time"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/ticket"
 )
 
-// redeemRounds is how long after its draw a winner may stay unpaid.
-const redeemRounds = 12
+const (
+	// redeemRounds is how long after its draw a winner may stay unpaid.
+	redeemRounds = 12
+	// taskLife is the longest that a gateway waits to learn that a task has no result: 6 s for the segment, 4 s
+	// for the answer to a cancel, and a second to spare. It uses a book for at least half of the book's life.
+	taskLife = 11 * time.Second
+)
 
-// passTicketOn sends a run's task to its book's bin, with its answer if that was an honest worker's result, or no result.
+// passTicketOn sends a run's task to its book's bin, with its reply if that was an honest worker's result.
+// If there was no result, an Acknowledgement says by when that was settled.
 func (c *channel) passTicketOn(s *slot, r *run) {
 	if c.run.Workers[r.Worker].Referee {
 		return
@@ -21,7 +28,8 @@ func (c *channel) passTicketOn(s *slot, r *run) {
 	switch {
 	case r.acknowledged:
 		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.cancelled})
-	case r.reply == nil:
+	case r.reply == nil || r.reply.Quality == record.Withheld:
+		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.At + taskLife})
 	case r.reply.Quality == record.Declined:
 		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.reply.At})
 	case c.honest(r.Worker):
@@ -119,15 +127,43 @@ func (b *book) checkUnearned() {
 			continue
 		}
 		// A task that was held up may be read even after its draw.
-		r, from, until := &run{Task: t.Task}, min(t.At, draw), min(draw, t.declined.At+recovery)
-		worker, gateway := b.ends(r)
-		if b.heldUp(r, from, until) || b.during(b.stalls(worker, gateway), from, t.declined.At) ||
-			b.cutFromLedger(gateway, from-recovery, until) || b.ledgerShaky(from, until) {
-			b.excuse(voidNotFiled)
-		} else {
-			b.report(unearnedVoid, "%s: the %s was declined at %s, but was not void at the draw", b, b.describe(t), at(t.declined.At))
+		answered := min(t.At+taskLife, b.arrivedBy(&run{Task: t.Task, reply: &record.Reply{At: t.declined.At}}))
+		if !b.excuse(b.whyNotVoid(min(t.At, draw)-taskLife, answered, b.run.Gateways[t.Gateway])) {
+			b.report(unearnedVoid, "%s: the %s had no result, but was not void at the draw at %s", b, b.describe(t), at(draw))
 		}
 	}
+}
+
+// checkUnread judges a payment for a ticket that no worker read, and that so had no result.
+func (b *book) checkUnread() {
+	draw := b.seeds[ticket.Round(b.last.Draw)].At
+	gateways := b.run.Gateways
+	if len(b.tickets) > 0 {
+		gateways = gateways[b.tickets[0].Gateway:][:1]
+	}
+	if b.breaks(unearnedVoid, true) && !b.excuse(b.whyNotVoid(draw-b.bookLife(), draw, gateways...)) {
+		b.report(unearnedVoid, "%s paid offset %d, a ticket that no worker read", b, b.last.Payment.GetOffset())
+	}
+}
+
+// whyNotVoid explains a ticket that was issued after one time, and that its gateway knew to have no result by another.
+func (b *book) whyNotVoid(from, known record.Time, gateways ...string) allowance {
+	draw := b.seeds[ticket.Round(b.last.Draw)].At
+	until := min(draw, known+recovery)
+	switch {
+	case b.bookLife() < 2*taskLife && !b.before(known+transit, draw):
+		return voidShortBook
+	case b.ledgerShaky(from, until), slices.ContainsFunc(gateways, func(gateway string) bool {
+		return b.struck(gateway, from, until) || b.cutFromLedger(gateway, from, until)
+	}):
+		return voidNotFiled
+	}
+	return none
+}
+
+// bookLife is the longest that the ledger's rules let a book wait for its draw.
+func (a *audit) bookLife() time.Duration {
+	return time.Duration(a.ledger.rules.GetBookRounds()) * time.Duration(a.ledger.rules.GetRoundMs()) * time.Millisecond
 }
 
 // checkPaid judges an honest worker's result that won.

@@ -3,6 +3,7 @@ package audit
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ingest/push"
 	"github.com/tombola-live/tombola/internal/lab/record"
 )
 
@@ -61,8 +62,7 @@ func (c *channel) endedAbout(r *run, t record.Time) bool {
 func (c *channel) whyBoughtAgain(s *slot, r *run, earlier []*run) allowance {
 	own := slices.DeleteFunc(slices.Clone(earlier), func(o *run) bool { return !c.sameIncarnation(o, r) })
 	if len(own) == 0 {
-		// The record has no pushes of an encoder that connects directly. It moves only if its gateway fails.
-		if len(s.failed) > 0 || c.struck(c.run.Gateways[earlier[0].Gateway], earlier[0].At, r.At) {
+		if c.mayHaveFailed(s, earlier[0], r.At) {
 			return boughtElsewhere
 		}
 		return none
@@ -82,19 +82,29 @@ func (c *channel) whyBoughtAgain(s *slot, r *run, earlier []*run) allowance {
 	return boughtAsCheck
 }
 
+// mayHaveFailed reports whether a run's gateway had cause to lose the segment to another by a time: a fault of its
+// own or of what a listing needs, or a push so slow that its publisher could take it for dead.
+func (c *channel) mayHaveFailed(s *slot, r *run, by record.Time) bool {
+	gateway, from := c.run.Gateways[r.Gateway], s.firstSent()-recovery
+	return c.struck(gateway, from, by) || c.cutFromPeers(gateway, from, by) || c.ledgerShaky(r.At, by) ||
+		slices.ContainsFunc(s.failed, func(attempt *record.Attempt) bool {
+			return attempt.Gateway == r.Gateway && (attempt.Received-attempt.Sent >= push.Quiet || c.countStruck(c.run.Gateways, from, by) > 0)
+		})
+}
+
 // startedOver reports whether a gateway had every rendition when a push to it failed, and ran them all again after that.
 // A check begins as soon as a result calls for it, and does not wait for the next push.
 func (c *channel) startedOver(s *slot, r *run) bool {
-	return slices.ContainsFunc(s.failed, func(push *record.Attempt) bool {
-		if push.Gateway != r.Gateway || c.before(r.At, push.Received) {
+	return slices.ContainsFunc(s.failed, func(attempt *record.Attempt) bool {
+		if attempt.Gateway != r.Gateway || c.before(r.At, attempt.Received) {
 			return false
 		}
 		for rendition := range c.run.Ladder {
 			var had, again bool
 			for _, o := range s.runs {
 				if int(o.Rendition) == rendition && c.sameIncarnation(o, r) && !c.run.Workers[o.Worker].Referee {
-					had = had || c.bought(o) && o.cancelled == record.Never && !c.mayBeLost(o) && c.before(o.reply.At, push.Received)
-					again = again || !c.before(o.At, push.Received) && !c.heldUp(o, push.Sent, o.At)
+					had = had || c.bought(o) && o.cancelled == record.Never && !c.mayBeLost(o) && c.before(o.reply.At, attempt.Received)
+					again = again || !c.before(o.At, attempt.Received) && !c.heldUp(o, attempt.Sent, o.At)
 				}
 			}
 			if !had || !again {

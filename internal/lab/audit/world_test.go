@@ -64,7 +64,7 @@ func newWorld(t *testing.T) *world {
 	for round := range ticket.Round(31) {
 		add(w, &record.Draw{At: 2 * sec * time.Duration(round), Round: round})
 	}
-	w.ledger = &tombolav1.InspectResponse{Rules: &tombolav1.Rules{RoundMs: 2000, ReceiptRounds: 100}, Round: 30, Books: []*tombolav1.Book{w.book}, Funded: deposit}
+	w.ledger = &tombolav1.InspectResponse{Rules: &tombolav1.Rules{RoundMs: 2000, BookRounds: 30, ReceiptRounds: 100}, Round: 30, Books: []*tombolav1.Book{w.book}, Funded: deposit}
 	add(w, &record.Inspection{Sent: 60 * sec, Received: 60*sec + ms, Ledger: w.ledger})
 	return w
 }

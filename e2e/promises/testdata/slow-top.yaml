@@ -1,0 +1,3 @@
+# The lower renditions, and their checks, are in a second before their segment can be listed.
+extends: base.yaml
+service: {ms: [1200, 250, 150, 100]}
