@@ -62,7 +62,7 @@ var allowances = [allowanceCount]struct {
 	unsampled:        {"unsampled", passedChecks, "no other run of the job gave a result"},
 	checkLate:        {"check_late", passedChecks, "the other result may have come after the listing, or been lost"},
 	checkElsewhere:   {"check_elsewhere", passedChecks, "the gateway that listed it had the segment before the one that checked it"},
-	checkMayBeRerun:  {"check_interrupted", checkAwaited, "a fault or a conviction may have made the second run a replacement"},
+	checkMayBeRerun:  {"check_interrupted", checkAwaited, "the other run was taken away before the result, so this one may have replaced it"},
 	receiptsUnseen:   {"receipts_unseen", paidOnce, "the record may lack some of the receipts"},
 	receiptExpired:   {"receipt_expired", winSurvives, "the ledger may forget a receipt after receipt_rounds"},
 	banNoLedger:      {"ban_without_ledger", cheatBanned, "the ledger drew rounds for under 10 s of that time"},

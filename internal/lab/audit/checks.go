@@ -97,8 +97,8 @@ func (c *channel) checkConfirmed(s *slot, seen *sighting, makers []*run) {
 		return
 	}
 	check := s.runs[i]
-	// A conviction takes a worker's jobs away at any moment, and so does the end of its link.
-	if !c.honest(check.Worker) || c.linkEnd(check) < maker.At+transit {
+	// A gateway takes a worker's jobs away at any moment if it is convicted, seems to have stalled, or loses its link.
+	if min(check.cancelled, c.linkEnd(check)) < maker.reply.At+c.run.ClockError {
 		c.excuse(checkMayBeRerun)
 		return
 	}

@@ -109,6 +109,10 @@ func TestACancelExplainsOnlyAResultThatMayHaveFollowedItsListing(t *testing.T) {
 			task := w.abandon(other, 11*ms, 420*ms)
 			return func() { task.At = 300 * ms }
 		}},
+		{"a check is cancelled, unless that was before the result", []rule{checkAwaited}, func(w *world) mend {
+			task := w.abandon(other, 5*ms, 420*ms)
+			return func() { w.cancel(task, 9*ms) }
+		}},
 		{"an output that failed its check is listed after a resend", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
 			w.segment.Sent = -2 * sec
