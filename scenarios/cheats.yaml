@@ -35,3 +35,17 @@ targets:
   cheats.bad_per_cheat: {max: 35}
   cheats.net_gain: {below: 0}
   cheats.signers_net_gain: {below: 0}
+  excused.P2: {max: 0}
+  excused.P4: {max: 0}
+  excused.P5: {max: 0}
+  excused.P7: {max: 0}
+  excused.P9: {max: 0}
+  allowances.check_late.share: {max: 0.02}
+  allowances.check_elsewhere.cases: {max: 0}
+  allowances.check_interrupted.share: {max: 0.01}
+  allowances.result_lost.cases: {max: 0}
+  allowances.result_late.share: {max: 0.001}
+  allowances.bought_as_check.share: {max: 0.002}
+  allowances.bought_after_loss.share: {max: 0.001}
+  allowances.bought_elsewhere.cases: {max: 0}
+  allowances.void_not_filed.cases: {max: 0}

@@ -16,3 +16,10 @@ targets:
   gateway_peak_rss_mb: null
   stall_hold_ms.max: null
   wait_ms.p999: {max: 2000}
+  excused.P9: null
+  allowances.void_not_filed.cases: null
+  allowances.fetch_holders_died.cases: {max: 0}
+  allowances.fetch_holders_away.cases: {max: 0}
+  allowances.bought_elsewhere.share: {max: 0.01}
+  allowances.lost_in_flight.cases: {max: 0}
+  allowances.lost_other_fault.cases: {max: 0}

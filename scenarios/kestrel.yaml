@@ -35,3 +35,18 @@ targets:
   gateway_cores: {max: 7}
   gateway_peak_rss_mb: {max: 400}
   stall_hold_ms.max: {max: 300}
+  excused.P2: {max: 0}
+  excused.P4: {max: 0}
+  excused.P5: {max: 0}
+  excused.P7: {max: 0}
+  excused.P9: {max: 0}
+  allowances.check_late.share: {max: 0.02}
+  allowances.check_elsewhere.cases: {max: 0}
+  allowances.check_interrupted.share: {max: 0.005}
+  allowances.result_lost.share: {max: 0.002}
+  allowances.result_late.share: {max: 0.001}
+  allowances.bought_as_check.share: {max: 0.002}
+  allowances.bought_after_loss.share: {max: 0.001}
+  allowances.bought_elsewhere.share: {max: 0}
+  allowances.void_not_filed.cases: {max: 0}
+  allowances.work_in_transit.share: {max: 0.001}

@@ -14,3 +14,17 @@ workers:
 viewers: {count: 50}
 targets:
   incomplete: {max: 0}
+  excused.P2: {max: 0}
+  excused.P4: {max: 0}
+  excused.P5: {max: 0}
+  excused.P7: {max: 0}
+  excused.P9: {max: 0}
+  excused.P3: {max: 0}
+  allowances.result_lost.cases: {max: 0}
+  allowances.result_late.share: {max: 0.001}
+  allowances.win_pending.cases: {max: 0}
+  allowances.bought_as_check.share: {max: 0.005}
+  allowances.bought_after_loss.share: {max: 0.001}
+  allowances.bought_elsewhere.cases: {max: 0}
+  allowances.void_short_book.cases: {max: 0}
+  allowances.work_in_transit.cases: {max: 0}

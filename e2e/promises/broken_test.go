@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
@@ -147,19 +148,20 @@ func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
 }
 
 // The same scenarios show that it is the faults that the audit finds. Between them they try every rule.
+// Each also bounds the allowances that the true build may need in it.
 func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	t.Parallel()
 	lab, tombola := mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola")
 	for scenario, promises := range map[string]string{
-		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P9", "blackout": "P5", "strangers": "", "double-loss": "P8",
+		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P9", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8",
+		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			verdict, output, err := play(t, lab, tombola, scenario)
 			require.NoError(t, err, output)
 			for _, tally := range verdict.Rules {
-				// Nothing is listed in the slow scenario, so the other ones try that rule.
-				if strings.Contains(promises, tally.Promise) && !strings.HasPrefix(tally.Rule, "nothing is listed") {
+				if slices.Contains(strings.Fields(promises), tally.Promise) && !triedElsewhere(tally.Rule) {
 					assert.Positive(t, tally.Checked, "%s, %s", tally.Promise, tally.Rule)
 				}
 			}
@@ -167,11 +169,19 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	}
 }
 
+// triedElsewhere reports whether a rule needs a listing, which the slow scenario lacks, or real video, which e2e/lab plays.
+func triedElsewhere(rule string) bool {
+	return strings.HasPrefix(rule, "nothing is listed") || strings.Contains(rule, " real ")
+}
+
 // play runs a scenario, and returns the audit of its record and how the run ended.
 func play(t *testing.T, lab, tombola, scenario string) (*audit.Result, string, error) {
 	t.Helper()
 	dir := filepath.Join(t.TempDir(), "run")
-	output, failure := exec.CommandContext(t.Context(), lab, "run", "testdata/"+scenario+".yaml", "--tombola", tombola, "--dir", dir).CombinedOutput()
+	output, failure := exec.CommandContext(t.Context(), lab, "run", "testdata/"+scenario+".yaml", "--strict", "--tombola", tombola, "--dir", dir).CombinedOutput()
+	if failure != nil && os.Geteuid() != 0 && strings.Contains(string(output), "needs root") {
+		t.Skipf("%s", output)
+	}
 	verdict, err := audit.Run(dir)
 	require.NoError(t, err, "%s", output)
 	var table strings.Builder

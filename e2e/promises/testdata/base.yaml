@@ -14,3 +14,21 @@ operators: {count: 4}
 workers:
   normal: {count: 5, slots: 12}
 viewers: {count: 24, skew: 0, proof_share: 0.3, oldest_share: 1}
+targets:
+  excused.P4: {max: 0}
+  excused.P5: {max: 0}
+  excused.P7: {max: 0}
+  allowances.gap_without_leader.cases: {max: 0}
+  allowances.gap_unopened.share: {max: 0}
+  allowances.check_late.cases: {max: 2}
+  allowances.check_elsewhere.cases: {max: 0}
+  allowances.result_lost.share: {max: 0}
+  allowances.result_late.share: {max: 0.01}
+  allowances.win_pending.cases: {max: 0}
+  allowances.fetch_holders_died.cases: {max: 0}
+  allowances.fetch_retried.share: {max: 0.02}
+  allowances.bought_as_check.share: {max: 0.03}
+  allowances.bought_after_loss.share: {max: 0.02}
+  allowances.bought_elsewhere.share: {max: 0.01}
+  allowances.lost_in_flight.cases: {max: 0}
+  allowances.lost_other_fault.cases: {max: 0}

@@ -6,3 +6,7 @@ faults:
   first: {do: [kill], on: [gateway-1], at_s: 4, for_s: 1}
   second: {do: [kill], on: [gateway-2], at_s: 10, for_s: 1}
   disks: {do: [wipe], on: [all-worker], at_s: 4, for_s: 0, every_s: 6}
+targets:
+  allowances.result_lost.share: {max: 0.05}
+  allowances.bought_elsewhere.share: {max: 0.1}
+  allowances.fetch_gateway_down.share: {max: 0.2}

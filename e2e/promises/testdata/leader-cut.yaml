@@ -9,3 +9,6 @@ faults:
   cut: {do: [cut], on: [gateway-1], from: [ledger-2], at_s: 2, for_s: 9}
   # Then all do, so that publishers have nowhere better to go.
   all: {do: [cut], on: [all-gateway], from: [ledger-2], at_s: 7, for_s: 4}
+targets:
+  allowances.bought_elsewhere.share: {max: 0.08}
+  allowances.fetch_retried.share: {max: 0.15}

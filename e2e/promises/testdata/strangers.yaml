@@ -7,3 +7,8 @@ faults:
   entry: {do: [pause], on: [gateway-1], at_s: 3, for_s: 11}
   second: {do: [pause], on: [gateway-2], at_s: 3, for_s: 8}
   third: {do: [pause], on: [gateway-3], at_s: 3, for_s: 8}
+targets:
+  allowances.gap_unopened.share: {max: 0.3}
+  allowances.result_lost.share: {max: 0.1}
+  allowances.bought_elsewhere.share: {max: 0.2}
+  allowances.fetch_retried.share: {max: 0.2}

@@ -123,8 +123,8 @@ func (w *world) failPush(sent, received record.Time) *record.Attempt {
 
 // catch has the referee find the worker "other" wrong at 0.82 s.
 func (w *world) catch() {
-	_, wrong := w.work(other, 10*ms, proof.Hash{9})
-	wrong.Quality = record.Wrong
+	_, wrong := w.work(other, 200*ms, proof.Hash{9})
+	wrong.Quality, wrong.At = record.Wrong, 410*ms
 	task, _ := w.work(referee, 420*ms, w.right)
 	task.Claims = []record.Claim{{Worker: w.run.Workers[other].Key, Output: wrong.Output}}
 	add(w, &record.Finding{Referee: referee, Cheat: w.run.Workers[other].Key, At: 820 * ms})
