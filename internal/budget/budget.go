@@ -5,10 +5,10 @@
 package budget
 
 import (
-	"sync/atomic"
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 

@@ -15,6 +15,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -115,7 +116,8 @@ type world struct {
 }
 
 func newWorld(t testing.TB, p *pipeline) *world {
-	w := &world{pipeline: p, server: ingest.NewServer(p)}
+	memory := budget.New(1 << 30)
+	w := &world{pipeline: p, server: ingest.NewServerWithin(p, memory)}
 	web := httptest.NewServer(w.server.Handler())
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
@@ -133,6 +135,8 @@ func newWorld(t testing.TB, p *pipeline) *world {
 		require.NoError(t, <-errs)
 		require.NoError(t, <-errs)
 		web.Close()
+		// Only an uploader's history, of 256 KiB, outlives its broadcast.
+		await(t, "the memory to come back", func() bool { return memory.Used() == 0 || memory.Used() == 256<<10 })
 	})
 	t.Cleanup(w.stop)
 	return w

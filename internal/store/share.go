@@ -6,15 +6,21 @@ import (
 	"time"
 )
 
-// maxLead is how far ahead of real time a channel may be while the store is over half full. It allows for a backlog.
-const maxLead = 10 * time.Second
+const (
+	// maxLead is how far ahead of real time a channel may be while the store is over half full. It allows for a backlog.
+	maxLead = 10 * time.Second
+	// A channel counts as new for newFor.
+	newFor        = 12 * time.Second
+	segmentLength = 2 * time.Second
+)
 
 // A usage is how a channel has been filling the store.
 type usage struct {
 	// since is when it began, and due when its next segment would come in real time.
 	since, due time.Time
-	// bytes is a slow average of its segments' sizes.
-	bytes int
+	// bytes is a slow average of the bounds on its segments' sizes, and heldBytes the last real size.
+	bytes     int
+	heldBytes int64
 }
 
 type usages struct {
@@ -23,13 +29,27 @@ type usages struct {
 	swept     time.Time
 }
 
-func (all *usages) anyBefore(t time.Time) bool {
+// held notes what a channel's latest segment really takes.
+func (all *usages) held(channel string, bytes int64) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if u, known := all.byChannel[channel]; known {
+		u.heldBytes = bytes
+		all.byChannel[channel] = u
+	}
+}
+
+// yields reports whether a new channel must leave the room to older ones. A channel's share grows
+// until its first segment expires, so this counts what they have yet to take.
+func (all *usages) yields(newcomer usage, after fill, now time.Time, kept time.Duration) bool {
+	older := false
 	for _, u := range all.byChannel {
-		if u.since.Before(t) {
-			return true
+		if newcomer.since.Sub(u.since) > time.Second {
+			after.used += u.heldBytes * int64(max(kept-now.Sub(u.since), 0)/segmentLength)
+			older = true
 		}
 	}
-	return false
+	return older && after.crowded()
 }
 
 // Admits reports whether a channel may add a segment of at most this size. As the store fills, the room that is left
@@ -54,7 +74,7 @@ func (s *Store) Admits(channel string, bytes int, duration time.Duration) bool {
 	case alone:
 	case after.spare() < after.limit/2 && lead > maxLead:
 		return false
-	case after.crowded() && now.Sub(u.since) < DefaultWindow && all.anyBefore(u.since.Add(-time.Second)):
+	case after.used > after.limit/8 && now.Sub(u.since) < newFor && all.yields(u, after, now, 2*s.cfg.Window+lingerMargin):
 		delete(all.byChannel, channel) // It gains no seniority by waiting.
 		return false
 	case after.crowded() && bytes > 2*u.bytes:

@@ -14,7 +14,9 @@ func TestAFillingStoreKeepsItsRoomForChannelsThatGoOnAsTheyWere(t *testing.T) {
 		admits := func(channel string, bytes int) bool { return s.Admits(channel, bytes, 2*time.Second) }
 		for range 10 {
 			require.True(t, admits("steady", 10) && admits("grows", 10))
-			require.True(t, admits("fast", 10) && admits("fast", 10), "while there is room")
+			for range 2 {
+				require.True(t, admits("fast", 10), "while there is room")
+			}
 			time.Sleep(2 * time.Second)
 		}
 		s.shelf.heldBytes.Store(600)
@@ -30,4 +32,17 @@ func TestAFillingStoreKeepsItsRoomForChannelsThatGoOnAsTheyWere(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 	})
+}
+
+func TestANewChannelLeavesRoomForAnOlderOneToGrowInto(t *testing.T) {
+	for heldBytes, want := range map[int64]bool{20: true, 60: false} {
+		synctest.Test(t, func(t *testing.T) {
+			s := &Store{cfg: Config{LimitBytes: 1000, Window: DefaultWindow}, shelf: newShelf(1000), usages: usages{byChannel: map[string]usage{}}}
+			require.True(t, s.Admits("older", 60, 2*time.Second))
+			s.usages.held("older", heldBytes)
+			s.shelf.heldBytes.Store(200)
+			time.Sleep(4 * time.Second)
+			require.Equal(t, want, s.Admits("new", 10, 2*time.Second))
+		})
+	}
 }

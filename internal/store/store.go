@@ -116,6 +116,7 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 	if !s.shelf.put(seg) {
 		return holders, 0, ErrFull
 	}
+	s.usages.held(channel, cost(seg.blobs...))
 	var second answer
 	if peers := s.peers.Load(); peers == nil || len(*peers) > 0 {
 		second, err = awaitingLinks(ctx, func() (answer, error) {
