@@ -70,7 +70,7 @@ func (c sweepCommand) Run(ctx context.Context) error {
 	err = s.sweep(ctx)
 	s.result.Summarize(os.Stdout)
 	if err == nil && slices.ContainsFunc(s.result.Points, func(p report.Point) bool { return p.Trouble() != "" }) {
-		err = errors.New("at some loads a promise was broken, a node ended by itself, or the run left no report")
+		err = errors.New("at some loads a promise was broken, a node ended by itself, or the lab fell behind or left no report")
 	}
 	return err
 }

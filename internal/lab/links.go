@@ -40,7 +40,7 @@ func (h *Host) openNetwork(ctx context.Context) (err error) {
 	for i := range h.Plan.Workers {
 		h.Plan.Workers[i].RoundTrip = 0 // Its packets are delayed instead.
 	}
-	h.shaper, err = h.network.Shape(ctx)
+	h.shaper, err = h.network.Shape(ctx, h.Plan.Network.MTU)
 	return err
 }
 

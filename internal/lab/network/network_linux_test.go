@@ -41,7 +41,7 @@ func TestMain(m *testing.M) {
 	default:
 		loopback, err = Open(ctx, []Node{ledger, gateway, worker, referee, narrow, distant, abroad})
 		if err == nil {
-			shaper, err = loopback.Shape(ctx)
+			shaper, err = loopback.Shape(ctx, 1500)
 		}
 	}
 	if err != nil {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -16,8 +17,9 @@ import (
 )
 
 const (
-	// lanes is how many threads share the packets out, by their connection's mark. It is a power of two.
-	lanes = 8
+	// lanes is how many threads share the packets out, by their ports. It is a power of two.
+	// A packet's mark has its lane above the bits of its opener.
+	lanes, laneShift = 8, 16
 	// A lane looks for packets once a tick, so it finds and releases each up to a tick late. It makes up
 	// for that by releasing them a tick early. Waking it for every packet would cost more than all else.
 	tick = 500 * time.Microsecond
@@ -35,16 +37,18 @@ table ip shape {
 	set ports { type inet_service; }
 	chain in {
 		type filter hook input priority -10;
-		ct mark @marks meta mark set ct mark accept
+		ct mark @marks meta mark set ct mark
 		meta l4proto { tcp, udp } ct original proto-dst @ports meta mark set ct mark
 	}
 }`
+
+const laneRule = "add rule ip shape in meta mark != 0 jhash th sport . th dport mod %d seed 1 == %d meta mark set meta mark or %d"
 
 // queueRules are for iptables, which unlike nft can queue packets on kernels without nft_queue.
 func queueRules() string {
 	rules := []string{"*filter", "-A INPUT -m mark --mark 0 -j ACCEPT"}
 	for lane := range lanes {
-		rules = append(rules, fmt.Sprintf("-A INPUT -m mark --mark %d/%d -j NFQUEUE --queue-num %[1]d", lane, lanes-1))
+		rules = append(rules, fmt.Sprintf("-A INPUT -m mark --mark %d/%d -j NFQUEUE --queue-num %d", lane<<laneShift, (lanes-1)<<laneShift, lane))
 	}
 	return strings.Join(append(rules, "COMMIT"), "\n")
 }
@@ -78,9 +82,12 @@ type Shaper struct {
 }
 
 // Shape gives the nodes their Shapes, until the Shaper is closed. Their packets are lost after that.
-func (n *Network) Shape(ctx context.Context) (*Shaper, error) {
+func (n *Network) Shape(ctx context.Context, mtu int) (*Shaper, error) {
 	s := &Shaper{start: time.Now(), byMark: map[uint32]*station{}, byPort: map[uint16]*station{}}
 	rules := []string{shapeRules}
+	for lane := 1; lane < lanes; lane++ {
+		rules = append(rules, fmt.Sprintf(laneRule, lanes, lane, lane<<laneShift))
+	}
 	for _, node := range append(slices.Clone(n.nodes), Audience) {
 		station, shaped := newStation(node.Shape), node.Shape != scenario.Link{}
 		if s.byMark[uint32(node.Ops)] = station; shaped {
@@ -92,11 +99,11 @@ func (n *Network) Shape(ctx context.Context) (*Shaper, error) {
 			}
 		}
 	}
-	// With the loopback's 64 kB packets, TCP would start with a window of 640 kB. It still hands over
+	// With the loopback's own 64 kB packets, TCP would start with a window of 640 kB. It still hands over
 	// many packets as one, but now only as many as it sends in a millisecond.
 	_ = sysctl("ipv4/tcp_tso_rtt_log", "0") // Before Linux 5.18 there is no such setting, and no need for it.
 	err := errors.Join(
-		command(ctx, "", "ip", "link", "set", "lo", "mtu", "1500"),
+		command(ctx, "", "ip", "link", "set", "lo", "mtu", strconv.Itoa(mtu)),
 		nft(ctx, strings.Join(rules, "\n")),
 		command(ctx, queueRules(), "iptables-restore"))
 	if err != nil {
@@ -163,7 +170,7 @@ func (s *Shaper) count(due []packet, now time.Duration) {
 }
 
 func (s *Shaper) ends(h held) (from, to *station) {
-	if from, to = s.byMark[h.mark], s.byPort[h.destination]; to == nil {
+	if from, to = s.byMark[h.mark%(1<<laneShift)], s.byPort[h.destination]; to == nil {
 		from, to = s.byPort[h.source], from
 	}
 	// A shaped node may also call a server that is no node.

@@ -16,6 +16,9 @@ import (
 // keptViolations bounds the evidence in a Point. Its Findings count every case.
 const keptViolations = 5
 
+// trustedLateShare is the share of late packets above which a point measures the lab as much as the links.
+const trustedLateShare = 0.05
+
 // A Sweep has runs of one scenario at different loads. docs/lab.md defines each field.
 type Sweep struct {
 	Version  int    `json:"version"`
@@ -93,6 +96,9 @@ func (p Point) Trouble() string {
 	}
 	if len(p.Crashes) > 0 {
 		parts = append(parts, fmt.Sprint(len(p.Crashes), " crashed"))
+	}
+	if late := ratio(p.Packets.Late, p.Packets.Shaped); late > trustedLateShare {
+		parts = append(parts, fmt.Sprintf("lab late with %.0f%% of packets", float64(100*late)))
 	}
 	if p.Error != "" {
 		parts = append(parts, "no report")

@@ -17,6 +17,7 @@ network:
   referees: 1
   referee_slots: 64
   gateway_cores: 0 # Each gateway's GOMAXPROCS, for gateways that share a machine. 0 is all of its cores.
+  mtu: 1500        # The largest packet, where links are shaped. Fast links need 9000, or the lab falls behind.
   rules: {}        # Fields of the ledger's rules, such as round_ms and book_rounds.
 
 gateway: {}        # Goes into the gateway section of each gateway's config.

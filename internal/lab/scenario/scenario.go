@@ -45,6 +45,8 @@ type Network struct {
 	RefereeSlots   int `yaml:"referee_slots"`
 	// GatewayCores is each gateway's GOMAXPROCS. 0 leaves it the whole machine.
 	GatewayCores int `yaml:"gateway_cores"`
+	// MTU is the largest packet, where links are shaped.
+	MTU int `yaml:"mtu"`
 	// Rules has fields of the ledger's Rules message.
 	Rules map[string]any `yaml:"rules"`
 }
