@@ -16,11 +16,11 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/cluster"
-	"github.com/tombola-live/tombola/internal/ingest/push"
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -160,7 +160,7 @@ func TestRetiredEngineFinishesItsJobsAndIsPaidBeforeItsLinksDrop(t *testing.T) {
 	var dials atomic.Int64
 	for _, w := range n.Workers[:2] {
 		n.impersonate(w, func(cfg *worker.Config) {
-			cfg.Engine, cfg.WrapLink = g, func(gateway string, conn *wire.Conn) worker.Link {
+			cfg.Engine, cfg.WrapLink = g, func(gateway string, conn *transport.Conn) worker.Link {
 				if gateway == n.Gateways[0].Name {
 					dials.Add(1)
 				}

@@ -11,11 +11,11 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -76,17 +76,17 @@ func TestWorkerThatChattersLosesItsLink(t *testing.T) {
 	require.NoError(t, err)
 	_, build, err := transcode.Open(t.Context(), n.Network)
 	require.NoError(t, err)
-	conn, err := wire.Dial(bounded(t), n.Gateways[0].Link(), id.ClientTLS(n.Network.Key, proof.RoleGateway, worklink.Protocol), worklink.Limits)
+	conn, err := transport.Dial(bounded(t), n.Gateways[0].Link(), id.ClientTLS(n.Network.Key, proof.RoleGateway, work.Protocol), work.Limits)
 	require.NoError(t, err)
 	defer conn.Close()
-	require.NoError(t, conn.Send(worklink.KindHello, &worklink.Hello{Engine: build.ID, Slots: 1}))
+	require.NoError(t, conn.Send(work.KindHello, &work.Hello{Engine: build.ID, Slots: 1}))
 	frame, err := conn.Next()
 	require.NoError(t, err)
-	require.Equal(t, worklink.KindWelcome, frame.Kind)
+	require.Equal(t, work.KindWelcome, frame.Kind)
 
 	impatient := time.AfterFunc(patience/3, conn.Close)
 	for range 200_000 {
-		_ = conn.Send(worklink.KindPulse, &worklink.Load{})
+		_ = conn.Send(work.KindPulse, &work.Load{})
 	}
 	for err == nil {
 		_, err = conn.Next()

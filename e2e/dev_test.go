@@ -16,7 +16,7 @@ import (
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
 // A devRun is a `tombola dev` that has said it is ready.

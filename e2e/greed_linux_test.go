@@ -23,9 +23,9 @@ import (
 	srt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
-	"github.com/tombola-live/tombola/internal/ingest/push"
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
 

@@ -15,11 +15,11 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
-	"github.com/tombola-live/tombola/internal/crash"
-	"github.com/tombola-live/tombola/internal/ingest/push"
-	"github.com/tombola-live/tombola/internal/mpegts/clip"
-	"github.com/tombola-live/tombola/internal/mutant"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/testutil/mutant"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -30,10 +30,10 @@ func TestAPanicInANodesOwnStateEndsItsProcess(t *testing.T) {
 		return mutant.Edit{File: file, Old: function, New: function + "\nif " + condition + ` { panic("planted") };`}
 	}
 	broken := mutant.Build(t, "./cmd/tombola",
-		plant("internal/replica/core/contents.go", "func (c *Core) Backup() []Saved {", "true"),
-		plant("internal/dispatch/segment.go", "Submit(now time.Time, seg *Segment) {", `seg.Source.Channel == "submit"`),
-		plant("internal/dispatch/reply.go", "id worklink.TaskID, out *Output) {", "true"),
-		plant("internal/mpegts/reader.go", "Write(data []byte) (int, error) {", `string(data) == "bad"`),
+		plant("internal/raft/core/contents.go", "func (c *Core) Backup() []Saved {", "true"),
+		plant("internal/gateway/scheduler/segment.go", "Submit(now time.Time, seg *Segment) {", `seg.Source.Channel == "submit"`),
+		plant("internal/gateway/scheduler/reply.go", "id worklink.TaskID, out *Output) {", "true"),
+		plant("internal/media/mpegts/reader.go", "Write(data []byte) (int, error) {", `string(data) == "bad"`),
 	)
 	// The third gateway is for second copies, without which the survivor of the first two would dispatch nothing.
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Customize: func(node *cluster.Node) { node.Binary = broken }})

@@ -8,8 +8,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
-	"github.com/tombola-live/tombola/internal/ingest/samples"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/proof"
 )

@@ -12,7 +12,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
 // A relay stands in front of the ledger nodes, and can silence connections by their TLS hello. It needs no privilege.

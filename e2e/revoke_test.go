@@ -9,10 +9,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -20,7 +20,7 @@ import (
 func (n *network) linkAs(holder, to *cluster.Node, protocol string) (hungUp <-chan struct{}, frames <-chan struct{}) {
 	id, err := identity.Load(holder.KeyFile())
 	require.NoError(n.t, err)
-	conn, err := wire.Dial(bounded(n.t), to.Link(), id.ClientTLS(n.Network.Key, proof.RoleNone, protocol), worklink.Limits)
+	conn, err := transport.Dial(bounded(n.t), to.Link(), id.ClientTLS(n.Network.Key, proof.RoleNone, protocol), work.Limits)
 	require.NoError(n.t, err)
 	n.t.Cleanup(conn.Close)
 	heard := make(chan struct{}, 1)

@@ -9,8 +9,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
-	"github.com/tombola-live/tombola/internal/ingest/push"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
 func TestPublisherLeavesAGatewayThatIsShortOfCPU(t *testing.T) {

@@ -14,12 +14,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
-	"github.com/tombola-live/tombola/internal/config"
-	"github.com/tombola-live/tombola/internal/ops"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/admin/ops"
+	"github.com/tombola-live/tombola/internal/cli/config"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
-	"github.com/tombola-live/tombola/internal/worklink"
 )
 
 // parts are what the test binary can be, when its first argument names one.
@@ -42,24 +42,24 @@ func playPart() {
 type offer struct {
 	At      time.Time
 	Gateway string
-	Pay     worklink.Pay
+	Pay     work.Pay
 }
 
 // A tappedLink shows each offer before the worker can refuse it.
 type tappedLink struct {
-	*wire.Conn
+	*transport.Conn
 	gateway string
 	show    func(offer)
 }
 
-func tapLinks(show func(offer)) func(string, *wire.Conn) worker.Link {
-	return func(gateway string, conn *wire.Conn) worker.Link { return tappedLink{conn, gateway, show} }
+func tapLinks(show func(offer)) func(string, *transport.Conn) worker.Link {
+	return func(gateway string, conn *transport.Conn) worker.Link { return tappedLink{conn, gateway, show} }
 }
 
-func (l tappedLink) Next() (wire.Frame, error) {
+func (l tappedLink) Next() (transport.Frame, error) {
 	frame, err := l.Conn.Next()
-	var assign worklink.Assign
-	if err == nil && frame.Kind == worklink.KindAssign && frame.Decode(&assign) == nil {
+	var assign work.Assign
+	if err == nil && frame.Kind == work.KindAssign && frame.Decode(&assign) == nil {
 		for _, task := range assign.Tasks {
 			l.show(offer{time.Now(), l.gateway, *task.Pay})
 		}

@@ -8,7 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
 func TestWithdrawalsWaitAndSpareEscrowThroughCrashes(t *testing.T) {

@@ -35,7 +35,7 @@ as named. One build's runs differ by up to a fifth, so a gain under 5% cannot be
 
 The three that were kept are together within the noise of these runs. Each was kept on its own evidence:
 
-- **Direct socket calls** (`internal/tcp`) skip the scheduler's hand-offs. Alone on `71b815b`, in one pair of runs: 8.56 to 8.09 ms. Workers do not use them, since the
+- **Direct socket calls** (`internal/transport/tcp`) skip the scheduler's hand-offs. Alone on `71b815b`, in one pair of runs: 8.56 to 8.09 ms. Workers do not use them, since the
   runtime's monitor would stay asleep, and a busy engine could then hold up pulses. On a sixth of `kestrel`, without and with these changes
   and huge pages: 1.55 and 1.50 ms; 1.58 and 1.48; 1.45 and 1.76, in a run in which workers and the ledger also took a fifth more.
 - **Runs in `Scan`.** A packet that only continues a frame takes one comparison. The check fell from 2.5% of the profile to 1.6%.

@@ -49,10 +49,10 @@ differed by 0.1% and 0.6%. One run each unless more are shown.
 | Collect at 35% growth, not 25% | Marking fell from 5.6% of the profile to 4.2% | Yes |
 | **`71b815b` with `GOMAXPROCS=2` → all that was kept, allowed 32** | **0.578 → 0.454; 0.578 → 0.455; 0.528 → 0.417** | |
 
-The last row includes the raw socket calls of `internal/tcp`, and the new cost of lodging tickets. Its memory went from 317–320 MB to 283–284.
+The last row includes the raw socket calls of `internal/transport/tcp`, and the new cost of lodging tickets. Its memory went from 317–320 MB to 283–284.
 That is 21% less CPU, where the aim was a quarter. What is left is mostly writes to sockets and signatures, about 17% each.
 
-**Cores by load** (`internal/cores`). Every 100 ms the gateway doubles its cores if they are 90% busy, and after 3 s without that it takes as few as
+**Cores by load** (`internal/gateway/cores`). Every 100 ms the gateway doubles its cores if they are 90% busy, and after 3 s without that it takes as few as
 leave them 60% busy. Allowed 32, it cost 0.430 cores against 0.425 when allowed 2. One core had been rejected above for its median of 556 ms, but the
 gateway then needed two thirds of it. Now a probe saw a p99 of 15 ms on one core and 19 ms on two. The price: a container's CPU limit is read only at the start.
 

@@ -1,6 +1,6 @@
 # Playlists: order and the 6 s rule without wall clocks
 
-Code: `internal/playlist` (the state machine) and `internal/ledger/playlink` (its link).
+Code: `internal/ledger/playlist` (the state machine) and `internal/ledger/playlink` (its link).
 Reads and batching are in [playlist-reads.md](playlist-reads.md).
 
 ## The problem
@@ -46,7 +46,7 @@ for the gateway to connect and is then a gap. No other gateway can list it.
 
 ## Figures
 
-`go test -bench . ./internal/playlist`, on one core of a shared AMD EPYC, with 1,500 channels and a 30 s window:
+`go test -bench . ./internal/ledger/playlist`, on one core of a shared AMD EPYC, with 1,500 channels and a 30 s window:
 
 | | |
 |---|---|

@@ -37,7 +37,7 @@ line made 10 copies of 5 segments: it doubled the traffic on the one link that c
 **A wrong guess: that 32 repairs at once was a safe bound.** On that line, a new segment queued behind them for 2,692 ms.
 The bound is now 4 MiB in flight, which gave the 1,347 ms above, and lets 256 small segments go at once.
 
-CPU of both ends together, on one core of a shared AMD EPYC (`go test ./internal/store -run '^$' -bench Hold -cpu 1`):
+CPU of both ends together, on one core of a shared AMD EPYC (`go test ./internal/gateway/segmentstore -run '^$' -bench Hold -cpu 1`):
 
 | Option | 10 KB | 1.4 MB | Kept |
 |---|---|---|---|

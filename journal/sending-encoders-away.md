@@ -1,6 +1,6 @@
 # Sending encoders away, and declaring gaps early
 
-Code: `internal/gateway/failover.go` and `readiness.go`, `internal/ingest/overdue.go`, and `skip` in `internal/playlist`.
+Code: `internal/gateway/failover.go` and `readiness.go`, `internal/ingest/overdue.go`, and `skip` in `internal/ledger/playlist`.
 
 ## The problem
 

@@ -19,7 +19,7 @@ has a fixed rate of winners. We take the idea of fixing the number of winners fr
 
 ## Options
 
-All at odds of 1 in 1,000: `go test -v -run 'Overspend|LockedCapital' ./internal/money`.
+All at odds of 1 in 1,000: `go test -v -run 'Overspend|LockedCapital' ./internal/ledger/money`.
 
 **Independent tickets, nothing locked.** Tickets worth exactly the funds, 20,000 runs of a model:
 

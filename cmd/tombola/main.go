@@ -9,7 +9,7 @@ import (
 	"syscall"
 
 	"github.com/tombola-live/tombola/internal/cli"
-	"github.com/tombola-live/tombola/internal/cores"
+	"github.com/tombola-live/tombola/internal/gateway/cores"
 )
 
 // version is set by the Makefile.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/mutant"
+	"github.com/tombola-live/tombola/internal/testutil/mutant"
 )
 
 var bin string
@@ -80,7 +80,7 @@ func TestTheSampleDoesNotLeak(t *testing.T) {
 
 func TestALeakyBuildIsCaught(t *testing.T) {
 	paysChecksFromTheSameBook := mutant.Build(t, "./cmd/tombola", mutant.Edit{
-		File: "internal/purse/purse.go", Old: "pocket := a.pocket(rerun)", New: "pocket := a.pocket(false)",
+		File: "internal/gateway/payments/payments.go", Old: "pocket := a.pocket(rerun)", New: "pocket := a.pocket(false)",
 	})
 	sample := run(t, "sample-leak", "--tombola", paysChecksFromTheSameBook).Cheats.Sample
 	require.Greater(t, sample.Guessed, 800)

@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/mutant"
+	"github.com/tombola-live/tombola/internal/testutil/mutant"
 )
 
 type videoReport struct {

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
 // outage is long enough for the other nodes to elect a leader and go on.

@@ -18,12 +18,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/mutant"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/testutil/mutant"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -66,7 +66,7 @@ func TestBrokenLedgersAreCaught(t *testing.T) {
 			File: "internal/ledger/service.go", Old: "(none T, err error) {",
 			New: "(none T, err error) {\n_, balances := any(none).(interface{ GetEscrow() uint64 })\nif value, err := read(); balances && err == nil { return value, nil }",
 		},
-		"a void after the draw": {File: "internal/money/voids.go", Old: "b == nil || b.Draw <= s.round", New: "b == nil"},
+		"a void after the draw": {File: "internal/ledger/money/voids.go", Old: "b == nil || b.Draw <= s.round", New: "b == nil"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

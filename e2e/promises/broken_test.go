@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/lab/audit"
-	"github.com/tombola-live/tombola/internal/mutant"
+	"github.com/tombola-live/tombola/internal/testutil/mutant"
 )
 
 // A brokenBuild must break each of its rules, named as "promise, rule", in its scenario.
@@ -34,20 +34,20 @@ var brokenBuilds = []brokenBuild{{
 	"P2 the deadline is 9 s", "slow",
 	[]string{"P2, nothing is listed later than 6 s after ingest", "P2, an open position is decided within 6 s"},
 	[]mutant.Edit{
-		{File: "internal/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
-		{File: "internal/dispatch/dispatch.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
+		{File: "internal/ledger/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
+		{File: "internal/gateway/scheduler/scheduler.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
 	},
 }, {
 	"P3 any second result passes for a match", "cheats",
 	[]string{"P3, a wrong output that met a check is not listed"},
 	[]mutant.Edit{
-		{File: "internal/dispatch/dispute.go", Old: "if !differs {", New: "if !differs || true {"},
-		{File: "internal/dispatch/job.go", Old: "return o.delivered() && o.output.Receipt.Output == r.output.Receipt.Output &&", New: "return o.delivered() &&"},
+		{File: "internal/gateway/scheduler/dispute.go", Old: "if !differs {", New: "if !differs || true {"},
+		{File: "internal/gateway/scheduler/job.go", Old: "return o.delivered() && o.output.Receipt.Output == r.output.Receipt.Output &&", New: "return o.delivered() &&"},
 	},
 }, {
 	"P3 the first result is listed, and its check cancelled", "cheats",
 	[]string{"P3, an output is not listed before its check"},
-	[]mutant.Edit{{File: "internal/dispatch/job.go", Old: "if r.delivered() && (r.spared && !r.doubted || !j.spot && j.seconded(r)) {", New: "if r.delivered() {"}},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: "if r.delivered() && (r.spared && !r.doubted || !j.spot && j.seconded(r)) {", New: "if r.delivered() {"}},
 }, {
 	"P3 the structural check is ignored", "cheats",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
@@ -56,8 +56,8 @@ var brokenBuilds = []brokenBuild{{
 	"P4 tickets overlap, and a book pays again", "base",
 	[]string{"P4, no two tickets overlap", "P4, a book pays once"},
 	[]mutant.Edit{
-		{File: "internal/purse/book.go", Old: "chosen.Offset += price", New: "chosen.Offset += price - 1"},
-		{File: "internal/money/redeem.go", Old: "if b.State == pb.Book_STATE_PAID {", New: "if false {"},
+		{File: "internal/gateway/payments/book.go", Old: "chosen.Offset += price", New: "chosen.Offset += price - 1"},
+		{File: "internal/ledger/money/redeem.go", Old: "if b.State == pb.Book_STATE_PAID {", New: "if false {"},
 		{File: "internal/ledger/workers.go", Old: "s.machine.Paid(claim); payment != nil", New: "s.machine.Paid(claim); false"},
 	},
 }, {
@@ -75,8 +75,8 @@ var brokenBuilds = []brokenBuild{{
 	"P6 a book takes nothing from the deposit, and pays short", "base",
 	[]string{"P6, prizes are in escrow, and money is conserved", "P6, a valid win is paid in full"},
 	[]mutant.Edit{
-		{File: "internal/money/books.go", Old: "*funds -= b.Prize", New: ""},
-		{File: "internal/money/redeem.go", Old: "Amount: b.Prize,", New: "Amount: b.Prize - 1,"},
+		{File: "internal/ledger/money/books.go", Old: "*funds -= b.Prize", New: ""},
+		{File: "internal/ledger/money/redeem.go", Old: "Amount: b.Prize,", New: "Amount: b.Prize - 1,"},
 	},
 }, {
 	"P7 gateways ignore bans", "cheats",
@@ -86,18 +86,18 @@ var brokenBuilds = []brokenBuild{{
 	"P8 a conviction bans every worker", "cheats",
 	[]string{"P8, no honest worker is convicted"},
 	[]mutant.Edit{{
-		File: "internal/money/convictions.go", Old: "c.Operator, c.Round = w.Operator, s.round",
+		File: "internal/ledger/money/convictions.go", Old: "c.Operator, c.Round = w.Operator, s.round",
 		New: "c.Operator, c.Round = w.Operator, s.round\nfor _, o := range s.workers { o.Standing = pb.Worker_STANDING_BANNED; s.feed.touch(o.Worker) }",
 	}},
 }, {
 	"P8 the ticket of a listed output is voided", "base",
 	[]string{"P8, an earned ticket is not void", "P8, an earned ticket that wins is paid"},
-	[]mutant.Edit{{File: "internal/dispatch/job.go", Old: "j.accepted = r\n", New: "j.accepted = r\nd.void(r)\n"}},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: "j.accepted = r\n", New: "j.accepted = r\nd.void(r)\n"}},
 }, {
 	"P8 a check that came in time is cancelled and voided", "slow-top",
 	[]string{"P8, an earned ticket is not void"},
 	[]mutant.Edit{{
-		File: "internal/dispatch/job.go", Old: "j.accepted = r\n",
+		File: "internal/gateway/scheduler/job.go", Old: "j.accepted = r\n",
 		New: "j.accepted = r\nfor _, o := range j.runs { if o != r && o.delivered() && o.worker.link != nil { o.worker.link.Cancel(o.id); d.void(o) } }\n",
 	}},
 }, {
@@ -111,8 +111,8 @@ var brokenBuilds = []brokenBuild{{
 	"P9 there is no second copy", "gateway-dies",
 	[]string{"P9, a listed segment and its proof can be fetched"},
 	[]mutant.Edit{
-		{File: "internal/store/store.go", Old: "peers == nil || len(*peers) > 0 {", New: "peers == nil {"},
-		{File: "internal/store/store.go", Old: "s.keepCopies(ctx)", New: ""},
+		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "peers == nil || len(*peers) > 0 {", New: "peers == nil {"},
+		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "s.keepCopies(ctx)", New: ""},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tombola-live/tombola/internal/console"
+	"github.com/tombola-live/tombola/internal/admin/console"
 )
 
 type consoleCommand struct {

@@ -8,7 +8,7 @@ import (
 	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/status"
+	"github.com/tombola-live/tombola/internal/admin/status"
 )
 
 type convictionCommands struct {

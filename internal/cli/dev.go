@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"github.com/tombola-live/tombola/internal/dev"
+	"github.com/tombola-live/tombola/internal/devnet"
 )
 
 type devCommand struct {
@@ -19,8 +19,8 @@ func (c devCommand) Run(ctx context.Context, w io.Writer) error {
 	if c.Port > 65500 {
 		return misuse("--port is %d; it must be at most 65500", c.Port)
 	}
-	return dev.Run(ctx, dev.Options{
+	return devnet.Run(ctx, devnet.Options{
 		Dir: c.Dir, Engine: c.Engine, FirstPort: int(c.Port), Demo: !c.NoDemo,
-		Tell: func(event dev.Event) { _ = c.print(w, event) },
+		Tell: func(event devnet.Event) { _ = c.print(w, event) },
 	})
 }

@@ -13,11 +13,11 @@ import (
 	"google.golang.org/protobuf/reflect/protoreflect"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/durable"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -63,10 +63,10 @@ func (c ledgerCreate) Run(w io.Writer) error {
 	if err != nil {
 		return err
 	}
-	var members []replica.Member
+	var members []raft.Member
 	var addresses []string
 	for _, name := range slices.Sorted(maps.Keys(c.Member)) {
-		members = append(members, replica.Member{Name: name, Address: string(c.Member[name])})
+		members = append(members, raft.Member{Name: name, Address: string(c.Member[name])})
 		addresses = append(addresses, string(c.Member[name]))
 	}
 	// A node that was told of too few members would be a majority by itself.

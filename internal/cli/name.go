@@ -1,6 +1,6 @@
 package cli
 
-import "github.com/tombola-live/tombola/internal/money"
+import "github.com/tombola-live/tombola/internal/ledger/money"
 
 // A name is what an account, a channel, an operator or a node is called. It is
 // checked before anything is done, because it also becomes part of a file's path.

@@ -4,11 +4,11 @@ import (
 	"context"
 	"log/slog"
 
-	"github.com/tombola-live/tombola/internal/config"
+	"github.com/tombola-live/tombola/internal/admin/ops"
+	"github.com/tombola-live/tombola/internal/cli/config"
 	"github.com/tombola-live/tombola/internal/gateway"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
-	"github.com/tombola-live/tombola/internal/ops"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"github.com/tombola-live/tombola/internal/config"
+	"github.com/tombola-live/tombola/internal/cli/config"
 	"github.com/tombola-live/tombola/internal/publisher"
 )
 

@@ -4,7 +4,7 @@ import (
 	"context"
 	"io"
 
-	"github.com/tombola-live/tombola/internal/status"
+	"github.com/tombola-live/tombola/internal/admin/status"
 )
 
 type statusCommand struct {

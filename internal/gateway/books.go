@@ -8,11 +8,11 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/directory"
-	"github.com/tombola-live/tombola/internal/dispatch"
+	"github.com/tombola-live/tombola/internal/gateway/payments"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/purse"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -24,23 +24,23 @@ const (
 )
 
 // need prices a segment at the dearest worker that the account would use. The caller holds g.mu.
-func (g *gateway) need(channel *directory.Channel, durationMs uint32) purse.Need {
+func (g *gateway) need(channel *registry.Channel, durationMs uint32) payments.Need {
 	rate := g.directory.RateCap(channel.Account)
 	if top := g.dispatcher.TopRate(); top > 0 {
 		rate = min(rate, top)
 	}
-	all, one := dispatch.Cost(channel.Ladder, durationMs, rate)
-	return purse.Need{All: all, One: one, Jobs: len(channel.Ladder)}
+	all, one := scheduler.Cost(channel.Ladder, durationMs, rate)
+	return payments.Need{All: all, One: one, Jobs: len(channel.Ladder)}
 }
 
-func (g *gateway) buyAhead(channel *directory.Channel) {
+func (g *gateway) buyAhead(channel *registry.Channel) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.purse.Expect(time.Now(), channel.Account, g.need(channel, 2000))
 }
 
 // admit sets funds aside for a segment, and waits for a book if one is being bought.
-func (g *gateway) admit(ctx context.Context, channel *directory.Channel, durationMs uint32) (release func(), err error) {
+func (g *gateway) admit(ctx context.Context, channel *registry.Channel, durationMs uint32) (release func(), err error) {
 	var timeout <-chan time.Time
 	for {
 		g.mu.Lock()
@@ -50,13 +50,13 @@ func (g *gateway) admit(ctx context.Context, channel *directory.Channel, duratio
 		g.mu.Unlock()
 
 		switch answer {
-		case purse.Admitted:
+		case payments.Admitted:
 			return func() {
 				g.mu.Lock()
 				defer g.mu.Unlock()
 				g.purse.Release(channel.Account, need)
 			}, nil
-		case purse.NoFunds:
+		case payments.NoFunds:
 			return nil, fmt.Errorf("%w: account %q cannot pay for a segment and its checks; add to its deposit", ingest.ErrNoFunds, channel.Account)
 		}
 		select {

@@ -8,12 +8,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/directory"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/webhook"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -59,7 +59,7 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 }
 
 // channel returns an authorized channel, if it allows this way of signing.
-func (g *gateway) channel(name string, delegated bool) (*directory.Channel, error) {
+func (g *gateway) channel(name string, delegated bool) (*registry.Channel, error) {
 	c := g.directory.Channel(name)
 	switch {
 	case c == nil:
@@ -78,7 +78,7 @@ type broadcastLadder struct {
 
 // asBroadcast returns the channel with the ladder of a source's broadcast. Only the playlist
 // knows that ladder, and is asked once for each broadcast.
-func (g *gateway) asBroadcast(ctx context.Context, source *proof.Source, c *directory.Channel) (*directory.Channel, error) {
+func (g *gateway) asBroadcast(ctx context.Context, source *proof.Source, c *registry.Channel) (*registry.Channel, error) {
 	stored, _ := g.ladders.Load(source.Channel)
 	known, ok := stored.(broadcastLadder)
 	if !ok || known.broadcast != source.Broadcast {

@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/vitals"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (

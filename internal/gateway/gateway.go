@@ -14,18 +14,18 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/cores"
-	"github.com/tombola-live/tombola/internal/directory"
-	"github.com/tombola-live/tombola/internal/dispatch"
+	"github.com/tombola-live/tombola/internal/gateway/cores"
+	"github.com/tombola-live/tombola/internal/gateway/payments"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
+	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/purse"
-	"github.com/tombola-live/tombola/internal/store"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/webhook"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -40,9 +40,9 @@ type gateway struct {
 	born  time.Time
 
 	ledger    *client.Client
-	directory *directory.Directory
+	directory *registry.Directory
 	playlists *playlink.Client
-	store     *store.Store
+	store     *segmentstore.Store
 	events    *webhook.Events
 	cores     cores.Governor
 	valve     cores.Valve
@@ -62,8 +62,8 @@ type gateway struct {
 
 	// mu orders the events of the two state machines, and guards what follows it.
 	mu         sync.Mutex
-	dispatcher *dispatch.Dispatcher
-	purse      *purse.Purse
+	dispatcher *scheduler.Dispatcher
+	purse      *payments.Purse
 	links      map[proof.Key]*workerLink
 	// verdicts counts those against each worker that the directory may not show yet.
 	verdicts map[proof.Key]int
@@ -97,8 +97,8 @@ func open(config Config) (*gateway, error) {
 		verdicts:  map[proof.Key]int{},
 		purchase:  make(chan struct{}),
 	}
-	g.directory = directory.New(g.ledger)
-	g.store = store.New(store.Config{
+	g.directory = registry.New(g.ledger)
+	g.store = segmentstore.New(segmentstore.Config{
 		Self: id.Certificate.Name, Identity: id, Network: network.Key,
 		LimitBytes: memory / 2, Window: config.Window, Clock: g.playlists.Clock,
 	})
@@ -124,8 +124,8 @@ func (g *gateway) join(ctx context.Context) error {
 		return err
 	}
 	g.rules, g.born = first.GetRules(), time.Now()
-	g.purse = purse.New(g.network.Key, g.run.Signer, g.rules, dice())
-	g.dispatcher = dispatch.New(g.purse, dice())
+	g.purse = payments.New(g.network.Key, g.run.Signer, g.rules, dice())
+	g.dispatcher = scheduler.New(g.purse, dice())
 	first.Workers = nil // Old convictions are no news.
 	g.apply(first)
 	return nil
@@ -139,12 +139,12 @@ func dice() mathrand.Source {
 }
 
 // apply passes news from the ledger on. Bans take hold before the lease that they came with.
-func (g *gateway) apply(update directory.Update) {
+func (g *gateway) apply(update registry.Update) {
 	g.moneySilence.Store(0)
 	if len(update.GetGateways()) > 0 {
-		var peers []store.Peer
+		var peers []segmentstore.Peer
 		for _, gw := range g.directory.Gateways() {
-			peers = append(peers, store.Peer{Name: gw.GetName(), Address: gw.GetLinkAddress(), Run: proof.Key(gw.GetRun())})
+			peers = append(peers, segmentstore.Peer{Name: gw.GetName(), Address: gw.GetLinkAddress(), Run: proof.Key(gw.GetRun())})
 		}
 		g.store.SetPeers(peers)
 	}
@@ -167,27 +167,27 @@ func (g *gateway) apply(update directory.Update) {
 }
 
 // standing judges a peer on the link port.
-func (g *gateway) standing(peer identity.Peer) wire.Standing {
+func (g *gateway) standing(peer identity.Peer) transport.Standing {
 	switch {
 	case g.directory.Revoked(peer.Role, peer.Name):
-		return wire.Revoked
+		return transport.Revoked
 	case peer.Role != proof.RoleNone:
-		return wire.Staff
+		return transport.Staff
 	case g.directory.Worker(peer.Key).GetStanding() == v1.Worker_STANDING_ACTIVE:
-		return wire.Bonded
+		return transport.Bonded
 	}
-	return wire.Stranger
+	return transport.Stranger
 }
 
 func (g *gateway) tick(ctx context.Context) {
 	// A link's messages take the lock one after another, so long waits for it add up.
 	var queued time.Duration
-	every(ctx, dispatch.TickEvery, func() {
+	every(ctx, scheduler.TickEvery, func() {
 		asked := time.Now()
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		now := time.Now()
-		queued = min(max(queued+now.Sub(asked)-dispatch.TickEvery, 0), time.Second)
+		queued = min(max(queued+now.Sub(asked)-scheduler.TickEvery, 0), time.Second)
 		lag := max(queued, g.cores.Lag(now))
 		g.valve.Adjust(now, lag, g.cores.Short())
 		g.dispatcher.Lagging(now, lag)

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/crowd"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
 func TestFetchesPassTheLineAndTheNewestGoesFirst(t *testing.T) {
@@ -28,7 +28,7 @@ func TestFetchesPassTheLineAndTheNewestGoesFirst(t *testing.T) {
 		_, err = conn.Write([]byte(request))
 		require.NoError(t, err)
 	}
-	l := lineUp(crowd.NewRoom("test", 100).Listener(listener)).(*line)
+	l := lineUp(connlimit.NewRoom("test", 100).Listener(listener)).(*line)
 	waiting := func() int {
 		l.mu.Lock()
 		defer l.mu.Unlock()

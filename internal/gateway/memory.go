@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tombola-live/tombola/internal/budget"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 )
 
 // newBudget returns the budget for all media on its way in or out, and exports its use until stop is called.

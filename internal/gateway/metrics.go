@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tombola-live/tombola/internal/dispatch"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
 )
 
@@ -53,7 +53,7 @@ func (g *gateway) exportMetrics() (stop func()) {
 		all = append(all, promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombola_gateway_" + name, Help: help}, locked(read)))
 	}
 	counts := &g.dispatcher.Counts
-	for i, purpose := range dispatch.Purposes {
+	for i, purpose := range scheduler.Purposes {
 		counter("runs_total", "Tasks sent to workers and referees.", prometheus.Labels{"purpose": purpose}, &counts.Runs[i])
 	}
 	counter("declined_total", "Tasks that workers declined.", nil, &counts.Declined)

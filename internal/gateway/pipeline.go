@@ -7,13 +7,13 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/directory"
-	"github.com/tombola-live/tombola/internal/dispatch"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/store"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -115,7 +115,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 }
 
 // read binds a source to its broadcaster, and works out its jobs.
-func (g *gateway) read(channel *directory.Channel, in *ingest.Segment) (*dispatch.Segment, error) {
+func (g *gateway) read(channel *registry.Channel, in *ingest.Segment) (*scheduler.Segment, error) {
 	source, hash := &in.Source, proof.Sum(in.Data)
 	switch {
 	case in.Delegated:
@@ -130,7 +130,7 @@ func (g *gateway) read(channel *directory.Channel, in *ingest.Segment) (*dispatc
 	if err != nil {
 		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
 	}
-	seg := &dispatch.Segment{
+	seg := &scheduler.Segment{
 		Source: source, Data: in.Data, Expect: expect, Ingested: in.Ingested,
 		Account: channel.Account, RateCap: g.directory.RateCap(channel.Account),
 		Jobs: make([]proof.Job, len(channel.Ladder)),
@@ -143,7 +143,7 @@ func (g *gateway) read(channel *directory.Channel, in *ingest.Segment) (*dispatc
 }
 
 // mostBytes bounds a segment's renditions.
-func mostBytes(seg *dispatch.Segment) (bytes int) {
+func mostBytes(seg *scheduler.Segment) (bytes int) {
 	for i := range seg.Jobs {
 		bytes += seg.Expect.MaxBytes(seg.Jobs[i].Profile)
 	}
@@ -152,9 +152,9 @@ func mostBytes(seg *dispatch.Segment) (bytes int) {
 
 // transcode waits for the outputs that pass their checks in time. It calls dispatched once the first tickets are out.
 // It abandons the jobs if this gateway cannot list them while others could.
-func (g *gateway) transcode(seg *dispatch.Segment, dispatched func()) (outputs []dispatch.Output, abandoned bool) {
-	done := make(chan []dispatch.Output, 1)
-	seg.Done = func(outputs []dispatch.Output) { done <- outputs }
+func (g *gateway) transcode(seg *scheduler.Segment, dispatched func()) (outputs []scheduler.Output, abandoned bool) {
+	done := make(chan []scheduler.Output, 1)
+	seg.Done = func(outputs []scheduler.Output) { done <- outputs }
 	g.mu.Lock()
 	g.dispatcher.Submit(time.Now(), seg)
 	g.mu.Unlock()
@@ -178,7 +178,7 @@ func (g *gateway) transcode(seg *dispatch.Segment, dispatched func()) (outputs [
 }
 
 // list decides the position. It keeps trying with the outputs in hand until the segment is overdue, and then offers a gap.
-func (g *gateway) list(ctx context.Context, channel *directory.Channel, in *ingest.Segment, seg *dispatch.Segment, outputs []dispatch.Output) (playlist.Entry, error) {
+func (g *gateway) list(ctx context.Context, channel *registry.Channel, in *ingest.Segment, seg *scheduler.Segment, outputs []scheduler.Output) (playlist.Entry, error) {
 	timely, cancel := context.WithDeadline(ctx, in.Ingested.Add(playlist.Deadline))
 	defer cancel()
 	var listing playlist.Listing
@@ -195,11 +195,11 @@ func (g *gateway) list(ctx context.Context, channel *directory.Channel, in *inge
 }
 
 // hold seals the outputs, and has a second gateway hold them. It returns a gap if none has when ctx ends.
-func (g *gateway) hold(ctx context.Context, channel *directory.Channel, in *ingest.Segment, outputs []dispatch.Output) (playlist.Listing, playlist.Time) {
+func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *ingest.Segment, outputs []scheduler.Output) (playlist.Listing, playlist.Time) {
 	listing := playlist.Listing{Renditions: make([]playlist.Rendition, len(outputs))}
-	blobs := make([]store.Blob, len(outputs), len(outputs)+1)
+	blobs := make([]segmentstore.Blob, len(outputs), len(outputs)+1)
 	for i, out := range outputs {
-		blobs[i] = store.Blob{Hash: out.Receipt.Output, Data: out.Data}
+		blobs[i] = segmentstore.Blob{Hash: out.Receipt.Output, Data: out.Data}
 		listing.Renditions[i] = playlist.Rendition{
 			Name: out.Receipt.Job.Profile.Name, Hash: out.Receipt.Output, Bytes: uint32(len(out.Data)),
 			Width: out.Shape.Width, Height: out.Shape.Height, Codecs: out.Shape.Codecs,
@@ -207,7 +207,7 @@ func (g *gateway) hold(ctx context.Context, channel *directory.Channel, in *inge
 	}
 	sealed := g.seal(channel, in, outputs)
 	listing.Proof = proof.Sum(sealed)
-	blobs = append(blobs, store.Blob{Hash: listing.Proof, Data: sealed})
+	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for {
 		holders, until, err := g.store.Hold(ctx, in.Source.Channel, blobs)
 		if err == nil {
@@ -221,7 +221,7 @@ func (g *gateway) hold(ctx context.Context, channel *directory.Channel, in *inge
 }
 
 // seal returns the encoded proof of a segment's accepted outputs.
-func (g *gateway) seal(channel *directory.Channel, in *ingest.Segment, outputs []dispatch.Output) []byte {
+func (g *gateway) seal(channel *registry.Channel, in *ingest.Segment, outputs []scheduler.Output) []byte {
 	p := proof.Proof{Channel: channel.Certificate, Source: in.Source, Gateway: *g.run.Certificate}
 	if in.Delegated {
 		p.Delegation = channel.Delegation
@@ -237,12 +237,12 @@ func (g *gateway) seal(channel *directory.Channel, in *ingest.Segment, outputs [
 }
 
 // result reports the entry that stands, which another gateway may have decided.
-func result(entry *playlist.Entry, channel *directory.Channel, outputs []dispatch.Output) ingest.Result {
+func result(entry *playlist.Entry, channel *registry.Channel, outputs []scheduler.Output) ingest.Result {
 	r := ingest.Result{Gap: entry.Gap(), Partial: !entry.Gap() && len(entry.Renditions) < len(channel.Ladder)}
 	r.Renditions = make([]ingest.Output, len(entry.Renditions))
 	for i, listed := range entry.Renditions {
 		r.Renditions[i].Name = listed.Name
-		if k := slices.IndexFunc(outputs, func(o dispatch.Output) bool { return o.Receipt.Output == listed.Hash }); k >= 0 {
+		if k := slices.IndexFunc(outputs, func(o scheduler.Output) bool { return o.Receipt.Output == listed.Hash }); k >= 0 {
 			r.Renditions[i].Data = outputs[k].Data
 		}
 	}

@@ -5,11 +5,11 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/store"
-	"github.com/tombola-live/tombola/internal/vitals"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // Silence is counted in ticks, so that a gateway that wakes from a pause does not take it for an outage.
@@ -59,7 +59,7 @@ func (g *gateway) outage(channel string, moneyLimit, peerLimit int64) error {
 	case g.moneySilence.Load() > moneyLimit:
 		return fmt.Errorf("%w: it cannot reach the ledger's money group", ingest.ErrUnavailable)
 	case g.peerSilence.Load() > peerLimit || !g.store.CanHold():
-		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, store.ErrNoCopy)
+		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, segmentstore.ErrNoCopy)
 	}
 	return nil
 }

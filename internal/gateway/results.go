@@ -7,10 +7,10 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/crash"
-	"github.com/tombola-live/tombola/internal/dispatch"
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,31 +21,31 @@ func (g *gateway) receive(ctx context.Context, link *workerLink) error {
 	if err != nil {
 		return err
 	}
-	if frame.Kind != worklink.KindResult && frame.PayloadBytes > 0 {
+	if frame.Kind != work.KindResult && frame.PayloadBytes > 0 {
 		return errors.New("only a result may have a payload")
 	}
 	switch frame.Kind {
-	case worklink.KindPulse:
-		var load worklink.Load
+	case work.KindPulse:
+		var load work.Load
 		if err = frame.Decode(&load); err == nil {
 			g.hear(link, load, func(time.Time) {})
 		}
-	case worklink.KindDecline:
-		var m worklink.Decline
+	case work.KindDecline:
+		var m work.Decline
 		if err = frame.Decode(&m); err == nil {
 			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Declined(now, link.worker, m.ID, m.Cause) })
 		}
-	case worklink.KindStarved:
-		var m worklink.Starved
+	case work.KindStarved:
+		var m work.Starved
 		if err = frame.Decode(&m); err == nil {
 			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Starved(now, link.worker, m) })
 		}
-	case worklink.KindVerdict:
-		var m worklink.Verdict
+	case work.KindVerdict:
+		var m work.Verdict
 		if err = frame.Decode(&m); err == nil {
 			err = g.takeVerdict(ctx, link, &m)
 		}
-	case worklink.KindResult:
+	case work.KindResult:
 		return g.receiveResult(link, frame)
 	default:
 		err = fmt.Errorf("unexpected message of kind %d", frame.Kind)
@@ -54,7 +54,7 @@ func (g *gateway) receive(ctx context.Context, link *workerLink) error {
 }
 
 // hear gives the dispatcher a worker's message.
-func (g *gateway) hear(link *workerLink, load worklink.Load, message func(now time.Time)) {
+func (g *gateway) hear(link *workerLink, load work.Load, message func(now time.Time)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
@@ -63,8 +63,8 @@ func (g *gateway) hear(link *workerLink, load worklink.Load, message func(now ti
 	g.dispatcher.Pump(link.worker)
 }
 
-func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
-	var m worklink.Result
+func (g *gateway) receiveResult(link *workerLink, frame transport.Frame) error {
+	var m work.Result
 	err := frame.Decode(&m)
 	if err != nil {
 		return err
@@ -80,7 +80,7 @@ func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
 		return errors.New("the receipt is not for this job and ticket")
 	}
 	// From here the receipt is evidence, even if the bytes are too many to read or are not the ones that it names.
-	out := &dispatch.Output{Receipt: m.Receipt, Missing: true, AfterListing: task.Listed}
+	out := &scheduler.Output{Receipt: m.Receipt, Missing: true, AfterListing: task.Listed}
 	if limit := task.Segment.Expect.MaxBytes(task.Job.Profile); frame.PayloadBytes > limit {
 		err = fmt.Errorf("an output of %d bytes is over its limit of %d", frame.PayloadBytes, limit)
 	} else if out.Data, err = link.Payload(); err != nil {
@@ -95,7 +95,7 @@ func (g *gateway) receiveResult(link *workerLink, frame wire.Frame) error {
 }
 
 // binds reports whether the worker signed the receipt for this very task.
-func (g *gateway) binds(receipt *proof.Receipt, task dispatch.Assignment, worker proof.Key) bool {
+func (g *gateway) binds(receipt *proof.Receipt, task scheduler.Assignment, worker proof.Key) bool {
 	var paid proof.Hash
 	if task.Pay != nil {
 		paid = proof.Digest(g.network.Key, &task.Pay.Ticket)

@@ -12,13 +12,13 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tombola-live/tombola/internal/budget"
-	"github.com/tombola-live/tombola/internal/crash"
-	"github.com/tombola-live/tombola/internal/crowd"
-	"github.com/tombola-live/tombola/internal/hls"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/web"
 )
 
@@ -67,8 +67,8 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error { return g.cores.Run(life) })
 	core.Go(func() error { return g.store.Run(life) })
 	core.Go(func() error {
-		work := wire.Protocol{Name: worklink.Protocol, Limits: worklink.Limits, Serve: g.serveWorker}
-		return wire.NewGate(g.standing).Serve(life, ports.link, g.id.ServerTLS(g.network.Key), g.vitals(life), work, g.store.Protocol())
+		work := transport.Protocol{Name: work.Protocol, Limits: work.Limits, Serve: g.serveWorker}
+		return transport.NewGate(g.standing).Serve(life, ports.link, g.id.ServerTLS(g.network.Key), g.vitals(life), work, g.store.Protocol())
 	})
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -91,7 +91,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 		MaxHeaderBytes:    16 << 10,
 		ErrorLog:          crash.ServerLog(),
 	}
-	crowd.BoundRequests(server)
+	connlimit.BoundRequests(server)
 	defer server.Close()
 	encoders, ctx := errgroup.WithContext(ctx)
 	go server.Serve(lineUp(ports.http)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
@@ -173,7 +173,7 @@ func listen(config Config) (p ports, err error) {
 	}
 	p.http, p.link = bind("http", config.HTTP), bind("link", config.Link)
 	if err == nil {
-		p.http = crowd.NewRoom("http", config.MemoryMB*connectionsPerMB).Listener(p.http)
+		p.http = connlimit.NewRoom("http", config.MemoryMB*connectionsPerMB).Listener(p.http)
 	}
 	if config.RTMP != "" {
 		p.rtmp = bind("rtmp", config.RTMP)

@@ -7,14 +7,14 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/directory"
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // takeVerdict bans a cheat here at once, and files its conviction, in case the referee cannot reach the ledger.
-func (g *gateway) takeVerdict(ctx context.Context, link *workerLink, verdict *worklink.Verdict) error {
+func (g *gateway) takeVerdict(ctx context.Context, link *workerLink, verdict *work.Verdict) error {
 	if link.Peer().Role != proof.RoleReferee {
 		return errors.New("only a referee may send a verdict")
 	}
@@ -30,7 +30,7 @@ func (g *gateway) takeVerdict(ctx context.Context, link *workerLink, verdict *wo
 			return
 		}
 		// After this, any view of the ledger that is fresh enough to dispatch under has the conviction.
-		pace.Sleep(ctx, directory.MaxAge)
+		pace.Sleep(ctx, registry.MaxAge)
 	}()
 	return nil
 }

@@ -8,7 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/tombola-live/tombola/internal/vitals"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 )
 
 // vitals answers `tombola status`, the console and other gateways until ctx ends.

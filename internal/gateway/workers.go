@@ -10,12 +10,12 @@ import (
 	"golang.org/x/time/rate"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/dispatch"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/ticket"
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -27,10 +27,10 @@ const (
 
 var errChatter = fmt.Errorf("the worker sent over %d messages a second", messagesPerSecond)
 
-// A workerLink implements dispatch.Link. A failed send ends the link, which its reader then reports.
+// A workerLink implements scheduler.Link. A failed send ends the link, which its reader then reports.
 type workerLink struct {
-	*wire.Conn
-	worker  *dispatch.Worker
+	*transport.Conn
+	worker  *scheduler.Worker
 	key     proof.Key
 	chatter *rate.Limiter
 	// draining says that its engine has been retired. g.mu guards it.
@@ -39,39 +39,39 @@ type workerLink struct {
 	ended chan struct{}
 }
 
-func (l *workerLink) allow(frame wire.Frame) error {
+func (l *workerLink) allow(frame transport.Frame) error {
 	if !l.chatter.AllowN(time.Now(), 1+frame.PayloadBytes/messageBytes) {
 		return errChatter
 	}
 	return nil
 }
 
-func (l *workerLink) Assign(seg *dispatch.Segment, tasks []worklink.Task, expiry time.Time) {
-	_ = l.SendBy(expiry, worklink.KindAssign, &worklink.Assign{Source: *seg.Source, Tasks: tasks}, seg.Data)
+func (l *workerLink) Assign(seg *scheduler.Segment, tasks []work.Task, expiry time.Time) {
+	_ = l.SendBy(expiry, work.KindAssign, &work.Assign{Source: *seg.Source, Tasks: tasks}, seg.Data)
 }
 
-func (l *workerLink) Cancel(id worklink.TaskID) {
-	_ = l.Send(worklink.KindCancel, &worklink.Cancel{ID: id})
+func (l *workerLink) Cancel(id work.TaskID) {
+	_ = l.Send(work.KindCancel, &work.Cancel{ID: id})
 }
 
-func (l *workerLink) Ping() { _ = l.Send(worklink.KindPing, nil) }
+func (l *workerLink) Ping() { _ = l.Send(work.KindPing, nil) }
 
 // member joins the ledger's record of a worker with the verdicts that it may not show yet. The caller holds g.mu.
-func (g *gateway) member(key proof.Key) dispatch.Member {
+func (g *gateway) member(key proof.Key) scheduler.Member {
 	w := g.directory.Worker(key)
-	return dispatch.Member{
+	return scheduler.Member{
 		Key: key, Operator: w.GetOperator(), Rate: ticket.Rate(w.GetRate()), Probation: w.GetProbation(),
 		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED, Banned: w.GetStanding() == v1.Worker_STANDING_BANNED || g.verdicts[key] > 0,
 	}
 }
 
 // serveWorker runs one link to a worker or a referee.
-func (g *gateway) serveWorker(ctx context.Context, conn *wire.Conn) error {
+func (g *gateway) serveWorker(ctx context.Context, conn *transport.Conn) error {
 	impatient := time.AfterFunc(helloTimeout, conn.Close)
 	defer impatient.Stop()
-	var hello worklink.Hello
+	var hello work.Hello
 	frame, err := conn.Next()
-	if err == nil && frame.Kind != worklink.KindHello {
+	if err == nil && frame.Kind != work.KindHello {
 		err = errors.New("the first message was not a hello")
 	}
 	if err == nil {
@@ -88,13 +88,13 @@ func (g *gateway) serveWorker(ctx context.Context, conn *wire.Conn) error {
 		refusal = g.vet(peer, &hello)
 	}
 	if refusal != nil {
-		_ = conn.Send(worklink.KindRefusal, &worklink.Refusal{Reason: refusal.Error()})
+		_ = conn.Send(work.KindRefusal, &work.Refusal{Reason: refusal.Error()})
 		conn.Finish()
 		_, _ = conn.Next() // Closing first could drop the refusal.
 		return refusal
 	}
 	impatient.Stop()
-	if err := conn.DropUnacknowledged(worklink.AckTimeout); err != nil {
+	if err := conn.DropUnacknowledged(work.AckTimeout); err != nil {
 		return err
 	}
 
@@ -112,7 +112,7 @@ func (g *gateway) serveWorker(ctx context.Context, conn *wire.Conn) error {
 	}
 }
 
-func (g *gateway) vet(peer identity.Peer, hello *worklink.Hello) error {
+func (g *gateway) vet(peer identity.Peer, hello *work.Hello) error {
 	if !includes(g.directory.Engines(), hello.Engine) {
 		return fmt.Errorf("engine %.64s is not approved, or has been retired", hello.Engine)
 	}
@@ -138,20 +138,20 @@ func (g *gateway) vet(peer identity.Peer, hello *worklink.Hello) error {
 }
 
 // connect welcomes a worker, or returns the link that it still has.
-func (g *gateway) connect(link *workerLink, peer identity.Peer, hello *worklink.Hello) *workerLink {
+func (g *gateway) connect(link *workerLink, peer identity.Peer, hello *work.Hello) *workerLink {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if old := g.links[link.key]; old != nil {
 		return old
 	}
 	g.links[link.key] = link
-	m, referee := dispatch.Member{Key: link.key}, peer.Role == proof.RoleReferee
+	m, referee := scheduler.Member{Key: link.key}, peer.Role == proof.RoleReferee
 	if !referee {
 		// Read under the lock, so that a ban is either in this record or still to be applied.
 		m = g.member(link.key)
 	}
 	m.Engine = hello.Engine
-	_ = link.Send(worklink.KindWelcome, &worklink.Welcome{Run: *g.run.Certificate})
+	_ = link.Send(work.KindWelcome, &work.Welcome{Run: *g.run.Certificate})
 	link.worker = g.dispatcher.Connect(time.Now(), m, referee, int(hello.Slots), link)
 	g.noteStaff()
 	return nil

@@ -8,7 +8,7 @@ import (
 	"fmt"
 	"os"
 
-	"github.com/tombola-live/tombola/internal/durable"
+	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/proof"
 )
 

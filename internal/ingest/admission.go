@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/budget"
-	"github.com/tombola-live/tombola/internal/crash"
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
 // An Admitter is a Pipeline that can make the checks of Start without starting anything.

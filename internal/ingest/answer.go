@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/tombola-live/tombola/internal/budget"
-	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 

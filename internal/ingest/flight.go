@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
-	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 

@@ -7,8 +7,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/budget"
-	"github.com/tombola-live/tombola/internal/crowd"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
 const (
@@ -31,7 +31,7 @@ type limits struct {
 
 	encoders atomic.Int64
 	// strangers seats RTMP and SRT connections until they show a stream key, so that they take no encoder's place.
-	strangers *crowd.Room
+	strangers *connlimit.Room
 }
 
 // acquire admits a request, until it is released.
@@ -73,13 +73,13 @@ func (l *limits) allowStart(channel string, now time.Time) error {
 func (l *limits) seatStrangers(memory *budget.Budget) {
 	seats := min(max(memory.Limit()/8/connectionBytes, 1), maxStrangers)
 	memory.SetAside("/unauthenticated", seats*connectionBytes) // No channel's name has a slash.
-	l.strangers = crowd.NewRoom("encoders", seats)
+	l.strangers = connlimit.NewRoom("encoders", seats)
 }
 
 // A guest is a connection that counts against the limits.
 type guest struct {
 	limits   *limits
-	seat     *crowd.Seat
+	seat     *connlimit.Seat
 	admitted bool
 }
 
@@ -88,7 +88,7 @@ func (l *limits) enter(remote net.Addr, evict func()) (*guest, error) {
 	if l.encoders.Load() >= maxEncoders {
 		return nil, fmt.Errorf("%w: the gateway has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}
-	return &guest{limits: l, seat: l.strangers.Enter(crowd.Origin(remote), evict)}, nil
+	return &guest{limits: l, seat: l.strangers.Enter(connlimit.Origin(remote), evict)}, nil
 }
 
 // admit records that the guest has shown a stream key.

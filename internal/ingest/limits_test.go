@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/budget"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 )
 
 func TestAChannelAtItsLimitsLeavesRoomForOthers(t *testing.T) {

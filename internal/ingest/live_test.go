@@ -14,8 +14,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/samples"
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
 
 const camera = "-readrate 4 -f lavfi -i testsrc2=s=160x90:r=30 -t 240 -c:v libx264 -preset ultrafast -tune zerolatency -g 60 -f flv "

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"io"
 
-	"github.com/tombola-live/tombola/internal/budget"
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 const (

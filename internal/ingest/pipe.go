@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 // ServePipe broadcasts the MPEG-TS that it reads. It closes the playlist when the input or ctx ends,

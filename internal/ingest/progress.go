@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ingest/push"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
 // A progress tells a publisher that its segment is getting somewhere: bytes are arriving, or the

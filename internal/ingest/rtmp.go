@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 const (

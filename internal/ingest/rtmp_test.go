@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ingest/samples"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
 
 // GStreamer says its goodbye in several messages, and fails if the server closes after the first.

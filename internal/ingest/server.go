@@ -8,8 +8,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/budget"
-	"github.com/tombola-live/tombola/internal/ingest/push"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
 var errStopping = fmt.Errorf("%w: it is stopping; connect to another", ErrUnavailable)

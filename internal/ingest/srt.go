@@ -14,8 +14,8 @@ import (
 
 	srt "github.com/datarhei/gosrt"
 
-	"github.com/tombola-live/tombola/internal/budget"
-	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/samples"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
 
 // The end of a burst is lost if the socket's buffer is short, or if ffmpeg exits without lingering.

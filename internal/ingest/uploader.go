@@ -6,8 +6,8 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/budget"
-	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 const (

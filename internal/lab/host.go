@@ -15,7 +15,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/lab/audience"
 	"github.com/tombola-live/tombola/internal/lab/fleet"
 	"github.com/tombola-live/tombola/internal/lab/footage"

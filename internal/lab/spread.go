@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/lab/audience"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -18,7 +18,7 @@ func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRespo
 	for _, peer := range s.gate.Seen() {
 		reply.Seen = append(reply.Seen, &pb.Holder{Role: peer.Role.String(), Name: peer.Name})
 	}
-	for g := range replica.GroupID(1 + s.network.PlaylistGroups) {
+	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		status := s.node.Status(g)
 		reply.Groups = append(reply.Groups, &pb.GetNodeResponse_Group{
 			Id: uint32(g), Leading: status.Leading, Serving: status.Serving, Term: status.Term,
@@ -36,7 +36,7 @@ func (s *service) AddMember(ctx context.Context, r *pb.Member) (*pb.Members, err
 	if s.machine.Revoked(proof.RoleLedger, r.Name) {
 		return nil, money.Refuse(money.Denied, "ledger node %q is revoked; issue a key under a new name", r.Name)
 	}
-	if err := s.node.AddMember(ctx, replica.Member{Name: r.Name, Address: r.Address}); err != nil {
+	if err := s.node.AddMember(ctx, raft.Member{Name: r.Name, Address: r.Address}); err != nil {
 		return nil, err
 	}
 	return s.members(), nil

@@ -9,10 +9,10 @@ import (
 	"google.golang.org/protobuf/encoding/protojson"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/durable"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/internal/raft"
 )
 
 // Config is a ledger node's settings.
@@ -56,7 +56,7 @@ func logDir(dir string) string    { return filepath.Join(dir, "log") }
 func rulesFile(dir string) string { return filepath.Join(dir, "founding-rules.v1.json") }
 
 // Create prepares the folder of one of a new network's first ledger nodes.
-func Create(dir, self string, members []replica.Member, network *identity.Network, rules *pb.Rules) error {
+func Create(dir, self string, members []raft.Member, network *identity.Network, rules *pb.Rules) error {
 	if err := money.CheckRules(rules); err != nil {
 		return err
 	}
@@ -70,18 +70,18 @@ func Create(dir, self string, members []replica.Member, network *identity.Networ
 	if err := os.MkdirAll(logDir(dir), 0o700); err != nil {
 		return err
 	}
-	if err := replica.Create(logDir(dir), self, members, 1+network.PlaylistGroups); err != nil {
+	if err := raft.Create(logDir(dir), self, members, 1+network.PlaylistGroups); err != nil {
 		return err
 	}
 	return durable.WriteFile(rulesFile(dir), text, 0o600)
 }
 
 // Restore is like Create, but the network carries on from what the Backup call returned.
-func Restore(dir, self string, members []replica.Member, backup []byte) error {
+func Restore(dir, self string, members []raft.Member, backup []byte) error {
 	if err := os.MkdirAll(logDir(dir), 0o700); err != nil {
 		return err
 	}
-	return replica.Restore(logDir(dir), self, members, backup)
+	return raft.Restore(logDir(dir), self, members, backup)
 }
 
 func foundingRules(dir string) (*pb.Rules, error) {

@@ -16,7 +16,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger"
-	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/raft"
 )
 
 const childConfig = "LEDGER_TEST_CHILD"
@@ -52,7 +52,7 @@ func newProcesses(t testing.TB) *processes {
 	return p
 }
 
-func (p *processes) spawn(m replica.Member) {
+func (p *processes) spawn(m raft.Member) {
 	cmd := exec.Command(must(os.Executable()))
 	cmd.Env = append(os.Environ(), childConfig+"="+string(must(yaml.Marshal(p.config(m)))))
 	cmd.Stderr = os.Stderr

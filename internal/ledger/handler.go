@@ -14,8 +14,8 @@ import (
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -128,10 +128,10 @@ func coded(err error) *connect.Error {
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
 		return connect.NewError(codes[refusal.Reason], err)
 	}
-	if errors.Is(err, replica.ErrRefused) {
+	if errors.Is(err, raft.ErrRefused) {
 		return connect.NewError(connect.CodeFailedPrecondition, err)
 	}
-	if redirect, ok := errors.AsType[*replica.NotLeaderError](err); ok {
+	if redirect, ok := errors.AsType[*raft.NotLeaderError](err); ok {
 		answer := connect.NewError(connect.CodeUnavailable, err)
 		answer.Meta().Set(client.LeaderHeader, redirect.Leader.Address)
 		return answer

@@ -13,16 +13,16 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
-	moneyGroup replica.GroupID = 0
+	moneyGroup raft.GroupID = 0
 	// startupPoll is how often a starting node looks whether it can serve, or must found the ledger.
 	startupPoll = 20 * time.Millisecond
 )
@@ -45,16 +45,16 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
 	machine, playlists := money.New(), playlink.NewServer(network)
-	node, err := replica.Open(replica.Config{
+	node, err := raft.Open(raft.Config{
 		Dir: logDir(cfg.Dir), Identity: id, Network: network,
-		Machines: append([]replica.Machine{machine}, playlists.Machines()...),
+		Machines: append([]raft.Machine{machine}, playlists.Machines()...),
 	})
 	if err != nil {
 		return err
 	}
 	playlists.Attach(node)
 	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine}
-	s.gate = wire.NewGate(s.standing)
+	s.gate = transport.NewGate(s.standing)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
 	}
@@ -112,7 +112,7 @@ func loadKeys(cfg Config) (*identity.Network, *identity.Identity, *proof.Signer,
 
 // serving says why this node cannot serve, if it cannot.
 func (s *service) serving() error {
-	for g := range replica.GroupID(1 + s.network.PlaylistGroups) {
+	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		if !s.node.Status(g).Serving {
 			return fmt.Errorf("group %d is recovering or has no leader", g)
 		}

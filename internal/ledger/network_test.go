@@ -14,13 +14,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/client"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -39,7 +39,7 @@ type network struct {
 	dir     string
 	secret  *identity.Identity
 	public  *identity.Network
-	members []replica.Member
+	members []raft.Member
 	stops   map[string]func()
 
 	admin, owner, operator, worker, gateway, referee party
@@ -101,15 +101,15 @@ func (n *network) populate() {
 
 func (n *network) path(name string) string { return filepath.Join(n.dir, name) }
 
-func (n *network) newMember(name string) replica.Member {
+func (n *network) newMember(name string) raft.Member {
 	// An address of its own, or another test could take the port while the node is down.
 	listener := must(net.Listen("tcp", cluster.PrivateHost()+":0"))
 	defer listener.Close()
 	require.NoError(n, identity.Issue(n.secret.Signer, proof.RoleLedger, name).Save(n.path(name+".key")))
-	return replica.Member{Name: name, Address: listener.Addr().String()}
+	return raft.Member{Name: name, Address: listener.Addr().String()}
 }
 
-func (n *network) config(m replica.Member) ledger.Config {
+func (n *network) config(m raft.Member) ledger.Config {
 	return ledger.Config{
 		Network: n.path("network.json"), NetworkKey: n.path("network.key"),
 		Key: n.path(m.Name + ".key"), Dir: n.path(m.Name), Listen: m.Address,
@@ -117,7 +117,7 @@ func (n *network) config(m replica.Member) ledger.Config {
 }
 
 // launch returns a channel that is closed when the node is ready.
-func (n *network) launch(m replica.Member) <-chan struct{} {
+func (n *network) launch(m raft.Member) <-chan struct{} {
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, cfg := make(chan struct{}), n.config(m)
 	cfg.Ready = func() { close(ready) }
@@ -132,7 +132,7 @@ func (n *network) launch(m replica.Member) <-chan struct{} {
 	return ready
 }
 
-func (n *network) start(members ...replica.Member) {
+func (n *network) start(members ...raft.Member) {
 	var all []<-chan struct{}
 	for _, m := range members {
 		all = append(all, n.launch(m))
@@ -167,7 +167,7 @@ func (n *network) until(condition func() bool) {
 	}
 }
 
-func (n *network) leader() (leader replica.Member) {
+func (n *network) leader() (leader raft.Member) {
 	n.until(func() bool {
 		for _, leader = range n.members {
 			if node, err := n.admin.Node(leader.Address).GetNode(n.ctx, &pb.GetNodeRequest{}); err == nil && node.Groups[0].Leading {

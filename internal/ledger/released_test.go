@@ -13,12 +13,12 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -49,7 +49,7 @@ func released(t *testing.T, commit string) *network {
 	// A lone node dials nobody, so it need not listen at the address in its folder.
 	listener := must(net.Listen("tcp", cluster.PrivateHost()+":0"))
 	defer listener.Close()
-	n.members = []replica.Member{{Name: "ledger-0", Address: listener.Addr().String()}}
+	n.members = []raft.Member{{Name: "ledger-0", Address: listener.Addr().String()}}
 	n.public.Ledgers = []string{n.members[0].Address}
 	n.admin, n.gateway = n.party(proof.RoleAdmin), n.party(proof.RoleGateway)
 	return n

@@ -7,9 +7,9 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -17,7 +17,7 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 	if err := s.barrier(ctx); err != nil {
 		return nil, err
 	}
-	member := slices.ContainsFunc(s.node.Members(), func(m replica.Member) bool { return m.Name == r.Name })
+	member := slices.ContainsFunc(s.node.Members(), func(m raft.Member) bool { return m.Name == r.Name })
 	switch {
 	case r.Role == proof.RoleAdmin.String() && r.Name == peerOf(ctx).Name:
 		return nil, money.Refuse(money.Unmet, "admin %q cannot revoke itself; issue an admin key under a new name, and call with that", r.Name)
@@ -28,14 +28,14 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 }
 
 // standing judges a peer by what this node has applied. Changes and current reads go through the leader, which is never behind.
-func (s *service) standing(peer identity.Peer) wire.Standing {
+func (s *service) standing(peer identity.Peer) transport.Standing {
 	switch {
 	case s.machine.Revoked(peer.Role, peer.Name):
-		return wire.Revoked
+		return transport.Revoked
 	case peer.Role != proof.RoleNone:
-		return wire.Staff
+		return transport.Staff
 	case s.machine.Bonded(peer.Key):
-		return wire.Bonded
+		return transport.Bonded
 	}
-	return wire.Stranger
+	return transport.Stranger
 }

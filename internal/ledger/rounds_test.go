@@ -12,7 +12,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/money"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 // Five nodes share one log. A proposal is lost, or commits late and perhaps after its node gave up on it.

@@ -8,9 +8,9 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -20,9 +20,9 @@ type service struct {
 	name    string
 	network *identity.Network
 	secret  *proof.Signer
-	node    *replica.Node
+	node    *raft.Node
 	machine *money.Machine
-	gate    *wire.Gate
+	gate    *transport.Gate
 	// fundings holds locks that invoices share by their hash.
 	fundings [256]sync.Mutex
 }

@@ -7,9 +7,9 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -51,7 +51,7 @@ func (s *service) RetireWorker(ctx context.Context, r *pb.RetireWorkerRequest) (
 
 func (s *service) Poll(ctx context.Context, r *pb.PollRequest) (*pb.PollResponse, error) {
 	if !s.node.Status(moneyGroup).Serving {
-		return nil, &replica.NotLeaderError{}
+		return nil, &raft.NotLeaderError{}
 	}
 	peer := peerOf(ctx)
 	return optimistic(ctx, s, func() (*pb.PollResponse, error) {

@@ -8,7 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/push"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
 const (

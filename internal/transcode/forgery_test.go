@@ -9,8 +9,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/mpegts"
-	"github.com/tombola-live/tombola/internal/mpegts/clip"
+	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 // withSameCRC returns other bytes with the same length, ADTS header and CRC-32C.

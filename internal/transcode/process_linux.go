@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // childAttributes ties ffmpeg's life to ours. In a group of its own, a terminal's interrupt does not cut a drain short.

@@ -11,7 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/mpegts/clip"
+	"github.com/tombola-live/tombola/internal/media/clip"
 )
 
 func TestNoOutputFromARunThatWentWrong(t *testing.T) {

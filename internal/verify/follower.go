@@ -12,7 +12,7 @@ import (
 
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 
-	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 

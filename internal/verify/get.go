@@ -9,7 +9,7 @@ import (
 	"net/url"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (

@@ -9,7 +9,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -37,15 +37,15 @@ type Config struct {
 	// Engine, if set, does the jobs in place of this machine's own, whose ID they still carry.
 	Engine transcode.Engine `yaml:"-"`
 	// WrapLink and WrapLedger, if set, stand between the worker and its peers.
-	WrapLink   func(gateway string, conn *wire.Conn) Link `yaml:"-"`
-	WrapLedger func(Ledger) Ledger                        `yaml:"-"`
+	WrapLink   func(gateway string, conn *transport.Conn) Link `yaml:"-"`
+	WrapLedger func(Ledger) Ledger                             `yaml:"-"`
 }
 
-// A Link is what a worker uses of a wire.Conn. Send must not block.
+// A Link is what a worker uses of a transport.Conn. Send must not block.
 type Link interface {
-	Next() (wire.Frame, error)
+	Next() (transport.Frame, error)
 	Payload() ([]byte, error)
-	Send(kind wire.Kind, head canon.Value, payload ...[]byte) error
+	Send(kind transport.Kind, head canon.Value, payload ...[]byte) error
 	Heard() time.Time
 	Finish()
 	Close()

@@ -15,11 +15,11 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/mpegts"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -172,17 +172,17 @@ func (l *fakeLedger) ApproveEngine(_ context.Context, request *pb.ApproveEngineR
 type fakeGateway struct {
 	*world
 	run   *identity.Identity
-	conns chan *wire.Conn
+	conns chan *transport.Conn
 }
 
 // gateway starts one, and has the ledger assign it.
 func (w *world) gateway(name string) *fakeGateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(w.t, err)
-	g := &fakeGateway{w, identity.Issue(w.root.Signer, proof.RoleRun, name), make(chan *wire.Conn, 100)}
+	g := &fakeGateway{w, identity.Issue(w.root.Signer, proof.RoleRun, name), make(chan *transport.Conn, 100)}
 	config := identity.Issue(w.root.Signer, proof.RoleGateway, name).ServerTLS(w.network.Key)
 	go func() {
-		_ = wire.Serve(w.t.Context(), listener, config, nil, wire.Protocol{Name: worklink.Protocol, Limits: worklink.Limits, Serve: func(_ context.Context, conn *wire.Conn) error {
+		_ = transport.Serve(w.t.Context(), listener, config, nil, transport.Protocol{Name: work.Protocol, Limits: work.Limits, Serve: func(_ context.Context, conn *transport.Conn) error {
 			g.conns <- conn
 			<-conn.Done()
 			return nil
@@ -198,16 +198,16 @@ func (w *world) gateway(name string) *fakeGateway {
 // A session is the gateway's end of one link.
 type session struct {
 	*fakeGateway
-	conn   *wire.Conn
+	conn   *transport.Conn
 	frames chan message
-	last   worklink.TaskID
+	last   work.TaskID
 	book   ticket.Book
 	offset ticket.Amount
 }
 
 // A message of kind 0 is the end of the link.
 type message struct {
-	wire.Frame
+	transport.Frame
 	payload []byte
 }
 
@@ -231,17 +231,17 @@ func (g *fakeGateway) accept() *session {
 			s.frames <- message{frame, payload}
 		}
 	}()
-	var hello worklink.Hello
-	s.expect(worklink.KindHello, &hello)
-	require.Equal(g.t, worklink.Hello{Engine: g.build.ID, Slots: uint16(g.cfg.Slots)}, hello)
+	var hello work.Hello
+	s.expect(work.KindHello, &hello)
+	require.Equal(g.t, work.Hello{Engine: g.build.ID, Slots: uint16(g.cfg.Slots)}, hello)
 	s.newBook(draw)
 	return s
 }
 
 func (g *fakeGateway) welcome() *session {
 	s := g.accept()
-	s.send(worklink.KindWelcome, &worklink.Welcome{Run: *g.run.Certificate})
-	require.Equal(g.t, worklink.Load{Free: uint16(g.cfg.Slots)}, s.pulse())
+	s.send(work.KindWelcome, &work.Welcome{Run: *g.run.Certificate})
+	require.Equal(g.t, work.Load{Free: uint16(g.cfg.Slots)}, s.pulse())
 	return s
 }
 
@@ -251,15 +251,15 @@ func (s *session) newBook(draw ticket.Round) {
 	s.root.Sign(s.network.Key, &s.book)
 }
 
-func (s *session) send(kind wire.Kind, head canon.Value, payload ...[]byte) {
+func (s *session) send(kind transport.Kind, head canon.Value, payload ...[]byte) {
 	require.NoError(s.t, s.conn.Send(kind, head, payload...))
 }
 
 // expect reads the next frame, past any pulses if it is not waiting for one.
-func (s *session) expect(kind wire.Kind, head canon.Value) []byte {
+func (s *session) expect(kind transport.Kind, head canon.Value) []byte {
 	s.t.Helper()
 	m := receive(s.t, s.frames)
-	for m.Kind == worklink.KindPulse && kind != worklink.KindPulse {
+	for m.Kind == work.KindPulse && kind != work.KindPulse {
 		m = receive(s.t, s.frames)
 	}
 	require.Equal(s.t, kind, m.Kind, "%q", m.Head)
@@ -269,29 +269,29 @@ func (s *session) expect(kind wire.Kind, head canon.Value) []byte {
 	return m.payload
 }
 
-func (s *session) pulse() (load worklink.Load) {
+func (s *session) pulse() (load work.Load) {
 	s.t.Helper()
-	s.expect(worklink.KindPulse, &load)
+	s.expect(work.KindPulse, &load)
 	return load
 }
 
 // awaitLoad reads pulses up to the one with this load.
-func (s *session) awaitLoad(want worklink.Load) {
+func (s *session) awaitLoad(want work.Load) {
 	s.t.Helper()
 	for deadline := time.Now().Add(patience); s.pulse() != want; {
 		require.True(s.t, time.Now().Before(deadline))
 	}
 }
 
-func (s *session) result() (result worklink.Result, output []byte) {
+func (s *session) result() (result work.Result, output []byte) {
 	s.t.Helper()
-	output = s.expect(worklink.KindResult, &result)
+	output = s.expect(work.KindResult, &result)
 	return result, output
 }
 
-func (s *session) declined(cause worklink.Cause, detail string) (decline worklink.Decline) {
+func (s *session) declined(cause work.Cause, detail string) (decline work.Decline) {
 	s.t.Helper()
-	s.expect(worklink.KindDecline, &decline)
+	s.expect(work.KindDecline, &decline)
 	require.Equal(s.t, cause, decline.Cause, decline.Detail)
 	require.Contains(s.t, decline.Detail, detail)
 	return decline
@@ -302,15 +302,15 @@ func (s *session) job(src *proof.Source, profile proof.Profile) proof.Job {
 }
 
 // offer makes an Assign of the ladder's first renditions, with tickets unless it is for a referee.
-func (s *session) offer(renditions int) (*worklink.Assign, []byte) {
+func (s *session) offer(renditions int) (*work.Assign, []byte) {
 	data, frames := mpegts.Filler(1, uint64(s.last), 8192, 2000)
-	assign := &worklink.Assign{Source: proof.Source{Channel: "news", Position: proof.Position(s.last), Hash: proof.Sum(data), DurationMs: 2000, Frames: frames}}
+	assign := &work.Assign{Source: proof.Source{Channel: "news", Position: proof.Position(s.last), Hash: proof.Sum(data), DurationMs: 2000, Frames: frames}}
 	for _, profile := range proof.DefaultLadder()[:renditions] {
 		s.last++
-		task, job := worklink.Task{ID: s.last, Profile: profile}, s.job(&assign.Source, profile)
+		task, job := work.Task{ID: s.last, Profile: profile}, s.job(&assign.Source, profile)
 		if s.id.Certificate == nil {
 			slice := ticket.Slice{Offset: s.offset, Size: ticket.DefaultRate.Price(profile, 2000)}
-			task.Pay = &worklink.Pay{Book: s.book, Ticket: ticket.Ticket{Book: s.book.ID, Slice: slice, Worker: s.id.Key(), Job: job.ID()}}
+			task.Pay = &work.Pay{Book: s.book, Ticket: ticket.Ticket{Book: s.book.ID, Slice: slice, Worker: s.id.Key(), Job: job.ID()}}
 			s.run.Sign(s.network.Key, &task.Pay.Ticket)
 			s.offset += slice.Size
 		}
@@ -319,8 +319,8 @@ func (s *session) offer(renditions int) (*worklink.Assign, []byte) {
 	return assign, data
 }
 
-func (s *session) assign(renditions int) *worklink.Assign {
+func (s *session) assign(renditions int) *work.Assign {
 	assign, data := s.offer(renditions)
-	s.send(worklink.KindAssign, assign, data)
+	s.send(work.KindAssign, assign, data)
 	return assign
 }

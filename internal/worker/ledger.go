@@ -10,7 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 

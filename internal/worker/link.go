@@ -4,8 +4,8 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -25,8 +25,8 @@ type link struct {
 	conn   Link
 
 	// The worker's lock guards the rest.
-	tasks map[worklink.TaskID]*task
-	seen  worklink.TaskID
+	tasks map[work.TaskID]*task
+	seen  work.TaskID
 	// pulse runs only while there are tasks.
 	pulse     *time.Timer
 	receiving bool
@@ -36,10 +36,10 @@ type link struct {
 }
 
 func (w *worker) attach(gateway string, run proof.Key, e *engine, conn Link) *link {
-	l := &link{w: w, gateway: gateway, run: run, engine: e, conn: conn, tasks: map[worklink.TaskID]*task{}}
+	l := &link{w: w, gateway: gateway, run: run, engine: e, conn: conn, tasks: map[work.TaskID]*task{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	l.pulse = time.AfterFunc(worklink.PulseEvery, l.beat)
+	l.pulse = time.AfterFunc(work.PulseEvery, l.beat)
 	w.links[l] = struct{}{}
 	linkCount.Inc()
 	l.sendLoad()
@@ -78,11 +78,11 @@ func (l *link) read() error {
 			return err
 		}
 		switch frame.Kind {
-		case worklink.KindAssign:
+		case work.KindAssign:
 			err = l.assigned(frame)
-		case worklink.KindCancel:
+		case work.KindCancel:
 			err = l.cancelled(frame)
-		case worklink.KindPing:
+		case work.KindPing:
 			l.w.mu.Lock()
 			l.sendLoad()
 			l.w.mu.Unlock()
@@ -95,8 +95,8 @@ func (l *link) read() error {
 	}
 }
 
-func (l *link) cancelled(frame wire.Frame) error {
-	var cancel worklink.Cancel
+func (l *link) cancelled(frame transport.Frame) error {
+	var cancel work.Cancel
 	if err := frame.Decode(&cancel); err != nil {
 		return err
 	}
@@ -104,7 +104,7 @@ func (l *link) cancelled(frame wire.Frame) error {
 	defer l.w.mu.Unlock()
 	if t := l.tasks[cancel.ID]; t != nil {
 		t.end()
-		l.sendDecline(cancel.ID, worklink.Cancelled, "")
+		l.sendDecline(cancel.ID, work.Cancelled, "")
 		l.w.offerRoom()
 	}
 	return nil
@@ -130,20 +130,20 @@ func (l *link) room() int {
 	return l.w.free
 }
 
-func (l *link) load() worklink.Load { return worklink.Load{Free: uint16(l.room()), Seen: l.seen} }
+func (l *link) load() work.Load { return work.Load{Free: uint16(l.room()), Seen: l.seen} }
 
 func (l *link) sendLoad() {
 	load := l.load()
-	l.send(worklink.KindPulse, &load, nil)
+	l.send(work.KindPulse, &load, nil)
 }
 
 // send queues a message that carries the link's load, and sets the timers that follow from it.
-func (l *link) send(kind wire.Kind, head canon.Value, payload []byte) {
+func (l *link) send(kind transport.Kind, head canon.Value, payload []byte) {
 	_ = l.conn.Send(kind, head, payload) // A broken link also fails its reader, which cleans up.
 	l.offered = l.told <= 0 && l.room() > 0
 	l.told = l.room()
 	if len(l.tasks) > 0 {
-		l.pulse.Reset(worklink.PulseEvery)
+		l.pulse.Reset(work.PulseEvery)
 		return
 	}
 	l.pulse.Stop()
@@ -158,7 +158,7 @@ func (w *worker) offerRoom() {
 	for l := range w.links {
 		room := l.room()
 		freed, taken := l.told <= 0 && room > 0, l.offered && l.told > 0 && room == 0
-		farOut := w.bundling && max(room-l.told, l.told-room) >= worklink.RoomNews
+		farOut := w.bundling && max(room-l.told, l.told-room) >= work.RoomNews
 		if freed || taken || farOut {
 			l.sendLoad()
 		}

@@ -4,7 +4,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
 var (
@@ -12,11 +12,11 @@ var (
 	deliveredTasks = endedTasks.WithLabelValues("delivered")
 	cancelledTasks = endedTasks.WithLabelValues("cancelled")
 	declinedTasks  = [...]prometheus.Counter{
-		worklink.Full:      endedTasks.WithLabelValues("full"),
-		worklink.BadPay:    endedTasks.WithLabelValues("bad_pay"),
-		worklink.BadSource: endedTasks.WithLabelValues("bad_source"),
-		worklink.Failed:    endedTasks.WithLabelValues("failed"),
-		worklink.Cancelled: cancelledTasks,
+		work.Full:      endedTasks.WithLabelValues("full"),
+		work.BadPay:    endedTasks.WithLabelValues("bad_pay"),
+		work.BadSource: endedTasks.WithLabelValues("bad_source"),
+		work.Failed:    endedTasks.WithLabelValues("failed"),
+		work.Cancelled: cancelledTasks,
 	}
 
 	busySlots      = promauto.NewGauge(prometheus.GaugeOpts{Name: "tombola_worker_busy_slots", Help: "Tasks in hand."})

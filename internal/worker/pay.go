@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
-	"github.com/tombola-live/tombola/internal/worklink"
 )
 
 // terms are what the last poll said.
@@ -31,24 +31,24 @@ func (w *worker) currentTerms() terms {
 }
 
 // takePay checks a task's ticket and starts to store it. If it fails, the cause is the one to decline with.
-func (w *worker) takePay(t *task) (worklink.Cause, error) {
+func (w *worker) takePay(t *task) (work.Cause, error) {
 	pay := t.Task.Pay
 	switch {
 	case w.wallet == nil && pay == nil:
 		return 0, nil
 	case w.wallet == nil:
-		return worklink.BadPay, errors.New("a referee takes no pay")
+		return work.BadPay, errors.New("a referee takes no pay")
 	case pay == nil || len(t.Task.Claims) > 0:
-		return worklink.BadPay, errors.New("only a referee takes unpaid tasks and disputes")
+		return work.BadPay, errors.New("only a referee takes unpaid tasks and disputes")
 	}
 	err := w.checkPay(t, w.currentTerms(), time.Now())
 	if err != nil {
-		return worklink.BadPay, err
+		return work.BadPay, err
 	}
 	if t.stored, err = w.wallet.Hold(pay); errors.Is(err, wallet.ErrOverlap) || errors.Is(err, wallet.ErrDrawn) {
-		return worklink.BadPay, err
+		return work.BadPay, err
 	}
-	return worklink.Failed, err
+	return work.Failed, err
 }
 
 func (w *worker) checkPay(t *task, terms terms, now time.Time) error {

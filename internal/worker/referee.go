@@ -10,9 +10,9 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/worklink"
 )
 
 const refileWait = 250 * time.Millisecond
@@ -29,7 +29,7 @@ func (t *task) settle(source *transcode.Expectation, err error) {
 		finding := t.receipt(output)
 		for _, claim := range t.Task.Claims {
 			if claim.Job == t.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) {
-				w.announce(&worklink.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
+				w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
 			}
 		}
 	}
@@ -65,7 +65,7 @@ func (t *task) runTwice(source *transcode.Expectation) ([]byte, error) {
 }
 
 // announce tells every gateway of a verdict, and the ledger. Any of them that hears it is enough for a conviction.
-func (w *worker) announce(verdict *worklink.Verdict) {
+func (w *worker) announce(verdict *work.Verdict) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.unfiled[verdict] = struct{}{}
@@ -80,12 +80,12 @@ func (w *worker) announce(verdict *worklink.Verdict) {
 	})
 }
 
-func (l *link) sendVerdict(verdict *worklink.Verdict) {
-	_ = l.conn.Send(worklink.KindVerdict, verdict) // The link that replaces a broken one is told again.
+func (l *link) sendVerdict(verdict *work.Verdict) {
+	_ = l.conn.Send(work.KindVerdict, verdict) // The link that replaces a broken one is told again.
 }
 
 // convict asks until the ledger answers, or the referee has stopped.
-func (w *worker) convict(verdict *worklink.Verdict) {
+func (w *worker) convict(verdict *work.Verdict) {
 	claim := &verdict.Claim
 	for {
 		ctx, cancel := context.WithTimeout(w.alive, callTimeout)

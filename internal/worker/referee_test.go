@@ -7,16 +7,16 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/mpegts"
-	"github.com/tombola-live/tombola/internal/mpegts/clip"
+	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/worklink"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // claim is a new worker's receipt for the first task.
-func (s *session) claim(assign *worklink.Assign, output proof.Hash) proof.Receipt {
+func (s *session) claim(assign *work.Assign, output proof.Hash) proof.Receipt {
 	signer := identity.New()
 	receipt := proof.Receipt{Job: s.job(&assign.Source, assign.Tasks[0].Profile), Output: output, Worker: signer.Key()}
 	signer.Sign(s.network.Key, &receipt)
@@ -27,7 +27,7 @@ func (s *session) claim(assign *worklink.Assign, output proof.Hash) proof.Receip
 func (s *session) dispute() proof.Receipt {
 	assign, data := s.offer(1)
 	assign.Tasks[0].Claims = []proof.Receipt{s.claim(assign, proof.Hash{1})}
-	s.send(worklink.KindAssign, assign, data)
+	s.send(work.KindAssign, assign, data)
 	return assign.Tasks[0].Claims[0]
 }
 
@@ -39,7 +39,7 @@ func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 	stop, wait := w.start()
 	s := g.welcome()
 	assign, data := s.offer(1)
-	s.send(worklink.KindAssign, assign, data)
+	s.send(work.KindAssign, assign, data)
 	spot, right := s.result()
 	require.Zero(t, spot.Receipt.Ticket)
 
@@ -48,9 +48,9 @@ func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 	framed.Output[0]++
 	assign.Tasks[0].ID = s.last
 	assign.Tasks[0].Claims = []proof.Receipt{s.claim(assign, proof.Sum(right)), framed, s.claim(elsewhere, proof.Hash{2}), cheat}
-	s.send(worklink.KindAssign, assign, data)
-	var announced worklink.Verdict
-	s.expect(worklink.KindVerdict, &announced)
+	s.send(work.KindAssign, assign, data)
+	var announced work.Verdict
+	s.expect(work.KindVerdict, &announced)
 	require.Equal(t, cheat, announced.Claim)
 	verdict, output := s.result()
 	require.Equal(t, right, output)
@@ -73,8 +73,8 @@ func TestAVerdictReachesEveryGatewayWhileTheLedgerIsOutOfReach(t *testing.T) {
 	other := second.welcome()
 	cheat := s.dispute()
 	hears := func(s *session) {
-		var verdict worklink.Verdict
-		s.expect(worklink.KindVerdict, &verdict)
+		var verdict work.Verdict
+		s.expect(work.KindVerdict, &verdict)
 		require.Equal(t, cheat, verdict.Claim)
 		require.Equal(t, *w.id.Certificate, verdict.Referee)
 	}
@@ -93,17 +93,17 @@ func TestSettlesACancelledDispute(t *testing.T) {
 	held, s := w.gate(), w.link()
 	cheat := s.dispute()
 	first, second := receive(t, held), receive(t, held)
-	s.send(worklink.KindCancel, &worklink.Cancel{ID: 1})
-	require.Equal(t, worklink.Load{Free: 1, Seen: 1}, s.declined(worklink.Cancelled, "").Load)
+	s.send(work.KindCancel, &work.Cancel{ID: 1})
+	require.Equal(t, work.Load{Free: 1, Seen: 1}, s.declined(work.Cancelled, "").Load)
 	first.release()
 	second.release()
 	require.Equal(t, canon.Marshal(&cheat), receive(t, w.ledger.convicted).Receipt)
 	require.Eventually(t, func() bool {
-		_ = s.conn.Send(worklink.KindPing, nil)
-		var load worklink.Load
+		_ = s.conn.Send(work.KindPing, nil)
+		var load work.Load
 		m := <-s.frames
-		return m.Kind == worklink.KindPulse && m.Decode(&load) == nil && load.Free == 2
-	}, patience, worklink.PulseEvery/10)
+		return m.Kind == work.KindPulse && m.Decode(&load) == nil && load.Free == 2
+	}, patience, work.PulseEvery/10)
 }
 
 func TestDoubtConvictsNobody(t *testing.T) {
@@ -116,12 +116,12 @@ func TestDoubtConvictsNobody(t *testing.T) {
 	s.dispute()
 	receive(t, held).release()
 	receive(t, held).Done([]byte("other"), nil)
-	s.declined(worklink.Failed, "two runs differ")
+	s.declined(work.Failed, "two runs differ")
 
 	s.dispute()
 	receive(t, held).Done([]byte("same"), nil)
 	receive(t, held).Done([]byte("same"), nil)
-	require.Equal(t, uint16(2), s.declined(worklink.BadSource, "malformed").Free)
+	require.Equal(t, uint16(2), s.declined(work.BadSource, "malformed").Free)
 
 	stop()
 	require.NoError(t, wait())
@@ -143,8 +143,8 @@ func TestADamagedSourceConvictsNobody(t *testing.T) {
 	assign, _ := s.offer(1)
 	assign.Source.Hash, assign.Source.Frames = proof.Sum(data), clip.SegmentFrames
 	assign.Tasks[0].Claims = []proof.Receipt{s.claim(assign, proof.Hash{1})}
-	s.send(worklink.KindAssign, assign, data)
-	s.declined(worklink.BadSource, "does not decode cleanly")
+	s.send(work.KindAssign, assign, data)
+	s.declined(work.BadSource, "does not decode cleanly")
 	stop()
 	require.NoError(t, wait())
 	require.Empty(t, w.ledger.convicted)

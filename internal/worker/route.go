@@ -11,9 +11,9 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -66,11 +66,11 @@ func (w *worker) dropRun(run []byte) {
 }
 
 func (w *worker) keepLinked(ctx context.Context, r *route) {
-	config := w.id.ClientTLS(w.network.Key, proof.RoleGateway, worklink.Protocol)
+	config := w.id.ClientTLS(w.network.Key, proof.RoleGateway, work.Protocol)
 	pause, lastError := minRedial, ""
 	for e := w.awaitEngine(ctx); e != nil; e = w.awaitEngine(ctx) {
 		limit, began := maxRedial, time.Now()
-		conn, err := wire.Dial(ctx, r.address, config, worklink.Limits)
+		conn, err := transport.Dial(ctx, r.address, config, work.Limits)
 		if err == nil {
 			limit, err = maxReapply, w.use(ctx, r.name, e, conn)
 			if time.Since(began) > maxReapply {
@@ -95,7 +95,7 @@ func (w *worker) keepLinked(ctx context.Context, r *route) {
 }
 
 // use runs a link until it fails, or until it has drained because ctx has ended or the engine was replaced.
-func (w *worker) use(ctx context.Context, gateway string, e *engine, raw *wire.Conn) error {
+func (w *worker) use(ctx context.Context, gateway string, e *engine, raw *transport.Conn) error {
 	var conn Link = raw
 	if w.cfg.WrapLink != nil {
 		conn = w.cfg.WrapLink(gateway, raw)
@@ -124,19 +124,19 @@ func (w *worker) greet(ctx context.Context, e *engine, conn Link) (proof.Key, er
 	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
-	if err := conn.Send(worklink.KindHello, &worklink.Hello{Engine: e.ID, Slots: w.slots}); err != nil {
+	if err := conn.Send(work.KindHello, &work.Hello{Engine: e.ID, Slots: w.slots}); err != nil {
 		return proof.Key{}, err
 	}
 	frame, err := conn.Next()
 	if err != nil {
 		return proof.Key{}, err
 	}
-	var refusal worklink.Refusal
-	if frame.Kind == worklink.KindRefusal && frame.Decode(&refusal) == nil {
+	var refusal work.Refusal
+	if frame.Kind == work.KindRefusal && frame.Decode(&refusal) == nil {
 		return proof.Key{}, fmt.Errorf("refused: %s", refusal.Reason)
 	}
-	var welcome worklink.Welcome
-	if frame.Kind != worklink.KindWelcome || frame.Decode(&welcome) != nil ||
+	var welcome work.Welcome
+	if frame.Kind != work.KindWelcome || frame.Decode(&welcome) != nil ||
 		welcome.Run.Role != proof.RoleRun || !w.network.Key.Signs(w.network.Key, &welcome.Run) {
 		return proof.Key{}, errors.New("the gateway showed no run key of this network")
 	}

@@ -7,10 +7,10 @@ import (
 	"log/slog"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
-	"github.com/tombola-live/tombola/internal/worklink"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -18,7 +18,7 @@ import (
 type Offer struct {
 	Gateway string
 	Source  *proof.Source
-	Task    *worklink.Task
+	Task    *work.Task
 	Job     proof.Job
 }
 
@@ -42,8 +42,8 @@ type task struct {
 }
 
 // assigned answers at once for the tasks that it does not take, and starts the others.
-func (l *link) assigned(frame wire.Frame) error {
-	assign := new(worklink.Assign)
+func (l *link) assigned(frame transport.Frame) error {
+	assign := new(work.Assign)
 	if err := frame.Decode(assign); err != nil {
 		return err
 	}
@@ -79,7 +79,7 @@ func (l *link) assigned(frame wire.Frame) error {
 }
 
 // reserve gives slots to as many tasks as there is room for, and declines the rest.
-func (l *link) reserve(assign *worklink.Assign) ([]*task, error) {
+func (l *link) reserve(assign *work.Assign) ([]*task, error) {
 	w, src := l.w, &assign.Source
 	job := proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(w.network.Key, src), Engine: l.engine.ID}
 	tasks := make([]*task, 0, len(assign.Tasks))
@@ -93,14 +93,14 @@ func (l *link) reserve(assign *worklink.Assign) ([]*task, error) {
 		}
 		l.seen = max(l.seen, offered.ID)
 		if l.room() == 0 {
-			l.sendDecline(offered.ID, worklink.Full, "")
+			l.sendDecline(offered.ID, work.Full, "")
 			continue
 		}
 		job.Profile = offered.Profile
 		t := &task{Offer: Offer{l.gateway, src, offered, job}, link: l}
 		t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), offerKey{}, &t.Offer))
 		if len(l.tasks) == 0 {
-			l.pulse.Reset(worklink.PulseEvery)
+			l.pulse.Reset(work.PulseEvery)
 		}
 		l.tasks[offered.ID], tasks = t, append(tasks, t)
 		w.free--
@@ -142,7 +142,7 @@ func (t *task) starved(s transcode.Starvation) {
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
 	if t.ctx.Err() == nil {
-		l.send(worklink.KindStarved, &worklink.Starved{
+		l.send(work.KindStarved, &work.Starved{
 			Load: l.load(), ID: t.Task.ID, WorkedMs: uint32(s.Worked.Milliseconds()), Percent: uint8(100 * s.Share),
 		}, nil)
 	}
@@ -160,10 +160,10 @@ func (t *task) finish(output []byte, err error) {
 	case err == nil:
 		t.deliver(output)
 	case errors.Is(err, transcode.ErrBadSource):
-		t.decline(worklink.BadSource, err)
+		t.decline(work.BadSource, err)
 	default:
 		slog.Warn("a task failed", "channel", t.Job.Channel, "position", t.Job.Position, "error", err)
-		t.decline(worklink.Failed, err)
+		t.decline(work.Failed, err)
 	}
 }
 
@@ -178,10 +178,10 @@ func (t *task) receipt(output []byte) proof.Receipt {
 }
 
 func (t *task) deliver(output []byte) {
-	l, result := t.link, worklink.Result{ID: t.Task.ID, Receipt: t.receipt(output)}
+	l, result := t.link, work.Result{ID: t.Task.ID, Receipt: t.receipt(output)}
 	t.answer(func() {
 		result.Load = l.load()
-		l.send(worklink.KindResult, &result, output)
+		l.send(work.KindResult, &result, output)
 		deliveredTasks.Inc()
 		if pay := t.Task.Pay; pay != nil {
 			l.w.wallet.Delivered(pay.Ticket.Size)
@@ -190,7 +190,7 @@ func (t *task) deliver(output []byte) {
 	})
 }
 
-func (t *task) decline(cause worklink.Cause, err error) {
+func (t *task) decline(cause work.Cause, err error) {
 	slog.Debug("declined a task", "gateway", t.Gateway, "channel", t.Job.Channel, "position", t.Job.Position, "error", err)
 	t.answer(func() { t.link.sendDecline(t.Task.ID, cause, err.Error()) })
 }
@@ -223,8 +223,8 @@ func (w *worker) freeSlot() {
 	busySlots.Dec()
 }
 
-func (l *link) sendDecline(id worklink.TaskID, cause worklink.Cause, detail string) {
+func (l *link) sendDecline(id work.TaskID, cause work.Cause, detail string) {
 	const maxDetailBytes = 512
-	l.send(worklink.KindDecline, &worklink.Decline{Load: l.load(), ID: id, Cause: cause, Detail: detail[:min(len(detail), maxDetailBytes)]}, nil)
+	l.send(work.KindDecline, &work.Decline{Load: l.load(), ID: id, Cause: cause, Detail: detail[:min(len(detail), maxDetailBytes)]}, nil)
 	declinedTasks[cause].Inc()
 }

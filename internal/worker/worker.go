@@ -15,8 +15,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
-	"github.com/tombola-live/tombola/internal/worklink"
 )
 
 type worker struct {
@@ -44,14 +44,14 @@ type worker struct {
 	bundling bool
 	links    map[*link]struct{}
 	// unfiled holds a referee's verdicts until the ledger has them.
-	unfiled map[*worklink.Verdict]struct{}
+	unfiled map[*work.Verdict]struct{}
 	terms   terms
 }
 
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
 // engine fails its self-test, the disk fails, or the worker is banned.
 func Run(ctx context.Context, cfg Config) (err error) {
-	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*worklink.Verdict]struct{}{}}
+	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}}
 	if w.network, w.id, err = cfg.load(); err != nil {
 		return err
 	}

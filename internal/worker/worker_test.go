@@ -10,11 +10,11 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
-	"github.com/tombola-live/tombola/internal/worklink"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -43,14 +43,14 @@ func TestDeliversASignedOutputOnceItsTicketIsOnDisk(t *testing.T) {
 	s := w.link()
 	receive(t, ready)
 	assign, data := s.offer(2)
-	s.send(worklink.KindAssign, assign, data)
+	s.send(work.KindAssign, assign, data)
 	source, err := transcode.Expect(w.network.Engine, &assign.Source, data)
 	require.NoError(t, err)
 	for i, task := range assign.Tasks {
 		result, output := s.result()
 		require.Greater(t, w.summary().Pending, i)
 		require.Equal(t, task.ID, result.ID)
-		require.Equal(t, worklink.Load{Free: uint16(i + 1), Seen: 2}, result.Load)
+		require.Equal(t, work.Load{Free: uint16(i + 1), Seen: 2}, result.Load)
 		require.Equal(t, proof.Receipt{
 			Job: s.job(&assign.Source, task.Profile), Ticket: proof.Digest(w.network.Key, &task.Pay.Ticket),
 			Output: proof.Sum(output), Worker: w.id.Key(), Signed: result.Receipt.Signed,
@@ -66,8 +66,8 @@ func TestDeclinesBadPay(t *testing.T) {
 	s.assign(1)
 	s.result()
 	stranger, network := identity.New(), s.network.Key
-	resigned := func(change func(*worklink.Pay)) func(*worklink.Task) {
-		return func(task *worklink.Task) {
+	resigned := func(change func(*work.Pay)) func(*work.Task) {
+		return func(task *work.Task) {
 			change(task.Pay)
 			s.root.Sign(network, &task.Pay.Book)
 			s.run.Sign(network, &task.Pay.Ticket)
@@ -75,25 +75,25 @@ func TestDeclinesBadPay(t *testing.T) {
 	}
 	for _, c := range []struct {
 		want  string
-		spoil func(*worklink.Task)
+		spoil func(*work.Task)
 	}{
-		{"only a referee", func(task *worklink.Task) { task.Pay = nil }},
-		{"only a referee", func(task *worklink.Task) { task.Claims = make([]proof.Receipt, 1) }},
-		{"another worker or job", func(task *worklink.Task) { task.Profile.Kbps++ }},
-		{"not signed by the network", func(task *worklink.Task) { task.Pay.Book.Prize++ }},
-		{"not signed by its book's gateway", func(task *worklink.Task) { stranger.Sign(network, &task.Pay.Ticket) }},
-		{"another worker or job", resigned(func(p *worklink.Pay) { p.Ticket.Worker = stranger.Key() })},
-		{"not a part", resigned(func(p *worklink.Pay) { p.Ticket.Offset = prize - 1 })},
-		{"not a part", resigned(func(p *worklink.Pay) { p.Ticket.Book[0]++ })},
-		{"worth 199; the price is 200", resigned(func(p *worklink.Pay) { p.Ticket.Size-- })},
-		{"drawn in round 11", resigned(func(p *worklink.Pay) { p.Book.Draw = 11 })},
-		{"another gateway's", resigned(func(p *worklink.Pay) { p.Book.Gateway = stranger.Key() })},
-		{"overlaps", resigned(func(p *worklink.Pay) { p.Ticket.Offset = 199 })},
+		{"only a referee", func(task *work.Task) { task.Pay = nil }},
+		{"only a referee", func(task *work.Task) { task.Claims = make([]proof.Receipt, 1) }},
+		{"another worker or job", func(task *work.Task) { task.Profile.Kbps++ }},
+		{"not signed by the network", func(task *work.Task) { task.Pay.Book.Prize++ }},
+		{"not signed by its book's gateway", func(task *work.Task) { stranger.Sign(network, &task.Pay.Ticket) }},
+		{"another worker or job", resigned(func(p *work.Pay) { p.Ticket.Worker = stranger.Key() })},
+		{"not a part", resigned(func(p *work.Pay) { p.Ticket.Offset = prize - 1 })},
+		{"not a part", resigned(func(p *work.Pay) { p.Ticket.Book[0]++ })},
+		{"worth 199; the price is 200", resigned(func(p *work.Pay) { p.Ticket.Size-- })},
+		{"drawn in round 11", resigned(func(p *work.Pay) { p.Book.Draw = 11 })},
+		{"another gateway's", resigned(func(p *work.Pay) { p.Book.Gateway = stranger.Key() })},
+		{"overlaps", resigned(func(p *work.Pay) { p.Ticket.Offset = 199 })},
 	} {
 		assign, data := s.offer(1)
 		c.spoil(&assign.Tasks[0])
-		s.send(worklink.KindAssign, assign, data)
-		require.Equal(t, worklink.Load{Free: 2, Seen: s.last}, s.declined(worklink.BadPay, c.want).Load)
+		s.send(work.KindAssign, assign, data)
+		require.Equal(t, work.Load{Free: 2, Seen: s.last}, s.declined(work.BadPay, c.want).Load)
 	}
 	s.assign(1)
 	s.result()
@@ -111,14 +111,14 @@ func TestSignsNothingThatFailed(t *testing.T) {
 	held, s := w.gate(), w.link()
 	assign, data := s.offer(1)
 	data[len(data)-1]++
-	s.send(worklink.KindAssign, assign, data)
-	s.declined(worklink.BadSource, "not the ones that its statement names")
+	s.send(work.KindAssign, assign, data)
+	s.declined(work.BadSource, "not the ones that its statement names")
 
 	s.assign(2)
 	receive(t, held).Done([]byte("half"), errors.New("killed"))
-	s.declined(worklink.Failed, "killed")
+	s.declined(work.Failed, "killed")
 	receive(t, held).Done(nil, transcode.ErrBadSource)
-	require.Equal(t, uint16(2), s.declined(worklink.BadSource, "").Free)
+	require.Equal(t, uint16(2), s.declined(work.BadSource, "").Free)
 }
 
 func TestNeverQueuesAndTellsOfRoom(t *testing.T) {
@@ -127,20 +127,20 @@ func TestNeverQueuesAndTellsOfRoom(t *testing.T) {
 	a := w.link()
 	b := second.welcome()
 	a.assign(3)
-	require.Equal(t, worklink.Decline{Load: worklink.Load{Seen: 3}, ID: 3, Cause: worklink.Full}, a.declined(worklink.Full, ""))
+	require.Equal(t, work.Decline{Load: work.Load{Seen: 3}, ID: 3, Cause: work.Full}, a.declined(work.Full, ""))
 	b.assign(1)
-	b.declined(worklink.Full, "")
+	b.declined(work.Full, "")
 
 	first, other := receive(t, held), receive(t, held)
 	require.Equal(t, "gateway-1", OfferOf(first.Ctx).Gateway)
-	a.send(worklink.KindCancel, &worklink.Cancel{ID: 1})
+	a.send(work.KindCancel, &work.Cancel{ID: 1})
 	receive(t, first.Ctx.Done())
-	require.Equal(t, worklink.TaskID(1), a.declined(worklink.Cancelled, "").ID)
-	require.Equal(t, worklink.Load{Free: 1, Seen: 1}, b.pulse())
+	require.Equal(t, work.TaskID(1), a.declined(work.Cancelled, "").ID)
+	require.Equal(t, work.Load{Free: 1, Seen: 1}, b.pulse())
 	first.release()
 	other.release()
 	result, _ := a.result()
-	require.Equal(t, worklink.TaskID(2), result.ID, "a cancelled task is answered only once")
+	require.Equal(t, work.TaskID(2), result.ID, "a cancelled task is answered only once")
 	require.Equal(t, uint16(2), result.Free)
 }
 
@@ -150,24 +150,24 @@ func TestPulsesOnlyWhileItHoldsATask(t *testing.T) {
 	began := time.Now()
 	s.assign(1)
 	for range 3 {
-		require.Equal(t, worklink.Load{Free: 1, Seen: 1}, s.pulse())
+		require.Equal(t, work.Load{Free: 1, Seen: 1}, s.pulse())
 	}
-	require.GreaterOrEqual(t, time.Since(began), 3*worklink.PulseEvery)
+	require.GreaterOrEqual(t, time.Since(began), 3*work.PulseEvery)
 	receive(t, held).release()
 	s.result()
-	time.Sleep(3 * worklink.PulseEvery)
+	time.Sleep(3 * work.PulseEvery)
 	require.Empty(t, s.frames)
-	s.send(worklink.KindPing, nil)
-	require.Equal(t, worklink.Load{Free: 2, Seen: 1}, s.pulse())
+	s.send(work.KindPing, nil)
+	require.Equal(t, work.Load{Free: 2, Seen: 1}, s.pulse())
 }
 
 func TestRedialsAndFollowsTheLedger(t *testing.T) {
 	w := newWorker(t)
 	held, first := w.gate(), w.gateway("gateway-1")
 	w.start()
-	first.accept().send(worklink.KindRefusal, &worklink.Refusal{Reason: "not yet"})
+	first.accept().send(work.KindRefusal, &work.Refusal{Reason: "not yet"})
 	forged := first.accept()
-	forged.send(worklink.KindWelcome, &worklink.Welcome{Run: *identity.Issue(identity.New().Signer, proof.RoleRun, "x").Certificate})
+	forged.send(work.KindWelcome, &work.Welcome{Run: *identity.Issue(identity.New().Signer, proof.RoleRun, "x").Certificate})
 	forged.expect(0, nil)
 
 	s := first.welcome()
@@ -188,7 +188,7 @@ func TestRedialsAndFollowsTheLedger(t *testing.T) {
 	s.assign(1)
 	inHand := receive(t, held)
 	w.ledger.set(func() { w.ledger.gateways = nil })
-	s.awaitLoad(worklink.Load{Seen: 1})
+	s.awaitLoad(work.Load{Seen: 1})
 	inHand.release()
 	s.result()
 	s.expect(0, nil)
@@ -196,7 +196,7 @@ func TestRedialsAndFollowsTheLedger(t *testing.T) {
 }
 
 // A stalledLink has a payload that never comes.
-type stalledLink struct{ *wire.Conn }
+type stalledLink struct{ *transport.Conn }
 
 func (l stalledLink) Heard() time.Time { return l.Conn.Heard().Add(-stallLimit) }
 
@@ -207,7 +207,7 @@ func (l stalledLink) Payload() ([]byte, error) {
 
 func TestAStalledGatewayLosesItsSlots(t *testing.T) {
 	w := newWorker(t)
-	w.cfg.WrapLink = func(_ string, conn *wire.Conn) Link { return stalledLink{conn} }
+	w.cfg.WrapLink = func(_ string, conn *transport.Conn) Link { return stalledLink{conn} }
 	s := w.link()
 	s.assign(2)
 	s.expect(0, nil)
@@ -222,9 +222,9 @@ func TestStoppingDrains(t *testing.T) {
 	s.assign(1)
 	inHand := receive(t, held)
 	stop()
-	s.awaitLoad(worklink.Load{Seen: 1})
+	s.awaitLoad(work.Load{Seen: 1})
 	s.assign(1)
-	s.declined(worklink.Full, "")
+	s.declined(work.Full, "")
 	inHand.release()
 	s.result()
 	require.NoError(t, wait())

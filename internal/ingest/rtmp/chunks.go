@@ -9,7 +9,7 @@ import (
 
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 const (

@@ -15,7 +15,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 // These tests spell their chunks out, and name the sections of RTMP 1.0.

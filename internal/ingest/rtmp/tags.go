@@ -9,7 +9,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/mpeg4audio"
 
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 // Packet types. Plain RTMP has the first two, and Enhanced RTMP all.

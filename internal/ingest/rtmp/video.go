@@ -6,7 +6,7 @@ import (
 
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 var errConfig = errors.New("the video's configuration record is cut short")

@@ -5,7 +5,7 @@ import (
 	"errors"
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 const (

@@ -1,6 +1,6 @@
 package segmenter
 
-import "github.com/tombola-live/tombola/internal/mpegts"
+import "github.com/tombola-live/tombola/internal/media/mpegts"
 
 // frameOverhead covers a frame's place in a list, and the two packets that it may waste in a segment.
 const frameOverhead = 512

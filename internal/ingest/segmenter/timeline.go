@@ -3,7 +3,7 @@ package segmenter
 import (
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 // This file puts frames on one timeline. The video's clock rules it, and the audio's does without video.

@@ -3,7 +3,7 @@ package segmenter
 import (
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/mpegts"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
 

@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/crowd"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
 func TestAGatewaySeesEachConnectionAsAnotherClient(t *testing.T) {
@@ -22,7 +22,7 @@ func TestAGatewaySeesEachConnectionAsAnotherClient(t *testing.T) {
 			require.NoError(t, err)
 			accepted, err := listener.Accept()
 			require.NoError(t, err)
-			clients[crowd.Origin(accepted.RemoteAddr())] = true
+			clients[connlimit.Origin(accepted.RemoteAddr())] = true
 			opened.Close()
 			accepted.Close()
 		}

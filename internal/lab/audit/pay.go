@@ -6,7 +6,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
 const (

@@ -3,8 +3,8 @@ package audit
 import (
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/ingest/push"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
 // checkPurchases judges each result that was paid for, against the earlier runs of its job.

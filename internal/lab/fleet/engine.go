@@ -6,10 +6,10 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/pace"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
-	"github.com/tombola-live/tombola/internal/worklink"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -19,7 +19,7 @@ func renditionIndex(profile proof.Profile) int { return max(0, slices.Index(ladd
 
 type taskName struct {
 	gateway string
-	id      worklink.TaskID
+	id      work.TaskID
 }
 
 // An intent tells the link's tap what the engine means by a reply.

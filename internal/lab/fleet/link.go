@@ -7,16 +7,16 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
-	"github.com/tombola-live/tombola/internal/worklink"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // A link taps the connection to one gateway. The worker sends under its own lock, which guards last.
 type link struct {
-	*wire.Conn
+	*transport.Conn
 	agent   *agent
 	gateway string
 	// serials start anywhere, so that no two links of a worker share one.
@@ -33,13 +33,13 @@ type link struct {
 }
 
 type message struct {
-	kind    wire.Kind
+	kind    transport.Kind
 	head    canon.Value
 	payload [][]byte
 	at      time.Time
 }
 
-func (a *agent) tapLink(gateway string, conn *wire.Conn) worker.Link {
+func (a *agent) tapLink(gateway string, conn *transport.Conn) worker.Link {
 	l := &link{Conn: conn, agent: a, gateway: gateway, serials: rand.Uint64()}
 	if a.Strategy == scenario.Endless {
 		l.redial()
@@ -51,23 +51,23 @@ func (a *agent) tapLink(gateway string, conn *wire.Conn) worker.Link {
 	return l
 }
 
-func (l *link) key(id worklink.TaskID) record.TaskKey {
+func (l *link) key(id work.TaskID) record.TaskKey {
 	return record.TaskKey{Worker: l.agent.index, Serial: l.serials + uint64(id)}
 }
 
-func (l *link) Next() (wire.Frame, error) {
+func (l *link) Next() (transport.Frame, error) {
 	if l.unread != nil {
 		_, _ = l.Payload() // The worker declined it. A failure is also the next frame's.
 	}
 	frame, err := l.Conn.Next()
 	l.noteEnd(err)
 	switch frame.Kind {
-	case worklink.KindAssign:
-		if assign := new(worklink.Assign); frame.Decode(assign) == nil {
+	case work.KindAssign:
+		if assign := new(work.Assign); frame.Decode(assign) == nil {
 			l.noteAssign(assign)
 		}
-	case worklink.KindCancel:
-		if cancel := new(worklink.Cancel); frame.Decode(cancel) == nil {
+	case work.KindCancel:
+		if cancel := new(work.Cancel); frame.Decode(cancel) == nil {
 			l.agent.record.Write(&record.Cancel{TaskKey: l.key(cancel.ID), At: l.agent.clock().Now()})
 		}
 	}
@@ -93,7 +93,7 @@ func (l *link) noteEnd(err error) {
 	}
 }
 
-func (l *link) noteAssign(assign *worklink.Assign) {
+func (l *link) noteAssign(assign *work.Assign) {
 	l.used = true
 	if l.agent.network.Engine == transcode.FFmpeg {
 		l.unread = &record.Source{At: l.agent.clock().Now(), Statement: assign.Source}
@@ -114,16 +114,16 @@ func (l *link) noteAssign(assign *worklink.Assign) {
 	}
 }
 
-func (l *link) Send(kind wire.Kind, head canon.Value, payload ...[]byte) error {
+func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) error {
 	m := message{kind: kind, head: head, payload: payload}
 	switch head := head.(type) {
-	case *worklink.Decline:
-		if key, now := l.key(head.ID), l.agent.clock().Now(); head.Cause == worklink.Cancelled {
+	case *work.Decline:
+		if key, now := l.key(head.ID), l.agent.clock().Now(); head.Cause == work.Cancelled {
 			l.agent.record.Write(&record.Acknowledgement{TaskKey: key, At: now})
 		} else {
 			l.agent.record.Write(&record.Reply{TaskKey: key, At: now, Cause: uint8(head.Cause)})
 		}
-	case *worklink.Result:
+	case *work.Result:
 		m = l.result(m, *head)
 	}
 	if l.delayed == nil {
@@ -135,12 +135,12 @@ func (l *link) Send(kind wire.Kind, head canon.Value, payload ...[]byte) error {
 		return nil
 	default:
 		l.Close()
-		return wire.ErrBacklog
+		return transport.ErrBacklog
 	}
 }
 
 // result records a result, and returns what is really sent in its place.
-func (l *link) result(m message, result worklink.Result) message {
+func (l *link) result(m message, result work.Result) message {
 	meant := l.agent.intentOf(taskName{l.gateway, result.ID})
 	e := &record.Reply{TaskKey: l.key(result.ID), At: l.agent.clock().Now(), Quality: meant.quality, Guessed: meant.guessed}
 	switch own := m; {
@@ -148,9 +148,9 @@ func (l *link) result(m message, result worklink.Result) message {
 		l.trickle.on.Store(true)
 		m.payload = [][]byte{huge()[1:]}
 	case meant.quality == record.Withheld:
-		m = message{kind: worklink.KindPulse, head: &result.Load}
+		m = message{kind: work.KindPulse, head: &result.Load}
 	case meant.quality == record.Unbound && l.last.head != nil:
-		result.Receipt = l.last.head.(*worklink.Result).Receipt
+		result.Receipt = l.last.head.(*work.Result).Receipt
 		m.head, m.payload, l.last, e.Output = &result, l.last.payload, own, result.Receipt.Output
 	case meant.quality == record.Unbound:
 		l.last, e.Quality, e.Output = own, record.Right, result.Receipt.Output // There is nothing to replay yet.

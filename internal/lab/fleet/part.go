@@ -8,7 +8,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/tombola-live/tombola/internal/cluster"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 )
 

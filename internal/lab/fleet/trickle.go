@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/wire"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -20,7 +20,7 @@ type trickle struct {
 
 func (t *trickle) Write(p []byte) (int, error) {
 	if t.on.Load() {
-		time.Sleep(worklink.PulseEvery * 3 / 4)
+		time.Sleep(work.PulseEvery * 3 / 4)
 	}
 	return t.Conn.Write(p)
 }
@@ -33,8 +33,8 @@ func (l *link) redial() {
 		return
 	}
 	l.trickle = &trickle{Conn: raw}
-	config := l.agent.id.ClientTLS(l.agent.network.Key, proof.RoleGateway, worklink.Protocol)
-	if conn, err := wire.Client(context.Background(), l.trickle, config, worklink.Limits); err == nil {
+	config := l.agent.id.ClientTLS(l.agent.network.Key, proof.RoleGateway, work.Protocol)
+	if conn, err := transport.Client(context.Background(), l.trickle, config, work.Limits); err == nil {
 		l.Conn = conn
 	}
 }

@@ -1,7 +1,7 @@
 package record
 
 import (
-	"github.com/tombola-live/tombola/internal/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -90,7 +90,7 @@ type Reply struct {
 	Quality Quality
 	// Output is the hash in the receipt.
 	Output proof.Hash
-	// Cause is the worklink.Cause of a task that was declined.
+	// Cause is the work.Cause of a task that was declined.
 	Cause uint8
 	// Guessed says that the worker took the job for one that nobody would check.
 	Guessed bool

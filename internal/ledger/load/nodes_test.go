@@ -19,12 +19,12 @@ import (
 	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/cluster"
-	"github.com/tombola-live/tombola/internal/cores"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
-	"github.com/tombola-live/tombola/internal/money"
-	"github.com/tombola-live/tombola/internal/replica"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -60,9 +60,9 @@ func freeAddress(b *testing.B) string {
 func startNodes(b *testing.B, count, groups int) (secret *identity.Identity, network *identity.Network, nodes []node) {
 	dir, secret := b.TempDir(), identity.New()
 	network = &identity.Network{Key: secret.Key(), PlaylistGroups: groups, Engine: "builtin"}
-	var members []replica.Member
+	var members []raft.Member
 	for i := range count {
-		members = append(members, replica.Member{Name: fmt.Sprint("ledger-", i), Address: freeAddress(b)})
+		members = append(members, raft.Member{Name: fmt.Sprint("ledger-", i), Address: freeAddress(b)})
 		network.Ledgers = append(network.Ledgers, members[i].Address)
 	}
 	require.NoError(b, network.Save(filepath.Join(dir, "network.json")))

@@ -8,9 +8,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/proof"
 )
 

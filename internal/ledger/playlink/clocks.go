@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/playlist"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 const (

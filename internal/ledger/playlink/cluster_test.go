@@ -16,8 +16,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -39,12 +39,12 @@ type cluster struct {
 
 	mu       sync.Mutex
 	isolated *host
-	raft     map[*wire.Conn][2]string // the names at each link's ends
+	raft     map[*transport.Conn][2]string // the names at each link's ends
 }
 
 // A host keeps its port while its node is down.
 type host struct {
-	replica.Member
+	raft.Member
 	cluster *cluster
 	id      *identity.Identity
 	dir     string
@@ -53,7 +53,7 @@ type host struct {
 
 type hostRun struct {
 	ctx    context.Context
-	node   *replica.Node
+	node   *raft.Node
 	server *Server
 	stop   func()
 }
@@ -66,15 +66,15 @@ func (nothing) Freeze() func(io.Writer) error { return func(io.Writer) error { r
 func (nothing) Restore([]byte) error          { return nil }
 
 func newCluster(t testing.TB, nodes, groups int) *cluster {
-	c := &cluster{t: t, signer: proof.NewSigner(), raft: map[*wire.Conn][2]string{}}
+	c := &cluster{t: t, signer: proof.NewSigner(), raft: map[*transport.Conn][2]string{}}
 	c.network = &identity.Network{Key: c.signer.Key(), PlaylistGroups: groups}
-	var members []replica.Member
+	var members []raft.Member
 	for i := range nodes {
 		h := c.newHost(fmt.Sprint("ledger-", i))
 		c.hosts, members, c.network.Ledgers = append(c.hosts, h), append(members, h.Member), append(c.network.Ledgers, h.Address)
 	}
 	for _, h := range c.hosts {
-		require.NoError(t, replica.Create(h.dir, h.Name, members, groups+1))
+		require.NoError(t, raft.Create(h.dir, h.Name, members, groups+1))
 		h.start()
 	}
 	return c
@@ -90,13 +90,13 @@ func listen(t testing.TB) net.Listener {
 func (c *cluster) newHost(name string) *host {
 	listener := listen(c.t)
 	h := &host{
-		Member:  replica.Member{Name: name, Address: listener.Addr().String()},
+		Member:  raft.Member{Name: name, Address: listener.Addr().String()},
 		cluster: c, id: identity.Issue(c.signer, proof.RoleLedger, name), dir: c.t.TempDir(),
 	}
-	blank := &hostRun{node: new(replica.Node), server: new(Server)}
-	var protocols []wire.Protocol
+	blank := &hostRun{node: new(raft.Node), server: new(Server)}
+	var protocols []transport.Protocol
 	for i, p := range blank.protocols() {
-		p.Serve = func(_ context.Context, conn *wire.Conn) error {
+		p.Serve = func(_ context.Context, conn *transport.Conn) error {
 			run := h.run.Load()
 			if run == nil || !c.admit(conn, h) {
 				return errors.New("out of reach")
@@ -106,19 +106,19 @@ func (c *cluster) newHost(name string) *host {
 		}
 		protocols = append(protocols, p)
 	}
-	go func() { _ = wire.Serve(c.t.Context(), listener, h.id.ServerTLS(c.network.Key), nil, protocols...) }()
+	go func() { _ = transport.Serve(c.t.Context(), listener, h.id.ServerTLS(c.network.Key), nil, protocols...) }()
 	c.t.Cleanup(h.stop)
 	return h
 }
 
-func (r *hostRun) protocols() []wire.Protocol {
-	return []wire.Protocol{r.node.Protocol(), r.server.Protocol(), r.server.InspectProtocol()}
+func (r *hostRun) protocols() []transport.Protocol {
+	return []transport.Protocol{r.node.Protocol(), r.server.Protocol(), r.server.InspectProtocol()}
 }
 
 func (h *host) start() {
 	t, server := h.cluster.t, NewServer(h.cluster.network)
-	node, err := replica.Open(replica.Config{
-		Dir: h.dir, Identity: h.id, Network: h.cluster.network, Machines: append([]replica.Machine{nothing{}}, server.Machines()...),
+	node, err := raft.Open(raft.Config{
+		Dir: h.dir, Identity: h.id, Network: h.cluster.network, Machines: append([]raft.Machine{nothing{}}, server.Machines()...),
 	})
 	require.NoError(t, err)
 	server.Attach(node)
@@ -146,7 +146,7 @@ func (h *host) kill() {
 	h.cluster.isolate(nil)
 }
 
-func (c *cluster) admit(conn *wire.Conn, at *host) bool {
+func (c *cluster) admit(conn *transport.Conn, at *host) bool {
 	peer := conn.Peer()
 	if peer.Role != proof.RoleLedger {
 		return true
@@ -180,7 +180,7 @@ func (c *cluster) until(what string, ok func() bool) {
 // leader returns the node that leads a channel's group, once every running node has recovered.
 func (c *cluster) leader(channel string) (leader *host) {
 	c.t.Helper()
-	id := replica.GroupID(groupOf(channel, c.network.PlaylistGroups) + 1)
+	id := raft.GroupID(groupOf(channel, c.network.PlaylistGroups) + 1)
 	c.until("there is a leader", func() bool {
 		leader = nil
 		for _, h := range c.hosts {

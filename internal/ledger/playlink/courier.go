@@ -6,8 +6,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -33,15 +33,15 @@ type courier struct {
 	wake    chan struct{}
 
 	mu      sync.Mutex
-	waiting map[*wire.Conn]struct{}
+	waiting map[*transport.Conn]struct{}
 }
 
 func newCourier() *courier {
-	return &courier{wake: make(chan struct{}, 1), waiting: map[*wire.Conn]struct{}{}}
+	return &courier{wake: make(chan struct{}, 1), waiting: map[*transport.Conn]struct{}{}}
 }
 
 // hold leaves a frame for the next round.
-func (c *courier) hold(conn *wire.Conn, kind wire.Kind, head canon.Value, payload ...[]byte) {
+func (c *courier) hold(conn *transport.Conn, kind transport.Kind, head canon.Value, payload ...[]byte) {
 	conn.Hold(kind, head, payload...)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -57,7 +57,7 @@ func (c *courier) deliver() {
 }
 
 // send writes a frame as soon as the spacing allows.
-func (c *courier) send(conn *wire.Conn, kind wire.Kind, head canon.Value) {
+func (c *courier) send(conn *transport.Conn, kind transport.Kind, head canon.Value) {
 	if c.spacing.Load() == 0 {
 		_ = conn.Send(kind, head)
 		return
@@ -67,7 +67,7 @@ func (c *courier) send(conn *wire.Conn, kind wire.Kind, head canon.Value) {
 }
 
 func (c *courier) run(ctx context.Context) {
-	round := map[*wire.Conn]struct{}{}
+	round := map[*transport.Conn]struct{}{}
 	for {
 		select {
 		case <-c.wake:

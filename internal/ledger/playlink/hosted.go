@@ -7,9 +7,9 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -17,12 +17,12 @@ import (
 // A caller is where an answer goes.
 type caller struct {
 	courier *courier
-	conn    *wire.Conn
+	conn    *transport.Conn
 	ref     ref
 }
 
 // tell leaves a frame for the courier's next round.
-func (c *caller) tell(kind wire.Kind, payload ...[]byte) {
+func (c *caller) tell(kind transport.Kind, payload ...[]byte) {
 	c.courier.hold(c.conn, kind, &c.ref, payload...)
 }
 
@@ -37,25 +37,25 @@ type audience struct {
 // so on each link they come before the answer to any later command or barrier.
 type hosted struct {
 	server   *Server
-	id       replica.GroupID
+	id       raft.GroupID
 	proposer *proposer
 	clock    atomic.Uint64
 
 	mu        sync.Mutex
 	machine   *playlist.Machine
 	audiences map[string]*audience
-	watching  map[*wire.Conn]map[string]struct{}
+	watching  map[*transport.Conn]map[string]struct{}
 }
 
 func newHosted(s *Server, index int) *hosted {
-	id := replica.GroupID(index + 1)
+	id := raft.GroupID(index + 1)
 	return &hosted{
 		server: s, id: id, proposer: newProposer(s, id), machine: playlist.NewMachine(),
-		audiences: map[string]*audience{}, watching: map[*wire.Conn]map[string]struct{}{},
+		audiences: map[string]*audience{}, watching: map[*transport.Conn]map[string]struct{}{},
 	}
 }
 
-// Apply implements replica.Machine.
+// Apply implements raft.Machine.
 func (g *hosted) Apply(entry []byte) any {
 	var batch playlist.Batch
 	if err := canon.Unmarshal(entry, &batch); err != nil {
@@ -72,14 +72,14 @@ func (g *hosted) Apply(entry []byte) any {
 	return &outcome
 }
 
-// Freeze implements replica.Machine.
+// Freeze implements raft.Machine.
 func (g *hosted) Freeze() func(io.Writer) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	return g.machine.Freeze()
 }
 
-// Restore implements replica.Machine.
+// Restore implements raft.Machine.
 func (g *hosted) Restore(snapshot []byte) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
@@ -108,7 +108,7 @@ func (g *hosted) push(channel string) {
 }
 
 // watch sends what the gateway lacks of a channel, if that exists, and then each change.
-func (g *hosted) watch(conn *wire.Conn, r *watchRequest) error {
+func (g *hosted) watch(conn *transport.Conn, r *watchRequest) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.forget(conn, r.Channel)
@@ -133,13 +133,13 @@ func (g *hosted) watch(conn *wire.Conn, r *watchRequest) error {
 	return nil
 }
 
-func (g *hosted) unwatch(conn *wire.Conn, channel string) {
+func (g *hosted) unwatch(conn *transport.Conn, channel string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.forget(conn, channel)
 }
 
-func (g *hosted) leave(conn *wire.Conn) {
+func (g *hosted) leave(conn *transport.Conn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	for channel := range g.watching[conn] {
@@ -148,7 +148,7 @@ func (g *hosted) leave(conn *wire.Conn) {
 	delete(g.watching, conn)
 }
 
-func (g *hosted) forget(conn *wire.Conn, channel string) {
+func (g *hosted) forget(conn *transport.Conn, channel string) {
 	delete(g.watching[conn], channel)
 	if a := g.audiences[channel]; a != nil {
 		a.watchers = slices.DeleteFunc(a.watchers, func(w caller) bool { return w.conn == conn })

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -21,7 +21,7 @@ const (
 )
 
 // The one frame of the inspection protocol, which the node sends unasked.
-const kindSummaries wire.Kind = 1
+const kindSummaries transport.Kind = 1
 
 type summaries []playlist.Summary
 
@@ -40,8 +40,8 @@ func (s *Server) Inspect() []playlist.Summary {
 }
 
 // InspectProtocol gives the result of Inspect to the holder of an admin key.
-func (s *Server) InspectProtocol() wire.Protocol {
-	return wire.Protocol{Name: inspectProtocolName, Serve: func(_ context.Context, conn *wire.Conn) error {
+func (s *Server) InspectProtocol() transport.Protocol {
+	return transport.Protocol{Name: inspectProtocolName, Serve: func(_ context.Context, conn *transport.Conn) error {
 		if conn.Peer().Role != proof.RoleAdmin {
 			return errors.New("only an admin may inspect the playlists")
 		}
@@ -76,7 +76,7 @@ func Inspect(ctx context.Context, network *identity.Network, admin *identity.Ide
 func inspectAt(ctx context.Context, address string, network *identity.Network, admin *identity.Identity) (summaries, error) {
 	ctx, cancel := context.WithTimeout(ctx, inspectTimeout)
 	defer cancel()
-	conn, err := wire.Dial(ctx, address, admin.ClientTLS(network.Key, proof.RoleLedger, inspectProtocolName), wire.Limits{Head: 256 << 20})
+	conn, err := transport.Dial(ctx, address, admin.ClientTLS(network.Key, proof.RoleLedger, inspectProtocolName), transport.Limits{Head: 256 << 20})
 	if err != nil {
 		return nil, err
 	}

@@ -9,9 +9,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/pace"
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -26,7 +26,7 @@ const (
 
 // A link is the client's standing attempt to reach one address. Client.mu guards it.
 type link struct {
-	conn   *wire.Conn // nil between connections
+	conn   *transport.Conn // nil between connections
 	heard  time.Time
 	silent int // pulses
 }
@@ -44,7 +44,7 @@ func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address s
 	running.Go(func() {
 		for again := true; again; again = listed && ctx.Err() == nil {
 			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-			conn, err := wire.DialDirect(dialCtx, address, config, clientLimits)
+			conn, err := transport.DialDirect(dialCtx, address, config, clientLimits)
 			cancel()
 			if err == nil {
 				err = c.use(ctx, l, conn, listed)
@@ -80,7 +80,7 @@ func (c *Client) pulseLinks() {
 }
 
 // use reads a connection until it fails.
-func (c *Client) use(ctx context.Context, l *link, conn *wire.Conn, listed bool) error {
+func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn, listed bool) error {
 	c.mu.Lock()
 	*l = link{conn: conn}
 	if listed {
@@ -111,11 +111,11 @@ func (c *Client) use(ctx context.Context, l *link, conn *wire.Conn, listed bool)
 // A receiver handles the frames of one connection.
 type receiver struct {
 	client  *Client
-	conn    *wire.Conn
+	conn    *transport.Conn
 	payload []byte
 }
 
-func (r *receiver) handle(frame wire.Frame) error {
+func (r *receiver) handle(frame transport.Frame) error {
 	if frame.Kind == kindBeat {
 		return r.beat(frame)
 	}
@@ -148,7 +148,7 @@ func (r *receiver) handle(frame wire.Frame) error {
 	return nil
 }
 
-func (r *receiver) decodePayload(frame wire.Frame, v canon.Value) error {
+func (r *receiver) decodePayload(frame transport.Frame, v canon.Value) error {
 	r.payload = slices.Grow(r.payload[:0], frame.PayloadBytes)[:frame.PayloadBytes]
 	if err := r.conn.ReadPayload(r.payload); err != nil {
 		return err
@@ -156,7 +156,7 @@ func (r *receiver) decodePayload(frame wire.Frame, v canon.Value) error {
 	return canon.Unmarshal(r.payload, v)
 }
 
-func (r *receiver) beat(frame wire.Frame) error {
+func (r *receiver) beat(frame transport.Frame) error {
 	var b beat
 	if err := frame.Decode(&b); err != nil {
 		return err

@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -170,7 +170,7 @@ func TestRolesAndBadInput(t *testing.T) {
 	require.True(t, a.list(source("c", 1, 0), time.Now()))
 
 	for _, id := range []*identity.Identity{identity.New(), identity.Issue(c.signer, proof.RoleReferee, "referee")} {
-		conn, err := wire.Dial(t.Context(), c.hosts[0].Address, id.ClientTLS(c.network.Key, proof.RoleLedger, protocolName), clientLimits)
+		conn, err := transport.Dial(t.Context(), c.hosts[0].Address, id.ClientTLS(c.network.Key, proof.RoleLedger, protocolName), clientLimits)
 		require.NoError(t, err)
 		_, err = conn.Next()
 		require.Error(t, err, "only gateways get beats")

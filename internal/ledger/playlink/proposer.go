@@ -7,9 +7,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -26,7 +26,7 @@ const (
 // A proposer turns one group's commands, and the passing of time, into log entries.
 type proposer struct {
 	server *Server
-	id     replica.GroupID
+	id     raft.GroupID
 	claims *claims
 
 	mu       sync.Mutex
@@ -49,7 +49,7 @@ type epoch struct {
 	began, last time.Duration
 }
 
-func newProposer(s *Server, id replica.GroupID) *proposer {
+func newProposer(s *Server, id raft.GroupID) *proposer {
 	return &proposer{server: s, id: id, claims: newClaims()}
 }
 
@@ -139,7 +139,7 @@ func (p *proposer) retry(callers []caller) {
 	}
 }
 
-func tellAll(callers []caller, kind wire.Kind) {
+func tellAll(callers []caller, kind transport.Kind) {
 	for i := range callers {
 		callers[i].tell(kind)
 	}

@@ -9,8 +9,8 @@ import (
 	"hash/crc32"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -25,27 +25,27 @@ const (
 )
 
 var (
-	serverLimits = wire.Limits{Head: 16 << 10, Backlog: 256 << 20}
-	clientLimits = wire.Limits{Head: 1 << 20, Payload: 8 << 20, Backlog: 64 << 20}
+	serverLimits = transport.Limits{Head: 16 << 10, Backlog: 256 << 20}
+	clientLimits = transport.Limits{Head: 1 << 20, Payload: 8 << 20, Backlog: 64 << 20}
 )
 
 // From a gateway.
 const (
-	kindEcho    wire.Kind = iota + 1 // echo
-	kindCommand                      // request
-	kindBarrier                      // ref
-	kindWatch                        // watchRequest
-	kindUnwatch                      // watchRequest
-	kindLeave                        // ref without an id: forget all watches in the group
+	kindEcho    transport.Kind = iota + 1 // echo
+	kindCommand                           // request
+	kindBarrier                           // ref
+	kindWatch                             // watchRequest
+	kindUnwatch                           // watchRequest
+	kindLeave                             // ref without an id: forget all watches in the group
 )
 
 // From a ledger node.
 const (
-	kindBeat    wire.Kind = iota + 64 // beat, and perhaps a tempo as the payload
-	kindResult                        // reply
-	kindCurrent                       // ref of a barrier: all changes committed before it was sent have been pushed. With no id, a sign of life
-	kindRetry                         // ref of a command or a barrier that may not have taken effect
-	kindChange                        // ref of a watch, and a playlist.Change as the payload
+	kindBeat    transport.Kind = iota + 64 // beat, and perhaps a tempo as the payload
+	kindResult                             // reply
+	kindCurrent                            // ref of a barrier: all changes committed before it was sent have been pushed. With no id, a sign of life
+	kindRetry                              // ref of a command or a barrier that may not have taken effect
+	kindChange                             // ref of a watch, and a playlist.Change as the payload
 )
 
 // groupOf returns the index of a channel's group. It must never change, since stored state depends on it.

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -28,7 +28,7 @@ type remote struct {
 	ready   atomic.Bool
 
 	mu         sync.Mutex
-	leader     *wire.Conn // nil while there is none
+	leader     *transport.Conn // nil while there is none
 	term       uint64
 	hint       standing // the last word on who leads
 	silent     int      // pulses since the leader last said that it leads
@@ -61,7 +61,7 @@ func (g *remote) nextRef() ref {
 }
 
 // send does nothing without a leader: all that matters is sent again to the next one.
-func (g *remote) send(kind wire.Kind, head canon.Value) {
+func (g *remote) send(kind transport.Kind, head canon.Value) {
 	if g.leader != nil {
 		g.courier.send(g.leader, kind, head)
 	}
@@ -115,7 +115,7 @@ func (g *remote) reissue(all bool) {
 
 // answered takes the answer to a command or a barrier. Either one shows that the leader
 // has pushed all that was committed before the request was sent.
-func (g *remote) answered(conn *wire.Conn, id uint64, result playlist.Result) {
+func (g *remote) answered(conn *transport.Conn, id uint64, result playlist.Result) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if conn != g.leader {
@@ -134,7 +134,7 @@ func (g *remote) answered(conn *wire.Conn, id uint64, result playlist.Result) {
 }
 
 // bounced notes a request that the next pulse must send again.
-func (g *remote) bounced(conn *wire.Conn, id uint64) {
+func (g *remote) bounced(conn *transport.Conn, id uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if c := g.calls[id]; c != nil && conn == g.leader {
@@ -147,7 +147,7 @@ func (g *remote) bounced(conn *wire.Conn, id uint64) {
 
 // observe takes a node's standing. The claim with the highest term wins, so a dead
 // or paused leader is left as soon as its successor speaks.
-func (g *remote) observe(conn *wire.Conn, s *standing) {
+func (g *remote) observe(conn *transport.Conn, s *standing) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.clock.Store(max(g.clock.Load(), uint64(s.Clock)))
@@ -170,7 +170,7 @@ func (g *remote) observe(conn *wire.Conn, s *standing) {
 	}
 }
 
-func (g *remote) lost(conn *wire.Conn) {
+func (g *remote) lost(conn *transport.Conn) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if conn == g.leader {
@@ -180,7 +180,7 @@ func (g *remote) lost(conn *wire.Conn) {
 
 // follow moves everything to a new leader, or to none. Watches go first, so that
 // every answer from the new leader covers them.
-func (g *remote) follow(conn *wire.Conn) {
+func (g *remote) follow(conn *transport.Conn) {
 	g.send(kindLeave, &ref{Group: g.index})
 	if g.leader = conn; conn == nil {
 		return

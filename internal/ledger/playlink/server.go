@@ -8,11 +8,11 @@ import (
 	"sync"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/crash"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/playlist"
-	"github.com/tombola-live/tombola/internal/replica"
-	"github.com/tombola-live/tombola/internal/wire"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -24,13 +24,13 @@ const (
 	gatewaySilence = 30 * time.Second
 )
 
-// A Node is what the server uses of a replica.Node.
+// A Node is what the server uses of a raft.Node.
 type Node interface {
-	Propose(g replica.GroupID, cmd []byte, done func(result any, err error))
+	Propose(g raft.GroupID, cmd []byte, done func(result any, err error))
 	BeforeBatch(gather func())
 	SpaceBatches(least time.Duration)
-	Barrier(g replica.GroupID, done func(err error))
-	Status(g replica.GroupID) replica.Status
+	Barrier(g raft.GroupID, done func(err error))
+	Status(g raft.GroupID) raft.Status
 }
 
 // A Server is a ledger node's side: it holds the playlist groups' machines, and drives those that the node leads.
@@ -44,14 +44,14 @@ type Server struct {
 	spacing func(gateways int) time.Duration
 
 	mu    sync.Mutex
-	links map[*wire.Conn]struct{}
+	links map[*transport.Conn]struct{}
 }
 
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
 		born: time.Now(), clocks: clocks{known: map[uint64]echo{}}, courier: newCourier(), spacing: spacingFor,
-		links: map[*wire.Conn]struct{}{},
+		links: map[*transport.Conn]struct{}{},
 	}
 	for i := range network.PlaylistGroups {
 		s.groups = append(s.groups, newHosted(s, i))
@@ -60,8 +60,8 @@ func NewServer(network *identity.Network) *Server {
 }
 
 // Machines returns those of replica groups 1 to N, in order.
-func (s *Server) Machines() []replica.Machine {
-	machines := make([]replica.Machine, len(s.groups))
+func (s *Server) Machines() []raft.Machine {
+	machines := make([]raft.Machine, len(s.groups))
 	for i, g := range s.groups {
 		machines[i] = g
 	}
@@ -72,8 +72,8 @@ func (s *Server) Machines() []replica.Machine {
 func (s *Server) Attach(node Node) { s.node = node }
 
 // Protocol serves gateways' links.
-func (s *Server) Protocol() wire.Protocol {
-	return wire.Protocol{Name: protocolName, Limits: serverLimits, Serve: s.serve}
+func (s *Server) Protocol() transport.Protocol {
+	return transport.Protocol{Name: protocolName, Limits: serverLimits, Serve: s.serve}
 }
 
 // Run proposes for the groups that the node leads, and sends beats, until ctx ends.
@@ -117,7 +117,7 @@ func (s *Server) beat() beat {
 	return b
 }
 
-func leadingTerm(status replica.Status) uint64 {
+func leadingTerm(status raft.Status) uint64 {
 	if status.Leading && status.Serving {
 		return status.Term
 	}
@@ -139,7 +139,7 @@ func (s *Server) broadcast(b *beat) {
 	s.courier.deliver()
 }
 
-func (s *Server) serve(_ context.Context, conn *wire.Conn) error {
+func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
 	if conn.Peer().Role != proof.RoleGateway {
 		return errors.New("only a gateway may use the playlist link")
 	}
@@ -167,7 +167,7 @@ func (s *Server) serve(_ context.Context, conn *wire.Conn) error {
 	}
 }
 
-func (s *Server) handle(conn *wire.Conn, frame wire.Frame) error {
+func (s *Server) handle(conn *transport.Conn, frame transport.Frame) error {
 	switch frame.Kind {
 	case kindEcho:
 		var e echo

@@ -6,8 +6,8 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/ticket"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -71,7 +71,7 @@ func (b *heldBook) search(point ticket.Amount) int {
 	return i
 }
 
-func (h *holdings) add(pay *worklink.Pay) error {
+func (h *holdings) add(pay *work.Pay) error {
 	if pay.Book.Draw <= h.Settled {
 		return ErrDrawn
 	}

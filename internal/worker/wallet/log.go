@@ -13,8 +13,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tombola-live/tombola/internal/durable"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -92,7 +92,7 @@ func replay(dir string, owner Owner) (holdings, error) {
 	}
 	damaged := 0
 	for record := range slices.Chunk(data[recordBytes:], recordBytes) {
-		var pay worklink.Pay
+		var pay work.Pay
 		switch {
 		case readRecord(record, kindTicket, &pay):
 			_ = h.add(&pay) // It was taken once, so it can only be one that has since been settled.
@@ -112,10 +112,10 @@ func replay(dir string, owner Owner) (holdings, error) {
 func (h *holdings) snapshot(owner Owner) []byte {
 	out := appendRecord(make([]byte, 0, (2+h.tickets)*recordBytes), kindOwner, &header{logMagic, logVersion, owner})
 	out = appendRecord(out, kindTotals, &h.Totals)
-	var pay worklink.Pay
+	var pay work.Pay
 	for _, book := range h.books {
 		for _, t := range book.tickets {
-			pay = worklink.Pay{Book: book.Book, Ticket: t}
+			pay = work.Pay{Book: book.Book, Ticket: t}
 			out = appendRecord(out, kindTicket, &pay)
 		}
 	}

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"github.com/tombola-live/tombola/internal/ticket"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -92,7 +92,7 @@ func (w *Wallet) Knows(book *ticket.Book) bool {
 }
 
 // Hold takes a ticket whose signatures have been checked, and starts to write it.
-func (w *Wallet) Hold(pay *worklink.Pay) (Mark, error) {
+func (w *Wallet) Hold(pay *work.Pay) (Mark, error) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if w.err != nil {

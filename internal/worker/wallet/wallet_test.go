@@ -9,17 +9,17 @@ import (
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
-	"github.com/tombola-live/tombola/internal/ticket"
-	"github.com/tombola-live/tombola/internal/worklink"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
 var me = Owner{Network: proof.Key{1}, Worker: proof.Key{2}}
 
 // pay is a slice of the one book that is drawn in that round.
-func pay(draw ticket.Round, offset, size ticket.Amount) *worklink.Pay {
+func pay(draw ticket.Round, offset, size ticket.Amount) *work.Pay {
 	id := ticket.BookID{byte(draw), byte(draw >> 8)}
-	return &worklink.Pay{
+	return &work.Pay{
 		Book:   ticket.Book{ID: id, Prize: 100, Draw: draw},
 		Ticket: ticket.Ticket{Book: id, Slice: ticket.Slice{Offset: offset, Size: size}},
 	}
@@ -31,7 +31,7 @@ func open(t testing.TB, dir string) *Wallet {
 	return w
 }
 
-func hold(t testing.TB, w *Wallet, pays ...*worklink.Pay) {
+func hold(t testing.TB, w *Wallet, pays ...*work.Pay) {
 	var last Mark
 	for _, p := range pays {
 		mark, err := w.Hold(p)
@@ -142,7 +142,7 @@ func TestTheLogStaysSmall(t *testing.T) {
 	dir := t.TempDir()
 	w := open(t, dir)
 	for round := ticket.Round(10); round < 310; round++ {
-		var pays []*worklink.Pay
+		var pays []*work.Pay
 		for offset := range ticket.Amount(100) {
 			pays = append(pays, pay(round, offset, 1))
 		}

@@ -1,0 +1,119 @@
+// Package console serves a live view of a network to its staff's browsers. It only reads.
+//
+// One loop reads the network, and browsers are answered from its last summary,
+// so the load on the ledger does not depend on who is looking.
+package console
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/url"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/status"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// period is two segments long, so that one channel makes a level line, and is within
+	// the shortest playlist window, so that no gap goes unseen.
+	period         = 4 * time.Second
+	ledgerPatience = 5 * time.Second
+)
+
+// Config says which network a console shows, and where.
+type Config struct {
+	Network *identity.Network
+	Admin   *identity.Identity
+	// Listen is a host:port. Unless it is loopback, URL must be set.
+	Listen string
+	// URL is where browsers reach the console, if not at Listen.
+	URL string
+}
+
+// A Console is a port, and what is shown on it.
+type Console struct {
+	config   Config
+	listener net.Listener
+	door     *door
+
+	mu      sync.Mutex
+	summary *status.Summary
+	// trouble says why the last read failed, and fresh when one last succeeded.
+	trouble string
+	fresh   time.Time
+	history *history
+}
+
+// Open checks the config and takes the port. It does not need the ledger, whose outage the console shows.
+func Open(config Config) (*Console, error) {
+	if c := config.Admin.Certificate; c == nil || c.Role != proof.RoleAdmin {
+		return nil, errors.New("the console needs an admin's key; name one with --key")
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("console: %w; name a free address with --listen", err)
+	}
+	base, err := baseURL(config.URL, listener.Addr().(*net.TCPAddr))
+	if err != nil {
+		listener.Close()
+		return nil, err
+	}
+	return &Console{config: config, listener: listener, door: newDoor(base), history: newHistory(time.Now())}, nil
+}
+
+func baseURL(given string, listening *net.TCPAddr) (*url.URL, error) {
+	if given == "" && !listening.IP.IsLoopback() {
+		return nil, fmt.Errorf("%s is not loopback, and the console speaks plain HTTP; put an HTTPS proxy in front, and name it with --url", listening)
+	}
+	base, err := url.Parse(cmp.Or(given, "http://"+listening.String()))
+	if err != nil || base.Scheme != "http" && base.Scheme != "https" || base.Hostname() == "" || len(base.Path) > 1 {
+		return nil, fmt.Errorf("--url is %q; give a scheme and a host with no path, such as https://console.example.com", given)
+	}
+	return &url.URL{Scheme: base.Scheme, Host: base.Host, Path: "/"}, nil
+}
+
+// Link lets a browser in. The token is in the fragment, which reaches no proxy's log.
+func (c *Console) Link() string { return c.door.base.String() + "#token=" + c.door.token }
+
+// Run serves until ctx ends.
+func (c *Console) Run(ctx context.Context) {
+	server := &http.Server{
+		Handler: c.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 30 * time.Second,
+		IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10, ErrorLog: crash.ServerLog(),
+	}
+	defer server.Close()
+	go server.Serve(c.listener) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+
+	reader := status.NewReader(c.config.Network, c.config.Admin)
+	defer reader.Close()
+	for ticks := time.Tick(period); ; {
+		began := time.Now()
+		summary, err := reader.Read(ctx, ledgerPatience)
+		c.record(began, summary, err)
+		select {
+		case <-ctx.Done():
+			return
+		case <-ticks:
+		}
+	}
+}
+
+func (c *Console) record(at time.Time, summary *status.Summary, err error) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.summary = summary
+	if err != nil {
+		c.trouble = err.Error()
+	} else {
+		c.trouble, c.fresh = "", at
+	}
+	c.history.add(at, summary, err == nil)
+}

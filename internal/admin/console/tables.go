@@ -1,0 +1,113 @@
+package console
+
+import (
+	"cmp"
+	"math"
+	"strconv"
+
+	"github.com/tombola-live/tombola/internal/admin/status"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+)
+
+// tables says how each list is searched and sorted. web/console/tables.js says how it looks.
+var tables = map[string]table{
+	"channels": list[status.Channel]{
+		rows:     func(s *status.Summary) []status.Channel { return s.Channels },
+		names:    func(r status.Channel) []string { return []string{r.Name, r.Account} },
+		troubled: func(r status.Channel) bool { return r.Live && r.Gaps > 0 },
+		columns: columns[status.Channel]{
+			"name":          by(func(r status.Channel) string { return r.Name }),
+			"account":       by(func(r status.Channel) string { return r.Account }),
+			"live":          by(func(r status.Channel) string { return strconv.FormatBool(r.Live) }),
+			"next_position": by(func(r status.Channel) uint64 { return uint64(r.Next) }),
+			"listed":        by(func(r status.Channel) uint64 { return r.Listed }),
+			"gaps":          by(func(r status.Channel) uint32 { return r.Gaps }),
+		},
+	},
+	"accounts": list[status.Account]{
+		rows:     func(s *status.Summary) []status.Account { return s.Accounts },
+		names:    func(r status.Account) []string { return []string{r.Name} },
+		troubled: func(r status.Account) bool { return lasts(r) < lowFunds.Seconds() },
+		columns: columns[status.Account]{
+			"name":          by(func(r status.Account) string { return r.Name }),
+			"live_channels": by(func(r status.Account) int { return r.Live }),
+			"deposit":       by(func(r status.Account) uint64 { return r.Deposit }),
+			"reserve":       by(func(r status.Account) uint64 { return r.Reserve }),
+			"escrow":        by(func(r status.Account) uint64 { return r.Escrow }),
+			"paid":          by(func(r status.Account) uint64 { return r.Paid }),
+			"cost_per_hour": by(func(r status.Account) uint64 { return r.PerHour }),
+			"lasts_seconds": by(lasts),
+		},
+	},
+	"operators": list[status.Operator]{
+		rows:  func(s *status.Summary) []status.Operator { return s.Operators },
+		names: func(r status.Operator) []string { return []string{r.Name} },
+		columns: columns[status.Operator]{
+			"name":         by(func(r status.Operator) string { return r.Name }),
+			"active":       by(func(r status.Operator) int { return r.Active }),
+			"connected":    by(func(r status.Operator) int { return r.Connected }),
+			"on_probation": by(func(r status.Operator) int { return r.Probation }),
+			"retired":      by(func(r status.Operator) int { return r.Retired }),
+			"banned":       by(func(r status.Operator) int { return r.Banned }),
+			"bonded":       by(func(r status.Operator) uint64 { return r.Bonded }),
+			"won":          by(func(r status.Operator) uint64 { return r.Won }),
+			"held":         by(func(r status.Operator) uint64 { return r.Held }),
+			"balance":      by(func(r status.Operator) uint64 { return r.Balance }),
+		},
+	},
+	"workers": list[status.Worker]{
+		rows:  func(s *status.Summary) []status.Worker { return s.Workers },
+		names: func(r status.Worker) []string { return []string{r.Key.String(), r.Operator, r.Standing} },
+		columns: columns[status.Worker]{
+			"operator":       by(func(r status.Worker) string { return r.Operator }),
+			"standing":       by(func(r status.Worker) string { return r.Standing }),
+			"gateways":       by(func(r status.Worker) int { return r.Gateways }),
+			"probation_jobs": by(func(r status.Worker) uint32 { return r.Probation }),
+			"rate":           by(func(r status.Worker) uint32 { return r.Rate }),
+			"bond":           by(func(r status.Worker) uint64 { return r.Bond }),
+			"won":            by(func(r status.Worker) uint64 { return r.Won }),
+		},
+	},
+	"convictions": list[status.Conviction]{
+		rows:  func(s *status.Summary) []status.Conviction { return s.Convictions },
+		names: func(r status.Conviction) []string { return []string{r.Worker, r.Operator, r.Channel, r.State} },
+		columns: columns[status.Conviction]{
+			"operator":    by(func(r status.Conviction) string { return r.Operator }),
+			"age_seconds": by(func(r status.Conviction) uint64 { return r.AgeSeconds }),
+			"channel":     by(func(r status.Conviction) string { return r.Channel }),
+			"state":       by(func(r status.Conviction) string { return r.State }),
+			"held":        by(func(r status.Conviction) uint64 { return r.Held }),
+			"refunded":    by(func(r status.Conviction) uint64 { return r.Refunded }),
+			"burnt":       by(func(r status.Conviction) uint64 { return r.Burnt }),
+		},
+	},
+	"gateways": list[status.Gateway]{
+		rows:     func(s *status.Summary) []status.Gateway { return s.Gateways },
+		names:    func(r status.Gateway) []string { return []string{r.Name, r.URL} },
+		troubled: func(r status.Gateway) bool { return r.Problem != "" },
+		columns: columns[status.Gateway]{
+			"name":       by(func(r status.Gateway) string { return r.Name }),
+			"workers":    by(func(r status.Gateway) int { return r.Workers }),
+			"held_bytes": by(func(r status.Gateway) uint64 { return r.HeldBytes }),
+			"rate":       by(func(r status.Gateway) float64 { return r.LastMinute.PerSecond }),
+			"p999":       by(func(r status.Gateway) int { return cmp.Or(r.LastMinute.Wait, &vitals.Percentiles{}).P999 }),
+			"gaps":       by(func(r status.Gateway) uint64 { return r.LastMinute.Gaps }),
+		},
+	},
+	"ledger": list[status.LedgerNode]{
+		rows:     func(s *status.Summary) []status.LedgerNode { return s.Ledgers },
+		names:    func(r status.LedgerNode) []string { return []string{r.Name, r.Address} },
+		troubled: func(r status.LedgerNode) bool { return r.Problem != "" },
+		columns: columns[status.LedgerNode]{
+			"name":  by(func(r status.LedgerNode) string { return r.Name }),
+			"round": by(func(r status.LedgerNode) uint64 { return r.Round }),
+		},
+	},
+}
+
+func lasts(a status.Account) float64 {
+	if a.LastsSeconds == nil {
+		return math.Inf(1)
+	}
+	return float64(*a.LastsSeconds)
+}

@@ -1,0 +1,104 @@
+// Package ops serves a node's private port: metrics, health checks and profiles.
+package ops
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
+)
+
+const maxConnections = 256
+
+// A Probe is how a node tells /readyz whether it can serve.
+type Probe struct {
+	ready atomic.Bool
+	check atomic.Pointer[func() error]
+}
+
+// Ready says that the node has finished starting.
+func (p *Probe) Ready() { p.ready.Store(true) }
+
+// Health sets a cheap check that runs on every request for /readyz.
+func (p *Probe) Health(check func() error) { p.check.Store(&check) }
+
+func (p *Probe) state(ctx context.Context) error {
+	if ctx.Err() != nil {
+		return errors.New("stopping")
+	}
+	if check := p.check.Load(); check != nil {
+		if err := (*check)(); err != nil {
+			return err
+		}
+	}
+	if !p.ready.Load() {
+		return errors.New("starting")
+	}
+	return nil
+}
+
+// Run serves the private port for as long as node runs, which includes its draining
+// after ctx ends. An empty address serves nothing.
+func Run(ctx context.Context, address string, node func(*Probe) error) error {
+	probe := new(Probe)
+	if address == "" {
+		return node(probe)
+	}
+	listener, err := net.Listen("tcp", address)
+	if err != nil {
+		return fmt.Errorf("ops port: %w; set ops to a free address", err)
+	}
+	server := &http.Server{
+		Handler: probe.handler(ctx), ErrorLog: crash.ServerLog(),
+		ReadHeaderTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10, IdleTimeout: 2 * time.Minute,
+	}
+	defer server.Close()
+	go server.Serve(connlimit.NewRoom("ops", maxConnections).Listener(listener)) //nolint:errcheck // It returns only when it is closed.
+	return node(probe)
+}
+
+func (p *Probe) handler(ctx context.Context) http.Handler {
+	mux := http.NewServeMux()
+	metrics := promhttp.HandlerFor(prometheus.DefaultGatherer, promhttp.HandlerOpts{ErrorLog: crash.ServerLog()})
+	mux.Handle("GET /metrics", promhttp.InstrumentMetricHandler(prometheus.DefaultRegisterer, metrics))
+	mux.HandleFunc("GET /healthz", func(w http.ResponseWriter, _ *http.Request) { fmt.Fprintln(w, "ok") })
+	mux.HandleFunc("GET /readyz", func(w http.ResponseWriter, _ *http.Request) {
+		if err := p.state(ctx); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		fmt.Fprintln(w, "ok")
+	})
+	mux.HandleFunc("/debug/pprof/", local(pprof.Index))
+	mux.HandleFunc("/debug/pprof/profile", local(pprof.Profile))
+	mux.HandleFunc("/debug/pprof/symbol", local(pprof.Symbol))
+	mux.HandleFunc("/debug/pprof/trace", local(pprof.Trace))
+	return mux
+}
+
+// local keeps a handler for this machine. Profiles show a node's insides, and slow it for as long as the caller likes.
+func local(handler http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		remote, _ := netip.ParseAddrPort(r.RemoteAddr)
+		own, _ := r.Context().Value(http.LocalAddrContextKey).(*net.TCPAddr)
+		here := remote.Addr().IsLoopback() || remote.Addr() == own.AddrPort().Addr().Unmap()
+		// A proxy on this machine speaks for somebody else, and so does a browser that a page has sent here.
+		relayed := r.Header.Get("X-Forwarded-For") != "" || r.Header.Get("Forwarded") != "" || r.Header.Get("Sec-Fetch-Site") == "cross-site"
+		if !here || relayed {
+			http.Error(w, "profiles are served only to the node's own machine; log in there, or forward the port with ssh -L", http.StatusForbidden)
+			return
+		}
+		handler(w, r)
+	}
+}

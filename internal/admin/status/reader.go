@@ -1,0 +1,157 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// probeTimeout is how long a node has to answer for itself.
+const probeTimeout = 2 * time.Second
+
+// A Reader makes summaries of a running network, one at a time.
+type Reader struct {
+	ledger   *client.Client
+	gateways *vitals.Client
+	network  *identity.Network
+	admin    *identity.Identity
+
+	// Channels are most of the ledger's bytes and seldom change, so only changes are fetched.
+	version  uint64
+	channels map[string]*tombolav1.Channel
+
+	// The last answers, which stand in during an outage.
+	members   []*tombolav1.Member
+	state     *tombolav1.InspectResponse
+	playlists []playlist.Summary
+}
+
+// NewReader returns a reader that calls as admin.
+func NewReader(network *identity.Network, admin *identity.Identity) *Reader {
+	r := &Reader{
+		ledger: client.New(network, admin), gateways: vitals.NewClient(network.Key, admin), network: network, admin: admin,
+		channels: map[string]*tombolav1.Channel{}, state: &tombolav1.InspectResponse{},
+	}
+	for _, address := range network.Ledgers {
+		r.members = append(r.members, &tombolav1.Member{Address: address})
+	}
+	return r
+}
+
+// Close drops the reader's connections.
+func (r *Reader) Close() {
+	r.ledger.Close()
+	r.gateways.Close()
+}
+
+// Read gives the ledger so long to answer. With an error it still returns a summary:
+// the ledger's last answers, and what each node says of itself now.
+func (r *Reader) Read(ctx context.Context, patience time.Duration) (*Summary, error) {
+	err := r.readMoney(ctx, patience)
+	nodes, reports := r.probe(ctx)
+	if err == nil {
+		err = r.readPlaylists(ctx, patience, nodes)
+	}
+	s := Summarize(r.state, r.playlists)
+	s.Ledgers = nodes
+	s.addReports(reports)
+	return s, err
+}
+
+func (r *Reader) readMoney(ctx context.Context, patience time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	members, err := r.ledger.ListMembers(ctx, &tombolav1.ListMembersRequest{})
+	if err != nil {
+		return err
+	}
+	r.members = members.Members
+	if err := r.syncChannels(ctx); err != nil {
+		return err
+	}
+	state, err := r.ledger.Inspect(ctx, &tombolav1.InspectRequest{})
+	if err != nil {
+		return err
+	}
+	state.Channels = slices.Collect(maps.Values(r.channels))
+	r.state = state
+	return nil
+}
+
+func (r *Reader) syncChannels(ctx context.Context) error {
+	changes, err := r.ledger.Sync(ctx, &tombolav1.SyncRequest{Version: r.version})
+	if err != nil {
+		return err
+	}
+	if changes.Version < r.version { // The ledger was restored from a backup.
+		r.version = 0
+		clear(r.channels)
+		return r.syncChannels(ctx)
+	}
+	r.version = changes.Version
+	for _, c := range changes.Channels {
+		r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account}
+	}
+	return nil
+}
+
+// readPlaylists asks first the healthy node that leads least, which keeps the cost off segments' path.
+func (r *Reader) readPlaylists(ctx context.Context, patience time.Duration, nodes []LedgerNode) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	network := *r.network
+	network.Ledgers = nil
+	for _, node := range slices.SortedFunc(slices.Values(nodes), func(a, b LedgerNode) int {
+		return cmp.Or(trueFirst(a.Problem == "", b.Problem == ""), cmp.Compare(len(a.Leads), len(b.Leads)))
+	}) {
+		network.Ledgers = append(network.Ledgers, node.Address)
+	}
+	playlists, err := playlink.Inspect(ctx, &network, r.admin)
+	if err == nil {
+		r.playlists = playlists
+	}
+	return err
+}
+
+// probe asks every node at once. A gateway that does not answer has no report.
+func (r *Reader) probe(ctx context.Context) ([]LedgerNode, map[string]*vitals.Report) {
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	var (
+		asking  sync.WaitGroup
+		mu      sync.Mutex
+		nodes   = make([]LedgerNode, len(r.members))
+		reports = map[string]*vitals.Report{}
+	)
+	for i, m := range r.members {
+		asking.Go(func() {
+			answer, _ := r.ledger.Node(m.Address).GetNode(ctx, &tombolav1.GetNodeRequest{}) // Its absence says enough.
+			nodes[i] = ledgerNode(m, answer)
+		})
+	}
+	for _, g := range r.state.Gateways {
+		asking.Go(func() {
+			// Another gateway may have taken over a retired one's address.
+			if report, err := r.gateways.Ask(ctx, g.LinkAddress); err == nil && slices.Equal(report.Run[:], g.Run) {
+				mu.Lock()
+				defer mu.Unlock()
+				reports[g.Name] = report
+			}
+		})
+	}
+	asking.Wait()
+	slices.SortFunc(nodes, func(a, b LedgerNode) int {
+		return cmp.Or(trueFirst(a.Problem != "", b.Problem != ""), cmp.Compare(a.Name, b.Name))
+	})
+	return nodes, reports
+}

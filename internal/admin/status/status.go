@@ -1,0 +1,122 @@
+// Package status condenses what the ledger and the gateways know into what staff need to see.
+package status
+
+import (
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A Summary describes a network. Each list starts with what most needs attention.
+type Summary struct {
+	Round  uint64 `json:"round"`
+	Totals Totals `json:"totals"`
+	// LastMinute covers the gateways that answered.
+	LastMinute  vitals.Figures `json:"last_minute"`
+	Ledgers     []LedgerNode   `json:"ledger_nodes"`
+	Gateways    []Gateway      `json:"gateways"`
+	Channels    []Channel      `json:"channels"`
+	Accounts    []Account      `json:"accounts"`
+	Operators   []Operator     `json:"operators"`
+	Workers     []Worker       `json:"workers"`
+	Convictions []Conviction   `json:"convictions"`
+}
+
+// Totals are counts over the whole network.
+type Totals struct {
+	Live      int    `json:"live_channels"`
+	WithGaps  int    `json:"live_channels_with_gaps"`
+	Workers   int    `json:"active_workers"`
+	Gaps      int    `json:"gaps_in_live_playlists"`
+	Connected int    `json:"connected_workers"`
+	Funded    uint64 `json:"funded"`
+	Paid      uint64 `json:"paid"`
+	Burnt     uint64 `json:"burnt"`
+	// Held is the sum of the convicts' bonds that an overturn would give back.
+	Held uint64 `json:"held"`
+}
+
+// A Channel is a channel and its current playlist.
+type Channel struct {
+	Name    string         `json:"name"`
+	Account string         `json:"account"`
+	Live    bool           `json:"live"`
+	Next    proof.Position `json:"next_position"`
+	// Listed counts the positions in the playlist, and Gaps those of them with nothing to play.
+	Listed uint64 `json:"listed"`
+	Gaps   uint32 `json:"gaps"`
+}
+
+// An Account is a broadcaster's balances, and how fast they fall.
+type Account struct {
+	Name    string `json:"name"`
+	Live    int    `json:"live_channels"`
+	Deposit uint64 `json:"deposit"`
+	Reserve uint64 `json:"reserve"`
+	Escrow  uint64 `json:"escrow"`
+	Paid    uint64 `json:"paid"`
+	// PerHour is the expected cost of the live channels. Prizes are too lumpy to measure it by.
+	PerHour uint64 `json:"cost_per_hour"`
+	// LastsSeconds is how long the deposit covers that. It is nil if nothing is being spent.
+	LastsSeconds *uint64 `json:"lasts_seconds"`
+}
+
+// An Operator is the sum of its workers. Active says that they are bonded, not that they run.
+// Bonded leaves out the bonds of convicts, which are Held.
+type Operator struct {
+	Name      string `json:"name"`
+	Active    int    `json:"active"`
+	Connected int    `json:"connected"`
+	Probation int    `json:"on_probation"`
+	Retired   int    `json:"retired"`
+	Banned    int    `json:"banned"`
+	Bonded    uint64 `json:"bonded"`
+	Held      uint64 `json:"held"`
+	Won       uint64 `json:"won"`
+	Balance   uint64 `json:"balance"`
+}
+
+// A Worker is one key's record.
+type Worker struct {
+	Key      proof.Key `json:"key"`
+	Operator string    `json:"operator"`
+	// Standing is active, retired or banned.
+	Standing string `json:"standing"`
+	// Gateways counts those that it is connected to.
+	Gateways  int    `json:"gateways"`
+	Probation uint32 `json:"probation_jobs"`
+	Rate      uint32 `json:"rate"`
+	Bond      uint64 `json:"bond"`
+	Won       uint64 `json:"won"`
+	// BondHeld says that it is banned, and that the conviction can still be overturned.
+	BondHeld bool `json:"bond_held"`
+}
+
+// A Conviction is a ban, with the job on which the worker and the referee differed.
+type Conviction struct {
+	// ID is empty in convictions from before bonds were held.
+	ID string `json:"id"`
+	// State is held, forfeited or overturned.
+	State    string `json:"state"`
+	Worker   string `json:"worker"`
+	Operator string `json:"operator"`
+	Round    uint64 `json:"round"`
+	// AgeSeconds is reckoned from rounds, which stop while the ledger does.
+	AgeSeconds uint64         `json:"age_seconds"`
+	Referee    proof.Key      `json:"referee"`
+	Source     proof.Hash     `json:"source"`
+	Engine     string         `json:"engine"`
+	Channel    string         `json:"channel"`
+	Position   proof.Position `json:"position"`
+	Rendition  string         `json:"rendition"`
+	Wrong      proof.Hash     `json:"worker_output"`
+	Right      proof.Hash     `json:"referee_output"`
+	// Receipt and Verdict are the two signed statements.
+	Receipt  []byte `json:"receipt"`
+	Verdict  []byte `json:"verdict"`
+	Refunded uint64 `json:"refunded"`
+	Burnt    uint64 `json:"burnt"`
+	// While it is held: the bond, the prizes that the worker has won since, and the time left to overturn it.
+	Held        uint64 `json:"held"`
+	HeldWins    uint64 `json:"held_wins"`
+	SecondsLeft uint64 `json:"seconds_left"`
+}

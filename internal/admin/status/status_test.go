@@ -1,0 +1,82 @@
+package status
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
+	const active = tombolav1.Worker_STANDING_ACTIVE
+	ladder := []proof.Profile{{Name: "720p", Height: 720}, {Name: "360p", Height: 360}}
+	s := Summarize(&tombolav1.InspectResponse{
+		Accounts: []*tombolav1.Account{
+			{Name: "idle", RateCap: 200, Deposit: 1},
+			{Name: "rich", RateCap: 200, Deposit: 1e9},
+			{Name: "short", RateCap: 200, Deposit: 16_300, Reserve: 1e6},
+		},
+		Channels:  []*tombolav1.Channel{{Name: "a", Account: "idle"}, {Name: "b", Account: "rich"}, {Name: "c", Account: "short"}},
+		Operators: []*tombolav1.Operator{{Name: "o"}},
+		Workers: []*tombolav1.Worker{
+			{Operator: "o", Standing: active, Rate: 50, Probation: 7}, {Operator: "o", Standing: active, Rate: 150},
+			{Operator: "o", Standing: active, Rate: 900}, {Operator: "o", Standing: tombolav1.Worker_STANDING_BANNED, Rate: 1},
+		},
+	}, []playlist.Summary{{Channel: "a", Ladder: ladder}, {Channel: "b", Live: true, Ladder: ladder}, {Channel: "c", Live: true, Ladder: ladder}})
+
+	// At the mean rate of 100, two seconds cost 200 + 100, and re-runs 8% more: 162 a second.
+	require.Equal(t, "short", s.Accounts[0].Name)
+	require.EqualValues(t, 162*3600, s.Accounts[0].PerHour)
+	require.EqualValues(t, 100, *s.Accounts[0].LastsSeconds)
+	require.Equal(t, "idle", s.Accounts[2].Name)
+	require.Nil(t, s.Accounts[2].LastsSeconds)
+	require.Equal(t, []Operator{{Name: "o", Active: 3, Probation: 1, Banned: 1}}, s.Operators)
+}
+
+func TestTroubleShowsOnOneScreenAmongThousands(t *testing.T) {
+	receipt := proof.Receipt{Job: proof.Job{Channel: "ch-17", Position: 9, Profile: proof.Profile{Name: "480p"}}, Output: proof.Hash{0xba, 0xd0}}
+	state := &tombolav1.InspectResponse{Convictions: []*tombolav1.Conviction{{Worker: make([]byte, 32), Receipt: canon.Marshal(&receipt)}}}
+	var playlists []playlist.Summary
+	for i := range 6000 {
+		name := fmt.Sprint("ch-", i)
+		state.Channels = append(state.Channels, &tombolav1.Channel{Name: name, Account: name})
+		state.Accounts = append(state.Accounts, &tombolav1.Account{Name: name, RateCap: 200, Deposit: 1e9})
+		playlists = append(playlists, playlist.Summary{Channel: name, Live: true, Next: 15, Ladder: proof.DefaultLadder()})
+	}
+	playlists[5555].Gaps = 3
+	state.Accounts[4444].Deposit = 0
+
+	var text strings.Builder
+	Summarize(state, playlists).WriteText(&text, 10)
+	require.Less(t, strings.Count(text.String(), "\n"), 40)
+	require.Contains(t, text.String(), "6000 of 6000, 1 with gaps")
+	require.Regexp(t, `GAPS\nch-5555 .* 3\n`, text.String())
+	require.Regexp(t, `LASTS\nch-4444 .* 0 s\n`, text.String())
+	require.Regexp(t, `ch-17/480p/9 +bad0`, text.String())
+	require.Contains(t, text.String(), "and 5990 more")
+}
+
+func TestHeldBondsAndOverturnedConvictionsAreToldApart(t *testing.T) {
+	s := Summarize(&tombolav1.InspectResponse{
+		Round: 100, Rules: &tombolav1.Rules{RoundMs: 2000}, Operators: []*tombolav1.Operator{{Name: "o"}},
+		Workers: []*tombolav1.Worker{
+			{Key: []byte{1}, Operator: "o", Standing: tombolav1.Worker_STANDING_BANNED, Bond: 400, HeldUntil: 130, HeldWins: 7},
+			{Key: []byte{2}, Operator: "o", Standing: tombolav1.Worker_STANDING_ACTIVE, Bond: 500},
+		},
+		Convictions: []*tombolav1.Conviction{
+			{Worker: []byte{3}, Round: 10, Burnt: 300},
+			{Worker: []byte{1}, Round: 20, Held: 400, HeldUntil: 130},
+			{Worker: []byte{2}, Round: 30, Overturned: true},
+		},
+	}, nil)
+	require.Equal(t, []uint64{400, 400, 500, 7}, []uint64{s.Totals.Held, s.Operators[0].Held, s.Operators[0].Bonded, s.Convictions[0].HeldWins})
+	var text strings.Builder
+	s.WriteText(&text, 10)
+	require.Regexp(t, `(?s)Convictions: 3, 1 overturned.*held, 60 s left +400 +0 +0 .*overturned +0 +0 +0 .*forfeited +0 +0 +300`, text.String())
+}

@@ -1,0 +1,182 @@
+package status
+
+import (
+	"cmp"
+	"encoding/hex"
+	"slices"
+	"strings"
+
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// rerunFactor is what checks and hedges are taken to add to a channel's price.
+const rerunFactor = 1.08
+
+// Summarize joins the money group's state, channels included, with the playlist groups'.
+func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
+	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt}, Gateways: []Gateway{}}
+	for _, g := range state.Gateways {
+		s.Gateways = append(s.Gateways, Gateway{Name: g.Name, URL: g.Url, Absent: g.Absent, Problem: either(g.Absent, "absent", "")})
+	}
+	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Absent, b.Absent) })
+	s.addOperators(state)
+	s.addAccounts(state, s.addChannels(state, playlists))
+	s.Convictions = Convictions(state)
+	return s
+}
+
+// addChannels returns the ladders of each account's live channels.
+func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []playlist.Summary) map[string][][]proof.Profile {
+	byName := make(map[string]playlist.Summary, len(playlists))
+	for _, p := range playlists {
+		byName[p.Channel] = p
+	}
+	live := map[string][][]proof.Profile{}
+	s.Channels = make([]Channel, len(state.Channels))
+	for i, c := range state.Channels {
+		p := byName[c.Name]
+		s.Channels[i] = Channel{Name: c.Name, Account: c.Account, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps}
+		if p.Live {
+			live[c.Account] = append(live[c.Account], p.Ladder)
+			s.Totals.Live++
+			s.Totals.Gaps += int(p.Gaps)
+			s.Totals.WithGaps += int(min(p.Gaps, 1))
+		}
+	}
+	slices.SortFunc(s.Channels, func(a, b Channel) int {
+		return cmp.Or(trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))
+	})
+	return live
+}
+
+func (s *Summary) addAccounts(state *tombolav1.InspectResponse, live map[string][][]proof.Profile) {
+	rates := map[uint32]ticket.Rate{}
+	s.Accounts = make([]Account, len(state.Accounts))
+	for i, a := range state.Accounts {
+		rate, ok := rates[a.RateCap]
+		if !ok {
+			rate = meanRate(state.Workers, a.RateCap)
+			rates[a.RateCap] = rate
+		}
+		perSecond := 0.0
+		for _, profile := range slices.Concat(live[a.Name]...) {
+			perSecond += rerunFactor * float64(rate.Price(profile, 2000)) / 2
+		}
+		s.Accounts[i] = Account{
+			Name: a.Name, Live: len(live[a.Name]), Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid,
+			PerHour: uint64(perSecond*3600 + 0.5),
+		}
+		if perSecond > 0 {
+			s.Accounts[i].LastsSeconds = new(uint64(float64(a.Deposit) / perSecond))
+		}
+		s.Totals.Paid += a.Paid
+	}
+	slices.SortFunc(s.Accounts, func(a, b Account) int {
+		if a.LastsSeconds == nil || b.LastsSeconds == nil {
+			return cmp.Or(trueFirst(a.LastsSeconds != nil, b.LastsSeconds != nil), cmp.Compare(a.Name, b.Name))
+		}
+		return cmp.Or(cmp.Compare(*a.LastsSeconds, *b.LastsSeconds), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// meanRate averages the workers that a cap allows. With none, the cap is the only guide.
+func meanRate(workers []*tombolav1.Worker, rateCap uint32) ticket.Rate {
+	var sum, count uint64
+	for _, w := range workers {
+		if w.Standing == tombolav1.Worker_STANDING_ACTIVE && w.Rate <= rateCap {
+			sum, count = sum+uint64(w.Rate), count+1
+		}
+	}
+	if count == 0 {
+		return ticket.Rate(rateCap)
+	}
+	return ticket.Rate(sum / count)
+}
+
+func (s *Summary) addOperators(state *tombolav1.InspectResponse) {
+	byName := make(map[string]*Operator, len(state.Operators))
+	s.Operators = make([]Operator, len(state.Operators))
+	for i, o := range state.Operators {
+		s.Operators[i] = Operator{Name: o.Name, Balance: o.Balance}
+		byName[o.Name] = &s.Operators[i]
+	}
+	s.Workers = make([]Worker, len(state.Workers))
+	for i, w := range state.Workers {
+		s.Workers[i] = Worker{
+			Operator: w.Operator, Standing: strings.ToLower(strings.TrimPrefix(w.Standing.String(), "STANDING_")),
+			Probation: w.Probation, Rate: w.Rate, Bond: w.Bond, Won: w.Won, BondHeld: w.HeldUntil > 0,
+		}
+		copy(s.Workers[i].Key[:], w.Key)
+		o := byName[w.Operator]
+		if w.HeldUntil > 0 {
+			o.Held += w.Bond
+			s.Totals.Held += w.Bond
+		} else {
+			o.Bonded += w.Bond
+		}
+		o.Won += w.Won
+		switch w.Standing {
+		case tombolav1.Worker_STANDING_ACTIVE:
+			s.Totals.Workers++
+			o.Active++
+			o.Probation += int(min(w.Probation, 1))
+		case tombolav1.Worker_STANDING_BANNED:
+			o.Banned++
+		default:
+			o.Retired++
+		}
+	}
+	slices.SortStableFunc(s.Workers, func(a, b Worker) int { return trueFirst(a.Standing == "banned", b.Standing == "banned") })
+	slices.SortFunc(s.Operators, func(a, b Operator) int {
+		return cmp.Or(cmp.Compare(b.Banned, a.Banned), cmp.Compare(b.Active, a.Active), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// Convictions lists those that can still be overturned first, and otherwise the newest.
+func Convictions(state *tombolav1.InspectResponse) []Conviction {
+	seconds := func(rounds uint64) uint64 { return rounds * uint64(state.Rules.GetRoundMs()) / 1000 }
+	heldWins := map[string]uint64{}
+	for _, w := range state.Workers {
+		if w.HeldWins > 0 {
+			heldWins[string(w.Key)] = w.HeldWins
+		}
+	}
+	all := make([]Conviction, len(state.Convictions))
+	for i, c := range state.Convictions {
+		// The ledger decoded and checked both before it convicted.
+		var receipt, verdict proof.Receipt
+		_ = canon.Unmarshal(c.Receipt, &receipt)
+		_ = canon.Unmarshal(c.Verdict, &verdict)
+		all[i] = Conviction{
+			ID: hex.EncodeToString(c.Id), State: either(c.Overturned, "overturned", "forfeited"),
+			Worker: hex.EncodeToString(c.Worker), Operator: c.Operator, Round: c.Round,
+			AgeSeconds: seconds(state.Round - c.Round),
+			Referee:    verdict.Worker, Source: receipt.Job.Source, Engine: receipt.Job.Engine,
+			Channel: receipt.Job.Channel, Position: receipt.Job.Position, Rendition: receipt.Job.Profile.Name,
+			Wrong: receipt.Output, Right: verdict.Output, Receipt: c.Receipt, Verdict: c.Verdict,
+			Refunded: c.Refunded, Burnt: c.Burnt, Held: c.Held,
+		}
+		if c.HeldUntil > 0 {
+			all[i].State, all[i].HeldWins, all[i].SecondsLeft = "held", heldWins[string(c.Worker)], seconds(c.HeldUntil-state.Round)
+		}
+	}
+	slices.SortStableFunc(all, func(a, b Conviction) int {
+		return cmp.Or(trueFirst(a.State == "held", b.State == "held"), cmp.Compare(b.Round, a.Round))
+	})
+	return all
+}
+
+func trueFirst(a, b bool) int {
+	switch {
+	case a == b:
+		return 0
+	case a:
+		return -1
+	default:
+		return 1
+	}
+}

@@ -1,0 +1,103 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"io"
+	"text/tabwriter"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+)
+
+// WriteText prints the totals, and at most so many rows of each list.
+func (s *Summary) WriteText(w io.Writer, rows int) {
+	t, overturned := s.Totals, 0
+	for _, c := range s.Convictions {
+		if c.State == "overturned" {
+			overturned++
+		}
+	}
+	fmt.Fprintf(w, "Round %d. Live channels: %d of %d, %d with gaps. Active workers: %d, %d connected. Convictions: %d, %d overturned.\n",
+		s.Round, t.Live, len(s.Channels), t.WithGaps, t.Workers, t.Connected, len(s.Convictions), overturned)
+	m := s.LastMinute
+	fmt.Fprintf(w, "Last minute: %d segments listed, %d partial, %d gaps, %d requests refused. Wait p50/p99/p99.9: %s.\n",
+		m.Listed, m.Partial, m.Gaps, m.Refused, waits(m.Wait))
+	fmt.Fprintf(w, "Funded %d, paid %d, burnt %d, held from convicts %d.\n", t.Funded, t.Paid, t.Burnt, t.Held)
+
+	table(w, rows, "GATEWAY\tSTATE\tWORKERS\tSEGMENTS/S\tP50/P99/P99.9\tGAPS\tURL", s.Gateways, func(g Gateway) []any {
+		m := g.LastMinute
+		return []any{g.Name, cmp.Or(g.Problem, "up"), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
+	})
+	table(w, rows, "LEDGER NODE\tSTATE\tROUND\tLEADS GROUPS\tADDRESS", s.Ledgers, func(n LedgerNode) []any {
+		return []any{n.Name, cmp.Or(n.Problem, "up"), n.Round, n.Leads, n.Address}
+	})
+	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
+		return []any{c.Name, c.Account, either(c.Live, "live", "off"), c.Next, c.Listed, c.Gaps}
+	})
+	table(w, rows, "ACCOUNT\tLIVE\tDEPOSIT\tRESERVE\tESCROW\tPAID\tPER HOUR\tLASTS", s.Accounts, func(a Account) []any {
+		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, a.PerHour, span(a.LastsSeconds)}
+	})
+	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tHELD\tWON\tBALANCE", s.Operators, func(o Operator) []any {
+		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}
+	})
+	WriteConvictions(w, rows, s.Convictions)
+}
+
+// WriteConvictions prints a table of at most so many rows.
+func WriteConvictions(w io.Writer, rows int, convictions []Conviction) {
+	table(w, rows, "CONVICTED\tOPERATOR\tROUND\tJOB\tITS OUTPUT\tREFEREE'S\tSTATE\tHELD\tREFUNDED\tBURNT\tID", convictions, func(c Conviction) []any {
+		job := fmt.Sprintf("%s/%s/%d", c.Channel, c.Rendition, c.Position)
+		return []any{
+			fmt.Sprintf("%.12s", c.Worker), c.Operator, c.Round, job, c.Wrong.String()[:12], c.Right.String()[:12],
+			either(c.State == "held", "held, "+span(&c.SecondsLeft)+" left", c.State), c.Held, c.Refunded, c.Burnt, cmp.Or(c.ID, "-"),
+		}
+	})
+}
+
+func table[T any](w io.Writer, rows int, head string, items []T, cells func(T) []any) {
+	if len(items) == 0 {
+		return
+	}
+	columns := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
+	fmt.Fprint(columns, "\n", head, "\n")
+	for _, item := range items[:min(rows, len(items))] {
+		for i, cell := range cells(item) {
+			fmt.Fprint(columns, either(i > 0, "\t", ""), cell)
+		}
+		fmt.Fprintln(columns)
+	}
+	columns.Flush()
+	if len(items) > rows {
+		fmt.Fprintf(w, "and %d more\n", len(items)-rows)
+	}
+}
+
+func either(condition bool, yes, no string) string {
+	if condition {
+		return yes
+	}
+	return no
+}
+
+func waits(p *vitals.Percentiles) string {
+	if p == nil {
+		return "-"
+	}
+	return fmt.Sprintf("%d/%d/%d ms", p.P50, p.P99, p.P999)
+}
+
+func span(seconds *uint64) string {
+	const minute, hour, day = 60, 3600, 86400
+	switch {
+	case seconds == nil:
+		return "-"
+	case *seconds < 2*minute:
+		return fmt.Sprintf("%d s", *seconds)
+	case *seconds < 2*hour:
+		return fmt.Sprintf("%d min", *seconds/minute)
+	case *seconds < 2*day:
+		return fmt.Sprintf("%d h", *seconds/hour)
+	default:
+		return fmt.Sprintf("%d days", *seconds/day)
+	}
+}

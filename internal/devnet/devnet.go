@@ -1,0 +1,183 @@
+// Package devnet runs a whole network on one machine, to try Tombola or to work on it.
+package devnet
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/console"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/transcode"
+)
+
+const (
+	startTimeout = 2 * time.Minute
+	stopTimeout  = 8 * time.Second
+)
+
+// Options say where and how a dev network runs.
+type Options struct {
+	Dir string
+	// Engine, unless set, is the folder's; for a new one it is ffmpeg if that is installed.
+	Engine string
+	// FirstPort, unless set, is found.
+	FirstPort int
+	Demo      bool
+	// Tell is given each thing that the user should know, one at a time.
+	Tell func(Event)
+}
+
+// Run starts or resumes the network in the folder, and stops all of it when ctx ends.
+func Run(ctx context.Context, o Options) error {
+	unlock, err := lock(o.Dir)
+	if err != nil {
+		return err
+	}
+	defer unlock()
+	// The file says that the network is up, so it must not outlast a run, even one that was killed.
+	manifest := filepath.Join(o.Dir, "cluster.json")
+	_ = os.Remove(manifest)
+	defer os.Remove(manifest)
+
+	c, err := open(o)
+	if err != nil {
+		return err
+	}
+	defer c.Close()
+	err = serve(ctx, c, o, manifest)
+	if ctx.Err() != nil {
+		err = nil
+	}
+	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
+	defer cancel()
+	if trouble := c.Stop(stopping); trouble != nil && err == nil {
+		o.Tell(notice("While stopping: %v", trouble))
+	}
+	return err
+}
+
+func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) error {
+	var background sync.WaitGroup
+	defer background.Wait()
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	starting, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+
+	o.Tell(notice("Starting %d nodes in %s", len(c.Nodes()), o.Dir))
+	if err := cluster.Start(starting, c.Ledgers...); err != nil {
+		return err
+	}
+	// At each start, because ffmpeg may have been upgraded since the last.
+	if err := c.ApproveEngine(starting); err != nil {
+		return err
+	}
+	account, err := register(starting, c)
+	if err != nil {
+		return err
+	}
+	if err := leaveOutRevoked(starting, c); err != nil {
+		return err
+	}
+	if err := outwait(starting, c, o.Tell); err != nil {
+		return err
+	}
+	if err := cluster.Start(starting, c.Gateways...); err != nil {
+		return err
+	}
+	if err := cluster.Start(starting, slices.Concat(c.Referees, c.Workers)...); err != nil {
+		return err
+	}
+	if o.Demo {
+		background.Go(func() { broadcast(ctx, c, account) })
+		if err := onAir(starting, c); err != nil {
+			return err
+		}
+	}
+	if err := writeManifest(manifest, c); err != nil {
+		return err
+	}
+	staff, err := openConsole(c)
+	if err != nil {
+		return err
+	}
+	background.Go(func() { staff.Run(ctx) })
+	o.Tell(ready(c, account, o, staff.Link()))
+	watch(ctx, c, o.Tell)
+	return nil
+}
+
+func openConsole(c *cluster.Cluster) (*console.Console, error) {
+	admin, err := identity.Load(c.AdminKey())
+	if err != nil {
+		return nil, err
+	}
+	return console.Open(console.Config{Network: c.Network, Admin: admin, Listen: "127.0.0.1:0"})
+}
+
+func lock(dir string) (unlock func(), err error) {
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	folder, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		folder.Close()
+		if errors.Is(err, syscall.EWOULDBLOCK) {
+			return nil, fmt.Errorf("a network is already running in %s; stop it, or name another folder with --dir", dir)
+		}
+		return nil, fmt.Errorf("lock %s: %w", dir, err)
+	}
+	return func() { folder.Close() }, nil
+}
+
+func open(o Options) (*cluster.Cluster, error) {
+	binary, err := os.Executable()
+	if err != nil {
+		return nil, err
+	}
+	if !cluster.Exists(o.Dir) {
+		return cluster.Create(o.Dir, binary, spec(o))
+	}
+	c, err := cluster.Open(o.Dir, binary)
+	switch {
+	case err != nil:
+		return nil, err
+	case o.Engine != "" && o.Engine != c.Network.Engine:
+		return nil, fmt.Errorf("the network in %s was created for the %s engine; leave out --engine, or name another folder", o.Dir, c.Network.Engine)
+	case o.FirstPort != 0 && o.FirstPort != c.Ledgers[0].Port:
+		return nil, fmt.Errorf("the network in %s was created with ports from %d; leave out --port, or name another folder", o.Dir, c.Ledgers[0].Port)
+	}
+	return c, nil
+}
+
+func spec(o Options) cluster.Spec {
+	installed := transcode.Builtin
+	if _, err := exec.LookPath("ffmpeg"); err == nil {
+		installed = transcode.FFmpeg
+	}
+	// Books are drawn within half a minute, and so small that the demo uses each up: an unused end would be void.
+	rules := money.DefaultRules()
+	rules.RoundMs, rules.BookJobs, rules.BookRounds, rules.UnlockRounds = 1000, 12, 30, 60
+	// Probation runs every job twice, which two cores can afford only briefly.
+	rules.ProbationJobs = 4
+	return cluster.Spec{
+		Ledgers: 3, Gateways: 3, Referees: 1, Workers: 4,
+		Engine: cmp.Or(o.Engine, installed), Rules: rules,
+		Host: "127.0.0.1", FirstPort: o.FirstPort,
+		Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 8}, cluster.Referee: {"slots": 8}},
+	}
+}

@@ -1,0 +1,119 @@
+package hls
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// An origin stands for the playlist group and the store behind a handler of channel "news".
+type origin struct {
+	mu      sync.Mutex
+	view    *playlist.View
+	err     error
+	changed chan struct{}
+	reads   int
+	blobs   map[proof.Hash][]byte
+	handler http.Handler
+}
+
+func newOrigin() *origin {
+	o := &origin{changed: make(chan struct{}), blobs: map[proof.Hash][]byte{}}
+	o.restart()
+	return o
+}
+
+// restart stands for a gateway that has never read the channel.
+func (o *origin) restart() {
+	o.handler = NewHandler(o, o, func(_ context.Context, channel string) bool { return channel == "news" }, budget.New(64<<20))
+}
+
+func (o *origin) show(view playlist.View) {
+	o.mu.Lock()
+	defer o.mu.Unlock()
+	view.Ladder = proof.DefaultLadder()
+	close(o.changed)
+	o.view, o.changed = &view, make(chan struct{})
+}
+
+func (o *origin) Read(ctx context.Context, _ string, wait *proof.Position) (*playlist.View, error) {
+	for again := false; ; again = true {
+		o.mu.Lock()
+		view, changed, err := o.view, o.changed, o.err
+		if !again {
+			o.reads++
+		}
+		o.mu.Unlock()
+		switch {
+		case err != nil:
+			return nil, err
+		case view == nil:
+			return nil, playlist.ErrUnknownChannel
+		case wait == nil || view.Ended || *wait < view.Next():
+			return view, nil
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+	}
+}
+
+func (o *origin) Get(_ context.Context, _ string, hash proof.Hash, holders [2]string, _ playlist.Time) ([]byte, error) {
+	if data, ok := o.blobs[hash]; ok && holders[0] == "g1" {
+		return data, nil
+	}
+	return nil, errors.New("no holder")
+}
+
+func (o *origin) keep(data []byte) proof.Hash {
+	o.blobs[proof.Sum(data)] = data
+	return proof.Sum(data)
+}
+
+func content(position proof.Position, rendition string) []byte {
+	return bytes.Repeat(fmt.Appendf(nil, "%3d %s|", position, rendition), 1000)
+}
+
+// entries lists the whole ladder at n positions.
+func (o *origin) entries(first proof.Position, n int) []playlist.Entry {
+	entries := make([]playlist.Entry, n)
+	for i := range entries {
+		e := &entries[i]
+		e.Position, e.DurationMs, e.Holders = first+proof.Position(i), 2000, [2]string{"g1", "g2"}
+		e.Proof = o.keep(content(e.Position, "proof"))
+		for _, p := range proof.DefaultLadder() {
+			data := content(e.Position, p.Name)
+			e.Renditions = append(e.Renditions, playlist.Rendition{
+				Name: p.Name, Hash: o.keep(data), Bytes: uint32(len(data)), Width: p.Height * 2, Height: p.Height, Codecs: "avc1.64001f,mp4a.40.2",
+			})
+		}
+	}
+	return entries
+}
+
+func segmentPath(position proof.Position, rendition string) string {
+	return fmt.Sprintf("%s/%d-%s.ts", rendition, position, proof.Sum(content(position, rendition)))
+}
+
+func (o *origin) do(method, file string, header ...string) *httptest.ResponseRecorder {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(method, "/hls/news/"+file, nil)
+	for i := 0; i < len(header); i += 2 {
+		r.Header.Set(header[i], header[i+1])
+	}
+	o.handler.ServeHTTP(w, r)
+	return w
+}
+
+func (o *origin) get(file string, header ...string) *httptest.ResponseRecorder {
+	return o.do(http.MethodGet, file, header...)
+}

@@ -1,0 +1,144 @@
+package hls
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+func requireRefused(t *testing.T, status int, w *httptest.ResponseRecorder, what ...any) {
+	t.Helper()
+	require.Equal(t, status, w.Code, what...)
+	require.Equal(t, "no-store", w.Header().Get("Cache-Control"), what...)
+	require.Equal(t, "*", w.Header().Get("Access-Control-Allow-Origin"), what...)
+}
+
+func TestRefusalsAreNotCacheable(t *testing.T) {
+	o := newOrigin()
+	requireRefused(t, 404, o.get("index.m3u8"), "before the first broadcast")
+	o.show(playlist.View{First: 10, Entries: o.entries(10, 3)})
+	for file, status := range map[string]int{
+		"":                                      404,
+		"1080p.m3u8":                            404,
+		"1080p.m3u8?_HLS_msn=13":                404,
+		"9.proof":                               404,
+		"13.proof":                              404,
+		"-1.proof":                              404,
+		segmentPath(13, "720p"):                 404,
+		"720p/10-00.ts":                         404,
+		"720p.m3u8?_HLS_msn=15":                 400,
+		"720p.m3u8?_HLS_msn=soon":               400,
+		"720p.m3u8?_HLS_part=1":                 400,
+		"480p" + segmentPath(10, "720p")[4:]:    404,
+		"720p/11" + segmentPath(10, "720p")[7:]: 404,
+	} {
+		requireRefused(t, status, o.get(file), file)
+	}
+	requireRefused(t, 405, o.do(http.MethodPut, "index.m3u8"))
+
+	w, reads := httptest.NewRecorder(), o.reads
+	o.handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/hls/made-up/index.m3u8", nil))
+	requireRefused(t, 404, w)
+	require.Equal(t, reads, o.reads)
+}
+
+func TestAGatewayThatIsNotCurrentServesNoPlaylist(t *testing.T) {
+	o := newOrigin()
+	o.show(playlist.View{Entries: o.entries(0, 3)})
+	require.Equal(t, 200, o.get("720p.m3u8").Code)
+
+	o.err = errors.New("no leader")
+	for _, file := range []string{"index.m3u8", "720p.m3u8", "720p.m3u8?_HLS_msn=1", "720p.m3u8?_HLS_msn=9", "3.proof"} {
+		requireRefused(t, 503, o.get(file), file)
+	}
+	require.Equal(t, 200, o.get(segmentPath(2, "720p")).Code, "what was listed stays true")
+}
+
+func TestBlockingReload(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		entries := o.entries(0, 5)
+		after := func(d time.Duration, view playlist.View, file string) *httptest.ResponseRecorder {
+			start := time.Now()
+			time.AfterFunc(d, func() { o.show(view) })
+			w := o.get(file)
+			require.Equal(t, d, time.Since(start), file)
+			return w
+		}
+		o.show(playlist.View{})
+		require.Contains(t, after(time.Second, playlist.View{Entries: entries[:1]}, "index.m3u8").Body.String(), "720p.m3u8")
+
+		reads := o.reads
+		w := after(2*time.Second, playlist.View{Entries: entries[:3]}, "720p.m3u8?cdn=%zz&_HLS_msn=2")
+		require.Contains(t, w.Body.String(), segmentPath(2, "720p"))
+		require.Equal(t, "public, max-age=6", w.Header().Get("Cache-Control"))
+		require.Equal(t, reads+1, o.reads)
+
+		requireRefused(t, 503, after(6*time.Second, playlist.View{Entries: entries[:3]}, "720p.m3u8?_HLS_msn=4"))
+		synctest.Wait()
+
+		// The handler last saw three entries, by which 6 would be too far ahead.
+		o.show(playlist.View{Entries: entries})
+		w = after(time.Second, playlist.View{Entries: entries, Ended: true}, "720p.m3u8?_HLS_msn=6")
+		require.Contains(t, w.Body.String(), "#EXT-X-ENDLIST")
+		require.Equal(t, "public, max-age=1", w.Header().Get("Cache-Control"), "another broadcast may follow")
+		require.Equal(t, 200, o.get("720p.m3u8?_HLS_msn=999").Code, "an ended playlist ignores the directive")
+	})
+}
+
+func TestSegmentsOutliveTheirListing(t *testing.T) {
+	o := newOrigin()
+	entries := o.entries(0, 4)
+	o.show(playlist.View{First: 2, Removed: entries[1:2], Entries: entries[2:]})
+	require.Equal(t, content(1, "360p"), o.get(segmentPath(1, "360p")).Body.Bytes())
+	o.restart()
+	require.Equal(t, content(1, "proof"), o.get("1.proof").Body.Bytes())
+	requireRefused(t, 404, o.get("0.proof"))
+
+	clear(o.blobs)
+	requireRefused(t, 404, o.get("1.proof"))
+	requireRefused(t, 503, o.get("2.proof"), "a listed segment is never said not to exist")
+}
+
+func TestSegmentHeaders(t *testing.T) {
+	o := newOrigin()
+	o.show(playlist.View{Entries: o.entries(0, 1)})
+	path, data := segmentPath(0, "720p"), content(0, "720p")
+
+	head := o.do(http.MethodHead, path)
+	require.Zero(t, head.Body.Len())
+	require.Equal(t, o.get(path).Header(), head.Header())
+	require.Equal(t, fmt.Sprint(len(data)), head.Header().Get("Content-Length"))
+	require.Equal(t, "video/mp2t", head.Header().Get("Content-Type"))
+	require.Contains(t, head.Header().Get("Cache-Control"), "immutable")
+
+	part := o.get(path, "Range", "bytes=188-375")
+	require.Equal(t, 206, part.Code)
+	require.Equal(t, data[188:376], part.Body.Bytes())
+	require.Equal(t, 304, o.get(path, "If-None-Match", head.Header().Get("Etag")).Code)
+	beyond := o.get(path, "Range", "bytes=999999-")
+	require.Equal(t, 416, beyond.Code)
+	require.Empty(t, beyond.Header().Get("Cache-Control"))
+
+	preflight := o.do(http.MethodOptions, path, "Access-Control-Request-Headers", "range")
+	require.Equal(t, 204, preflight.Code)
+	require.Equal(t, "*", preflight.Header().Get("Access-Control-Allow-Headers"))
+}
+
+func TestUnreadChannelsAreForgotten(t *testing.T) {
+	var c pages
+	view := new(playlist.View)
+	for i := range 3 * generationSize {
+		c.of(fmt.Sprint(i), view)
+	}
+	require.LessOrEqual(t, len(c.young)+len(c.old), 2*generationSize)
+	require.Nil(t, c.last("0"))
+}

@@ -1,0 +1,67 @@
+package hls
+
+import (
+	"cmp"
+	"encoding/hex"
+	"net/url"
+	"strconv"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+const (
+	targetSeconds = 2
+	targetMs      = 1000 * targetSeconds
+
+	mediaHead = "#EXTM3U\n#EXT-X-VERSION:3\n#EXT-X-TARGETDURATION:2\n#EXT-X-SERVER-CONTROL:CAN-BLOCK-RELOAD=YES\n"
+)
+
+// renderMedia writes one rendition's playlist. All renditions have the same positions, durations and
+// discontinuities, so that a player can switch at any of them; one that lacks a segment has a gap there.
+func renderMedia(view *playlist.View, rendition string) []byte {
+	folder := url.PathEscape(rendition)
+	b := make([]byte, 0, 192+len(view.Entries)*(96+len(folder)))
+	b = append(b, mediaHead+"#EXT-X-MEDIA-SEQUENCE:"...)
+	b = strconv.AppendUint(b, uint64(view.First), 10)
+	b = append(b, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...)
+	b = strconv.AppendUint(b, view.Discontinuities, 10)
+	b = append(b, '\n')
+	for i := range view.Entries {
+		b = appendSegment(b, &view.Entries[i], rendition, folder)
+	}
+	if view.Ended {
+		b = append(b, "#EXT-X-ENDLIST\n"...)
+	}
+	return b
+}
+
+func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string) []byte {
+	listed := find(entry, rendition)
+	if entry.Discontinuity {
+		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
+	}
+	if listed == nil {
+		b = append(b, "#EXT-X-GAP\n"...)
+	}
+	ms := durationMs(entry)
+	b = strconv.AppendUint(append(b, "#EXTINF:"...), ms/1000, 10)
+	b = append(b, '.', byte('0'+ms/100%10), byte('0'+ms/10%10), byte('0'+ms%10), ',', '\n')
+	b = append(append(b, folder...), '/')
+	b = append(strconv.AppendUint(b, uint64(entry.Position), 10), '-')
+	if listed == nil {
+		return append(b, "gap.ts\n"...)
+	}
+	return append(hex.AppendEncode(b, listed.Hash[:]), ".ts\n"...)
+}
+
+// durationMs gives the usual length to a position whose source never arrived.
+func durationMs(entry *playlist.Entry) uint64 { return uint64(cmp.Or(entry.DurationMs, targetMs)) }
+
+func find(entry *playlist.Entry, rendition string) *playlist.Rendition {
+	for i := range entry.Renditions {
+		if entry.Renditions[i].Name == rendition {
+			return &entry.Renditions[i]
+		}
+	}
+	return nil
+}

@@ -1,0 +1,35 @@
+package payments
+
+import (
+	"time"
+
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+)
+
+func (p *Purse) nearDraw(b *book) bool { return b.Draw <= p.round+p.margin() }
+
+// Advance takes the ledger's round.
+func (p *Purse) Advance(now time.Time, round ticket.Round) {
+	if round == p.round {
+		return
+	}
+	p.round = round
+	for name, a := range p.accounts {
+		idle := a.idle(now)
+		p.closeWhere(a, func(b *book) bool { return idle || p.nearDraw(b) })
+		if idle {
+			delete(p.accounts, name)
+			delete(p.short, name)
+		}
+	}
+	for draw, books := range p.byDraw {
+		if draw > round {
+			continue
+		}
+		for _, b := range books {
+			delete(p.books, b.ID)
+			delete(p.unsaid, b)
+		}
+		delete(p.byDraw, draw)
+	}
+}

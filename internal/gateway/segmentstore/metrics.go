@@ -1,0 +1,25 @@
+package segmentstore
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var (
+	heldBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_store_held_bytes", Help: "Memory in segments that this gateway holds."})
+	cachedBytes = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_store_cached_bytes", Help: "Memory in bytes fetched from other gateways."})
+	singleCopies = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_store_single_copy_segments", Help: "Listed segments here for which no second holder can be found."})
+	copyFailures = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_store_copy_failures_total", Help: "New segments that no second gateway took."})
+	repairs = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_store_repairs_total", Help: "Segments copied again after their other holder was lost."})
+	slowPeers = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_store_slow_peers_total", Help: "Requests that stopped waiting on a silent or slow gateway."})
+	fetchedBytes = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_store_fetched_bytes_total", Help: "Bytes fetched from other gateways for viewers."})
+	fetchesMissed = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_store_fetches_missed_total", Help: "Fetches that no gateway could answer."})
+)

@@ -1,0 +1,69 @@
+package segmentstore
+
+import (
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+const (
+	protocolName = "tombola-store/1"
+	// maxBlobs is a whole ladder and its proof.
+	maxBlobs = proof.MaxRenditions + 1
+)
+
+// The backlog points at bytes that are held anyway, so it costs little memory of its own.
+var limits = transport.Limits{Head: 4 << 10, Payload: maxBlobs * proof.MaxOutputBytes, Backlog: 512 << 20}
+
+// The gateway that dialled asks. The other greets it, then answers each request in order.
+// The head of a yes or a no is a fill. The first version sends none, and ignores it.
+const (
+	kindGreeting transport.Kind = iota + 1
+	kindPing
+	kindCopy // the payload is the blobs, one after another
+	kindFetch
+	kindYes // after kindFetch, the payload is the blob
+	kindNo
+	kindPulse // a long copy is still arriving
+)
+
+type greeting struct {
+	name string
+	life life
+}
+
+func (m *greeting) Fields(c *canon.Codec) {
+	c.String(&m.name)
+	canon.U64(c, &m.life)
+}
+
+type copyRequest struct {
+	id                 segmentID
+	channel            string
+	until, lingerUntil playlist.Time
+	partner            life
+	first              bool
+	blobs              []blobHead
+}
+
+func (m *copyRequest) Fields(c *canon.Codec) {
+	canon.U64(c, &m.id.origin)
+	canon.U64(c, &m.id.serial)
+	c.String(&m.channel)
+	canon.U64(c, &m.until)
+	canon.U64(c, &m.lingerUntil)
+	canon.U64(c, &m.partner)
+	c.Bool(&m.first)
+	canon.List(c, &m.blobs, maxBlobs)
+}
+
+type blobHead struct {
+	hash  proof.Hash
+	bytes uint32
+}
+
+func (m *blobHead) Fields(c *canon.Codec) {
+	m.hash.Fields(c)
+	canon.U32(c, &m.bytes)
+}

@@ -1,0 +1,89 @@
+package segmentstore
+
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// A fill says how full a store is. Each answer on a link carries one.
+type fill struct {
+	// used counts held bytes and those reserved for segments in flight.
+	used, limit int64
+}
+
+// untold stands for a peer that has not said how full it is.
+var untold = fill{limit: 1 << 50}
+
+func (m *fill) Fields(c *canon.Codec) {
+	canon.U64(c, &m.used)
+	canon.U64(c, &m.limit)
+}
+
+func (m fill) spare() int64 { return m.limit - m.used }
+
+func (m fill) crowded() bool { return m.spare() <= m.limit*3/16 }
+
+func (s *Store) fill() fill {
+	return fill{s.shelf.heldBytes.Load() + s.reserved.Load(), s.cfg.LimitBytes}
+}
+
+// offered is the fill that peers are told of. A store that is draining has no room for them.
+func (s *Store) offered() fill {
+	if s.draining.Load() {
+		return fill{}
+	}
+	return s.fill()
+}
+
+// Reserve sets aside room for a segment of at most this size, or reports that it could not be held twice.
+// The caller gives reserved to Release once Hold has returned or will not be called.
+func (s *Store) Reserve(bytes int) (reserved int64, ok bool) {
+	reserved = s.reservation(bytes)
+	if !s.roomFor(s.reserved.Add(reserved), reserved) {
+		s.Release(reserved)
+		return 0, false
+	}
+	return reserved, true
+}
+
+// reservation trims the loose bound on a large segment, which might shut it out of an empty store.
+// Half of the bound still covers its outputs, since roomFor counts each reservation twice.
+func (s *Store) reservation(bytes int) int64 {
+	return min(int64(bytes), max(s.cfg.LimitBytes/8, int64(bytes)/2))
+}
+
+// Release ends a reservation.
+func (s *Store) Release(reserved int64) { s.reserved.Add(-reserved) }
+
+// Full reports whether Reserve would refuse a segment of any size.
+func (s *Store) Full() bool { return !s.roomFor(s.reserved.Load(), 0) }
+
+// roomFor reports whether the bytes in flight, with the newest segment's among them, fit here and on peers.
+// All gateways decide at once, so each counts on half of its own spare room, and a store's peers share a third of it.
+// The rest allows for old news, and for copies that fall unevenly.
+func (s *Store) roomFor(inFlight, newest int64) bool {
+	// A store stops its own segments before it stops copies, so that publishers move to the emptier gateway.
+	if s.shelf.heldBytes.Load()+2*inFlight > s.cfg.LimitBytes-s.cfg.LimitBytes/32 {
+		return false
+	}
+	peers, linked, shares := s.others(), false, int64(0)
+	for _, p := range peers {
+		if l := p.link.Load(); l != nil {
+			linked = true
+			if spare := l.fill().spare(); spare > newest {
+				if shares += spare / int64(3*len(peers)); shares >= inFlight {
+					return true
+				}
+			}
+		}
+	}
+	return !linked // Having no link is for CanHold to report.
+}
+
+// Crowded reports whether this store, or every peer that it has a link to, is so nearly full
+// that the room left should go to running broadcasts.
+func (s *Store) Crowded() bool {
+	links := s.ranked("")
+	return s.fill().crowded() || len(links) > 0 && !slices.ContainsFunc(links, func(l *link) bool { return !l.fill().crowded() })
+}

@@ -1,0 +1,218 @@
+package segmentstore
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func TestAnyGatewayGetsWhatOneHeld(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4)
+	f.clock.Store(500)
+	h := f.hold("g0", "news", 700_000, 40_000, 3_000, 0, 1)
+	require.EqualValues(t, 12_500, h.until)
+	require.Equal(t, "g0", h.holders[0])
+	require.Subset(t, f.holdersOf(h), h.holders[:])
+	require.NotEqual(t, h.holders[0], h.holders[1])
+	for name := range f.nodes {
+		f.requireGets(name, h)
+	}
+
+	_, err := f.nodes["g1"].Get(t.Context(), "news", proof.Hash{1}, h.holders, h.until)
+	require.ErrorIs(t, err, ErrNotFound)
+
+	for _, name := range []string{"g0", "g1", "g2"} {
+		f.kill(name)
+	}
+	f.requireGets("g3", h) // From its cache, if it is no holder.
+	_, err = f.nodes["g3"].Get(t.Context(), "news", proof.Hash{1}, h.holders, h.until)
+	require.ErrorIs(t, err, ErrUnreachable)
+}
+
+func TestOneCopyOnlyInANetworkOfOne(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	h := f.hold("g0", "news", 100)
+	require.Equal(t, [2]string{"g0", ""}, h.holders)
+
+	require.True(t, f.nodes["g0"].CanHold())
+
+	newcomer := f.start("g1", 0)
+	_, _, err := newcomer.Hold(t.Context(), "news", randomBlobs(100))
+	require.ErrorIs(t, err, ErrNoCopy, "it does not know yet whether it is alone")
+	f.announce()
+	f.eventually("the newcomer gets a copy", func() bool { return len(f.holdersOf(h)) == 2 })
+
+	require.True(t, f.nodes["g0"].CanHold())
+
+	f.kill("g1")
+	f.eventually("it knows that nobody can take a copy", func() bool { return !f.nodes["g0"].CanHold() })
+	before := f.nodes["g0"].shelf.heldBytes.Load()
+	_, _, err = f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(100))
+	require.ErrorIs(t, err, ErrNoCopy)
+	require.Equal(t, before, f.nodes["g0"].shelf.heldBytes.Load())
+}
+
+func owed(l *link, kind transport.Kind) int {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return len(slices.DeleteFunc(slices.Clone(l.pending), func(p pending) bool { return p.kind != kind }))
+}
+
+func TestAPausedPeerIsTriedOnce(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	paused := f.favourite("g0", "news")
+	resume := f.pause(paused.name)
+	for range 5 {
+		require.NotEqual(t, paused.name, f.hold("g0", "news", 100).holders[1])
+	}
+	require.LessOrEqual(t, owed(paused, kindCopy), 1)
+
+	resume()
+	f.eventually("it is used again", func() bool { return f.hold("g0", "news", 100).holders[1] == paused.name })
+}
+
+func TestAPausedHolderIsAskedOnce(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	h := f.hold("g0", "news", 10, 20, 30, 40, 50)
+	reader := map[string]string{"g1": "g2", "g2": "g1"}[h.holders[1]]
+	f.pause("g0")
+	f.requireGets(reader, h)
+	for _, l := range f.nodes[reader].ranked("news") {
+		require.LessOrEqual(t, owed(l, kindFetch), 1)
+	}
+}
+
+func TestASlowCopyIsNotMistakenForSilence(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2)
+	slow := f.favourite("g0", "news")
+	f.nodes["g1"].readDelay.Store(int64(10 * time.Millisecond))
+	sent, done := time.Now(), make(chan error, 1)
+	go func() {
+		_, _, err := f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(1_400_000))
+		done <- err
+	}()
+	f.eventually("a sign of life comes before the answer", func() bool {
+		return slow.conn.Heard().After(sent.Add(patience)) && owed(slow, kindCopy) == 1
+	})
+	require.NoError(t, <-done)
+}
+
+func TestFullMemory(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	name := f.favourite("g0", "news").name
+	f.kill(name)
+	small := f.start(name, 100_000)
+	f.announce()
+
+	first := f.hold(name, "news", 80_000)
+	require.True(t, hasRoom(small, 5_000))
+	require.False(t, hasRoom(small, 10_000))
+	_, _, err := small.Hold(t.Context(), "news", randomBlobs(30_000))
+	require.ErrorIs(t, err, ErrFull)
+
+	elsewhere := f.hold("g0", "news", 30_000)
+	require.NotEqual(t, name, elsewhere.holders[1])
+	f.requireGets(name, elsewhere)
+	_, ok := small.shelf.get(first.blobs[0].Hash)
+	require.True(t, ok, "fetched bytes must not push held ones out")
+
+	f.clock.Store(60_000)
+	f.eventually("memory is free again", func() bool { return hasRoom(small, 80_000) })
+}
+
+func TestALostCopyIsMadeAgain(t *testing.T) {
+	for name, lose := range map[string]func(f *fleet, name string){
+		"killed":    func(f *fleet, name string) { f.kill(name) },
+		"restarted": func(f *fleet, name string) { f.kill(name); f.start(name, 0); f.announce() },
+		"paused":    func(f *fleet, name string) { f.pause(name); delete(f.nodes, name) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, 8)
+			h := f.hold("g0", "news", 50_000, 100)
+			for _, holder := range h.holders {
+				lose(f, holder)
+				f.eventually("there are two copies", func() bool { return len(f.holdersOf(h)) >= 2 })
+			}
+			for name := range f.nodes {
+				f.requireGets(name, h)
+			}
+		})
+	}
+}
+
+func TestRollingRestartLosesNothing(t *testing.T) {
+	for _, size := range []int{2, 3, 10} {
+		t.Run(fmt.Sprint(size, " gateways"), func(t *testing.T) {
+			t.Parallel()
+			f := newFleet(t, size)
+			var all []held
+			for i := range 200 {
+				all = append(all, f.hold(fmt.Sprint("g", i%size), fmt.Sprint("channel", i), 2_000, 100))
+			}
+			for i := range size {
+				name := fmt.Sprint("g", i)
+				require.NoError(t, f.nodes[name].Drain(t.Context()))
+				f.kill(name)
+				f.start(name, 0)
+				f.announce()
+			}
+			for name := range f.nodes {
+				for _, h := range all {
+					f.requireGets(name, h)
+				}
+			}
+		})
+	}
+}
+
+func TestDrainLeavesTwoCopiesAndTakesNoMore(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	h := f.hold("g0", "news", 100)
+	require.NoError(t, f.nodes["g0"].Drain(t.Context()))
+	require.Len(t, f.holdersOf(h), 3)
+	for i := range 10 {
+		require.Equal(t, "g2", f.hold("g1", fmt.Sprint("channel", i), 100).holders[1])
+	}
+
+	f.kill("g1")
+	f.kill("g2")
+	require.ErrorIs(t, f.nodes["g0"].Drain(t.Context()), ErrNoCopy)
+}
+
+func TestDrainWaitsForALinkToAGatewayThatHasJustStarted(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2)
+	h := f.hold("g0", "news", 100)
+	f.kill("g1")
+	f.nodes["g0"].SetPeers([]Peer{f.start("g1", 0).peer})
+	require.NoError(t, f.nodes["g0"].Drain(t.Context()))
+	f.kill("g0")
+	f.requireGets("g1", h)
+}
+
+func TestOnlyGatewaysMayAsk(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 1)
+	for _, id := range []*identity.Identity{identity.New(), identity.Issue(f.network, proof.RoleReferee, "referee")} {
+		conn, err := transport.Dial(t.Context(), f.nodes["g0"].peer.Address, id.ClientTLS(f.network.Key(), proof.RoleGateway, protocolName), limits)
+		require.NoError(t, err)
+		_, err = conn.Next()
+		require.Error(t, err)
+		conn.Close()
+	}
+}

@@ -1,0 +1,111 @@
+package segmentstore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// While a copy arrives, the sender hears of it this often, and so can tell a slow link from a dead one.
+	pulseInterval = 50 * time.Millisecond
+	pulseBytes    = 32 << 10
+)
+
+// Protocol answers other gateways on the link port.
+func (s *Store) Protocol() transport.Protocol {
+	return transport.Protocol{Name: protocolName, Limits: limits, Serve: s.serve}
+}
+
+func (s *Store) serve(_ context.Context, conn *transport.Conn) error {
+	if conn.Peer().Role != proof.RoleGateway {
+		return errors.New("only a gateway may use the store")
+	}
+	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.life})
+	for err == nil {
+		var frame transport.Frame
+		if frame, err = conn.Next(); err == nil {
+			err = s.respond(conn, frame)
+		}
+	}
+	return err
+}
+
+func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
+	switch frame.Kind {
+	case kindPing:
+		return s.reply(conn, true)
+	case kindFetch:
+		var hash proof.Hash
+		if err := frame.Decode(&hash); err != nil {
+			return err
+		}
+		data, ok := s.shelf.get(hash)
+		return s.reply(conn, ok, data)
+	case kindCopy:
+		ok, err := s.takeCopy(conn, frame)
+		if err != nil {
+			return err
+		}
+		return s.reply(conn, ok)
+	}
+	return fmt.Errorf("unknown request of kind %d", frame.Kind)
+}
+
+func (s *Store) reply(conn *transport.Conn, ok bool, payload ...[]byte) error {
+	kind := kindNo
+	if ok {
+		kind = kindYes
+	}
+	return conn.Send(kind, new(s.offered()), payload...)
+}
+
+// takeCopy does not hash the blobs: the sender is a gateway, which did, and TLS protects them on the way.
+func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (bool, error) {
+	var m copyRequest
+	if err := frame.Decode(&m); err != nil {
+		return false, err
+	}
+	total := 0
+	for _, b := range m.blobs {
+		total += int(b.bytes)
+	}
+	if total != frame.PayloadBytes {
+		return false, fmt.Errorf("a copy of %d bytes came with a payload of %d", total, frame.PayloadBytes)
+	}
+	if s.offered().spare() <= int64(total) {
+		return false, nil
+	}
+	// Copies arrive from all peers at once, so each takes its room before it is read.
+	defer s.Release(int64(total))
+	if s.reserved.Add(int64(total)); s.fill().spare() <= 0 {
+		return false, nil
+	}
+	seg := &segment{
+		id: m.id, channel: m.channel, until: m.until, lingerUntil: m.lingerUntil,
+		blobs: make([]Blob, len(m.blobs)), custody: custody{partner: m.partner, first: m.first},
+	}
+	if seg.partner == s.life {
+		seg.partner = 0
+	}
+	pulsed := time.Now()
+	for i, b := range m.blobs {
+		seg.blobs[i] = Blob{b.hash, make([]byte, b.bytes)}
+		for part := range slices.Chunk(seg.blobs[i].Data, pulseBytes) {
+			if err := conn.ReadPayload(part); err != nil {
+				return false, err
+			}
+			if time.Since(pulsed) > pulseInterval {
+				pulsed = time.Now()
+				_ = conn.Send(kindPulse, nil) // A closed link fails the next read.
+			}
+		}
+	}
+	// A drain that began meanwhile may have missed this copy, so the sender must not count on it.
+	return s.shelf.put(seg) && !s.draining.Load(), nil
+}

@@ -1,0 +1,104 @@
+package money
+
+import (
+	"bytes"
+	"cmp"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+)
+
+const (
+	maxAccounts = 1_000_000
+	// maxFunded bounds all money ever brought in, and so every balance. Lifetime totals also
+	// count refunds, but no more is refunded than is burnt. So no sum of money can overflow.
+	maxFunded = 1 << 62
+	// maxWithdrawals is how many can wait at once, for one account or operator.
+	maxWithdrawals = 64
+)
+
+type account struct {
+	*pb.Account
+	channels    []*pb.Channel
+	withdrawals int
+}
+
+func (a *account) scope() string { return "account " + a.Name }
+
+func (s *state) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error) {
+	if err := cmp.Or(CheckName("account", r.Name), checkKey("owner", r.Owner)); err != nil {
+		return nil, err
+	}
+	switch a := s.accounts[r.Name]; {
+	case a != nil && bytes.Equal(a.Owner, r.Owner):
+		return a.Account, nil
+	case a != nil:
+		return nil, Refuse(Taken, "account %q exists, with another owner; choose another name", r.Name)
+	case len(s.accounts) >= maxAccounts:
+		return nil, Refuse(Full, "the ledger has its limit of %d accounts", maxAccounts)
+	}
+	a := &pb.Account{Name: r.Name, Owner: r.Owner, RateCap: cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))}
+	s.accounts[a.Name] = &account{Account: a}
+	s.feed.touch(a)
+	return a, nil
+}
+
+// bringIn counts new money, unless it is none or too much.
+func (s *state) bringIn(amounts ...uint64) error {
+	total := s.funded
+	for _, amount := range amounts {
+		if amount > maxFunded-total {
+			return Refuse(Full, "that would take all money in the ledger past its limit of %d", uint64(maxFunded))
+		}
+		total += amount
+	}
+	if total == s.funded {
+		return Refuse(Invalid, "the amount to fund is 0")
+	}
+	s.funded = total
+	return nil
+}
+
+func (s *state) fundAccount(caller *moneyv1.Caller, r *pb.FundAccountRequest) (*pb.Account, error) {
+	a := s.accounts[r.Account]
+	return a.Account, s.once(caller, a.scope(), r, func() error {
+		if err := s.bringIn(r.Deposit, r.Reserve); err != nil {
+			return err
+		}
+		a.Deposit += r.Deposit
+		a.Reserve += r.Reserve
+		a.Funded += r.Deposit + r.Reserve
+		s.feed.touch(a.Account)
+		return nil
+	})
+}
+
+func (s *state) setRateCap(caller *moneyv1.Caller, r *pb.SetRateCapRequest) (*pb.Account, error) {
+	a := s.accounts[r.Account]
+	return a.Account, s.once(caller, a.scope(), r, func() error {
+		a.RateCap = cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))
+		s.feed.touch(a.Account)
+		return nil
+	})
+}
+
+func (s *state) withdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
+	a := s.accounts[r.Account]
+	return a.Account, s.once(caller, a.scope(), r, func() error {
+		if r.Deposit > a.Deposit || r.Reserve > a.Reserve {
+			return Refuse(Unmet, "account %q has a deposit of %d and a reserve of %d; the %d in escrow cannot be withdrawn",
+				a.Name, a.Deposit, a.Reserve, a.Escrow)
+		}
+		amount := r.Deposit + r.Reserve
+		if err := checkWithdrawal(amount, a.withdrawals); err != nil {
+			return err
+		}
+		a.Deposit -= r.Deposit
+		a.Reserve -= r.Reserve
+		a.Unlocking += amount
+		s.lock(&moneyv1.Unlock{Amount: amount, Holder: &moneyv1.Unlock_Account{Account: a.Name}})
+		s.feed.touch(a.Account)
+		return nil
+	})
+}

@@ -1,0 +1,171 @@
+package money
+
+import (
+	"bytes"
+	"fmt"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+const (
+	maxBooks  = 4_000_000
+	maxOrders = 1000
+
+	// A gateway holds two books for jobs and two for re-runs. With these shares of the deposit,
+	// all gateways together hold under a tenth of it unissued: (2 + 2/4) / 26.
+	sharesPerGateway = 26
+	rerunShrink      = 4
+	// plannedGateways keeps the first gateway to start from taking too much.
+	plannedGateways = 10
+)
+
+type book struct {
+	*pb.Book
+	// It is state.due[dueRound][dueIndex].
+	dueRound uint64
+	dueIndex int
+	// winner is the lodged ticket that the draw will pick. It is as secret as the seed.
+	winner *pb.Stub
+}
+
+// edit comes before any change to a book's record, which snapshots and replies may be sharing.
+func (b *book) edit() { b.Book = proto.CloneOf(b.Book) }
+
+// statement returns the book as a gateway gets it, but for the signature.
+func (b *book) statement() *ticket.Book {
+	return &ticket.Book{ID: ticket.BookID(b.Id), Gateway: proof.Key(b.Run), Prize: ticket.Amount(b.Prize), Draw: ticket.Round(b.Draw)}
+}
+
+// buyBooks leaves the books unsigned, since the network's secret key is no part of the state.
+func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
+	if len(r.Orders) > maxOrders {
+		return nil, Refuse(Invalid, "the request has %d orders; send at most %d at a time", len(r.Orders), maxOrders)
+	}
+	reply := &pb.BuyBooksResponse{Sales: make([]*pb.BuyBooksResponse_Sale, len(r.Orders))}
+	for i, order := range r.Orders {
+		sale := &pb.BuyBooksResponse_Sale{}
+		switch b, err := s.sell(r.Run, order); {
+		case err != nil:
+			sale.Refusal = err.Error()
+		case b == nil:
+			sale.NoFunds = true
+		default:
+			sale.Book = canon.Marshal(b.statement())
+		}
+		reply.Sales[i] = sale
+	}
+	return reply, nil
+}
+
+// sell returns no book and no error if the account cannot pay.
+func (s *state) sell(run []byte, order *pb.BuyBooksRequest_Order) (*book, error) {
+	a := s.accounts[order.Account]
+	switch b := s.book(order.Id); {
+	case b != nil && bytes.Equal(b.Run, run) && b.Account == order.Account:
+		return b, nil
+	case b != nil:
+		return nil, fmt.Errorf("book %x belongs to another run or account; choose ids at random", order.Id)
+	case len(order.Id) != len(ticket.BookID{}):
+		return nil, fmt.Errorf("a book's id has %d bytes, not %d", len(ticket.BookID{}), len(order.Id))
+	case a == nil:
+		return nil, fmt.Errorf("there is no account %.80q", order.Account)
+	case order.Least == 0 || order.Least > order.Most:
+		return nil, fmt.Errorf("least (%d) must be from 1 to most (%d)", order.Least, order.Most)
+	case order.Draw <= s.round || order.Draw-s.round > s.rules.BookRounds:
+		// This also refuses a late copy of the order for a book that has been forgotten.
+		return nil, fmt.Errorf("the draw must be in rounds %d to %d, not %d", s.round+1, s.round+s.rules.BookRounds, order.Draw)
+	case len(s.books) >= maxBooks:
+		return nil, fmt.Errorf("the ledger has its limit of %d books", maxBooks)
+	}
+	b := &book{Book: &pb.Book{
+		Id: order.Id, Account: a.Name, Run: run, Draw: order.Draw, State: pb.Book_STATE_ESCROWED,
+		Rerun: order.Rerun, FromReserve: order.Rerun && a.Deposit < order.Least,
+	}}
+	funds := a.source(b)
+	if *funds < order.Least {
+		return nil, nil
+	}
+	shares := uint64(sharesPerGateway * max(len(s.present), plannedGateways))
+	if b.Rerun && !b.FromReserve {
+		shares *= rerunShrink
+	}
+	b.Prize = prize(*funds, shares, order.Least, order.Most)
+	*funds -= b.Prize
+	a.Escrow += b.Prize
+	s.books[ticket.BookID(b.Id)] = b
+	s.file(b, b.Draw)
+	return b, nil
+}
+
+// source returns the funds that a book's prize comes from and goes back to.
+func (a *account) source(b *book) *uint64 {
+	if b.FromReserve {
+		return &a.Reserve
+	}
+	return &a.Deposit
+}
+
+// prize is one share of the funds, in whole multiples of least so that a small book has no
+// useless end. The last book also takes what would be too little for another.
+func prize(funds, shares, least, most uint64) uint64 {
+	size := max(funds/shares/least, 1) * least
+	if funds-size < least {
+		size = funds
+	}
+	return min(size, most)
+}
+
+func (s *state) file(b *book, round uint64) {
+	b.dueRound, b.dueIndex = round, len(s.due[round])
+	s.due[round] = append(s.due[round], b)
+}
+
+func (s *state) unfile(b *book) {
+	books := s.due[b.dueRound]
+	last := len(books) - 1
+	books[last].dueIndex = b.dueIndex
+	books[b.dueIndex], books[last] = books[last], nil
+	if last == 0 {
+		delete(s.due, b.dueRound)
+	} else {
+		s.due[b.dueRound] = books[:last]
+	}
+}
+
+func (s *state) refile(b *book, round uint64) {
+	s.unfile(b)
+	s.file(b, round)
+}
+
+// settle takes a book's prize out of escrow. The book is remembered past its draw even if it
+// is settled before, or a late copy of its order would buy it again and revive its tickets.
+func (s *state) settle(b *book, outcome pb.Book_State) *account {
+	a := s.accounts[b.Account]
+	a.Escrow -= b.Prize
+	b.edit()
+	b.State, b.Voids, b.winner = outcome, nil, nil
+	s.refile(b, max(s.round, b.Draw)+s.rules.ReceiptRounds)
+	return a
+}
+
+func (s *state) giveBack(b *book) {
+	a := s.settle(b, pb.Book_STATE_RETURNED)
+	*a.source(b) += b.Prize
+	s.feed.touch(a.Account)
+}
+
+func (s *state) forget(b *book) {
+	s.unfile(b)
+	delete(s.books, ticket.BookID(b.Id))
+	if b.Payment != nil {
+		paidBy := s.workers[proof.Key(b.Payment.Worker)].paidBy
+		if paidBy[b.Account] -= b.Prize; paidBy[b.Account] == 0 {
+			delete(paidBy, b.Account)
+		}
+	}
+}

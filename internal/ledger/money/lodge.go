@@ -1,0 +1,92 @@
+package money
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Gateways lodge a stub of every ticket, so that a win needs neither them nor its worker to be paid.
+// Keeping them all would take gigabytes. So the first stub that is lodged for a round fixes that
+// round's seed, in secret, and of each book only the stub that covers the point is kept.
+
+// MaxStubs bounds one LodgeRequest.
+const MaxStubs = 10_000
+
+// checkStubs refuses winners and losers alike. It passes those of an unknown book or worker,
+// which are ignored, so that they cannot hold up the rest.
+func (s *state) checkStubs(gateway string, r *pb.LodgeRequest) error {
+	if err := s.checkRun(gateway, r.GetRun()); err != nil {
+		return err
+	}
+	if len(r.Stubs) > MaxStubs {
+		return Refuse(Invalid, "the request has %d stubs; send at most %d at a time", len(r.Stubs), MaxStubs)
+	}
+	for _, stub := range r.Stubs {
+		if err := checkKey("worker", stub.GetWorker()); err != nil {
+			return err
+		}
+		if b := s.book(stub.Book); b != nil && (!bytes.Equal(b.Run, r.Run) || !sliceOf(stub).Within(ticket.Amount(b.Prize))) {
+			return Refuse(Invalid, "a stub is not this run's part of book %x", b.Id)
+		}
+	}
+	return nil
+}
+
+// DropLosers takes the stubs that can never win out of a request, which keeps them out of the log.
+// A node that is behind drops fewer, since a seed that it has applied is final.
+func (m *Machine) DropLosers(r *pb.LodgeRequest) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	r.Stubs = slices.DeleteFunc(r.Stubs, func(stub *pb.Stub) bool {
+		b := m.book(stub.GetBook())
+		return b != nil && m.loses(b, stub)
+	})
+}
+
+// loses is false while the book's seed is open.
+func (s *state) loses(b *book, stub *pb.Stub) bool {
+	if b.State != pb.Book_STATE_ESCROWED || b.isHeld() {
+		return true
+	}
+	if b.Draw <= s.round {
+		return !sliceOf(stub).Covers(s.point(b))
+	}
+	seed, sealed := s.sealed[b.Draw]
+	return sealed && !sliceOf(stub).Covers(b.statement().Point(seed))
+}
+
+func (s *state) lodge(l *moneyv1.Lodging) *pb.LodgeResponse {
+	for _, stub := range l.Request.Stubs {
+		b := s.book(stub.Book)
+		if b == nil || s.workers[proof.Key(stub.Worker)] == nil {
+			continue
+		}
+		s.seal(b.Draw, l.Entropy)
+		switch {
+		case s.loses(b, stub):
+		case b.Draw <= s.round:
+			s.payLodged(b, stub)
+		case b.winner == nil:
+			b.winner = stub
+		}
+	}
+	return &pb.LodgeResponse{}
+}
+
+// seal fixes the seed of a round to come, unless that is done. One round's seed tells nothing of another's.
+func (s *state) seal(round uint64, entropy []byte) {
+	if _, sealed := s.sealed[round]; !sealed && round > s.round {
+		s.sealed[round] = ticket.Seed(proof.Sum(append(binary.BigEndian.AppendUint64([]byte("tombola/seed/1\x00"), round), entropy...)))
+	}
+}
+
+func (s *state) payLodged(b *book, winner *pb.Stub) {
+	// The one refusal is of a banned worker, and it settles or holds the book too.
+	_, _ = s.pay(b, s.workers[proof.Key(winner.Worker)], winner.Offset)
+}

@@ -1,0 +1,181 @@
+// Package money is the replicated state machine of accounts, books, draws, bonds and bans.
+//
+// It does no I/O, reads no clock and checks no signature. Time and randomness enter as commands.
+package money
+
+import (
+	"fmt"
+	"sync"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// formatVersion marks snapshots and commands. An older command keeps the meaning that it had.
+	formatVersion = 3
+	// A conviction of an earlier version forfeits the bond at once.
+	firstHoldingVersion = 3
+)
+
+// A Machine is the money group's state. Its reads are safe beside Apply. Books, channels and convictions
+// are replaced and never changed in place, so replies share them, and callers must not change those.
+type Machine struct {
+	mu sync.RWMutex
+	state
+}
+
+type state struct {
+	rules *pb.Rules
+	round uint64
+	// seeds ends with the seed of round. Its bytes are never overwritten, so replies can share them.
+	seeds         []byte
+	funded, burnt uint64
+	// sealed holds the seeds of rounds to come that are fixed already. No read may show or depend on them.
+	sealed map[uint64]ticket.Seed
+
+	accounts  map[string]*account
+	channels  map[string]*pb.Channel
+	operators map[string]*operator
+	workers   map[proof.Key]*worker
+	gateways  map[string]*gateway
+	// present names the gateways that are not absent, in order.
+	present []string
+	revoked map[holder]*pb.Holder
+	engines map[string]*pb.Engine
+
+	books map[ticket.BookID]*book
+	// due files each book under the next round in which something happens to it.
+	due map[uint64][]*book
+
+	unlocks     []*moneyv1.Unlock
+	convictions []*pb.Conviction
+	// held lists the convictions whose bonds are held. All holds are equally long, so the first ends first.
+	held     []*pb.Conviction
+	convicts map[string]*moneyv1.Convict
+	requests map[string][]byte
+	// callers has, for each record, the keys with requests on it, in order.
+	callers map[string][]string
+	feed    *feed
+}
+
+func newState() state {
+	return state{
+		sealed:    map[uint64]ticket.Seed{},
+		accounts:  map[string]*account{},
+		channels:  map[string]*pb.Channel{},
+		operators: map[string]*operator{},
+		workers:   map[proof.Key]*worker{},
+		gateways:  map[string]*gateway{},
+		revoked:   map[holder]*pb.Holder{},
+		engines:   map[string]*pb.Engine{},
+		convicts:  map[string]*moneyv1.Convict{},
+		books:     map[ticket.BookID]*book{},
+		due:       map[uint64][]*book{},
+		requests:  map[string][]byte{},
+		callers:   map[string][]string{},
+		feed:      newFeed(),
+	}
+}
+
+// New returns a machine that waits for the command that founds it.
+func New() *Machine { return &Machine{state: newState()} }
+
+// Encode turns a command into an entry for the log.
+func Encode(cmd *moneyv1.Command) []byte {
+	return encode(&moneyv1.Command{Version: formatVersion, Caller: cmd.Caller, Change: cmd.Change})
+}
+
+func readable(version uint32) bool { return version >= 1 && version <= formatVersion }
+
+func encode(m proto.Message) []byte { return appendEncoded(nil, m) }
+
+func appendEncoded(to []byte, m proto.Message) []byte {
+	data, err := proto.MarshalOptions{Deterministic: true}.MarshalAppend(to, m)
+	if err != nil {
+		panic(err) // Only text that is not UTF-8 fails, and all text was decoded from protobuf.
+	}
+	return data
+}
+
+// A Result is what Apply returns: the reply that the API gives for the command, or a *Refusal.
+type Result struct {
+	Reply proto.Message
+	Err   error
+}
+
+// Apply runs an entry made by Encode, and returns a Result. It panics on an entry from a
+// newer build, because a node that skipped one would disagree with the others about money.
+func (m *Machine) Apply(entry []byte) any {
+	var cmd moneyv1.Command
+	if err := proto.Unmarshal(entry, &cmd); err != nil || !readable(cmd.Version) || cmd.Change == nil {
+		panic(fmt.Sprintf("the money log has a command (version %d) that this build cannot read; upgrade this node", cmd.Version))
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if err := m.permit(&cmd); err != nil {
+		return Result{Err: err}
+	}
+	reply, err := m.apply(&cmd)
+	if err != nil {
+		return Result{Err: err}
+	}
+	return Result{Reply: proto.Clone(reply)}
+}
+
+// apply may take for granted what permit has checked.
+func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
+	switch c := cmd.Change.(type) {
+	case *moneyv1.Command_Found:
+		return s.found(c.Found)
+	case *moneyv1.Command_Draw:
+		return nil, s.advance(c.Draw)
+	case *moneyv1.Command_CreateAccount:
+		return s.createAccount(c.CreateAccount)
+	case *moneyv1.Command_FundAccount:
+		return s.fundAccount(cmd.Caller, c.FundAccount)
+	case *moneyv1.Command_SetRateCap:
+		return s.setRateCap(cmd.Caller, c.SetRateCap)
+	case *moneyv1.Command_WithdrawFunds:
+		return s.withdrawFunds(cmd.Caller, c.WithdrawFunds)
+	case *moneyv1.Command_CreateChannel:
+		return s.createChannel(c.CreateChannel)
+	case *moneyv1.Command_UpdateChannel:
+		return s.updateChannel(cmd.Caller, c.UpdateChannel)
+	case *moneyv1.Command_CreateOperator:
+		return s.createOperator(c.CreateOperator)
+	case *moneyv1.Command_FundOperator:
+		return s.fundOperator(cmd.Caller, c.FundOperator)
+	case *moneyv1.Command_WithdrawEarnings:
+		return s.withdrawEarnings(cmd.Caller, c.WithdrawEarnings)
+	case *moneyv1.Command_JoinWorker:
+		return s.joinWorker(cmd.Caller, c.JoinWorker)
+	case *moneyv1.Command_RetireWorker:
+		return s.retireWorker(c.RetireWorker)
+	case *moneyv1.Command_Redeem:
+		return s.redeem(c.Redeem)
+	case *moneyv1.Command_Convict:
+		return s.convict(c.Convict, cmd.Version >= firstHoldingVersion)
+	case *moneyv1.Command_Overturn:
+		return s.overturn(c.Overturn)
+	case *moneyv1.Command_ApproveEngine:
+		return s.approveEngine(cmd.Caller, c.ApproveEngine)
+	case *moneyv1.Command_RetireEngine:
+		return s.retireEngine(cmd.Caller, c.RetireEngine)
+	case *moneyv1.Command_Revoke:
+		return s.revoke(c.Revoke)
+	case *moneyv1.Command_StartRun:
+		return nil, s.startRun(cmd.Caller.GetGateway(), c.StartRun)
+	case *moneyv1.Command_BuyBooks:
+		return s.buyBooks(c.BuyBooks)
+	case *moneyv1.Command_Lodge:
+		return s.lodge(c.Lodge), nil
+	case *moneyv1.Command_Report:
+		return s.report(cmd.Caller.GetGateway(), c.Report), nil
+	}
+	panic(fmt.Sprintf("no handler for %T", cmd.Change))
+}

@@ -1,0 +1,121 @@
+package money
+
+import (
+	"bytes"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Permit says whether the things that a command names exist and are its caller's. Apply asks
+// the same; a leader asks first, so that a stranger cannot write to the log.
+func (m *Machine) Permit(cmd *moneyv1.Command) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	return m.permit(cmd)
+}
+
+// An access says whether the admin may do what a record's owner may.
+type access bool
+
+const (
+	ownerOnly    access = false
+	ownerOrAdmin access = true
+)
+
+func (a access) allows(caller *moneyv1.Caller, owner []byte) bool {
+	return bytes.Equal(caller.GetKey(), owner) || a == ownerOrAdmin && caller.GetAdmin()
+}
+
+func (s *state) permit(cmd *moneyv1.Command) (err error) {
+	if s.rules == nil && cmd.GetFound() == nil {
+		return errUnfounded
+	}
+	caller := cmd.Caller
+	// A call that was let in just before a revocation must not bring its gateway back.
+	if s.removed(caller.GetGateway()) {
+		return Refuse(Denied, "gateway %q is revoked", caller.GetGateway())
+	}
+	switch c := cmd.Change.(type) {
+	case *moneyv1.Command_FundAccount:
+		_, err = s.accountFor(caller, c.FundAccount.Account, ownerOrAdmin)
+	case *moneyv1.Command_SetRateCap:
+		_, err = s.accountFor(caller, c.SetRateCap.Account, ownerOrAdmin)
+	case *moneyv1.Command_WithdrawFunds:
+		_, err = s.accountFor(caller, c.WithdrawFunds.Account, ownerOnly)
+	case *moneyv1.Command_CreateChannel:
+		_, err = s.accountFor(caller, c.CreateChannel.Account, ownerOnly)
+	case *moneyv1.Command_UpdateChannel:
+		channel := s.channels[c.UpdateChannel.Name]
+		if channel == nil {
+			return Refuse(Unknown, "there is no channel %.80q", c.UpdateChannel.Name)
+		}
+		_, err = s.accountFor(caller, channel.Account, ownerOrAdmin)
+	case *moneyv1.Command_FundOperator:
+		_, err = s.operatorFor(caller, c.FundOperator.Operator, ownerOrAdmin)
+	case *moneyv1.Command_WithdrawEarnings:
+		_, err = s.operatorFor(caller, c.WithdrawEarnings.Operator, ownerOnly)
+	case *moneyv1.Command_JoinWorker:
+		_, err = s.operatorFor(caller, c.JoinWorker.Request.GetOperator(), ownerOnly)
+	case *moneyv1.Command_RetireWorker:
+		var w *worker
+		if w, err = s.worker(c.RetireWorker.Worker); err == nil {
+			_, err = s.operatorFor(caller, w.Operator, ownerOnly)
+		}
+	case *moneyv1.Command_Redeem:
+		err = s.checkClaim(c.Redeem)
+	case *moneyv1.Command_Convict:
+		if s.revoked[holder{proof.RoleReferee.String(), c.Convict.Referee}] != nil {
+			return Refuse(Denied, "the verdict is by referee %q, which is revoked", c.Convict.Referee)
+		}
+		_, err = s.worker(c.Convict.Worker)
+	case *moneyv1.Command_BuyBooks:
+		err = s.checkRun(caller.GetGateway(), c.BuyBooks.Run)
+	case *moneyv1.Command_Lodge:
+		err = s.checkStubs(caller.GetGateway(), c.Lodge.Request)
+	case *moneyv1.Command_Report:
+		err = s.checkRun(caller.GetGateway(), c.Report.Run)
+	}
+	return err
+}
+
+func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {
+	a := s.accounts[name]
+	switch {
+	case a == nil:
+		return nil, Refuse(Unknown, "there is no account %.80q", name)
+	case !who.allows(caller, a.Owner):
+		return nil, Refuse(Denied, "this key does not own account %q; use its owner's key", name)
+	}
+	return a, nil
+}
+
+func (s *state) operatorFor(caller *moneyv1.Caller, name string, who access) (*operator, error) {
+	o := s.operators[name]
+	switch {
+	case o == nil:
+		return nil, Refuse(Unknown, "there is no operator %.80q", name)
+	case !who.allows(caller, o.Key):
+		return nil, Refuse(Denied, "this key is not operator %q's; use that operator's key", name)
+	}
+	return o, nil
+}
+
+func (s *state) worker(key []byte) (*worker, error) {
+	if err := checkKey("worker", key); err != nil {
+		return nil, err
+	}
+	w := s.workers[proof.Key(key)]
+	if w == nil {
+		return nil, Refuse(Unknown, "worker %x has not joined; its operator must join it first", key)
+	}
+	return w, nil
+}
+
+func (s *state) book(id []byte) *book {
+	if len(id) != len(ticket.BookID{}) {
+		return nil
+	}
+	return s.books[ticket.BookID(id)]
+}

@@ -1,0 +1,97 @@
+package money
+
+import (
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+)
+
+const (
+	seedBytes = len(ticket.Seed{})
+	// maxDraws bounds the draws in one reply.
+	maxDraws = 1000
+)
+
+func (s *state) found(rules *pb.Rules) (*pb.Rules, error) {
+	if s.rules == nil {
+		if err := CheckRules(rules); err != nil {
+			return nil, Refuse(Invalid, "%v", err)
+		}
+		s.rules = rules
+	}
+	return s.rules, nil
+}
+
+// advance draws the next round, which makes its seed public and ends the voiding of its books.
+func (s *state) advance(draw *pb.Draw) error {
+	if draw.Round != s.round+1 || len(draw.Seed) != seedBytes {
+		return Refuse(Unmet, "round %d does not follow round %d", draw.Round, s.round)
+	}
+	s.round++
+	seed, sealed := s.sealed[s.round]
+	if !sealed {
+		seed = ticket.Seed(draw.Seed)
+	}
+	delete(s.sealed, s.round)
+	s.seeds = append(s.seeds, seed[:]...)
+	// A book can wait out its whole claim period, and then be remembered.
+	if kept := s.rules.ClaimRounds + s.rules.ReceiptRounds + 1; uint64(len(s.seeds)/seedBytes) > kept {
+		s.seeds = s.seeds[seedBytes:]
+	}
+	s.forfeitDue()
+	for books := s.due[s.round]; len(books) > 0; books = s.due[s.round] {
+		s.visit(books[len(books)-1])
+	}
+	s.unlockDue()
+	s.markAbsentees()
+	return nil
+}
+
+// visit takes a book that is due to its next stage.
+func (s *state) visit(b *book) {
+	switch {
+	case b.State != pb.Book_STATE_ESCROWED:
+		s.forget(b)
+	case b.Draw < s.round || b.isVoid(s.point(b)):
+		s.giveBack(b)
+	case b.winner != nil:
+		s.payLodged(b, b.winner)
+	default:
+		// A worker may hold a ticket that its gateway did not live to lodge.
+		b.edit()
+		b.Voids = nil
+		s.refile(b, b.Draw+s.rules.ClaimRounds+1)
+	}
+}
+
+func (s *state) seed(round uint64) []byte { return seedBefore(s.seeds, s.round-round) }
+
+// seedBefore returns the seed that came so many rounds before the last.
+func seedBefore(seeds []byte, rounds uint64) []byte {
+	end := len(seeds) - int(rounds)*seedBytes
+	return seeds[end-seedBytes : end : end]
+}
+
+// seedOf returns the seed of a book that has been drawn, given the seeds that end with that of a round.
+func seedOf(b *pb.Book, seeds []byte, round uint64) []byte {
+	if len(b.Seed) > 0 {
+		return b.Seed
+	}
+	return seedBefore(seeds, round-b.Draw)
+}
+
+// point returns the winning point of a book that has been drawn.
+func (s *state) point(b *book) ticket.Amount {
+	return b.statement().Point(ticket.Seed(seedOf(b.Book, s.seeds, s.round)))
+}
+
+// draws returns those from a round on that can still be claimed; none for round 0.
+func (s *state) draws(from uint64) (draws []*pb.Draw) {
+	if from == 0 {
+		return nil
+	}
+	oldest := s.round - min(s.round, s.rules.ClaimRounds)
+	for round := max(from, oldest); round <= s.round && len(draws) < maxDraws; round++ {
+		draws = append(draws, &pb.Draw{Round: round, Seed: s.seed(round)})
+	}
+	return draws
+}

@@ -1,0 +1,212 @@
+package money
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// partRecords is how many records of a snapshot are encoded at a time.
+const partRecords = 256
+
+// Snapshot encodes the whole state. Nodes that applied the same commands give the same bytes.
+func (m *Machine) Snapshot() []byte {
+	var data bytes.Buffer
+	_ = m.Freeze()(&data) // A buffer takes every write.
+	return data.Bytes()
+}
+
+// Freeze holds changes up only to encode what is changed in place, and to point at the rest.
+// Its result writes the Snapshot of this moment, on any goroutine and at any time.
+func (m *Machine) Freeze() func(io.Writer) error {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	live := &moneyv1.Snapshot{Version: formatVersion, Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, Unlocks: m.unlocks}
+	channels := make([]change, 0, len(m.channels))
+	for change := range m.feed.since(0) {
+		if _, fixed := change.record.(*pb.Channel); fixed {
+			channels = append(channels, change)
+		} else {
+			live.Records = append(live.Records, change.stored())
+		}
+	}
+	for _, name := range keys(m.operators) {
+		o := m.operators[name]
+		live.Operators = append(live.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil})
+	}
+	for _, name := range keys(m.gateways) {
+		live.Runs = append(live.Runs, &moneyv1.Runs{Gateway: name, Runs: m.gateways[name].runs})
+	}
+	for _, round := range keys(m.sealed) {
+		live.Sealed = append(live.Sealed, &pb.Draw{Round: round, Seed: new(m.sealed[round])[:]})
+	}
+	for _, worker := range keys(m.convicts) {
+		live.Convicts = append(live.Convicts, m.convicts[worker])
+	}
+	books, winners := m.dueBooks()
+	head, requests := encode(live), maps.Clone(m.requests)
+	rest := &moneyv1.Snapshot{Seeds: m.seeds, Convictions: slices.Clone(m.convictions), Winners: winners}
+
+	// Encoded messages in a row read as one, so the whole is never in memory.
+	return func(w io.Writer) error {
+		var buffer []byte
+		_, err := w.Write(head)
+		write := func(part *moneyv1.Snapshot) {
+			if err == nil {
+				buffer = appendEncoded(buffer[:0], part)
+				_, err = w.Write(buffer)
+			}
+		}
+		write(rest)
+		for some := range slices.Chunk(channels, partRecords) {
+			part := &moneyv1.Snapshot{}
+			for _, change := range some {
+				part.Records = append(part.Records, change.stored())
+			}
+			write(part)
+		}
+		for _, due := range books {
+			write(&moneyv1.Snapshot{Books: []*moneyv1.DueBooks{due}})
+		}
+		for scopes := range slices.Chunk(keys(requests), partRecords) {
+			part := &moneyv1.Snapshot{}
+			for _, scope := range scopes {
+				part.Requests = append(part.Requests, &moneyv1.Requests{Scope: []byte(scope), Seen: requests[scope]})
+			}
+			write(part)
+		}
+		return err
+	}
+}
+
+// dueBooks returns every book and lodged winner, in an order that every node agrees on.
+func (s *state) dueBooks() (all []*moneyv1.DueBooks, winners []*pb.Stub) {
+	for _, round := range keys(s.due) {
+		due := &moneyv1.DueBooks{Round: round, Books: make([]*pb.Book, len(s.due[round]))}
+		for i, b := range s.due[round] {
+			if due.Books[i] = b.Book; b.winner != nil {
+				winners = append(winners, b.winner)
+			}
+		}
+		all = append(all, due)
+	}
+	return all, winners
+}
+
+func (c change) stored() *moneyv1.Record {
+	stored := &moneyv1.Record{Version: c.version}
+	switch record := c.record.(type) {
+	case *pb.Account:
+		stored.Record = &moneyv1.Record_Account{Account: record}
+	case *pb.Channel:
+		stored.Record = &moneyv1.Record_Channel{Channel: record}
+	case *pb.Worker:
+		stored.Record = &moneyv1.Record_Worker{Worker: record}
+	case *pb.Gateway:
+		stored.Record = &moneyv1.Record_Gateway{Gateway: record}
+	case *pb.Engine:
+		stored.Record = &moneyv1.Record_Engine{Engine: record}
+	case *pb.Holder:
+		stored.Record = &moneyv1.Record_Revoked{Revoked: record}
+	}
+	return stored
+}
+
+// Restore replaces the state with a Snapshot's, whose checksum the caller has checked.
+func (m *Machine) Restore(snapshot []byte) error {
+	var snap moneyv1.Snapshot
+	if err := proto.Unmarshal(snapshot, &snap); err != nil {
+		return fmt.Errorf("the money snapshot is damaged: %w", err)
+	}
+	if !readable(snap.Version) {
+		return fmt.Errorf("the money snapshot has version %d; this build reads up to version %d, so upgrade this node", snap.Version, formatVersion)
+	}
+	s := newState()
+	s.rules, s.round, s.seeds = snap.Rules, snap.Round, snap.Seeds
+	s.funded, s.burnt, s.convictions = snap.Funded, snap.Burnt, snap.Convictions
+	for _, c := range snap.Convictions {
+		if c.HeldUntil > 0 {
+			s.held = append(s.held, c)
+		}
+	}
+	for _, c := range snap.Convicts {
+		s.convicts[string(c.Worker)] = c
+	}
+	for _, o := range snap.Operators {
+		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil}
+	}
+	s.restoreRecords(snap.Records)
+	for _, runs := range snap.Runs {
+		s.gateways[runs.Gateway].runs = runs.Runs
+	}
+	for _, due := range snap.Books {
+		for _, stored := range due.Books {
+			b := &book{Book: stored}
+			s.books[ticket.BookID(b.Id)] = b
+			s.file(b, due.Round)
+			if b.Payment != nil {
+				s.workers[proof.Key(b.Payment.Worker)].paidBy[b.Account] += b.Prize
+			}
+		}
+	}
+	for _, draw := range snap.Sealed {
+		s.sealed[draw.Round] = ticket.Seed(draw.Seed)
+	}
+	for _, winner := range snap.Winners {
+		s.book(winner.Book).winner = winner
+	}
+	for _, u := range snap.Unlocks {
+		s.enqueue(u)
+	}
+	for _, requests := range snap.Requests {
+		s.keepRequests(string(requests.Scope), requests.Seen)
+	}
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.state = s
+	return nil
+}
+
+func (s *state) restoreRecords(records []*moneyv1.Record) {
+	slices.SortFunc(records, func(a, b *moneyv1.Record) int { return cmp.Compare(a.Version, b.Version) })
+	// An account may have changed after its channels, which need it first.
+	for _, stored := range records {
+		if a := stored.GetAccount(); a != nil {
+			s.accounts[a.Name] = &account{Account: a}
+		}
+	}
+	for _, stored := range records {
+		switch r := stored.Record.(type) {
+		case *moneyv1.Record_Account:
+			s.feed.touchAt(stored.Version, r.Account)
+		case *moneyv1.Record_Channel:
+			s.addChannel(r.Channel)
+			s.feed.touchAt(stored.Version, r.Channel)
+		case *moneyv1.Record_Worker:
+			s.addWorker(&worker{Worker: r.Worker})
+			s.feed.touchAt(stored.Version, r.Worker)
+		case *moneyv1.Record_Gateway:
+			s.gateways[r.Gateway.Name] = &gateway{Gateway: r.Gateway}
+			if !r.Gateway.Absent {
+				s.markPresent(r.Gateway.Name)
+			}
+			s.feed.touchAt(stored.Version, r.Gateway)
+		case *moneyv1.Record_Engine:
+			s.engines[r.Engine.Id] = r.Engine
+			s.feed.touchAt(stored.Version, r.Engine)
+		case *moneyv1.Record_Revoked:
+			s.revoked[holderOf(r.Revoked)] = r.Revoked
+			s.feed.touchAt(stored.Version, r.Revoked)
+		}
+	}
+}

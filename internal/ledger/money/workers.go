@@ -1,0 +1,99 @@
+package money
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// These count retired and banned keys too, which are never forgotten.
+const (
+	maxWorkers            = 1_000_000
+	maxWorkersPerOperator = 20_000
+)
+
+type worker struct {
+	*pb.Worker
+	// paidBy sums, by account, its prizes from the books that are still remembered.
+	paidBy map[string]uint64
+}
+
+func errBanned(w *worker) error {
+	if w.HeldUntil > 0 {
+		return Refuse(Unmet, "worker %x was convicted of wrong output, and is banned; its bond and wins are held until round %d, "+
+			"and the network's staff can overturn a mistake until then", w.Key, w.HeldUntil)
+	}
+	return Refuse(Unmet, "worker %x was convicted of wrong output, and is banned for good", w.Key)
+}
+
+func (s *state) joinWorker(caller *moneyv1.Caller, join *moneyv1.Join) (*pb.Worker, error) {
+	r := join.Request
+	if err := checkKey("worker", r.Worker); err != nil {
+		return nil, err
+	}
+	o, w := s.operators[r.Operator], s.workers[proof.Key(r.Worker)]
+	switch {
+	case w != nil && w.Operator != o.Name:
+		return nil, Refuse(Taken, "worker %x belongs to another operator; make a new key for it", r.Worker)
+	case w == nil && len(r.Consent) == 0:
+		return nil, Refuse(Denied, "worker %x is new, so the request needs its consent, signed with its key", r.Worker)
+	case w == nil && (len(s.workers) >= maxWorkers || len(o.workers) >= maxWorkersPerOperator):
+		return nil, Refuse(Full, "the limit is %d worker keys for an operator and %d in all; join a retired one again", maxWorkersPerOperator, maxWorkers)
+	case w == nil:
+		w = &worker{Worker: &pb.Worker{Key: r.Worker, Operator: o.Name, Salt: join.Salt}}
+	}
+	return w.Worker, s.once(caller, o.scope(), r, func() error {
+		return s.activate(o, w, cmp.Or(ticket.Rate(r.Rate), ticket.DefaultRate))
+	})
+}
+
+// activate sets a worker's rate and tops up its bond. A bond never shrinks with the rate,
+// or a cheat would lower its rate to take the bond out of reach.
+func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
+	if w.Standing == pb.Worker_STANDING_BANNED {
+		return errBanned(w)
+	}
+	more := max(Bond(s.rules, rate), w.Bond) - w.Bond
+	if more > o.Balance {
+		return Refuse(Unmet, "a bond at rate %d needs %d more, and operator %q has %d; fund it first", rate, more, o.Name, o.Balance)
+	}
+	switch w.Standing {
+	case pb.Worker_STANDING_UNSPECIFIED:
+		s.addWorker(w)
+		w.Probation = s.rules.ProbationJobs
+	case pb.Worker_STANDING_RETIRED:
+		s.cancelUnlock(w)
+		w.Probation = max(w.Probation, s.rules.ProbationJobs)
+	}
+	o.Balance -= more
+	w.Bond += more
+	w.Rate, w.Standing = uint32(rate), pb.Worker_STANDING_ACTIVE
+	s.feed.touch(w.Worker)
+	return nil
+}
+
+func (s *state) addWorker(w *worker) {
+	w.paidBy = map[string]uint64{}
+	s.workers[proof.Key(w.Key)] = w
+	o := s.operators[w.Operator]
+	at, _ := slices.BinarySearchFunc(o.workers, w, func(a, b *worker) int { return bytes.Compare(a.Key, b.Key) })
+	o.workers = slices.Insert(o.workers, at, w)
+}
+
+func (s *state) retireWorker(r *pb.RetireWorkerRequest) (*pb.Worker, error) {
+	w := s.workers[proof.Key(r.Worker)]
+	switch w.Standing {
+	case pb.Worker_STANDING_BANNED:
+		return nil, errBanned(w)
+	case pb.Worker_STANDING_ACTIVE:
+		w.Standing = pb.Worker_STANDING_RETIRED
+		s.lockBond(w)
+		s.feed.touch(w.Worker)
+	}
+	return w.Worker, nil
+}

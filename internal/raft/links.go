@@ -1,0 +1,226 @@
+package raft
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/raft/core"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const protocolName = "tombola-replica/1"
+
+const (
+	// kindOpen begins a link that carries packets both ways.
+	kindOpen transport.Kind = iota + 1
+	kindPing
+	kindPacket
+	// kindSnapshot is a link's only frame, so that a large snapshot holds up no heartbeat.
+	kindSnapshot
+)
+
+const (
+	redialInterval = 50 * time.Millisecond
+	pingInterval   = 250 * time.Millisecond
+	// A link is dropped after silentPings of its own pings with nothing heard. After a partition,
+	// a new connection is much quicker than TCP's retries on the old one.
+	silentPings     = 8
+	snapshotTimeout = 2 * time.Minute
+)
+
+var limits = transport.Limits{Head: 1 << 30, Backlog: 256 << 20}
+
+// links carries packets between ledger nodes. Each dials all others, and any link serves both ways,
+// which lets a node that is not a member yet get its answers.
+type links struct {
+	node    *Node
+	tls     *tls.Config
+	running sync.WaitGroup
+
+	mu sync.Mutex
+	// ctx is that of the last call of keep.
+	ctx     context.Context
+	dialers map[string]context.CancelFunc // by address
+	open    map[string][]*transport.Conn  // by name, newest last
+	// addresses holds where each name was last reached.
+	addresses map[string]string
+}
+
+func newLinks(n *Node) *links {
+	return &links{
+		node: n, tls: n.cfg.Identity.ClientTLS(n.cfg.Network.Key, proof.RoleLedger, protocolName),
+		dialers: map[string]context.CancelFunc{}, open: map[string][]*transport.Conn{}, addresses: map[string]string{},
+	}
+}
+
+// Protocol takes links from the other ledger nodes.
+func (n *Node) Protocol() transport.Protocol {
+	return transport.Protocol{Name: protocolName, Limits: limits, Serve: func(_ context.Context, conn *transport.Conn) error {
+		if conn.Peer().Role != proof.RoleLedger {
+			return errors.New("only a ledger node may replicate")
+		}
+		first, err := conn.Next()
+		switch {
+		case err != nil:
+			return err
+		case first.Kind == kindSnapshot:
+			return n.links.receive(conn.Peer().Name, first)
+		default:
+			return n.links.carry(conn)
+		}
+	}}
+}
+
+// keep dials the given addresses, and no others, until ctx ends.
+func (l *links) keep(ctx context.Context, addresses map[string]bool) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.ctx = ctx
+	for address, cancel := range l.dialers {
+		if !addresses[address] {
+			cancel()
+			delete(l.dialers, address)
+		}
+	}
+	for address := range addresses {
+		if l.dialers[address] == nil {
+			ctx, cancel := context.WithCancel(ctx)
+			l.dialers[address] = cancel
+			l.running.Go(func() { l.redial(ctx, address) })
+		}
+	}
+}
+
+func (l *links) wait() { l.running.Wait() }
+
+func (l *links) dial(ctx context.Context, address string) (*transport.Conn, error) {
+	return transport.Dial(ctx, address, l.tls, limits)
+}
+
+func (l *links) redial(ctx context.Context, address string) {
+	for reported := false; ; {
+		conn, err := l.dial(ctx, address)
+		if err == nil {
+			if conn.Peer().Name == l.node.name {
+				conn.Close()
+				return
+			}
+			l.mu.Lock()
+			l.addresses[conn.Peer().Name] = address
+			l.mu.Unlock()
+			release := context.AfterFunc(ctx, conn.Close)
+			_ = conn.Send(kindOpen, nil) // A broken link shows when it is read.
+			err, reported = l.carry(conn), false
+			release()
+		}
+		if !reported && ctx.Err() == nil {
+			slog.Info("no link to a ledger node", "node", l.node.name, "address", address, "error", err)
+			reported = true
+		}
+		if !pace.Sleep(ctx, redialInterval) {
+			return
+		}
+	}
+}
+
+// carry uses a link until it breaks.
+func (l *links) carry(conn *transport.Conn) error {
+	name := conn.Peer().Name
+	defer conn.Close()
+	if name == l.node.name {
+		return errors.New("the peer has this node's name")
+	}
+	l.mu.Lock()
+	l.open[name] = append(l.open[name], conn)
+	l.mu.Unlock()
+	defer func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if l.open[name] = slices.DeleteFunc(l.open[name], func(c *transport.Conn) bool { return c == conn }); len(l.open[name]) == 0 {
+			delete(l.open, name)
+		}
+	}()
+	go watch(conn)
+	for {
+		frame, err := conn.Next()
+		if err == nil && frame.Kind == kindPacket {
+			err = l.receive(name, frame)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func watch(conn *transport.Conn) {
+	heard, silent := conn.Heard(), 0
+	for ping := time.Tick(pingInterval); silent < silentPings; silent++ {
+		select {
+		case <-ping:
+		case <-conn.Done():
+			return
+		}
+		_ = conn.Send(kindPing, nil) // A broken link shows when it is read.
+		if now := conn.Heard(); now.After(heard) {
+			heard, silent = now, 0
+		}
+	}
+	conn.Close()
+}
+
+func (l *links) receive(from string, frame transport.Frame) error {
+	p := new(core.Packet)
+	if err := frame.Decode(p); err != nil {
+		return fmt.Errorf("from %s: %w", from, err)
+	}
+	if !l.node.event(func(c *core.Core) { c.Receive(from, p) }) {
+		return errors.New("this node has stopped")
+	}
+	return nil
+}
+
+// send never blocks. It drops a packet that has no link; Raft sends again.
+func (l *links) send(p *core.Packet) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if p.HasSnapshot() {
+		ctx, address := l.ctx, l.addresses[p.To]
+		l.running.Go(func() { l.sendSnapshot(ctx, address, p) })
+		return
+	}
+	for name, conns := range l.open {
+		if p.To == name || p.To == "" {
+			_ = conns[len(conns)-1].Send(kindPacket, p) // A broken link shows when it is read.
+		}
+	}
+}
+
+func (l *links) sendSnapshot(ctx context.Context, address string, p *core.Packet) {
+	defer l.node.event(func(c *core.Core) { c.SnapshotSent(p) })
+	conn, err := l.dial(ctx, address)
+	if err != nil {
+		return // redial has said why.
+	}
+	defer conn.Close()
+	ctx, cancel := context.WithTimeout(ctx, snapshotTimeout)
+	defer cancel()
+	defer context.AfterFunc(ctx, conn.Close)()
+	if err := l.node.disk.Fill(p.Snapshot()); errors.Is(err, os.ErrNotExist) {
+		return // Raft will send its successor.
+	} else if err != nil {
+		l.node.fail(err)
+		return
+	}
+	if conn.Peer().Name == p.To && conn.Send(kindSnapshot, p) == nil {
+		_, _ = conn.Next() // The receiver closes the link when it has the snapshot.
+	}
+}

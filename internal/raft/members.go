@@ -1,0 +1,85 @@
+package raft
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/raft/core"
+)
+
+// greetingTimeout is how long a refusal is put down to nodes that have only just started.
+const greetingTimeout = 2 * time.Second
+
+// Members returns the ledger nodes, as far as this node knows.
+func (n *Node) Members() []Member {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	return n.core.Members()
+}
+
+// AddMember adds a node that is already running, with an empty folder, and returns once it has caught
+// up in all groups. It works on group 0's leader only. Repeating it is safe.
+func (n *Node) AddMember(ctx context.Context, m Member) error {
+	if status := n.Status(0); !status.Leading {
+		return &NotLeaderError{Leader: status.Leader}
+	}
+	conn, err := n.links.dial(ctx, m.Address)
+	if err != nil {
+		return fmt.Errorf("%w: %w; start %s first", ErrRefused, err, m.Name)
+	}
+	conn.Close()
+	if name := conn.Peer().Name; name != m.Name {
+		return fmt.Errorf("%w: the node at %s is %q, not %q", ErrRefused, m.Address, name, m.Name)
+	}
+	return n.changeMembers(ctx, m.Name, func(c *core.Core, done func(any, error)) { c.AddMember(m, done) })
+}
+
+// RemoveMember is the opposite of AddMember. The node may be dead.
+func (n *Node) RemoveMember(ctx context.Context, name string) error {
+	return n.changeMembers(ctx, name, func(c *core.Core, done func(any, error)) { c.RemoveMember(name, done) })
+}
+
+func (n *Node) changeMembers(ctx context.Context, name string, change func(*core.Core, func(any, error))) error {
+	var version uint64
+	committed := make(chan error, 1)
+	done := func(result any, err error) {
+		version, _ = result.(uint64)
+		committed <- err
+	}
+	poll := time.Tick(core.TickInterval)
+	for began := time.Now(); ; <-poll {
+		if !n.event(func(c *core.Core) { change(c, done) }) {
+			return &NotLeaderError{}
+		}
+		var err error
+		select {
+		case err = <-committed:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+		if err == nil {
+			return n.awaitChange(ctx, version, name)
+		}
+		if !errors.Is(err, ErrRefused) || time.Since(began) > greetingTimeout {
+			return err
+		}
+	}
+}
+
+func (n *Node) awaitChange(ctx context.Context, version uint64, name string) error {
+	for poll := time.Tick(core.TickInterval); ; {
+		changed := false
+		if !n.event(func(c *core.Core) { changed = c.Changed(version, name) }) {
+			return core.ErrDeposed
+		} else if changed {
+			return nil
+		}
+		select {
+		case <-poll:
+		case <-ctx.Done():
+			return fmt.Errorf("the change is made, but not all groups and nodes have caught up with it; repeat it to wait again: %w", ctx.Err())
+		}
+	}
+}

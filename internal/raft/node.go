@@ -1,0 +1,274 @@
+package raft
+
+import (
+	"cmp"
+	"context"
+	crand "crypto/rand"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/raft/core"
+	"github.com/tombola-live/tombola/internal/raft/storage"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	defaultSnapshotBytes = 4 << 20
+	// handoverTimeout is how long a node that is stopping waits for others to take its groups.
+	handoverTimeout = 300 * time.Millisecond
+	contactInterval = 100 * time.Millisecond
+	backupAttempts  = 5
+	reportInterval  = 5 * time.Second
+)
+
+// Config describes a node.
+type Config struct {
+	// Dir is the node's folder. With an empty one it copies its state from Network.Ledgers.
+	Dir      string
+	Identity *identity.Identity
+	Network  *identity.Network
+	// Machines has one for each group, in its initial state.
+	Machines []Machine
+	// OnLeader, if set, is called between a group's commands when Status.Leading changes.
+	OnLeader func(g GroupID, leading bool)
+	// SnapshotBytes is the least log between two snapshots of a group. Zero means 4 MiB.
+	SnapshotBytes int
+	// FS holds Dir. Nil means the operating system's.
+	FS vfs.FS
+}
+
+// A Node is one ledger node's part in all groups.
+type Node struct {
+	cfg      Config
+	name     string
+	disk     *storage.Disk
+	links    *links
+	appliers []*applier
+	inbox    inbox
+	spacing  atomic.Int64
+	writes   chan *core.Write
+	failed   chan error
+	// saving counts the snapshots on their way to the disk.
+	saving sync.WaitGroup
+
+	// Each event runs the core on the goroutine that it arrived on, which saves a hand-off.
+	mu      sync.Mutex
+	core    *core.Core
+	stopped bool
+}
+
+// Open reads a node's folder. The caller must Run the node, which closes it.
+func Open(cfg Config) (*Node, error) {
+	cert := cfg.Identity.Certificate
+	if cert == nil || cert.Role != proof.RoleLedger || cert.Name == "" {
+		return nil, errors.New("a ledger node needs a named ledger key")
+	}
+	if cfg.Dir == "" {
+		return nil, errors.New("a ledger node needs a folder")
+	}
+	owner := storage.Owner{Network: cfg.Network.Key, Name: cert.Name, Groups: uint32(len(cfg.Machines))}
+	d, contents, err := storage.Open(cmp.Or(cfg.FS, vfs.Default), cfg.Dir, owner)
+	if err != nil {
+		return nil, err
+	}
+	var seed [32]byte
+	_, _ = crand.Read(seed[:]) // It never fails.
+	n := &Node{cfg: cfg, name: cert.Name, disk: d, writes: make(chan *core.Write, 1), failed: make(chan error, 1)}
+	n.inbox.wake = make(chan struct{}, 1)
+	n.links = newLinks(n)
+	for i, m := range cfg.Machines {
+		n.appliers = append(n.appliers, newApplier(n, GroupID(i), m))
+	}
+	n.core = core.New(core.Config{
+		Self: n.name, Disk: contents, Rand: rand.New(rand.NewChaCha8(seed)),
+		SnapshotBytes: cmp.Or(cfg.SnapshotBytes, defaultSnapshotBytes),
+	})
+	return n, nil
+}
+
+// Run returns nil once ctx has ended and the node's groups are handed on. It returns an
+// error if the disk fails, and the process should then exit.
+func (n *Node) Run(ctx context.Context) error {
+	running, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	var appliers, others sync.WaitGroup
+	for _, a := range n.appliers {
+		appliers.Go(a.run)
+	}
+	others.Go(func() { n.write(running) })
+	others.Go(func() { n.pace(running) })
+
+	err := n.keepTime(ctx, running)
+
+	unsent := n.inbox.close()
+	n.event(func(c *core.Core) {
+		c.Stop()
+		n.stopped = true
+	})
+	stop()
+	for _, a := range n.appliers {
+		close(a.wake)
+	}
+	appliers.Wait()
+	refuse(unsent)
+	if err != nil {
+		return err // A store that failed may never finish a write, or a Close.
+	}
+	others.Wait()
+	n.saving.Wait()
+	n.links.wait()
+	select {
+	case err := <-n.failed:
+		return err
+	default:
+		return n.disk.Close()
+	}
+}
+
+// keepTime ticks until ctx has ended and the node has retired, or something fails.
+func (n *Node) keepTime(ctx, running context.Context) error {
+	tick, contact, report := time.Tick(core.TickInterval), time.Tick(contactInterval), time.Tick(reportInterval)
+	ending := ctx.Done()
+	var deadline <-chan time.Time
+	n.contact(running)
+	for leads := true; leads || deadline == nil; {
+		select {
+		case <-tick:
+			n.event(func(c *core.Core) {
+				c.Tick()
+				leads = c.Leads()
+			})
+		case <-contact:
+			n.contact(running)
+		case <-report:
+			n.reportRecovery()
+		case <-ending:
+			ending, deadline = nil, time.After(handoverTimeout)
+			n.event((*core.Core).Retire)
+		case <-deadline:
+			return nil
+		case err := <-n.failed:
+			return err
+		case err := <-n.disk.Failed():
+			return err
+		}
+	}
+	return nil
+}
+
+// event runs f on the core and starts all that follows, none of which blocks. It does nothing once the node has stopped.
+func (n *Node) event(f func(*core.Core)) (ran bool) {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	defer crash.OnPanic() // With the lock held, so that a broken core sends nothing more.
+	if n.stopped {
+		return false
+	}
+	f(n.core)
+	actions := n.core.Take()
+	for _, p := range actions.Packets {
+		n.links.send(p)
+	}
+	if actions.Write != nil {
+		n.writes <- actions.Write
+	}
+	for _, t := range actions.Tasks {
+		n.appliers[t.Group].add(t)
+	}
+	return true
+}
+
+func (n *Node) write(ctx context.Context) {
+	for {
+		select {
+		case w := <-n.writes:
+			began := time.Now()
+			if err := n.disk.Write(w); err != nil {
+				n.fail(err)
+				return
+			}
+			syncSeconds.Observe(time.Since(began).Seconds())
+			n.event((*core.Core).Written)
+		case <-ctx.Done():
+			return
+		}
+	}
+}
+
+func (n *Node) fail(err error) {
+	select {
+	case n.failed <- fmt.Errorf("ledger node %s stopped: %w", n.name, err):
+	default:
+	}
+}
+
+// contact keeps the links in step with the members. The network file matters only until the node has recovered.
+func (n *Node) contact(ctx context.Context) {
+	addresses := map[string]bool{}
+	n.event(func(c *core.Core) {
+		for _, m := range c.Contacts() {
+			addresses[m.Address] = true
+		}
+		recovering.Set(gauge(!c.Recovered()))
+		wary.Set(gauge(c.Wary()))
+		if !c.Recovered() {
+			for _, address := range n.cfg.Network.Ledgers {
+				addresses[address] = true
+			}
+		}
+	})
+	n.links.keep(ctx, addresses)
+}
+
+func (n *Node) reportRecovery() {
+	n.event(func(c *core.Core) {
+		members := c.Members()
+		switch {
+		case c.Recovered():
+		case len(members) == 0:
+			slog.Warn("this ledger node's folder is empty, and it has reached no node with a ledger; start the others, or create the cluster", "node", n.name)
+		case !slices.ContainsFunc(members, func(m Member) bool { return m.Name == n.name }):
+			slog.Warn("this ledger node is not a member; add it to the cluster", "node", n.name)
+		default:
+			slog.Warn("this ledger node is still recovering", "node", n.name, "waiting_for", c.Unanswered())
+		}
+	})
+}
+
+// Status is cheap enough to call for every request.
+func (n *Node) Status(g GroupID) Status { return *n.appliers[g].status.Load() }
+
+// Backup returns a file's worth of all that this node knows to be committed, for Restore.
+func (n *Node) Backup() ([]byte, error) {
+	backup := storage.Backup{Network: n.cfg.Network.Key}
+	for attempt := 1; ; attempt++ {
+		n.mu.Lock()
+		backup.Groups = n.core.Backup()
+		n.mu.Unlock()
+		if slices.ContainsFunc(backup.Groups, func(s core.Saved) bool { return s.Snapshot.Index == 0 }) {
+			return nil, fmt.Errorf("ledger node %s has not copied the ledger yet; back up another node", n.name)
+		}
+		// All at once, so that every file is open before its group can take another snapshot.
+		var reads errgroup.Group
+		for g := range backup.Groups {
+			reads.Go(func() error { return n.disk.Fill(GroupID(g), &backup.Groups[g].Snapshot) })
+		}
+		if err := reads.Wait(); err == nil {
+			return backup.Encode(), nil
+		} else if !errors.Is(err, os.ErrNotExist) || attempt == backupAttempts {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package raft
+
+import (
+	"context"
+	"fmt"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/raft/core"
+)
+
+const (
+	// batchInterval is the least time between two batches. A batch costs every node a sync and
+	// a round of packets, so this caps that cost whatever the load. An idle node adds no wait.
+	batchInterval = 4 * time.Millisecond
+	maxQueued     = 1 << 16
+)
+
+// An inbox gathers the next batch of requests.
+type inbox struct {
+	mu       sync.Mutex
+	requests []core.Request
+	// gatherers run just before the next batch is taken.
+	gatherers []func()
+	closed    bool
+	wake      chan struct{}
+}
+
+// Propose commits a command on the group's leader. It never blocks, and cmd must not change afterwards.
+// It always calls done, which must not block: with Apply's result, right after it, or with an error.
+func (n *Node) Propose(g GroupID, cmd []byte, done func(result any, err error)) {
+	if len(cmd) > MaxCommandBytes {
+		done(nil, fmt.Errorf("a command of %d bytes is over the limit of %d", len(cmd), MaxCommandBytes))
+		return
+	}
+	n.inbox.add(core.Request{Group: g, Command: cmd, Done: done})
+}
+
+// Barrier calls done with nil once the machine holds every command that was acknowledged
+// before the call, by any node. It works on the leader only, and is otherwise like Propose.
+func (n *Node) Barrier(g GroupID, done func(err error)) {
+	n.inbox.add(core.Request{Group: g, Barrier: true, Done: func(_ any, err error) { done(err) }})
+}
+
+// BeforeBatch calls gather once, just in time for its proposals to join the next batch. A caller that
+// merges its own commands then needs no timer, whose wait would add to the node's. It must not block,
+// and a caller may have only one waiting.
+func (n *Node) BeforeBatch(gather func()) {
+	n.inbox.mu.Lock()
+	n.inbox.gatherers = append(n.inbox.gatherers, gather)
+	n.inbox.mu.Unlock()
+	signal(n.inbox.wake)
+}
+
+// SpaceBatches sets the least time between two batches, for a caller to whom each has a cost of its own.
+// It never makes them more frequent than usual.
+func (n *Node) SpaceBatches(least time.Duration) { n.spacing.Store(int64(least)) }
+
+func (b *inbox) gather() {
+	b.mu.Lock()
+	gatherers := b.gatherers
+	b.gatherers = nil
+	b.mu.Unlock()
+	for _, gather := range gatherers {
+		gather()
+	}
+}
+
+func (b *inbox) add(r core.Request) {
+	b.mu.Lock()
+	closed, queued := b.closed, len(b.requests)
+	if !closed && queued < maxQueued {
+		b.requests = append(b.requests, r)
+	}
+	b.mu.Unlock()
+	switch {
+	case closed:
+		r.Done(nil, &NotLeaderError{})
+	case queued >= maxQueued:
+		r.Done(nil, ErrOverloaded)
+	case queued == 0:
+		signal(b.wake)
+	}
+}
+
+// swap returns the batch, and gathers the next in spare.
+func (b *inbox) swap(spare []core.Request) []core.Request {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	batch := b.requests
+	b.requests = spare
+	return batch
+}
+
+func (b *inbox) close() []core.Request {
+	b.mu.Lock()
+	b.closed = true
+	b.mu.Unlock()
+	return b.swap(nil)
+}
+
+func (n *Node) pace(ctx context.Context) {
+	var batch []core.Request
+	for {
+		select {
+		case <-n.inbox.wake:
+		case <-ctx.Done():
+			return
+		}
+		n.inbox.gather()
+		if batch = n.inbox.swap(batch[:0]); len(batch) == 0 {
+			continue
+		}
+		batchRequests.Observe(float64(len(batch)))
+		if !n.event(func(c *core.Core) { c.Submit(batch) }) {
+			refuse(batch)
+		}
+		clear(batch)
+		time.Sleep(max(batchInterval, time.Duration(n.spacing.Load())))
+	}
+}
+
+func refuse(requests []core.Request) {
+	for _, r := range requests {
+		r.Done(nil, &NotLeaderError{})
+	}
+}
+
+func signal(wake chan<- struct{}) {
+	select {
+	case wake <- struct{}{}:
+	default:
+	}
+}

@@ -1,0 +1,62 @@
+package sim
+
+import (
+	"flag"
+	"os"
+	"runtime"
+	"sync"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"golang.org/x/sync/errgroup"
+)
+
+var (
+	seeds  = flag.Uint64("seeds", 50, "how many seeds TestSeeds plays")
+	replay = flag.Uint64("seed", 0, "play this seed alone, and trace it")
+)
+
+func TestSeeds(t *testing.T) {
+	if *replay != 0 {
+		_, err := Run(*replay, os.Stdout)
+		assert.NoError(t, err)
+		return
+	}
+	var mu sync.Mutex
+	counts := map[string]int{}
+	runs, ctx := errgroup.WithContext(t.Context())
+	runs.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := uint64(1); seed <= *seeds && ctx.Err() == nil; seed++ {
+		runs.Go(func() error {
+			report, err := Run(seed, nil)
+			mu.Lock()
+			defer mu.Unlock()
+			for what, n := range report.Counts {
+				counts[what] += n
+			}
+			return err
+		})
+	}
+	if err := runs.Wait(); err != nil {
+		t.Fatalf("%v\nreplay it with: go test ./internal/raft/sim -run TestSeeds -v -seed N", err)
+	}
+	t.Log(counts)
+	for _, what := range []string{
+		"lost write", "empty disk", "old disk", "power loss", "partition", "one-way cut", "pause", "bad network", "wrong clock",
+		"snapshot sent", "members changed", "down for good", "read", "win", "repeated claim", "late void",
+		"lodged win", "loser dropped", "held win paid", "held win forfeited", "overturned evidence",
+	} {
+		assert.Positive(t, counts[what], "no run had %q", what)
+	}
+}
+
+func TestASeedReplaysExactly(t *testing.T) {
+	digests := map[uint64]bool{}
+	for seed := range uint64(5) {
+		first, _ := Run(seed, nil)
+		second, _ := Run(seed, nil)
+		assert.Equal(t, first, second)
+		digests[first.Digest] = true
+	}
+	assert.Len(t, digests, 5)
+}

@@ -1,0 +1,110 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/raft/core"
+)
+
+// noRoom fails one kind of operation on the files whose names hold a text.
+func noRoom(kind errorfs.OpKind, text string) *errorfs.Toggle {
+	return &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == kind && strings.Contains(op.Path, text) {
+			return syscall.ENOSPC
+		}
+		return nil
+	})}
+}
+
+func requireEntries(t *testing.T, mem *vfs.MemFS, least int) {
+	d, contents, err := Open(mem.CrashClone(vfs.CrashCloneCfg{}), "node", owner)
+	require.NoError(t, err)
+	require.GreaterOrEqual(t, len(contents.Groups[0].Entries), least)
+	require.NoError(t, d.Close())
+}
+
+// Pebble opens by flushing its log to a table, and tries that for ever.
+func TestAStartOnAFullDiskFails(t *testing.T) {
+	for _, file := range []string{".sst", ".log"} {
+		mem := vfs.NewCrashableMem()
+		d := create(t, mem)
+		write(t, d, core.Change{Entries: entries(2, 2, 9, []byte("data"))})
+		require.NoError(t, d.Close())
+		full, opened := noRoom(errorfs.OpCreate, file), make(chan error)
+		full.On()
+		go func() {
+			_, _, err := Open(errorfs.Wrap(mem, full), "node", owner)
+			opened <- err
+		}()
+		select {
+		case err := <-opened:
+			require.ErrorContains(t, err, "free some space", file)
+		case <-time.After(time.Minute):
+			t.Fatalf("without room for %s, the start hangs", file)
+		}
+		requireEntries(t, mem, 8)
+		full.Off() // Or Pebble would go on trying through the other tests.
+	}
+}
+
+// Pebble starts another log with each table in memory, and panics without its lock if it cannot.
+func TestADiskThatFillsBetweenLogsSaysSo(t *testing.T) {
+	mem, full := vfs.NewCrashableMem(), noRoom(errorfs.OpCreate, ".log")
+	d := create(t, errorfs.Wrap(mem, full))
+	full.On()
+	for index := uint64(2); index < 1000; index++ {
+		w := core.Write{Changes: []core.Change{{Entries: entries(2, index, index, make([]byte, 64<<10))}}}
+		if err := d.unlessFailed(func() error { return d.Write(&w) }); err != nil {
+			require.ErrorContains(t, err, "free some space")
+			requireEntries(t, mem, int(index-2))
+			return
+		}
+	}
+	t.Fatal("no write failed")
+}
+
+func TestANewFolderSurvivesAPowerLossAtAnyDepth(t *testing.T) {
+	const dir = "/var/lib/tombola/node"
+	mem := vfs.NewCrashableMem()
+	require.NoError(t, Create(mem, dir, owner, genesis))
+	d, contents, err := Open(mem.CrashClone(vfs.CrashCloneCfg{}), dir, owner)
+	require.NoError(t, err)
+	require.Equal(t, genesis.Groups[0].Snapshot.Roster, contents.Groups[0].Snapshot.Roster)
+	require.NoError(t, d.Close())
+}
+
+// A power loss keeps any part of what was not synced. These strike just before the second write's sync.
+func TestATornWriteIsAllOrNothing(t *testing.T) {
+	mem, data := vfs.NewCrashableMem(), make([]byte, 20<<10)
+	var torn []*vfs.MemFS
+	crash := &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.HasSuffix(op.Path, ".log") {
+			for percent := 0; percent <= 100; percent += 5 {
+				torn = append(torn, mem.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: rand.New(rand.NewPCG(1, uint64(percent)))}))
+			}
+		}
+		return nil
+	})}
+	d := create(t, errorfs.Wrap(mem, crash))
+	defer d.Close()
+	write(t, d, core.Change{Entries: entries(2, 2, 4, data)})
+	crash.On()
+	write(t, d, core.Change{Truncate: true, Entries: entries(3, 3, 6, data)})
+	crash.Off()
+	seen := map[int]bool{}
+	for _, fs := range torn {
+		after, contents, err := Open(fs, "node", owner)
+		require.NoError(t, err)
+		seen[len(contents.Groups[0].Entries)] = true
+		require.NoError(t, after.Close())
+	}
+	require.Equal(t, map[int]bool{3: true, 5: true}, seen)
+}
