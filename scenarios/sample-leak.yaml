@@ -10,6 +10,8 @@ accounts:
   main: {count: 1}
 operators: {count: 9}
 workers:
+  # A bundle holds four slots until its end. With too few, declines scramble the offsets that the guessers read.
+  "*": {slots: 24, cores: 6}
   normal: {count: 9}
   guessing: {count: 9, strategy: guess, share: 0, operators: 9}
 viewers: {count: 0}

@@ -37,7 +37,7 @@ func TestSourceWhoseTopRenditionBreaksItsWholeBundleBlamesNobody(t *testing.T) {
 			}
 		}
 	}
-	o := w.submit(0, bundleBytes)
+	o := w.submit(0, largeSource)
 	w.run(gapAfter)
 	require.NotEmpty(t, o.outputs)
 	for _, f := range w.fleet {
@@ -70,7 +70,7 @@ func TestFullThatIsReadLateIsNoFailure(t *testing.T) {
 func TestOneSlowSegmentIsOneFailure(t *testing.T) {
 	w := warm(t, 1)
 	w.fleet[0].slow = 100
-	w.submit(0, bundleBytes)
+	w.submit(0, largeSource)
 	w.run(gapAfter + TickEvery)
 	require.Equal(t, 1, w.fleet[0].strikes)
 }

@@ -144,7 +144,7 @@ func TestWithNoRefereeNothingDisputedIsListedAndTheEvidenceWaits(t *testing.T) {
 	w := newWorld(1, 1, 0)
 	cheat := w.join(Member{Operator: "cheat", Probation: 20}, false)
 	cheat.answer = lie
-	all := w.load(2, 4*time.Second)
+	all := w.load(6, 4*time.Second) // More than the honest worker has room for.
 	_, wrong := count(all)
 	require.Zero(t, wrong)
 	require.NotEmpty(t, cheat.history)
@@ -214,7 +214,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 		var all []*outcome
 		t.Repeat(map[string]func(*rapid.T){
 			"submit": func(t *rapid.T) {
-				all = append(all, w.submit(0, rapid.SampledFrom([]int{0, bundleBytes}).Draw(t, "bytes")))
+				all = append(all, w.submit(0, rapid.SampledFrom([]int{0, largeSource}).Draw(t, "bytes")))
 			},
 			"wait":   func(t *rapid.T) { w.run(time.Duration(rapid.IntRange(1, 100).Draw(t, "ticks")) * TickEvery) },
 			"freeze": func(t *rapid.T) { f := anyone.Draw(t, "worker"); f.frozen = !f.frozen },

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -291,4 +292,13 @@ func count(all []*outcome) (complete, wrong int) {
 		}
 	}
 	return complete, wrong
+}
+
+// largeSource is the size of a segment of real video.
+const largeSource = 1 << 20
+
+// spread has the dispatcher believe that a whole ladder takes one worker a minute, so that it sends renditions apart.
+func (w *world) spread() *world {
+	w.speeds.priors[rung{proof.DefaultLadder()[0].Height, true}] = &estimate{mean: math.Log(60)}
+	return w
 }

@@ -35,14 +35,24 @@ func TestMatchedOutputsAreListedWhenTheirRefereeLeaves(t *testing.T) {
 	requireComplete(t, []*outcome{o})
 }
 
+func offerRoomAndHaveNone(task *fakeTask) {
+	task.decline, task.ready = work.Full, task.sent.Add(200*time.Millisecond)
+}
+
 func TestWorkerThatOffersRoomAndNeverHasAnyIsSetAside(t *testing.T) {
-	w := warm(t, 20)
+	w := newWorld(1, 20, 1).spread().warm(t)
 	liar := w.fleet[0]
-	liar.answer = func(task *fakeTask) {
-		task.decline, task.ready = work.Full, task.sent.Add(200*time.Millisecond)
-	}
+	liar.answer = offerRoomAndHaveNone
 	requireComplete(t, w.load(40, 2*time.Minute))
 	require.Less(t, len(liar.history), len(w.fleet[1].history)/4)
+}
+
+func TestWorkerThatDeclinesEveryBundleIsSetAsideOnceItsEmptyOffersAreSpent(t *testing.T) {
+	w := warm(t, 20)
+	liar := w.fleet[0]
+	liar.answer = offerRoomAndHaveNone
+	requireComplete(t, w.load(40, 2*time.Minute))
+	require.Less(t, len(liar.history)-maxEmptyOffers*len(proof.DefaultLadder()), len(w.fleet[1].history)/4-maxEmptyOffers)
 }
 
 func TestMalformedOutputsSetAWorkerAsideWithoutAReferee(t *testing.T) {
@@ -58,7 +68,7 @@ func TestSourceThatIsTooSlowEverywhereSetsNobodyAside(t *testing.T) {
 	for _, f := range w.fleet {
 		f.slow = 100
 	}
-	o := w.submit(0, bundleBytes)
+	o := w.submit(0, largeSource)
 	w.run(gapAfter + TickEvery)
 	require.True(t, o.done)
 	for _, f := range w.fleet {

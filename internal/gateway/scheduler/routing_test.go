@@ -19,8 +19,12 @@ func requireComplete(t *testing.T, all []*outcome) {
 
 func warm(t *testing.T, workers int) *world {
 	t.Helper()
-	w := newWorld(1, workers, 1)
-	requireComplete(t, w.load(2*workers, 30*time.Second))
+	return newWorld(1, workers, 1).warm(t)
+}
+
+func (w *world) warm(t *testing.T) *world {
+	t.Helper()
+	requireComplete(t, w.load(2*(len(w.fleet)-len(w.referees)), 30*time.Second))
 	for _, f := range w.fleet {
 		f.history = nil
 	}
@@ -145,7 +149,7 @@ func TestHedgesStayInBudgetWhenEverythingSlowsDown(t *testing.T) {
 }
 
 func TestSlowWorkersGetTheCheapRenditions(t *testing.T) {
-	w := newWorld(1, 40, 1)
+	w := newWorld(1, 40, 1).spread()
 	for _, f := range w.fleet[:4] {
 		f.slow = 2
 	}
@@ -183,10 +187,12 @@ func TestWorkerOverTheCapGetsNothing(t *testing.T) {
 	require.Greater(t, w.Counts.Runs[purposeReferee], uint64(3), "the checks still ran")
 }
 
-func TestLargeSourceIsSentOnce(t *testing.T) {
-	w := warm(t, 20)
-	w.submit(0, 1500<<10)
-	require.Len(t, w.holderOfTop().tasks, 4)
+func TestSourceOfAnySizeIsSentOnce(t *testing.T) {
+	for _, size := range []int{8 << 10, 1500 << 10} {
+		w := warm(t, 20)
+		w.submit(0, size)
+		require.Len(t, w.holderOfTop().tasks, 4)
+	}
 }
 
 func TestOverloadDropsTheTopRenditionAndRecovers(t *testing.T) {

@@ -9,12 +9,9 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	// bundleBytes is the size of source from which sending it once outweighs spreading its renditions,
-	bundleBytes = 256 << 10
-	// unless one worker takes longer than bundleTime over them all, which would leave no time for a hedge.
-	bundleTime = 1500 * time.Millisecond
-)
+// bundleTime is the longest that one worker may take over all of a segment's renditions. More would
+// leave no time for a hedge, so they are then spread over several workers, if that is faster.
+const bundleTime = 1500 * time.Millisecond
 
 // A Segment is one source and its jobs. Its exported fields must not change once it is submitted.
 type Segment struct {
@@ -106,9 +103,6 @@ func (d *Dispatcher) Submit(now time.Time, seg *Segment) {
 }
 
 func (d *Dispatcher) worthBundling(top *job) bool {
-	if len(top.seg.Data) < bundleBytes {
-		return false
-	}
 	together := d.speeds.usual(top, true)
 	return together < bundleTime || together < d.speeds.usual(top, false)*5/4
 }

@@ -22,7 +22,9 @@ func TestStarvedRunIsHedgedBeforeItIsOverdue(t *testing.T) {
 	o := w.submit(0, 0)
 	holder := w.holderOfTop()
 	task := holder.tasks[0]
-	task.ready = task.sent.Add(2 * time.Second)
+	for _, held := range holder.tasks { // They share one starved process.
+		held.ready = held.sent.Add(2 * time.Second)
+	}
 	w.run(100 * time.Millisecond)
 	holder.warn(20, 20)
 	w.run(time.Second)

@@ -6,7 +6,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
@@ -28,44 +27,34 @@ type intent struct {
 	guessed bool
 }
 
-// Transcode implements transcode.Engine: the builtin engine's output, after a service time.
+// Transcode implements transcode.Engine: the builtin engine's output, after the service times have been spent on the worker's cores.
 func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
 	if a.network.Engine == transcode.FFmpeg {
 		a.transcodeVideo(source, renditions)
 		return
 	}
-	began := time.Now()
-	for _, r := range renditions {
+	if worker.OfferOf(renditions[0].Ctx) == nil {
+		a.builtin.Transcode(source, renditions) // The self-test.
+		return
+	}
+	jobs := make([]job, len(renditions))
+	for i, r := range renditions {
 		offer := worker.OfferOf(r.Ctx)
 		r = a.watchDispute(offer, r)
-		service, slow, chance := a.drawJob(offer)
-		if slow && a.scenario.Service.Starved && r.Starved != nil {
-			go starve(r, 1/a.scenario.Service.SlowFactor)
-		}
+		cost, chance := a.drawJob(offer)
 		if a.gang != nil {
 			a.gang.note(offer)
 		}
 		if chance.taken && a.Strategy == scenario.Instant {
-			service = 0
+			cost = burst{}
 		}
-		output, err := transcode.Run(r.Ctx, a.builtin, source, r.Profile)
-		time.AfterFunc(service-time.Since(began), func() {
-			switch {
-			case r.Ctx.Err() != nil:
-			case err != nil || a.Strategy == scenario.Honest:
-				r.Done(output, err)
-			default:
-				a.answer(source, offer, r, output, chance)
-			}
-		})
+		if jobs[i] = (job{r, cost}); a.Strategy != scenario.Honest {
+			jobs[i].Done = a.dishonestly(source, offer, r, chance)
+		}
 	}
-}
-
-// starve says what the ffmpeg engine would of a run that gets this share of a core.
-func starve(r transcode.Rendition, share float64) {
-	for began := time.Now(); share < 0.5 && pace.Sleep(r.Ctx, transcode.StarvedEvery); {
-		r.Starved(transcode.Starvation{Worked: time.Duration(share * float64(time.Since(began))), Share: share})
-	}
+	runProcess(a.cpu, jobs, a.Slots > 2*a.Cores, func(r transcode.Rendition) ([]byte, error) {
+		return transcode.Run(r.Ctx, a.builtin, source, r.Profile)
+	})
 }
 
 // A chance says whether a cheat may cheat on a job, and whether it does if its strategy finds the job fit.
@@ -73,7 +62,7 @@ type chance struct {
 	open, taken bool
 }
 
-func (a *agent) drawJob(offer *worker.Offer) (time.Duration, bool, chance) {
+func (a *agent) drawJob(offer *worker.Offer) (burst, chance) {
 	cost := float32(1)
 	if i, ok := scenario.ChannelIndex(offer.Job.Channel); ok && i < len(a.costs) {
 		cost = a.costs[i]
@@ -82,13 +71,28 @@ func (a *agent) drawJob(offer *worker.Offer) (time.Duration, bool, chance) {
 	defer a.mu.Unlock()
 	s := a.scenario.Service
 	service := float64(s.Time(a.random, renditionIndex(offer.Job.Profile), cost, time.Duration(offer.Source.DurationMs)*time.Millisecond))
-	slow := a.random.Float64() < s.SlowShare
-	if slow {
-		service *= s.SlowFactor
+	b := burst{cpu: time.Duration(service / a.Speed)}
+	if slow := a.random.Float64() < s.SlowShare; slow && s.Starved {
+		b.slowdown = s.SlowFactor
+	} else if slow {
+		b.cpu = time.Duration(float64(b.cpu) * s.SlowFactor)
 	}
-	a.jobs++
-	open := a.Strategy != scenario.Honest && a.jobs > a.AfterJobs && a.clock().Now() >= a.From
-	return time.Duration(service / a.Speed), slow, chance{open, open && a.random.Float64() < a.Share}
+	if a.jobs++; a.Strategy == scenario.Honest {
+		return b, chance{}
+	}
+	share, open := a.ShareAt(a.clock().Now(), a.jobs, offer.Job.Profile)
+	return b, chance{open, open && a.random.Float64() < share}
+}
+
+// dishonestly returns a cheat's stand-in for a rendition's Done.
+func (a *agent) dishonestly(source *transcode.Expectation, offer *worker.Offer, r transcode.Rendition, c chance) func([]byte, error) {
+	return func(output []byte, err error) {
+		if err != nil {
+			r.Done(nil, err)
+		} else {
+			a.answer(source, offer, r, output, c)
+		}
+	}
 }
 
 // answer hands a cheat's output to the worker, which signs it and sends it before Done returns.

@@ -27,6 +27,7 @@ type machine struct {
 	scenario *scenario.Scenario
 	costs    []float32
 	builtin  transcode.Engine
+	cpu      *cpu
 	record   *record.Writer
 	// clock waits for the run's zero, which is chosen once all workers are up.
 	clock func() record.Clock
@@ -54,7 +55,7 @@ type agent struct {
 
 // Run plays one part until ctx ends.
 func Run(ctx context.Context, part Part) (err error) {
-	m := &machine{Part: part}
+	m := &machine{Part: part, cpu: newCPU(part.Cores)}
 	if m.network, err = identity.LoadNetwork(part.Network); err != nil {
 		return err
 	}

@@ -99,9 +99,10 @@ func (l *link) noteAssign(assign *work.Assign) {
 		l.unread = &record.Source{At: l.agent.clock().Now(), Statement: assign.Source}
 	}
 	channel, _ := scenario.ChannelIndex(assign.Source.Channel)
+	now := l.agent.clock().Now() // The report knows one assignment's tasks by their time.
 	for _, t := range assign.Tasks {
 		e := &record.Task{
-			TaskKey: l.key(t.ID), At: l.agent.clock().Now(), Gateway: l.gatewayIndex(),
+			TaskKey: l.key(t.ID), At: now, Gateway: l.gatewayIndex(),
 			Channel: uint32(channel), Position: assign.Source.Position, Rendition: uint8(renditionIndex(t.Profile)),
 		}
 		if t.Pay != nil {

@@ -26,14 +26,8 @@ func (a *agent) transcodeVideo(source *transcode.Expectation, renditions []trans
 		if a.gang != nil {
 			a.gang.note(offer)
 		}
-		_, _, chance := a.drawJob(offer)
-		renditions[i].Done = func(output []byte, err error) {
-			if err != nil {
-				r.Done(nil, err)
-			} else {
-				a.answer(source, offer, r, output, chance)
-			}
-		}
+		_, chance := a.drawJob(offer)
+		renditions[i].Done = a.dishonestly(source, offer, r, chance)
 	}
 	a.builtin.Transcode(source, renditions)
 }

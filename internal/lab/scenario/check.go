@@ -43,6 +43,8 @@ func (s *Scenario) check() error {
 	for name, g := range s.Workers {
 		need(g.Count >= 0 && g.Operators >= 0 && g.NewKeys >= 0, "workers.%s has a count below 0", name)
 		need(g.Slots.low >= 1 && g.Speed.low > 0, "workers.%s needs slots and speed above 0", name)
+		need(!g.Cores.set || g.Cores.low >= 1, "workers.%s.cores must be at least 1; null gives it one for each slot", name)
+		g.checkMisbehaviour(name, need)
 		need(slices.Contains(strategies, g.Strategy), "workers.%s.strategy: %q is not one of %v", name, g.Strategy, strategies)
 	}
 	for name, g := range s.Faults {
@@ -57,5 +59,6 @@ func (s *Scenario) check() error {
 		}
 	}
 	s.checkVideo(need)
+	s.checkTargets(need)
 	return errors.Join(errs...)
 }

@@ -24,7 +24,7 @@ gateway: {}        # Goes into the gateway section of each gateway's config.
 ledger: {}         # Likewise.
 
 service:
-  ms: [400, 250, 150, 100]   # The median for each rendition of two seconds, at cost 1 and speed 1.
+  ms: [400, 250, 150, 100]   # The median CPU time for each rendition of two seconds, at cost 1 and speed 1.
   sigma: 0.1
   slow_share: 0              # This share of jobs takes slow_factor times as long.
   slow_factor: 5
@@ -93,6 +93,7 @@ workers:
   "*":
     count: 1
     slots: 6           # dist
+    cores: null        # dist; simulated cores that its jobs share. By default, one for each slot.
     speed: 1           # dist; divides service times.
     round_trip_ms: 0   # dist; half is added each way, on top of any in links.
     rate: 0            # dist; 0 is the ledger's default.
@@ -101,6 +102,9 @@ workers:
     share: 1           # How often a cheat takes its chance.
     from_s: null       # dist; a cheat is honest until then,
     after_jobs: 0      # and for this many jobs.
+    until_s: null      # dist; it is honest again from then.
+    ramp_s: null       # dist; its share rises from 0 over this long, from from_s or the start of the warm-up.
+    rendition: ""      # Such as 720p: the only one that it cheats on.
     new_keys: 0        # How often a cheat comes back under a new key after a ban.
 
 faults:
@@ -140,4 +144,5 @@ cpus:
     shared: false   # or for all of them together.
 
 # The key is a field of the report, such as wait_ms.p999. The value has min, max or below.
+# With channels (a group), from_s or until_s, it covers only those segments. With field, the key is just a name.
 targets: {}

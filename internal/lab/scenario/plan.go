@@ -34,14 +34,12 @@ type Worker struct {
 	Operator int
 	// Its keys have the indexes from FirstKey to FirstKey+NewKeys, among those of all workers.
 	FirstKey, NewKeys int
-	Slots             int
+	Slots, Cores      int
 	Rate              uint32
 	Speed             float64
 	RoundTrip         time.Duration
 	Strategy          Strategy
-	Share             float64
-	From              time.Duration
-	AfterJobs         int
+	Misbehaviour
 }
 
 // The roles of nodes. A node's name is its role, a dash and its number, from 1.
@@ -95,7 +93,10 @@ func (p *Plan) planWorkers() {
 				Name: NodeName(RoleWorker, len(p.Workers)), Group: name, FirstKey: keys, NewKeys: g.NewKeys,
 				Slots: int(max(1, math.Round(g.Slots.Draw(r)))), Rate: uint32(g.Rate.Draw(r)), Speed: g.Speed.Draw(r),
 				RoundTrip: Seconds(g.RoundTripMs.Draw(r) / 1000),
-				Strategy:  g.Strategy, Share: g.Share, From: g.FromS.drawTime(r, math.MinInt64), AfterJobs: g.AfterJobs,
+				Strategy:  g.Strategy, Misbehaviour: g.drawMisbehaviour(r, p.Warmup),
+			}
+			if w.Cores = w.Slots; g.Cores.set {
+				w.Cores = int(max(1, math.Round(g.Cores.Draw(r))))
 			}
 			if g.Operators > 0 {
 				w.Operator = operators + i%g.Operators
@@ -113,7 +114,7 @@ func (p *Plan) planWorkers() {
 	for i := range s.Network.Referees {
 		p.Workers = append(p.Workers, Worker{
 			Name: NodeName(RoleReferee, i), Group: RoleReferee, Referee: true, Operator: -1, FirstKey: keys + i,
-			Slots: s.Network.RefereeSlots, Speed: 1, Strategy: Honest,
+			Slots: s.Network.RefereeSlots, Cores: s.Network.RefereeSlots, Speed: 1, Strategy: Honest,
 		})
 	}
 }

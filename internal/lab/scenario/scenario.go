@@ -100,6 +100,7 @@ type Operators struct {
 type Workers struct {
 	Count       int      `yaml:"count"`
 	Slots       Dist     `yaml:"slots"`
+	Cores       Dist     `yaml:"cores"`
 	Speed       Dist     `yaml:"speed"`
 	RoundTripMs Dist     `yaml:"round_trip_ms"`
 	Rate        Dist     `yaml:"rate"`
@@ -107,6 +108,9 @@ type Workers struct {
 	Strategy    Strategy `yaml:"strategy"`
 	Share       float64  `yaml:"share"`
 	FromS       Dist     `yaml:"from_s"`
+	UntilS      Dist     `yaml:"until_s"`
+	RampS       Dist     `yaml:"ramp_s"`
+	Rendition   string   `yaml:"rendition"`
 	AfterJobs   int      `yaml:"after_jobs"`
 	NewKeys     int      `yaml:"new_keys"`
 }
@@ -177,10 +181,3 @@ const (
 )
 
 var actions = []Action{Kill, Stop, Pause, CutOff, Cut, Wipe, OldDisk, WrongClock}
-
-// A Target bounds the field of the report that is its key.
-type Target struct {
-	Min   *float64 `yaml:"min,omitempty"`
-	Max   *float64 `yaml:"max,omitempty"`
-	Below *float64 `yaml:"below,omitempty"`
-}
