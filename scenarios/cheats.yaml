@@ -33,8 +33,8 @@ targets:
   cheats.malformed_published: {max: 0}
   cheats.strategies.always.bad_published: {max: 0}
   cheats.bad_per_cheat: {max: 35}
-  cheats.net_gain: {below: 0}
   cheats.signers_net_gain: {below: 0}
+  cheats.withholders_pay_share: {below: 0.01}
   excused.P2: {max: 0}
   excused.P4: {max: 0}
   excused.P5: {max: 0}

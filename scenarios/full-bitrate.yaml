@@ -15,4 +15,4 @@ workers:
 viewers: {fetch_all: true, oldest_share: 0}
 targets:
   incomplete: {max: 0}
-  gateway_cpu_over_floor: {max: 1.3}
+  gateway_cpu_over_floor: {max: 1.15}

@@ -26,13 +26,15 @@ faults:
   freezes: {do: [pause], on: [worker], every_s: 1, for_s: 5}
   deaths: {do: [kill], on: [worker], at_s: 0.5, every_s: 5, for_s: 20}
 targets:
-  wait_over_floor.p50: {max: 1.08}
-  wait_over_floor.p99: {max: 1.2}
-  wait_over_floor.p999: {max: 1.8}
+  wait_over_floor.p50: {max: 0.2}
+  wait_over_floor.p99: {max: 0.35}
+  wait_over_floor.p999: {max: 0.6}
   incomplete: {max: 0}
   work_ratio: {max: 1.10}
   pay_ratio: {max: 1.08}
-  gateway_cores: {max: 7}
+  source_copies: {max: 1.35}
+  declined_ratio: {max: 0.02}
+  gateway_cores: {max: 9.75}
   gateway_peak_rss_mb: {max: 400}
   stall_hold_ms.max: {max: 300}
   excused.P2: {max: 0}

@@ -17,3 +17,6 @@ viewers: {count: 1000}
 targets:
   overload.listed_over_capacity: {min: 0.9}
   overload.recovery_s: {max: 5}
+  whole_channels_share: {min: 0.99, channels: main}
+  pay_ratio: {max: 1.15, from_s: 25, until_s: 58}
+  source_copies: {max: 1.35, from_s: 25, until_s: 58}

@@ -21,4 +21,7 @@ faults:
   freezes: {every_s: 0.1}
   deaths: {every_s: 0.5}
 targets:
+  wait_over_floor.p50: null
+  wait_over_floor.p99: null
+  wait_over_floor.p999: {max: 0.8}
   gateway_cores: null

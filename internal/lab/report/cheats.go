@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/proof"
@@ -15,8 +16,10 @@ type Cheats struct {
 	CheatFigures
 	// SignersNetGain leaves out the groups that only withheld.
 	// Those leave no evidence, so they lose no bond, and at best earn nothing.
-	SignersNetGain  Number `json:"signers_net_gain"`
-	HonestConvicted int    `json:"honest_convicted"`
+	SignersNetGain Number `json:"signers_net_gain"`
+	// WithholdersPayShare is the highest PayShare of those groups.
+	WithholdersPayShare Number `json:"withholders_pay_share"`
+	HonestConvicted     int    `json:"honest_convicted"`
 	// Strategies has the figures of each group of cheats, by its name in the scenario.
 	Strategies map[string]*CheatFigures `json:"strategies"`
 	Sample     SampleFigures            `json:"sample"`
@@ -27,17 +30,32 @@ type CheatFigures struct {
 	Total  int `json:"total"`
 	Caught int `json:"caught"`
 	// Attempts is the jobs on which they cheated.
-	Attempts           int    `json:"attempts"`
-	BadPublished       int    `json:"bad_published"`
-	MalformedPublished int    `json:"malformed_published"`
-	BadPerCheat        Number `json:"bad_per_cheat"`
+	Attempts           int `json:"attempts"`
+	BadPublished       int `json:"bad_published"`
+	MalformedPublished int `json:"malformed_published"`
+	// BadPerCheat leaves out the keys that never cheated.
+	BadPerCheat Number `json:"bad_per_cheat"`
+	// WorstCheat names the worker whose key published MaxBadPublished.
+	WorstCheat      string `json:"worst_cheat"`
+	MaxBadPublished Number `json:"max_bad_published"`
+	// MaxSignerNetGain is that of the key that did best, among those that signed anything wrong.
+	MaxSignerNetGain Number `json:"max_signer_net_gain"`
 	// MaxBanMs is from the earliest that a ban can have taken effect to the worker's last task.
 	MaxBanMs  Number `json:"max_ban_ms"`
 	Pay       Number `json:"pay"`
 	BondsLost Number `json:"bonds_lost"`
 	NetGain   Number `json:"net_gain"`
+	// PayShare is the value of their standing tickets over that of all, for the jobs that they took and did not do right.
+	PayShare Number `json:"pay_share"`
+}
 
-	signs bool
+// A conduct sums up what one key did.
+type conduct struct {
+	attempts, bad, malformed int
+	// pay is for attempts. Of the price of jobs that were taken and not done right, kept is in standing tickets.
+	pay, price, kept Number
+	maxBanMs         Number
+	signs            bool
 }
 
 // SampleFigures say how often the jobs that cheats took for unchecked were in fact run by another worker.
@@ -52,52 +70,65 @@ type SampleFigures struct {
 
 func (f *facts) cheats() Cheats {
 	c := Cheats{Strategies: map[string]*CheatFigures{}}
-	convictions := map[proof.Key]uint64{}
-	groupOf := func(worker uint32) *CheatFigures { return obtain(c.Strategies, f.run.Workers[worker].Group) }
-	lost := map[proof.Key]Number{}
+	convictions := map[proof.Key]*tombolav1.Conviction{}
 	if f.ledger != nil {
 		for _, conviction := range f.ledger.Ledger.Convictions {
-			convictions[proof.Key(conviction.Worker)] = conviction.Round
-			// Nobody overturns a conviction in the lab, so a bond that is held is lost.
-			lost[proof.Key(conviction.Worker)] = Number(conviction.Held + conviction.Refunded + conviction.Burnt)
+			convictions[proof.Key(conviction.Worker)] = conviction
 		}
 	}
-	active := map[uint32]bool{}
+	conducts := f.conducts(convictions, &c.Sample)
+	all, groups := newCheatSum(), map[string]*cheatSum{}
+	for i, w := range f.run.Workers {
+		conviction := convictions[w.Key]
+		first := i == 0 || f.run.Workers[i-1].Name != w.Name
+		switch {
+		case w.Honest() && conviction != nil:
+			c.HonestConvicted++
+		case !w.Honest() && (first || conviction != nil || conducts[uint32(i)] != nil):
+			if groups[w.Group] == nil {
+				groups[w.Group] = newCheatSum()
+			}
+			for _, sum := range []*cheatSum{all, groups[w.Group]} {
+				sum.add(w.Name, obtain(conducts, uint32(i)), conviction, Number(max(1, f.run.Sample)))
+			}
+		}
+	}
+	c.CheatFigures = all.CheatFigures
+	c.NetGain, c.BadPerCheat, c.SignersNetGain, c.WithholdersPayShare = unknown, 0, unknown, unknown
+	for name, g := range groups {
+		c.Strategies[name], c.BadPerCheat = &g.CheatFigures, max(c.BadPerCheat, g.BadPerCheat)
+		if g.Attempts > 0 {
+			c.NetGain.raise(g.NetGain)
+		}
+		if g.signs {
+			c.SignersNetGain.raise(g.NetGain)
+		} else if g.Attempts > 0 {
+			c.WithholdersPayShare.raise(g.PayShare)
+		}
+	}
+	c.Sample.estimate()
+	return c
+}
+
+// conducts has an entry for each cheat's key that was given a task.
+func (f *facts) conducts(convictions map[proof.Key]*tombolav1.Conviction, sample *SampleFigures) map[uint32]*conduct {
+	conducts := map[uint32]*conduct{}
 	for _, s := range f.slots {
 		for i, t := range s.tasks {
 			w := &f.run.Workers[t.worker]
 			if w.Honest() {
 				continue
 			}
-			g := groupOf(t.worker)
-			active[t.worker] = true
+			c := obtain(conducts, t.worker)
 			if ban := f.bans[t.worker]; ban != nil && !f.wasStalled(w.Name, t.at) {
-				g.MaxBanMs = max(g.MaxBanMs, ms(t.at-ban.After))
+				c.maxBanMs = max(c.maxBanMs, ms(t.at-ban.After))
 			}
-			c.Sample.add(s, i)
-			if t.cheated() {
-				round, convicted := convictions[w.Key]
-				g.signs = g.signs || t.quality != record.Withheld
-				g.addAttempt(s, i, t.stands() && (!convicted || round >= uint64(t.book.draw)))
-			}
+			sample.add(s, i)
+			conviction := convictions[w.Key]
+			c.add(s, i, t.stands() && (conviction == nil || conviction.Round >= uint64(t.book.draw)))
 		}
 	}
-	for i, w := range f.run.Workers {
-		_, convicted := convictions[w.Key]
-		first := i == 0 || f.run.Workers[i-1].Name != w.Name
-		switch {
-		case w.Honest() && convicted:
-			c.HonestConvicted++
-		case !w.Honest() && (first || convicted || active[uint32(i)]):
-			g := groupOf(uint32(i))
-			if g.Total++; convicted {
-				g.Caught++
-				g.BondsLost += lost[w.Key]
-			}
-		}
-	}
-	c.sum(Number(max(1, f.run.Sample)))
-	return c
+	return conducts
 }
 
 // wasStalled reports whether a worker may have read a frame long after it was sent.
@@ -107,56 +138,84 @@ func (f *facts) wasStalled(node string, at record.Time) bool {
 	})
 }
 
-func (g *CheatFigures) addAttempt(s *slot, i int, paid bool) {
+func (c *conduct) add(s *slot, i int, paid bool) {
 	t := s.tasks[i]
-	if g.Attempts++; paid {
-		g.Pay += Number(t.slice.Size)
+	if t.declined() || t.quality == record.Right {
+		return
 	}
+	pay := Number(0)
+	if paid {
+		pay = Number(t.slice.Size)
+	}
+	if c.price, c.kept = c.price+Number(t.slice.Size), c.kept+pay; !t.cheated() {
+		return
+	}
+	c.attempts, c.pay, c.signs = c.attempts+1, c.pay+pay, c.signs || t.quality != record.Withheld
 	// Colluders hand in one output twice.
 	first := !slices.ContainsFunc(s.tasks[:i], func(u task) bool { return u.output == t.output && u.rendition == t.rendition })
 	if seen := s.seen[t.rendition]; first && seen.listed() && seen.hash == t.output {
-		if g.BadPublished++; t.quality != record.Wrong {
-			g.MalformedPublished++
+		if c.bad++; t.quality != record.Wrong {
+			c.malformed++
 		}
 	}
 }
 
-func (g *SampleFigures) add(s *slot, i int) {
-	t := s.tasks[i]
+// A cheatSum adds up keys.
+type cheatSum struct {
+	CheatFigures
+	// cheaters is the keys that are known to have cheated.
+	cheaters    int
+	price, kept Number
+	signs       bool
+}
+
+func newCheatSum() *cheatSum {
+	return &cheatSum{CheatFigures: CheatFigures{MaxSignerNetGain: unknown}}
+}
+
+// add takes one key's conduct on a sample of the channels, which scale brings up to all of them.
+func (g *cheatSum) add(name string, c *conduct, conviction *tombolav1.Conviction, scale Number) {
+	// Nobody overturns a conviction in the lab, so a bond that is held is lost.
+	lost := Number(conviction.GetHeld() + conviction.GetRefunded() + conviction.GetBurnt())
+	if g.Total++; conviction != nil {
+		g.Caught++
+	}
+	if c.attempts > 0 || conviction != nil {
+		g.cheaters++
+	}
+	g.Attempts += c.attempts
+	g.BadPublished += c.bad
+	g.MalformedPublished += c.malformed
+	g.Pay += scale * c.pay
+	g.BondsLost += lost
+	g.price += c.price
+	g.kept += c.kept
+	g.MaxBanMs = max(g.MaxBanMs, c.maxBanMs)
+	if bad := scale * Number(c.bad); bad > g.MaxBadPublished {
+		g.WorstCheat, g.MaxBadPublished = name, bad
+	}
+	if c.signs {
+		g.signs = true
+		g.MaxSignerNetGain.raise(scale*c.pay - lost)
+	}
+	g.NetGain, g.BadPerCheat, g.PayShare = g.Pay-g.BondsLost, scale*ratio(g.BadPublished, max(1, g.cheaters)), g.kept/g.price
+}
+
+func (s *SampleFigures) add(at *slot, i int) {
+	t := at.tasks[i]
 	if !t.guessed {
 		return
 	}
-	g.Guessed++
-	if slices.ContainsFunc(s.tasks, func(u task) bool {
+	s.Guessed++
+	if slices.ContainsFunc(at.tasks, func(u task) bool {
 		return u.rendition == t.rendition && u.worker != t.worker && u.quality != record.Declined
 	}) {
-		g.Checked++
+		s.Checked++
 	}
 }
 
-// sum scales what was counted on a sample of the channels up to all of them.
-func (c *Cheats) sum(scale Number) {
-	c.NetGain, c.SignersNetGain = unknown, unknown
-	for _, g := range c.Strategies {
-		g.Pay *= scale
-		g.NetGain, g.BadPerCheat = g.Pay-g.BondsLost, scale*ratio(g.BadPublished, g.Total)
-		c.Total += g.Total
-		c.Caught += g.Caught
-		c.Attempts += g.Attempts
-		c.BadPublished += g.BadPublished
-		c.MalformedPublished += g.MalformedPublished
-		c.Pay += g.Pay
-		c.BondsLost += g.BondsLost
-		c.MaxBanMs, c.BadPerCheat = max(c.MaxBanMs, g.MaxBanMs), max(c.BadPerCheat, g.BadPerCheat)
-		if g.Attempts > 0 && (!c.NetGain.finite() || g.NetGain > c.NetGain) {
-			c.NetGain = g.NetGain
-		}
-		if g.signs && (!c.SignersNetGain.finite() || g.NetGain > c.SignersNetGain) {
-			c.SignersNetGain = g.NetGain
-		}
-	}
+func (s *SampleFigures) estimate() {
 	const z = 3.29
-	s := &c.Sample
 	n, p := float64(s.Guessed), float64(s.Checked)/float64(s.Guessed)
 	middle, spread := p+z*z/(2*n), z*math.Sqrt(p*(1-p)/n+z*z/(4*n*n))
 	s.Rate, s.Low, s.High = Number(p), Number((middle-spread)/(1+z*z/n)), Number((middle+spread)/(1+z*z/n))

@@ -27,7 +27,7 @@ type Costs struct {
 	RSSMB map[string][]Number `json:"rss_mb"`
 }
 
-func (f *facts) costs(segments, jobs int) Costs {
+func (f *facts) costs(wholeSegments, jobs int) Costs {
 	const mb, tenths = 1e6, 10
 	cpu, peak, last := map[string]time.Duration{}, map[string]uint64{}, map[[2]string]*record.Usage{}
 	c := Costs{RSSMB: map[string][]Number{scenario.RoleGateway: make([]Number, tenths), scenario.RoleLedger: make([]Number, tenths)}}
@@ -53,7 +53,7 @@ func (f *facts) costs(segments, jobs int) Costs {
 	c.GatewayUsPerJob, c.LedgerUsPerJob = ratio(gateway.Microseconds(), jobs), ratio(ledger.Microseconds(), jobs)
 	// A channel is a whole ladder listed every two seconds.
 	c.ChannelsPerGatewayCore = ratio(2*jobs, renditions*c.GatewayCPUS)
-	c.GatewayMsPerSegment, c.FloorMsPerSegment = ratio(gateway.Microseconds(), 1000*segments), unknown
+	c.GatewayMsPerSegment, c.FloorMsPerSegment = ratio(gateway.Microseconds(), 1000*wholeSegments), unknown
 	if f.floor != nil {
 		c.FloorMsPerSegment = ratio(f.floor.CPU, time.Millisecond)
 	}
@@ -61,7 +61,7 @@ func (f *facts) costs(segments, jobs int) Costs {
 	return c
 }
 
-// Overload covers the seconds in which the plan asked for more than the workers' slots can do.
+// Overload covers the seconds in which the plan asked for more than the workers' cores can do.
 type Overload struct {
 	Seconds    int    `json:"seconds"`
 	PeakDemand Number `json:"peak_demand"`
@@ -77,7 +77,7 @@ func overload(plan *scenario.Plan, t *tally) Overload {
 	var capacity Number // in service time for each second
 	for _, w := range plan.Workers {
 		if !w.Referee {
-			capacity += Number(float64(w.Slots) * w.Speed * float64(time.Second))
+			capacity += Number(float64(min(w.Slots, w.Cores)) * w.Speed * float64(time.Second))
 		}
 	}
 	var o Overload

@@ -3,12 +3,14 @@ package report
 import (
 	"cmp"
 	"encoding/binary"
+	"iter"
 	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -71,10 +73,16 @@ type task struct {
 	gateway                uint16
 	rendition              uint8
 	quality                record.Quality
+	cause                  work.Cause
 	guessed, dispute       bool
 }
 
 func (t *task) declined() bool { return t.replied != record.Never && t.quality == record.Declined }
+
+// failed reports whether the task was declined only after its engine had had it.
+func (t *task) failed() bool {
+	return t.declined() && (t.cause == work.BadSource || t.cause == work.Failed)
+}
 
 func (t *task) cheated() bool { return t.replied != record.Never && t.quality > record.Right }
 
@@ -164,6 +172,7 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		if ref, ok := open[e.TaskKey]; ok {
 			t := &ref.slot.tasks[ref.index]
 			t.replied, t.quality, t.output, t.guessed = e.At, e.Quality, shorten(e.Output), e.Guessed
+			t.cause = work.Cause(e.Cause)
 		}
 	case *record.Cancel:
 		if ref, ok := open[e.TaskKey]; ok {
@@ -234,6 +243,24 @@ func obtain[K comparable, V any](m map[K]*V, key K) *V {
 		m[key] = v
 	}
 	return v
+}
+
+// worked visits the slots in a scope that reached a worker. One that no broadcaster was told of is timed by its first task.
+func (f *facts) worked(scope scenario.Scope) iter.Seq[*slot] {
+	return func(yield func(*slot) bool) {
+		for at, s := range f.slots {
+			if len(s.tasks) == 0 || int(at.channel) >= len(f.plan.Channels) {
+				continue
+			}
+			due := s.tasks[0].at
+			if s.segment != nil {
+				due = s.segment.Due
+			}
+			if scope.Covers(f.plan.Channels[at.channel].Group, due) && !yield(s) {
+				return
+			}
+		}
+	}
 }
 
 // measured visits the slots of the segments that were due after the warm-up.

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
+	"maps"
 	"os"
 	"path/filepath"
 
@@ -94,7 +95,8 @@ func loadTallies(dir string, f *facts) (*tally, error) {
 	for _, entry := range entries {
 		var t tally
 		text, err := os.ReadFile(filepath.Join(dir, talliesDir, entry.Name()))
-		if err != nil || json.Unmarshal(text, &t) != nil || len(t.Windows) != len(sum.Windows) || len(t.Seconds) != len(sum.Seconds) {
+		if err != nil || json.Unmarshal(text, &t) != nil || len(t.Windows) != len(sum.Windows) || len(t.Seconds) != len(sum.Seconds) ||
+			!maps.EqualFunc(t.Scopes, sum.Scopes, func(theirs, _ *scopeTally) bool { return theirs != nil }) {
 			return nil, errors.Join(fmt.Errorf("the tally %s is not of this run", entry.Name()), err)
 		}
 		sum.merge(&t)

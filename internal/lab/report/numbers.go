@@ -17,6 +17,13 @@ var unknown = Number(math.NaN())
 
 func (n Number) finite() bool { return !math.IsNaN(float64(n)) && !math.IsInf(float64(n), 0) }
 
+// raise makes n the larger of the two, where an unknown number is the smaller.
+func (n *Number) raise(to Number) {
+	if !n.finite() || to > *n {
+		*n = to
+	}
+}
+
 func (n Number) String() string {
 	if !n.finite() {
 		return "null"
@@ -44,8 +51,15 @@ type Quantiles struct {
 	Max  Number `json:"max"`
 }
 
+// over is unknown where the floor is, and not 0.
 func (q Quantiles) over(floor Quantiles) Quantiles {
-	return Quantiles{q.P50 / floor.P50, q.P99 / floor.P99, q.P999 / floor.P999, q.Max / floor.Max}
+	divide := func(n, floor Number) Number {
+		if !floor.finite() {
+			return unknown
+		}
+		return n / floor
+	}
+	return Quantiles{divide(q.P50, floor.P50), divide(q.P99, floor.P99), divide(q.P999, floor.P999), divide(q.Max, floor.Max)}
 }
 
 // A histogram counts durations, each rounded up by at most 1%. record.Never stays itself.

@@ -42,8 +42,10 @@ type Report struct {
 	// Excused adds up the allowances' cases, by promise.
 	Excused map[string]int64 `json:"excused"`
 	Targets []Verdict        `json:"targets"`
-	Windows []Window         `json:"windows"`
-	Slowest []Story          `json:"slowest"`
+	// Scopes has, by the key of each target that covers only some segments, the figures of those.
+	Scopes  map[string]*ScopeFigures `json:"scopes"`
+	Windows []Window                 `json:"windows"`
+	Slowest []Story                  `json:"slowest"`
 
 	tally   *tally
 	faults  []*record.Fault
@@ -92,10 +94,10 @@ func figures(dir string) (*Report, error) {
 	r := &Report{
 		Version: 1, Scenario: f.plan.Name, Seed: f.plan.Seed, Sample: max(1, f.run.Sample), tally: t, faults: f.faults,
 		WaitMs: t.Wait.quantiles(), FloorMs: t.Floor.quantiles(), LabLateMs: t.Late.quantiles(), Packets: f.run.Packets,
-		Work: f.work(), Cheats: f.cheats(), Funds: f.funds(), Overload: overload(f.plan, t), Slowest: f.slowest(),
+		Work: f.work(scenario.Scope{}), Cheats: f.cheats(), Funds: f.funds(), Overload: overload(f.plan, t), Slowest: f.slowest(),
 		ViewerRequests: t.Asked, ViewerFailures: t.Failed, Errors: t.Errors, Crashes: []string{},
 	}
-	r.Video = f.video()
+	r.Video, r.Scopes = f.video(), f.scopes(t)
 	r.WaitOverFloor = r.WaitMs.over(r.FloorMs)
 	for i, w := range t.Windows {
 		r.add(w.Counts)
@@ -106,7 +108,7 @@ func figures(dir string) (*Report, error) {
 		listed += s.Listed
 	}
 	r.JobsPerS = ratio(listed, f.plan.DurationS)
-	r.Costs = f.costs(r.Segments, listed)
+	r.Costs = f.costs(r.Segments-r.Incomplete, listed)
 	for _, fault := range f.faults {
 		if fault.Do == record.Crash {
 			r.Crashes = append(r.Crashes, fault.Node+" by "+fault.Began.Round(time.Second).String())

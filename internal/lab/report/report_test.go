@@ -19,16 +19,16 @@ import (
 
 const milli = time.Millisecond
 
-// A script writes a record by hand. Workers 0 and 1 are honest, and 2 cheats.
+// A script writes a record by hand. Workers 0 and 1 are honest, 2 to 5 sign wrong outputs, and 6 withholds.
 type script struct {
 	*record.Writer
 	dir    string
 	serial uint64
 }
 
-func newScript(t *testing.T, sample uint32) *script {
+func newScript(t *testing.T, sample uint32, overrides ...string) *script {
 	s := &script{dir: t.TempDir()}
-	resolved, err := scenario.Resolve("../../../scenarios/smoke.yaml", []string{"duration_s=10"})
+	resolved, err := scenario.Resolve("../../../scenarios/smoke.yaml", append([]string{"duration_s=10", "targets=null", "targets.incomplete={max: 0}"}, overrides...))
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(s.dir, scenario.FileName), resolved, 0o600))
 	require.NoError(t, record.Run{
@@ -37,6 +37,10 @@ func newScript(t *testing.T, sample uint32) *script {
 		Workers: []record.Worker{
 			{Name: "worker-1", Strategy: "honest"}, {Name: "worker-2", Strategy: "honest", Key: proof.Key{1}},
 			{Name: "worker-3", Strategy: "wrong", Group: "liars", Key: proof.Key{2}},
+			{Name: "worker-4", Strategy: "wrong", Group: "trio", Key: proof.Key{3}},
+			{Name: "worker-5", Strategy: "wrong", Group: "trio", Key: proof.Key{4}},
+			{Name: "worker-6", Strategy: "wrong", Group: "trio", Key: proof.Key{5}},
+			{Name: "worker-7", Strategy: "idle", Group: "idlers", Key: proof.Key{6}},
 		},
 	}.Save(s.dir))
 	s.Writer, err = record.Create(s.dir, "all")
@@ -115,9 +119,10 @@ func TestWorkPayStallsAndCheats(t *testing.T) {
 	}
 	r := s.report(t)
 
-	require.Equal(t, []Number{1.5, 1.25, 250}, []Number{r.WorkRatio, r.PayRatio, r.StallHoldMs.Max})
+	require.Equal(t, []Number{1.5, 5.0 / 3, 250}, []Number{r.WorkRatio, r.PayRatio, r.StallHoldMs.Max})
 	require.Equal(t, &CheatFigures{
-		Total: 1, Caught: 1, Attempts: 1, BadPublished: 1, BadPerCheat: 1, MaxBanMs: 40, Pay: 100, BondsLost: 1000, NetGain: -900, signs: true,
+		Total: 1, Caught: 1, Attempts: 1, BadPublished: 1, BadPerCheat: 1, MaxBanMs: 40, Pay: 100, BondsLost: 1000, NetGain: -900,
+		WorstCheat: "worker-3", MaxBadPublished: 1, MaxSignerNetGain: -900, PayShare: 1,
 	}, r.Cheats.Strategies["liars"])
 }
 

@@ -17,6 +17,8 @@ type tally struct {
 	Seconds           []second
 	Errors            map[string]int
 	Asked, Failed     int
+	// Scopes is by the target's key.
+	Scopes map[string]*scopeTally
 }
 
 type window struct {
@@ -56,7 +58,7 @@ func (s *second) add(o second) {
 }
 
 func newTally(plan *scenario.Plan) *tally {
-	t := &tally{Wait: histogram{}, Floor: histogram{}, Late: histogram{}, Errors: map[string]int{}}
+	t := &tally{Wait: histogram{}, Floor: histogram{}, Late: histogram{}, Errors: map[string]int{}, Scopes: newScopeTallies(plan.Scenario)}
 	t.Seconds = make([]second, (plan.Duration+time.Second-1)/time.Second)
 	for from := time.Duration(0); from < plan.Duration; from += scenario.Seconds(plan.WindowS) {
 		t.Windows = append(t.Windows, window{Wait: histogram{}})
@@ -85,6 +87,19 @@ func (f *facts) waitOf(e *record.Segment) (wait time.Duration, listed []int) {
 	return wait, listed
 }
 
+func countOf(e *record.Segment, listed []int) Counts {
+	c := Counts{Segments: 1}
+	if refused(e) {
+		c.Refused++
+	} else if len(listed) == 0 {
+		c.Gaps++
+	}
+	if len(listed) < renditions {
+		c.Incomplete++
+	}
+	return c
+}
+
 func (f *facts) tally() *tally {
 	t, random := newTally(f.plan), f.plan.Rand("floor", 0)
 	t.Asked, t.Failed = f.asked, f.failed
@@ -106,14 +121,11 @@ func (f *facts) tally() *tally {
 		t.Floor.add(floor)
 		t.Late.add(e.Sent - e.Due)
 		w.Wait.add(min(record.Never, wait.Truncate(time.Millisecond)+time.Millisecond))
-		w.Segments++
-		if refused(e) {
-			w.Refused++
-		} else if len(listed) == 0 {
-			w.Gaps++
-		}
-		if len(listed) < renditions {
-			w.Incomplete++
+		w.add(countOf(e, listed))
+		for _, scope := range t.Scopes {
+			if scope.scope.Covers(c.Group, e.Due) {
+				scope.count(e.Channel, countOf(e, listed), wait, floor)
+			}
 		}
 		if sec.Segments++; wait/2 > floor {
 			sec.Slow++
@@ -151,6 +163,9 @@ func (t *tally) merge(other *tally) {
 	}
 	for i, s := range other.Seconds {
 		t.Seconds[i].add(s)
+	}
+	for key, scope := range t.Scopes {
+		scope.merge(other.Scopes[key])
 	}
 	for text, n := range other.Errors {
 		t.countError(text, n)

@@ -1,6 +1,7 @@
 package report
 
 import (
+	"cmp"
 	"encoding/json"
 	"fmt"
 	"io"
@@ -27,26 +28,34 @@ func CheckTargets(s *scenario.Scenario) error {
 		blank.Cheats.Strategies[name] = new(CheatFigures)
 	}
 	blank.Video = blankVideo(s)
-	blank.targets = s.Targets
+	blank.targets, blank.Scopes = s.Targets, map[string]*ScopeFigures{}
+	for key := range newScopeTallies(s) {
+		blank.Scopes[key] = new(ScopeFigures)
+	}
 	return blank.conclude(audit.Blank())
 }
 
 func (r *Report) judge(targets map[string]scenario.Target) ([]Verdict, error) {
-	var fields any
-	text, err := json.Marshal(r)
-	if err == nil {
-		err = json.Unmarshal(text, &fields)
-	}
+	whole, err := fieldsOf(r)
 	if err != nil {
 		return nil, err
 	}
 	verdicts := []Verdict{}
-	for _, field := range slices.Sorted(maps.Keys(targets)) {
+	for _, key := range slices.Sorted(maps.Keys(targets)) {
+		t := targets[key]
+		field, fields, owner := cmp.Or(t.Field, key), any(whole), "the report"
+		scope := r.Scopes[key]
+		if scope != nil {
+			fields, owner = whole["scopes"].(map[string]any)[key], "a stretch of time or a group of channels"
+		}
 		value, ok := lookUp(fields, field)
 		if !ok {
-			return nil, fmt.Errorf("targets: the report has no number %q", field)
+			return nil, fmt.Errorf("targets: %s has no number %q", owner, field)
 		}
-		v, t := Verdict{Field: field, Value: value, Met: value.finite()}, targets[field]
+		if scope != nil && scope.Segments == 0 {
+			value = unknown
+		}
+		v := Verdict{Field: key, Value: value, Met: value.finite(), Target: t.Field}
 		bound := func(sign string, limit *float64, holds func(float64) bool) {
 			if limit != nil {
 				v.Target, v.Met = strings.TrimSpace(fmt.Sprint(v.Target, " ", sign, " ", *limit)), v.Met && holds(*limit)
@@ -55,9 +64,19 @@ func (r *Report) judge(targets map[string]scenario.Target) ([]Verdict, error) {
 		bound("at least", t.Min, func(limit float64) bool { return float64(value) >= limit })
 		bound("at most", t.Max, func(limit float64) bool { return float64(value) <= limit })
 		bound("below", t.Below, func(limit float64) bool { return float64(value) < limit })
+		v.Target = strings.TrimSpace(fmt.Sprint(v.Target, " ", t.Scope))
 		verdicts = append(verdicts, v)
 	}
 	return verdicts, nil
+}
+
+func fieldsOf(r *Report) (fields map[string]any, err error) {
+	text, err := json.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	err = json.Unmarshal(text, &fields)
+	return fields, err
 }
 
 func lookUp(value any, path string) (Number, bool) {
@@ -99,7 +118,8 @@ func (r *Report) Summarize(w io.Writer) {
 	line("floor ms", "%v", r.FloorMs)
 	line("path ms", "to dispatch p50 %v, p99 %v; to listing p50 %v, p99 %v; lab late p99 %v",
 		r.DispatchMs.P50, r.DispatchMs.P99, r.ListingMs.P50, r.ListingMs.P99, r.LabLateMs.P99)
-	line("work", "ratio %v, pay ratio %v; %.3f declined, %.3f cancelled", r.WorkRatio, r.PayRatio, r.Declined, r.Cancelled)
+	line("work", "ratio %v, pay ratio %v; %.3f declined, %.3f cancelled; a source was sent %.2f times",
+		r.WorkRatio, r.PayRatio, r.Declined, r.Cancelled, r.SourceCopies)
 	line("gateways", "%.2f cores, %v MB at most, %.0f channels a core", r.GatewayCores, r.GatewayPeakRSSMB, r.ChannelsPerGatewayCore)
 	line("others", "ledger %.2f cores, workers %.2f, audience %.2f; %d of %d viewer requests failed",
 		r.LedgerCores, r.WorkerCores, r.AudienceCores, r.ViewerFailures, r.ViewerRequests)
@@ -110,6 +130,9 @@ func (r *Report) Summarize(w io.Writer) {
 	if c := r.Cheats; c.Total+c.HonestConvicted > 0 {
 		line("cheats", "%d of %d caught, %d honest convicted, %d bad published, bans in %v ms, best net gain %v (%v of those that sign)",
 			c.Caught, c.Total, c.HonestConvicted, c.BadPublished, c.MaxBanMs, c.NetGain, c.SignersNetGain)
+		if c.WorstCheat != "" {
+			line("worst", "%s published %v bad outputs; the best net gain of one key that signs was %v", c.WorstCheat, c.MaxBadPublished, c.MaxSignerNetGain)
+		}
 	}
 	if s := r.Cheats.Sample; s.Guessed > 0 {
 		line("sample", "%d of %d jobs that looked unchecked were checked (%v to %v)", s.Checked, s.Guessed, s.Low, s.High)

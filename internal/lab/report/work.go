@@ -13,7 +13,7 @@ import (
 type Work struct {
 	WorkRatio Number `json:"work_ratio"`
 	PayRatio  Number `json:"pay_ratio"`
-	// These are per rendition offered, too.
+	// These are for each rendition of the segments that reached a worker, as WorkRatio is.
 	Declined  Number `json:"declined_ratio"`
 	Cancelled Number `json:"cancelled_ratio"`
 	Refereed  Number `json:"refereed_ratio"`
@@ -26,16 +26,13 @@ type Work struct {
 	ListingMs  Quantiles `json:"listing_ms"`
 }
 
-func (f *facts) work() Work {
-	var offered, runs, declined, cancelled, refereed, copies int
+// work divides by the segments that reached a worker, so that those that were turned away make nothing look cheaper.
+func (f *facts) work(scope scenario.Scope) Work {
+	var jobs, runs, declined, cancelled, refereed, copies int
 	var standing, value ticket.Amount
-	for _, e := range f.segments {
-		if e.Due >= 0 {
-			offered += renditions
-		}
-	}
 	dispatch, listing := histogram{}, histogram{}
-	for s := range f.measured {
+	for s := range f.worked(scope) {
+		jobs += renditions
 		for i := range s.tasks {
 			t, n := &s.tasks[i], 1
 			if t.stands() {
@@ -45,8 +42,9 @@ func (f *facts) work() Work {
 				copies++
 			}
 			if t.declined() {
-				declined++
-				continue
+				if declined++; !t.failed() {
+					continue
+				}
 			}
 			if t.dispute {
 				n = 2
@@ -58,17 +56,19 @@ func (f *facts) work() Work {
 				cancelled++
 			}
 		}
-		value += f.listedValue(s)
-		if wait, _ := f.waitOf(s.segment); wait != record.Never && len(s.tasks) > 0 {
+		if value += s.listedValue(); s.segment == nil {
+			continue
+		}
+		if wait, _ := f.waitOf(s.segment); wait != record.Never {
 			dispatch.add(s.tasks[0].at - s.segment.Due)
 			listing.add(s.segment.Due + wait - s.lastReply(s.segment.Due+wait))
 		}
 	}
-	holds := f.stallHolds()
+	holds := f.stallHolds(scope)
 	return Work{
-		WorkRatio: ratio(runs, offered), PayRatio: ratio(standing, value),
-		Declined: ratio(declined, offered), Cancelled: ratio(cancelled, offered), Refereed: ratio(refereed, offered),
-		SourceCopies: ratio(copies*renditions, offered), StallHoldMs: holds.quantiles(), StalledJobs: holds.count(),
+		WorkRatio: ratio(runs, jobs), PayRatio: ratio(standing, value),
+		Declined: ratio(declined, jobs), Cancelled: ratio(cancelled, jobs), Refereed: ratio(refereed, jobs),
+		SourceCopies: ratio(copies*renditions, jobs), StallHoldMs: holds.quantiles(), StalledJobs: holds.count(),
 		DispatchMs: dispatch.quantiles(), ListingMs: listing.quantiles(),
 	}
 }
@@ -83,16 +83,15 @@ func (s *slot) lastReply(by record.Time) record.Time {
 	return last
 }
 
-// listedValue prices each listed rendition by the first ticket for it that was answered with those bytes.
-func (f *facts) listedValue(s *slot) (value ticket.Amount) {
+// listedValue prices each listed rendition by the first standing ticket for it that was answered rightly, with those bytes.
+// So a wrong output, or one that nobody was paid for, has no value.
+func (s *slot) listedValue() (value ticket.Amount) {
 	for r, seen := range s.seen {
-		if !seen.listed() {
-			continue
-		}
-		if i := slices.IndexFunc(s.tasks, func(t task) bool { return t.output == seen.hash && t.book != nil }); i >= 0 {
+		i := slices.IndexFunc(s.tasks, func(t task) bool {
+			return int(t.rendition) == r && t.output == seen.hash && t.quality == record.Right && t.stands()
+		})
+		if seen.listed() && i >= 0 {
 			value += s.tasks[i].slice.Size
-		} else {
-			value += ticket.DefaultRate.Price(f.run.Ladder[r], s.segment.Source.DurationMs)
 		}
 	}
 	return value
@@ -100,7 +99,7 @@ func (f *facts) listedValue(s *slot) (value ticket.Amount) {
 
 // stallHolds measures, for each job of a paused worker, the time until another worker had it. That runs
 // from the pause, or from the segment's sending if that was later. A job that already had another copy is left out.
-func (f *facts) stallHolds() histogram {
+func (f *facts) stallHolds(scope scenario.Scope) histogram {
 	// A paused worker reads what it was sent just after it wakes.
 	const waking = 200 * time.Millisecond
 	pauses, holds := map[string][]*record.Fault{}, histogram{}
@@ -109,7 +108,10 @@ func (f *facts) stallHolds() histogram {
 			pauses[fault.Node] = append(pauses[fault.Node], fault)
 		}
 	}
-	for s := range f.measured {
+	for s := range f.worked(scope) {
+		if s.segment == nil {
+			continue
+		}
 		for i, t := range s.tasks {
 			for _, p := range pauses[f.run.Workers[t.worker].Name] {
 				held := t.at < p.Began+time.Millisecond && min(t.replied, t.cancelled) > p.Ended-waking && s.segment.Answered > p.Began
