@@ -41,7 +41,7 @@ gateway:
   # The base URL at which others reach http. "" means http:// and that address.
   url: ""
   # Bounds the process. Half holds listed segments, and 5/16 media on its way in or out. Past either, ingest is refused.
-  # http takes 8 connections for each MB.
+  # http takes 8 connections for each MB past the first 48.
   memory_mb: 4096
   # How long a segment stays listed.
   window: 12s

@@ -28,8 +28,9 @@ Then for 40 s, with two gateways and real video over RTMP from ffmpeg as the ord
 | The same, after | 256 | 110 | Whole |
 | 32 uploads of 9 MiB, some of which fit | 256 | 206 | No gap |
 | Every kind at once, and 3,000 held reloads with 15 KB of headers | 256 | 280 | No gap |
-| The same | 128 | 152 | 10 of 20 positions had a gap or a discontinuity |
+| The same | 128 | 153 | No gap |
 
+With every kind at once the gateway used 3 to 4 cores. I did not profile it, and suspect the collector, working near its limit.
 Of the reloads I reproduced the pile of goroutines, but not gaps on other channels: the gateway had cores to spare.
 
 ## The options
@@ -70,5 +71,9 @@ its buffers: `gateway-cpu.md` measured 52 MB for those at a `kestrel` gateway.
 
 - I reserved four times a segment. A channel whose segments were being retried had three in flight, needed more, and was dropped. It is five now.
 - I expected the budget to be enough to protect channels on air. Segments that are listed fill the store, whose bytes cannot be taken back for 26 s. So a filling
-  store refuses channels that are ahead of real time, new, or growing. That is not a reservation. In the last row above, the greedy channels' few
-  segments probably took room that the ordinary one had not yet grown into. Admitting a broadcast against its whole window's bytes would close that.
+  store refuses channels that are ahead of real time, new, or growing. At first a newcomer yielded only once the store was 13/16 full.
+  With 128, the ordinary channel then lost 10 of 20 positions, because newcomers had taken the room that it had yet to grow into. Counting that growth fixed it.
+  Counting the newcomer's own growth too was worse: it refused the ordinary channel, which nearly fills so small a store by itself.
+  This is still no reservation. Channels in real time that are past their first 12 s are equals, and too many of them lose segments alike.
+- With 128 and every kind at once, the peak was 164 MB, over the bound. I blamed Go's limit, which leaves out the program's own pages, but lowering it by 16 MB gave 163 twice.
+  Giving no connections for the first 48 MB gave 153.

@@ -23,8 +23,8 @@ import (
 )
 
 const (
-	// An HTTP connection takes about 25 KB, so these take what media leaves of memory_mb.
-	connectionsPerMB = 8
+	// An HTTP connection takes about 25 KB, so these take what media and the program itself leave of memory_mb.
+	connectionsPerMB, programMB = 8, 48
 	// drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
 	drainTimeout = 12 * time.Second
 	// The heap is mostly media bytes, which cost the collector nothing to mark, so it need not be left to double.
@@ -173,7 +173,7 @@ func listen(config Config) (p ports, err error) {
 	}
 	p.http, p.link = bind("http", config.HTTP), bind("link", config.Link)
 	if err == nil {
-		p.http = connlimit.NewRoom("http", config.MemoryMB*connectionsPerMB).Listener(p.http)
+		p.http = connlimit.NewRoom("http", (config.MemoryMB-programMB)*connectionsPerMB).Listener(p.http)
 	}
 	if config.RTMP != "" {
 		p.rtmp = bind("rtmp", config.RTMP)
