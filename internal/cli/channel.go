@@ -11,6 +11,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -110,7 +111,7 @@ func (o Owned) issue(ctx context.Context, w io.Writer, ledger caller, channel na
 			r.RTMP = "rtmp://" + address + "/live/" + key
 		}
 		if address := encoderAddress(listed.Gateways, (*tombolav1.Gateway).GetSrtPort); address != "" {
-			r.SRT = ingest.SRTURL(address, key)
+			r.SRT = srt.URL(address, key)
 		}
 	}
 	return o.print(w, r)

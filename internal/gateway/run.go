@@ -15,6 +15,10 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/rtmp"
+	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -84,8 +88,9 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	memory, unexport := newBudget(g.config.MemoryMB)
 	defer unexport()
 	intake := ingest.NewServerWithin(g, memory)
+	uploads := upload.New(intake)
 	server := &http.Server{
-		Handler:           g.routes(intake.Handler(), memory),
+		Handler:           g.routes(uploads, httppush.New(intake), memory),
 		ReadHeaderTimeout: 10 * time.Second,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
@@ -97,10 +102,10 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	go server.Serve(lineUp(ports.http)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
 	go g.failOver(ctx, intake)
 	if ports.rtmp != nil {
-		encoders.Go(func() error { return intake.ServeRTMP(ctx, ports.rtmp) })
+		encoders.Go(func() error { return rtmp.Serve(ctx, intake, ports.rtmp) })
 	}
 	if ports.srt != nil {
-		encoders.Go(func() error { return intake.ServeSRT(ctx, ports.srt) })
+		encoders.Go(func() error { return srt.Serve(ctx, intake, ports.srt) })
 	}
 	if g.config.Health != nil {
 		g.config.Health(g.health)
@@ -114,9 +119,9 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	g.draining.Store(true)
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	uploads := intake.Drain(ctx)
+	undrained := uploads.Drain(ctx)
 	err := encoders.Wait()
-	if err := errors.Join(uploads, g.drain(ctx)); err != nil {
+	if err := errors.Join(undrained, g.drain(ctx)); err != nil {
 		slog.Warn("the gateway stopped before it had drained", "error", err)
 	}
 	return err
@@ -132,10 +137,10 @@ func (g *gateway) drain(ctx context.Context) error {
 	return last.Wait()
 }
 
-func (g *gateway) routes(intake http.Handler, memory *budget.Budget) http.Handler {
+func (g *gateway) routes(uploads, pushes http.Handler, memory *budget.Budget) http.Handler {
 	mux := http.NewServeMux()
-	mux.Handle("/live/", intake)
-	mux.Handle("/push/", intake)
+	mux.Handle("/live/", uploads)
+	mux.Handle("/push/", pushes)
 	mux.Handle("/hls/", hls.NewHandler(g.playlists, g.store, g.mayExist, memory))
 	mux.Handle("/watch/", web.Player(g.network.Key, func() (urls []string) {
 		for _, gw := range g.directory.Gateways() {
@@ -158,7 +163,7 @@ func (g *gateway) mayExist(ctx context.Context, channel string) bool {
 
 type ports struct {
 	http, link, rtmp net.Listener
-	srt              *ingest.SRTListener
+	srt              *srt.Listener
 }
 
 // listen binds before joining, so that a second gateway of one name does not displace the first.
@@ -179,7 +184,7 @@ func listen(config Config) (p ports, err error) {
 		p.rtmp = bind("rtmp", config.RTMP)
 	}
 	if config.SRT != "" && err == nil {
-		if p.srt, err = ingest.ListenSRT(config.SRT); err != nil {
+		if p.srt, err = srt.Listen(config.SRT); err != nil {
 			err = fmt.Errorf("gateway.srt: %w", err)
 		}
 	}

@@ -13,6 +13,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/proof"
@@ -77,7 +79,7 @@ func BenchmarkRTMP(b *testing.B) {
 	s := &sink{done: make(chan struct{}, connections)}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
-	go ingest.NewServer(s).ServeRTMP(b.Context(), listener) //nolint:errcheck // It ends with the benchmark.
+	go rtmp.Serve(b.Context(), ingest.NewServer(s), listener) //nolint:errcheck // It ends with the benchmark.
 	sent := record(b, samples.Encode(b, "in.flv", "-f lavfi -i testsrc2=s=1280x720:r=30,noise=alls=20:allf=t -f lavfi -i sine=r=48000 -t 10 "+
 		"-c:v libx264 -preset ultrafast -bf 2 -g 60 -b:v 6M -maxrate 6M -bufsize 3M -c:a aac"), listener.Addr().String())
 	<-s.done
@@ -112,7 +114,7 @@ func BenchmarkRTMP(b *testing.B) {
 func BenchmarkPush(b *testing.B) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
-	server := &http.Server{Handler: ingest.NewServer(&sink{}).Handler()}
+	server := &http.Server{Handler: httppush.New(ingest.NewServer(&sink{}))}
 	go server.Serve(listener) //nolint:errcheck // It returns when it is closed.
 	defer server.Close()
 	sender, err := publisher.NewSender(publisher.SenderConfig{

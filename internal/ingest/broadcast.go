@@ -17,29 +17,30 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
 const (
-	// idleTimeout allows for an encoder that starts just after a keyframe, with 10 s to the next.
-	idleTimeout = 20 * time.Second
+	// IdleTimeout allows for an encoder that starts just after a keyframe, with 10 s to the next.
+	IdleTimeout = 20 * time.Second
 	// callTimeout bounds each call of the pipeline, which decides any segment in 6 s.
 	callTimeout = 10 * time.Second
 )
 
 var (
-	errIdle = fmt.Errorf("no playable video or audio came for %s", idleTimeout)
-	// errFinished is the cause with which a broadcast stops when its encoder says that it is over.
-	errFinished = errors.New("the encoder finished")
+	errIdle = fmt.Errorf("no playable video or audio came for %s", IdleTimeout)
+	// ErrFinished is the cause with which a broadcast stops when its encoder says that it is over.
+	ErrFinished = errors.New("the encoder finished")
 
 	broadcasts = promauto.NewGaugeVec(prometheus.GaugeOpts{
 		Name: "tombola_ingest_broadcasts", Help: "Broadcasts that this process is cutting into segments.",
 	}, []string{"protocol"})
 )
 
-// A broadcast cuts one encoder's stream and submits the segments. One goroutine at a time
-// feeds it, and must call finish. Anyone may stop it.
-type broadcast struct {
+// A Broadcast cuts one encoder's stream and submits the segments. One goroutine at a time
+// feeds it, and must call Finish. Anyone may stop it.
+type Broadcast struct {
 	server  *Server
 	request Request
 	channel string
@@ -63,7 +64,7 @@ type broadcast struct {
 	// uploaded is when the last byte came of the upload that is being cut, if any.
 	uploaded time.Time
 	// onFlight, if set, is told of each segment as it leaves.
-	onFlight func(*flight)
+	onFlight func(*Flight)
 	// trouble is the newest refusal that the encoder has not been told of.
 	trouble atomic.Pointer[error]
 
@@ -79,18 +80,18 @@ type broadcast struct {
 	refused string
 }
 
-// begin authorizes an encoder and starts its broadcast, in place of any other on the channel.
-func (s *Server) begin(ctx context.Context, r Request) (*broadcast, error) {
-	channel, err := s.pipeline.Authorize(ctx, r)
+// Begin authorizes an encoder and starts its broadcast, in place of any other on the channel.
+func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
+	channel, err := s.Pipeline.Authorize(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	b := &broadcast{
+	b := &Broadcast{
 		server: s, request: r, channel: channel,
 		log:  slog.With("channel", channel, "protocol", r.Protocol, "remote", r.Remote),
 		pace: rate.NewLimiter(maxSpeedMs, maxLeadMs), slots: make(chan struct{}, maxFlights),
 	}
-	b.held = s.memory.Hold(channel)
+	b.held = s.Memory.Hold(channel)
 	if err := b.held.Resize(broadcastBytes); err != nil {
 		return nil, err
 	}
@@ -100,7 +101,7 @@ func (s *Server) begin(ctx context.Context, r Request) (*broadcast, error) {
 	}
 	b.request.Admitted = false // A restart is judged afresh.
 	b.ctx, b.stop = context.WithCancelCause(ctx)
-	b.idle = time.AfterFunc(idleTimeout, func() {
+	b.idle = time.AfterFunc(IdleTimeout, func() {
 		// Nobody reconnects a pipe, and nothing is gained by closing one.
 		if r.Protocol != ProtocolPipe {
 			b.stop(errIdle)
@@ -121,29 +122,59 @@ func (s *Server) begin(ctx context.Context, r Request) (*broadcast, error) {
 	return b, nil
 }
 
-func (b *broadcast) start(ctx context.Context) (started playlist.Broadcast, err error) {
-	if err := b.server.limits.allowStart(b.channel, time.Now()); err != nil {
+func (b *Broadcast) start(ctx context.Context) (started playlist.Broadcast, err error) {
+	if err := b.server.Limits.AllowStart(b.channel, time.Now()); err != nil {
 		return started, err
 	}
 	start := Start{Request: b.request, Channel: b.channel, Delegated: true}
 	rand.Read(start.Nonce[:])
-	err = persist(ctx, func(ctx context.Context) (err error) {
-		started, err = b.server.pipeline.Start(ctx, start)
+	err = Persist(ctx, func(ctx context.Context) (err error) {
+		started, err = b.server.Pipeline.Start(ctx, start)
 		return err
 	})
 	return started, err
 }
 
-func (b *broadcast) number() uint64 {
+func (b *Broadcast) number() uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.current.Number
 }
 
-// feed runs read, which hands frames to the cutter, and stops the broadcast for any cause that it returns.
+// Context ends when no more input is wanted.
+func (b *Broadcast) Context() context.Context { return b.ctx }
+
+// Stop ends the input. Only the first cause counts.
+func (b *Broadcast) Stop(cause error) { b.stop(cause) }
+
+// TakeTrouble returns the newest refusal that the encoder has not been told of, if any.
+func (b *Broadcast) TakeTrouble() error {
+	if trouble := b.trouble.Swap(nil); trouble != nil {
+		return *trouble
+	}
+	return nil
+}
+
+// Add takes the stream's next frame. Call it inside Feed.
+func (b *Broadcast) Add(codec mpegts.Codec, frame mpegts.Frame) error {
+	return b.cutter.Add(codec, frame)
+}
+
+// AddUpload feeds the broadcast an upload whose last byte came at that time, and tells onFlight of each segment as it leaves.
+func (b *Broadcast) AddUpload(u *segmenter.Upload, whole bool, uploaded time.Time, onFlight func(*Flight)) (remainderMs int, err error) {
+	b.uploaded, b.onFlight = uploaded, onFlight
+	cut := false
+	b.Feed(func() error { err := b.cutter.AddUpload(u, whole); cut = err == nil; return Malformed(err) })
+	if b.uploaded, b.onFlight = (time.Time{}), nil; !cut {
+		err = context.Cause(b.ctx)
+	}
+	return b.cutter.RemainderMs(), err
+}
+
+// Feed runs read, which hands frames to the cutter, and stops the broadcast for any cause that it returns.
 // Its panic stops only the broadcast, so it must do nothing but parse.
-func (b *broadcast) feed(read func() error) {
-	err := parse(read)
+func (b *Broadcast) Feed(read func() error) {
+	err := Parse(read)
 	if errors.Is(err, crash.ErrParser) {
 		b.cutter = b.newCutter()
 	}
@@ -153,28 +184,29 @@ func (b *broadcast) feed(read func() error) {
 }
 
 // newCutter returns a segmenter whose segments leave the parser, and with it the place where a panic is contained.
-func (b *broadcast) newCutter() *segmenter.Segmenter {
+func (b *Broadcast) newCutter() *segmenter.Segmenter {
 	cutter := segmenter.New(func(cut segmenter.Segment) error {
 		defer crash.OnPanic()
 		return b.emit(cut)
 	})
 	// Rounding keeps the hold still for most frames.
-	cutter.Charge = func(bytes int) error { return b.held.Resize(broadcastBytes + bytes/pieceBytes*pieceBytes + pieceBytes) }
+	cutter.Charge = func(bytes int) error { return b.held.Resize(broadcastBytes + bytes/PieceBytes*PieceBytes + PieceBytes) }
 	return cutter
 }
 
-func malformed(err error) error {
-	if err == nil || errors.Is(err, ErrMalformed) || outOfMemory(err) {
+// Malformed blames the stream for an error, unless that is a lack of memory.
+func Malformed(err error) error {
+	if err == nil || errors.Is(err, ErrMalformed) || OutOfMemory(err) {
 		return err
 	}
 	return fmt.Errorf("%w stream: %w", ErrMalformed, err)
 }
 
-// finish submits what is left of a stopped broadcast, waits for it, and returns why it stopped.
+// Finish submits what is left of a stopped broadcast, waits for it, and returns why it stopped.
 // Only an encoder that finished closes the playlist. Any other may be back.
-func (b *broadcast) finish() error {
+func (b *Broadcast) Finish() error {
 	cause := context.Cause(b.ctx)
-	b.feed(b.cutter.Flush)
+	b.Feed(b.cutter.Flush)
 	b.cutter = b.newCutter() // This drops the frames of the last.
 	b.held.Release()
 	b.flights.Wait()
@@ -188,28 +220,28 @@ func (b *broadcast) finish() error {
 	s.mu.Unlock()
 	broadcasts.WithLabelValues(b.request.Protocol).Dec()
 
-	if errors.Is(cause, errFinished) {
-		cause = persist(context.WithoutCancel(b.ctx), func(ctx context.Context) error {
-			return s.pipeline.End(ctx, b.channel, b.current.Number, b.current.Next)
+	if errors.Is(cause, ErrFinished) {
+		cause = Persist(context.WithoutCancel(b.ctx), func(ctx context.Context) error {
+			return s.Pipeline.End(ctx, b.channel, b.current.Number, b.current.Next)
 		})
 	}
 	if cause == nil {
 		b.log.Info("broadcast ended")
 		return nil
 	}
-	if errors.Is(cause, ErrMalformed) || outOfMemory(cause) {
+	if errors.Is(cause, ErrMalformed) || OutOfMemory(cause) {
 		countRefusal(cause)
 	}
 	b.log.Warn("broadcast broke off", "cause", cause)
 	return cause
 }
 
-// persist makes a call that is safe to repeat, again and again while the pipeline is unavailable.
-func persist(ctx context.Context, call func(context.Context) error) error {
+// Persist makes a call that is safe to repeat, again and again while the pipeline is unavailable.
+func Persist(ctx context.Context, call func(context.Context) error) error {
 	return persistUntil(ctx, time.Now().Add(5*time.Second), call)
 }
 
-// persistUntil is persist, whose last try is the first to begin after until.
+// persistUntil is Persist, whose last try is the first to begin after until.
 func persistUntil(ctx context.Context, until time.Time, call func(context.Context) error) error {
 	const pause = 200 * time.Millisecond
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)

@@ -15,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -41,7 +42,7 @@ func play(t *testing.T, p *pipeline, segments int, pause time.Duration) error {
 			}
 		}
 	}()
-	return ingest.NewServer(p).ServePipe(t.Context(), key, stream)
+	return publisher.ServePipe(t.Context(), ingest.NewServer(p), key, stream)
 }
 
 // busy returns a pipeline that takes that long over a segment, and notes the most that it had at once.
@@ -157,7 +158,7 @@ func TestARefusalThatTimeCannotCureStopsTheBroadcast(t *testing.T) {
 func TestWhatIsNotMPEGTSIsRefused(t *testing.T) {
 	for _, size := range []int{10, 1 << 20} {
 		p := &pipeline{}
-		err := ingest.NewServer(p).ServePipe(t.Context(), key, bytes.NewReader(bytes.Repeat([]byte("words "), size)))
+		err := publisher.ServePipe(t.Context(), ingest.NewServer(p), key, bytes.NewReader(bytes.Repeat([]byte("words "), size)))
 		require.ErrorIs(t, err, ingest.ErrMalformed)
 		assert.ErrorContains(t, err, "not MPEG-TS", fmt.Sprint(size))
 	}

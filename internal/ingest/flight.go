@@ -22,22 +22,25 @@ const (
 	minCostMs = 250
 )
 
-// A flight is a segment that has been submitted. Its result is set once done is closed.
-type flight struct {
-	done   chan struct{}
-	result Result
-	err    error
+// A Flight is a segment that has been submitted. Its other fields are set once Done is closed.
+type Flight struct {
+	Done   chan struct{}
+	Result Result
+	Err    error
+	// Position is the one that the segment ended up with. If that was Opened for it, the playlist may list it in spite of Err.
+	Position proof.Position
+	Opened   bool
 }
 
 // emit submits a segment. In real time it never waits. A stream that is ahead goes one segment
 // at a time, so that it takes no more of the workers than they can finish in time.
-func (b *broadcast) emit(cut segmenter.Segment) error {
+func (b *Broadcast) emit(cut segmenter.Segment) error {
 	if cause := context.Cause(b.ctx); errors.Is(cause, playlist.ErrFenced) || errors.Is(cause, ErrUnauthorized) {
 		return cause
 	}
 	b.idle.Stop()
 	// A long upload buys the time until the next is due.
-	defer func() { b.idle.Reset(idleTimeout + min(time.Until(b.due), maxLeadMs*time.Millisecond)) }()
+	defer func() { b.idle.Reset(IdleTimeout + min(time.Until(b.due), maxLeadMs*time.Millisecond)) }()
 	cost := max(cut.DurationMs, minCostMs)
 	_ = b.pace.WaitN(b.ctx, int(cost)) // A stopped broadcast has little left.
 	select {
@@ -50,25 +53,25 @@ func (b *broadcast) emit(cut segmenter.Segment) error {
 		Channel: b.channel, DurationMs: cut.DurationMs, LeadIn: cut.LeadIn, Frames: cut.Frames, Discontinuity: cut.Discontinuity,
 	}}
 	b.place(&seg)
-	f := &flight{done: make(chan struct{})}
-	b.lastDone, b.due = f.done, seg.Ingested.Add(max(0, b.due.Sub(seg.Ingested))+time.Duration(cost)*time.Millisecond)
+	f := &Flight{Done: make(chan struct{})}
+	b.lastDone, b.due = f.Done, seg.Ingested.Add(max(0, b.due.Sub(seg.Ingested))+time.Duration(cost)*time.Millisecond)
 	if b.onFlight != nil {
 		b.onFlight(f)
 	}
 	seg.Memory = b.held.Split(len(seg.Data))
 	b.flights.Go(func() {
 		defer seg.Memory.Release()
-		if f.result, f.err = b.submit(seg); f.err == nil {
-			b.server.keepRoom(b.channel, len(seg.Data), streamBytes)
+		if f.Result, f.Err = b.submit(f, seg); f.Err == nil {
+			b.server.Reserve(b.channel, len(seg.Data), StreamBytes)
 		}
-		close(f.done)
+		close(f.Done)
 		<-b.slots
 	})
 	return nil
 }
 
 // ingested returns when a segment's 6 s begin. An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.
-func (b *broadcast) ingested() time.Time {
+func (b *Broadcast) ingested() time.Time {
 	if now := time.Now(); b.uploaded.IsZero() || b.due.After(now) {
 		return now
 	}
@@ -76,7 +79,7 @@ func (b *broadcast) ingested() time.Time {
 }
 
 // place gives a segment the next position. It reports false for one that would then follow a later part of the stream.
-func (b *broadcast) place(seg *Segment) bool {
+func (b *Broadcast) place(seg *Segment) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	src := &seg.Source
@@ -91,16 +94,16 @@ func (b *broadcast) place(seg *Segment) bool {
 	return true
 }
 
-func (b *broadcast) submit(seg Segment) (result Result, err error) {
+func (b *Broadcast) submit(f *Flight, seg Segment) (result Result, err error) {
 	ctx, opened := context.WithoutCancel(b.ctx), false
 	seg.Opened = func() { opened = true }
 	call := func(ctx context.Context) error {
 		// Asking each time lets a rotated key end the broadcast.
-		if _, err := b.server.pipeline.Authorize(ctx, b.request); err != nil {
+		if _, err := b.server.Pipeline.Authorize(ctx, b.request); err != nil {
 			return err
 		}
 		seg.Overdue = b.unanswered.Overdue(&seg.Source)
-		result, err = b.server.pipeline.Submit(ctx, seg)
+		result, err = b.server.Pipeline.Submit(ctx, seg)
 		return err
 	}
 	// The last try comes when the segment is overdue. It cannot be listed then, but it becomes a gap at once.
@@ -122,7 +125,7 @@ func (b *broadcast) submit(seg Segment) (result Result, err error) {
 		err = send()
 	}
 	b.settle(&seg.Source, opened, err)
-	result.position, result.opened = seg.Source.Position, opened || err == nil
+	f.Position, f.Opened = seg.Source.Position, opened || err == nil
 	return result, err
 }
 
@@ -130,7 +133,7 @@ func (b *broadcast) submit(seg Segment) (result Result, err error) {
 var errMoved = errors.New("the position is not free")
 
 // restart starts a new broadcast for one that an outage left too far behind its encoder.
-func (b *broadcast) restart(ctx context.Context, number uint64, cause error) error {
+func (b *Broadcast) restart(ctx context.Context, number uint64, cause error) error {
 	b.restarting.Lock()
 	defer b.restarting.Unlock()
 	if b.number() == number {
@@ -146,7 +149,7 @@ func (b *broadcast) restart(ctx context.Context, number uint64, cause error) err
 }
 
 // settle acts on a segment's end. A broadcast outlives every refusal that time can cure.
-func (b *broadcast) settle(src *proof.Source, opened bool, err error) {
+func (b *Broadcast) settle(src *proof.Source, opened bool, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	was := b.refused

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/proof"
@@ -28,7 +29,7 @@ func TestEveryKindOfStreamIsCutWithoutLoss(t *testing.T) {
 			if sample.RTMP() {
 				samples.FFmpeg(t, "-copyts", "-i", path, "-c", "copy", "-f", "flv", w.rtmpURL(key))
 			} else {
-				require.NoError(t, w.server.ServePipe(t.Context(), key, bytes.NewReader(read(t, path))))
+				require.NoError(t, publisher.ServePipe(t.Context(), w.server, key, bytes.NewReader(read(t, path))))
 			}
 			await(t, "the end", w.ended)
 			requireWhole(t, sample, parts, w.listed())
@@ -47,7 +48,7 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 
 	discontinuities, audioFrames := 0, 0
 	for i, s := range segments {
-		t.Logf("%d ms, lead-in %d, %d frames, discontinuity %t", s.Source.DurationMs, s.Source.LeadIn, s.Source.Frames, s.Source.Discontinuity)
+		t.Logf("%d ms, pre-roll %d, %d frames, discontinuity %t", s.Source.DurationMs, s.Source.LeadIn, s.Source.Frames, s.Source.Discontinuity)
 		require.EqualValues(t, i, s.Source.Position)
 		_, err := transcode.Expect(transcode.FFmpeg, &s.Source, s.Data)
 		require.NoError(t, err)
@@ -100,7 +101,7 @@ func TestOtherCodecsAreRefusedByName(t *testing.T) {
 		"VP9": "-c:v libvpx-vp9 -deadline realtime -c:a aac",
 	} {
 		data := read(t, samples.Encode(t, "in.ts", inputs+codecs))
-		err := ingest.NewServer(&pipeline{}).ServePipe(t.Context(), key, bytes.NewReader(data))
+		err := publisher.ServePipe(t.Context(), ingest.NewServer(&pipeline{}), key, bytes.NewReader(data))
 		require.ErrorIs(t, err, ingest.ErrMalformed)
 		assert.ErrorContains(t, err, name)
 	}

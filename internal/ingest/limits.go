@@ -15,27 +15,27 @@ const (
 	// Far more than a stream in real time needs, because ffmpeg uploads a file without waiting for replies.
 	maxChannelRequests = 128
 
-	maxEncoders  = 16 << 10
-	maxStrangers = 2048
+	maxEncoders        = 16 << 10
+	maxUnauthenticated = 2048
 
 	maxStarts   = 20
 	startWindow = 10 * time.Second
 )
 
-// limits keeps one channel from taking what all of them share. Only authorized channels get an entry.
-type limits struct {
+// Limits keeps one channel from taking what all of them share. Only authorized channels get an entry.
+type Limits struct {
 	mu       sync.Mutex
 	requests map[string]int
 	starts   map[string]int
 	since    time.Time
 
 	encoders atomic.Int64
-	// strangers seats RTMP and SRT connections until they show a stream key, so that they take no encoder's place.
-	strangers *connlimit.Room
+	// unauthenticated holds RTMP and SRT connections until they show a stream key, so that they take no encoder's place.
+	unauthenticated *connlimit.Room
 }
 
-// acquire admits a request, until it is released.
-func (l *limits) acquire(channel string) error {
+// Acquire admits a request, until it is released.
+func (l *Limits) Acquire(channel string) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.requests[channel] >= maxChannelRequests {
@@ -48,7 +48,8 @@ func (l *limits) acquire(channel string) error {
 	return nil
 }
 
-func (l *limits) release(channel string) {
+// Release ends a request.
+func (l *Limits) Release(channel string) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.requests[channel]--; l.requests[channel] == 0 {
@@ -56,8 +57,8 @@ func (l *limits) release(channel string) {
 	}
 }
 
-// allowStart limits how often a channel begins a broadcast, since each is a write to the ledger.
-func (l *limits) allowStart(channel string, now time.Time) error {
+// AllowStart limits how often a channel begins a broadcast, since each is a write to the ledger.
+func (l *Limits) AllowStart(channel string, now time.Time) error {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.starts == nil || now.Sub(l.since) >= startWindow {
@@ -69,37 +70,38 @@ func (l *limits) allowStart(channel string, now time.Time) error {
 	return nil
 }
 
-// seatStrangers sets aside up to an eighth of the memory for connections that have not shown a stream key.
-func (l *limits) seatStrangers(memory *budget.Budget) {
-	seats := min(max(memory.Limit()/8/connectionBytes, 1), maxStrangers)
-	memory.SetAside("/unauthenticated", seats*connectionBytes) // No channel's name has a slash.
-	l.strangers = connlimit.NewRoom("encoders", seats)
+// setAsideUnauthenticated sets aside up to an eighth of the memory for connections that have not shown a stream key.
+func (l *Limits) setAsideUnauthenticated(memory *budget.Budget) {
+	seats := min(max(memory.Limit()/8/ConnectionBytes, 1), maxUnauthenticated)
+	memory.SetAside("/unauthenticated", seats*ConnectionBytes) // No channel's name has a slash.
+	l.unauthenticated = connlimit.NewRoom("encoders", seats)
 }
 
-// A guest is a connection that counts against the limits.
-type guest struct {
-	limits   *limits
-	seat     *connlimit.Seat
-	admitted bool
+// A Peer is a connection that counts against the limits.
+type Peer struct {
+	limits  *Limits
+	seat    *connlimit.Seat
+	trusted bool
 }
 
-// enter lets a connection in. If strangers crowd it out before it is admitted, evict is called.
-func (l *limits) enter(remote net.Addr, evict func()) (*guest, error) {
+// Enter lets a connection in. If others push it out before it has shown a stream key, evict is called.
+func (l *Limits) Enter(remote net.Addr, evict func()) (*Peer, error) {
 	if l.encoders.Load() >= maxEncoders {
 		return nil, fmt.Errorf("%w: the gateway has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}
-	return &guest{limits: l, seat: l.strangers.Enter(connlimit.Origin(remote), evict)}, nil
+	return &Peer{limits: l, seat: l.unauthenticated.Enter(connlimit.Origin(remote), evict)}, nil
 }
 
-// admit records that the guest has shown a stream key.
-func (g *guest) admit() {
-	g.seat.Leave()
-	g.admitted = true
-	g.limits.encoders.Add(1)
+// Trust records that the peer has shown a stream key.
+func (p *Peer) Trust() {
+	p.seat.Leave()
+	p.trusted = true
+	p.limits.encoders.Add(1)
 }
 
-func (g *guest) leave() {
-	if g.seat.Leave(); g.admitted {
-		g.limits.encoders.Add(-1)
+// Leave ends the connection's count.
+func (p *Peer) Leave() {
+	if p.seat.Leave(); p.trusted {
+		p.limits.encoders.Add(-1)
 	}
 }

@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	srt "github.com/datarhei/gosrt"
+	gosrt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -46,9 +46,9 @@ func TestAWrongKeyIsToldAndHarmsNoBroadcast(t *testing.T) {
 
 	assert.Contains(t, ffmpegFails(t, strings.Fields(camera+w.rtmpURL("show.guess"))...), "wrong stream key")
 	assert.Contains(t, ffmpegFails(t, "-i", w.rtmpURL(key), "-f", "null", "-"), "watch by HLS")
-	config := srt.DefaultConfig()
+	config := gosrt.DefaultConfig()
 	config.StreamId = "show.guess"
-	_, err := srt.Dial("srt", w.srt, config)
+	_, err := gosrt.Dial("srt", w.srt, config)
 	require.Error(t, err)
 	conn, err := net.Dial("tcp", w.rtmp)
 	require.NoError(t, err)
@@ -113,9 +113,9 @@ func TestAnEncoderIsToldOfAnEmptyAccount(t *testing.T) {
 func TestSRTKeepsTheLastFramesAndEnds(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{})
-	config := srt.DefaultConfig()
+	config := gosrt.DefaultConfig()
 	config.StreamId, config.PeerLatency = "#!::m=publish,r="+key, time.Second
-	conn, err := srt.Dial("srt", w.srt, config)
+	conn, err := gosrt.Dial("srt", w.srt, config)
 	require.NoError(t, err)
 	sent := uint64(0)
 	for packet := range slices.Chunk(slices.Concat(piece(0, 2000), piece(1, 2000)), 7*mpegts.PacketBytes) {
@@ -124,7 +124,7 @@ func TestSRTKeepsTheLastFramesAndEnds(t *testing.T) {
 		sent++
 	}
 	await(t, "the packets to leave", func() bool {
-		var stats srt.Statistics
+		var stats gosrt.Statistics
 		conn.Stats(&stats)
 		return stats.Accumulated.PktSentUnique == sent
 	})

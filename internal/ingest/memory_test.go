@@ -13,15 +13,17 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func TestWhatDoesNotFitIsRefusedAndAllMemoryComesBack(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		memory, p := budget.New(16<<20), &pipeline{}
-		u := &uploads{pipeline: p, t: t, server: ingest.NewServerWithin(p, memory)}
+		u := &uploads{pipeline: p, t: t, server: upload.New(ingest.NewServerWithin(p, memory))}
 		large, _ := mpegts.Filler(1, 1, 10<<20, 2000)
 		for seq := range 5 {
 			require.Equal(t, http.StatusOK, u.put(seq, piece(seq, 2000), "Accept", "multipart/mixed").Code)
@@ -39,7 +41,7 @@ func TestWhatDoesNotFitIsRefusedAndAllMemoryComesBack(t *testing.T) {
 		assert.Equal(t, "unavailable", w.Header().Get(push.HeaderRefusal))
 		assert.Equal(t, len(large), unread.Len())
 
-		require.ErrorIs(t, u.server.ServePipe(t.Context(), key, bytes.NewReader(large)), budget.ErrFull)
+		require.ErrorIs(t, publisher.ServePipe(t.Context(), u.server.Server, key, bytes.NewReader(large)), budget.ErrFull)
 		time.Sleep(3 * time.Minute)
 		assert.Zero(t, memory.Used())
 	})

@@ -1,5 +1,5 @@
-// Package ingest takes broadcasts in, by RTMP, SRT, HTTP upload or a publisher's
-// signed push, and hands their segments to a Pipeline.
+// Package ingest is what the ways of broadcasting share: the broadcast, which cuts a stream and hands its
+// segments to a Pipeline, and the limits and refusals. Each protocol has a package of its own below this one.
 package ingest
 
 import (
@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -81,11 +82,17 @@ type Result struct {
 	// Partial says that some of the ladder's renditions are missing.
 	Partial    bool
 	Renditions []Output
+}
 
-	// A flight notes the position that its segment ended up with, and whether that was opened for it.
-	// If so, the playlist may list it even though Submit failed.
-	position proof.Position
-	opened   bool
+// Outcome is the result as HTTP replies name it.
+func (r Result) Outcome() push.Outcome {
+	switch {
+	case r.Gap:
+		return push.Gap
+	case r.Partial:
+		return push.Partial
+	}
+	return push.Listed
 }
 
 // A Pipeline turns sources into playlist entries. The gateway is one.
@@ -97,4 +104,10 @@ type Pipeline interface {
 	Submit(ctx context.Context, s Segment) (Result, error)
 	// End closes the playlist once the positions before next are decided.
 	End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error
+}
+
+// A Lister is a Pipeline that can read its playlists. A decided segment is listed only once all before it are decided too.
+type Lister interface {
+	// AwaitListed returns a channel's playlist once it has the position, or has ended.
+	AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error)
 }

@@ -11,17 +11,19 @@ import (
 	"time"
 
 	"github.com/bluenviron/gortmplib"
-	srt "github.com/datarhei/gosrt"
+	gosrt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/rtmp"
+	"github.com/tombola-live/tombola/internal/ingest/srt"
 )
 
-func dialSRT(address, id string) (srt.Conn, error) {
-	config := srt.DefaultConfig()
+func dialSRT(address, id string) (gosrt.Conn, error) {
+	config := gosrt.DefaultConfig()
 	config.StreamId = id
-	return srt.Dial("srt", address, config)
+	return gosrt.Dial("srt", address, config)
 }
 
 func TestAKeyHolderThatSendsNoMediaLeavesTheBroadcastOnAir(t *testing.T) {
@@ -88,13 +90,13 @@ func (*fullPipeline) Admit(context.Context, ingest.Start) error { return ingest.
 // The handshake is the only place where SRT can give a cause.
 func TestAnEncoderIsRefusedBeforeItSendsMedia(t *testing.T) {
 	t.Parallel()
-	udp, err := ingest.ListenSRT("127.0.0.1:0")
+	udp, err := srt.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := ingest.NewServer(&fullPipeline{})
-	go server.ServeSRT(t.Context(), udp)  //nolint:errcheck // It ends with the test.
-	go server.ServeRTMP(t.Context(), tcp) //nolint:errcheck // It ends with the test.
+	go srt.Serve(t.Context(), server, udp)  //nolint:errcheck // It ends with the test.
+	go rtmp.Serve(t.Context(), server, tcp) //nolint:errcheck // It ends with the test.
 
 	_, err = dialSRT(udp.Addr().String(), key)
 	require.ErrorContains(t, err, "rejected")

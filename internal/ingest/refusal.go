@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"errors"
+	"log/slog"
+	"net"
 	"net/http"
 	"time"
 
@@ -61,7 +63,7 @@ func countRefusal(err error) refusalKind {
 	return kind
 }
 
-// refusalLog keeps strangers from filling the log.
+// refusalLog keeps unauthenticated peers from filling the log.
 var refusalLog = rate.Sometimes{First: 20, Interval: time.Second}
 
 // RefusalFrom rebuilds a gateway's error from its code and its text. An unknown code is ErrUnavailable.
@@ -74,6 +76,9 @@ func RefusalFrom(code, text string) error {
 	return &remoteError{ErrUnavailable, text}
 }
 
+// Reword returns an error of that kind, whose text is only this.
+func Reword(kind error, text string) error { return &remoteError{kind, text} }
+
 type remoteError struct {
 	kind error
 	text string
@@ -82,8 +87,20 @@ type remoteError struct {
 func (e *remoteError) Error() string { return e.text }
 func (e *remoteError) Unwrap() error { return e.kind }
 
-func refuse(w http.ResponseWriter, err error) {
+// Status returns the HTTP status of a refusal.
+func Status(err error) int { return kindOf(err).status }
+
+// Refuse answers an HTTP request with an error, and counts it.
+func Refuse(w http.ResponseWriter, err error) {
 	kind := countRefusal(err)
 	w.Header().Set(push.HeaderRefusal, kind.code)
 	http.Error(w, err.Error(), kind.status)
+}
+
+// TurnAway counts and logs a connection that is refused.
+func TurnAway(protocol string, remote net.Addr, cause error) {
+	countRefusal(cause)
+	refusalLog.Do(func() {
+		slog.Warn("broadcast refused", "protocol", protocol, "remote", remote.String(), "cause", cause)
+	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
@@ -177,7 +178,7 @@ func (l *lagging) AwaitListed(ctx context.Context, _ string, _ proof.Position) (
 func TestAnUploadIsAnsweredByWhatThePlaylistShows(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := &lagging{pipeline: &pipeline{}, shows: time.Now().Add(5 * time.Second)}
-		u := &uploads{pipeline: l.pipeline, t: t, server: ingest.NewServer(l)}
+		u := &uploads{pipeline: l.pipeline, t: t, server: upload.New(ingest.NewServer(l))}
 		w := u.put(0, piece(0, 2000))
 		assert.Equal(t, http.StatusOK, w.Code)
 		assert.Equal(t, "listed", w.Header().Get("Tombola-Outcome"))

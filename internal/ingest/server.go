@@ -2,36 +2,25 @@ package ingest
 
 import (
 	"context"
-	"crypto/rand"
 	"fmt"
-	"net/http"
 	"sync"
-	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
-	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
-var errStopping = fmt.Errorf("%w: it is stopping; connect to another", ErrUnavailable)
+// ErrStopping is what an encoder is told when its server shuts down.
+var ErrStopping = fmt.Errorf("%w: it is stopping; connect to another", ErrUnavailable)
 
-// A Server takes broadcasts in by every protocol, for one Pipeline.
+// A Server holds the broadcasts and the limits of every protocol that feeds one Pipeline.
 type Server struct {
-	pipeline Pipeline
-	limits   limits
-	memory   *budget.Budget
-	// run and began make up the clock that publishers are shown.
-	run   string
-	began time.Time
-
-	// uploading ends when Drain is called. uploaded counts the broadcasts that came by upload.
-	uploading     context.Context
-	stopUploading context.CancelCauseFunc
-	uploaded      sync.WaitGroup
+	Pipeline Pipeline
+	// Memory counts all that broadcasters make the process hold.
+	Memory *budget.Budget
+	Limits Limits
 
 	mu sync.Mutex
 	// onAir has each channel's newest broadcast that is cut here.
-	onAir     map[string]*broadcast
-	uploaders map[string]*uploader // by stream key
+	onAir map[string]*Broadcast
 }
 
 // NewServer returns a server that feeds p, with a memory budget of its own.
@@ -39,37 +28,14 @@ func NewServer(p Pipeline) *Server { return NewServerWithin(p, budget.New(defaul
 
 // NewServerWithin returns a server that feeds p, and counts all that it holds against memory.
 func NewServerWithin(p Pipeline, memory *budget.Budget) *Server {
-	s := &Server{pipeline: p, memory: memory, run: rand.Text()[:10], began: time.Now(), onAir: map[string]*broadcast{}, uploaders: map[string]*uploader{}}
-	s.limits.seatStrangers(memory)
-	s.uploading, s.stopUploading = context.WithCancelCause(context.Background())
+	s := &Server{Pipeline: p, Memory: memory, onAir: map[string]*Broadcast{}}
+	s.Limits.setAsideUnauthenticated(memory)
 	return s
 }
 
-// Handler serves /live/ and /push/. Paths under /live/ hold stream keys: do not log them.
-func (s *Server) Handler() http.Handler {
-	mux := http.NewServeMux()
-	mux.HandleFunc("POST "+push.PathStart, s.pushStart)
-	mux.HandleFunc("POST "+push.PathClock, s.pushClock)
-	mux.HandleFunc("POST "+push.PathSegment, s.pushSegment)
-	mux.HandleFunc("POST "+push.PathEnd, s.pushEnd)
-	for _, method := range []string{http.MethodPut, http.MethodPost, http.MethodDelete} {
-		mux.HandleFunc(method+" /live/{key}/{name...}", s.upload)
-	}
-	return mux
-}
-
-// Drain refuses further uploads to /live/, and waits until what they brought is decided.
-// Their playlists stay open, for another gateway to go on with.
-func (s *Server) Drain(ctx context.Context) error {
-	s.mu.Lock()
-	s.stopUploading(errStopping)
-	s.mu.Unlock()
-	done := make(chan struct{})
-	go func() { s.uploaded.Wait(); close(done) }()
-	select {
-	case <-done:
-		return nil
-	case <-ctx.Done():
-		return fmt.Errorf("waiting for uploaded segments: %w", ctx.Err())
-	}
+// UntilStopped returns a context that ends with ctx, for a cause that an encoder can be told.
+func UntilStopped(ctx context.Context) (_ context.Context, cancel func()) {
+	inner, stop := context.WithCancelCause(context.WithoutCancel(ctx))
+	release := context.AfterFunc(ctx, func() { stop(ErrStopping) })
+	return inner, func() { release(); stop(ErrStopping) }
 }

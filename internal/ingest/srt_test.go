@@ -7,11 +7,11 @@ import (
 	"testing"
 	"time"
 
-	srt "github.com/datarhei/gosrt"
+	gosrt "github.com/datarhei/gosrt"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
 
@@ -20,12 +20,12 @@ func TestFFmpegSendsAllOfABurstToTheSRTURL(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{})
 	path, _ := samples.Named("hevc.ts").Make(t)
-	samples.FFmpeg(t, "-i", path, "-c", "copy", "-f", "mpegts", ingest.SRTURL(w.srt, key))
+	samples.FFmpeg(t, "-i", path, "-c", "copy", "-f", "mpegts", srt.URL(w.srt, key))
 	await(t, "the end", w.ended)
 	assert.Equal(t, 120, w.frames())
 
-	config := srt.DefaultConfig()
-	_, err := config.UnmarshalURL(ingest.SRTURL(w.srt, key))
+	config := gosrt.DefaultConfig()
+	_, err := config.UnmarshalURL(srt.URL(w.srt, key))
 	require.NoError(t, err)
 	assert.Equal(t, key, config.StreamId, "a sender that has no linger still finds the key")
 }
@@ -36,7 +36,7 @@ func TestSRTKeepsTheLastFramesOfAFastClock(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{})
 	path, _ := samples.Named("hevc.ts").Make(t)
-	samples.FFmpeg(t, "-re", "-i", path, "-c", "copy", "-f", "mpegts", ingest.SRTURL(clockAhead(t, w.srt, 2*time.Second), key))
+	samples.FFmpeg(t, "-re", "-i", path, "-c", "copy", "-f", "mpegts", srt.URL(clockAhead(t, w.srt, 2*time.Second), key))
 	await(t, "the end", w.ended)
 	assert.Equal(t, 120, w.frames())
 }

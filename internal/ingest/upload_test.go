@@ -20,6 +20,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/proof"
@@ -28,13 +29,13 @@ import (
 type uploads struct {
 	*pipeline
 	t      *testing.T
-	server *ingest.Server
+	server *upload.Server
 }
 
 func withUploads(t *testing.T, test func(*uploads)) {
 	synctest.Test(t, func(t *testing.T) {
 		u := &uploads{pipeline: &pipeline{}, t: t}
-		u.server = ingest.NewServer(u.pipeline)
+		u.server = upload.New(ingest.NewServer(u.pipeline))
 		test(u)
 		require.NoError(t, u.server.Drain(context.Background()))
 	})
@@ -45,7 +46,7 @@ func (u *uploads) request(method, path string, body io.Reader, headers ...string
 	for i := 0; i < len(headers); i += 2 {
 		r.Header.Set(headers[i], headers[i+1])
 	}
-	u.server.Handler().ServeHTTP(w, r)
+	routes(u.server).ServeHTTP(w, r)
 	return w
 }
 

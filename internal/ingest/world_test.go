@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"net"
+	"net/http"
 	"net/http/httptest"
 	"os"
 	"os/exec"
@@ -17,6 +18,10 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/httppush"
+	"github.com/tombola-live/tombola/internal/ingest/rtmp"
+	"github.com/tombola-live/tombola/internal/ingest/srt"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -118,20 +123,21 @@ type world struct {
 func newWorld(t testing.TB, p *pipeline) *world {
 	memory := budget.New(1 << 30)
 	w := &world{pipeline: p, server: ingest.NewServerWithin(p, memory)}
-	web := httptest.NewServer(w.server.Handler())
+	uploads := upload.New(w.server)
+	web := httptest.NewServer(routes(uploads))
 	tcp, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	udp, err := ingest.ListenSRT("127.0.0.1:0")
+	udp, err := srt.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	w.http, w.rtmp, w.srt = web.URL, tcp.Addr().String(), udp.Addr().String()
 
 	ctx, cancel := context.WithCancel(context.Background())
 	errs := make(chan error, 2)
-	go func() { errs <- w.server.ServeRTMP(ctx, tcp) }()
-	go func() { errs <- w.server.ServeSRT(ctx, udp) }()
+	go func() { errs <- rtmp.Serve(ctx, w.server, tcp) }()
+	go func() { errs <- srt.Serve(ctx, w.server, udp) }()
 	w.stop = sync.OnceFunc(func() {
 		cancel()
-		require.NoError(t, w.server.Drain(context.Background()))
+		require.NoError(t, uploads.Drain(context.Background()))
 		require.NoError(t, <-errs)
 		require.NoError(t, <-errs)
 		web.Close()
@@ -140,6 +146,13 @@ func newWorld(t testing.TB, p *pipeline) *world {
 	})
 	t.Cleanup(w.stop)
 	return w
+}
+
+func routes(uploads *upload.Server) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/live/", uploads)
+	mux.Handle("/push/", httppush.New(uploads.Server))
+	return mux
 }
 
 func (w *world) rtmpURL(key string) string { return "rtmp://" + w.rtmp + "/live/" + key }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
@@ -71,7 +72,7 @@ func Run(ctx context.Context, cfg Config) error {
 			cfg.Input = os.Stdin
 		}
 		cfg.Ready()
-		return server.ServePipe(ctx, cfg.StreamKey, cfg.Input)
+		return ServePipe(ctx, server, cfg.StreamKey, cfg.Input)
 	}
 	listener, err := net.Listen("tcp", cfg.Listen)
 	if err != nil {
@@ -79,7 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	slog.Info("waiting for an encoder", "url", "rtmp://"+listener.Addr().String()+"/live/STREAM_KEY")
 	cfg.Ready()
-	return server.ServeRTMP(ctx, listener)
+	return rtmp.Serve(ctx, server, listener)
 }
 
 func logFailure(a Attempt) {

@@ -17,6 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
@@ -136,7 +137,7 @@ func withFleet(t *testing.T, size int, test func(*fleet)) {
 		byAddress := map[string]*gateway{}
 		for i := range size {
 			g := &gateway{conns: make(chan net.Conn), closed: make(chan struct{})}
-			server := &http.Server{Handler: ingest.NewServer(g).Handler()}
+			server := &http.Server{Handler: httppush.New(ingest.NewServer(g))}
 			go server.Serve(g) //nolint:errcheck // It returns when it is closed.
 			defer server.Close()
 			address := fmt.Sprintf("gateway-%d.test:80", i)

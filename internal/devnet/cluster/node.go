@@ -13,7 +13,7 @@ import (
 	"go.yaml.in/yaml/v4"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -116,7 +116,7 @@ func (n *Node) RTMPURL(streamKey string) string {
 
 // SRTURL is where an encoder sends SRT to this gateway.
 func (n *Node) SRTURL(streamKey string) string {
-	return ingest.SRTURL(n.address(srtPort), streamKey)
+	return srt.URL(n.address(srtPort), streamKey)
 }
 
 // PlaylistURL is a channel's multivariant playlist at this gateway.

@@ -64,7 +64,7 @@ func (r *chunkReader) read() (*rawmessage.Message, error) {
 	}
 }
 
-// fill reads a message up to end. Its memory is taken as it arrives, so that merely claiming a length holds none.
+// fill reads a message up to end. Its memory is taken as it arrives, so that merely stating a length holds none.
 func (r *chunkReader) fill(s *chunkStream, end int) error {
 	for have := len(s.body); have < end; have = len(s.body) {
 		if have == cap(s.body) {

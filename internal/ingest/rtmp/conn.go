@@ -20,10 +20,10 @@ import (
 )
 
 const (
-	// A peer may send strangerBytes before it is accepted.
-	strangerBytes = 128 << 10
+	// A peer may send unauthenticatedBytes before it is accepted.
+	unauthenticatedBytes = 128 << 10
 	// It may have this much in unfinished messages until then, and afterwards.
-	strangerUnfinishedBytes, unfinishedBytes = 2 * maxCommandBytes, 2 * mpegts.MaxFrameBytes
+	unauthenticatedUnfinishedBytes, unfinishedBytes = 2 * maxCommandBytes, 2 * mpegts.MaxFrameBytes
 	// maxCommandBytes also bounds the AMF decoder's recursion.
 	maxCommandBytes = 16 << 10
 
@@ -66,13 +66,13 @@ func (m *meter) Read(p []byte) (n int, err error) {
 
 // Open shakes hands and reads on until the encoder asks to publish. Then call Accept or Fail.
 func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
-	c = &Conn{source: &meter{ReadWriter: rw, limit: strangerBytes}, tags: newTagReader()}
+	c = &Conn{source: &meter{ReadWriter: rw, limit: unauthenticatedBytes}, tags: newTagReader()}
 	if encrypted, _, err := handshake.DoServer(c.source, false); err != nil || encrypted != nil {
 		return nil, "", errors.Join(errors.New("no plain RTMP handshake"), err)
 	}
 	counted := bytecounter.NewWriter(rw)
 	c.writer = message.NewWriter(counted, counted, false)
-	c.reader = chunkReader{in: bufio.NewReaderSize(acknowledger{c}, 32<<10), size: 128, streams: map[int]*chunkStream{}, room: strangerUnfinishedBytes}
+	c.reader = chunkReader{in: bufio.NewReaderSize(acknowledger{c}, 32<<10), size: 128, streams: map[int]*chunkStream{}, room: unauthenticatedUnfinishedBytes}
 	app := ""
 	for {
 		msg, err := c.read()
@@ -147,7 +147,7 @@ func (c *Conn) ChargeTo(charge func(bytes int) error) {
 
 // Accept tells the encoder to start sending.
 func (c *Conn) Accept() error {
-	c.source.limit, c.reader.room = math.MaxInt64, c.reader.room+unfinishedBytes-strangerUnfinishedBytes
+	c.source.limit, c.reader.room = math.MaxInt64, c.reader.room+unfinishedBytes-unauthenticatedUnfinishedBytes
 	return errors.Join(
 		c.writer.Write(&message.UserControlStreamBegin{StreamID: 1}),
 		c.command("onStatus", 0, streamID, nil, status("status", "NetStream.Publish.Start", "publishing")),

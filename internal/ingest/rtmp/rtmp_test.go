@@ -167,7 +167,7 @@ func TestWhatCannotBeReadIsNamed(t *testing.T) {
 	}
 }
 
-func TestAStrangerMaySendLittle(t *testing.T) {
+func TestAnUnauthenticatedPeerMaySendLittle(t *testing.T) {
 	_, _, err := open(chunks(message{command, 0, string(make([]byte, 1<<20))}), hello("live", "key"))
 	assert.ErrorContains(t, err, "too much data")
 }

@@ -36,7 +36,7 @@ type audioTrack struct {
 	strays []audioFrame
 	// rest is the start of a frame that goes on in the next PES packet.
 	rest []byte
-	// due is when the next frame starts by the sender's clock, for a run without a timestamp.
+	// due is when the next frame starts by the sender's clock, for a PES packet without a timestamp.
 	due ticks
 	// unplaced counts the frames in a row that do not say which speaker each channel is for.
 	unplaced int
@@ -80,23 +80,23 @@ func placed(frame []byte) bool {
 	return frame[2]&1 != 0 || frame[3]>>6 != 0 || first < len(frame) && frame[first]>>5 == layoutElement
 }
 
-func (s *Segmenter) addAudio(run mpegts.Frame) error {
+func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 	a := &s.audio
-	data := slices.Concat(a.rest, run.Data)
-	carried := len(a.rest) > 0 && (run.Untimed || framed(data) || runLength(run.Data) == 0)
+	data := slices.Concat(a.rest, pes.Data)
+	carried := len(a.rest) > 0 && (pes.Untimed || framed(data) || audioLength(pes.Data) == 0)
 	if !carried {
 		data = data[len(a.rest):]
 	}
-	if !run.Untimed {
-		// The timestamp belongs to the first frame that starts in this run.
-		a.due = s.now().near(run.PTS)
+	if !pes.Untimed {
+		// The timestamp belongs to the first frame that starts in this PES packet.
+		a.due = s.now().near(pes.PTS)
 		if f, _ := readADTS(data); carried {
 			a.due -= f.duration
 		}
 	}
 	for searching := false; len(data) >= adtsHeaderBytes; {
 		f, size := readADTS(data)
-		// After a loss the run may start inside a frame, where one header may be chance.
+		// After a loss the PES packet may start inside a frame, where one header may be chance.
 		if searching = size == 0 || searching && !framed(data); searching {
 			data = data[1:]
 			continue
@@ -109,7 +109,7 @@ func (s *Segmenter) addAudio(run mpegts.Frame) error {
 		} else if a.unplaced > 2 { // Fewer may be damage.
 			return errLayout
 		}
-		// A copy, or one frame would keep the whole run in memory.
+		// A copy, or one frame would keep the whole PES packet in memory.
 		f.pts, f.data, data, a.due = a.due, bytes.Clone(data[:size]), data[size:], a.due+f.duration
 		if err := s.placeAudio(f); err != nil {
 			return err
@@ -119,8 +119,8 @@ func (s *Segmenter) addAudio(run mpegts.Frame) error {
 	return nil
 }
 
-// runLength returns how long the frames at the start of data last.
-func runLength(data []byte) (total ticks) {
+// audioLength returns how long the frames at the start of data last.
+func audioLength(data []byte) (total ticks) {
 	for len(data) >= adtsHeaderBytes {
 		f, size := readADTS(data)
 		if size == 0 {

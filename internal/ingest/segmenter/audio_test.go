@@ -14,8 +14,8 @@ import (
 
 const soundBytes = 15
 
-// runs cuts 200 frames into pieces of a size, from an offset on. Each has the time of the first frame that starts in it.
-func runs(from, size int) (all []mpegts.Frame) {
+// packets cuts 200 frames into pieces of a size, from an offset on. Each has the time of the first frame that starts in it.
+func packets(from, size int) (all []mpegts.Frame) {
 	var stream []byte
 	for i := range 200 {
 		stream = append(stream, sound(i, 2, 0).Data...)
@@ -27,15 +27,15 @@ func runs(from, size int) (all []mpegts.Frame) {
 	return all
 }
 
-func requireSoundsFrom(t *testing.T, first int, runs []mpegts.Frame) {
+func requireSoundsFrom(t *testing.T, first int, packets []mpegts.Frame) {
 	var got []mpegts.Frame
 	s := segmenter.New(func(seg segmenter.Segment) error {
 		info, err := mpegts.Scan(seg.Data)
 		got = append(got, info.Audio.Frames()...)
 		return err
 	})
-	for _, run := range runs {
-		require.NoError(t, s.Add(mpegts.AAC, run))
+	for _, pes := range packets {
+		require.NoError(t, s.Add(mpegts.AAC, pes))
 	}
 	require.NoError(t, s.Flush())
 	require.Equal(t, 200-first, len(got))
@@ -47,12 +47,12 @@ func requireSoundsFrom(t *testing.T, first int, runs []mpegts.Frame) {
 
 // A PES packet need not start with a frame, so a reader that joins late may never meet one that does.
 func TestAudioIsFoundInTheMiddleOfARun(t *testing.T) {
-	requireSoundsFrom(t, 1, runs(4, 4*soundBytes))
+	requireSoundsFrom(t, 1, packets(4, 4*soundBytes))
 }
 
 func TestAudioWithoutATimestampFollowsOn(t *testing.T) {
 	for _, size := range []int{soundBytes, 3 * soundBytes, 19, 50} {
-		all := runs(0, size)
+		all := packets(0, size)
 		for i := range all {
 			if i%5 != 0 {
 				all[i].PTS, all[i].Untimed = all[i-1].PTS, true

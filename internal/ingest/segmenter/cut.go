@@ -11,7 +11,7 @@ import (
 
 const (
 	forever ticks = math.MaxInt64
-	// To meet a keyframe, and so need no lead-in, a segment may be this short or this long.
+	// To meet a keyframe, and so need no pre-roll, a segment may be this short or this long.
 	minLocked = 1500 * ms
 	maxLocked = 2400 * ms
 )

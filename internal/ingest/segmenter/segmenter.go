@@ -66,7 +66,7 @@ type tracks struct {
 // New returns a segmenter that calls emit with each segment as soon as it is whole.
 func New(emit func(Segment) error) *Segmenter { return &Segmenter{emit: emit} }
 
-// Add takes a video frame in Annex B or a run of AAC in ADTS. It does not keep the data.
+// Add takes a video frame in Annex B or any number of AAC frames in ADTS. It does not keep the data.
 func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	if err := s.charge(s.held() + len(frame.Data) + frameOverhead); err != nil {
 		return err
@@ -105,7 +105,7 @@ func (u *Upload) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 		if frame.Untimed && u.audio != nil {
 			frame.PTS = *u.audio
 		}
-		u.audio = new(frame.PTS.Add(int64(runLength(frame.Data))))
+		u.audio = new(frame.PTS.Add(int64(audioLength(frame.Data))))
 	} else if u.video == nil || frame.PTS.Sub(*u.video) > 0 {
 		u.video = &frame.PTS
 	}

@@ -16,9 +16,9 @@ const (
 	// Tracks that are further apart than skew are not on one clock.
 	skew = 8 * second
 	// Video has stopped once this much audio has come without it.
-	videoPatience = 2 * second
-	// strayPatience is how much audio waits for the video to jump with it.
-	strayPatience = second
+	videoTimeout = 2 * second
+	// strayTimeout is how much audio waits for the video to jump with it.
+	strayTimeout = second
 )
 
 // now returns the latest time that any track has reached.
@@ -32,7 +32,7 @@ func (s *Segmenter) now() ticks {
 	return max(s.video.last, s.audio.next)
 }
 
-func (s *Segmenter) videoFlows() bool { return s.video.begun() && s.audio.alone < videoPatience }
+func (s *Segmenter) videoFlows() bool { return s.video.begun() && s.audio.alone < videoTimeout }
 
 func apart(a, b ticks) ticks { return max(a-b, b-a) }
 
@@ -186,7 +186,7 @@ func (s *Segmenter) placeAudio(f audioFrame) error {
 	case !a.begun || a.next < s.video.last-skew:
 		a.next = s.video.last
 	}
-	if a.strays = append(a.strays, f); ticks(len(a.strays))*f.duration < strayPatience {
+	if a.strays = append(a.strays, f); ticks(len(a.strays))*f.duration < strayTimeout {
 		return nil
 	}
 	return s.placeStrays()

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxFrames bounds a source with its lead-in: 12.5 s at 120 frames a second.
+	// maxFrames bounds a source with its pre-roll: 12.5 s at 120 frames a second.
 	maxFrames = 1500
 	// maxReorder bounds how long after its decoding a frame is shown.
 	maxReorder = 20 * second
@@ -60,7 +60,7 @@ func (v *videoTrack) restart(f *videoFrame) {
 	v.shown, v.top, v.last = f.pts-1, f.pts-1, f.dts-v.step()
 }
 
-// shift moves frames that have all been shown onto a new timeline, where they may serve as lead-in.
+// shift moves frames that have all been shown onto a new timeline, where they may serve as pre-roll.
 func (v *videoTrack) shift(by ticks) {
 	for i := range v.frames {
 		v.frames[i].pts += by
@@ -118,7 +118,7 @@ func (v *videoTrack) rhythm(f *videoFrame) (key, interval ticks) {
 }
 
 // take returns the source of the frames that are shown before end: all that a decoder needs for them.
-func (v *videoTrack) take(end ticks) (source []mpegts.Frame, leadIn, kept uint32) {
+func (v *videoTrack) take(end ticks) (source []mpegts.Frame, preRoll, kept uint32) {
 	first, shown, last := end, v.shown, -1
 	for i, f := range v.frames {
 		if f.pts > v.shown && f.pts < end {
@@ -136,13 +136,13 @@ func (v *videoTrack) take(end ticks) (source []mpegts.Frame, leadIn, kept uint32
 			continue // It leads the keyframe, and needs the GOP before.
 		}
 		if f.pts < first {
-			leadIn++
+			preRoll++
 		}
 		source = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.dts.stamp(), Key: f.key, Data: f.data})
 	}
 	v.shown = shown
 	v.dropBefore(v.keyFor(shown))
-	return source, leadIn, kept
+	return source, preRoll, kept
 }
 
 // keyFor returns the last keyframe from which all that is unshown, and what is shown at t, can be decoded.

@@ -1,4 +1,4 @@
-package ingest
+package upload
 
 import (
 	"slices"
@@ -9,9 +9,9 @@ import (
 // overtaking is how long an upload waits for one before it that has not shown up at all.
 const overtaking = 300 * time.Millisecond
 
-// A turnstile puts uploads in order. ffmpeg opens a connection for each
+// A reorderBuffer puts uploads in order. ffmpeg opens a connection for each
 // and waits for no reply, so they may overtake each other.
-type turnstile struct {
+type reorderBuffer struct {
 	mu      sync.Mutex
 	next    int64
 	present []int64
@@ -19,11 +19,11 @@ type turnstile struct {
 }
 
 type turn struct {
-	*turnstile
+	*reorderBuffer
 	seq int64
 }
 
-func (t *turnstile) join(seq int64) turn {
+func (t *reorderBuffer) join(seq int64) turn {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.present = append(t.present, seq)
@@ -32,10 +32,10 @@ func (t *turnstile) join(seq int64) turn {
 
 // wait returns when the upload is next, or no earlier one can be expected.
 func (t turn) wait() {
-	patience := time.After(overtaking)
+	timeout := time.After(overtaking)
 	for {
 		t.mu.Lock()
-		ready := t.seq <= t.next || patience == nil && !slices.ContainsFunc(t.present, func(seq int64) bool { return seq < t.seq })
+		ready := t.seq <= t.next || timeout == nil && !slices.ContainsFunc(t.present, func(seq int64) bool { return seq < t.seq })
 		if t.changed == nil {
 			t.changed = make(chan struct{})
 		}
@@ -46,8 +46,8 @@ func (t turn) wait() {
 		}
 		select {
 		case <-changed:
-		case <-patience:
-			patience = nil
+		case <-timeout:
+			timeout = nil
 		}
 	}
 }

@@ -1,4 +1,4 @@
-package ingest
+package upload
 
 import (
 	"bufio"
@@ -19,6 +19,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
@@ -36,33 +37,32 @@ const headerRemainder = "Tombola-Remainder"
 
 var (
 	segmentName       = regexp.MustCompile(`(\d{1,18})\.ts$`)
-	errUploadTooLarge = fmt.Errorf("%w: an upload may have %d MiB; make the segments shorter", ErrTooLarge, maxUploadBytes>>20)
+	errUploadTooLarge = fmt.Errorf("%w: an upload may have %d MiB; make the segments shorter", ingest.ErrTooLarge, maxUploadBytes>>20)
 )
 
-// upload serves Livepeer's HTTP push, and ffmpeg's HLS upload.
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 	if err := s.serveUpload(w, r); err != nil {
-		refuse(w, err)
+		ingest.Refuse(w, err)
 	}
 }
 
 func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
-	request := Request{StreamKey: r.PathValue("key"), Protocol: ProtocolHTTP, Remote: r.RemoteAddr}
-	channel, err := s.pipeline.Authorize(r.Context(), request)
+	request := ingest.Request{StreamKey: r.PathValue("key"), Protocol: ingest.ProtocolHTTP, Remote: r.RemoteAddr}
+	channel, err := s.Pipeline.Authorize(r.Context(), request)
 	if err != nil || r.Method == http.MethodDelete { // ffmpeg deletes old segments, which were never stored.
 		return err
 	}
-	if err := s.limits.acquire(channel); err != nil {
+	if err := s.Limits.Acquire(channel); err != nil {
 		return err
 	}
-	defer s.limits.release(channel)
+	defer s.Limits.Release(channel)
 	if r.ContentLength > maxUploadBytes {
 		return errUploadTooLarge
 	}
-	buffers := s.memory.Hold(channel)
+	buffers := s.Memory.Hold(channel)
 	defer buffers.Release()
-	if err := buffers.Resize(pieceBytes); err != nil {
+	if err := buffers.Resize(ingest.PieceBytes); err != nil {
 		return err
 	}
 	if _, err := buffers.Check(int(r.ContentLength)); err != nil {
@@ -79,7 +79,7 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) error {
 	if ext := path.Ext(name); ext == ".m3u8" || ext == "" {
 		return u.servePlaylist(body)
 	}
-	return fmt.Errorf("%w name %q: upload MPEG-TS as NUMBER.ts", ErrMalformed, name)
+	return fmt.Errorf("%w name %q: upload MPEG-TS as NUMBER.ts", ingest.ErrMalformed, name)
 }
 
 func sequenceOf(name string) (seq int64, ok bool) {
@@ -106,7 +106,7 @@ func (b *uploadBody) Read(p []byte) (n int, err error) {
 	if b.bytes += n; b.bytes > maxUploadBytes {
 		n, b.err = 0, errUploadTooLarge
 	} else if b.err != nil && !errors.Is(b.err, io.EOF) {
-		b.err = fmt.Errorf("%w request: its body did not arrive: %w", ErrMalformed, b.err)
+		b.err = fmt.Errorf("%w request: its body did not arrive: %w", ingest.ErrMalformed, b.err)
 	}
 	return n, b.err
 }
@@ -114,7 +114,7 @@ func (b *uploadBody) Read(p []byte) (n int, err error) {
 // servePlaylist looks only for the tag with which an encoder says that it has finished.
 func (u *uploader) servePlaylist(body io.Reader) error {
 	lines := bufio.NewScanner(body)
-	lines.Buffer(nil, pieceBytes)
+	lines.Buffer(nil, ingest.PieceBytes)
 	last, ended := int64(-1), false
 	for lines.Scan() {
 		if line := bytes.TrimSpace(lines.Bytes()); string(line) == "#EXT-X-ENDLIST" {
@@ -125,21 +125,21 @@ func (u *uploader) servePlaylist(body io.Reader) error {
 	}
 	switch err := lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
-		return fmt.Errorf("%w playlist: a line has more than %d KiB; upload MPEG-TS as NUMBER.ts", ErrMalformed, pieceBytes>>10)
+		return fmt.Errorf("%w playlist: a line has more than %d KiB; upload MPEG-TS as NUMBER.ts", ingest.ErrMalformed, ingest.PieceBytes>>10)
 	case err != nil || !ended:
 		return err
 	}
 	return u.end(last + 1)
 }
 
-func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request Request, seq int64, body *uploadBody) error {
+func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request ingest.Request, seq int64, body *uploadBody) error {
 	whole := strings.Contains(r.Header.Get("Accept"), "multipart/mixed")
 	reply, err := u.take(request, seq, whole, body)
 	if err != nil {
 		return err
 	}
 	defer reply.close()
-	switch failure, err := reply.await(r.Context(), u.server.pipeline); {
+	switch failure, err := reply.await(r.Context(), u.server.Pipeline); {
 	case err != nil && r.Context().Err() != nil:
 		// ffmpeg does not wait for its answer, so this is no refusal. One that closed only its own half must not read 200.
 		http.Error(w, "the upload was taken, but its sender closed the connection before it was listed", http.StatusServiceUnavailable)
@@ -153,7 +153,7 @@ func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request 
 	}
 	partial, renditions := reply.summary()
 	if reply.segments > 0 {
-		w.Header().Set(push.HeaderOutcome, string(Result{Partial: partial}.outcome()))
+		w.Header().Set(push.HeaderOutcome, string(ingest.Result{Partial: partial}.Outcome()))
 	}
 	if reply.remainderMs > 0 {
 		w.Header().Set(headerRemainder, strconv.Itoa(reply.remainderMs))
@@ -169,8 +169,8 @@ func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request 
 func readUpload(body io.Reader, held, unfinished *budget.Hold) (*segmenter.Upload, proof.Hash, error) {
 	defer unfinished.Release()
 	upload, hash := &segmenter.Upload{Grow: held.Grow}, sha256.New()
-	reader := demuxer{mpegts.Reader{OnFrame: upload.Add}, unfinished}
-	err := parse(func() error {
+	reader := ingest.Demuxer{Reader: mpegts.Reader{OnFrame: upload.Add}, Held: unfinished}
+	err := ingest.Parse(func() error {
 		if _, err := io.Copy(&reader, io.TeeReader(body, hash)); err != nil {
 			return err
 		}
@@ -179,18 +179,18 @@ func readUpload(body io.Reader, held, unfinished *budget.Hold) (*segmenter.Uploa
 	if err == nil && upload.Empty() {
 		err = errors.New("the upload has no video or audio")
 	}
-	if err != nil && !outOfMemory(err) {
+	if err != nil && !ingest.OutOfMemory(err) {
 		// A body that is too large or cut short is the better explanation.
 		_, broken := io.Copy(io.Discard, body)
-		err = cmp.Or(broken, malformed(err))
+		err = cmp.Or(broken, ingest.Malformed(err))
 	}
 	return upload, proof.Hash(hash.Sum(nil)), err
 }
 
 // wholeRendition returns a rendition's piece of each segment, or nil if one is missing.
-func wholeRendition(name string, segments [][]Output) (pieces [][]byte, size int) {
+func wholeRendition(name string, segments [][]ingest.Output) (pieces [][]byte, size int) {
 	for _, outputs := range segments {
-		i := slices.IndexFunc(outputs, func(o Output) bool { return o.Name == name && o.Data != nil })
+		i := slices.IndexFunc(outputs, func(o ingest.Output) bool { return o.Name == name && o.Data != nil })
 		if i < 0 {
 			return nil, 0
 		}
@@ -199,7 +199,7 @@ func wholeRendition(name string, segments [][]Output) (pieces [][]byte, size int
 	return pieces, size
 }
 
-func writeRenditions(w http.ResponseWriter, seq int64, segments [][]Output) {
+func writeRenditions(w http.ResponseWriter, seq int64, segments [][]ingest.Output) {
 	_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(uploadTimeout))
 	parts := multipart.NewWriter(w)
 	defer parts.Close()

@@ -1,4 +1,5 @@
-package ingest
+// Package srt is the receiving end of an SRT broadcast.
+package srt
 
 import (
 	"bytes"
@@ -12,43 +13,44 @@ import (
 	"syscall"
 	"time"
 
-	srt "github.com/datarhei/gosrt"
+	gosrt "github.com/datarhei/gosrt"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (
-	// srtBacklog is how many packets may wait for the segmenter, about 20 MiB. SRT cannot slow its sender down.
-	srtBacklog = 16 << 10
-	// srtConnectionBytes covers a connection's queues while they are empty.
-	srtConnectionBytes = 512 << 10
-	// Linux gives at most net.core.rmem_max of srtSocketBytes.
-	srtSocketBytes = 4 << 20
+	// backlog is how many packets may wait for the segmenter, about 20 MiB. SRT cannot slow its sender down.
+	backlog = 16 << 10
+	// queueBytes covers a connection's queues while they are empty.
+	queueBytes = 512 << 10
+	// Linux gives at most net.core.rmem_max of socketBytes.
+	socketBytes = 4 << 20
 )
 
 var (
-	errSRTLost    = errors.New("the SRT connection timed out")
-	errSRTMode    = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ErrMalformed)
-	errSRTOverrun = fmt.Errorf("%w: SRT must be sent in real time", ErrTooFast)
+	errLost    = errors.New("the SRT connection timed out")
+	errMode    = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ingest.ErrMalformed)
+	errOverrun = fmt.Errorf("%w: SRT must be sent in real time", ingest.ErrTooFast)
 )
 
-// An SRTListener is a bound UDP port, for ServeSRT.
-type SRTListener struct {
-	srt.Listener
+// A Listener is a bound UDP port, for Serve.
+type Listener struct {
+	gosrt.Listener
 	goodbyes *goodbyes
 }
 
-// ListenSRT binds a UDP address.
-func ListenSRT(address string) (*SRTListener, error) {
-	g := &goodbyes{Logger: srt.NewLogger(nil)}
-	config := srt.DefaultConfig()
+// Listen binds a UDP address.
+func Listen(address string) (*Listener, error) {
+	g := &goodbyes{Logger: gosrt.NewLogger(nil)}
+	config := gosrt.DefaultConfig()
 	config.Logger, config.ListenerControl = g, widenSocket
-	listener, err := srt.Listen("srt", address, config)
+	listener, err := gosrt.Listen("srt", address, config)
 	if err != nil {
 		return nil, fmt.Errorf("SRT on %s: %w", address, err)
 	}
-	return &SRTListener{listener, g}, nil
+	return &Listener{listener, g}, nil
 }
 
 // widenSocket asks for room that gosrt does not. All channels share the socket, and Linux's default
@@ -56,47 +58,47 @@ func ListenSRT(address string) (*SRTListener, error) {
 func widenSocket(_, _ string, socket syscall.RawConn) error {
 	var refusal error
 	err := socket.Control(func(fd uintptr) {
-		refusal = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, srtSocketBytes)
+		refusal = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, socketBytes)
 	})
 	return errors.Join(err, refusal)
 }
 
-// SRTURL is where an encoder sends SRT. Without linger, libsrt discards what it has yet to send when
+// URL is where an encoder sends SRT. Without linger, libsrt discards what it has yet to send when
 // the encoder closes, which is just after the encoder has flushed its last frames.
-func SRTURL(address, streamKey string) string {
+func URL(address, streamKey string) string {
 	return "srt://" + address + "?streamid=" + streamKey + "&linger=5"
 }
 
-// ServeSRT takes broadcasts until ctx ends. It then closes the listener, and
+// Serve takes broadcasts until ctx ends. It then closes the listener, and
 // returns nil once the segments in hand are decided.
-func (s *Server) ServeSRT(ctx context.Context, listener *SRTListener) error {
-	ctx, cancel := untilStopped(ctx)
+func Serve(ctx context.Context, s *ingest.Server, listener *Listener) error {
+	ctx, cancel := ingest.UntilStopped(ctx)
 	var conns sync.WaitGroup
 	defer conns.Wait()
 	defer cancel()
 	context.AfterFunc(ctx, listener.Close)
 	for {
-		request, err := nextSRT(listener)
+		request, err := nextRequest(listener)
 		switch {
 		case ctx.Err() != nil:
 			return nil
 		case err != nil:
 			return fmt.Errorf("SRT: %w", err)
 		case request != nil:
-			conns.Go(func() { s.serveSRT(ctx, listener, request) })
+			conns.Go(func() { serve(ctx, s, listener, request) })
 		}
 	}
 }
 
-// nextSRT parses strangers' handshakes. It returns no request for one that the library chokes on.
-func nextSRT(listener *SRTListener) (request srt.ConnRequest, err error) {
-	_ = parse(func() error { request, err = listener.Accept2(); return nil })
+// nextRequest parses the handshakes of unauthenticated peers. It returns no request for one that the library chokes on.
+func nextRequest(listener *Listener) (request gosrt.ConnRequest, err error) {
+	_ = ingest.Parse(func() error { request, err = listener.Accept2(); return nil })
 	return request, err
 }
 
-// srtKey reads a stream id that is the key itself, or has it as the resource of SRT's access control syntax.
+// keyIn reads a stream id that is the key itself, or has it as the resource of SRT's access control syntax.
 // It refuses any mode but publish. That syntax takes a missing mode for a player's, but encoders often leave it out.
-func srtKey(id string) (key string, err error) {
+func keyIn(id string) (key string, err error) {
 	fields, structured := strings.CutPrefix(id, "#!::")
 	if !structured {
 		return id, nil
@@ -106,93 +108,93 @@ func srtKey(id string) (key string, err error) {
 		case name == "r":
 			key = cmp.Or(key, value)
 		case name == "m" && value != "publish":
-			return "", errSRTMode
+			return "", errMode
 		}
 	}
 	return key, nil
 }
 
-func (s *Server) serveSRT(ctx context.Context, listener *SRTListener, request srt.ConnRequest) {
+func serve(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest) {
 	reject := func(err error) {
-		turnAway(ProtocolSRT, request.RemoteAddr(), err)
+		ingest.TurnAway(ingest.ProtocolSRT, request.RemoteAddr(), err)
 		// SRT's access control codes are 1000 plus an HTTP status. The wire adds 1000, which gosrt leaves to us.
-		request.Reject(srt.RejectionReason(2000 + kindOf(err).status))
+		request.Reject(gosrt.RejectionReason(2000 + ingest.Status(err)))
 	}
 	ctx, evict := context.WithCancel(ctx)
 	defer evict()
-	guest, err := s.limits.enter(request.RemoteAddr(), evict)
+	peer, err := s.Limits.Enter(request.RemoteAddr(), evict)
 	if err != nil {
 		reject(err)
 		return
 	}
-	defer guest.leave()
+	defer peer.Leave()
 	if request.IsEncrypted() {
-		reject(fmt.Errorf("%w request: SRT with a passphrase is not supported", ErrMalformed))
+		reject(fmt.Errorf("%w request: SRT with a passphrase is not supported", ingest.ErrMalformed))
 		return
 	}
-	r := Request{Protocol: ProtocolSRT, Remote: request.RemoteAddr().String()}
-	if r.StreamKey, err = srtKey(request.StreamId()); err == nil {
-		err = s.admit(ctx, &r)
+	r := ingest.Request{Protocol: ingest.ProtocolSRT, Remote: request.RemoteAddr().String()}
+	if r.StreamKey, err = keyIn(request.StreamId()); err == nil {
+		err = s.Admit(ctx, &r)
 	}
-	held := s.memory.Hold(ChannelOf(r.StreamKey))
+	held := s.Memory.Hold(ingest.ChannelOf(r.StreamKey))
 	defer held.Release()
 	if err == nil {
-		err = held.Resize(srtConnectionBytes)
+		err = held.Resize(queueBytes)
 	}
 	if err != nil {
 		reject(err)
 		return
 	}
-	guest.admit()
-	b, err := s.readSRT(ctx, listener, request, r)
+	peer.Trust()
+	b, err := read(ctx, s, listener, request, r)
 	if err != nil {
-		turnAway(ProtocolSRT, request.RemoteAddr(), err)
+		ingest.TurnAway(ingest.ProtocolSRT, request.RemoteAddr(), err)
 		return
 	}
-	_ = b.finish()
+	_ = b.Finish()
 }
 
-// readSRT accepts a caller, and returns its broadcast once that has stopped. It fails if none began.
-func (s *Server) readSRT(ctx context.Context, listener *SRTListener, request srt.ConnRequest, r Request) (*broadcast, error) {
-	var conn srt.Conn
-	if err := parse(func() (err error) { conn, err = request.Accept(); return err }); err != nil {
+// read accepts a caller, and returns its broadcast once that has stopped. It fails if none began.
+func read(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest, r ingest.Request) (*ingest.Broadcast, error) {
+	var conn gosrt.Conn
+	if err := ingest.Parse(func() (err error) { conn, err = request.Accept(); return err }); err != nil {
 		return nil, err
 	}
 	defer conn.Close()
 	peer := listener.goodbyes.watch(conn)
 	defer listener.goodbyes.peers.Delete(conn.SocketId())
-	pieces := make(chan []byte, srtBacklog)
+	pieces := make(chan []byte, backlog)
 	var end error
 	go func() { end = peer.pump(pieces); close(pieces) }()
 	ctx, stop := context.WithCancelCause(ctx)
 	defer stop(nil)
-	channel := ChannelOf(r.StreamKey)
-	go func() { stop(peer.count(ctx, pieces, s.memory.Hold(channel))) }()
-	held := s.memory.Hold(channel)
+	channel := ingest.ChannelOf(r.StreamKey)
+	go func() { stop(peer.count(ctx, pieces, s.Memory.Hold(channel))) }()
+	held := s.Memory.Hold(channel)
 	defer held.Release()
-	head, err := awaitFrame(ctx, pieces, held)
+	head, err := ingest.AwaitFrame(ctx, pieces, held)
 	if err != nil {
 		return nil, err
 	}
-	b, err := s.begin(ctx, r)
+	b, err := s.Begin(ctx, r)
 	if err != nil {
 		return nil, err
 	}
-	b.feed(func() error { return readTS(b, head, pieces, &end) })
+	b.Feed(func() error { return b.ReadTS(head, pieces, &end) })
 	return b, nil
 }
 
-type srtPeer struct {
-	conn srt.Conn
+type caller struct {
+	conn gosrt.Conn
 	left atomic.Bool
 }
 
 // count charges for the packets that wait, in the library and in pieces, until ctx ends or memory is refused.
 // The library has no limit, and the sender chooses how long it keeps each packet, so it can only be watched.
-func (p *srtPeer) count(ctx context.Context, pieces chan []byte, held *budget.Hold) error {
+func (p *caller) count(ctx context.Context, pieces chan []byte, held *budget.Hold) error {
 	const every, packetBytes = 50 * time.Millisecond, 2 << 10
 	defer held.Release()
-	var stats srt.Statistics
+	var stats gosrt.Statistics
 	for pace.Sleep(ctx, every) {
 		p.conn.Stats(&stats)
 		if err := held.Resize((int(stats.Instantaneous.PktRecvBuf) + len(pieces)) * packetBytes); err != nil {
@@ -203,19 +205,19 @@ func (p *srtPeer) count(ctx context.Context, pieces chan []byte, held *budget.Ho
 }
 
 // pump keeps the library's short queue empty, since it drops what does not fit.
-func (p *srtPeer) pump(pieces chan<- []byte) error {
+func (p *caller) pump(pieces chan<- []byte) error {
 	for buf := make([]byte, 2048); ; {
 		n, err := p.conn.Read(buf)
 		switch {
 		case err != nil && p.left.Load():
-			return errFinished
+			return ingest.ErrFinished
 		case err != nil:
-			return errSRTLost
+			return errLost
 		}
 		select {
 		case pieces <- bytes.Clone(buf[:n]):
 		default:
-			return errSRTOverrun
+			return errOverrun
 		}
 	}
 }
@@ -223,12 +225,12 @@ func (p *srtPeer) pump(pieces chan<- []byte) error {
 // goodbyes hears of a peer's shutdown packet, which gosrt shows only to its logger. Its Read ends
 // in the same way for a peer that vanished, and it discards the frames that are still in the latency buffer.
 type goodbyes struct {
-	srt.Logger
-	peers sync.Map // of *srtPeer, by socket
+	gosrt.Logger
+	peers sync.Map // of *caller, by socket
 }
 
-func (g *goodbyes) watch(conn srt.Conn) *srtPeer {
-	peer := &srtPeer{conn: conn}
+func (g *goodbyes) watch(conn gosrt.Conn) *caller {
+	peer := &caller{conn: conn}
 	g.peers.Store(conn.SocketId(), peer)
 	return peer
 }
@@ -238,16 +240,16 @@ func (g *goodbyes) Print(topic string, socket uint32, _ int, _ func() string) {
 	if topic != "control:recv:shutdown:dump" {
 		return
 	}
-	if found, ok := g.peers.Load(socket); ok && !found.(*srtPeer).left.Swap(true) {
-		found.(*srtPeer).playOut()
+	if found, ok := g.peers.Load(socket); ok && !found.(*caller).left.Swap(true) {
+		found.(*caller).playOut()
 	}
 }
 
 // playOut watches the buffer and not the latency, since packets are due by the sender's clock, which drifts.
-func (p *srtPeer) playOut() {
+func (p *caller) playOut() {
 	// gosrt closes a connection after 5 s of silence. The margin is for pump to take the last packets.
 	const poll, limit, margin = 20 * time.Millisecond, 4 * time.Second, 300 * time.Millisecond
-	var stats srt.Statistics
+	var stats gosrt.Statistics
 	for began := time.Now(); time.Since(began) < limit; time.Sleep(poll) {
 		if p.conn.Stats(&stats); stats.Instantaneous.PktRecvBuf == 0 {
 			break

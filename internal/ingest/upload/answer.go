@@ -1,4 +1,4 @@
-package ingest
+package upload
 
 import (
 	"cmp"
@@ -8,17 +8,12 @@ import (
 	"sync"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A Lister is a Pipeline that can read its playlists. A decided segment is listed only once all before it are decided too.
-type Lister interface {
-	// AwaitListed returns a channel's playlist once it has the position, or has ended.
-	AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error)
-}
-
-var errGap = fmt.Errorf("%w: no worker made a rendition in time, so the playlist has a gap", ErrUnavailable)
+var errGap = fmt.Errorf("%w: no worker made a rendition in time, so the playlist has a gap", ingest.ErrUnavailable)
 
 // An answer gathers what became of one upload's segments, for its sender and for any retry.
 type answer struct {
@@ -41,7 +36,7 @@ type answer struct {
 	doubts []doubt
 
 	// renditions has each segment's outputs, or is nil if they are not kept. They go when the history and all replies have done with them.
-	renditions     [][]Output
+	renditions     [][]ingest.Output
 	renditionBytes int
 	users          int
 	dropped        bool
@@ -56,20 +51,20 @@ type doubt struct {
 func newAnswer(channel string, keepRenditions bool, held *budget.Hold) *answer {
 	a := &answer{channel: channel, done: make(chan struct{}), held: held}
 	if keepRenditions {
-		a.renditions = [][]Output{}
+		a.renditions = [][]ingest.Output{}
 	}
 	return a
 }
 
 // follow adds the upload's next segment.
-func (a *answer) follow(f *flight) {
+func (a *answer) follow(f *ingest.Flight) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	index := a.segments
 	if a.segments++; a.renditions != nil {
 		a.renditions = append(a.renditions, nil)
 	}
-	a.flights.Go(func() { <-f.done; a.record(index, f.result, f.err) })
+	a.flights.Go(func() { <-f.Done; a.record(index, f) })
 }
 
 // seal says that the upload has been cut, or why not all of it was.
@@ -77,21 +72,22 @@ func (a *answer) seal(remainderMs int, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err == nil && a.segments == 0 && remainderMs == 0 {
-		err = fmt.Errorf("%w upload: none of it can be played, since no keyframe has come yet; begin each upload with one", ErrMalformed)
+		err = fmt.Errorf("%w upload: none of it can be played, since no keyframe has come yet; begin each upload with one", ingest.ErrMalformed)
 	}
 	a.remainderMs, a.err = remainderMs, cmp.Or(a.err, err)
 	go func() { a.flights.Wait(); close(a.done) }()
 }
 
-func (a *answer) record(index int, r Result, err error) {
+func (a *answer) record(index int, f *ingest.Flight) {
+	r, err := f.Result, f.Err
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if r.opened && (a.unlisted == nil || r.position > *a.unlisted) {
-		a.unlisted = new(r.position)
+	if f.Opened && (a.unlisted == nil || f.Position > *a.unlisted) {
+		a.unlisted = new(f.Position)
 	}
 	switch {
-	case err != nil && r.opened:
-		a.doubts = append(a.doubts, doubt{r.position, err})
+	case err != nil && f.Opened:
+		a.doubts = append(a.doubts, doubt{f.Position, err})
 	case err != nil:
 		a.err = cmp.Or(a.err, err)
 	case r.Gap:
@@ -103,7 +99,7 @@ func (a *answer) record(index int, r Result, err error) {
 }
 
 // keep holds on to a segment's outputs. Without memory for them the reply has no parts, as when another gateway made them.
-func (a *answer) keep(index int, outputs []Output) {
+func (a *answer) keep(index int, outputs []ingest.Output) {
 	if a.renditions == nil {
 		return
 	}
@@ -135,7 +131,7 @@ func (a *answer) void() bool {
 }
 
 // await waits until viewers can see the upload's segments. failure is final. err says only that the wait ended first.
-func (a *answer) await(ctx context.Context, p Pipeline) (failure, err error) {
+func (a *answer) await(ctx context.Context, p ingest.Pipeline) (failure, err error) {
 	select {
 	case <-a.done:
 	case <-ctx.Done():
@@ -149,13 +145,13 @@ func (a *answer) await(ctx context.Context, p Pipeline) (failure, err error) {
 	a.mu.Unlock()
 
 	view := new(playlist.View)
-	if lister, ok := p.(Lister); ok && unlisted != nil {
-		err = persist(ctx, func(ctx context.Context) (err error) {
+	if lister, ok := p.(ingest.Lister); ok && unlisted != nil {
+		err = ingest.Persist(ctx, func(ctx context.Context) (err error) {
 			view, err = lister.AwaitListed(ctx, a.channel, *unlisted)
 			return err
 		})
 		if err != nil || view.Next() <= *unlisted {
-			return nil, fmt.Errorf("%w: the upload was taken, but the playlist does not show it yet; send it again to learn what became of it", ErrUnavailable)
+			return nil, fmt.Errorf("%w: the upload was taken, but the playlist does not show it yet; send it again to learn what became of it", ingest.ErrUnavailable)
 		}
 	}
 	return a.settle(view), nil
@@ -198,7 +194,7 @@ func (a *answer) change(do func()) {
 }
 
 // summary returns whether a rendition is missing, and each segment's outputs if they were kept.
-func (a *answer) summary() (partial bool, renditions [][]Output) {
+func (a *answer) summary() (partial bool, renditions [][]ingest.Output) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	return a.partial, a.renditions

@@ -1,4 +1,4 @@
-package ingest
+package upload
 
 import (
 	"context"
@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
@@ -23,10 +24,10 @@ type uploader struct {
 	key    string
 	// holders counts requests, the broadcast and the history. The server's lock guards it.
 	holders int
-	turns   turnstile
+	turns   reorderBuffer
 
 	mu        sync.Mutex
-	broadcast *broadcast
+	broadcast *ingest.Broadcast
 	history   history
 	// held is the history's memory, and expiry its timer, or nil while it is empty.
 	held      *budget.Hold
@@ -39,7 +40,7 @@ func (s *Server) holdUploader(key string) *uploader {
 	defer s.mu.Unlock()
 	u := s.uploaders[key]
 	if u == nil {
-		u = &uploader{server: s, key: key, held: s.memory.Hold(ChannelOf(key))}
+		u = &uploader{server: s, key: key, held: s.Memory.Hold(ingest.ChannelOf(key))}
 		s.uploaders[key] = u
 	}
 	u.holders++
@@ -64,10 +65,10 @@ type reply struct {
 
 // take adds an upload to the broadcast in its turn, unless it was taken before or comes too late.
 // With whole set, its segments hold all of it and nothing that comes later.
-func (u *uploader) take(request Request, seq int64, whole bool, body *uploadBody) (reply, error) {
+func (u *uploader) take(request ingest.Request, seq int64, whole bool, body *uploadBody) (reply, error) {
 	turn := u.turns.join(seq)
 	defer turn.leave()
-	memory, channel := u.server.memory, ChannelOf(u.key)
+	memory, channel := u.server.Memory, ingest.ChannelOf(u.key)
 	held := memory.Hold(channel)
 	defer held.Release()
 	upload, hash, err := readUpload(body, held, memory.Hold(channel))
@@ -78,7 +79,7 @@ func (u *uploader) take(request Request, seq int64, whole bool, body *uploadBody
 	turn.wait()
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	how, earlier := u.history.classify(id, u.broadcast == nil && time.Since(u.lastTaken) >= idleTimeout)
+	how, earlier := u.history.classify(id, u.broadcast == nil && time.Since(u.lastTaken) >= ingest.IdleTimeout)
 	switch {
 	case how == late:
 		return reply{}, tooLate(seq, "is not listed")
@@ -93,15 +94,9 @@ func (u *uploader) take(request Request, seq int64, whole bool, body *uploadBody
 		return reply{}, err
 	}
 	a := newAnswer(channel, whole, memory.Hold(channel))
-	b.uploaded, b.onFlight = uploaded, a.follow
-	cut := false
-	b.feed(func() error { err := b.cutter.AddUpload(upload, whole); cut = err == nil; return malformed(err) })
-	if b.uploaded, b.onFlight = (time.Time{}), nil; !cut {
-		err = context.Cause(b.ctx)
-	}
-	a.seal(b.cutter.RemainderMs(), err)
+	a.seal(b.AddUpload(upload, whole, uploaded, a.follow))
 	turn.pass()
-	go u.keepRoom(a, body.bytes)
+	go u.reserve(a, body.bytes)
 	u.history.add(how, pastUpload{id, a})
 	u.lastTaken = time.Now()
 	return reply{a, false, a.use()}, nil
@@ -109,13 +104,13 @@ func (u *uploader) take(request Request, seq int64, whole bool, body *uploadBody
 
 // tooLate refuses an upload for good.
 func tooLate(seq int64, fate string) error {
-	return &remoteError{playlist.ErrTooLate, fmt.Sprintf("upload %d %s, and a later one has taken its turn; go on with the next", seq, fate)}
+	return ingest.Reword(playlist.ErrTooLate, fmt.Sprintf("upload %d %s, and a later one has taken its turn; go on with the next", seq, fate))
 }
 
-// keepRoom reserves memory for more uploads like one that was listed. Each is held whole, and so are the renditions of the last few.
-func (u *uploader) keepRoom(a *answer, uploadBytes int) {
+// reserve reserves memory for more uploads like one that was listed. Each is held whole, and so are the renditions of the last few.
+func (u *uploader) reserve(a *answer, uploadBytes int) {
 	if <-a.done; a.segments > 0 && !a.failed() {
-		u.server.keepRoom(a.channel, uploadBytes+a.renditionBytes, streamBytes)
+		u.server.Reserve(a.channel, uploadBytes+a.renditionBytes, ingest.StreamBytes)
 	}
 }
 
@@ -147,8 +142,8 @@ func (u *uploader) forget() {
 }
 
 // onAir returns the running broadcast, and starts one if there is none.
-func (u *uploader) onAir(request Request) (*broadcast, error) {
-	if u.broadcast != nil && u.broadcast.ctx.Err() == nil {
+func (u *uploader) onAir(request ingest.Request) (*ingest.Broadcast, error) {
+	if u.broadcast != nil && u.broadcast.Context().Err() == nil {
 		return u.broadcast, nil
 	}
 	_ = u.close()
@@ -156,20 +151,20 @@ func (u *uploader) onAir(request Request) (*broadcast, error) {
 	s.mu.Lock()
 	if s.uploading.Err() != nil {
 		s.mu.Unlock()
-		return nil, errStopping
+		return nil, ingest.ErrStopping
 	}
 	u.holders++
 	s.uploaded.Add(1)
 	s.mu.Unlock()
 
-	b, err := s.begin(s.uploading, request)
+	b, err := s.Begin(s.uploading, request)
 	if err != nil {
 		u.release()
 		s.uploaded.Done()
 		return nil, err
 	}
 	u.broadcast = b
-	context.AfterFunc(b.ctx, func() {
+	context.AfterFunc(b.Context(), func() {
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if u.broadcast == b {
@@ -188,7 +183,7 @@ func (u *uploader) close() error {
 	defer u.server.uploaded.Done()
 	defer u.release()
 	u.broadcast = nil
-	return b.finish()
+	return b.Finish()
 }
 
 // end closes the playlist after the uploads before seq.
@@ -199,7 +194,7 @@ func (u *uploader) end(seq int64) error {
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	if u.broadcast != nil {
-		u.broadcast.stop(errFinished)
+		u.broadcast.Stop(ingest.ErrFinished)
 	}
 	u.history.ended = true
 	return u.close()

@@ -1,0 +1,150 @@
+package rtmp
+
+import (
+	"context"
+	"errors"
+	"io"
+	"log/slog"
+	"net"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+)
+
+const (
+	handshakeTimeout = 10 * time.Second
+	// farewell is how long an encoder gets to read why it was dropped.
+	farewell = time.Second
+)
+
+// Serve takes broadcasts until ctx ends. It then closes the listener, and
+// returns nil once the segments in hand are decided.
+func Serve(ctx context.Context, s *ingest.Server, listener net.Listener) error {
+	ctx, cancel := ingest.UntilStopped(ctx)
+	var conns sync.WaitGroup
+	defer conns.Wait()
+	defer cancel()
+	context.AfterFunc(ctx, func() { listener.Close() })
+	for {
+		conn, err := listener.Accept()
+		switch {
+		case err == nil:
+			conns.Go(func() { serve(ctx, s, conn) })
+		case ctx.Err() != nil:
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			slog.Warn("accepting an RTMP connection", "error", err)
+			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
+		}
+	}
+}
+
+func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
+	defer conn.Close()
+	peer, err := s.Limits.Enter(conn.RemoteAddr(), func() { conn.Close() })
+	if err != nil {
+		ingest.TurnAway(ingest.ProtocolRTMP, conn.RemoteAddr(), err)
+		return
+	}
+	defer peer.Leave()
+
+	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
+	release := context.AfterFunc(ctx, func() { conn.Close() })
+	r := ingest.Request{Protocol: ingest.ProtocolRTMP, Remote: conn.RemoteAddr().String()}
+	var encoder *Conn
+	err = ingest.Parse(func() (err error) { encoder, r.StreamKey, err = Open(conn); return err })
+	if release(); err != nil {
+		slog.Debug("no RTMP broadcast", "remote", conn.RemoteAddr(), "error", err)
+		return
+	}
+	var b *ingest.Broadcast
+	var first codedFrame
+	held := s.Memory.Hold(ingest.ChannelOf(r.StreamKey))
+	defer held.Release()
+	if err = s.Admit(ctx, &r); err == nil {
+		err = held.Resize(ingest.ConnectionBytes)
+	}
+	if err == nil {
+		peer.Trust()
+		encoder.ChargeTo(func(bytes int) error {
+			return held.Resize(ingest.ConnectionBytes + bytes/ingest.PieceBytes*ingest.PieceBytes)
+		})
+		first, err = awaitFirst(ctx, conn, encoder)
+	}
+	if err == nil {
+		b, err = s.Begin(ctx, r)
+	}
+	if err != nil {
+		ingest.TurnAway(ingest.ProtocolRTMP, conn.RemoteAddr(), err)
+		dismiss(conn, encoder, err)
+		return
+	}
+
+	_ = conn.SetDeadline(time.Time{})
+	interrupted := make(chan struct{})
+	context.AfterFunc(b.Context(), func() { _ = conn.SetDeadline(time.Now()); close(interrupted) })
+	b.Feed(func() error { return readFrames(encoder, first, b) })
+	<-interrupted
+	var finished sync.WaitGroup
+	defer finished.Wait()
+	finished.Go(func() { _ = b.Finish() })
+	dismiss(conn, encoder, context.Cause(b.Context()))
+	conn.Close()
+}
+
+type codedFrame struct {
+	codec mpegts.Codec
+	mpegts.Frame
+}
+
+func nextFrame(encoder *Conn) (f codedFrame, err error) {
+	switch f.codec, f.Frame, err = encoder.ReadFrame(); {
+	case errors.Is(err, io.EOF):
+		return f, ingest.ErrFinished
+	case errors.Is(err, ErrMalformed):
+		return f, ingest.Malformed(err)
+	}
+	return f, err
+}
+
+// awaitFirst tells an encoder to start, and returns its first frame.
+func awaitFirst(ctx context.Context, conn net.Conn, encoder *Conn) (first codedFrame, err error) {
+	_ = conn.SetDeadline(time.Now().Add(ingest.IdleTimeout))
+	defer context.AfterFunc(ctx, func() { _ = conn.SetDeadline(time.Now()) })()
+	if err = encoder.Accept(); err == nil {
+		err = ingest.Parse(func() (err error) { first, err = nextFrame(encoder); return err })
+	}
+	switch {
+	case ctx.Err() != nil:
+		err = context.Cause(ctx)
+	case err != nil && !errors.Is(err, ingest.ErrMalformed) && !ingest.OutOfMemory(err):
+		err = ingest.ErrNoMedia
+	}
+	return first, err
+}
+
+func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
+	for ; err == nil && b.Context().Err() == nil; f, err = nextFrame(encoder) {
+		if err := b.Add(f.codec, f.Frame); err != nil {
+			return ingest.Malformed(err)
+		}
+		if trouble := b.TakeTrouble(); trouble != nil {
+			encoder.Warn(trouble)
+		}
+	}
+	return err
+}
+
+// dismiss tells an encoder the cause, and reads on for a moment: closing over unread data would reset the connection first.
+// One that has finished gets that moment too. GStreamer reports an error unless it is the first to close.
+func dismiss(conn net.Conn, encoder *Conn, cause error) {
+	_ = conn.SetDeadline(time.Now().Add(farewell))
+	if !errors.Is(cause, ingest.ErrFinished) {
+		encoder.Fail(cause)
+	}
+	_, _ = io.Copy(io.Discard, conn)
+}
