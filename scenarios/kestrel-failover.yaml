@@ -15,7 +15,10 @@ targets:
   gateway_cores: null
   gateway_peak_rss_mb: null
   stall_hold_ms.max: null
-  wait_ms.p999: {max: 1000}
+  wait_ms.p999: {max: 2000}
+  listed_ms.p999: {max: 1000}
+  players.stalls: {max: 0}
+  players.no_picture: {max: 0}
   excused.P9: null
   allowances.void_not_filed.cases: null
   allowances.fetch_holders_died.cases: {max: 0}

@@ -1,4 +1,4 @@
-// Package audience is everyone who talks HTTP to the gateways in a run: broadcasters, the observer and viewers.
+// Package audience is everyone who talks HTTP to the gateways in a run: broadcasters, the observer, players and probes.
 //
 // A channel's broadcaster and its observer are always in one process, so a wait is timed on one clock.
 package audience
@@ -7,6 +7,7 @@ import (
 	"context"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"sync"
 
@@ -46,20 +47,29 @@ func Shards(plan *scenario.Plan) int {
 
 type audience struct {
 	Config
-	ladder   []proof.Profile
-	urls     []string
-	gateways []*origin
-	push     *http.Client
+	ladder    []proof.Profile
+	urls      []string
+	gateways  []*origin
+	push      *http.Client
+	poison    scenario.Poison
+	witnesses sync.WaitGroup
+}
+
+// urlsFrom lists all gateways, with the given one first.
+func (a *audience) urlsFrom(gateway int) []string {
+	return slices.Concat(a.urls[gateway:], a.urls[:gateway])
 }
 
 // Run returns when the load is over and the last segments have been seen.
 func Run(ctx context.Context, cfg Config) error {
-	a := &audience{Config: cfg, ladder: proof.DefaultLadder(), push: publisher.NewHTTPClient()}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	a := &audience{Config: cfg, poison: cfg.Plan.Poison(), ladder: proof.DefaultLadder(), push: publisher.NewHTTPClient()}
 	transport, dialer := a.push.Transport.(*http.Transport), &dialer{shard: cfg.Shard}
 	transport.Proxy, transport.DialContext = nil, dialer.dial
 	for _, n := range cfg.Cluster.Gateways {
 		a.urls = append(a.urls, n.URL())
-		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://"), dialer: dialer})
+		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://"), dialer: dialer, faults: faultsOf(cfg.Plan, n.Name)})
 	}
 	var broadcasters []*broadcaster
 	var encoders []*encoder
@@ -90,8 +100,13 @@ func Run(ctx context.Context, cfg Config) error {
 		}
 	}
 	for i := cfg.Shard; i < len(cfg.Plan.Viewers); i += cfg.Shards {
-		actors.Go(func() { a.view(ctx, i) })
+		actors.Go(func() { a.probe(ctx, i) })
+		// The rest stand for the caches of fetch_all.
+		if i < cfg.Plan.Scenario.Viewers.Count {
+			actors.Go(func() { a.watch(ctx, i) })
+		}
 	}
 	actors.Wait()
+	a.witnesses.Wait()
 	return nil
 }

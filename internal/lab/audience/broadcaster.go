@@ -11,11 +11,9 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/proof"
@@ -24,12 +22,14 @@ import (
 // A broadcaster is an encoder that never waits, behind the real publisher.
 type broadcaster struct {
 	*audience
-	channel *scenario.Channel
-	sender  *publisher.Sender
-	agenda  *agenda
-	random  *rand.Rand
-	seed    uint64
-	index   uint64
+	mishaps
+	channel      *scenario.Channel
+	sender       *publisher.Sender
+	senderConfig publisher.SenderConfig
+	agenda       *agenda
+	random       *rand.Rand
+	seed         uint64
+	index        uint64
 
 	// broadcast is nil while off air. Its Next counts up.
 	broadcast *playlist.Broadcast
@@ -43,18 +43,21 @@ type broadcaster struct {
 func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity) (b *broadcaster, err error) {
 	b = &broadcaster{audience: a, channel: c, agenda: newAgenda(), random: a.Plan.Rand("segments", c.Index)}
 	b.seed = b.random.Uint64()
-	b.sender, err = publisher.NewSender(publisher.SenderConfig{
+	b.Mishaps, b.stalls, b.chance = a.Plan.Scenario.Channels[c.Group].Mishaps, a.Plan.Stalls(c), a.Plan.Rand("mishaps", c.Index)
+	b.senderConfig = publisher.SenderConfig{
 		Client:    a.push,
-		Gateways:  slices.Concat(a.urls[c.Gateway:], a.urls[:c.Gateway]),
+		Gateways:  a.urlsFrom(c.Gateway),
 		Network:   a.Cluster.Network.Key,
 		Signer:    owner.Signer,
 		StreamKey: (&cluster.Account{Owner: owner}).StreamKey(c.Name),
 		OnAttempt: a.noteAttempts(c),
-	})
+	}
+	b.sender, err = publisher.NewSender(b.senderConfig)
 	return b, err
 }
 
 func (b *broadcaster) run(ctx context.Context) {
+	defer b.resends.Wait()
 	defer b.agenda.close()
 	for _, planned := range b.channel.Broadcasts {
 		var refusal error
@@ -76,6 +79,10 @@ func (b *broadcaster) run(ctx context.Context) {
 			}
 			b.offer(ctx, due, refusal)
 		}
+		if b.Vanish && b.broadcast != nil {
+			b.vanish(ctx, planned.FirstDue+time.Duration(planned.Segments)*b.channel.Period)
+			b.broadcast = nil
+		}
 		b.inFlight.Wait()
 		if b.broadcast != nil {
 			_ = b.sender.End(ctx, b.broadcast.Number, b.broadcast.Next) // A failure is in the record as an Attempt.
@@ -86,10 +93,7 @@ func (b *broadcaster) run(ctx context.Context) {
 
 // offer makes a segment ahead of time, and hands it to the publisher when it is due.
 func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error) {
-	e := &record.Segment{Channel: uint32(b.channel.Index), Due: due, Seed: b.seed, Index: b.index}
-	e.Bytes = uint32(min(b.channel.Bytes.Draw(b.random), proof.MaxSourceBytes/2))
-	e.Source.DurationMs = uint32(b.channel.Period.Milliseconds())
-	b.index++
+	e := b.next(due)
 	if b.broadcast == nil {
 		if e.Sent = due; b.Clock.Sleep(ctx, due) {
 			b.finish(e, "", refusal)
@@ -97,8 +101,7 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 		return
 	}
 	b.agenda.add(b.broadcast.Next, due)
-	var data []byte
-	data, e.Source.Frames = mpegts.Filler(e.Seed, e.Index, int(e.Bytes), e.Source.DurationMs)
+	data := b.capture(e)
 	if !b.Clock.Sleep(ctx, due) {
 		return
 	}
@@ -109,33 +112,26 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 	}
 	e.Placed, e.Source.Broadcast, e.Source.Position = true, b.broadcast.Number, b.broadcast.Next
 	b.broadcast.Next++
+	resend := b.drawResend(ctx)
 	b.inFlight.Go(func() {
 		b.sender.Sign(&e.Source, data)
-		e.Sent = b.Clock.Now()
-		outcome, err := b.sender.Send(ctx, &e.Source, data, b.Clock.At(due))
+		b.hold(ctx, e)
+		if e.Sent = b.Clock.Now(); b.poison.Fails(&e.Source) {
+			b.noteMishap(e, record.Mishap{Kind: record.Poisoned, At: e.Sent})
+		}
+		outcome, err := b.send(ctx, b.sender, e, data)
 		if errors.Is(err, playlist.ErrTooFarAhead) || errors.Is(err, playlist.ErrFenced) {
 			b.lost.Store(e.Source.Broadcast)
 		}
 		if b.finish(e, outcome, err); e.Outcome == record.NoFunds || e.Outcome == record.Overloaded {
 			b.refused.Store(&e.Source)
 		}
+		resend(e, data)
 	})
 }
 
 func (b *broadcaster) finish(e *record.Segment, outcome push.Outcome, err error) {
-	e.Answered = b.Clock.Now()
-	switch {
-	case errors.Is(err, ingest.ErrNoFunds):
-		e.Outcome = record.NoFunds
-	case errors.Is(err, ingest.ErrOverloaded):
-		e.Outcome = record.Overloaded
-	case err != nil:
-		e.Outcome = record.Unknown
-	case outcome == push.Gap:
-		e.Outcome = record.Gap
-	default:
-		e.Outcome = record.Listed
-	}
+	e.Answered, e.Outcome = b.Clock.Now(), outcomeOf(outcome, err)
 	if err != nil {
 		e.Error = err.Error()
 	}

@@ -39,7 +39,7 @@ func (a *audience) newEncoder(c *scenario.Channel, owner *identity.Identity) *en
 
 // run plays each broadcast, and has the observer follow it.
 func (e *encoder) run(ctx context.Context) {
-	var readers []*reader
+	var readers []*observer
 	for rendition := range e.ladder {
 		readers = append(readers, e.newObserver(e.channel, rendition))
 	}
@@ -94,14 +94,14 @@ func (e *encoder) send(ctx context.Context, due record.Time) {
 
 // follow reads a playlist of real video with blocking reloads, until the encoder is done and the playlist has ended, or
 // watchFor has passed. Like the encoder, it does not know which position a segment will get.
-func (r *reader) follow(ctx context.Context, over *atomic.Bool) {
+func (r *observer) follow(ctx context.Context, over *atomic.Bool) {
 	const pause = 50 * time.Millisecond
 	for until := record.Never; r.Clock.Now() < until && ctx.Err() == nil; {
 		next, last := r.end, over.Load()
 		if last {
 			until = min(until, r.Clock.Now()+watchFor)
 		}
-		status := r.playlist(&next, r.Clock.Now()+2*r.channel.Period)
+		status := r.await(next, r.Clock.Now()+2*r.channel.Period)
 		switch {
 		case status == http.StatusOK && r.end > next:
 			continue

@@ -68,18 +68,18 @@ func (a *agenda) next(from proof.Position, now record.Time) (expected, bool) {
 }
 
 // newObserver starts at a gateway other than the entry.
-func (a *audience) newObserver(c *scenario.Channel, rendition int) *reader {
+func (a *audience) newObserver(c *scenario.Channel, rendition int) *observer {
 	r := a.newReader(0, c, rendition)
 	others := len(a.gateways) - 1
 	r.gateway = c.Gateway + 1 + a.Plan.Rand("observer", c.Index).IntN(others)
 	if a.Plan.Observer.Scatter {
 		r.gateway += rendition
 	}
-	return r
+	return &observer{reader: r, witness: a.newReader(record.Witness, c, rendition)}
 }
 
 // observe follows one media playlist with blocking reloads.
-// Like a CDN, it moves to another that fails, or that is silent well past the time that the work should take.
+// It moves on from a gateway that fails, or that is silent well past the time that the work should take.
 func (a *audience) observe(ctx context.Context, c *scenario.Channel, rendition int, agenda *agenda) {
 	r := a.newObserver(c, rendition)
 	patience := 200*time.Millisecond + 2*a.Plan.Service.Median(0, c.Cost, c.Period)
@@ -89,10 +89,9 @@ func (a *audience) observe(ctx context.Context, c *scenario.Channel, rendition i
 		if !ok {
 			return
 		}
-		wait := min(next, want.position)
 		// Patience grows, or a network that is slow everywhere would also face a storm of new connections.
 		deadline := max(want.due+patience, a.Clock.Now()+patience/2<<min(failures/2, 3))
-		if r.playlist(&wait, deadline) == http.StatusOK && r.end > next {
+		if r.await(min(next, want.position), deadline) == http.StatusOK && r.end > next {
 			next, failures = r.end, 0
 			continue
 		}

@@ -12,6 +12,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -20,32 +21,50 @@ import (
 type origin struct {
 	address string
 	dialer  *dialer
-	mu      sync.Mutex
-	idle    []*connection
+	// faults is when the plan strikes the gateway. Only the observer may look at it.
+	faults []scenario.Span
+	mu     sync.Mutex
+	idle   []*connection
 }
 
 type connection struct {
 	net.Conn
 	reader  *bufio.Reader
 	request []byte
+	timeout timeout
+}
+
+// A timeout ends a request at its deadline. With idle above 0, each read puts the deadline that far ahead.
+type timeout struct {
+	deadline time.Time
+	idle     time.Duration
+}
+
+func (c *connection) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if n > 0 && c.timeout.idle > 0 {
+		_ = c.SetDeadline(time.Now().Add(c.timeout.idle)) // The next read fails too.
+	}
+	return n, err
 }
 
 var bodies = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 // get returns the status of the answer, or 0 if there was none. It lends the body to use.
-func (o *origin) get(path string, deadline time.Time, use func(status int, body []byte)) int {
+func (o *origin) get(path string, limit timeout, use func(status int, body []byte)) int {
 	for {
 		c, reused := o.take()
 		if !reused {
-			ctx, cancel := context.WithDeadline(context.Background(), deadline)
+			ctx, cancel := context.WithDeadline(context.Background(), limit.deadline)
 			conn, err := o.dialer.dial(ctx, "tcp", o.address)
 			cancel()
 			if err != nil {
 				return 0
 			}
-			c = &connection{Conn: conn, reader: bufio.NewReaderSize(conn, 2048)}
+			c = &connection{Conn: conn}
+			c.reader = bufio.NewReaderSize(c, 2048)
 		}
-		response, err := c.exchange(o.address, path, deadline, use)
+		response, err := c.exchange(o.address, path, limit, use)
 		if err == nil && !response.closed {
 			o.keep(c)
 			return response.status
@@ -63,8 +82,9 @@ type answer struct {
 	closed bool
 }
 
-func (c *connection) exchange(host, path string, deadline time.Time, use func(int, []byte)) (answer, error) {
-	_ = c.SetDeadline(deadline) // The write fails too.
+func (c *connection) exchange(host, path string, limit timeout, use func(int, []byte)) (answer, error) {
+	c.timeout = limit
+	_ = c.SetDeadline(limit.deadline) // The write fails too.
 	c.request = append(append(append(c.request[:0], "GET "...), path...), " HTTP/1.1\r\nHost: "...)
 	c.request = append(append(c.request, host...), "\r\n\r\n"...)
 	if _, err := c.Write(c.request); err != nil {

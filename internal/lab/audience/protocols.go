@@ -38,7 +38,7 @@ type output interface {
 }
 
 func (e *encoder) connect(ctx context.Context) (output, error) {
-	gateway, gateways := e.Cluster.Gateways[e.gateway], slices.Concat(e.urls[e.gateway:], e.urls[:e.gateway])
+	gateway, gateways := e.Cluster.Gateways[e.gateway], e.urlsFrom(e.gateway)
 	switch e.channel.Protocol {
 	case scenario.RTMP:
 		return dialRTMP(ctx, e.gateways[e.gateway].dialer, gateway.RTMPURL(e.key), e.stream.Clip)

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
@@ -21,6 +22,8 @@ type reader struct {
 	path    string
 	// gateway is the one to ask, modulo their number.
 	gateway int
+	// idleTimeout starts a request's time anew whenever bytes arrive.
+	idleTimeout bool
 	// entries is the last playlist, end the position after it, and ended whether it was closed.
 	entries, spare []record.Entry
 	end            proof.Position
@@ -38,7 +41,11 @@ func (a *audience) newReader(viewer uint32, c *scenario.Channel, rendition int) 
 func (r *reader) get(path string, deadline record.Time, use func(body []byte)) record.Request {
 	e := r.request
 	e.Gateway, e.Sent = uint16(r.gateway%len(r.gateways)), r.Clock.Now()
-	status := r.gateways[e.Gateway].get(path, r.Clock.At(deadline), func(status int, body []byte) {
+	limit := timeout{deadline: r.Clock.At(deadline)}
+	if r.idleTimeout {
+		limit.idle = deadline - e.Sent
+	}
+	status := r.gateways[e.Gateway].get(path, limit, func(status int, body []byte) {
 		if e.Received = r.Clock.Now(); status == http.StatusOK {
 			use(body)
 		}
@@ -66,6 +73,22 @@ func (r *reader) playlist(wait *proof.Position, deadline record.Time) (status in
 	})
 	r.Record.Write(e)
 	return int(e.Status)
+}
+
+func (r *reader) fetch(entry record.Entry, within time.Duration) (status int) {
+	e := &record.Fetch{Position: entry.Position, Listed: entry.Hash}
+	path := fmt.Sprintf("%s/%d-%s.ts", r.path, entry.Named, entry.Hash)
+	e.Request = r.get(path, r.Clock.Now()+within, func(body []byte) { e.Got = proof.Sum(body) })
+	r.Record.Write(e)
+	return int(e.Status)
+}
+
+// fetchProof leaves it to the caller to record the request.
+func (r *reader) fetchProof(entry record.Entry, within time.Duration) *record.Proof {
+	e := &record.Proof{Position: entry.Position, Listed: entry.Hash}
+	path := fmt.Sprintf("/hls/%s/%d.proof", r.channel.Name, entry.Named)
+	e.Request = r.get(path, r.Clock.Now()+within, func(body []byte) { e.Body = append(e.Body, body...) })
+	return e
 }
 
 func changes(before, after []record.Entry) (changed []record.Entry) {

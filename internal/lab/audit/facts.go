@@ -38,11 +38,14 @@ type audit struct {
 	// quickest is, by rendition, the least time that any right result of an honest worker took.
 	quickest map[uint8]time.Duration
 	ledger   ledgerHistory
+	// held has, by channel, the Index of each segment that waited for its broadcaster's stalled uplink.
+	held map[uint32][]uint64
 }
 
 func newAudit(run *record.Run) *audit {
 	a := &audit{
 		run: run, workers: map[proof.Key]uint32{}, isWorker: map[string]bool{}, faults: faults{}, slow: map[moment]bool{},
+		held:     map[uint32][]uint64{},
 		seeds:    map[ticket.Round]*record.Draw{},
 		fundings: map[uint32][]*record.Funding{}, bans: map[uint32]*record.Ban{},
 		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
@@ -140,6 +143,10 @@ func (a *audit) keep(e record.Event) {
 		a.faults[e.Node] = append(a.faults[e.Node], e)
 	case *record.Funding:
 		a.fundings[e.Account] = append(a.fundings[e.Account], e)
+	case *record.Mishap:
+		if e.Kind == record.Held {
+			a.held[e.Channel] = append(a.held[e.Channel], e.Index)
+		}
 	case *record.Ban:
 		a.bans[e.Worker] = e
 	case *record.Finding:

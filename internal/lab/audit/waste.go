@@ -100,6 +100,9 @@ func (c *channel) whyLost(s *slot, e *record.Segment, dead string) allowance {
 	switch {
 	case slices.ContainsFunc(c.spans(dead, deaths...), func(d span) bool { return c.during([]span{{d.began, d.began}}, began, e.Answered) }):
 		return lostInFlight
+	// Its own sender's stall left it too little time to get past a dead gateway.
+	case slices.Contains(c.held[e.Channel], e.Index) && e.Sent+recovery > to:
+		return lostInFlight
 	case wasRefused(e):
 		return lostRefused
 	// A listing needs two gateways.

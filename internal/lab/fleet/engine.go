@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"errors"
 	"slices"
 	"time"
 
@@ -53,6 +54,9 @@ func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.
 		}
 	}
 	runProcess(a.cpu, jobs, a.Slots > 2*a.Cores, func(r transcode.Rendition) ([]byte, error) {
+		if a.poison.Fails(worker.OfferOf(r.Ctx).Source) {
+			return nil, errors.New("the source is one that the scenario poisons")
+		}
 		return transcode.Run(r.Ctx, a.builtin, source, r.Profile)
 	})
 }

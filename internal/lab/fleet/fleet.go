@@ -26,6 +26,7 @@ type machine struct {
 	network  *identity.Network
 	scenario *scenario.Scenario
 	costs    []float32
+	poison   scenario.Poison
 	builtin  transcode.Engine
 	cpu      *cpu
 	record   *record.Writer
@@ -65,7 +66,7 @@ func Run(ctx context.Context, part Part) (err error) {
 	if m.scenario, err = scenario.Saved(part.RunDir); err != nil {
 		return err
 	}
-	m.costs = m.scenario.Costs()
+	m.costs, m.poison = m.scenario.Costs(), m.scenario.Poison()
 	if m.gang, err = openGang(part); err != nil {
 		return err
 	}

@@ -34,10 +34,12 @@
 //     Right, and reached the gateway before its rendition was listed. A [Cancel] that crosses a reply is
 //     noted after it, and a [Disconnect] says that a reply may have been lost. A ticket won if it covers [ticket.Book.Point] of the seed in its round's [Draw].
 //     The last [Inspection] shows what was paid.
-//   - P9, listed bytes can be fetched: [Fetch] and [Proof]. After a failure the viewer tries
+//   - P9, listed bytes can be fetched: [Fetch] and [Proof]. After a failure a probe tries
 //     other gateways and reads the playlist again, which shows whether the entry was still listed.
 //   - P10, no pay for the network's trouble: each [Task] of a job against its earlier ones, against each
 //     [Attempt] that failed, and against the faults. A task with an [Acknowledgement] must be void.
+//
+// A [Playback] is what a viewer saw, and a [Mishap] what a broadcaster did wrong on purpose.
 //
 // # Real video
 //

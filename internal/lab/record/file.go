@@ -35,6 +35,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Fault](), reflect.TypeFor[Usage](), reflect.TypeFor[Floor](), reflect.TypeFor[Attempt](),
 	reflect.TypeFor[Acknowledgement](), reflect.TypeFor[Disconnect](), reflect.TypeFor[Finding](),
 	reflect.TypeFor[Capture](), reflect.TypeFor[Source](), reflect.TypeFor[Examination](), reflect.TypeFor[Reference](),
+	reflect.TypeFor[Playback](), reflect.TypeFor[Mishap](),
 }
 
 func kindOf(e Event) byte {

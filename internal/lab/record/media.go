@@ -114,8 +114,8 @@ func (e *Attempt) Fields(c *canon.Codec) {
 
 // A Request is one HTTP GET about a channel.
 type Request struct {
-	// Viewer is 0 for the observer, and from 1 up for a viewer. The observer has one reader for each
-	// rendition of each channel. A reader sends one request at a time, and all its events are in one file.
+	// Viewer is 0 for the observer, from 1 up for a viewer's probe, or has the bit Witness or Player. The observer has one
+	// reader for each rendition of each channel. A reader sends one request for a playlist at a time, and all its events are in one file.
 	Viewer    uint32
 	Gateway   uint16
 	Channel   uint32

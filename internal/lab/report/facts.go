@@ -21,15 +21,17 @@ type facts struct {
 	run  *record.Run
 	plan *scenario.Plan
 
-	segments []*record.Segment
-	slots    map[place]*slot
-	books    map[ticket.BookID]*book
-	bans     map[uint32]*record.Ban
-	faults   []*record.Fault
-	fundings []*record.Funding
-	usage    []*record.Usage
-	floor    *record.Floor
-	ledger   *record.Inspection
+	segments  []*record.Segment
+	slots     map[place]*slot
+	books     map[ticket.BookID]*book
+	bans      map[uint32]*record.Ban
+	faults    []*record.Fault
+	fundings  []*record.Funding
+	mishaps   []*record.Mishap
+	playbacks []*record.Playback
+	usage     []*record.Usage
+	floor     *record.Floor
+	ledger    *record.Inspection
 	// references is by clip, and remade counts the segments of real video whose outputs were made again.
 	references map[string]*record.Reference
 	remade     int
@@ -46,7 +48,8 @@ type place struct {
 type slot struct {
 	// segment is the last that was sent for it.
 	segment *record.Segment
-	seen    [renditions]sighting
+	// seen is by the observer, and witnessed by its witness.
+	seen, witnessed [renditions]sighting
 	// tasks is in order of time.
 	tasks []task
 }
@@ -184,6 +187,10 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.bans[e.Worker] = e
 	case *record.Fault:
 		f.faults = append(f.faults, e)
+	case *record.Mishap:
+		f.mishaps = append(f.mishaps, e)
+	case *record.Playback:
+		f.playbacks = append(f.playbacks, e)
 	case *record.Funding:
 		f.fundings = append(f.fundings, e)
 	case *record.Usage:
@@ -200,12 +207,17 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 }
 
 func (f *facts) addPlaylist(e *record.Playlist) {
-	if e.Viewer != 0 {
+	if !e.Timing() {
 		f.count(e.Request)
 		return
 	}
 	for _, entry := range e.Changes {
-		if seen := &f.slot(e.Channel, entry.Position).seen[e.Rendition]; !seen.made {
+		s := f.slot(e.Channel, entry.Position)
+		seen := &s.seen[e.Rendition]
+		if e.Viewer == record.Witness {
+			seen = &s.witnessed[e.Rendition]
+		}
+		if !seen.made {
 			*seen = sighting{at: e.Received, hash: shorten(entry.Hash), made: true, gap: entry.Gap}
 		}
 	}

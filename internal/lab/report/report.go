@@ -25,6 +25,7 @@ type Report struct {
 	LabLateMs     Quantiles      `json:"lab_late_ms"`
 	Packets       record.Packets `json:"packets"`
 
+	Audience
 	Work
 	Cheats   Cheats   `json:"cheats"`
 	Funds    Funds    `json:"funds"`
@@ -98,6 +99,7 @@ func figures(dir string) (*Report, error) {
 		ViewerRequests: t.Asked, ViewerFailures: t.Failed, Errors: t.Errors, Crashes: []string{},
 	}
 	r.Video, r.Scopes = f.video(), f.scopes(t)
+	r.Audience = t.Audience.figures()
 	r.WaitOverFloor = r.WaitMs.over(r.FloorMs)
 	for i, w := range t.Windows {
 		r.add(w.Counts)

@@ -16,12 +16,14 @@ type ScopeFigures struct {
 	FloorMs            Quantiles `json:"floor_ms"`
 	WaitOverFloor      Quantiles `json:"wait_over_floor"`
 	Work
+	Audience
 }
 
 type scopeTally struct {
 	scope scenario.Scope
 	Counts
 	Wait, Floor histogram
+	Audience    *audienceTally
 	// ByChannel counts each channel's incomplete segments.
 	ByChannel map[uint32]int
 }
@@ -30,7 +32,7 @@ func newScopeTallies(s *scenario.Scenario) map[string]*scopeTally {
 	tallies := map[string]*scopeTally{}
 	for key, t := range s.Targets {
 		if t.Scope != (scenario.Scope{}) {
-			tallies[key] = &scopeTally{scope: t.Scope, Wait: histogram{}, Floor: histogram{}, ByChannel: map[uint32]int{}}
+			tallies[key] = &scopeTally{scope: t.Scope, Wait: histogram{}, Floor: histogram{}, ByChannel: map[uint32]int{}, Audience: newAudienceTally()}
 		}
 	}
 	return tallies
@@ -47,6 +49,7 @@ func (t *scopeTally) merge(other *scopeTally) {
 	t.add(other.Counts)
 	t.Wait.merge(other.Wait)
 	t.Floor.merge(other.Floor)
+	t.Audience.merge(other.Audience)
 	for channel, n := range other.ByChannel {
 		t.ByChannel[channel] += n
 	}
@@ -64,6 +67,7 @@ func (f *facts) scopes(all *tally) map[string]*ScopeFigures {
 		wait, floor := t.Wait.quantiles(), t.Floor.quantiles()
 		figures[key] = &ScopeFigures{
 			Counts: t.Counts, WaitMs: wait, FloorMs: floor, WaitOverFloor: wait.over(floor), Work: f.work(t.scope),
+			Audience:  t.Audience.figures(),
 			WholePerS: ratio(t.Segments-t.Incomplete, t.scope.LengthS(f.plan.DurationS)), WholeChannelsShare: ratio(whole, len(t.ByChannel)),
 		}
 	}

@@ -33,6 +33,10 @@ func (s *sieve) keeps(event record.Event) bool {
 	switch e := event.(type) {
 	case *record.Segment:
 		return s.sampled(e.Channel)
+	case *record.Mishap:
+		return s.sampled(e.Channel)
+	case *record.Playback:
+		return false // The tally has them.
 	case *record.Attempt:
 		return s.sampled(e.Channel)
 	case *record.Playlist:
@@ -59,13 +63,14 @@ func (s *sieve) keeps(event record.Event) bool {
 }
 
 func (s *sieve) keepsReader(r record.Request) bool {
-	if r.Viewer == 0 || !s.sampled(r.Channel) {
+	if r.Timing() || !s.sampled(r.Channel) {
 		return s.sampled(r.Channel)
 	}
-	if kept := s.viewers[r.Channel]; len(kept) < sampledViewers && !slices.Contains(kept, r.Viewer) {
-		s.viewers[r.Channel] = append(kept, r.Viewer)
+	viewer := r.Viewer &^ record.Player // A player is kept with its probe.
+	if kept := s.viewers[r.Channel]; len(kept) < sampledViewers && !slices.Contains(kept, viewer) {
+		s.viewers[r.Channel] = append(kept, viewer)
 	}
-	return slices.Contains(s.viewers[r.Channel], r.Viewer)
+	return slices.Contains(s.viewers[r.Channel], viewer)
 }
 
 // trim leaves the last inspection the paid books and those of the sample's accounts, with the voids that earlier ones showed.

@@ -17,6 +17,7 @@ type tally struct {
 	Seconds           []second
 	Errors            map[string]int
 	Asked, Failed     int
+	Audience          *audienceTally
 	// Scopes is by the target's key.
 	Scopes map[string]*scopeTally
 }
@@ -59,6 +60,7 @@ func (s *second) add(o second) {
 
 func newTally(plan *scenario.Plan) *tally {
 	t := &tally{Wait: histogram{}, Floor: histogram{}, Late: histogram{}, Errors: map[string]int{}, Scopes: newScopeTallies(plan.Scenario)}
+	t.Audience = newAudienceTally()
 	t.Seconds = make([]second, (plan.Duration+time.Second-1)/time.Second)
 	for from := time.Duration(0); from < plan.Duration; from += scenario.Seconds(plan.WindowS) {
 		t.Windows = append(t.Windows, window{Wait: histogram{}})
@@ -102,7 +104,11 @@ func countOf(e *record.Segment, listed []int) Counts {
 
 func (f *facts) tally() *tally {
 	t, random := newTally(f.plan), f.plan.Rand("floor", 0)
-	t.Asked, t.Failed = f.asked, f.failed
+	t.Asked, t.Failed, t.Audience = f.asked, f.failed, f.audience(scenario.Scope{})
+	for _, scope := range t.Scopes {
+		scope.Audience = f.audience(scope.scope)
+	}
+	held := f.held()
 	for _, e := range f.segments {
 		if e.Due < 0 {
 			continue
@@ -119,7 +125,9 @@ func (f *facts) tally() *tally {
 		wait, listed := f.waitOf(e)
 		t.Wait.add(wait)
 		t.Floor.add(floor)
-		t.Late.add(e.Sent - e.Due)
+		if !held[segmentID{e.Channel, e.Index}] {
+			t.Late.add(e.Sent - e.Due)
+		}
 		w.Wait.add(min(record.Never, wait.Truncate(time.Millisecond)+time.Millisecond))
 		w.add(countOf(e, listed))
 		for _, scope := range t.Scopes {
@@ -155,6 +163,7 @@ func (t *tally) merge(other *tally) {
 	t.Wait.merge(other.Wait)
 	t.Floor.merge(other.Floor)
 	t.Late.merge(other.Late)
+	t.Audience.merge(other.Audience)
 	t.Asked += other.Asked
 	t.Failed += other.Failed
 	for i, w := range other.Windows {

@@ -59,6 +59,7 @@ func (s *Scenario) check() error {
 		}
 	}
 	s.checkVideo(need)
+	s.checkMishaps(need)
 	s.checkTargets(need)
 	return errors.Join(errs...)
 }

@@ -39,12 +39,12 @@ video:
 operators: {count: 10, skew: 1}   # Workers are shared out by Zipf's law.
 
 viewers:
-  count: 0
+  count: 0           # Each is a player, with a probe beside it for the audit.
   skew: 1.2          # Zipf, over channels.
   hot_share: 0       # This share watches the first channel, whatever the skew.
-  proof_share: 0.05  # Of the segments that a viewer fetches.
-  oldest_share: 0.1  # Of its reloads, after which it also fetches the oldest entry.
-  fetch_all: false   # Add a viewer for each rendition of each channel.
+  proof_share: 0.05  # Of the segments that a probe fetches. A player gets all, and records this share.
+  oldest_share: 0.1  # Of a probe's reloads, after which it also fetches the oldest entry.
+  fetch_all: false   # Add a probe for each rendition of each channel.
 
 observer:
   scatter: false     # Follow a channel's renditions through four gateways, not through one.
@@ -88,6 +88,13 @@ channels:
     kbps: 4000               # Of that video.
     protocol: rtmp           # Or srt, publisher or upload.
     footage: ""              # A video file to encode, in place of the lab's own grain.
+    stall_at_s: null         # dist; when the uplink stalls. What falls due meanwhile is sent at its end.
+    stall_for_s: 5           # dist
+    stall_every_s: null      # dist; repeats, from start to start.
+    vanish: false            # Each broadcast stops inside a segment, with no end and no closed connection.
+    resend_share: 0          # Of the answered segments, which are sent again, to any gateway,
+    resend_after_s: 1        # this long after the answer (dist).
+    poison_share: 0          # Of the segments, on which every worker's engine fails.
 
 workers:
   "*":

@@ -88,6 +88,7 @@ type Channels struct {
 	Cost      Dist   `yaml:"cost"`
 	Gateways  []int  `yaml:"gateways"`
 	Encoder   `yaml:",inline"`
+	Mishaps   `yaml:",inline"`
 }
 
 // Operators own the workers.
@@ -135,7 +136,7 @@ const (
 
 var strategies = []Strategy{Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless}
 
-// Viewers watch channels.
+// Viewers watch channels. Each is a player, with a probe beside it.
 type Viewers struct {
 	Count       int     `yaml:"count"`
 	Skew        float64 `yaml:"skew"`

@@ -1,0 +1,140 @@
+package audience
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
+	var source string
+	for _, name := range []string{"main", "loader", "gateways"} {
+		text, err := os.ReadFile("../../../web/player/" + name + ".js")
+		require.NoError(t, err)
+		source += string(text)
+	}
+	for _, want := range []string{
+		fmt.Sprintf("silenceMs = %d,", requestSilence.Milliseconds()), fmt.Sprintf(`url.split("?")[0], %d)`, recheckSilence.Milliseconds()),
+		fmt.Sprintf("maxAttempts = %d;", maxAttempts), fmt.Sprintf("retryMs = %d;", offAirRetry.Milliseconds()),
+		fmt.Sprintf("initialLiveManifestSize: %d,", initialSegments), fmt.Sprintf("maxLiveSyncPlaybackRate: %v,", catchUpRate),
+	} {
+		require.True(t, strings.Contains(source, want), "web/player no longer has %q: change the lab's player with it", want)
+	}
+	require.False(t, strings.Contains(source, "liveSyncDuration"), "web/player sets its own latency: change liveSync with it")
+}
+
+func TestBufferStallsWhenDryAndCatchesUpWhenLong(t *testing.T) {
+	const s = time.Second
+	var b buffer
+	require.Zero(t, b.add(10*s, 2*s), "starting is no stall")
+	require.Zero(t, b.add(12*s, 2*s))
+	require.Equal(t, 3*s, b.add(17*s, 2*s))
+	require.Zero(t, b.add(17*s, 4*s))
+	require.Equal(t, 23*s, b.dry)
+	b.add(17*s, 2200*time.Millisecond)
+	require.InDelta(t, 25*s, b.dry, 1000, "2.2 s of media last 2 s")
+
+	i, offset := syncPoint([]record.Entry{{DurationMs: 2000}, {DurationMs: 2500}, {DurationMs: 2000}, {DurationMs: 2000}})
+	require.Equal(t, []any{1, s / 2}, []any{i, offset})
+}
+
+// twoGateways serve a channel that has some segments at first, and one more every 2 s.
+// The first pauses after half a second, and the second takes 300 ms for a segment.
+func twoGateways(t *testing.T, listed int) (a *audience, dir string) {
+	t.Helper()
+	dir = t.TempDir()
+	w, err := record.Create(dir, "audience")
+	require.NoError(t, err)
+	a = &audience{Config: Config{Plan: &scenario.Plan{Scenario: new(scenario.Scenario)}, Clock: record.NewClock(time.Now()), Record: w}, ladder: proof.DefaultLadder()}
+	for _, pause := range []record.Time{time.Second / 2, record.Never} {
+		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			wait, _ := strconv.Atoi(r.FormValue("_HLS_msn"))
+			if a.Clock.Sleep(r.Context(), time.Duration(wait+1-listed)*targetDuration); a.Clock.Now() > pause {
+				<-r.Context().Done()
+			}
+			if pause == record.Never && strings.HasSuffix(r.URL.Path, ".ts") {
+				time.Sleep(300 * time.Millisecond)
+			}
+			fmt.Fprintln(w, "#EXTM3U")
+			for i := range listed + int(a.Clock.Now()/targetDuration) {
+				fmt.Fprintf(w, "#EXTINF:2,\n720p/%d-%s.ts\n", i, hash)
+			}
+		}))
+		t.Cleanup(server.Close)
+		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(server.URL, "http://"), dialer: new(dialer)})
+	}
+	return a, dir
+}
+
+func TestPlayerSitsOutAPausedGatewayOnItsBuffer(t *testing.T) {
+	t.Parallel()
+	for listed, stalls := range map[int]int{2: 1, 5: 0} {
+		t.Run(fmt.Sprint(listed, " listed"), func(t *testing.T) {
+			t.Parallel()
+			a, dir := twoGateways(t, listed)
+			p := newPlayer(a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0), rand.New(rand.NewPCG(1, 1)))
+			p.order = []int{0, 1}
+			ctx, cancel := context.WithTimeout(t.Context(), 5500*time.Millisecond)
+			defer cancel()
+			p.play(ctx)
+			require.NoError(t, a.Record.Close())
+
+			seen := map[record.PlaybackKind][]*record.Playback{}
+			require.NoError(t, record.Read(dir, func(e record.Event) {
+				if e, ok := e.(*record.Playback); ok && e.To > time.Second {
+					seen[e.Kind] = append(seen[e.Kind], e)
+				}
+			}))
+			silence := seen[record.Silence][0]
+			require.GreaterOrEqual(t, silence.To-silence.From, requestSilence+recheckSilence)
+			require.Len(t, seen[record.Stall], stalls)
+		})
+	}
+}
+
+func TestWitnessSeesAListingWhileTheObserverWaitsAtAPausedGateway(t *testing.T) {
+	t.Parallel()
+	a, dir := twoGateways(t, 1)
+	a.gateways[0].faults = []scenario.Span{{From: time.Second / 2, To: time.Minute}}
+	o := a.newObserver(&scenario.Channel{Name: "c", Gateway: 1}, 0)
+	require.Zero(t, o.await(1, 3500*time.Millisecond))
+	a.witnesses.Wait()
+	require.NoError(t, a.Record.Close())
+
+	var reads []*record.Playlist
+	require.NoError(t, record.Read(dir, func(e record.Event) { reads = append(reads, e.(*record.Playlist)) }))
+	require.Equal(t, []any{record.Witness, uint16(1), uint32(2)}, []any{reads[0].Viewer, reads[0].Gateway, reads[0].Count})
+}
+
+func TestFadingConnSendsItsBudgetAndNoEnd(t *testing.T) {
+	near, far := net.Pipe()
+	defer near.Close()
+	var budget atomic.Int64
+	budget.Store(5)
+	c := &fadingConn{near, &budget}
+	go func() {
+		_, _ = io.WriteString(c, "abc")
+		_, _ = io.WriteString(c, "defg")
+		c.Close()
+		_ = far.SetDeadline(time.Now().Add(50 * time.Millisecond))
+	}()
+	got, err := io.ReadAll(far)
+	require.Equal(t, "abcde", string(got))
+	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
