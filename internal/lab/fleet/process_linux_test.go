@@ -142,8 +142,12 @@ func TestTheLabSpendsCoresAsTheFFmpegEngineDoes(t *testing.T) {
 					runProcess(c, jobs, false, produceNothing)
 				}, c.used)
 			})
-			runnable := watchChildren()
-			measured := play(t, assignments, func(renditions []transcode.Rendition) { ffmpeg.Transcode(source, renditions) }, childrenCPUTime)
+			// On a busy machine one assignment can end long before the other, so the watch ends with the first.
+			runnable := sync.OnceValue(watchChildren())
+			measured := play(t, assignments, func(renditions []transcode.Rendition) {
+				ffmpeg.Transcode(source, renditions)
+				runnable()
+			}, childrenCPUTime)
 			wanted := runnable()
 			t.Logf("ffmpeg wanted %d cores and had %.2f; the lab used %.2f", wanted, measured.cores, simulated.cores)
 
