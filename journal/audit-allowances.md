@@ -1,0 +1,100 @@
+# The audit's allowances
+
+Code: `internal/lab/audit`, with the list in `allowances.go`. What each excuses today is in [promises.md](../docs/promises.md#allowances).
+
+## The problem
+
+A clean audit meant less than it seemed to. Its allowances were wider than their causes, and most did not show in its output.
+
+- Any cancel within 2 s made a result unearned and a check void. The gateway sends the cancel, so it could excuse itself.
+- Any two deaths of gateways excused a 404, and any partition anywhere excused a late ban, without limit.
+- The time of a referee's finding was taken from its reply. A referee that was cut from the ledger did not reply, so the 10 s never began.
+- Only three rules counted what they excused. A run of `gateway-dies` reported 0 excused cases and had forgiven about 150 failed fetches.
+
+To see how much that hid, four broken builds were run, and each record was given to both audits. The old one found nothing in any.
+
+| Broken build | Scenario | Old audit | New audit |
+|---|---|---|---|
+| Lists the first result and cancels its check | `cheats` | 0 of 1,334 cases of P3 | 518 of 668 checked jobs |
+| Cancels and voids a check that came in time | `slow-top` | 0 of 480 cases of P8 | 66 of 544 results |
+| Runs each segment twice | `slow-top` | No rule | 73 of 950 results, and 378 more excused as checks |
+| Drops its outputs, so that the next gateway buys them | `base` | No rule | 806 of 1,319 results |
+
+Thirty-two small records in `narrow_test.go` were likewise given to the old audit, which passed them all. Each breaks a rule now.
+
+## Every allowance there was
+
+| Promise | It forgave | Counted | Now |
+|---|---|---|---|
+| P2 | 500 ms of transit; a position that the group may not have known; a listing behind an earlier position | No | The same, counted |
+| P2 | A late gap near a ledger fault, or during any partition | Yes | A partition only if it parted ledger nodes |
+| P3 | A wrong output that met no check | No | The same, counted |
+| P3 | A differing result with a cancel within 2 s, or any fault of either end | No | Only if it may have been lost, or have followed the listing. A check may not be cancelled at all |
+| P3 | A differing result from before a failed push; any check at another gateway | No | Gone; only a gateway that had the segment first |
+| P4, P5 | All totals, once a receipt may have been missed | No | Only a total that is too high |
+| P4 | A payment for a ticket that no worker read | No | A violation of P10, unless the gateway had a fault |
+| P5 | A repeat that was refused after `receipt_rounds` | No | The same, counted |
+| P7 | A late ban or task during any partition, for ever | Yes | Only while the verdict had no path. A task in transit has 5 s |
+| P7 | A referee's pause or cut; its death within 4 s; a ledger outage | Partly | A cut only if from gateways too; 500 ms; an outage does not excuse a gateway that heard the verdict |
+| P7 | A task read at any time after its worker's pause | Yes | Within 1 s of waking |
+| P8 | A result with a cancel within 2 s | No | Only if its rendition was listed by its arrival, and 20 had not come on time |
+| P8 | A result near any fault of the worker, the gateway or the link | No | Only if the link then ended |
+| P8 | A recent draw; a dead gateway and an absent worker | No | The same, counted |
+| P9 | An entry that may have left the playlist; a later success; a fault of the gateway asked | No | The same, counted |
+| P9 | A 404 after any two deaths; any other failure during any partition | Yes | The lister must have died, and the two within 2 s of copying time. A cut must touch the gateway asked |
+| P9 | A ledger fault or a slow machine, twice for an entry | Yes | The same, under two names |
+
+## Decisions
+
+**The record has only the worker's end.** A log from the gateway would settle every race, but the audit would then believe the
+thing that it judges. The worker's end gained three events instead: an acknowledgement, the end of a link, and a referee's
+finding, taken from its engine. A link is ordered, so a result on a link that lasts has arrived, whatever was cut meanwhile.
+
+**Late or not?** A result is surely on time if it arrived before the segment's last output was made. Allowing 100 ms for the
+trip would settle more cases, but a gateway that is short of CPU reads later than that, so it is 500 ms. With the lab's usual
+service times that settles few crossings. Two other facts do most of the work. A rendition that was never listed cannot be
+copied, so its results are always earned. And the one in 20 can be followed from the worker's end, as a lower bound: a result
+with no cancel adds one, and any with a cancel takes 20 or all that there is.
+
+**A check or a hedge?** They look alike to a worker, on purpose. But no hedge can start before its job is overdue. Two runs that
+both began within 100 ms of the push, and within half the quickest honest run, are a run and its check. That judges every checked
+job, right or wrong: 3,522 cases in a run that had 21 wrong outputs.
+
+**Bought again, or checked late?** One more run after a result may be a check that waited for room, so it is excused and counted.
+In runs without ledger faults that was 2 of 44,740 results and 1 of 45,848. The build that buys everything twice has 40%, so a
+bound catches what the rule alone cannot.
+
+**A count is bounded by a target**, not by the audit, because the right bound depends on the scenario's faults.
+
+## What it found
+
+| Scenario | Before the fixes | After |
+|---|---|---|
+| `referees-cut` | 108 of 330 cases of P7, and 92 of 144 segments incomplete | None, and none |
+| `one-way` | 11 of P8 | None |
+| `narrow` | 5 of P8, and 304 of 465 results excused as late | None; 1 to 36 late |
+| `leader-cut` | 6 renditions bought again | None |
+| `peers-cut` | 5 segments begun with nowhere to keep a copy | None |
+| `gateway-cut` | None: a publisher already left such a gateway in time | None |
+
+The old audit passed the records of `referees-cut` and `one-way`. Three things came up in the fixed build.
+
+- A gateway that had lost its peers went on buying for 3 s, since it waited as long as for an election. It now stops in under 1 s.
+- A ticket now stands until its cancel is answered, up to 10 s. The tests' books are drawn 2 s after their last use, so `slow` paid for
+  318 of 322 tasks that had no result. That is `void_short_book`. It applies only to books that last under 22 s.
+- In `narrow`, links that are aborted take 28 to 96 of about 500 honest results with them. The rule allows that, and it is unpaid work.
+
+## Wrong guesses
+
+- **A link that ends explains a lost result.** That was wider than the old rule, which needed a fault. An old test showed it,
+  as another did for a cancel that came 3 s after its result. Both limits are back.
+- **A cut is over when it is healed.** A task sent during a cut of 5 s was read 1.9 s after it, and looked like work on a
+  decided position. TCP doubles its wait, so a cut now holds messages for as long again.
+- **A failed push explains a second gateway's purchase.** A broken gateway can fail its own pushes. The failure now needs a cause.
+- **Two early runs are always a check.** A worker that is wrongly taken for stalled can lose a task at once. The other run must
+  still have been going when the listed result was sent.
+
+## What it cannot see
+
+It does not know a channel's playlist group, so a cut from any ledger node explains a move to another gateway. It does not know
+the second holder, so any gateway may have been it. A position that two broadcasts shared is not judged for purchases.
