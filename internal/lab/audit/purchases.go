@@ -83,13 +83,11 @@ func (c *channel) whyBoughtAgain(s *slot, r *run, earlier []*run) allowance {
 }
 
 // mayHaveFailed reports whether a run's gateway had cause to lose the segment to another by a time: a fault of its
-// own or of what a listing needs, or a push so slow that its publisher could take it for dead.
+// own or of what a listing needs, or a push so slow that its publisher could take it for dead and race it with another.
 func (c *channel) mayHaveFailed(s *slot, r *run, by record.Time) bool {
 	gateway, from := c.run.Gateways[r.Gateway], s.firstSent()-recovery
 	return c.struck(gateway, from, by) || c.cutFromPeers(gateway, from, by) || c.ledgerShaky(r.At, by) ||
-		slices.ContainsFunc(s.failed, func(attempt *record.Attempt) bool {
-			return attempt.Gateway == r.Gateway && (attempt.Received-attempt.Sent >= push.Quiet || c.countStruck(c.run.Gateways, from, by) > 0)
-		})
+		len(s.failed) > 0 && (!c.before(by, s.firstSent()+push.Quiet) || c.countStruck(c.run.Gateways, from, by) > 0)
 }
 
 // startedOver reports whether a gateway had every rendition when a push to it failed, and ran them all again after that.
