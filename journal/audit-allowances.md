@@ -92,7 +92,7 @@ The old audit passed the records of `referees-cut` and `one-way`. Three things c
   decided position. TCP doubles its wait, so a cut now holds messages for as long again.
 - **A failed push explains a second gateway's purchase.** A broken gateway can fail its own pushes. The failure now needs a cause.
 - **The gateway that a publisher leaves has a failed push.** With 700 channels on one core that raised 201 false alarms: the publisher
-  races a second gateway after 800 ms, and the first can still win. Any failed push of a segment that old now counts.
+  races a second gateway after 800 ms, and the first can still win. A push that took that long now counts, failed or not.
 - **Two early runs are always a check.** A worker that is wrongly taken for stalled can lose a task at once. The other run must
   still have been going when the listed result was sent.
 

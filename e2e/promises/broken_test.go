@@ -36,6 +36,8 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{
 		{File: "internal/ledger/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
 		{File: "internal/gateway/scheduler/scheduler.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
+		// Or the lab's own publishers would declare the gaps on time.
+		{File: "internal/gateway/pipeline.go", Old: "if in.Overdue > 0 {", New: "if false {"},
 	},
 }, {
 	"P3 any second result passes for a match", "cheats",

@@ -153,8 +153,9 @@ func (a *audit) checkCaught(worker uint32, ban *record.Ban) {
 	}
 	// While the ledger is down the verdict is only in memory, so one of its holders must outlast that.
 	filed := a.toldBy(worker, func(referee string, from, to record.Time) bool {
-		return a.canFile(referee, from, to) && !(a.ledgerShaky(from, to) && a.struck(referee, from, from+banWithin, deaths...) &&
-			a.countStruck(a.run.Gateways, from-recovery, from+banWithin, deaths...) == len(a.run.Gateways))
+		lost := a.ledgerShaky(from, to) && a.struck(referee, from, from+banWithin, deaths...) &&
+			a.countStruck(a.run.Gateways, from-recovery, from+banWithin, deaths...) == len(a.run.Gateways)
+		return a.canFile(referee, from, to) && !lost
 	})
 	switch {
 	case !a.breaks(cheatBanned, a.before(caught+banWithin, free)):

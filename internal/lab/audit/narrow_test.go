@@ -161,9 +161,9 @@ func TestTwoDeathsExplainOnlyTheLossOfWhatTheyHeld(t *testing.T) {
 }
 
 func TestACutExplainsOnlyWhatCrossedIt(t *testing.T) {
-	ban := func(w *world, by record.Time) *record.Ban {
+	ban := func(w *world, by record.Time) {
 		w.catch()
-		return add(w, &record.Ban{Worker: other, After: by - ms, By: by})
+		add(w, &record.Ban{Worker: other, After: by - ms, By: by})
 	}
 	judge(t, []line{
 		{"a task comes long after its link was cut", []rule{banHolds}, func(w *world) mend {
@@ -250,6 +250,11 @@ func TestABroadcasterDoesNotPayForTheNetworksTrouble(t *testing.T) {
 			w.failPush(0, 700*ms)
 			return func() { w.cut(600*ms, 5*sec, "gateway-1", "ledger-2") }
 		}},
+		{"two gateways buy it, unless the first was slow enough to be raced", []rule{boughtOnce}, func(w *world) mend {
+			task, _ := w.work(other, 420*ms, w.right)
+			task.Gateway = 1
+			return func() { w.segment.Answered = sec }
+		}},
 		{"a checked job is bought a third time, unless the check was lost", []rule{boughtOnce}, func(w *world) mend {
 			w.work(other, 11*ms, w.right)
 			w.work(honest, 2*sec, w.right)
@@ -280,7 +285,7 @@ func TestABroadcasterDoesNotPayForTheNetworksTrouble(t *testing.T) {
 			return func() { task.At = 7 * sec }
 		}},
 		{"work begins on a position that was decided", []rule{listable}, func(w *world) mend {
-			task := w.abandon(other, 2*sec, 3*sec)
+			task := w.abandon(honest, 2*sec, 3*sec)
 			task.Gateway = 1
 			return func() { task.At = 400 * ms }
 		}},

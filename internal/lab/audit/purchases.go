@@ -86,8 +86,16 @@ func (c *channel) whyBoughtAgain(s *slot, r *run, earlier []*run) allowance {
 // own or of what a listing needs, or a push so slow that its publisher could take it for dead and race it with another.
 func (c *channel) mayHaveFailed(s *slot, r *run, by record.Time) bool {
 	gateway, from := c.run.Gateways[r.Gateway], s.firstSent()-recovery
-	return c.struck(gateway, from, by) || c.cutFromPeers(gateway, from, by) || c.ledgerShaky(r.At, by) ||
-		len(s.failed) > 0 && (!c.before(by, s.firstSent()+push.Quiet) || c.countStruck(c.run.Gateways, from, by) > 0)
+	if c.struck(gateway, from, by) || c.cutFromPeers(gateway, from, by) || c.ledgerShaky(r.At, by) {
+		return true
+	}
+	pushes := slices.DeleteFunc(slices.Clone(s.failed), func(attempt *record.Attempt) bool { return attempt.Gateway != r.Gateway })
+	if len(pushes) == 0 {
+		// The slow gateway answered in the end.
+		return slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return e.Answered-e.Sent >= push.Quiet })
+	}
+	return c.countStruck(c.run.Gateways, from, by) > 0 ||
+		slices.ContainsFunc(pushes, func(attempt *record.Attempt) bool { return attempt.Received-min(attempt.Sent, s.firstSent()) >= push.Quiet })
 }
 
 // startedOver reports whether a gateway had every rendition when a push to it failed, and ran them all again after that.

@@ -137,8 +137,8 @@ func (w *world) hedge() (*record.Task, *record.Reply) {
 	return task, reply
 }
 
-func (w *world) cancel(task *record.Task, at record.Time) *record.Cancel {
-	return add(w, &record.Cancel{TaskKey: task.TaskKey, At: at})
+func (w *world) cancel(task *record.Task, at record.Time) {
+	add(w, &record.Cancel{TaskKey: task.TaskKey, At: at})
 }
 
 // abandon has a worker take the first job and acknowledge its cancel.
@@ -161,10 +161,9 @@ func (w *world) sever(worker uint32, at record.Time) {
 }
 
 // voidLast voids the ticket of the latest run.
-func (w *world) voidLast() *tombolav1.Book {
+func (w *world) voidLast() {
 	b := w.ledger.Books[len(w.ledger.Books)-1]
 	b.Voids, b.VoidTotal = []*tombolav1.Slice{{Size: 1}}, 1
-	return b
 }
 
 func (w *world) cut(began, ended record.Time, node string, others ...string) *record.Cut {

@@ -11,6 +11,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/lab/audit"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -95,7 +96,13 @@ func TestWhatIsMissingWaitsForEver(t *testing.T) {
 	require.NoError(t, err)
 	require.JSONEq(t, `{"p50": 400, "p99": null, "p999": null, "max": null}`, string(text))
 	require.InDelta(t, 39.1, float64(r.JobsPerS), 1e-9)
-	require.Equal(t, []Verdict{{"incomplete", 3, "at most 0", false}}, r.Targets)
+	require.Contains(t, r.Targets, Verdict{"incomplete", 3, "at most 0", false})
+	require.Equal(t, 1, r.Missed())
+
+	verdict := audit.Blank()
+	verdict.Allowances["result_lost"] = audit.Allowance{Cases: 2}
+	require.NoError(t, r.conclude(verdict))
+	require.Contains(t, r.Targets, Verdict{"allowances.result_lost.cases", 2, "at most 0", false})
 	require.NoError(t, xml.Unmarshal(r.Plot(), new(struct{})))
 }
 
