@@ -12,8 +12,9 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // A turncoat is honest until it turns, and then cheats one gateway. The others can learn of it only from the ledger.
@@ -22,7 +23,7 @@ type turncoat struct {
 	victim atomic.Pointer[string]
 }
 
-func (e *turncoat) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+func (e *turncoat) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if offer, victim := worker.OfferOf(renditions[0].Ctx), e.victim.Load(); victim != nil && offer.Gateway == *victim {
 		e.wrongEngine.Transcode(source, renditions)
 	} else {
@@ -47,7 +48,7 @@ func TestBanHoldsOnTenGatewaysThroughFaults(t *testing.T) {
 			relay.front(node)
 		}
 	}})
-	honest, err := transcode.New(n.Network)
+	honest, err := engine.New(n.Network)
 	require.NoError(t, err)
 	cheat := &turncoat{wrongEngine: wrongEngine{honest, new(atomic.Int64)}}
 	var lastOffer sync.Map // gateway name → time.Time

@@ -13,9 +13,9 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -99,7 +99,7 @@ func (b *broadcaster) cut(data []byte, frames uint32) *segment {
 }
 
 // next is cut, with filler that no other segment has.
-func (b *broadcaster) next() *segment { return b.cut(mpegts.Filler(rand.Uint64(), 0, 4<<10, 2000)) }
+func (b *broadcaster) next() *segment { return b.cut(filler.Source(rand.Uint64(), 0, 4<<10, 2000)) }
 
 // pushTo sends a copy of the segment as if it had just been ingested, and returns it with the answer.
 func (s segment) pushTo(t *testing.T, sender *publisher.Sender) *segment {

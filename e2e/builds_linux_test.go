@@ -19,9 +19,9 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -73,7 +73,7 @@ func TestVideoStaysOnAirWhileTheFleetMovesToAnotherBuild(t *testing.T) {
 	require.NoError(t, err)
 	newBuild, machines := secondBuild(t, oldBuild), map[*cluster.Node]machine{}
 	// Every job is checked, so one comparison across builds would convict.
-	n := startNetwork(t, cluster.Spec{Engine: transcode.FFmpeg, Workers: 4, Rules: checkingAll(), Customize: func(node *cluster.Node) {
+	n := startNetwork(t, cluster.Spec{Engine: engine.FFmpeg, Workers: 4, Rules: checkingAll(), Customize: func(node *cluster.Node) {
 		machines[node] = machine(t.TempDir())
 		machines[node].install(t, oldBuild)
 		node.Env = []string{"PATH=" + string(machines[node])}
@@ -152,7 +152,7 @@ func TestRetiredEngineFinishesItsJobsAndIsPaidBeforeItsLinksDrop(t *testing.T) {
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Referees: -1, Workers: 3, Rules: checkingAll()})
 	payroll, witness := n.payroll(), n.Workers[2]
 	require.NoError(t, witness.Stop(bounded(t)))
-	engine, build, err := transcode.Open(t.Context(), n.Network)
+	engine, build, err := engine.Open(t.Context(), n.Network)
 	require.NoError(t, err)
 	g := &gate{Engine: engine}
 	var offers []offer

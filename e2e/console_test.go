@@ -19,8 +19,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // startConsole runs `tombola console` until the test ends, and returns the link that it prints.
@@ -115,7 +115,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 		big.Channels = append(big.Channels, cluster.Channel{Name: fmt.Sprintf("idle-%04d", i)})
 	}
 	require.NoError(t, n.AddAccounts(bounded(t), big))
-	honest, err := transcode.New(n.Network)
+	honest, err := engine.New(n.Network)
 	require.NoError(t, err)
 	cheat := n.Workers[0]
 	n.impersonate(cheat, func(cfg *worker.Config) {

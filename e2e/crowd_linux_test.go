@@ -14,8 +14,8 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -74,7 +74,7 @@ func TestWorkerThatChattersLosesItsLink(t *testing.T) {
 	n.Workers[0].Kill()
 	id, err := identity.Load(n.Workers[0].KeyFile())
 	require.NoError(t, err)
-	_, build, err := transcode.Open(t.Context(), n.Network)
+	_, build, err := engine.Open(t.Context(), n.Network)
 	require.NoError(t, err)
 	conn, err := transport.Dial(bounded(t), n.Gateways[0].Link(), id.ClientTLS(n.Network.Key, proof.RoleGateway, work.Protocol), work.Limits)
 	require.NoError(t, err)

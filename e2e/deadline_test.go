@@ -10,14 +10,15 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // A gate is an engine that holds back the outputs of chosen channels.
 type gate struct {
-	transcode.Engine
+	engine.Engine
 	holds sync.Map // channel name → *hold
 }
 
@@ -34,7 +35,7 @@ func startGated(t *testing.T) (*network, *gate) {
 
 // gated puts a network's workers behind a gate.
 func gated(n *network) (*network, *gate) {
-	engine, err := transcode.New(n.Network)
+	engine, err := engine.New(n.Network)
 	require.NoError(n.t, err)
 	g := &gate{Engine: engine}
 	for _, w := range n.Workers {
@@ -51,7 +52,7 @@ func (g *gate) hold(channel string) *hold {
 
 func (h *hold) open() { close(h.opened) }
 
-func (g *gate) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+func (g *gate) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if held, ok := g.holds.Load(worker.OfferOf(renditions[0].Ctx).Source.Channel); ok {
 		h := held.(*hold)
 		h.once.Do(func() { close(h.reached) })

@@ -12,7 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -35,7 +35,7 @@ func TestDirectEncodersKeepThePromisesThroughFaults(t *testing.T) {
 	// Every job is done twice and compared, so a run that a fault spoiled would convict its worker.
 	rules := quickRules()
 	rules.ProbationJobs = 10_000
-	n := startNetwork(t, cluster.Spec{Engine: transcode.FFmpeg, Gateways: 3, Rules: rules})
+	n := startNetwork(t, cluster.Spec{Engine: engine.FFmpeg, Gateways: 3, Rules: rules})
 	path := samples.Encode(t, "source.flv", "-f lavfi -i testsrc2=s=160x90:r=15 -t 4 -c:v libx264 -preset veryfast -g 30 -bf 0 -pix_fmt yuv420p")
 	var encoders []*encoder
 	add := func(name string, output func(g *cluster.Node, key string) []string) {

@@ -26,6 +26,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -75,7 +76,7 @@ func TestGreedyClientsLeaveMemoryBoundedAndOthersOnAir(t *testing.T) {
 	for _, c := range account.Channels {
 		g.keys = append(g.keys, account.StreamKey(c.Name))
 	}
-	g.body, _ = mpegts.Filler(1, 0, 60<<20, 2000)
+	g.body, _ = filler.Source(1, 0, 60<<20, 2000)
 	idle := n.broadcaster("idle", g.gateway)
 	idle.push(idle.next())
 	g.pushOrdinary()
@@ -112,7 +113,7 @@ func TestGreedyClientsLeaveMemoryBoundedAndOthersOnAir(t *testing.T) {
 }
 
 func (g *greed) pushOrdinary() *segment {
-	return g.ordinary.push(g.ordinary.cut(mpegts.Filler(rand.Uint64(), 0, 1500<<10, 2000)))
+	return g.ordinary.push(g.ordinary.cut(filler.Source(rand.Uint64(), 0, 1500<<10, 2000)))
 }
 
 // peakMB returns the most that the gateway has had resident.
@@ -162,7 +163,7 @@ func (g *greed) push(ctx context.Context, key string, length, sent int) {
 
 // hoard uploads 6 MiB segments flat out, and asks for their renditions without reading them.
 func (g *greed) hoard(ctx context.Context, key string) {
-	body, _ := mpegts.Filler(rand.Uint64(), 0, 6<<20, 2000)
+	body, _ := filler.Source(rand.Uint64(), 0, 6<<20, 2000)
 	g.upload(ctx, key, bytes.NewReader(body))
 	channel, _, _ := strings.Cut(key, ".")
 	for _, profile := range proof.DefaultLadder() {

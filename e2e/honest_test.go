@@ -14,8 +14,8 @@ import (
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // checkingAll returns rules under which every job is checked.
@@ -65,7 +65,7 @@ func TestWorkersThatStallAndRestartAreNotConvictedAndKeepTheirPay(t *testing.T) 
 
 func TestDamagedSourcesConvictNobody(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, cluster.Spec{Engine: transcode.FFmpeg, Rules: checkingAll()})
+	n := startNetwork(t, cluster.Spec{Engine: engine.FFmpeg, Rules: checkingAll()})
 	payroll, b := n.payroll(), n.broadcaster("scratched", n.Gateways...)
 	info, err := mpegts.Scan(clip.Segment(0))
 	require.NoError(t, err)
@@ -102,7 +102,7 @@ func TestWithNoRefereeNothingDisputedIsListedAndNobodyIsConvicted(t *testing.T) 
 			// Each job goes to both workers, so each is disputed.
 			n := startNetwork(t, cluster.Spec{Workers: 2, Rules: checkingAll()})
 			referee, cheat := n.Referees[0], n.Workers[0]
-			honest, err := transcode.New(n.Network)
+			honest, err := engine.New(n.Network)
 			require.NoError(t, err)
 			var wrong atomic.Int64
 			n.impersonate(cheat, func(cfg *worker.Config) {

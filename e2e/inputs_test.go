@@ -26,7 +26,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -114,7 +114,7 @@ func TestEveryKindOfInputKeepsItsFrames(t *testing.T) {
 	// Every job is done twice and compared, so a stream that honest workers disagree on would show.
 	rules := money.DefaultRules()
 	rules.ProbationJobs = 10_000
-	whole := startNetwork(t, cluster.Spec{Engine: transcode.FFmpeg, Rules: rules})
+	whole := startNetwork(t, cluster.Spec{Engine: engine.FFmpeg, Rules: rules})
 	// One subtest at a time: they share the network, and a small machine.
 	try := func(name, by string, send way) {
 		t.Run(name+" by "+by, func(t *testing.T) {
@@ -224,7 +224,7 @@ func requireNoBlame(n *network) {
 
 func TestAnUploadReturnsItsRenditions(t *testing.T) {
 	t.Parallel()
-	n := startNetwork(t, cluster.Spec{Engine: transcode.FFmpeg})
+	n := startNetwork(t, cluster.Spec{Engine: engine.FFmpeg})
 	c := n.createChannel("upload")
 	source := contents(t, samples.Encode(t, "0.ts", "-f lavfi -i testsrc2=s=512x288:r=30 -t 4 -c:v libx264 -preset veryfast -pix_fmt yuv420p"))
 	for range 2 { // The second is a retry.

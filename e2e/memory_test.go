@@ -7,8 +7,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 func TestAFullPeerRefusesWorkBeforeItIsPaidFor(t *testing.T) {
@@ -27,7 +27,7 @@ func TestAFullPeerRefusesWorkBeforeItIsPaidFor(t *testing.T) {
 	// 64 MiB has room for far fewer than 200 of these.
 	var last *segment
 	for range 200 {
-		if last = running.push(running.cut(mpegts.Filler(rand.Uint64(), 0, 2<<20, 2000))); last.outcome != push.Listed {
+		if last = running.push(running.cut(filler.Source(rand.Uint64(), 0, 2<<20, 2000))); last.outcome != push.Listed {
 			break
 		}
 	}

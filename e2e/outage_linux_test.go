@@ -22,9 +22,10 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -272,11 +273,11 @@ func TestGatewayWithoutWorkersOrPeersSendsItsEncodersAway(t *testing.T) {
 
 // An endless engine finishes nothing, and counts the renditions that have not been cancelled.
 type endless struct {
-	transcode.Engine
+	engine.Engine
 	running atomic.Int64
 }
 
-func (e *endless) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+func (e *endless) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
 		e.running.Add(1)
 		<-r.Ctx.Done()
@@ -288,7 +289,7 @@ func (e *endless) Transcode(source *transcode.Expectation, renditions []transcod
 func TestGatewayThatIsCutOffCancelsItsJobs(t *testing.T) {
 	t.Parallel()
 	n, relay := startWithCuttableGateway(t, "")
-	engine, err := transcode.New(n.Network)
+	engine, err := engine.New(n.Network)
 	require.NoError(t, err)
 	stuck := &endless{Engine: engine}
 	for _, w := range n.Workers {

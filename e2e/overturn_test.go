@@ -13,8 +13,9 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -84,7 +85,7 @@ func TestAnOverturnedWorkerWorksAndIsPaidAgain(t *testing.T) {
 func TestEnginesAreApprovedAndRetiredByCommand(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: -1, Referees: -1, Workers: -1})
-	var own transcode.Build
+	var own engine.Build
 	n.tombola("engine", "show", "--json").into(&own)
 	require.Contains(t, n.tombola("engine", "approve").ok(), own.ID)
 	n.tombola("engine", "retire", own.ID).fails(1, "last one that is live.*approve another first")
@@ -107,7 +108,7 @@ func TestEnginesAreApprovedAndRetiredByCommand(t *testing.T) {
 func TestGatewaysUseAWorkerAgainOnceItsConvictionIsOverturned(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Workers: 1, Rules: money.DefaultRules()})
-	honest, err := transcode.New(n.Network)
+	honest, err := engine.New(n.Network)
 	require.NoError(t, err)
 	engine := &repairedEngine{wrongEngine: wrongEngine{honest, new(atomic.Int64)}}
 	n.impersonate(n.Workers[0], func(cfg *worker.Config) { cfg.Engine = engine })
@@ -127,7 +128,7 @@ type repairedEngine struct {
 	repaired atomic.Bool
 }
 
-func (e *repairedEngine) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+func (e *repairedEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if e.repaired.Load() {
 		e.Engine.Transcode(source, renditions)
 	} else {

@@ -18,8 +18,9 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -116,11 +117,11 @@ func TestWinIsPaidFromTheDepositOnce(t *testing.T) {
 
 // wrongEngine returns well-formed output that is wrong.
 type wrongEngine struct {
-	transcode.Engine
+	engine.Engine
 	jobs *atomic.Int64
 }
 
-func (e wrongEngine) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+func (e wrongEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
 		done := r.Done
 		e.jobs.Add(1)
@@ -130,7 +131,7 @@ func (e wrongEngine) Transcode(source *transcode.Expectation, renditions []trans
 			}
 			done(output, err)
 		}
-		e.Engine.Transcode(source, []transcode.Rendition{r})
+		e.Engine.Transcode(source, []engine.Rendition{r})
 	}
 }
 
@@ -154,7 +155,7 @@ func TestWorkerThatReturnsWrongBytesIsConvictedAndGetsNoMoreWork(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Rules: money.DefaultRules()})
 	cheat := n.Workers[0]
-	honest, err := transcode.New(n.Network)
+	honest, err := engine.New(n.Network)
 	require.NoError(t, err)
 	var jobs atomic.Int64
 	n.impersonate(cheat, func(cfg *worker.Config) {

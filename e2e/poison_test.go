@@ -10,7 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -21,7 +21,7 @@ func TestAStreamThatFailsOnEveryWorkerHarmsNoOtherChannel(t *testing.T) {
 	poison := samples.Encode(t, "poison.flv", video+"-t 10 -bsf:v setts=pts=DTS")
 	healthy := samples.Encode(t, "healthy.flv", video+"-t 8")
 	// A referee would stand in for ejected workers, and at this small size hide their loss.
-	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Referees: -1, Engine: transcode.FFmpeg})
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Referees: -1, Engine: engine.FFmpeg})
 	g, bad, good := n.Gateways[0], n.createChannel("poison"), n.createChannel("healthy")
 
 	background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-stream_loop", "-1", "-i", poison, "-c", "copy", "-f", "flv", bad.RTMPURL))

@@ -18,7 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/media/clip"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -40,7 +40,7 @@ func streamFile(t *testing.T, path, rtmpURL string) exited {
 func TestEveryFrameComesOutAtFourHeightsThroughAnotherGateway(t *testing.T) {
 	t.Parallel()
 	card, source := recordCard(t)
-	n := startNetwork(t, cluster.Spec{Gateways: 3, Engine: transcode.FFmpeg})
+	n := startNetwork(t, cluster.Spec{Gateways: 3, Engine: engine.FFmpeg})
 	c := n.createChannel("card")
 	require.Equal(t, n.Gateways[0].RTMPURL(c.StreamKey), c.RTMPURL)
 

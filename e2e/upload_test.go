@@ -10,7 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 func TestAnUploadIsNotAnsweredWhileItWaitsBehindAnother(t *testing.T) {
@@ -18,7 +18,7 @@ func TestAnUploadIsNotAnsweredWhileItWaitsBehindAnother(t *testing.T) {
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 1})
 	key := n.addAccount("news", plenty).StreamKey("news")
 	first, second := n.Gateways[0], n.Gateways[1]
-	piece := func(i uint64) []byte { data, _ := mpegts.Filler(1, i, 400<<10, 2000); return data }
+	piece := func(i uint64) []byte { data, _ := filler.Source(1, i, 400<<10, 2000); return data }
 	put(t, first.URL()+"/live/"+key, "0.ts", piece(0), "")
 
 	// The first gateway dies with the next position open, which then stays undecided for its 6 s.

@@ -17,8 +17,9 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/media/clip"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // hooks is a network's own service. It reads plain JSON, as a receiver in any language would.
@@ -128,7 +129,7 @@ func TestEventWebhookHearsOfBroadcastsGapsFundsAndConvictions(t *testing.T) {
 	require.Equal(t, "broke", h.await("funds.empty/broke/")["account"])
 
 	// Alone, and with every output malformed, this worker is convicted and leaves the channel with gaps.
-	honest, err := transcode.New(n.Network)
+	honest, err := engine.New(n.Network)
 	require.NoError(t, err)
 	cheat := n.Workers[0]
 	n.impersonate(cheat, func(cfg *worker.Config) {
@@ -151,12 +152,12 @@ func TestEventWebhookHearsOfBroadcastsGapsFundsAndConvictions(t *testing.T) {
 }
 
 // truncatingEngine returns one packet of each output.
-type truncatingEngine struct{ transcode.Engine }
+type truncatingEngine struct{ engine.Engine }
 
-func (e truncatingEngine) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+func (e truncatingEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
 		done := r.Done
 		r.Done = func(output []byte, err error) { done(output[:min(len(output), 188)], err) }
-		e.Engine.Transcode(source, []transcode.Rendition{r})
+		e.Engine.Transcode(source, []engine.Rendition{r})
 	}
 }

@@ -54,7 +54,7 @@ Nine sources of six frames each, 38 KB in all, beside the old clip. ffmpeg 5.1.9
 
 Grey H.264 was expected to differ, and does not: the decoder gives it as 4:2:0. The files already tell these builds apart. The test
 stays for what files cannot show, such as a processor on which a build goes wrong, and to prove that the build works at all.
-Naming an engine takes 0.39 s with 5.1.9 and 0.28 s with 9.0.2 (`go test ./internal/transcode -run - -bench Identify`, on a shared 32-core AMD EPYC).
+Naming an engine takes 0.39 s with 5.1.9 and 0.28 s with 9.0.2 (`go test ./internal/worker/engine -run - -bench Identify`, on a shared 32-core AMD EPYC).
 
 ## The first engine
 

@@ -9,7 +9,7 @@ import (
 	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 type engineCommands struct {
@@ -20,12 +20,12 @@ type engineCommands struct {
 }
 
 // build tests and names this machine's engine.
-func (l Location) build(ctx context.Context) (transcode.Build, error) {
+func (l Location) build(ctx context.Context) (engine.Build, error) {
 	network, err := l.network()
 	if err != nil {
-		return transcode.Build{}, err
+		return engine.Build{}, err
 	}
-	_, build, err := transcode.Open(ctx, network)
+	_, build, err := engine.Open(ctx, network)
 	return build, err
 }
 
@@ -34,7 +34,7 @@ type engineShow struct {
 	Output
 }
 
-type buildResult struct{ transcode.Build }
+type buildResult struct{ engine.Build }
 
 func (r buildResult) Print(w io.Writer) { lines(w, "Engine", r.ID, "Description", r.Description) }
 
@@ -47,7 +47,7 @@ func (c engineShow) Run(ctx context.Context, w io.Writer) error {
 }
 
 type engineResult struct {
-	transcode.Build
+	engine.Build
 	// State is live or retired.
 	State string `json:"state"`
 }
@@ -57,7 +57,7 @@ func (r engineResult) Print(w io.Writer) {
 }
 
 func describeEngine(e *tombolav1.Engine) engineResult {
-	result := engineResult{transcode.Build{ID: e.Id, Description: e.Description}, "live"}
+	result := engineResult{engine.Build{ID: e.Id, Description: e.Description}, "live"}
 	if e.Retired {
 		result.State = "retired"
 	}

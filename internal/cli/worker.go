@@ -14,8 +14,8 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -41,9 +41,9 @@ type workerJoin struct {
 
 type joinResult struct {
 	workerResult
-	Config      string          `json:"config_file"`
-	Engine      transcode.Build `json:"engine"`
-	EngineError string          `json:"engine_error,omitempty"`
+	Config      string       `json:"config_file"`
+	Engine      engine.Build `json:"engine"`
+	EngineError string       `json:"engine_error,omitempty"`
 }
 
 func (r joinResult) Print(w io.Writer) {
@@ -69,7 +69,7 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	// --timeout is for the ledger alone.
-	if _, result.Engine, err = transcode.Open(ctx, network); err != nil {
+	if _, result.Engine, err = engine.Open(ctx, network); err != nil {
 		return err
 	}
 	err = c.asOperator(ctx, c.Operator, func(ctx context.Context, ledger caller) error {

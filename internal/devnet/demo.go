@@ -14,7 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/process/pace"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // testCard is tall enough for the whole ladder, and so plain and slow that two cores can transcode it twice over.
@@ -57,7 +57,7 @@ func publish(ctx context.Context, c *cluster.Cluster, account *cluster.Account) 
 	// A publisher that is killed leaves the playlist open, so that players go on when the network resumes.
 	defer publisher.Kill()
 
-	if c.Network.Engine == transcode.FFmpeg {
+	if c.Network.Engine == engine.FFmpeg {
 		cmd := exec.Command("ffmpeg", strings.Fields(testCard)...)
 		cmd.Stdout = feed
 		encoder, err := cluster.Spawn(cmd, demoLog(c))

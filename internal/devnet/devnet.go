@@ -18,7 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 const (
@@ -165,9 +165,9 @@ func open(o Options) (*cluster.Cluster, error) {
 }
 
 func spec(o Options) cluster.Spec {
-	installed := transcode.Builtin
+	installed := engine.Builtin
 	if _, err := exec.LookPath("ffmpeg"); err == nil {
-		installed = transcode.FFmpeg
+		installed = engine.FFmpeg
 	}
 	// Books are drawn within half a minute, and so small that the demo uses each up: an unused end would be void.
 	rules := money.DefaultRules()

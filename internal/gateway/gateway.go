@@ -24,8 +24,8 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -81,7 +81,7 @@ func open(config Config) (*gateway, error) {
 	if err != nil {
 		return nil, err
 	}
-	if err := transcode.CheckKind(network.Engine); err != nil {
+	if err := engine.CheckKind(network.Engine); err != nil {
 		return nil, err
 	}
 	memory := int64(config.MemoryMB) << 20

@@ -14,7 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -126,7 +126,7 @@ func (g *gateway) read(channel *registry.Channel, in *ingest.Segment) (*schedule
 	case source.Hash != hash:
 		return nil, fmt.Errorf("%w segment: its bytes are not the ones that were signed", ingest.ErrMalformed)
 	}
-	expect, err := transcode.Expect(g.network.Engine, source, in.Data)
+	expect, err := engine.Expect(g.network.Engine, source, in.Data)
 	if err != nil {
 		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
 	}

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -25,7 +26,7 @@ func piece(i, lengthMs int) []byte {
 	for k := range times {
 		times[k] = mpegts.Time(i*lengthMs*mpegts.TicksPerMs + k*3000)
 	}
-	return mpegts.Fill(uint64(i), 640, 360, times, 0)
+	return filler.Fill(uint64(i), 640, 360, times, 0)
 }
 
 // play sends that many segments through a pipe, with a pause before each.

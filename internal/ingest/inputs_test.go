@@ -14,7 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -50,7 +50,7 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 	for i, s := range segments {
 		t.Logf("%d ms, pre-roll %d, %d frames, discontinuity %t", s.Source.DurationMs, s.Source.LeadIn, s.Source.Frames, s.Source.Discontinuity)
 		require.EqualValues(t, i, s.Source.Position)
-		_, err := transcode.Expect(transcode.FFmpeg, &s.Source, s.Data)
+		_, err := engine.Expect(engine.FFmpeg, &s.Source, s.Data)
 		require.NoError(t, err)
 		if s.Source.Discontinuity {
 			discontinuities++

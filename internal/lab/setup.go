@@ -24,7 +24,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -64,7 +64,7 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 		Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: plan.Gateway, cluster.Ledger: plan.Ledger},
 	}
 	if plan.RealVideo() {
-		spec.Engine = transcode.FFmpeg
+		spec.Engine = engine.FFmpeg
 	}
 	if len(hosts) > 0 {
 		spec.Customize = placement(plan, hosts)

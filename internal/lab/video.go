@@ -9,7 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/examine"
 	"github.com/tombola-live/tombola/internal/lab/footage"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // examineVideo follows a load of real video. It measures ffmpeg alone while the workers are idle, and then completes the record.
@@ -32,7 +32,7 @@ func (h *Host) examineVideo(ctx context.Context) error {
 		}
 		h.record.Write(reference)
 	}
-	engine, err := transcode.New(h.Cluster.Network)
+	engine, err := engine.New(h.Cluster.Network)
 	if err != nil {
 		return err
 	}

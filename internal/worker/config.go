@@ -8,8 +8,8 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -35,7 +35,7 @@ type Config struct {
 	// Health, if set, is given a check that fails while no gateway has admitted the worker.
 	Health func(check func() error) `yaml:"-"`
 	// Engine, if set, does the jobs in place of this machine's own, whose ID they still carry.
-	Engine transcode.Engine `yaml:"-"`
+	Engine engine.Engine `yaml:"-"`
 	// WrapLink and WrapLedger, if set, stand between the worker and its peers.
 	WrapLink   func(gateway string, conn *transport.Conn) Link `yaml:"-"`
 	WrapLedger func(Ledger) Ledger                             `yaml:"-"`

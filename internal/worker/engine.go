@@ -10,7 +10,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/process/pace"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 const (
@@ -20,23 +20,23 @@ const (
 	retestEvery = time.Second
 )
 
-// An engine is one build. A link names it in its Hello and runs every task on it, so a receipt always names what made its output.
-type engine struct {
-	transcode.Engine
-	transcode.Build
-	installed transcode.Engine
+// A localEngine is one build. A link names it in its Hello and runs every task on it, so a receipt always names what made its output.
+type localEngine struct {
+	engine.Engine
+	engine.Build
+	installed engine.Engine
 	// current ends when the build has been replaced, and succeeded is closed once the worker has the next.
 	current   context.Context
 	expire    context.CancelFunc
 	succeeded chan struct{}
 }
 
-func (w *worker) openEngine(ctx context.Context) (*engine, error) {
-	installed, build, err := transcode.Open(ctx, w.network)
+func (w *worker) openEngine(ctx context.Context) (*localEngine, error) {
+	installed, build, err := engine.Open(ctx, w.network)
 	if err != nil {
 		return nil, err
 	}
-	e := &engine{Engine: installed, Build: build, installed: installed, succeeded: make(chan struct{})}
+	e := &localEngine{Engine: installed, Build: build, installed: installed, succeeded: make(chan struct{})}
 	if w.cfg.Engine != nil {
 		e.Engine = w.cfg.Engine
 	}
@@ -46,11 +46,11 @@ func (w *worker) openEngine(ctx context.Context) (*engine, error) {
 
 // watchEngine moves the worker to each build that is installed in place of the last, until ctx ends.
 func (w *worker) watchEngine(ctx context.Context) {
-	if w.network.Engine == transcode.Builtin {
+	if w.network.Engine == engine.Builtin {
 		return // It is part of this program.
 	}
 	for old := w.engine.Load(); pace.Sleep(ctx, watchEngineEvery); old = w.engine.Load() {
-		if !transcode.Replaced(old.installed) {
+		if !engine.Replaced(old.installed) {
 			continue
 		}
 		slog.Warn("ffmpeg or one of its libraries has been replaced; testing the new build", "was", old.ID)
@@ -71,7 +71,7 @@ func (w *worker) watchEngine(ctx context.Context) {
 }
 
 // awaitEngine returns a build that has not been replaced, or nil if ctx ends first.
-func (w *worker) awaitEngine(ctx context.Context) *engine {
+func (w *worker) awaitEngine(ctx context.Context) *localEngine {
 	for {
 		e := w.engine.Load()
 		if e.current.Err() == nil {
@@ -108,7 +108,7 @@ func (w *worker) heedEngines(ctx context.Context, live []*pb.Engine) {
 }
 
 // CheckApproved returns an error that says what to install, unless the build is one of the live engines.
-func CheckApproved(build transcode.Build, live []*pb.Engine) error {
+func CheckApproved(build engine.Build, live []*pb.Engine) error {
 	if slices.ContainsFunc(live, func(e *pb.Engine) bool { return e.Id == build.ID }) {
 		return nil
 	}
@@ -117,7 +117,7 @@ func CheckApproved(build transcode.Build, live []*pb.Engine) error {
 	}
 	var wanted []string
 	for _, e := range live {
-		wanted = append(wanted, transcode.Build{ID: e.Id, Description: e.Description}.String())
+		wanted = append(wanted, engine.Build{ID: e.Id, Description: e.Description}.String())
 	}
 	return fmt.Errorf("this machine has %v, which the network does not approve; install the build that the network uses, %s, or ask staff to approve yours",
 		build, strings.Join(wanted, " or "))

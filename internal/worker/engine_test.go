@@ -10,13 +10,13 @@ import (
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func TestOnlyARefereeApprovesTheFirstEngine(t *testing.T) {
 	for role, want := range map[proof.Role]int{proof.RoleNone: 0, proof.RoleReferee: 1} {
-		w := newWorld(t, role, transcode.Builtin)
+		w := newWorld(t, role, engine.Builtin)
 		w.ledger.engines = nil
 		gateway := w.gateway("gateway-1")
 		w.start()
@@ -26,7 +26,7 @@ func TestOnlyARefereeApprovesTheFirstEngine(t *testing.T) {
 }
 
 func TestUnapprovedBuildIsToldWhatToInstall(t *testing.T) {
-	mine := transcode.Build{ID: "ffmpeg-9", Description: "nine"}
+	mine := engine.Build{ID: "ffmpeg-9", Description: "nine"}
 	live := []*pb.Engine{{Id: "ffmpeg-5", Description: "five"}, {Id: "ffmpeg-6", Description: "six"}}
 	require.ErrorContains(t, CheckApproved(mine, nil), "no engine yet")
 	require.Regexp(t, `has ffmpeg-9 \(nine\).*install.*ffmpeg-5 \(five\) or ffmpeg-6 \(six\)`, CheckApproved(mine, live))
@@ -39,7 +39,7 @@ func TestLinksEndWhileFFmpegIsMissingAndReturnWithIt(t *testing.T) {
 	program := filepath.Join(t.TempDir(), "ffmpeg")
 	require.NoError(t, os.Symlink(genuine, program))
 	t.Setenv("PATH", filepath.Dir(program))
-	w := newWorld(t, proof.RoleNone, transcode.FFmpeg)
+	w := newWorld(t, proof.RoleNone, engine.FFmpeg)
 	gateway := w.gateway("gateway-1")
 	w.start()
 	s := gateway.welcome()

@@ -15,11 +15,12 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -45,13 +46,13 @@ type world struct {
 	id      *identity.Identity
 	cfg     Config
 	ledger  *fakeLedger
-	honest  transcode.Engine
-	build   transcode.Build
+	honest  engine.Engine
+	build   engine.Build
 }
 
-func newWorld(t testing.TB, role proof.Role, engine string) *world {
+func newWorld(t testing.TB, role proof.Role, kind string) *world {
 	dir, root := t.TempDir(), identity.New()
-	w := &world{t: t, root: root, network: &identity.Network{Key: root.Key(), Engine: engine}, id: identity.New()}
+	w := &world{t: t, root: root, network: &identity.Network{Key: root.Key(), Engine: kind}, id: identity.New()}
 	if role != proof.RoleNone {
 		w.id = identity.Issue(root.Signer, role, "referee-1")
 	}
@@ -63,7 +64,7 @@ func newWorld(t testing.TB, role proof.Role, engine string) *world {
 	require.NoError(t, w.network.Save(w.cfg.Network))
 	require.NoError(t, w.id.Save(w.cfg.Key))
 	var err error
-	w.honest, w.build, err = transcode.Open(t.Context(), w.network)
+	w.honest, w.build, err = engine.Open(t.Context(), w.network)
 	require.NoError(t, err)
 	w.ledger.engines = []*pb.Engine{{Id: w.build.ID}}
 	return w
@@ -87,19 +88,19 @@ func (w *world) gate() <-chan heldRendition {
 }
 
 type gatedEngine struct {
-	honest transcode.Engine
+	honest engine.Engine
 	held   chan heldRendition
 }
 
 type heldRendition struct {
-	transcode.Rendition
+	engine.Rendition
 	// release finishes it honestly.
 	release func()
 }
 
-func (g gatedEngine) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
+func (g gatedEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
-		g.held <- heldRendition{r, func() { g.honest.Transcode(source, []transcode.Rendition{r}) }}
+		g.held <- heldRendition{r, func() { g.honest.Transcode(source, []engine.Rendition{r}) }}
 	}
 }
 
@@ -303,7 +304,7 @@ func (s *session) job(src *proof.Source, profile proof.Profile) proof.Job {
 
 // offer makes an Assign of the ladder's first renditions, with tickets unless it is for a referee.
 func (s *session) offer(renditions int) (*work.Assign, []byte) {
-	data, frames := mpegts.Filler(1, uint64(s.last), 8192, 2000)
+	data, frames := filler.Source(1, uint64(s.last), 8192, 2000)
 	assign := &work.Assign{Source: proof.Source{Channel: "news", Position: proof.Position(s.last), Hash: proof.Sum(data), DurationMs: 2000, Frames: frames}}
 	for _, profile := range proof.DefaultLadder()[:renditions] {
 		s.last++

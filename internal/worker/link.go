@@ -21,7 +21,7 @@ type link struct {
 	gateway string
 	run     proof.Key
 	// engine is the one that its Hello named.
-	engine *engine
+	engine *localEngine
 	conn   Link
 
 	// The worker's lock guards the rest.
@@ -35,7 +35,7 @@ type link struct {
 	draining  bool
 }
 
-func (w *worker) attach(gateway string, run proof.Key, e *engine, conn Link) *link {
+func (w *worker) attach(gateway string, run proof.Key, e *localEngine, conn Link) *link {
 	l := &link{w: w, gateway: gateway, run: run, engine: e, conn: conn, tasks: map[work.TaskID]*task{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()

@@ -10,15 +10,16 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 const refileWait = 250 * time.Millisecond
 
 // settle decides a dispute, or fails it with the source's error. Any doubt convicts nobody.
-func (t *task) settle(source *transcode.Expectation, err error) {
+func (t *task) settle(source *validate.Expectation, err error) {
 	w := t.link.w
 	defer w.background.Done()
 	var output []byte
@@ -42,13 +43,13 @@ func (t *task) settle(source *transcode.Expectation, err error) {
 	}
 }
 
-func (t *task) runTwice(source *transcode.Expectation) ([]byte, error) {
+func (t *task) runTwice(source *validate.Expectation) ([]byte, error) {
 	w := t.link.w
 	var outputs [2][]byte
 	runs, ctx := errgroup.WithContext(context.WithValue(w.alive, offerKey{}, &t.Offer))
 	for i := range outputs {
 		runs.Go(func() (err error) {
-			outputs[i], err = transcode.Run(ctx, t.link.engine, source, t.Job.Profile)
+			outputs[i], err = engine.Run(ctx, t.link.engine, source, t.Job.Profile)
 			return err
 		})
 	}
@@ -59,7 +60,7 @@ func (t *task) runTwice(source *transcode.Expectation) ([]byte, error) {
 		return nil, errors.New("the referee's two runs differ")
 	}
 	if _, err := source.Check(t.Job.Profile, outputs[0]); err != nil {
-		return nil, fmt.Errorf("%w: %w", transcode.ErrBadSource, err)
+		return nil, fmt.Errorf("%w: %w", engine.ErrBadSource, err)
 	}
 	return outputs[0], nil
 }

@@ -10,7 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -33,7 +33,7 @@ func (s *session) dispute() proof.Receipt {
 
 func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, proof.RoleReferee, transcode.Builtin)
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
 	w.cfg.Dir, w.ledger.answers = "", []error{errDown, errDown}
 	g := w.gateway("gateway-1")
 	stop, wait := w.start()
@@ -66,7 +66,7 @@ func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 
 func TestAVerdictReachesEveryGatewayWhileTheLedgerIsOutOfReach(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, proof.RoleReferee, transcode.Builtin)
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
 	w.ledger.answers = slices.Repeat([]error{errDown}, 10_000)
 	second := w.gateway("gateway-2")
 	s := w.link()
@@ -89,7 +89,7 @@ func TestAVerdictReachesEveryGatewayWhileTheLedgerIsOutOfReach(t *testing.T) {
 
 func TestSettlesACancelledDispute(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, proof.RoleReferee, transcode.Builtin)
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
 	held, s := w.gate(), w.link()
 	cheat := s.dispute()
 	first, second := receive(t, held), receive(t, held)
@@ -108,7 +108,7 @@ func TestSettlesACancelledDispute(t *testing.T) {
 
 func TestDoubtConvictsNobody(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, proof.RoleReferee, transcode.Builtin)
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
 	held, g := w.gate(), w.gateway("gateway-1")
 	stop, wait := w.start()
 	s := g.welcome()
@@ -130,7 +130,7 @@ func TestDoubtConvictsNobody(t *testing.T) {
 
 func TestADamagedSourceConvictsNobody(t *testing.T) {
 	t.Parallel()
-	w := newWorld(t, proof.RoleReferee, transcode.FFmpeg)
+	w := newWorld(t, proof.RoleReferee, engine.FFmpeg)
 	g := w.gateway("gateway-1")
 	stop, wait := w.start()
 	s := g.welcome()

@@ -95,7 +95,7 @@ func (w *worker) keepLinked(ctx context.Context, r *route) {
 }
 
 // use runs a link until it fails, or until it has drained because ctx has ended or the engine was replaced.
-func (w *worker) use(ctx context.Context, gateway string, e *engine, raw *transport.Conn) error {
+func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *transport.Conn) error {
 	var conn Link = raw
 	if w.cfg.WrapLink != nil {
 		conn = w.cfg.WrapLink(gateway, raw)
@@ -120,7 +120,7 @@ func (w *worker) use(ctx context.Context, gateway string, e *engine, raw *transp
 }
 
 // greet returns the key that signs the link's tickets.
-func (w *worker) greet(ctx context.Context, e *engine, conn Link) (proof.Key, error) {
+func (w *worker) greet(ctx context.Context, e *localEngine, conn Link) (proof.Key, error) {
 	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()

@@ -8,7 +8,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -34,8 +34,8 @@ type Status struct {
 	Gateways []string      `json:"gateways"`
 
 	// Engine is the one that a worker would use if it were started now. EngineError says why it could take no job with it.
-	Engine      transcode.Build `json:"engine,omitzero"`
-	EngineError string          `json:"engine_error,omitempty"`
+	Engine      engine.Build `json:"engine,omitzero"`
+	EngineError string       `json:"engine_error,omitempty"`
 }
 
 // ReadStatus works beside a running worker, whose totals it sees up to a round late.
@@ -51,7 +51,7 @@ func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
 	if status.Summary, err = wallet.Read(cfg.Dir, wallet.Owner{Network: network.Key, Worker: id.Key()}); err != nil {
 		return Status{}, err
 	}
-	if _, status.Engine, err = transcode.Open(ctx, network); err != nil {
+	if _, status.Engine, err = engine.Open(ctx, network); err != nil {
 		status.EngineError = err.Error()
 	}
 	ledger := client.New(network, id)

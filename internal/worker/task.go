@@ -8,8 +8,8 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -113,14 +113,14 @@ func (l *link) reserve(assign *work.Assign) ([]*task, error) {
 
 // start reads the source, and hands the tasks to the engine together.
 func (l *link) start(src *proof.Source, data []byte, tasks []*task) {
-	source, err := transcode.Expect(l.w.network.Engine, src, data)
+	source, err := engine.Expect(l.w.network.Engine, src, data)
 	if proof.Sum(data) != src.Hash {
 		err = errors.New("its bytes are not the ones that its statement names")
 	}
 	if err != nil {
-		err = fmt.Errorf("%w: %w", transcode.ErrBadSource, err)
+		err = fmt.Errorf("%w: %w", engine.ErrBadSource, err)
 	}
-	renditions := make([]transcode.Rendition, 0, len(tasks))
+	renditions := make([]engine.Rendition, 0, len(tasks))
 	for _, t := range tasks {
 		switch {
 		case len(t.Task.Claims) > 0:
@@ -128,7 +128,7 @@ func (l *link) start(src *proof.Source, data []byte, tasks []*task) {
 		case err != nil:
 			t.finish(nil, err)
 		default:
-			renditions = append(renditions, transcode.Rendition{Ctx: t.ctx, Profile: t.Job.Profile, Done: t.finish, Starved: t.starved})
+			renditions = append(renditions, engine.Rendition{Ctx: t.ctx, Profile: t.Job.Profile, Done: t.finish, Starved: t.starved})
 		}
 	}
 	if len(renditions) > 0 {
@@ -137,7 +137,7 @@ func (l *link) start(src *proof.Source, data []byte, tasks []*task) {
 }
 
 // starved lets the gateway start another run before this one is overdue.
-func (t *task) starved(s transcode.Starvation) {
+func (t *task) starved(s engine.Starvation) {
 	l := t.link
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
@@ -159,7 +159,7 @@ func (t *task) finish(output []byte, err error) {
 	switch {
 	case err == nil:
 		t.deliver(output)
-	case errors.Is(err, transcode.ErrBadSource):
+	case errors.Is(err, engine.ErrBadSource):
 		t.decline(work.BadSource, err)
 	default:
 		slog.Warn("a task failed", "channel", t.Job.Channel, "position", t.Job.Position, "error", err)

@@ -24,7 +24,7 @@ type worker struct {
 	network *identity.Network
 	id      *identity.Identity
 	slots   uint16
-	engine  atomic.Pointer[engine]
+	engine  atomic.Pointer[localEngine]
 	ledger  Ledger
 	// wallet is nil for a referee.
 	wallet *wallet.Wallet

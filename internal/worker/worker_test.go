@@ -12,8 +12,8 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -22,7 +22,7 @@ func newWorker(t testing.TB) *world {
 	if t, ok := t.(*testing.T); ok {
 		t.Parallel()
 	}
-	return newWorld(t, proof.RoleNone, transcode.Builtin)
+	return newWorld(t, proof.RoleNone, engine.Builtin)
 }
 
 func (w *world) link() *session {
@@ -44,7 +44,7 @@ func TestDeliversASignedOutputOnceItsTicketIsOnDisk(t *testing.T) {
 	receive(t, ready)
 	assign, data := s.offer(2)
 	s.send(work.KindAssign, assign, data)
-	source, err := transcode.Expect(w.network.Engine, &assign.Source, data)
+	source, err := engine.Expect(w.network.Engine, &assign.Source, data)
 	require.NoError(t, err)
 	for i, task := range assign.Tasks {
 		result, output := s.result()
@@ -117,7 +117,7 @@ func TestSignsNothingThatFailed(t *testing.T) {
 	s.assign(2)
 	receive(t, held).Done([]byte("half"), errors.New("killed"))
 	s.declined(work.Failed, "killed")
-	receive(t, held).Done(nil, transcode.ErrBadSource)
+	receive(t, held).Done(nil, engine.ErrBadSource)
 	require.Equal(t, uint16(2), s.declined(work.BadSource, "").Free)
 }
 
@@ -293,5 +293,5 @@ func TestRefusesToStart(t *testing.T) {
 	cfg.Dir, cfg.Slots = t.TempDir(), -1
 	require.ErrorContains(t, Run(t.Context(), cfg), "worker.slots")
 
-	require.ErrorContains(t, Run(t.Context(), newWorld(t, proof.RoleGateway, transcode.Builtin).cfg), "worker.key")
+	require.ErrorContains(t, Run(t.Context(), newWorld(t, proof.RoleGateway, engine.Builtin).cfg), "worker.key")
 }

@@ -24,7 +24,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/raft"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -168,10 +168,10 @@ func (c *Cluster) write(spec Spec) error {
 	root := identity.New()
 	network := &identity.Network{
 		Key: root.Key(), PlaylistGroups: cmp.Or(spec.PlaylistGroups, 4),
-		Engine: cmp.Or(spec.Engine, transcode.Builtin), EngineCost: spec.EngineCost,
+		Engine: cmp.Or(spec.Engine, engine.Builtin), EngineCost: spec.EngineCost,
 	}
 	// This finds a missing ffmpeg before any file is written.
-	if _, err := transcode.New(network); err != nil {
+	if _, err := engine.New(network); err != nil {
 		return err
 	}
 	for _, sub := range []string{"accounts", "operators"} {

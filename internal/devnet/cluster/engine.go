@@ -5,12 +5,12 @@ import (
 	"fmt"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // ApproveEngine approves this machine's engine. Without it, the workers wait for a referee to approve its own.
 func (c *Cluster) ApproveEngine(ctx context.Context) error {
-	_, build, err := transcode.Open(ctx, c.Network)
+	_, build, err := engine.Open(ctx, c.Network)
 	if err != nil {
 		return err
 	}

@@ -4,8 +4,8 @@ import (
 	"container/list"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -18,7 +18,7 @@ type Segment struct {
 	Source *proof.Source
 	Data   []byte
 	// Expect is for whoever checks the structure of outputs before calling Delivered.
-	Expect *transcode.Expectation
+	Expect *validate.Expectation
 	// Jobs has one job for each rung of the ladder, highest first. The dispatcher sets each one's Engine, which is final once Done is called.
 	Jobs     []proof.Job
 	Account  string
@@ -51,7 +51,7 @@ func (seg *Segment) lookBy(t time.Time) {
 type Output struct {
 	Receipt proof.Receipt
 	Data    []byte
-	Shape   transcode.Shape
+	Shape   validate.Shape
 	// Malformed says that it failed the structural check.
 	Malformed bool
 	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.

@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"cmp"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -59,7 +60,7 @@ type Segmenter struct {
 
 type tracks struct {
 	codec   mpegts.Codec
-	picture mpegts.Picture
+	picture h26x.Picture
 	audio   audioFormat
 }
 

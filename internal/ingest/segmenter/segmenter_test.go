@@ -13,7 +13,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // keyframe returns an IDR picture with its parameter sets.
 func keyframe(width int) []byte {
-	info, err := mpegts.Scan(mpegts.Fill(1, width, 360, []mpegts.Time{0}, 0))
+	info, err := mpegts.Scan(filler.Fill(1, width, 360, []mpegts.Time{0}, 0))
 	if err != nil {
 		panic(err)
 	}
@@ -103,7 +104,7 @@ type viewer struct {
 }
 
 func (v *viewer) take(seg segmenter.Segment) error {
-	_, err := transcode.Expect(transcode.FFmpeg, &proof.Source{DurationMs: seg.DurationMs, LeadIn: seg.LeadIn, Frames: seg.Frames}, seg.Data)
+	_, err := engine.Expect(engine.FFmpeg, &proof.Source{DurationMs: seg.DurationMs, LeadIn: seg.LeadIn, Frames: seg.Frames}, seg.Data)
 	require.NoError(v.t, err)
 	info, _ := mpegts.Scan(seg.Data)
 	frames := info.Video.Frames()

@@ -3,6 +3,7 @@ package segmenter
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -38,7 +39,7 @@ func apart(a, b ticks) ticks { return max(a-b, b-a) }
 
 func (s *Segmenter) addVideo(codec mpegts.Codec, in mpegts.Frame) error {
 	v := &s.video
-	data, key, err := v.sequence.Complete(codec, in.Data)
+	data, key, err := v.sequence.Complete(h26x.Codec(codec), in.Data)
 	if data == nil {
 		return err
 	}

@@ -3,6 +3,7 @@ package segmenter
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -21,9 +22,9 @@ type videoFrame struct {
 }
 
 type videoTrack struct {
-	sequence mpegts.Sequence
+	sequence h26x.Sequence
 	codec    mpegts.Codec
-	picture  mpegts.Picture
+	picture  h26x.Picture
 
 	// frames are in decoding order, from the keyframe that the next source needs.
 	frames []videoFrame

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/lab/record"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -23,7 +23,7 @@ func (b *broadcaster) next(due record.Time) *record.Segment {
 
 // capture makes a segment's bytes.
 func (b *broadcaster) capture(e *record.Segment) (data []byte) {
-	data, e.Source.Frames = mpegts.Filler(e.Seed, e.Index, int(e.Bytes), e.Source.DurationMs)
+	data, e.Source.Frames = filler.Source(e.Seed, e.Index, int(e.Bytes), e.Source.DurationMs)
 	return data
 }
 

@@ -5,7 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // checkWrong judges a listed rendition for which any worker sent a wrong output.
@@ -81,7 +81,7 @@ func (c *channel) mayFollowListing(s *slot, dispute *run, seen *sighting) bool {
 // hedgeAfter is the least that a run must have had before a gateway could take it for slow: half the time
 // of the quickest honest one, or as long as a worker takes to say that it lacks CPU.
 func (a *audit) hedgeAfter(rendition uint8) time.Duration {
-	return min(a.quickest[rendition]/2, transcode.StarvedEvery)
+	return min(a.quickest[rendition]/2, engine.StarvedEvery)
 }
 
 // checkConfirmed judges a job that had two runs going before either could be a hedge. One was the other's

@@ -10,9 +10,9 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -80,7 +80,7 @@ func (w *world) drop(e record.Event) {
 
 func (w *world) send(t *testing.T, position proof.Position, index uint64) (*record.Segment, proof.Hash) {
 	t.Helper()
-	data, frames := mpegts.Filler(1, index, 4096, 2000)
+	data, frames := filler.Source(1, index, 4096, 2000)
 	segment := add(w, &record.Segment{
 		Answered: 500 * ms, Placed: true, Seed: 1, Index: index, Bytes: 4096, Outcome: record.Listed,
 		Source: proof.Source{Channel: "news", Position: position, Hash: proof.Sum(data), DurationMs: 2000, Frames: frames},

@@ -17,7 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -30,7 +30,7 @@ type Config struct {
 	Plan  *scenario.Plan
 	Clips map[scenario.Clip]*footage.Clip
 	// Engine is the network's, and Cores how many runs of it there may be at once.
-	Engine transcode.Engine
+	Engine engine.Engine
 	Cores  int
 	Record *record.Writer
 }

@@ -10,7 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/record"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -29,14 +29,14 @@ func (x *examiner) remake(ctx context.Context, statement *proof.Source) ([]recor
 	if err != nil {
 		return nil, err
 	}
-	source, unreadable := transcode.Expect(transcode.FFmpeg, statement, data)
+	source, unreadable := engine.Expect(engine.FFmpeg, statement, data)
 	pictures, undecodable := footage.FFmpeg(ctx, data, strings.Fields(thumbnails)...)
 	outputs := make([]record.Output, len(proof.DefaultLadder()))
 	for i, profile := range proof.DefaultLadder() {
 		defect := errors.Join(unreadable, undecodable)
 		if defect == nil {
-			output, err := transcode.Run(ctx, x.Engine, source, profile)
-			if err != nil && !errors.Is(err, transcode.ErrBadSource) {
+			output, err := engine.Run(ctx, x.Engine, source, profile)
+			if err != nil && !errors.Is(err, engine.ErrBadSource) {
 				return nil, fmt.Errorf("make %s position %d again: %w", statement.Channel, statement.Position, err)
 			}
 			if defect = err; err == nil {

@@ -9,8 +9,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -19,7 +19,7 @@ import (
 var huge = sync.OnceValue(func() []byte { return make([]byte, proof.MaxOutputBytes+1) })
 
 // cheat returns what the worker's strategy makes of a job. The link's tap carries out Unbound and Withheld.
-func (a *agent) cheat(source *transcode.Expectation, offer *worker.Offer, right []byte, c chance) ([]byte, intent) {
+func (a *agent) cheat(source *validate.Expectation, offer *worker.Offer, right []byte, c chance) ([]byte, intent) {
 	output, meant := right, intent{quality: record.Right}
 	meant.guessed = c.open && a.Strategy == scenario.Guess && a.gang.looksUnchecked(offer, cmp.Or(ticket.Rate(a.Rate), ticket.DefaultRate))
 	if !c.taken {

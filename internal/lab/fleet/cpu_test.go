@@ -9,7 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 const milli = time.Millisecond
@@ -65,10 +65,10 @@ func TestAThreadTakesWorkAsItComesAndACancelFreesItsCore(t *testing.T) {
 	})
 }
 
-func produceNothing(transcode.Rendition) ([]byte, error) { return nil, nil }
+func produceNothing(engine.Rendition) ([]byte, error) { return nil, nil }
 
 func timedJob(ctx context.Context, work time.Duration, done func()) job {
-	return job{transcode.Rendition{Ctx: ctx, Done: func([]byte, error) { done() }}, burst{cpu: work}}
+	return job{engine.Rendition{Ctx: ctx, Done: func([]byte, error) { done() }}, burst{cpu: work}}
 }
 
 func TestAProcessRunsWholeUntilNoRenditionIsWanted(t *testing.T) {
@@ -84,14 +84,14 @@ func TestAProcessRunsWholeUntilNoRenditionIsWanted(t *testing.T) {
 
 func TestAProcessWithUnderHalfACoreSaysSo(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c, reports := newCPU(1), make(chan transcode.Starvation, 10)
+		c, reports := newCPU(1), make(chan engine.Starvation, 10)
 		for range 3 {
 			c.newThread().submit(burst{cpu: 40 * milli})
 		}
 		j := timedJob(t.Context(), 300*milli, func() {})
-		j.Starved = func(s transcode.Starvation) { reports <- s }
+		j.Starved = func(s engine.Starvation) { reports <- s }
 		runProcess(c, []job{j}, true, produceNothing)
 		require.Len(t, reports, 1)
-		require.Equal(t, transcode.Starvation{Worked: 25 * milli, Share: 0.25}, <-reports)
+		require.Equal(t, engine.Starvation{Worked: 25 * milli, Share: 0.25}, <-reports)
 	})
 }

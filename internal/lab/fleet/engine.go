@@ -7,9 +7,10 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -28,9 +29,9 @@ type intent struct {
 	guessed bool
 }
 
-// Transcode implements transcode.Engine: the builtin engine's output, after the service times have been spent on the worker's cores.
-func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.Rendition) {
-	if a.network.Engine == transcode.FFmpeg {
+// Transcode implements engine.Engine: the builtin engine's output, after the service times have been spent on the worker's cores.
+func (a *agent) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+	if a.network.Engine == engine.FFmpeg {
 		a.transcodeVideo(source, renditions)
 		return
 	}
@@ -53,11 +54,11 @@ func (a *agent) Transcode(source *transcode.Expectation, renditions []transcode.
 			jobs[i].Done = a.dishonestly(source, offer, r, chance)
 		}
 	}
-	runProcess(a.cpu, jobs, a.Slots > 2*a.Cores, func(r transcode.Rendition) ([]byte, error) {
+	runProcess(a.cpu, jobs, a.Slots > 2*a.Cores, func(r engine.Rendition) ([]byte, error) {
 		if a.poison.Fails(worker.OfferOf(r.Ctx).Source) {
 			return nil, errors.New("the source is one that the scenario poisons")
 		}
-		return transcode.Run(r.Ctx, a.builtin, source, r.Profile)
+		return engine.Run(r.Ctx, a.builtin, source, r.Profile)
 	})
 }
 
@@ -89,7 +90,7 @@ func (a *agent) drawJob(offer *worker.Offer) (burst, chance) {
 }
 
 // dishonestly returns a cheat's stand-in for a rendition's Done.
-func (a *agent) dishonestly(source *transcode.Expectation, offer *worker.Offer, r transcode.Rendition, c chance) func([]byte, error) {
+func (a *agent) dishonestly(source *validate.Expectation, offer *worker.Offer, r engine.Rendition, c chance) func([]byte, error) {
 	return func(output []byte, err error) {
 		if err != nil {
 			r.Done(nil, err)
@@ -100,7 +101,7 @@ func (a *agent) dishonestly(source *transcode.Expectation, offer *worker.Offer, 
 }
 
 // answer hands a cheat's output to the worker, which signs it and sends it before Done returns.
-func (a *agent) answer(source *transcode.Expectation, offer *worker.Offer, r transcode.Rendition, right []byte, c chance) {
+func (a *agent) answer(source *validate.Expectation, offer *worker.Offer, r engine.Rendition, right []byte, c chance) {
 	output, meant := a.cheat(source, offer, right, c)
 	name := taskName{offer.Gateway, offer.Task.ID}
 	a.mu.Lock()

@@ -2,13 +2,13 @@ package fleet
 
 import (
 	"github.com/tombola-live/tombola/internal/lab/record"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // watchDispute records a referee's findings as the second of its two runs of a dispute ends.
-func (a *agent) watchDispute(offer *worker.Offer, r transcode.Rendition) transcode.Rendition {
+func (a *agent) watchDispute(offer *worker.Offer, r engine.Rendition) engine.Rendition {
 	if len(offer.Task.Claims) == 0 {
 		return r
 	}

@@ -16,8 +16,8 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // A machine is one process.
@@ -27,7 +27,7 @@ type machine struct {
 	scenario *scenario.Scenario
 	costs    []float32
 	poison   scenario.Poison
-	builtin  transcode.Engine
+	builtin  engine.Engine
 	cpu      *cpu
 	record   *record.Writer
 	// clock waits for the run's zero, which is chosen once all workers are up.
@@ -60,7 +60,7 @@ func Run(ctx context.Context, part Part) (err error) {
 	if m.network, err = identity.LoadNetwork(part.Network); err != nil {
 		return err
 	}
-	if m.builtin, err = transcode.New(m.network); err != nil {
+	if m.builtin, err = engine.New(m.network); err != nil {
 		return err
 	}
 	if m.scenario, err = scenario.Saved(part.RunDir); err != nil {

@@ -8,9 +8,9 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transcode"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -95,7 +95,7 @@ func (l *link) noteEnd(err error) {
 
 func (l *link) noteAssign(assign *work.Assign) {
 	l.used = true
-	if l.agent.network.Engine == transcode.FFmpeg {
+	if l.agent.network.Engine == engine.FFmpeg {
 		l.unread = &record.Source{At: l.agent.clock().Now(), Statement: assign.Source}
 	}
 	channel, _ := scenario.ChannelIndex(assign.Source.Channel)

@@ -6,19 +6,19 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // A job is a rendition and the work that it takes.
 type job struct {
-	transcode.Rendition
+	engine.Rendition
 	work burst
 }
 
 // runProcess spends the work of one assignment as the ffmpeg engine does. One thread makes the renditions in turn
 // for as long as any of them is wanted, and all are answered at its end. Meanwhile, produce makes the bytes.
 // An oversubscribed worker has so many slots that a process can get under half of a core.
-func runProcess(c *cpu, jobs []job, oversubscribed bool, produce func(transcode.Rendition) ([]byte, error)) {
+func runProcess(c *cpu, jobs []job, oversubscribed bool, produce func(engine.Rendition) ([]byte, error)) {
 	running, exit := context.WithCancel(context.Background())
 	defer exit()
 	t, mayStarve := c.newThread(), oversubscribed
@@ -54,9 +54,9 @@ func runProcess(c *cpu, jobs []job, oversubscribed bool, produce func(transcode.
 // reportStarvation tells all of a process's jobs of each interval in which it had under half of a core.
 func reportStarvation(ctx context.Context, t *thread, jobs []job) {
 	var before time.Duration
-	for since := time.Now(); pace.Sleep(ctx, transcode.StarvedEvery); since = time.Now() {
+	for since := time.Now(); pace.Sleep(ctx, engine.StarvedEvery); since = time.Now() {
 		worked := t.used()
-		s := transcode.Starvation{Worked: worked, Share: float64(worked-before) / float64(time.Since(since))}
+		s := engine.Starvation{Worked: worked, Share: float64(worked-before) / float64(time.Since(since))}
 		before = worked
 		for _, j := range jobs {
 			if s.Share < 0.5 && j.Starved != nil {

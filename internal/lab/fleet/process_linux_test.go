@@ -17,7 +17,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -32,16 +32,16 @@ type usage struct {
 }
 
 // play gives an engine the assignments, and waits for all answers.
-func play(t *testing.T, assignments [][]proof.Profile, engine func([]transcode.Rendition), cpuTime func() time.Duration) usage {
+func play(t *testing.T, assignments [][]proof.Profile, transcodeAll func([]engine.Rendition), cpuTime func() time.Duration) usage {
 	u := usage{order: make([][]string, len(assignments)), together: true}
 	var answers sync.WaitGroup
 	var mu sync.Mutex
 	times, began, before := make([][]time.Duration, len(assignments)), time.Now(), cpuTime()
 	for i, profiles := range assignments {
-		var renditions []transcode.Rendition
+		var renditions []engine.Rendition
 		for _, profile := range profiles {
 			answers.Add(1)
-			renditions = append(renditions, transcode.Rendition{Ctx: t.Context(), Profile: profile, Done: func(_ []byte, err error) {
+			renditions = append(renditions, engine.Rendition{Ctx: t.Context(), Profile: profile, Done: func(_ []byte, err error) {
 				defer answers.Done()
 				if err != nil {
 					t.Error(err)
@@ -51,7 +51,7 @@ func play(t *testing.T, assignments [][]proof.Profile, engine func([]transcode.R
 				u.order[i], times[i] = append(u.order[i], profile.Name), append(times[i], time.Since(began))
 			}})
 		}
-		go engine(renditions)
+		go transcodeAll(renditions)
 	}
 	answers.Wait()
 	u.cores = float64(cpuTime()-before) / float64(time.Since(began))
@@ -124,9 +124,9 @@ func TestTheLabSpendsCoresAsTheFFmpegEngineDoes(t *testing.T) {
 	}
 	data, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=s=1280x720:r=30 -t 2 -c:v libx264 -preset ultrafast -f mpegts -")...).Output()
 	require.NoError(t, err)
-	source, err := transcode.Expect(transcode.FFmpeg, &proof.Source{Hash: proof.Sum(data), DurationMs: 2000, Frames: 60}, data)
+	source, err := engine.Expect(engine.FFmpeg, &proof.Source{Hash: proof.Sum(data), DurationMs: 2000, Frames: 60}, data)
 	require.NoError(t, err)
-	ffmpeg, err := transcode.New(&identity.Network{Engine: transcode.FFmpeg})
+	ffmpeg, err := engine.New(&identity.Network{Engine: engine.FFmpeg})
 	require.NoError(t, err)
 
 	for _, assignments := range [][][]proof.Profile{{ladder}, {ladder[:2], {ladder[1], ladder[0]}}} {
@@ -134,7 +134,7 @@ func TestTheLabSpendsCoresAsTheFFmpegEngineDoes(t *testing.T) {
 			var simulated usage
 			synctest.Test(t, func(t *testing.T) {
 				c := newCPU(6)
-				simulated = play(t, assignments, func(renditions []transcode.Rendition) {
+				simulated = play(t, assignments, func(renditions []engine.Rendition) {
 					var jobs []job
 					for _, r := range renditions {
 						jobs = append(jobs, job{r, burst{cpu: time.Duration(r.Profile.Height) * milli}})
@@ -144,7 +144,7 @@ func TestTheLabSpendsCoresAsTheFFmpegEngineDoes(t *testing.T) {
 			})
 			// On a busy machine one assignment can end long before the other, so the watch ends with the first.
 			runnable := sync.OnceValue(watchChildren())
-			measured := play(t, assignments, func(renditions []transcode.Rendition) {
+			measured := play(t, assignments, func(renditions []engine.Rendition) {
 				ffmpeg.Transcode(source, renditions)
 				runnable()
 			}, childrenCPUTime)

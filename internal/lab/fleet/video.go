@@ -9,13 +9,14 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // transcodeVideo hands renditions to ffmpeg together, as they came. Only a cheat touches what comes back.
-func (a *agent) transcodeVideo(source *transcode.Expectation, renditions []transcode.Rendition) {
+func (a *agent) transcodeVideo(source *validate.Expectation, renditions []engine.Rendition) {
 	renditions = slices.Clone(renditions)
 	for i, r := range renditions {
 		offer := worker.OfferOf(r.Ctx)

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/transcode"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -68,21 +68,21 @@ func (e *Segment) Fields(c *canon.Codec) {
 
 // Outputs makes the segment's source again, and returns the hash of the one right output for each profile.
 func (e *Segment) Outputs(ladder []proof.Profile) ([]proof.Hash, error) {
-	data, _ := mpegts.Filler(e.Seed, e.Index, int(e.Bytes), e.Source.DurationMs)
+	data, _ := filler.Source(e.Seed, e.Index, int(e.Bytes), e.Source.DurationMs)
 	if proof.Sum(data) != e.Source.Hash {
 		return nil, fmt.Errorf("this build cannot make the source of %s at position %d again", e.Source.Channel, e.Source.Position)
 	}
-	source, err := transcode.Expect(transcode.Builtin, &e.Source, data)
+	source, err := engine.Expect(engine.Builtin, &e.Source, data)
 	if err != nil {
 		return nil, err
 	}
-	engine, err := transcode.New(&identity.Network{Engine: transcode.Builtin})
+	builtin, err := engine.New(&identity.Network{Engine: engine.Builtin})
 	if err != nil {
 		return nil, err
 	}
 	hashes := make([]proof.Hash, len(ladder))
 	for i, profile := range ladder {
-		output, err := transcode.Run(context.Background(), engine, source, profile)
+		output, err := engine.Run(context.Background(), builtin, source, profile)
 		if err != nil {
 			return nil, err
 		}

@@ -7,13 +7,9 @@ import (
 	"fmt"
 )
 
-// Match requires that a segment, of which Scan gave info, is byte for byte what Write makes of its own
-// video frames and of this audio, or what Fill makes. A Stamp may follow. It copies and reads no video.
-func Match(segment []byte, info *Info, audio *Track) error {
-	descriptors := ""
-	if info.Filler {
-		descriptors = fillerDescriptor
-	}
+// Match requires that a segment, of which Scan gave info, is byte for byte what a Writer makes of its own
+// video frames and of this audio, under these descriptors. A Stamp may follow. It copies and reads no video.
+func Match(segment []byte, info *Info, audio *Track, descriptors string) error {
 	m := matcher{writer: writer{out: make([]byte, 0, 2*PacketBytes)}, rest: segment}
 	m.tables(info.Video.Codec, audio.Codec, descriptors)
 	if !m.take(m.out) {
@@ -22,7 +18,7 @@ func Match(segment []byte, info *Info, audio *Track) error {
 	video, pictures, sounds := info.Video.Units, stream{pid: videoPID}, stream{pid: audioPID}
 	var sound []byte
 	for v, a := 0, 0; v < len(video) || a < len(audio.Units); {
-		if a == len(audio.Units) || v < len(video) && video[v].DTS.Sub(audio.Units[a].DTS) <= 0 {
+		if a == len(audio.Units) || v < len(video) && VideoFirst(video[v].DTS, audio.Units[a].DTS) {
 			if !m.unit(&pictures, video[v], nil) {
 				return fmt.Errorf("the packets of video frame %d differ", v)
 			}
@@ -52,7 +48,7 @@ func (m *matcher) take(want []byte) (ok bool) {
 }
 
 // unit takes the packets of a unit. With nil data, their payload may be anything.
-func (m *matcher) unit(s *stream, unit Unit, data []byte) bool {
+func (m *matcher) unit(s *stream, unit AccessUnit, data []byte) bool {
 	m.out = m.out[:0]
 	room, left := m.first(s, Frame{PTS: unit.PTS, DTS: unit.DTS, Key: unit.Key}, unit.bytes), unit.bytes
 	for {

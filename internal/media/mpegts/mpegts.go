@@ -1,6 +1,8 @@
 // Package mpegts reads the headers of an MPEG transport stream without decoding it, and writes one.
 package mpegts
 
+import "github.com/tombola-live/tombola/internal/media/h26x"
+
 // PacketBytes is the size of every packet.
 const PacketBytes = 188
 
@@ -23,14 +25,14 @@ func (t Time) Add(ticks int64) Time { return (t + Time(ticks)) & (1<<33 - 1) }
 // Sub returns the ticks from u to t, by the shorter way round.
 func (t Time) Sub(u Time) int64 { return int64(t-u) << 31 >> 31 }
 
-// A Codec is a stream type in the program map.
+// A Codec is a stream type in the PMT.
 type Codec uint8
 
 // The codecs that Scan reads.
 const (
 	AAC  Codec = 0x0f
-	H264 Codec = 0x1b
-	HEVC Codec = 0x24
+	H264       = Codec(h26x.H264)
+	HEVC       = Codec(h26x.HEVC)
 )
 
 // codecNames also has the audio and video that Scan refuses. Other stream types are data, which it skips.

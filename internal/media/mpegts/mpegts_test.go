@@ -11,7 +11,9 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 func scan(t require.TestingT, data []byte) mpegts.Info {
@@ -58,7 +60,7 @@ func TestClipLoopsWithoutSeam(t *testing.T) {
 		segment := clip.Segment(n)
 		info := scan(t, segment)
 		require.Equal(t, "avc1.64001e,mp4a.40.2", info.Codecs())
-		require.Equal(t, mpegts.Picture{Width: 640, Height: 360, PixelWidth: 1, PixelHeight: 1, Refresh: true}, info.Picture)
+		require.Equal(t, h26x.Picture{Width: 640, Height: 360, PixelWidth: 1, PixelHeight: 1, Refresh: true}, info.Picture)
 		require.Len(t, info.Video.Units, clip.SegmentFrames)
 		all = append(all, segment...)
 	}
@@ -72,30 +74,6 @@ func TestClipLoopsWithoutSeam(t *testing.T) {
 		for adts := run.Data; len(adts) > 0; adts = adts[int(adts[3]&3)<<11|int(adts[4])<<3|int(adts[5]>>5):] {
 			next = next.Add(1920)
 		}
-	}
-}
-
-func TestFiller(t *testing.T) {
-	for _, size := range []int{0, 1000, 8192, 100_000, 5 << 20} {
-		data, frames := mpegts.Filler(1, 7, size, 2000)
-		info := scan(t, data)
-		require.True(t, info.Filler)
-		require.Len(t, info.Video.Units, int(frames))
-		require.InDelta(t, max(size, 3*mpegts.PacketBytes), len(data), mpegts.PacketBytes/2)
-		require.Equal(t, mpegts.Picture{Width: 1920, Height: 1080, PixelWidth: 1, PixelHeight: 1, Refresh: true}, info.Picture)
-		require.Equal(t, mpegts.Time(7*2000*mpegts.TicksPerMs), info.Video.Units[0].PTS)
-
-		again, _ := mpegts.Filler(1, 7, size, 2000)
-		other, _ := mpegts.Filler(2, 7, size, 2000)
-		require.True(t, bytes.Equal(data, again))
-		require.False(t, bytes.Equal(data, other))
-	}
-}
-
-func TestFillHasEverySize(t *testing.T) {
-	for side := 2; side <= 4096; side += 2 {
-		picture := scan(t, mpegts.Fill(0, side, 4098-side, []mpegts.Time{0}, 0)).Picture
-		require.Equal(t, [2]int{side, 4098 - side}, [2]int{picture.Width, picture.Height})
 	}
 }
 
@@ -122,7 +100,7 @@ func TestScanNamesWhatIsWrong(t *testing.T) {
 		"must begin at a keyframe":      mpegts.Write(mpegts.H264, video[1:], nil),
 		"MPEG-2 video is not supported": mpegts.Write(0x02, video, nil),
 		"ADTS":                          mpegts.Write(0, nil, video),
-		"more than 8192 frames":         mpegts.Fill(0, 16, 16, make([]mpegts.Time, mpegts.MaxUnits+1), 0),
+		"more than 8192 frames":         filler.Fill(0, 16, 16, make([]mpegts.Time, mpegts.MaxUnits+1), 0),
 	} {
 		_, err := mpegts.Scan(data)
 		require.ErrorContains(t, err, want)
@@ -131,12 +109,12 @@ func TestScanNamesWhatIsWrong(t *testing.T) {
 
 // FuzzScan also demands that whatever is accepted can be written out and read back.
 func FuzzScan(f *testing.F) {
-	filler, _ := mpegts.Filler(1, 1, 1000, 2000)
-	f.Add(filler)
+	noise, _ := filler.Source(1, 1, 1000, 2000)
+	f.Add(noise)
 	info := scan(f, clip.Segment(0))
 	video, audio := info.Video.Frames()[:3], info.Audio.Frames()[:1]
 	for i := range video {
-		video[i].Data = mpegts.WithoutUserData(video[i].Data)[:100]
+		video[i].Data = h26x.WithoutUserData(video[i].Data)[:100]
 	}
 	audio[0].Data = audio[0].Data[:200]
 	f.Add(mpegts.Write(mpegts.H264, video, audio))
@@ -147,12 +125,12 @@ func FuzzScan(f *testing.F) {
 		if err != nil {
 			return
 		}
-		_ = mpegts.Match(data, &info, &info.Audio) // It must not panic.
+		_ = mpegts.Match(data, &info, &info.Audio, "") // It must not panic.
 		written := mpegts.Write(info.Video.Codec, info.Video.Frames(), info.Audio.Frames())
 		again := scan(t, written)
 		require.Equal(t, info.Video.Frames(), again.Video.Frames())
 		require.Equal(t, info.Audio.Frames(), again.Audio.Frames())
-		require.NoError(t, mpegts.Match(written, &again, &info.Audio))
+		require.NoError(t, mpegts.Match(written, &again, &info.Audio, ""))
 		require.Equal(t, info.Picture, again.Picture)
 	})
 }
@@ -160,7 +138,7 @@ func FuzzScan(f *testing.F) {
 // FuzzPicture spends all its mutations on the parameter sets, which FuzzScan seldom gets past.
 func FuzzPicture(f *testing.F) {
 	info := scan(f, clip.Segment(0))
-	f.Add(false, mpegts.WithoutUserData(info.Video.Frame(0).Data)[:60])
+	f.Add(false, h26x.WithoutUserData(info.Video.Frame(0).Data)[:60])
 	f.Add(true, []byte(hevcFrame))
 	f.Fuzz(func(t *testing.T, hevc bool, frame []byte) {
 		codec := mpegts.H264
@@ -184,15 +162,15 @@ const hevcFrame = "\x00\x00\x00\x01\x42\x01\x01\x01\x60\x00\x00\x03\x00\x90\x00\
 func TestHEVCName(t *testing.T) {
 	info := scan(t, mpegts.Write(mpegts.HEVC, []mpegts.Frame{{Data: []byte(hevcFrame)}}, nil))
 	require.Equal(t, "hvc1.1.6.L93.90", info.Codecs())
-	require.Equal(t, mpegts.Picture{Width: 1280, Height: 720, PixelWidth: 1, PixelHeight: 1, Refresh: true}, info.Picture)
+	require.Equal(t, h26x.Picture{Width: 1280, Height: 720, PixelWidth: 1, PixelHeight: 1, Refresh: true}, info.Picture)
 }
 
 func BenchmarkFillerAndScan(b *testing.B) {
 	for _, size := range []int{8 << 10, 1_500_000} {
-		data, _ := mpegts.Filler(1, 1, size, 2000)
+		data, _ := filler.Source(1, 1, size, 2000)
 		b.Run(fmt.Sprint("Filler/", size), func(b *testing.B) {
 			for b.Loop() {
-				mpegts.Filler(1, 1, size, 2000)
+				filler.Source(1, 1, size, 2000)
 			}
 		})
 		b.Run(fmt.Sprint("Scan/", size), func(b *testing.B) {

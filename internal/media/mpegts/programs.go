@@ -51,30 +51,30 @@ func (s *sections) join(data []byte, each func([]byte) error) error {
 
 // A program is the one that a Reader follows.
 type program struct {
-	number, mapPID uint16
-	// listedIn is the section of the program list that names it.
+	number, pmtPID uint16
+	// listedIn is the section of the PAT that names it.
 	listedIn byte
 }
 
-func (r *Reader) programList(section []byte) error {
+func (r *Reader) readPAT(section []byte) error {
 	part, lastPart := section[6], section[7]
-	if section[0] != tablePrograms || r.program.number != 0 && part > r.program.listedIn && r.program.listedIn <= lastPart {
+	if section[0] != tablePAT || r.program.number != 0 && part > r.program.listedIn && r.program.listedIn <= lastPart {
 		return nil
 	}
 	number, pid := firstProgram(section[8 : len(section)-4])
 	if first := (program{number, pid, part}); first != r.program && (number != 0 || part == r.program.listedIn) {
-		r.program, r.maps = first, sections{}
+		r.program, r.pmt = first, sections{}
 	}
 	return nil
 }
 
-func (r *Reader) programMap(section []byte) error {
-	if section[0] != tableProgramMap || binary.BigEndian.Uint16(section[3:]) != r.program.number {
+func (r *Reader) readPMT(section []byte) error {
+	if section[0] != tablePMT || binary.BigEndian.Uint16(section[3:]) != r.program.number {
 		return nil
 	}
-	body, s := section[8:len(section)-4], scanner{mapPID: r.program.mapPID}
+	body, s := section[8:len(section)-4], scanner{pmtPID: r.program.pmtPID}
 	if len(body) == 4 {
-		return nil // An empty map marks a splice, and a whole one follows (2.4.3.5).
+		return nil // An empty PMT marks a splice, and a whole one follows (2.4.3.5).
 	}
 	if err := s.readStreams(body); err != nil {
 		return err

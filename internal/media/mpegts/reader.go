@@ -9,13 +9,13 @@ import (
 const (
 	// MaxFrameBytes bounds one frame of a live stream.
 	MaxFrameBytes = 10 << 20
-	// maxNoiseBytes is how much a Reader skips in search of a packet, and maxUnmappedBytes of a program map.
+	// maxNoiseBytes is how much a Reader skips in search of a packet, and maxUnmappedBytes of a PMT.
 	maxNoiseBytes    = 64 << 10
 	maxUnmappedBytes = 8 << 20
 )
 
 // A Reader takes a live stream apart, in pieces of any size. Where Scan refuses, it carries on:
-// the stream may start anywhere, lose packets and change its program map.
+// the stream may start anywhere, lose packets and change its PMT.
 type Reader struct {
 	// OnFrame gets the first video track and the first audio track. It must copy the data to keep it.
 	OnFrame func(Codec, Frame) error
@@ -23,7 +23,7 @@ type Reader struct {
 	rest         []byte // the start of a packet
 	noise        int
 	unmapped     int
-	lists, maps  sections
+	pat, pmt     sections
 	program      program
 	video, audio assembly
 	// alone says that only audio has come since the run that began at aloneSince.
@@ -116,9 +116,9 @@ func (r *Reader) packet(p packet) error {
 	}
 	switch pid := p.pid(); {
 	case pid == patPID:
-		return r.lists.add(p, r.programList)
-	case pid == r.program.mapPID:
-		return r.maps.add(p, r.programMap)
+		return r.pat.add(p, r.readPAT)
+	case pid == r.program.pmtPID:
+		return r.pmt.add(p, r.readPMT)
 	case pid == r.video.pid:
 		r.alone = false
 		return r.assemble(&r.video, p)
@@ -183,7 +183,7 @@ func (r *Reader) begin(a *assembly, pes []byte) ([]byte, error) {
 		a.header = bytes.Clone(pes)
 		return nil, nil
 	}
-	if !bytes.HasPrefix(pes, startCode[1:]) {
+	if !bytes.HasPrefix(pes, []byte{0, 0, 1}) {
 		a.filling = false
 		return nil, nil
 	}

@@ -9,6 +9,7 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 // The priority bit means nothing to Scan, but a packet that has it is read in full and not as part of a run.
@@ -17,7 +18,7 @@ func TestRunsAreReadAsSinglePacketsAre(t *testing.T) {
 		info, err := mpegts.Scan(data)
 		return fmt.Sprint(info.Video.Units, info.Video.Bytes, info.Video.Frames(), info.Audio.Units, info.Audio.Frames(), err)
 	}
-	whole, _ := mpegts.Filler(1, 1, 30_000, 2000)
+	whole, _ := filler.Source(1, 1, 30_000, 2000)
 	rapid.Check(t, func(t *rapid.T) {
 		data := slices.Clone(whole)
 		for range rapid.IntRange(0, 2).Draw(t, "flips") {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
@@ -17,9 +18,9 @@ type Info struct {
 	// Video and Audio are the first track of each kind. One without units is all zero.
 	Video, Audio Track
 	// Picture describes the first video frame.
-	Picture Picture
-	// Filler says that the video is a load test's, and cannot be decoded.
-	Filler bool
+	Picture h26x.Picture
+	// Descriptors are those that the PMT has for the whole program.
+	Descriptors string
 }
 
 // Codecs returns the RFC 6381 names of the tracks, as a playlist lists them.
@@ -36,7 +37,7 @@ type Track struct {
 	// Name is the codec's RFC 6381 name, with its profile.
 	Name string
 	// Units are in decoding order.
-	Units []Unit
+	Units []AccessUnit
 	// Bytes counts the payload of all units.
 	Bytes int
 
@@ -47,8 +48,8 @@ type Track struct {
 	bounded bool
 }
 
-// A Unit is one video frame, or a run of audio frames with one timestamp.
-type Unit struct {
+// An AccessUnit is one video frame, or a run of audio frames with one timestamp.
+type AccessUnit struct {
 	PTS, DTS Time
 	// Key is the container's word that decoding can start here.
 	Key bool
@@ -81,7 +82,7 @@ func scan(data []byte) (Info, error) {
 
 type scanner struct {
 	Info
-	mapPID uint16
+	pmtPID uint16
 	mapped bool
 }
 
@@ -94,15 +95,15 @@ func (s *scanner) packet(p packet, at int) error {
 	}
 	switch pid := p.pid(); {
 	case pid == patPID:
-		if s.mapPID == 0 && p.starts() {
-			return s.readPrograms(p.payload())
+		if s.pmtPID == 0 && p.starts() {
+			return s.readPAT(p.payload())
 		}
 	case pid == s.Video.pid:
 		return s.Video.packet(p, at)
 	case pid == s.Audio.pid:
 		return s.Audio.packet(p, at)
-	case pid == s.mapPID && !s.mapped && p.starts():
-		return s.readProgramMap(p.payload())
+	case pid == s.pmtPID && !s.mapped && p.starts():
+		return s.readPMT(p.payload())
 	}
 	return nil
 }
@@ -120,7 +121,7 @@ func (t *Track) packet(p packet, at int) error {
 	payload := p.payload()
 	if p.starts() {
 		var err error
-		if payload, err = t.start(payload, Unit{Key: p.flagged(flagRandomAccess), offset: at}); err != nil {
+		if payload, err = t.start(payload, AccessUnit{Key: p.flagged(flagRandomAccess), offset: at}); err != nil {
 			return err
 		}
 	}
@@ -150,7 +151,7 @@ func (t *Track) count(payloadBytes int) {
 }
 
 // start reads a PES header. One without a timestamp continues the unit before it.
-func (t *Track) start(pes []byte, unit Unit) ([]byte, error) {
+func (t *Track) start(pes []byte, unit AccessUnit) ([]byte, error) {
 	if err := t.complete(); err != nil {
 		return nil, err
 	}
@@ -205,7 +206,7 @@ func (s *scanner) finish() error {
 		return err
 	}
 	if len(s.Video.Units) == 0 {
-		s.Video, s.Filler = Track{}, false
+		s.Video = Track{}
 		return nil
 	}
 	return s.describeVideo()

@@ -7,10 +7,8 @@ import (
 )
 
 const (
-	tablePrograms   = 0
-	tableProgramMap = 2
-	// fillerDescriptor is a registration descriptor, on the program.
-	fillerDescriptor = "\x05\x04FILL"
+	tablePAT = 0
+	tablePMT = 2
 )
 
 func low13(b []byte) uint16 { return binary.BigEndian.Uint16(b) & 0x1fff }
@@ -32,24 +30,24 @@ func section(payload []byte, table byte) ([]byte, error) {
 	return s[8 : end-4], nil
 }
 
-func (s *scanner) readPrograms(payload []byte) error {
-	body, err := section(payload, tablePrograms)
-	_, s.mapPID = firstProgram(body)
+func (s *scanner) readPAT(payload []byte) error {
+	body, err := section(payload, tablePAT)
+	_, s.pmtPID = firstProgram(body)
 	return err
 }
 
 // firstProgram returns zeros for a list that has none.
-func firstProgram(list []byte) (number, mapPID uint16) {
+func firstProgram(list []byte) (number, pmtPID uint16) {
 	for ; len(list) >= 4; list = list[4:] {
-		if number, mapPID = binary.BigEndian.Uint16(list), low13(list[2:]); number != 0 && mapPID != 0 {
-			return number, mapPID
+		if number, pmtPID = binary.BigEndian.Uint16(list), low13(list[2:]); number != 0 && pmtPID != 0 {
+			return number, pmtPID
 		}
 	}
 	return 0, 0
 }
 
-func (s *scanner) readProgramMap(payload []byte) error {
-	body, err := section(payload, tableProgramMap)
+func (s *scanner) readPMT(payload []byte) error {
+	body, err := section(payload, tablePMT)
 	if err != nil {
 		return err
 	}
@@ -61,7 +59,7 @@ func (s *scanner) readStreams(body []byte) error {
 		return errors.New("the program map is cut short")
 	}
 	descriptors := body[4 : 4+low12(body[2:])]
-	s.mapped, s.Filler = true, string(descriptors) == fillerDescriptor
+	s.mapped, s.Descriptors = true, string(descriptors)
 	for body = body[4+len(descriptors):]; len(body) >= 5; body = body[min(len(body), 5+low12(body[3:])):] {
 		codec, pid, track := Codec(body[0]), low13(body[1:]), &s.Video
 		switch codec {
@@ -74,7 +72,7 @@ func (s *scanner) readStreams(body []byte) error {
 			}
 			continue
 		}
-		if pid == patPID || pid == nullPID || pid == s.mapPID || pid == s.Video.pid || pid == s.Audio.pid {
+		if pid == patPID || pid == nullPID || pid == s.pmtPID || pid == s.Video.pid || pid == s.Audio.pid {
 			return fmt.Errorf("the program map gives %s the id %d, which is taken", codec, pid)
 		}
 		if track.Codec == 0 {
@@ -84,9 +82,9 @@ func (s *scanner) readStreams(body []byte) error {
 	return nil
 }
 
-// tables starts a stream: its list of programs, then its program map.
+// tables starts a stream: its PAT, then its PMT.
 func (w *writer) tables(video, audio Codec, descriptors string) {
-	w.table(patPID, tablePrograms, []byte{0, 1, 0xe0 | mapPID>>8, mapPID & 0xff})
+	w.table(patPID, tablePAT, []byte{0, 1, 0xe0 | pmtPID>>8, pmtPID & 0xff})
 	if w.clockPID = videoPID; video == 0 {
 		w.clockPID = audioPID
 	}
@@ -98,7 +96,7 @@ func (w *writer) tables(video, audio Codec, descriptors string) {
 	if audio != 0 {
 		body = append(body, byte(audio), 0xe0|audioPID>>8, audioPID&0xff, 0xf0, 0)
 	}
-	w.table(mapPID, tableProgramMap, body)
+	w.table(pmtPID, tablePMT, body)
 }
 
 func (w *writer) table(pid uint16, table byte, body []byte) {

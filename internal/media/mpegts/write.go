@@ -7,7 +7,7 @@ import (
 )
 
 const (
-	mapPID   = 0x1000
+	pmtPID   = 0x1000
 	videoPID = 0x100
 	audioPID = 0x101
 
@@ -38,20 +38,53 @@ func Write(codec Codec, video, audio []Frame) []byte {
 	if len(audio) == 0 {
 		audioCodec = 0
 	}
-	w := writer{out: make([]byte, 0, packets*PacketBytes)}
-	w.tables(codec, audioCodec, "")
-	pictures, sounds := stream{pid: videoPID}, stream{pid: audioPID}
+	w := NewWriter(codec, audioCodec, "", packets*PacketBytes)
 	for len(video)+len(audio) > 0 {
-		if len(audio) == 0 || len(video) > 0 && video[0].DTS.Sub(audio[0].DTS) <= 0 {
-			w.frame(&pictures, video[0])
+		if len(audio) == 0 || len(video) > 0 && VideoFirst(video[0].DTS, audio[0].DTS) {
+			w.Video(video[0])
 			video = video[1:]
 		} else {
-			w.frame(&sounds, audio[0])
+			w.Audio(audio[0])
 			audio = audio[1:]
 		}
 	}
-	return w.out
+	return w.Bytes()
 }
+
+// VideoFirst reports whether, of two frames with these decoding times, Write puts the video before the audio.
+func VideoFirst(video, audio Time) bool { return video.Sub(audio) <= 0 }
+
+// A Writer makes a segment frame by frame.
+type Writer struct {
+	writer
+	pictures, sounds stream
+}
+
+// NewWriter starts a segment of about sizeHint bytes with its PAT and PMT. The codec of a missing track is 0.
+func NewWriter(video, audio Codec, descriptors string, sizeHint int) *Writer {
+	w := &Writer{writer{out: make([]byte, 0, sizeHint)}, stream{pid: videoPID}, stream{pid: audioPID}}
+	w.tables(video, audio, descriptors)
+	return w
+}
+
+// Video adds a video frame.
+func (w *Writer) Video(frame Frame) { w.frame(&w.pictures, frame) }
+
+// Audio adds an audio frame.
+func (w *Writer) Audio(frame Frame) { w.frame(&w.sounds, frame) }
+
+// VideoInPlace adds a video frame that fills that many packets, and at least one.
+// It begins with frame.Data, which must fit the first packet. fill writes the rest, a packet at a time.
+func (w *Writer) VideoInPlace(frame Frame, packets int, fill func(room []byte)) {
+	room := w.first(&w.pictures, frame, PacketBytes)
+	fill(room[copy(room, frame.Data):])
+	for range packets - 1 {
+		fill(w.next(&w.pictures, nil, PacketBytes))
+	}
+}
+
+// Bytes returns the segment so far. Later frames do not change it.
+func (w *Writer) Bytes() []byte { return w.out }
 
 // Stamp appends a packet that holds the mark, and that players skip.
 func Stamp(segment []byte, mark [markBytes]byte) []byte {

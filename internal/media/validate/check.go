@@ -1,4 +1,4 @@
-package transcode
+package validate
 
 import (
 	"errors"
@@ -19,17 +19,9 @@ type Shape struct {
 // MaxBytes bounds a rendition, with room to spare for any honest one.
 func (e *Expectation) MaxBytes(profile proof.Profile) int {
 	// Each unit may waste most of two packets, and the tables and a stamp take three.
-	size := e.info.Audio.Bytes + (3+2*len(e.times)+2*len(e.info.Audio.Units))*mpegts.PacketBytes
-	switch {
-	case len(e.times) == 0:
-	case e.info.Filler:
-		size += e.fillerBytes(profile)
-	case e.copies:
-		size += 3 * e.info.Video.Bytes // The first frame is rewritten, with parameter sets added.
-	default:
-		// The encoder's buffer holds 2 s. On noise it can overshoot by a little in every macroblock.
-		width, height := e.size(profile)
-		size += int(profile.Kbps)*(int(e.durationMs)+overrunMs+2000)/8 + len(e.times)*(512+width*height/256)
+	size := e.Info.Audio.Bytes + (3+2*len(e.Times)+2*len(e.Info.Audio.Units))*mpegts.PacketBytes
+	if len(e.Times) > 0 {
+		size += e.Form.VideoBytes(e, profile)
 	}
 	return min(size+size/16, proof.MaxOutputBytes)
 }
@@ -48,7 +40,7 @@ func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error)
 	if err := e.checkVideo(profile, &got); err != nil {
 		return Shape{}, err
 	}
-	if err := mpegts.Match(output, &got, &e.info.Audio); err != nil {
+	if err := mpegts.Match(output, &got, &e.Info.Audio, e.Form.Descriptors); err != nil {
 		return Shape{}, fmt.Errorf("the output's audio is not the source's, or its packets are not as an engine writes them: %w", err)
 	}
 	return Shape{uint16(got.Picture.Width), uint16(got.Picture.Height), got.Codecs()}, nil
@@ -56,25 +48,25 @@ func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error)
 
 func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error {
 	units := got.Video.Units
-	if len(units) != len(e.times) {
-		return fmt.Errorf("the output has %d video frames, not %d", len(units), len(e.times))
+	if len(units) != len(e.Times) {
+		return fmt.Errorf("the output has %d video frames, not %d", len(units), len(e.Times))
 	}
 	if len(units) == 0 {
 		return nil
 	}
 	codec, picture := mpegts.H264, got.Picture
-	if e.copies {
-		codec = e.info.Video.Codec
+	if e.Form.Copied {
+		codec = e.Info.Video.Codec
 	}
-	if got.Video.Codec != codec || got.Filler != e.info.Filler {
+	if got.Video.Codec != codec || got.Descriptors != e.Form.Descriptors {
 		return fmt.Errorf("the output's video is not %s of the source's kind", codec)
 	}
-	if width, height := e.size(profile); picture.Width != width || picture.Height != height {
+	if width, height := e.Size(profile); picture.Width != width || picture.Height != height {
 		return fmt.Errorf("the output's picture is %dx%d, not %dx%d", picture.Width, picture.Height, width, height)
 	}
-	if e.copies {
-		for i, kept := range e.keptUnits() {
-			if want := e.info.Video.Units[kept]; units[i].PTS != want.PTS || units[i].DTS != want.DTS {
+	if e.Form.Copied {
+		for i, kept := range e.KeptUnits() {
+			if want := e.Info.Video.Units[kept]; units[i].PTS != want.PTS || units[i].DTS != want.DTS {
 				return wrongTime(i, units[i], want.PTS)
 			}
 		}
@@ -84,18 +76,18 @@ func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error 
 		return errors.New("the output does not begin with a keyframe of square pixels")
 	}
 	for i, unit := range units {
-		if unit.PTS != e.times[i] || unit.DTS != unit.PTS {
-			return wrongTime(i, unit, e.times[i])
+		if unit.PTS != e.Times[i] || unit.DTS != unit.PTS {
+			return wrongTime(i, unit, e.Times[i])
 		}
 	}
 	return nil
 }
 
-// keptUnits indexes the frames that are kept, in decoding order.
-func (e *Expectation) keptUnits() []int {
-	return slices.Sorted(slices.Values(e.shown[e.leadIn : e.leadIn+len(e.times)]))
+// KeptUnits indexes the frames that are kept, in decoding order.
+func (e *Expectation) KeptUnits() []int {
+	return slices.Sorted(slices.Values(e.Shown[e.PreRoll : e.PreRoll+len(e.Times)]))
 }
 
-func wrongTime(i int, got mpegts.Unit, want mpegts.Time) error {
+func wrongTime(i int, got mpegts.AccessUnit, want mpegts.Time) error {
 	return fmt.Errorf("the output's frame %d is decoded at %d and shown at %d; the source shows it at %d", i, got.DTS, got.PTS, want)
 }

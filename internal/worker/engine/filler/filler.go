@@ -1,18 +1,24 @@
-package mpegts
+// Package filler makes a load test's video, which has the headers of H.264 and cannot be decoded. Only the builtin engine takes it.
+package filler
 
 import (
 	"encoding/binary"
 	"math/bits"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
-// Filler makes a load test's source: 1080p H.264 by its headers, with noise for slices. Its size is
+// Descriptor marks filler: it is a registration descriptor, on the program.
+const Descriptor = "\x05\x04FILL"
+
+// Source makes a load test's source: 1080p H.264 by its headers, with noise for slices. Its size is
 // the nearest whole number of packets, and at least 3. Its timestamps follow from its position.
-func Filler(seed, position uint64, bytes int, durationMs uint32) (data []byte, frames uint32) {
+func Source(seed, position uint64, bytes int, durationMs uint32) (data []byte, frames uint32) {
 	// A frame takes a packet in every rendition, so a small source has few.
-	count := max(1, min(bytes/(32*PacketBytes), int(durationMs)*30/1000, MaxUnits))
-	ticks := int64(durationMs) * TicksPerMs
-	start := Time(0).Add(int64(position) * ticks)
-	times := make([]Time, count)
+	count := max(1, min(bytes/(32*mpegts.PacketBytes), int(durationMs)*30/1000, mpegts.MaxUnits))
+	ticks := int64(durationMs) * mpegts.TicksPerMs
+	start := mpegts.Time(0).Add(int64(position) * ticks)
+	times := make([]mpegts.Time, count)
 	for i := range times {
 		times[i] = start.Add(ticks * int64(i) / int64(count))
 	}
@@ -21,25 +27,20 @@ func Filler(seed, position uint64, bytes int, durationMs uint32) (data []byte, f
 }
 
 // Fill makes filler of about that many bytes, with a frame at each time. Width and height must be even.
-func Fill(seed uint64, width, height int, times []Time, bytes int) []byte {
-	packets := max((bytes+PacketBytes/2)/PacketBytes-2, len(times))
-	w := writer{out: make([]byte, 0, (2+packets)*PacketBytes)}
-	w.tables(H264, 0, fillerDescriptor)
-	video, noise := stream{pid: videoPID}, noise(seed)
+func Fill(seed uint64, width, height int, times []mpegts.Time, bytes int) []byte {
+	packets := max((bytes+mpegts.PacketBytes/2)/mpegts.PacketBytes-2, len(times))
+	w := mpegts.NewWriter(mpegts.H264, 0, Descriptor, (2+packets)*mpegts.PacketBytes)
+	noise := noise(seed)
 	for i, t := range times {
-		room := w.first(&video, Frame{PTS: t, DTS: t, Key: i == 0}, PacketBytes)
-		head := room[:copy(room, "\x00\x00\x00\x01\x09\xf0\x00\x00\x00\x01")] // A delimiter, and a start code.
+		head := append(make([]byte, 0, 64), "\x00\x00\x00\x01\x09\xf0\x00\x00\x00\x01"...) // A delimiter, and a start code.
 		if i == 0 {
 			head = append(appendSequence(head, width, height), 0, 0, 0, 1, 0x68, 0xce, 0x3c, 0x80, 0, 0, 0, 1, 0x65)
 		} else {
 			head = append(head, 0x41)
 		}
-		noise.fill(room[len(head):])
-		for video.packets < packets*(i+1)/len(times) {
-			noise.fill(w.next(&video, nil, PacketBytes))
-		}
+		w.VideoInPlace(mpegts.Frame{PTS: t, DTS: t, Key: i == 0, Data: head}, packets*(i+1)/len(times)-packets*i/len(times), noise.fill)
 	}
-	return w.out
+	return w.Bytes()
 }
 
 // appendSequence adds a constrained baseline sequence parameter set.

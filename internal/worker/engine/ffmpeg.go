@@ -1,4 +1,4 @@
-package transcode
+package engine
 
 import (
 	"context"
@@ -9,7 +9,9 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -33,27 +35,27 @@ func newFFmpeg() (*ffmpeg, error) {
 }
 
 // Transcode implements Engine.
-func (f *ffmpeg) Transcode(source *Expectation, renditions []Rendition) {
+func (f *ffmpeg) Transcode(source *validate.Expectation, renditions []Rendition) {
 	videos := make([][]byte, len(renditions))
 	var failure error
-	if len(source.times) > 0 {
+	if len(source.Times) > 0 {
 		videos, failure = f.encode(source, renditions)
 	}
 	for i, r := range renditions {
 		if failure != nil {
 			r.Done(nil, failure)
 		} else {
-			r.Done(source.assemble(r.Profile, videos[i]))
+			r.Done(assemble(source, r.Profile, videos[i]))
 		}
 	}
 }
 
 // encode runs for as long as any of the renditions is wanted.
-func (f *ffmpeg) encode(source *Expectation, renditions []Rendition) ([][]byte, error) {
+func (f *ffmpeg) encode(source *validate.Expectation, renditions []Rendition) ([][]byte, error) {
 	ctx, cancel := context.WithTimeoutCause(context.Background(), f.timeout, fmt.Errorf("ffmpeg took more than %v", f.timeout))
 	defer cancel()
 	var abandoned atomic.Int32
-	clock := source.evenClock()
+	clock := clockOf(source)
 	args, limits := strings.Fields(inputFlags), make([]int, len(renditions))
 	for i, r := range renditions {
 		defer context.AfterFunc(r.Ctx, func() {
@@ -61,10 +63,10 @@ func (f *ffmpeg) encode(source *Expectation, renditions []Rendition) ([][]byte, 
 				cancel()
 			}
 		})()
-		args = append(args, source.outputArgs(r.Profile, clock, firstOutputFD+i)...)
+		args = append(args, outputArgs(source, r.Profile, clock, firstOutputFD+i)...)
 		limits[i] = source.MaxBytes(r.Profile)
 	}
-	return f.run(ctx, args, source.videoOn(clock), limits, func(s Starvation) {
+	return f.run(ctx, args, videoOn(source, clock), limits, func(s Starvation) {
 		for _, r := range renditions {
 			if r.Starved != nil {
 				r.Starved(s)
@@ -85,17 +87,17 @@ const (
 		-protocol_whitelist pipe -f mpegts pipe:%[7]d`
 )
 
-func (e *Expectation) outputArgs(profile proof.Profile, clock evenClock, fd int) []string {
-	width, height := e.size(profile)
-	from, to := clock.at(e.leadIn), clock.at(e.leadIn+len(e.times))
+func outputArgs(e *validate.Expectation, profile proof.Profile, clock evenClock, fd int) []string {
+	width, height := e.Size(profile)
+	from, to := clock.at(e.PreRoll), clock.at(e.PreRoll+len(e.Times))
 	return strings.Fields(fmt.Sprintf(outputFlags, from, to, width, height, profile.Kbps, 2*uint64(profile.Kbps), fd, clock))
 }
 
 // An evenClock is the ticks between frames. It spares ffmpeg timestamps that wrap, repeat or jitter.
 type evenClock int64
 
-func (e *Expectation) evenClock() evenClock {
-	perSecond := (len(e.times)*1000 + int(e.durationMs)/2) / int(e.durationMs)
+func clockOf(e *validate.Expectation) evenClock {
+	perSecond := (len(e.Times)*1000 + int(e.DurationMs)/2) / int(e.DurationMs)
 	return evenClock(1000 * mpegts.TicksPerMs / min(max(perSecond, 1), 240))
 }
 
@@ -104,16 +106,16 @@ func (c evenClock) at(frame int) mpegts.Time {
 }
 
 // videoOn returns the frames that the kept ones may need, timed by their order of display.
-func (e *Expectation) videoOn(clock evenClock) []byte {
-	track := &e.info.Video
-	rank, delay := make([]int, len(e.shown)), 0
-	for shown, unit := range e.shown {
+func videoOn(e *validate.Expectation, clock evenClock) []byte {
+	track := &e.Info.Video
+	rank, delay := make([]int, len(e.Shown)), 0
+	for shown, unit := range e.Shown {
 		rank[unit], delay = shown, max(delay, unit-shown)
 	}
 	var frames []mpegts.Frame
-	for unit := range slices.Max(e.keptUnits()) + 1 {
+	for unit := range slices.Max(e.KeptUnits()) + 1 {
 		// The leading frames of an open group refer to the group before, and nothing later refers to them.
-		if rank[unit] >= min(rank[0], e.leadIn) {
+		if rank[unit] >= min(rank[0], e.PreRoll) {
 			frame := track.Frame(unit)
 			frame.PTS, frame.DTS = clock.at(rank[unit]), clock.at(unit-delay)
 			frames = append(frames, frame)
@@ -123,17 +125,17 @@ func (e *Expectation) videoOn(clock evenClock) []byte {
 }
 
 // assemble joins the encoded video, if there is any, with the source's timestamps and audio.
-func (e *Expectation) assemble(profile proof.Profile, encoded []byte) ([]byte, error) {
+func assemble(e *validate.Expectation, profile proof.Profile, encoded []byte) ([]byte, error) {
 	var video []mpegts.Frame
-	if len(e.times) > 0 {
+	if len(e.Times) > 0 {
 		info, err := mpegts.Scan(encoded)
-		if video = info.Video.Frames(); err != nil || len(video) != len(e.times) {
-			return nil, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(video), len(e.times))
+		if video = info.Video.Frames(); err != nil || len(video) != len(e.Times) {
+			return nil, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(video), len(e.Times))
 		}
-		for i, t := range e.times {
+		for i, t := range e.Times {
 			video[i].PTS, video[i].DTS = t, t
 		}
-		video[0].Data = mpegts.WithoutUserData(video[0].Data)
+		video[0].Data = h26x.WithoutUserData(video[0].Data)
 	}
-	return e.checked(profile, mpegts.Write(mpegts.H264, video, e.info.Audio.Frames()))
+	return checked(e, profile, mpegts.Write(mpegts.H264, video, e.Info.Audio.Frames()))
 }

@@ -1,4 +1,4 @@
-package transcode
+package engine
 
 import (
 	"bytes"
@@ -19,6 +19,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -58,9 +59,9 @@ func requireFrames(t *testing.T, output []byte, first, count int) {
 func TestEachKindOfSource(t *testing.T) {
 	const x264, x265 = "-c:v libx264 -crf 10 -sc_threshold 0 ", "-c:v libx265 -preset ultrafast -x265-params log-level=none:crf=10:scenecut=0"
 	for _, c := range []struct {
-		name, options  string
-		leadIn, frames uint32
-		width, height  uint16
+		name, options   string
+		preRoll, frames uint32
+		width, height   uint16
 	}{
 		{"plain", x264 + "-t 2 -bf 0", 0, 60, 214, 120},
 		{"long group", x264 + "-t 10 -g 300", 240, 60, 214, 120},
@@ -80,16 +81,16 @@ func TestEachKindOfSource(t *testing.T) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
 			data := generate(t, c.options)
-			e := expect(t, FFmpeg, data, c.leadIn, c.frames)
+			e := expect(t, FFmpeg, data, c.preRoll, c.frames)
 			output := run(t, installed(t), e, small)
 			shape, err := e.Check(small, output)
 			require.NoError(t, err)
 			require.Equal(t, [2]uint16{c.width, c.height}, [2]uint16{shape.Width, shape.Height})
 			require.Equal(t, c.name != "video only", strings.Contains(shape.Codecs, "mp4a.40.2"))
 			require.Equal(t, scan(t, data).Audio.Frames(), scan(t, output).Audio.Frames())
-			requireFrames(t, output, int(c.leadIn), int(c.frames))
+			requireFrames(t, output, int(c.preRoll), int(c.frames))
 
-			copied := run(t, builtin{}, expect(t, Builtin, data, c.leadIn, c.frames), small)
+			copied := run(t, builtin{}, expect(t, Builtin, data, c.preRoll, c.frames), small)
 			require.Len(t, scan(t, copied).Video.Units, int(c.frames))
 		})
 	}
@@ -147,7 +148,7 @@ func TestAudioOnly(t *testing.T) {
 		output := run(t, engine, e, small)
 		shape, err := e.Check(small, output)
 		require.NoError(t, err)
-		require.Equal(t, Shape{Codecs: "mp4a.40.2"}, shape)
+		require.Equal(t, validate.Shape{Codecs: "mp4a.40.2"}, shape)
 		require.Equal(t, command(t, data, "-i - -f md5 -"), command(t, output, "-i - -f md5 -"))
 	}
 }
@@ -174,7 +175,7 @@ func TestCaptionsSurvive(t *testing.T) {
 	}
 }
 
-func bundle(t testing.TB, e *Expectation, ladder []proof.Profile) [][]byte {
+func bundle(t testing.TB, e *validate.Expectation, ladder []proof.Profile) [][]byte {
 	outputs, renditions := make([][]byte, len(ladder)), make([]Rendition, len(ladder))
 	for i, profile := range ladder {
 		renditions[i] = Rendition{Ctx: t.Context(), Profile: profile, Done: func(output []byte, err error) {

@@ -1,4 +1,4 @@
-package mpegts
+package h26x
 
 import (
 	"bytes"
@@ -72,8 +72,8 @@ func (s *Sequence) keep(unit nal, role nalRole) error {
 		return nil
 	}
 	if role == roleSequence {
-		info := Info{Video: Track{Codec: s.codec}}
-		if err := info.readSequence(unit); err != nil {
+		var info Description
+		if err := info.readSequence(s.codec, unit); err != nil {
 			return err
 		}
 		if info.Picture != s.picture && s.picture.Width > 0 {

@@ -1,4 +1,4 @@
-package transcode
+package engine
 
 import (
 	"context"

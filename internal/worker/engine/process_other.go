@@ -1,6 +1,6 @@
 //go:build !linux
 
-package transcode
+package engine
 
 import (
 	"context"

@@ -1,4 +1,4 @@
-package transcode
+package engine
 
 import (
 	"context"
@@ -13,6 +13,7 @@ import (
 	"sync/atomic"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
 var errReplaced = errors.New("ffmpeg or one of its libraries has been replaced")
@@ -91,7 +92,7 @@ func machOLibraries(program string) (paths []string) {
 }
 
 // Transcode implements Engine.
-func (in *installation) Transcode(source *Expectation, renditions []Rendition) {
+func (in *installation) Transcode(source *validate.Expectation, renditions []Rendition) {
 	guarded := slices.Clone(renditions)
 	for i, r := range renditions {
 		guarded[i].Done = func(output []byte, err error) {

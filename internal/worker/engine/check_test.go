@@ -1,4 +1,4 @@
-package transcode
+package engine
 
 import (
 	"bytes"
@@ -9,20 +9,23 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
 var small = proof.Profile{Name: "small", Height: 120, Kbps: 200}
 
-func expect(t testing.TB, engine string, data []byte, leadIn, frames uint32) *Expectation {
+func expect(t testing.TB, engine string, data []byte, preRoll, frames uint32) *validate.Expectation {
 	t.Helper()
-	e, err := Expect(engine, &proof.Source{Hash: proof.Sum(data), DurationMs: 2000, LeadIn: leadIn, Frames: frames}, data)
+	e, err := Expect(engine, &proof.Source{Hash: proof.Sum(data), DurationMs: 2000, LeadIn: preRoll, Frames: frames}, data)
 	require.NoError(t, err)
 	return e
 }
 
-func run(t testing.TB, engine Engine, e *Expectation, profile proof.Profile) []byte {
+func run(t testing.TB, engine Engine, e *validate.Expectation, profile proof.Profile) []byte {
 	t.Helper()
 	output, err := Run(t.Context(), engine, e, profile)
 	require.NoError(t, err)
@@ -49,33 +52,15 @@ func TestExpectHoldsTheStatementAgainstTheBytes(t *testing.T) {
 		_, err := Expect(FFmpeg, &src, data)
 		require.ErrorContains(t, err, want)
 	}
-	one, filler := &proof.Source{DurationMs: 2000, Frames: 1}, mpegts.Fill(0, 16, 16, []mpegts.Time{0}, 0)
-	_, err := Expect(FFmpeg, one, filler)
+	one, noise := &proof.Source{DurationMs: 2000, Frames: 1}, filler.Fill(0, 16, 16, []mpegts.Time{0}, 0)
+	_, err := Expect(FFmpeg, one, noise)
 	require.ErrorContains(t, err, "needs the builtin engine")
-	_, err = Expect("x", one, filler)
+	_, err = Expect("x", one, noise)
 	require.ErrorContains(t, err, `unknown engine "x"`)
-	_, err = Expect(Builtin, &proof.Source{DurationMs: 2000}, filler)
+	_, err = Expect(Builtin, &proof.Source{DurationMs: 2000}, noise)
 	require.ErrorContains(t, err, "keeps no video frame")
-	_, err = Expect(Builtin, one, mpegts.Fill(0, 7680, 4320, []mpegts.Time{0}, 0))
+	_, err = Expect(Builtin, one, filler.Fill(0, 7680, 4320, []mpegts.Time{0}, 0))
 	require.ErrorContains(t, err, "7680x4320")
-}
-
-func TestSize(t *testing.T) {
-	for _, c := range []struct{ width, height, pixelWidth, pixelHeight, profile, wantWidth, wantHeight int }{
-		{1920, 1080, 1, 1, 720, 1280, 720},
-		{1280, 720, 1, 1, 480, 854, 480},
-		{720, 1280, 1, 1, 360, 360, 640},
-		{640, 360, 1, 1, 720, 640, 360},
-		{321, 181, 1, 1, 720, 320, 180},
-		{1440, 1080, 4, 3, 720, 1280, 720},
-		{720, 480, 8, 9, 720, 640, 480},
-		{1280, 720, 1, 1, 361, 640, 360},
-		{4096, 2, 1, 1, 0, 4096, 2},
-	} {
-		e := Expectation{info: mpegts.Info{Picture: mpegts.Picture{Width: c.width, Height: c.height, PixelWidth: c.pixelWidth, PixelHeight: c.pixelHeight}}}
-		width, height := e.size(proof.Profile{Height: uint16(c.profile)})
-		require.Equal(t, [2]int{c.wantWidth, c.wantHeight}, [2]int{width, height}, "%+v", c)
-	}
 }
 
 func TestCheckRefusesWrongStructure(t *testing.T) {
@@ -83,7 +68,7 @@ func TestCheckRefusesWrongStructure(t *testing.T) {
 	good := run(t, installed(t), e, small)
 	shape, err := e.Check(small, good)
 	require.NoError(t, err)
-	require.Equal(t, Shape{214, 120, "avc1.64000c,mp4a.40.2"}, shape)
+	require.Equal(t, validate.Shape{Width: 214, Height: 120, Codecs: "avc1.64000c,mp4a.40.2"}, shape)
 
 	info := scan(t, good)
 	edit := func(change func(video, audio []mpegts.Frame)) []byte {
@@ -107,11 +92,11 @@ func TestCheckRefusesWrongStructure(t *testing.T) {
 		{"frame 30", edit(func(video, _ []mpegts.Frame) { video[30].PTS++ })},
 		{"frame 31", edit(func(video, _ []mpegts.Frame) { video[31].DTS-- })},
 		{"keyframe", edit(func(video, _ []mpegts.Frame) {
-			video[0].Data = mpegts.WithParameters(mpegts.H264, video[1].Data, video[0].Data)
+			video[0].Data = h26x.WithParameters(h26x.H264, video[1].Data, video[0].Data)
 		})},
 		{"picture is 178x100", run(t, installed(t), e, proof.Profile{Height: 100, Kbps: 100})},
 		{"frame 0", run(t, installed(t), expect(t, FFmpeg, clip.Segment(5), 0, 60), small)},
-		{"source's kind", mpegts.Fill(0, 214, 120, e.times, 0)},
+		{"source's kind", filler.Fill(0, 214, 120, e.Times, 0)},
 	} {
 		_, err := e.Check(small, c.output)
 		require.ErrorContains(t, err, c.want)
@@ -119,7 +104,7 @@ func TestCheckRefusesWrongStructure(t *testing.T) {
 }
 
 func TestBuiltinScalesFiller(t *testing.T) {
-	data, frames := mpegts.Filler(1, 47721, 1_500_000, 2000) // Its timestamps wrap.
+	data, frames := filler.Source(1, 47721, 1_500_000, 2000) // Its timestamps wrap.
 	e, total := expect(t, Builtin, data, 0, frames), 0
 	for _, profile := range proof.DefaultLadder() {
 		output := run(t, builtin{}, e, profile)
@@ -133,8 +118,8 @@ func TestBuiltinScalesFiller(t *testing.T) {
 }
 
 func TestBuiltinDependsOnAllItIsGiven(t *testing.T) {
-	filler, fillerFrames := mpegts.Filler(1, 1, 8192, 2000)
-	for frames, data := range map[uint32][]byte{fillerFrames: filler, 60: mpegts.Stamp(clip.Segment(0), [32]byte{})} {
+	noise, fillerFrames := filler.Source(1, 1, 8192, 2000)
+	for frames, data := range map[uint32][]byte{fillerFrames: noise, 60: mpegts.Stamp(clip.Segment(0), [32]byte{})} {
 		e := expect(t, Builtin, data, 0, frames)
 		changed := slices.Clone(data)
 		changed[len(changed)-1] ^= 1
@@ -162,19 +147,19 @@ func TestBuiltinKeepsVideoPlayable(t *testing.T) {
 
 // FuzzCheck demands that a source that Expect takes has a builtin output, and that no output breaks Check.
 func FuzzCheck(f *testing.F) {
-	filler, _ := mpegts.Filler(1, 1, 1000, 2000)
-	f.Add(filler, uint8(0), uint8(1), run(f, builtin{}, expect(f, Builtin, filler, 0, 1), small))
+	noise, _ := filler.Source(1, 1, 1000, 2000)
+	f.Add(noise, uint8(0), uint8(1), run(f, builtin{}, expect(f, Builtin, noise, 0, 1), small))
 	info := scan(f, clip.Segment(0))
 	video, audio := info.Video.Frames()[:4], info.Audio.Frames()[:1]
 	for i := range video {
-		video[i].Data = mpegts.WithoutUserData(video[i].Data)[:100]
+		video[i].Data = h26x.WithoutUserData(video[i].Data)[:100]
 	}
 	audio[0].Data = audio[0].Data[:100]
 	data := mpegts.Write(mpegts.H264, video, audio)
 	f.Add(data, uint8(1), uint8(2), run(f, builtin{}, expect(f, Builtin, data, 1, 2), small))
-	f.Fuzz(func(t *testing.T, source []byte, leadIn, frames uint8, output []byte) {
+	f.Fuzz(func(t *testing.T, source []byte, preRoll, frames uint8, output []byte) {
 		for _, engine := range []string{Builtin, FFmpeg} {
-			e, err := Expect(engine, &proof.Source{DurationMs: 2000, LeadIn: uint32(leadIn), Frames: uint32(frames)}, source)
+			e, err := Expect(engine, &proof.Source{DurationMs: 2000, LeadIn: uint32(preRoll), Frames: uint32(frames)}, source)
 			if err != nil {
 				continue
 			}
@@ -184,17 +169,17 @@ func FuzzCheck(f *testing.F) {
 			if engine == Builtin {
 				if _, err := Run(t.Context(), builtin{}, e, small); err != nil {
 					require.ErrorIs(t, err, ErrBadSource)
-					require.Positive(t, e.keptUnits()[0], "only a first frame that Expect has not read can be at fault")
+					require.Positive(t, e.KeptUnits()[0], "only a first frame that Expect has not read can be at fault")
 				}
 			} else if frames > 0 {
-				require.NotEmpty(t, e.videoOn(e.evenClock()))
+				require.NotEmpty(t, videoOn(e, clockOf(e)))
 			}
 		}
 	})
 }
 
 func BenchmarkBuiltinJob(b *testing.B) {
-	data, frames := mpegts.Filler(1, 1, 8192, 2000)
+	data, frames := filler.Source(1, 1, 8192, 2000)
 	src, profile := &proof.Source{DurationMs: 2000, Frames: frames}, proof.DefaultLadder()[1]
 	for b.Loop() {
 		e, err := Expect(Builtin, src, data)

@@ -1,4 +1,5 @@
-package transcode
+// Package validate holds a source's statement against its bytes, and a rendition's structure against its source. It decodes nothing.
+package validate
 
 import (
 	"cmp"
@@ -6,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -14,32 +16,39 @@ import (
 const (
 	// MaxSide is the longest side of a picture, as coded and as shown.
 	MaxSide = 4096
-	// MaxFrames bounds the frames of a segment, without its lead-in: 2.5 s at 240 a second.
+	// MaxFrames bounds the frames of a segment, without its pre-roll: 2.5 s at 240 a second.
 	MaxFrames = 600
-	// overrunMs is how far frames may run past the duration, which sets the price.
-	overrunMs = 1000
+	// OverrunMs is how far frames may run past the duration, which sets the price.
+	OverrunMs = 1000
 )
+
+// A Form is what an engine says that its outputs of one source look like.
+type Form struct {
+	// Copied says that they have the source's own frames. Otherwise they have H.264 of the profile's size, without B-frames.
+	Copied bool
+	// Descriptors are those that their PMT has for the program.
+	Descriptors string
+	// VideoBytes bounds the video of one of them.
+	VideoBytes func(*Expectation, proof.Profile) int
+}
 
 // An Expectation is a source that has been read, and so all that its renditions must have in common with it.
 // It keeps the source's bytes, and is safe for concurrent use.
 type Expectation struct {
-	hash       proof.Hash
-	durationMs uint32
-	bytes      int
-	info       mpegts.Info
-	// copies says that the engine passes this video through.
-	copies bool
-	// shown indexes the video's units in display order. Those from leadIn on are kept, one for each of times.
-	shown  []int
-	leadIn int
-	times  []mpegts.Time
+	Hash       proof.Hash
+	DurationMs uint32
+	Bytes      int
+	Info       mpegts.Info
+	Form       Form
+	// Shown indexes the video's access units in display order. Those from PreRoll on are kept, one for each of Times.
+	Shown   []int
+	PreRoll int
+	Times   []mpegts.Time
 }
 
 // Expect reads a source and holds its statement against its bytes. The caller checks the statement's hash.
-func Expect(engine string, src *proof.Source, data []byte) (*Expectation, error) {
-	if err := CheckKind(engine); err != nil {
-		return nil, err
-	}
+// formOf speaks for the engine, and may refuse the source.
+func Expect(src *proof.Source, data []byte, formOf func(*mpegts.Info) (Form, error)) (*Expectation, error) {
 	if len(data) > proof.MaxSourceBytes {
 		return nil, fmt.Errorf("the source has %d bytes; the limit is %d", len(data), proof.MaxSourceBytes)
 	}
@@ -50,10 +59,10 @@ func Expect(engine string, src *proof.Source, data []byte) (*Expectation, error)
 	if err != nil {
 		return nil, err
 	}
-	if info.Filler && (engine != Builtin || info.Audio.Codec != 0) {
-		return nil, errors.New("a load test's filler needs the builtin engine, and has no audio")
+	e := &Expectation{Hash: src.Hash, DurationMs: src.DurationMs, Bytes: len(data), Info: info}
+	if e.Form, err = formOf(&e.Info); err != nil {
+		return nil, err
 	}
-	e := &Expectation{hash: src.Hash, durationMs: src.DurationMs, bytes: len(data), info: info, copies: engine == Builtin && !info.Filler}
 	if src.Frames == 0 {
 		if info.Audio.Codec == 0 {
 			return nil, errors.New("the source has no audio, and keeps no video frame")
@@ -67,24 +76,24 @@ func Expect(engine string, src *proof.Source, data []byte) (*Expectation, error)
 }
 
 func (e *Expectation) keep(src *proof.Source) error {
-	units := e.info.Video.Units
+	units := e.Info.Video.Units
 	if src.Frames > MaxFrames {
 		return fmt.Errorf("the source keeps %d frames; the limit is %d", src.Frames, MaxFrames)
 	}
 	if uint64(src.LeadIn)+uint64(src.Frames) > uint64(len(units)) {
 		return fmt.Errorf("the source has %d video frames, too few to skip %d and keep %d", len(units), src.LeadIn, src.Frames)
 	}
-	e.shown, e.leadIn, e.times = displayOrder(units), int(src.LeadIn), make([]mpegts.Time, src.Frames)
-	for i := range e.times {
-		e.times[i] = units[e.shown[e.leadIn+i]].PTS
+	e.Shown, e.PreRoll, e.Times = displayOrder(units), int(src.LeadIn), make([]mpegts.Time, src.Frames)
+	for i := range e.Times {
+		e.Times[i] = units[e.Shown[e.PreRoll+i]].PTS
 	}
-	if span := e.times[len(e.times)-1].Sub(e.times[0]) / mpegts.TicksPerMs; span < 0 || span > int64(src.DurationMs)+overrunMs {
+	if span := e.Times[len(e.Times)-1].Sub(e.Times[0]) / mpegts.TicksPerMs; span < 0 || span > int64(src.DurationMs)+OverrunMs {
 		return fmt.Errorf("the source's frames span %d ms, but it says that it lasts %d", span, src.DurationMs)
 	}
 	return nil
 }
 
-func displayOrder(units []mpegts.Unit) []int {
+func displayOrder(units []mpegts.AccessUnit) []int {
 	order := make([]int, len(units))
 	for i := range order {
 		order[i] = i
@@ -95,7 +104,7 @@ func displayOrder(units []mpegts.Unit) []int {
 	return order
 }
 
-func checkPicture(p mpegts.Picture) error {
+func checkPicture(p h26x.Picture) error {
 	if width := shownWidth(p); max(p.Width, p.Height, width) > MaxSide || min(p.Width, p.Height, width) < 2 {
 		return fmt.Errorf("the picture is %dx%d, shown as %dx%d; each side must be from 2 to %d", p.Width, p.Height, width, p.Height, MaxSide)
 	}
@@ -103,15 +112,15 @@ func checkPicture(p mpegts.Picture) error {
 }
 
 // shownWidth is the picture's width in square pixels.
-func shownWidth(p mpegts.Picture) int {
+func shownWidth(p h26x.Picture) int {
 	return (p.Width*p.PixelWidth + p.PixelHeight/2) / p.PixelHeight
 }
 
-// size returns a rendition's picture: the source's shape in square pixels, with
+// Size returns a rendition's picture: the source's shape in square pixels, with
 // its shorter side at most the profile's height, and both sides even.
-func (e *Expectation) size(profile proof.Profile) (width, height int) {
-	p := e.info.Picture
-	if e.copies {
+func (e *Expectation) Size(profile proof.Profile) (width, height int) {
+	p := e.Info.Picture
+	if e.Form.Copied {
 		return p.Width, p.Height
 	}
 	width, height = shownWidth(p), p.Height

@@ -1,6 +1,5 @@
-// Package transcode turns a source into renditions, bit for bit the same on every honest
-// worker, and checks the structure of a rendition without decoding it.
-package transcode
+// Package engine turns a source into renditions, bit for bit the same on every honest worker.
+package engine
 
 import (
 	"context"
@@ -9,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,7 +26,7 @@ var ErrBadSource = errors.New("bad source")
 type Engine interface {
 	// Transcode makes renditions of one source. It may block. It calls each Done at most once, from any
 	// goroutine, before or after it returns, and may leave out the call once that rendition's Ctx has ended.
-	Transcode(source *Expectation, renditions []Rendition)
+	Transcode(source *validate.Expectation, renditions []Rendition)
 }
 
 // A Rendition is one output that is wanted.
@@ -76,7 +76,7 @@ func CheckKind(name string) error {
 }
 
 // Run makes one rendition and waits for it.
-func Run(ctx context.Context, engine Engine, source *Expectation, profile proof.Profile) ([]byte, error) {
+func Run(ctx context.Context, engine Engine, source *validate.Expectation, profile proof.Profile) ([]byte, error) {
 	outputs, err := runAll(ctx, engine, source, profile)
 	if err != nil {
 		return nil, err
@@ -85,7 +85,7 @@ func Run(ctx context.Context, engine Engine, source *Expectation, profile proof.
 }
 
 // runAll makes renditions together, and waits for all of them or for the first error.
-func runAll(ctx context.Context, engine Engine, source *Expectation, profiles ...proof.Profile) ([][]byte, error) {
+func runAll(ctx context.Context, engine Engine, source *validate.Expectation, profiles ...proof.Profile) ([][]byte, error) {
 	outputs, renditions, done := make([][]byte, len(profiles)), make([]Rendition, len(profiles)), make(chan error, len(profiles))
 	for i, profile := range profiles {
 		renditions[i] = Rendition{Ctx: ctx, Profile: profile, Done: func(output []byte, err error) {
@@ -108,7 +108,7 @@ func runAll(ctx context.Context, engine Engine, source *Expectation, profiles ..
 }
 
 // checked is the last step of every engine.
-func (e *Expectation) checked(profile proof.Profile, output []byte) ([]byte, error) {
+func checked(e *validate.Expectation, profile proof.Profile, output []byte) ([]byte, error) {
 	if _, err := e.Check(profile, output); err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrBadSource, err)
 	}

@@ -1,4 +1,4 @@
-package transcode
+package engine
 
 import (
 	"context"
@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/media/clip"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -23,17 +23,17 @@ var awkward embed.FS
 
 // A sample is a source of the self-test. It is made into one rendition of its own size, and one that is scaled.
 type sample struct {
-	name                       string
-	data                       []byte
-	durationMs, leadIn, frames uint32
-	height                     uint16
+	name                        string
+	data                        []byte
+	durationMs, preRoll, frames uint32
+	height                      uint16
 }
 
 func clipSample() sample { return sample{"clip", clip.Segment(0), clip.SegmentMs, 15, 30, 360} }
 
 func builtinSamples() []sample {
-	filler, frames := mpegts.Filler(1, 0, 8192, 200)
-	return []sample{clipSample(), {"filler", filler, 200, 0, frames, 360}}
+	noise, frames := filler.Source(1, 0, 8192, 200)
+	return []sample{clipSample(), {"filler", noise, 200, 0, frames, 360}}
 }
 
 func ffmpegSamples() []sample {
@@ -63,7 +63,7 @@ func selfTest(ctx context.Context, kind string, engine Engine, samples []sample)
 }
 
 func (s sample) transcode(ctx context.Context, kind string, engine Engine) (proof.Hash, error) {
-	source, err := Expect(kind, &proof.Source{Hash: proof.Sum(s.data), DurationMs: s.durationMs, LeadIn: s.leadIn, Frames: s.frames}, s.data)
+	source, err := Expect(kind, &proof.Source{Hash: proof.Sum(s.data), DurationMs: s.durationMs, LeadIn: s.preRoll, Frames: s.frames}, s.data)
 	if err != nil {
 		return proof.Hash{}, err
 	}

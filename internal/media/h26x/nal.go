@@ -1,0 +1,108 @@
+// Package h26x reads the NAL units and parameter sets of H.264 and HEVC, without decoding any picture.
+package h26x
+
+import (
+	"bytes"
+	"iter"
+)
+
+// A Codec is H.264 or HEVC, by its stream type in MPEG-TS.
+type Codec uint8
+
+// The codecs.
+const (
+	H264 Codec = 0x1b
+	HEVC Codec = 0x24
+)
+
+func (c Codec) String() string {
+	if c == HEVC {
+		return "HEVC"
+	}
+	return "H.264"
+}
+
+// A nal is one network abstraction layer unit, without its start code. It is never empty.
+type nal []byte
+
+var startCode = []byte{0, 0, 0, 1}
+
+// nals splits an Annex B frame.
+func nals(frame []byte) iter.Seq[nal] {
+	return func(yield func(nal) bool) {
+		_, rest, more := bytes.Cut(frame, startCode[1:])
+		for more {
+			var unit []byte
+			unit, rest, more = bytes.Cut(rest, startCode[1:])
+			if unit = bytes.TrimRight(unit, "\x00"); len(unit) > 0 && !yield(unit) {
+				return
+			}
+		}
+	}
+}
+
+type nalRole uint8
+
+const (
+	roleOther nalRole = iota
+	roleSlice
+	roleRefresh
+	roleSequence
+	roleParameters
+	roleDelimiter
+	roleUserData
+)
+
+func (n nal) role(codec Codec) nalRole {
+	if codec == HEVC {
+		switch kind := n[0] >> 1 & 63; {
+		case kind >= 16 && kind <= 21:
+			return roleRefresh
+		case kind < 32:
+			return roleSlice
+		case kind == 33:
+			return roleSequence
+		case kind == 32 || kind == 34:
+			return roleParameters
+		case kind == 35:
+			return roleDelimiter
+		}
+		return roleOther
+	}
+	switch kind := n[0] & 31; {
+	case kind == 5:
+		return roleRefresh
+	case kind >= 1 && kind <= 4:
+		return roleSlice
+	case kind == 7:
+		return roleSequence
+	case kind == 8:
+		return roleParameters
+	case kind == 9:
+		return roleDelimiter
+	case kind == 6 && len(n) > 1 && n[1] == 5:
+		return roleUserData
+	}
+	return roleOther
+}
+
+// WithParameters returns the frame with the parameter sets of another put before its own units.
+func WithParameters(codec Codec, frame, from []byte) []byte {
+	out := appendNALs(nil, codec, frame, func(r nalRole) bool { return r == roleDelimiter })
+	out = appendNALs(out, codec, from, func(r nalRole) bool { return r == roleSequence || r == roleParameters })
+	return appendNALs(out, codec, frame, func(r nalRole) bool { return r != roleDelimiter })
+}
+
+// WithoutUserData returns an H.264 frame without the message in which an encoder names its build. Captions stay.
+func WithoutUserData(frame []byte) []byte {
+	return appendNALs(nil, H264, frame, func(r nalRole) bool { return r != roleUserData })
+}
+
+func appendNALs(out []byte, codec Codec, frame []byte, keep func(nalRole) bool) []byte {
+	for unit := range nals(frame) {
+		if keep(unit.role(codec)) {
+			out = append(append(out, startCode...), unit...)
+		}
+	}
+	return out
+}
