@@ -53,7 +53,7 @@ not been compared with a browser. It leaves out switching renditions, decoding, 
 ## Mishaps
 
 - **A stall is in the uplink,** so a held segment keeps its ingest time. This is the harder case for P2 and P10, since the gateway must
-  turn down old work. Segments held under 5 s were listed, and those held longer became gaps. Of the 43 that were listed, 12 lacked a rendition.
+  turn down old work. Segments held under 5 s were listed, and those held longer became gaps. 12 more of the group's 150 lacked a rendition.
 - **Vanishing** cannot just stop between segments, as an idle connection tests nothing. The real sender writes to a connection that
   drops all past half of the segment's size, and ignores `Close`. The kernel still acknowledges, which a dead host would not.
 - **A resend** uses a sender whose failures are not recorded, since the audit takes a failed push as a reason to buy again.
