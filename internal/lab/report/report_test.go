@@ -99,6 +99,7 @@ func TestWhatIsMissingWaitsForEver(t *testing.T) {
 	require.Contains(t, r.Targets, Verdict{"incomplete", 3, "at most 0", false})
 	require.Equal(t, 1, r.Missed())
 
+	r.targets = map[string]scenario.Target{"allowances.result_lost.cases": {Max: new(0.0)}}
 	verdict := audit.Blank()
 	verdict.Allowances["result_lost"] = audit.Allowance{Cases: 2}
 	require.NoError(t, r.conclude(verdict))
