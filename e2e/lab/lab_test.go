@@ -80,7 +80,7 @@ func TestTheSampleDoesNotLeak(t *testing.T) {
 
 func TestALeakyBuildIsCaught(t *testing.T) {
 	paysChecksFromTheSameBook := mutant.Build(t, "./cmd/tombola", mutant.Edit{
-		File: "internal/gateway/payments/payments.go", Old: "pocket := a.pocket(rerun)", New: "pocket := a.pocket(false)",
+		File: "internal/gateway/payments/payments.go", Old: "pool := a.pool(rerun)", New: "pool := a.pool(false)",
 	})
 	sample := run(t, "sample-leak", "--tombola", paysChecksFromTheSameBook).Cheats.Sample
 	require.Greater(t, sample.Guessed, 800)

@@ -25,8 +25,8 @@ const (
 
 // need prices a segment at the dearest worker that the account would use. The caller holds g.mu.
 func (g *gateway) need(channel *registry.Channel, durationMs uint32) payments.Need {
-	rate := g.directory.RateCap(channel.Account)
-	if top := g.dispatcher.TopRate(); top > 0 {
+	rate := g.registry.RateCap(channel.Account)
+	if top := g.scheduler.TopRate(); top > 0 {
 		rate = min(rate, top)
 	}
 	all, one := scheduler.Cost(channel.Ladder, durationMs, rate)
@@ -36,7 +36,7 @@ func (g *gateway) need(channel *registry.Channel, durationMs uint32) payments.Ne
 func (g *gateway) buyAhead(channel *registry.Channel) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.purse.Expect(time.Now(), channel.Account, g.need(channel, 2000))
+	g.payer.Expect(time.Now(), channel.Account, g.need(channel, 2000))
 }
 
 // admit sets funds aside for a segment, and waits for a book if one is being bought.
@@ -46,7 +46,7 @@ func (g *gateway) admit(ctx context.Context, channel *registry.Channel, duration
 		g.mu.Lock()
 		// A last short segment must not shrink the books that the account's other channels use.
 		need := g.need(channel, max(durationMs, 2000))
-		answer, purchase := g.purse.Admit(time.Now(), channel.Account, need), g.purchase
+		answer, purchase := g.payer.Admit(time.Now(), channel.Account, need), g.purchase
 		g.mu.Unlock()
 
 		switch answer {
@@ -54,13 +54,13 @@ func (g *gateway) admit(ctx context.Context, channel *registry.Channel, duration
 			return func() {
 				g.mu.Lock()
 				defer g.mu.Unlock()
-				g.purse.Release(channel.Account, need)
+				g.payer.Release(channel.Account, need)
 			}, nil
 		case payments.NoFunds:
 			return nil, fmt.Errorf("%w: account %q cannot pay for a segment and its checks; add to its deposit", ingest.ErrNoFunds, channel.Account)
 		}
 		select {
-		case g.shop <- struct{}{}:
+		case g.buyNow <- struct{}{}:
 		default:
 		}
 		if timeout == nil {
@@ -76,26 +76,26 @@ func (g *gateway) admit(ctx context.Context, channel *registry.Channel, duration
 	}
 }
 
-// buy keeps the purse stocked.
+// buy keeps the payer stocked.
 func (g *gateway) buy(ctx context.Context) {
 	ticker := time.NewTicker(buyEvery)
 	defer ticker.Stop()
-	run := g.run.Key()
+	incarnation := g.incarnation.Key()
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-ticker.C:
-		case <-g.shop:
+		case <-g.buyNow:
 		}
 		g.mu.Lock()
-		orders := g.purse.Orders(time.Now())
+		orders := g.payer.Orders(time.Now())
 		g.mu.Unlock()
 		if len(orders) == 0 {
 			continue
 		}
 		// The client repeats the same orders until it has an answer, so no book is bought and lost.
-		bought, err := g.ledger.BuyBooks(ctx, &v1.BuyBooksRequest{Run: run[:], Orders: orders})
+		bought, err := g.ledger.BuyBooks(ctx, &v1.BuyBooksRequest{Run: incarnation[:], Orders: orders})
 		if err != nil && ctx.Err() == nil {
 			slog.Error("the ledger refused to sell books", "error", err)
 			time.Sleep(buyEvery)
@@ -114,9 +114,9 @@ func (g *gateway) stock(orders []*v1.BuyBooksRequest_Order, sales []*v1.BuyBooks
 		}
 		var book ticket.Book
 		if canon.Unmarshal(sale.GetBook(), &book) == nil {
-			g.purse.Bought(order, book)
+			g.payer.Bought(order, book)
 		} else {
-			g.purse.Refused(time.Now(), order, sale.GetNoFunds())
+			g.payer.Refused(time.Now(), order, sale.GetNoFunds())
 		}
 		// The ledger grants less than was asked as an account's funds run low.
 		if sale.GetNoFunds() || book.Prize > 0 && uint64(book.Prize) < order.GetMost() {
@@ -149,12 +149,12 @@ func (g *gateway) reportAll(ctx context.Context) error {
 }
 
 func (g *gateway) reportSome(ctx context.Context) (more bool, err error) {
-	run := g.run.Key()
+	incarnation := g.incarnation.Key()
 	g.mu.Lock()
 	g.reports++
-	request := &v1.ReportRequest{Run: run[:], Sequence: g.reports}
-	request.Voids, more = g.purse.TakeVoids()
-	for worker, jobs := range g.dispatcher.TakePasses() {
+	request := &v1.ReportRequest{Run: incarnation[:], Sequence: g.reports}
+	request.Voids, more = g.payer.TakeVoids()
+	for worker, jobs := range g.scheduler.TakePasses() {
 		request.Passed = append(request.Passed, &v1.ReportRequest_Passed{Worker: worker[:], Jobs: jobs})
 	}
 	g.mu.Unlock()
@@ -171,7 +171,7 @@ func (g *gateway) reportSome(ctx context.Context) (more bool, err error) {
 // closeBooks gives back what a stopping gateway has not spent.
 func (g *gateway) closeBooks(ctx context.Context) error {
 	g.mu.Lock()
-	g.purse.CloseAll()
+	g.payer.CloseAll()
 	g.mu.Unlock()
 	// Without the ledger this cannot be done, and should not hold up the stop.
 	ctx, cancel := context.WithTimeout(ctx, admitTimeout)

@@ -18,10 +18,10 @@ import (
 )
 
 const (
-	// staffPatience lets a worker that is dialling arrive, within the 3 s that SRT callers wait for an answer.
-	staffPatience = 2 * time.Second
-	// staffingTime is how long a new gateway's lack of workers counts as passing, so that ingest asks again.
-	staffingTime = 10 * time.Second
+	// firstWorkerTimeout lets a worker that is dialling arrive, within the 3 s that SRT callers wait for an answer.
+	firstWorkerTimeout = 2 * time.Second
+	// startupGrace is how long a new gateway's lack of workers counts as passing, so that ingest asks again.
+	startupGrace = 10 * time.Second
 )
 
 var errDraining = fmt.Errorf("%w: it is stopping", ingest.ErrUnavailable)
@@ -38,7 +38,7 @@ func passing(err error) error {
 func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, error) {
 	name, hash := ingest.ChannelOf(r.StreamKey), proof.Sum([]byte(r.StreamKey))
 	opens := func() bool {
-		c := g.directory.Channel(name)
+		c := g.registry.Channel(name)
 		return c != nil && subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1
 	}
 	// A publisher chooses its gateway by itself.
@@ -47,10 +47,10 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 	}
 	if !opens() {
 		// The channel or its key may be moments old.
-		g.directory.Refresh(ctx)
+		g.registry.Refresh(ctx)
 	}
 	switch {
-	case !g.directory.Fresh():
+	case !g.registry.Fresh():
 		return "", fmt.Errorf("%w: it is out of touch with the ledger", ingest.ErrUnavailable)
 	case !opens():
 		return "", fmt.Errorf("%w: no channel has this stream key", ingest.ErrUnauthorized)
@@ -60,7 +60,7 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 
 // channel returns an authorized channel, if it allows this way of signing.
 func (g *gateway) channel(name string, delegated bool) (*registry.Channel, error) {
-	c := g.directory.Channel(name)
+	c := g.registry.Channel(name)
 	switch {
 	case c == nil:
 		return nil, playlist.ErrUnknownChannel
@@ -99,10 +99,10 @@ func (g *gateway) asBroadcast(ctx context.Context, source *proof.Source, c *regi
 
 // awaitWorkers refuses an encoder whose segments could only become gaps. Unlike a publisher, it cannot take them elsewhere.
 func (g *gateway) awaitWorkers(ctx context.Context) error {
-	for began := time.Now(); !g.staffed.Load(); {
+	for began := time.Now(); !g.hasWorkers.Load(); {
 		switch {
-		case time.Since(began) < staffPatience && pace.Sleep(ctx, 50*time.Millisecond):
-		case time.Since(g.born) < staffingTime:
+		case time.Since(began) < firstWorkerTimeout && pace.Sleep(ctx, 50*time.Millisecond):
+		case time.Since(g.startedAt) < startupGrace:
 			return fmt.Errorf("%w: it has only just started, and has no workers yet", ingest.ErrUnavailable)
 		default:
 			return fmt.Errorf("%w; connect to another gateway, or try again later", ingest.ErrNoWorkers)
@@ -119,11 +119,11 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 	if g.cores.Short() {
 		return fmt.Errorf("%w: it is short of CPU, so no new broadcast can start here; try another", ingest.ErrUnavailable)
 	}
-	if g.store.Crowded() {
+	if g.segmentStore.NearlyFull() {
 		return fmt.Errorf("%w: memory for segments is nearly full, so no new broadcast can start here; try another", ingest.ErrUnavailable)
 	}
 	// A broadcast keeps its ladder to its end, and the ladder or the key may have changed moments ago.
-	g.directory.Refresh(ctx)
+	g.registry.Refresh(ctx)
 	if _, err := g.Authorize(ctx, s.Request); err != nil {
 		return err
 	}
@@ -137,7 +137,7 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 		}
 	}
 	g.mu.Lock()
-	overloaded := g.dispatcher.Overloaded(time.Now())
+	overloaded := g.scheduler.Overloaded(time.Now())
 	g.mu.Unlock()
 	if overloaded {
 		return fmt.Errorf("%w: no new broadcast can start; try again shortly", ingest.ErrOverloaded)

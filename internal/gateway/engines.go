@@ -15,21 +15,21 @@ func includes(engines []*v1.Engine, id string) bool {
 // all that it holds. A referee goes after its engine's workers, whose last outputs it may have to judge.
 // It follows each read of the ledger. The caller holds g.mu.
 func (g *gateway) drainRetiredEngines(now time.Time) {
-	live, staffed := g.directory.Engines(), map[string]bool{}
+	live, hasWorkers := g.registry.Engines(), map[string]bool{}
 	var draining []*workerLink
 	for _, link := range g.links {
 		if link.draining = link.draining || !includes(live, link.worker.Engine); link.draining {
 			draining = append(draining, link)
-			staffed[link.worker.Engine] = staffed[link.worker.Engine] || !link.worker.IsReferee()
+			hasWorkers[link.worker.Engine] = hasWorkers[link.worker.Engine] || !link.worker.IsReferee()
 		}
 	}
 	for _, link := range draining {
 		m := link.worker.Member
-		if link.worker.IsReferee() && staffed[m.Engine] {
+		if link.worker.IsReferee() && hasWorkers[m.Engine] {
 			continue
 		}
 		m.Retired = true
-		g.dispatcher.Update(now, m)
+		g.scheduler.Update(now, m)
 		if link.worker.Idle() {
 			link.Close()
 		}

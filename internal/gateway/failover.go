@@ -69,12 +69,12 @@ func (g *gateway) failOver(ctx context.Context, intake *ingest.Server) {
 	defer client.Close()
 	groups := len(g.playlists.InTouch())
 	f := failover{behind: make([]time.Duration, groups), causes: make([]string, groups)}
-	last, staffed, was := time.Now(), false, slices.Clone(f.causes)
+	last, hasWorkers, was := time.Now(), false, slices.Clone(f.causes)
 	pace.Repeat(ctx, compareEvery, func() {
 		own, others := g.readiness(), g.peerAddresses()
 		// Workers take a moment to find a gateway that has just started.
-		staffed = staffed || own.Workers || time.Since(g.born) >= staffingTime
-		own.Workers = own.Workers || !staffed
+		hasWorkers = hasWorkers || own.Workers || time.Since(g.startedAt) >= startupGrace
+		own.Workers = own.Workers || !hasWorkers
 		var answers []*vitals.Readiness
 		if f.undecided(&own) {
 			answers = askSome(ctx, client, others)
@@ -107,7 +107,7 @@ func logFailover(was, causes []string) {
 }
 
 func (g *gateway) peerAddresses() (addresses []string) {
-	for _, peer := range g.directory.Gateways() {
+	for _, peer := range g.registry.Gateways() {
 		if peer.GetName() != g.id.Certificate.Name {
 			addresses = append(addresses, peer.GetLinkAddress())
 		}

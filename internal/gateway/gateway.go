@@ -34,24 +34,24 @@ type gateway struct {
 	config  Config
 	network *identity.Network
 	id      *identity.Identity
-	// run signs this start's tickets, seals and delegated sources.
-	run   identity.Identity
-	rules *v1.Rules
-	born  time.Time
+	// incarnation signs this start's tickets, seals and delegated sources.
+	incarnation identity.Identity
+	rules       *v1.Rules
+	startedAt   time.Time
 
-	ledger    *client.Client
-	directory *registry.Directory
-	playlists *playlink.Client
-	store     *segmentstore.Store
-	events    *webhook.Events
-	cores     cores.Governor
-	valve     cores.Valve
-	draining  atomic.Bool
-	// shop and lodgeNow hurry the next purchase and the next lodging.
-	shop, lodgeNow chan struct{}
-	// staffed says that a worker is linked.
-	staffed atomic.Bool
-	// ladders holds a broadcastLadder for each channel of the directory that has sent a segment here.
+	ledger       *client.Client
+	registry     *registry.Registry
+	playlists    *playlink.Client
+	segmentStore *segmentstore.Store
+	events       *webhook.Events
+	cores        cores.Governor
+	valve        cores.Valve
+	draining     atomic.Bool
+	// buyNow and lodgeNow hurry the next purchase and the next lodging.
+	buyNow, lodgeNow chan struct{}
+	// hasWorkers says that a worker is linked.
+	hasWorkers atomic.Bool
+	// ladders holds a broadcastLadder for each channel of the registry that has sent a segment here.
 	ladders sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
 	submissions sync.Map
@@ -61,11 +61,11 @@ type gateway struct {
 	sendingAway atomic.Pointer[[]string]
 
 	// mu orders the events of the two state machines, and guards what follows it.
-	mu         sync.Mutex
-	dispatcher *scheduler.Dispatcher
-	purse      *payments.Purse
-	links      map[proof.Key]*workerLink
-	// verdicts counts those against each worker that the directory may not show yet.
+	mu        sync.Mutex
+	scheduler *scheduler.Dispatcher
+	payer     *payments.Payer
+	links     map[proof.Key]*workerLink
+	// verdicts counts those against each worker that the registry may not show yet.
 	verdicts map[proof.Key]int
 	// purchase and lodging are closed when the next purchase of books, and the next lodging of tickets, end.
 	purchase, lodging chan struct{}
@@ -86,53 +86,53 @@ func open(config Config) (*gateway, error) {
 	}
 	memory := int64(config.MemoryMB) << 20
 	g := &gateway{
-		config: config, network: network, id: id, run: *identity.New(),
+		config: config, network: network, id: id, incarnation: *identity.New(),
 		ledger:    client.New(network, id),
 		playlists: playlink.NewClient(network, id),
 		events:    webhook.NewEvents(config.EventWebhook, id.Certificate.Name),
-		shop:      make(chan struct{}, 1),
+		buyNow:    make(chan struct{}, 1),
 		lodgeNow:  make(chan struct{}, 1),
 		lodging:   make(chan struct{}),
 		links:     map[proof.Key]*workerLink{},
 		verdicts:  map[proof.Key]int{},
 		purchase:  make(chan struct{}),
 	}
-	g.directory = registry.New(g.ledger)
-	g.store = segmentstore.New(segmentstore.Config{
+	g.registry = registry.New(g.ledger)
+	g.segmentStore = segmentstore.New(segmentstore.Config{
 		Self: id.Certificate.Name, Identity: id, Network: network.Key,
 		LimitBytes: memory / 2, Window: config.Window, Clock: g.playlists.Clock,
 	})
 	return g, nil
 }
 
-// join has the ledger certify this run's key, and waits for the ledger if it is down.
+// join has the ledger certify this incarnation's key, and waits for the ledger if it is down.
 func (g *gateway) join(ctx context.Context) error {
-	key := g.run.Key()
+	key := g.incarnation.Key()
 	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{
 		Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
 		RtmpPort: portOf(g.config.RTMP), SrtPort: portOf(g.config.SRT),
 	})
 	if err == nil {
-		g.run.Certificate = new(proof.Certificate)
-		err = canon.Unmarshal(started.GetCertificate(), g.run.Certificate)
+		g.incarnation.Certificate = new(proof.Certificate)
+		err = canon.Unmarshal(started.GetCertificate(), g.incarnation.Certificate)
 	}
 	if err != nil {
 		return fmt.Errorf("join the network: %w", err)
 	}
-	first, err := g.directory.Sync(ctx)
+	first, err := g.registry.Sync(ctx)
 	if err != nil {
 		return err
 	}
-	g.rules, g.born = first.GetRules(), time.Now()
-	g.purse = payments.New(g.network.Key, g.run.Signer, g.rules, dice())
-	g.dispatcher = scheduler.New(g.purse, dice())
+	g.rules, g.startedAt = first.GetRules(), time.Now()
+	g.payer = payments.New(g.network.Key, g.incarnation.Signer, g.rules, secretRandom())
+	g.scheduler = scheduler.New(g.payer, secretRandom())
 	first.Workers = nil // Old convictions are no news.
 	g.apply(first)
 	return nil
 }
 
-// dice returns a cryptographic generator with a secret seed.
-func dice() mathrand.Source {
+// secretRandom returns a cryptographic generator with a secret seed.
+func secretRandom() mathrand.Source {
 	var seed [32]byte
 	rand.Read(seed[:])
 	return mathrand.NewChaCha8(seed)
@@ -143,40 +143,40 @@ func (g *gateway) apply(update registry.Update) {
 	g.moneySilence.Store(0)
 	if len(update.GetGateways()) > 0 {
 		var peers []segmentstore.Peer
-		for _, gw := range g.directory.Gateways() {
-			peers = append(peers, segmentstore.Peer{Name: gw.GetName(), Address: gw.GetLinkAddress(), Run: proof.Key(gw.GetRun())})
+		for _, gw := range g.registry.Gateways() {
+			peers = append(peers, segmentstore.Peer{Name: gw.GetName(), Address: gw.GetLinkAddress(), Incarnation: proof.Key(gw.GetRun())})
 		}
-		g.store.SetPeers(peers)
+		g.segmentStore.SetPeers(peers)
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
 	for _, w := range update.GetWorkers() {
 		m := g.member(proof.Key(w.GetKey()))
-		g.dispatcher.Update(now, m)
+		g.scheduler.Update(now, m)
 		if w.GetHeldUntil() > 0 { // The record changes again when the bond is forfeited, which is no news.
 			g.events.Convicted(m.Key, m.Operator, w.GetOverturned())
 		}
 	}
 	g.drainRetiredEngines(now)
 	for _, account := range update.GetAccounts() {
-		g.purse.Funded(account.GetName())
+		g.payer.Funded(account.GetName())
 	}
-	g.purse.Advance(now, ticket.Round(update.GetRound()))
-	g.dispatcher.Lease(update.FreshUntil)
+	g.payer.Advance(now, ticket.Round(update.GetRound()))
+	g.scheduler.Lease(update.FreshUntil)
 }
 
-// standing judges a peer on the link port.
-func (g *gateway) standing(peer identity.Peer) transport.Standing {
+// trust classifies a peer on the link port.
+func (g *gateway) trust(peer identity.Peer) transport.Trust {
 	switch {
-	case g.directory.Revoked(peer.Role, peer.Name):
+	case g.registry.Revoked(peer.Role, peer.Name):
 		return transport.Revoked
 	case peer.Role != proof.RoleNone:
-		return transport.Staff
-	case g.directory.Worker(peer.Key).GetStanding() == v1.Worker_STANDING_ACTIVE:
+		return transport.Trusted
+	case g.registry.Worker(peer.Key).GetStanding() == v1.Worker_STANDING_ACTIVE:
 		return transport.Bonded
 	}
-	return transport.Stranger
+	return transport.Unauthenticated
 }
 
 func (g *gateway) tick(ctx context.Context) {
@@ -190,8 +190,8 @@ func (g *gateway) tick(ctx context.Context) {
 		queued = min(max(queued+now.Sub(asked)-scheduler.TickEvery, 0), time.Second)
 		lag := max(queued, g.cores.Lag(now))
 		g.valve.Adjust(now, lag, g.cores.Short())
-		g.dispatcher.Lagging(now, lag)
-		g.dispatcher.Tick(now)
+		g.scheduler.Lagging(now, lag)
+		g.scheduler.Tick(now)
 	})
 }
 
@@ -211,7 +211,7 @@ func every(ctx context.Context, period time.Duration, do func()) {
 // health is what a load balancer follows. A playlist group that no gateway can reach must not take them all out.
 func (g *gateway) health() error {
 	switch {
-	case !g.directory.Fresh():
+	case !g.registry.Fresh():
 		return errors.New("no word from the ledger's money group for 5 s")
 	case !g.playlists.Ready() && !slices.Contains(g.playlists.InTouch(), true):
 		return errors.New("out of touch with the ledger's playlist groups")

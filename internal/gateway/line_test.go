@@ -28,7 +28,7 @@ func TestFetchesPassTheLineAndTheNewestGoesFirst(t *testing.T) {
 		_, err = conn.Write([]byte(request))
 		require.NoError(t, err)
 	}
-	l := lineUp(connlimit.NewRoom("test", 100).Listener(listener)).(*line)
+	l := lineUp(connlimit.New("test", 100).Listener(listener)).(*line)
 	waiting := func() int {
 		l.mu.Lock()
 		defer l.mu.Unlock()

@@ -39,7 +39,7 @@ func (g *gateway) lodge(ctx context.Context) {
 		}
 		next := time.Now().Add(lodgeGap)
 		if err := g.lodgeOnce(ctx); err != nil && ctx.Err() == nil {
-			slog.Error("the ledger refused to take tickets, so nothing can be listed; ledger nodes must be upgraded before gateways", "error", err)
+			slog.Error("the ledger refused to take tickets, so nothing can be listed", "error", err)
 			next = next.Add(time.Second)
 		}
 		pace.Sleep(ctx, time.Until(next))
@@ -47,24 +47,24 @@ func (g *gateway) lodge(ctx context.Context) {
 }
 
 func (g *gateway) lodgeOnce(ctx context.Context) error {
-	run := g.run.Key()
+	incarnation := g.incarnation.Key()
 	g.mu.Lock()
-	stubs, mark := g.purse.Unlodged()
+	stubs, mark := g.payer.Unlodged()
 	g.mu.Unlock()
 	if len(stubs) > 0 {
-		if _, err := g.ledger.Lodge(ctx, &v1.LodgeRequest{Run: run[:], Stubs: stubs}); err != nil {
+		if _, err := g.ledger.Lodge(ctx, &v1.LodgeRequest{Run: incarnation[:], Stubs: stubs}); err != nil {
 			return err
 		}
 	}
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.purse.Lodged(mark)
+	g.payer.Lodged(mark)
 	close(g.lodging)
 	g.lodging = make(chan struct{})
 	return nil
 }
 
-// awaitLodged returns once the ledger has every standing ticket of these jobs. Their outputs are not used before.
+// awaitLodged returns once the ledger has every valid ticket of these jobs. Their outputs are not used before.
 func (g *gateway) awaitLodged(ctx context.Context, jobs []proof.Job) error {
 	ids := make([]proof.Hash, 0, proof.MaxRenditions)
 	for i := range jobs {
@@ -89,7 +89,7 @@ func (g *gateway) awaitLodged(ctx context.Context, jobs []proof.Job) error {
 func (g *gateway) hurryLodging(jobs []proof.Hash) <-chan struct{} {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	if g.purse.Safe(jobs) {
+	if g.payer.Safe(jobs) {
 		return nil
 	}
 	select {

@@ -52,7 +52,7 @@ func (g *gateway) exportMetrics() (stop func()) {
 	gauge := func(name, help string, read func() uint64) {
 		all = append(all, promauto.NewGaugeFunc(prometheus.GaugeOpts{Name: "tombola_gateway_" + name, Help: help}, locked(read)))
 	}
-	counts := &g.dispatcher.Counts
+	counts := &g.scheduler.Counts
 	for i, purpose := range scheduler.Purposes {
 		counter("runs_total", "Tasks sent to workers and referees.", prometheus.Labels{"purpose": purpose}, &counts.Runs[i])
 	}
@@ -60,10 +60,10 @@ func (g *gateway) exportMetrics() (stop func()) {
 	counter("stalls_total", "Times that a worker went silent and lost its tasks.", nil, &counts.Stalls)
 	counter("shed_total", "Jobs dropped because no worker had room in time.", nil, &counts.Shed)
 	counter("found_wrong_total", "Outputs that a referee found wrong.", nil, &counts.FoundWrong)
-	counter("issued_total", "Value of the tickets issued.", nil, (*uint64)(&g.purse.Issued))
-	counter("voided_total", "Value of the tickets made void.", nil, (*uint64)(&g.purse.Voided))
-	gauge("workers", "Workers that are connected.", func() uint64 { n, _ := g.dispatcher.Linked(); return uint64(n) })
-	gauge("referees", "Referees that are connected.", func() uint64 { _, n := g.dispatcher.Linked(); return uint64(n) })
+	counter("issued_total", "Value of the tickets issued.", nil, (*uint64)(&g.payer.Issued))
+	counter("voided_total", "Value of the tickets made void.", nil, (*uint64)(&g.payer.Voided))
+	gauge("workers", "Workers that are connected.", func() uint64 { n, _ := g.scheduler.Linked(); return uint64(n) })
+	gauge("referees", "Referees that are connected.", func() uint64 { _, n := g.scheduler.Linked(); return uint64(n) })
 	return func() {
 		for _, c := range all {
 			prometheus.Unregister(c)

@@ -37,7 +37,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 	if g.draining.Load() && !in.Delegated {
 		return ingest.Result{}, errDraining
 	}
-	if !g.staffed.Load() && !in.Delegated && time.Since(in.Ingested) < passOnFor {
+	if !g.hasWorkers.Load() && !in.Delegated && time.Since(in.Ingested) < passOnFor {
 		return ingest.Result{}, fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 	}
 	// A segment that is overdue buys nothing, and opening it makes its gap.
@@ -47,7 +47,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 	if !g.valve.Admits(in.Source.Channel) {
 		return ingest.Result{}, errShort
 	}
-	if g.store.Full() {
+	if g.segmentStore.Full() {
 		return ingest.Result{}, errFull
 	}
 
@@ -62,14 +62,14 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	if !g.store.Admits(seg.Source.Channel, mostBytes(seg), time.Duration(seg.Source.DurationMs)*time.Millisecond) {
+	if !g.segmentStore.Admits(seg.Source.Channel, mostBytes(seg), time.Duration(seg.Source.DurationMs)*time.Millisecond) {
 		return ingest.Result{}, errFull
 	}
-	reserved, ok := g.store.Reserve(mostBytes(seg))
+	reserved, ok := g.segmentStore.Reserve(mostBytes(seg))
 	if !ok {
 		return ingest.Result{}, errFull
 	}
-	defer g.store.Release(reserved)
+	defer g.segmentStore.Release(reserved)
 	release, err := g.admit(ctx, channel, seg.Source.DurationMs)
 	if err != nil {
 		return ingest.Result{}, err
@@ -105,7 +105,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 	}
 	if !entry.Gap() {
 		g.mu.Lock()
-		g.dispatcher.Listed(time.Now(), seg)
+		g.scheduler.Listed(time.Now(), seg)
 		g.mu.Unlock()
 	}
 	r := result(&entry, channel, outputs)
@@ -120,7 +120,7 @@ func (g *gateway) read(channel *registry.Channel, in *ingest.Segment) (*schedule
 	switch {
 	case in.Delegated:
 		source.Hash = hash
-		g.run.Sign(g.network.Key, source)
+		g.incarnation.Sign(g.network.Key, source)
 	case !channel.Certificate.Broadcaster.Signs(g.network.Key, source):
 		return nil, fmt.Errorf("%w: the segment is not signed by the key of channel %q's account", ingest.ErrUnauthorized, source.Channel)
 	case source.Hash != hash:
@@ -132,7 +132,7 @@ func (g *gateway) read(channel *registry.Channel, in *ingest.Segment) (*schedule
 	}
 	seg := &scheduler.Segment{
 		Source: source, Data: in.Data, Expect: expect, Ingested: in.Ingested,
-		Account: channel.Account, RateCap: g.directory.RateCap(channel.Account),
+		Account: channel.Account, RateCap: g.registry.RateCap(channel.Account),
 		Jobs: make([]proof.Job, len(channel.Ladder)),
 	}
 	digest := proof.Digest(g.network.Key, source)
@@ -156,7 +156,7 @@ func (g *gateway) transcode(seg *scheduler.Segment, dispatched func()) (outputs 
 	done := make(chan []scheduler.Output, 1)
 	seg.Done = func(outputs []scheduler.Output) { done <- outputs }
 	g.mu.Lock()
-	g.dispatcher.Submit(time.Now(), seg)
+	g.scheduler.Submit(time.Now(), seg)
 	g.mu.Unlock()
 	dispatched()
 
@@ -170,7 +170,7 @@ func (g *gateway) transcode(seg *scheduler.Segment, dispatched func()) (outputs 
 			if channel := seg.Source.Channel; g.sentAway(channel) != nil && g.cannotList(channel) != nil {
 				abandoned = true
 				g.mu.Lock()
-				g.dispatcher.Abandon(time.Now(), seg)
+				g.scheduler.Abandon(time.Now(), seg)
 				g.mu.Unlock()
 			}
 		}
@@ -209,7 +209,7 @@ func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *inges
 	listing.Proof = proof.Sum(sealed)
 	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for {
-		holders, until, err := g.store.Hold(ctx, in.Source.Channel, blobs)
+		holders, until, err := g.segmentStore.Hold(ctx, in.Source.Channel, blobs)
 		if err == nil {
 			listing.Holders = holders
 			return listing, until
@@ -222,7 +222,7 @@ func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *inges
 
 // seal returns the encoded proof of a segment's accepted outputs.
 func (g *gateway) seal(channel *registry.Channel, in *ingest.Segment, outputs []scheduler.Output) []byte {
-	p := proof.Proof{Channel: channel.Certificate, Source: in.Source, Gateway: *g.run.Certificate}
+	p := proof.Proof{Channel: channel.Certificate, Source: in.Source, Gateway: *g.incarnation.Certificate}
 	if in.Delegated {
 		p.Delegation = channel.Delegation
 	}
@@ -232,7 +232,7 @@ func (g *gateway) seal(channel *registry.Channel, in *ingest.Segment, outputs []
 		p.Receipts[i] = outputs[i].Receipt
 		p.Seal.Receipts[i] = proof.Digest(g.network.Key, &p.Receipts[i])
 	}
-	g.run.Sign(g.network.Key, &p.Seal)
+	g.incarnation.Sign(g.network.Key, &p.Seal)
 	return canon.Append(make([]byte, 0, 512+256*len(outputs)), &p)
 }
 

@@ -27,7 +27,7 @@ const (
 func (g *gateway) countSilence(ctx context.Context) {
 	pace.Repeat(ctx, silenceTick, func() {
 		g.moneySilence.Add(1)
-		if g.peerSilence.Add(1); g.store.InTouch() {
+		if g.peerSilence.Add(1); g.segmentStore.InTouch() {
 			g.peerSilence.Store(0)
 		}
 	})
@@ -40,7 +40,7 @@ func (g *gateway) readiness() vitals.Readiness {
 	}
 	return vitals.Readiness{
 		Money: g.moneySilence.Load() <= quietTicks, Groups: g.playlists.InTouch(),
-		Copy: g.peerSilence.Load() == 0, Workers: g.staffed.Load(),
+		Copy: g.peerSilence.Load() == 0, Workers: g.hasWorkers.Load(),
 	}
 }
 
@@ -58,7 +58,7 @@ func (g *gateway) outage(channel string, moneyLimit, peerLimit int64) error {
 		return passing(playlink.ErrUnavailable)
 	case g.moneySilence.Load() > moneyLimit:
 		return fmt.Errorf("%w: it cannot reach the ledger's money group", ingest.ErrUnavailable)
-	case g.peerSilence.Load() > peerLimit || !g.store.CanHold():
+	case g.peerSilence.Load() > peerLimit || !g.segmentStore.CanHold():
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, segmentstore.ErrNoCopy)
 	}
 	return nil

@@ -33,12 +33,12 @@ func (g *gateway) receive(ctx context.Context, link *workerLink) error {
 	case work.KindDecline:
 		var m work.Decline
 		if err = frame.Decode(&m); err == nil {
-			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Declined(now, link.worker, m.ID, m.Cause) })
+			g.hear(link, m.Load, func(now time.Time) { g.scheduler.Declined(now, link.worker, m.ID, m.Cause) })
 		}
 	case work.KindStarved:
 		var m work.Starved
 		if err = frame.Decode(&m); err == nil {
-			g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Starved(now, link.worker, m) })
+			g.hear(link, m.Load, func(now time.Time) { g.scheduler.Starved(now, link.worker, m) })
 		}
 	case work.KindVerdict:
 		var m work.Verdict
@@ -53,14 +53,14 @@ func (g *gateway) receive(ctx context.Context, link *workerLink) error {
 	return cmp.Or(err, link.allow(frame))
 }
 
-// hear gives the dispatcher a worker's message.
+// hear gives the scheduler a worker's message.
 func (g *gateway) hear(link *workerLink, load work.Load, message func(now time.Time)) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	now := time.Now()
-	g.dispatcher.Heard(now, link.worker, load)
+	g.scheduler.Heard(now, link.worker, load)
 	message(now)
-	g.dispatcher.Pump(link.worker)
+	g.scheduler.Pump(link.worker)
 }
 
 func (g *gateway) receiveResult(link *workerLink, frame transport.Frame) error {
@@ -90,7 +90,7 @@ func (g *gateway) receiveResult(link *workerLink, frame transport.Frame) error {
 		out.Shape, flaw = task.Segment.Expect.Check(task.Job.Profile, out.Data)
 		out.Missing, out.Malformed = false, flaw != nil
 	}
-	g.hear(link, m.Load, func(now time.Time) { g.dispatcher.Delivered(now, link.worker, m.ID, out) })
+	g.hear(link, m.Load, func(now time.Time) { g.scheduler.Delivered(now, link.worker, m.ID, out) })
 	return err
 }
 

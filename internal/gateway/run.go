@@ -66,13 +66,13 @@ func Run(ctx context.Context, config Config) error {
 	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.countSilence, g.events.Run} {
 		core.Go(func() error { loop(life); return nil })
 	}
-	core.Go(func() error { return g.directory.Follow(life, g.apply) })
+	core.Go(func() error { return g.registry.Follow(life, g.apply) })
 	core.Go(func() error { return g.playlists.Run(life) })
 	core.Go(func() error { return g.cores.Run(life) })
-	core.Go(func() error { return g.store.Run(life) })
+	core.Go(func() error { return g.segmentStore.Run(life) })
 	core.Go(func() error {
 		work := transport.Protocol{Name: work.Protocol, Limits: work.Limits, Serve: g.serveWorker}
-		return transport.NewGate(g.standing).Serve(life, ports.link, g.id.ServerTLS(g.network.Key), g.vitals(life), work, g.store.Protocol())
+		return transport.NewServer(g.trust).Serve(life, ports.link, g.id.ServerTLS(g.network.Key), g.vitals(life), work, g.segmentStore.Protocol())
 	})
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -113,7 +113,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	if g.config.Ready != nil {
 		g.config.Ready()
 	}
-	slog.Info("gateway is serving", "name", g.id.Certificate.Name, "url", g.config.URL, "run", g.run.Key())
+	slog.Info("gateway is serving", "name", g.id.Certificate.Name, "url", g.config.URL, "run", g.incarnation.Key())
 
 	<-ctx.Done()
 	g.draining.Store(true)
@@ -132,7 +132,7 @@ func (g *gateway) drain(ctx context.Context) error {
 		return fmt.Errorf("finish the segments in flight: %w", err)
 	}
 	var last errgroup.Group
-	last.Go(func() error { return g.store.Drain(ctx) })
+	last.Go(func() error { return g.segmentStore.Drain(ctx) })
 	last.Go(func() error { return g.closeBooks(ctx) })
 	return last.Wait()
 }
@@ -141,9 +141,9 @@ func (g *gateway) routes(uploads, pushes http.Handler, memory *budget.Budget) ht
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", pushes)
-	mux.Handle("/hls/", hls.NewHandler(g.playlists, g.store, g.mayExist, memory))
+	mux.Handle("/hls/", hls.NewHandler(g.playlists, g.segmentStore, g.mayExist, memory))
 	mux.Handle("/watch/", web.Player(g.network.Key, func() (urls []string) {
-		for _, gw := range g.directory.Gateways() {
+		for _, gw := range g.registry.Gateways() {
 			urls = append(urls, gw.GetUrl())
 		}
 		return urls
@@ -153,12 +153,12 @@ func (g *gateway) routes(uploads, pushes http.Handler, memory *budget.Budget) ht
 
 // mayExist reports false only for a channel that the ledger did not have when the viewer asked.
 func (g *gateway) mayExist(ctx context.Context, channel string) bool {
-	if g.directory.Channel(channel) == nil && g.directory.Fresh() {
+	if g.registry.Channel(channel) == nil && g.registry.Fresh() {
 		// It may be moments old, and already showing at another gateway.
-		g.directory.Refresh(ctx)
+		g.registry.Refresh(ctx)
 	}
 	// A gateway that is out of touch cannot say that a channel does not exist.
-	return g.directory.Channel(channel) != nil || !g.directory.Fresh()
+	return g.registry.Channel(channel) != nil || !g.registry.Fresh()
 }
 
 type ports struct {
@@ -178,7 +178,7 @@ func listen(config Config) (p ports, err error) {
 	}
 	p.http, p.link = bind("http", config.HTTP), bind("link", config.Link)
 	if err == nil {
-		p.http = connlimit.NewRoom("http", (config.MemoryMB-programMB)*connectionsPerMB).Listener(p.http)
+		p.http = connlimit.New("http", (config.MemoryMB-programMB)*connectionsPerMB).Listener(p.http)
 	}
 	if config.RTMP != "" {
 		p.rtmp = bind("rtmp", config.RTMP)

@@ -16,8 +16,8 @@ const (
 	submitTimeout = 10 * time.Second
 	// checkEvery is how often whoever waits for a segment looks for an outage.
 	checkEvery = 200 * time.Millisecond
-	// listPatience rides out an election, and leaves a publisher time to try another gateway.
-	listPatience = 2500 * time.Millisecond
+	// listTimeout rides out an election, and leaves a publisher time to try another gateway.
+	listTimeout = 2500 * time.Millisecond
 )
 
 var errStuck = fmt.Errorf("%w: it has not been able to lodge, copy and list the segment", ingest.ErrUnavailable)
@@ -116,7 +116,7 @@ func (g *gateway) letGo(s *submission, in *ingest.Segment) error {
 	if err := g.cannotList(in.Source.Channel); err != nil {
 		return err
 	}
-	if at := s.transcoded.Load(); at != nil && time.Since(*at) > listPatience {
+	if at := s.transcoded.Load(); at != nil && time.Since(*at) > listTimeout {
 		return errStuck
 	}
 	return nil

@@ -19,7 +19,7 @@ func (g *gateway) takeVerdict(ctx context.Context, link *workerLink, verdict *wo
 		return errors.New("only a referee may send a verdict")
 	}
 	cheat := verdict.Claim.Worker
-	if g.directory.Worker(cheat).GetStanding() == v1.Worker_STANDING_BANNED {
+	if g.registry.Worker(cheat).GetStanding() == v1.Worker_STANDING_BANNED {
 		return nil
 	}
 	g.countVerdict(cheat, 1)
@@ -41,5 +41,5 @@ func (g *gateway) countVerdict(cheat proof.Key, change int) {
 	if g.verdicts[cheat] += change; g.verdicts[cheat] == 0 {
 		delete(g.verdicts, cheat)
 	}
-	g.dispatcher.Update(time.Now(), g.member(cheat))
+	g.scheduler.Update(time.Now(), g.member(cheat))
 }

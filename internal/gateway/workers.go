@@ -35,7 +35,7 @@ type workerLink struct {
 	chatter *rate.Limiter
 	// draining says that its engine has been retired. g.mu guards it.
 	draining bool
-	// ended is closed once the dispatcher has had its last message.
+	// ended is closed once the scheduler has had its last message.
 	ended chan struct{}
 }
 
@@ -58,7 +58,7 @@ func (l *workerLink) Ping() { _ = l.Send(work.KindPing, nil) }
 
 // member joins the ledger's record of a worker with the verdicts that it may not show yet. The caller holds g.mu.
 func (g *gateway) member(key proof.Key) scheduler.Member {
-	w := g.directory.Worker(key)
+	w := g.registry.Worker(key)
 	return scheduler.Member{
 		Key: key, Operator: w.GetOperator(), Rate: ticket.Rate(w.GetRate()), Probation: w.GetProbation(),
 		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED, Banned: w.GetStanding() == v1.Worker_STANDING_BANNED || g.verdicts[key] > 0,
@@ -67,8 +67,8 @@ func (g *gateway) member(key proof.Key) scheduler.Member {
 
 // serveWorker runs one link to a worker or a referee.
 func (g *gateway) serveWorker(ctx context.Context, conn *transport.Conn) error {
-	impatient := time.AfterFunc(helloTimeout, conn.Close)
-	defer impatient.Stop()
+	helloTimer := time.AfterFunc(helloTimeout, conn.Close)
+	defer helloTimer.Stop()
 	var hello work.Hello
 	frame, err := conn.Next()
 	if err == nil && frame.Kind != work.KindHello {
@@ -84,7 +84,7 @@ func (g *gateway) serveWorker(ctx context.Context, conn *transport.Conn) error {
 	refusal := g.vet(peer, &hello)
 	if refusal != nil {
 		// The worker may have heard of its joining, its engine or this gateway first.
-		g.directory.Refresh(ctx)
+		g.registry.Refresh(ctx)
 		refusal = g.vet(peer, &hello)
 	}
 	if refusal != nil {
@@ -93,7 +93,7 @@ func (g *gateway) serveWorker(ctx context.Context, conn *transport.Conn) error {
 		_, _ = conn.Next() // Closing first could drop the refusal.
 		return refusal
 	}
-	impatient.Stop()
+	helloTimer.Stop()
 	if err := conn.DropUnacknowledged(work.AckTimeout); err != nil {
 		return err
 	}
@@ -113,13 +113,13 @@ func (g *gateway) serveWorker(ctx context.Context, conn *transport.Conn) error {
 }
 
 func (g *gateway) vet(peer identity.Peer, hello *work.Hello) error {
-	if !includes(g.directory.Engines(), hello.Engine) {
+	if !includes(g.registry.Engines(), hello.Engine) {
 		return fmt.Errorf("engine %.64s is not approved, or has been retired", hello.Engine)
 	}
 	if peer.Role == proof.RoleReferee {
 		return nil
 	}
-	w := g.directory.Worker(peer.Key)
+	w := g.registry.Worker(peer.Key)
 	switch w.GetStanding() {
 	case v1.Worker_STANDING_ACTIVE:
 	case v1.Worker_STANDING_BANNED:
@@ -128,7 +128,7 @@ func (g *gateway) vet(peer identity.Peer, hello *work.Hello) error {
 		return errors.New("this worker has not joined, or has retired; see `tombola worker join`")
 	}
 	var names []string
-	for _, gw := range g.directory.Gateways() {
+	for _, gw := range g.registry.Gateways() {
 		names = append(names, gw.GetName())
 	}
 	if !slices.Contains(money.Assigned(w.GetSalt(), names, int(g.rules.GetGatewaysPerWorker())), g.id.Certificate.Name) {
@@ -151,9 +151,9 @@ func (g *gateway) connect(link *workerLink, peer identity.Peer, hello *work.Hell
 		m = g.member(link.key)
 	}
 	m.Engine = hello.Engine
-	_ = link.Send(work.KindWelcome, &work.Welcome{Run: *g.run.Certificate})
-	link.worker = g.dispatcher.Connect(time.Now(), m, referee, int(hello.Slots), link)
-	g.noteStaff()
+	_ = link.Send(work.KindWelcome, &work.Welcome{Run: *g.incarnation.Certificate})
+	link.worker = g.scheduler.Connect(time.Now(), m, referee, int(hello.Slots), link)
+	g.noteWorkers()
 	return nil
 }
 
@@ -161,13 +161,13 @@ func (g *gateway) disconnect(link *workerLink) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	delete(g.links, link.key)
-	g.dispatcher.Disconnect(time.Now(), link.worker)
-	g.noteStaff()
+	g.scheduler.Disconnect(time.Now(), link.worker)
+	g.noteWorkers()
 	close(link.ended)
 }
 
-// noteStaff follows each change of links. The caller holds g.mu.
-func (g *gateway) noteStaff() {
-	workers, _ := g.dispatcher.Linked()
-	g.staffed.Store(workers > 0)
+// noteWorkers follows each change of links. The caller holds g.mu.
+func (g *gateway) noteWorkers() {
+	workers, _ := g.scheduler.Linked()
+	g.hasWorkers.Store(workers > 0)
 }

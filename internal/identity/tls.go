@@ -23,7 +23,7 @@ type Peer struct {
 
 // PeerOf returns who completed a handshake under ServerTLS or ClientTLS, which have checked it.
 func PeerOf(state tls.ConnectionState) Peer {
-	peer, _, _ := claimed(state)
+	peer, _, _ := asserted(state)
 	return peer
 }
 
@@ -49,7 +49,7 @@ func (id *Identity) tls(network proof.Key, want proof.Role, protocols []string) 
 		Certificates:                []tls.Certificate{id.x509()},
 		DynamicRecordSizingDisabled: true,
 		VerifyConnection: func(state tls.ConnectionState) error {
-			peer, cert, err := claimed(state)
+			peer, cert, err := asserted(state)
 			switch {
 			case err != nil:
 				return err
@@ -76,7 +76,7 @@ func (id *Identity) x509() tls.Certificate {
 	return tls.Certificate{Certificate: [][]byte{der}, PrivateKey: id.Private()}
 }
 
-func claimed(state tls.ConnectionState) (Peer, *proof.Certificate, error) {
+func asserted(state tls.ConnectionState) (Peer, *proof.Certificate, error) {
 	if len(state.PeerCertificates) == 0 {
 		return Peer{}, nil, errors.New("the peer showed no key")
 	}

@@ -31,7 +31,7 @@ type Limits struct {
 
 	encoders atomic.Int64
 	// unauthenticated holds RTMP and SRT connections until they show a stream key, so that they take no encoder's place.
-	unauthenticated *connlimit.Room
+	unauthenticated *connlimit.Limiter
 }
 
 // Acquire admits a request, until it is released.
@@ -74,13 +74,13 @@ func (l *Limits) AllowStart(channel string, now time.Time) error {
 func (l *Limits) setAsideUnauthenticated(memory *budget.Budget) {
 	seats := min(max(memory.Limit()/8/ConnectionBytes, 1), maxUnauthenticated)
 	memory.SetAside("/unauthenticated", seats*ConnectionBytes) // No channel's name has a slash.
-	l.unauthenticated = connlimit.NewRoom("encoders", seats)
+	l.unauthenticated = connlimit.New("encoders", seats)
 }
 
 // A Peer is a connection that counts against the limits.
 type Peer struct {
 	limits  *Limits
-	seat    *connlimit.Seat
+	seat    *connlimit.Slot
 	trusted bool
 }
 
@@ -89,19 +89,19 @@ func (l *Limits) Enter(remote net.Addr, evict func()) (*Peer, error) {
 	if l.encoders.Load() >= maxEncoders {
 		return nil, fmt.Errorf("%w: the gateway has its limit of %d encoders", ErrOverloaded, maxEncoders)
 	}
-	return &Peer{limits: l, seat: l.unauthenticated.Enter(connlimit.Origin(remote), evict)}, nil
+	return &Peer{limits: l, seat: l.unauthenticated.Acquire(connlimit.Origin(remote), evict)}, nil
 }
 
 // Trust records that the peer has shown a stream key.
 func (p *Peer) Trust() {
-	p.seat.Leave()
+	p.seat.Release()
 	p.trusted = true
 	p.limits.encoders.Add(1)
 }
 
 // Leave ends the connection's count.
 func (p *Peer) Leave() {
-	if p.seat.Leave(); p.trusted {
+	if p.seat.Release(); p.trusted {
 		p.limits.encoders.Add(-1)
 	}
 }

@@ -15,7 +15,7 @@ func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.Inspec
 
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	reply := &pb.GetNodeResponse{Name: s.name, Round: s.machine.Stats().Round}
-	for _, peer := range s.gate.Seen() {
+	for _, peer := range s.port.Seen() {
 		reply.Seen = append(reply.Seen, &pb.Holder{Role: peer.Role.String(), Name: peer.Name})
 	}
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {

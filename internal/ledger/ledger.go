@@ -54,7 +54,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	playlists.Attach(node)
 	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine}
-	s.gate = transport.NewGate(s.standing)
+	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
 	}
@@ -68,7 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	tasks.Go(func() error { return playlists.Run(ctx) })
 	tasks.Go(func() error {
-		return s.gate.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
+		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
 			node.Protocol(), playlists.Protocol(), playlists.InspectProtocol())
 	})
 	tasks.Go(func() error {

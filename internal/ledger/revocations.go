@@ -27,15 +27,15 @@ func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) 
 	return change[*pb.Holder](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Revoke{Revoke: r}})
 }
 
-// standing judges a peer by what this node has applied. Changes and current reads go through the leader, which is never behind.
-func (s *service) standing(peer identity.Peer) transport.Standing {
+// trust classifies a peer by what this node has applied. Changes and current reads go through the leader, which is never behind.
+func (s *service) trust(peer identity.Peer) transport.Trust {
 	switch {
 	case s.machine.Revoked(peer.Role, peer.Name):
 		return transport.Revoked
 	case peer.Role != proof.RoleNone:
-		return transport.Staff
+		return transport.Trusted
 	case s.machine.Bonded(peer.Key):
 		return transport.Bonded
 	}
-	return transport.Stranger
+	return transport.Unauthenticated
 }

@@ -22,7 +22,7 @@ type service struct {
 	secret  *proof.Signer
 	node    *raft.Node
 	machine *money.Machine
-	gate    *transport.Gate
+	port    *transport.Server
 	// fundings holds locks that invoices share by their hash.
 	fundings [256]sync.Mutex
 }

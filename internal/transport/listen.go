@@ -24,29 +24,29 @@ type Protocol struct {
 	Serve func(ctx context.Context, conn *Conn) error
 }
 
-// Serve is Gate.Serve for a port that takes every peer for staff.
+// Serve is Server.Serve for a port that trusts every peer.
 func Serve(ctx context.Context, listener net.Listener, config *tls.Config, api http.Handler, protocols ...Protocol) error {
-	return NewGate(func(identity.Peer) Standing { return Staff }).Serve(ctx, listener, config, api, protocols...)
+	return NewServer(func(identity.Peer) Trust { return Trusted }).Serve(ctx, listener, config, api, protocols...)
 }
 
 // Serve accepts links until ctx ends. The config comes from Identity.ServerTLS.
 // HTTP requests on the same port go to api, or are refused if that is nil.
-func (g *Gate) Serve(ctx context.Context, listener net.Listener, config *tls.Config, api http.Handler, protocols ...Protocol) error {
+func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.Config, api http.Handler, protocols ...Protocol) error {
 	if api == nil {
 		api = http.NotFoundHandler()
 	}
 	server := &http.Server{
-		Handler:           g.guard(api),
+		Handler:           s.guard(api),
 		TLSNextProto:      map[string]func(*http.Server, *tls.Conn, http.Handler){},
 		Protocols:         new(http.Protocols),
 		ReadHeaderTimeout: handshakeTimeout,
 		IdleTimeout:       time.Minute,
 		MaxHeaderBytes:    16 << 10,
 		BaseContext:       func(net.Listener) context.Context { return ctx },
-		ConnContext:       g.withGuest,
+		ConnContext:       s.withPeerConn,
 		ConnState: func(conn net.Conn, state http.ConnState) {
 			if state == http.StateClosed {
-				g.leave(conn)
+				s.leave(conn)
 			}
 		},
 		ErrorLog: crash.ServerLog(),
@@ -61,7 +61,7 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, config *tls.Con
 			defer conn.Close()
 			defer context.AfterFunc(ctx, conn.Close)()
 			err := errRevoked
-			if g.judge(conn.Peer()) != Revoked {
+			if s.classify(conn.Peer()) != Revoked {
 				err = p.Serve(ctx, conn)
 			}
 			slog.Debug("link ended", "protocol", p.Name, "remote", raw.RemoteAddr(), "error", err)
@@ -72,19 +72,19 @@ func (g *Gate) Serve(ctx context.Context, listener net.Listener, config *tls.Con
 	open, shut := context.WithCancel(ctx)
 	defer shut()
 	context.AfterFunc(open, func() { _ = server.Close() })
-	go pace.Repeat(open, reviewEvery, g.review)
-	door := &door{Listener: listener, gate: g, config: config, open: open, arrivals: make(chan arrival)}
-	go door.run()
-	if err := server.Serve(door); ctx.Err() == nil {
+	go pace.Repeat(open, reviewEvery, s.review)
+	accepted := &tlsListener{Listener: listener, server: s, config: config, open: open, arrivals: make(chan arrival)}
+	go accepted.run()
+	if err := server.Serve(accepted); ctx.Err() == nil {
 		return err
 	}
 	return nil
 }
 
-// A door is a listener that yields only connections whose handshake is done.
-type door struct {
+// A tlsListener is a listener that yields only connections whose handshake is done.
+type tlsListener struct {
 	net.Listener
-	gate     *Gate
+	server   *Server
 	config   *tls.Config
 	open     context.Context
 	arrivals chan arrival
@@ -95,54 +95,54 @@ type arrival struct {
 	err  error
 }
 
-func (d *door) Accept() (net.Conn, error) {
+func (l *tlsListener) Accept() (net.Conn, error) {
 	select {
-	case a := <-d.arrivals:
+	case a := <-l.arrivals:
 		return a.conn, a.err
-	case <-d.open.Done():
+	case <-l.open.Done():
 		return nil, net.ErrClosed
 	}
 }
 
-func (d *door) announce(a arrival) bool {
+func (l *tlsListener) announce(a arrival) bool {
 	select {
-	case d.arrivals <- a:
+	case l.arrivals <- a:
 		return true
-	case <-d.open.Done():
+	case <-l.open.Done():
 		return false
 	}
 }
 
-func (d *door) run() {
-	for d.open.Err() == nil {
-		raw, err := sockets{d.Listener}.Accept()
+func (l *tlsListener) run() {
+	for l.open.Err() == nil {
+		raw, err := sockets{l.Listener}.Accept()
 		if err != nil {
-			d.announce(arrival{err: err}) // The server waits before it asks again, or gives up.
+			l.announce(arrival{err: err}) // The server waits before it asks again, or gives up.
 			continue
 		}
 		origin := connlimit.Origin(raw.RemoteAddr())
-		if !d.gate.dials.Allow(origin) {
+		if !l.server.dials.Allow(origin) {
 			_ = raw.Close()
 			continue
 		}
-		go d.greet(raw, origin, d.gate.handshakes.Enter(origin, func() { _ = raw.Close() }))
+		go l.greet(raw, origin, l.server.handshakes.Acquire(origin, func() { _ = raw.Close() }))
 	}
 }
 
-func (d *door) greet(raw net.Conn, origin string, seat *connlimit.Seat) {
-	ctx, cancel := context.WithTimeout(d.open, handshakeTimeout)
+func (l *tlsListener) greet(raw net.Conn, origin string, slot *connlimit.Slot) {
+	ctx, cancel := context.WithTimeout(l.open, handshakeTimeout)
 	defer cancel()
-	conn := tls.Server(raw, d.config)
+	conn := tls.Server(raw, l.config)
 	err := conn.HandshakeContext(ctx)
-	seat.Leave()
+	slot.Release()
 	if err != nil {
 		slog.Debug("no handshake", "remote", raw.RemoteAddr(), "error", err)
 		_ = raw.Close()
 		return
 	}
-	d.gate.enter(conn, origin)
-	if !d.announce(arrival{conn: conn}) {
+	l.server.enter(conn, origin)
+	if !l.announce(arrival{conn: conn}) {
 		_ = raw.Close()
-		d.gate.leave(conn)
+		l.server.leave(conn)
 	}
 }

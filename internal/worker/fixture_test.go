@@ -25,14 +25,14 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-const patience = 30 * time.Second
+const testTimeout = 30 * time.Second
 
 func receive[T any](t testing.TB, from <-chan T) T {
 	t.Helper()
 	select {
 	case v := <-from:
 		return v
-	case <-time.After(patience):
+	case <-time.After(testTimeout):
 		require.FailNow(t, "nothing came")
 		panic("unreachable")
 	}
@@ -59,7 +59,7 @@ func newWorld(t testing.TB, role proof.Role, kind string) *world {
 	w.ledger = &fakeLedger{standing: pb.Worker_STANDING_ACTIVE, round: 10, redeemed: make(chan ticket.Ticket, 100), convicted: make(chan *pb.ConvictRequest, 100)}
 	w.cfg = Config{
 		Network: filepath.Join(dir, "network.json"), Key: filepath.Join(dir, "key"), Dir: filepath.Join(dir, "data"),
-		Slots: 2, DrainTimeout: patience, WrapLedger: func(Ledger) Ledger { return w.ledger },
+		Slots: 2, DrainTimeout: testTimeout, WrapLedger: func(Ledger) Ledger { return w.ledger },
 	}
 	require.NoError(t, w.network.Save(w.cfg.Network))
 	require.NoError(t, w.id.Save(w.cfg.Key))
@@ -80,8 +80,8 @@ func (w *world) start() (stop func(), wait func() error) {
 	return stop, wait
 }
 
-// gate makes the engine hand each rendition to the test.
-func (w *world) gate() <-chan heldRendition {
+// holdRenditions makes the engine hand each rendition to the test.
+func (w *world) holdRenditions() <-chan heldRendition {
 	g := gatedEngine{w.honest, make(chan heldRendition, 100)}
 	w.cfg.Engine = g
 	return g.held
@@ -172,8 +172,8 @@ func (l *fakeLedger) ApproveEngine(_ context.Context, request *pb.ApproveEngineR
 
 type fakeGateway struct {
 	*world
-	run   *identity.Identity
-	conns chan *transport.Conn
+	incarnation *identity.Identity
+	conns       chan *transport.Conn
 }
 
 // gateway starts one, and has the ledger assign it.
@@ -189,9 +189,9 @@ func (w *world) gateway(name string) *fakeGateway {
 			return nil
 		}})
 	}()
-	run := g.run.Key()
+	incarnation := g.incarnation.Key()
 	w.ledger.set(func() {
-		w.ledger.gateways = append(w.ledger.gateways, &pb.Gateway{Name: name, LinkAddress: listener.Addr().String(), Run: run[:]})
+		w.ledger.gateways = append(w.ledger.gateways, &pb.Gateway{Name: name, LinkAddress: listener.Addr().String(), Run: incarnation[:]})
 	})
 	return g
 }
@@ -241,14 +241,14 @@ func (g *fakeGateway) accept() *session {
 
 func (g *fakeGateway) welcome() *session {
 	s := g.accept()
-	s.send(work.KindWelcome, &work.Welcome{Run: *g.run.Certificate})
-	require.Equal(g.t, work.Load{Free: uint16(g.cfg.Slots)}, s.pulse())
+	s.send(work.KindWelcome, &work.Welcome{Run: *g.incarnation.Certificate})
+	require.Equal(g.t, work.Load{Free: uint16(g.cfg.Slots)}, s.heartbeat())
 	return s
 }
 
 func (s *session) newBook(draw ticket.Round) {
 	fresh := identity.New().Key()
-	s.book, s.offset = ticket.Book{ID: ticket.BookID(fresh[:]), Gateway: s.run.Key(), Prize: prize, Draw: draw}, 0
+	s.book, s.offset = ticket.Book{ID: ticket.BookID(fresh[:]), Gateway: s.incarnation.Key(), Prize: prize, Draw: draw}, 0
 	s.root.Sign(s.network.Key, &s.book)
 }
 
@@ -256,7 +256,7 @@ func (s *session) send(kind transport.Kind, head canon.Value, payload ...[]byte)
 	require.NoError(s.t, s.conn.Send(kind, head, payload...))
 }
 
-// expect reads the next frame, past any pulses if it is not waiting for one.
+// expect reads the next frame, past any heartbeats if it is not waiting for one.
 func (s *session) expect(kind transport.Kind, head canon.Value) []byte {
 	s.t.Helper()
 	m := receive(s.t, s.frames)
@@ -270,16 +270,16 @@ func (s *session) expect(kind transport.Kind, head canon.Value) []byte {
 	return m.payload
 }
 
-func (s *session) pulse() (load work.Load) {
+func (s *session) heartbeat() (load work.Load) {
 	s.t.Helper()
 	s.expect(work.KindPulse, &load)
 	return load
 }
 
-// awaitLoad reads pulses up to the one with this load.
+// awaitLoad reads heartbeats up to the one with this load.
 func (s *session) awaitLoad(want work.Load) {
 	s.t.Helper()
-	for deadline := time.Now().Add(patience); s.pulse() != want; {
+	for deadline := time.Now().Add(testTimeout); s.heartbeat() != want; {
 		require.True(s.t, time.Now().Before(deadline))
 	}
 }
@@ -312,7 +312,7 @@ func (s *session) offer(renditions int) (*work.Assign, []byte) {
 		if s.id.Certificate == nil {
 			slice := ticket.Slice{Offset: s.offset, Size: ticket.DefaultRate.Price(profile, 2000)}
 			task.Pay = &work.Pay{Book: s.book, Ticket: ticket.Ticket{Book: s.book.ID, Slice: slice, Worker: s.id.Key(), Job: job.ID()}}
-			s.run.Sign(s.network.Key, &task.Pay.Ticket)
+			s.incarnation.Sign(s.network.Key, &task.Pay.Ticket)
 			s.offset += slice.Size
 		}
 		assign.Tasks = append(assign.Tasks, task)

@@ -22,7 +22,7 @@ const (
 	unknownRound = time.Second
 )
 
-// ErrBanned ends a convict once its bond is forfeited. Until then it goes on claiming its wins, in case of an overturn.
+// ErrBanned ends a convict once its bond is forfeited. Until then it goes on redeeming its wins, in case of an overturn.
 var ErrBanned = errors.New("this worker was convicted of a wrong output, and its key is banned for good")
 
 // follow polls the ledger until ctx ends or the worker cannot go on.

@@ -17,9 +17,9 @@ const (
 
 // A link is a connection to a gateway that has admitted the worker.
 type link struct {
-	w       *worker
-	gateway string
-	run     proof.Key
+	w           *worker
+	gateway     string
+	incarnation proof.Key
 	// engine is the one that its Hello named.
 	engine *localEngine
 	conn   Link
@@ -27,19 +27,19 @@ type link struct {
 	// The worker's lock guards the rest.
 	tasks map[work.TaskID]*task
 	seen  work.TaskID
-	// pulse runs only while there are tasks.
-	pulse     *time.Timer
+	// heartbeat runs only while there are tasks.
+	heartbeat *time.Timer
 	receiving bool
 	told      int  // the room in the last message
 	offered   bool // that message was the first with room after one with none
 	draining  bool
 }
 
-func (w *worker) attach(gateway string, run proof.Key, e *localEngine, conn Link) *link {
-	l := &link{w: w, gateway: gateway, run: run, engine: e, conn: conn, tasks: map[work.TaskID]*task{}}
+func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, conn Link) *link {
+	l := &link{w: w, gateway: gateway, incarnation: incarnation, engine: e, conn: conn, tasks: map[work.TaskID]*task{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	l.pulse = time.AfterFunc(work.PulseEvery, l.beat)
+	l.heartbeat = time.AfterFunc(work.PulseEvery, l.sendHeartbeat)
 	w.links[l] = struct{}{}
 	linkCount.Inc()
 	l.sendLoad()
@@ -59,7 +59,7 @@ func (l *link) detach() {
 		t.end()
 		cancelledTasks.Inc()
 	}
-	l.pulse.Stop()
+	l.heartbeat.Stop()
 	l.w.offerRoom()
 }
 
@@ -110,7 +110,7 @@ func (l *link) cancelled(frame transport.Frame) error {
 	return nil
 }
 
-func (l *link) beat() {
+func (l *link) sendHeartbeat() {
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
 	switch {
@@ -143,10 +143,10 @@ func (l *link) send(kind transport.Kind, head canon.Value, payload []byte) {
 	l.offered = l.told <= 0 && l.room() > 0
 	l.told = l.room()
 	if len(l.tasks) > 0 {
-		l.pulse.Reset(work.PulseEvery)
+		l.heartbeat.Reset(work.PulseEvery)
 		return
 	}
-	l.pulse.Stop()
+	l.heartbeat.Stop()
 	if l.draining {
 		l.conn.Finish() // The gateway reads the last result, and closes the link.
 	}

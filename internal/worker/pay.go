@@ -63,7 +63,7 @@ func (w *worker) checkPay(t *task, terms terms, now time.Time) error {
 		return fmt.Errorf("the ticket is worth %d; the price is %d", offered.Size, price)
 	case book.Draw < round+ticket.WorkerMargin:
 		return fmt.Errorf("the book is drawn in round %d, and round %d may have been", book.Draw, round)
-	case book.Gateway != t.link.run:
+	case book.Gateway != t.link.incarnation:
 		return errors.New("the book is another gateway's")
 	case !w.wallet.Knows(book) && !network.Signs(network, book):
 		return errors.New("the book is not signed by the network")

@@ -90,7 +90,7 @@ func TestAVerdictReachesEveryGatewayWhileTheLedgerIsOutOfReach(t *testing.T) {
 func TestSettlesACancelledDispute(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, proof.RoleReferee, engine.Builtin)
-	held, s := w.gate(), w.link()
+	held, s := w.holdRenditions(), w.link()
 	cheat := s.dispute()
 	first, second := receive(t, held), receive(t, held)
 	s.send(work.KindCancel, &work.Cancel{ID: 1})
@@ -103,13 +103,13 @@ func TestSettlesACancelledDispute(t *testing.T) {
 		var load work.Load
 		m := <-s.frames
 		return m.Kind == work.KindPulse && m.Decode(&load) == nil && load.Free == 2
-	}, patience, work.PulseEvery/10)
+	}, testTimeout, work.PulseEvery/10)
 }
 
 func TestDoubtConvictsNobody(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, proof.RoleReferee, engine.Builtin)
-	held, g := w.gate(), w.gateway("gateway-1")
+	held, g := w.holdRenditions(), w.gateway("gateway-1")
 	stop, wait := w.start()
 	s := g.welcome()
 

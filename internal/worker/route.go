@@ -28,9 +28,9 @@ const (
 // A route keeps one link open to a gateway that the ledger has assigned.
 type route struct {
 	name, address string
-	// run is the gateway's run key, as of the last poll.
-	run   []byte
-	leave context.CancelFunc
+	// incarnation is the gateway's incarnation key, as of the last poll.
+	incarnation []byte
+	leave       context.CancelFunc
 }
 
 // steer starts routes to these gateways, and drains all others.
@@ -47,19 +47,19 @@ func (w *worker) steer(gateways []*pb.Gateway) {
 			r = &route{g.Name, g.LinkAddress, g.Run, leave}
 			w.routes[g.Name] = r
 			w.background.Go(func() { w.keepLinked(ctx, r) })
-		} else if !bytes.Equal(r.run, g.Run) {
-			w.dropRun(r.run)
-			r.run = g.Run
+		} else if !bytes.Equal(r.incarnation, g.Run) {
+			w.dropIncarnation(r.incarnation)
+			r.incarnation = g.Run
 		}
 	}
 }
 
-// dropRun closes the link to a gateway that has since restarted. If its machine lost power, the link would stay open.
-func (w *worker) dropRun(run []byte) {
+// dropIncarnation closes the link to a gateway that has since restarted. If its machine lost power, the link would stay open.
+func (w *worker) dropIncarnation(incarnation []byte) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	for l := range w.links {
-		if bytes.Equal(l.run[:], run) {
+		if bytes.Equal(l.incarnation[:], incarnation) {
 			l.conn.Close()
 		}
 	}
@@ -105,11 +105,11 @@ func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *t
 	if name := raw.Peer().Name; name != gateway {
 		return fmt.Errorf("its address leads to gateway %q", name)
 	}
-	run, err := w.greet(ctx, e, conn)
+	incarnation, err := w.greet(ctx, e, conn)
 	if err != nil {
 		return err
 	}
-	l := w.attach(gateway, run, e, conn)
+	l := w.attach(gateway, incarnation, e, conn)
 	defer l.detach()
 	defer context.AfterFunc(ctx, l.drain)()
 	defer context.AfterFunc(e.current, l.drain)()
@@ -138,7 +138,7 @@ func (w *worker) greet(ctx context.Context, e *localEngine, conn Link) (proof.Ke
 	var welcome work.Welcome
 	if frame.Kind != work.KindWelcome || frame.Decode(&welcome) != nil ||
 		welcome.Run.Role != proof.RoleRun || !w.network.Key.Signs(w.network.Key, &welcome.Run) {
-		return proof.Key{}, errors.New("the gateway showed no run key of this network")
+		return proof.Key{}, errors.New("the gateway showed no incarnation key of this network")
 	}
 	return welcome.Run.Key, nil
 }

@@ -100,7 +100,7 @@ func (l *link) reserve(assign *work.Assign) ([]*task, error) {
 		t := &task{Offer: Offer{l.gateway, src, offered, job}, link: l}
 		t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), offerKey{}, &t.Offer))
 		if len(l.tasks) == 0 {
-			l.pulse.Reset(work.PulseEvery)
+			l.heartbeat.Reset(work.PulseEvery)
 		}
 		l.tasks[offered.ID], tasks = t, append(tasks, t)
 		w.free--
@@ -136,7 +136,7 @@ func (l *link) start(src *proof.Source, data []byte, tasks []*task) {
 	}
 }
 
-// starved lets the gateway start another run before this one is overdue.
+// starved lets the gateway start another attempt before this one is overdue.
 func (t *task) starved(s engine.Starvation) {
 	l := t.link
 	l.w.mu.Lock()

@@ -65,12 +65,12 @@ func TestDeclinesBadPay(t *testing.T) {
 	s := newWorker(t).link()
 	s.assign(1)
 	s.result()
-	stranger, network := identity.New(), s.network.Key
+	outsider, network := identity.New(), s.network.Key
 	resigned := func(change func(*work.Pay)) func(*work.Task) {
 		return func(task *work.Task) {
 			change(task.Pay)
 			s.root.Sign(network, &task.Pay.Book)
-			s.run.Sign(network, &task.Pay.Ticket)
+			s.incarnation.Sign(network, &task.Pay.Ticket)
 		}
 	}
 	for _, c := range []struct {
@@ -81,13 +81,13 @@ func TestDeclinesBadPay(t *testing.T) {
 		{"only a referee", func(task *work.Task) { task.Claims = make([]proof.Receipt, 1) }},
 		{"another worker or job", func(task *work.Task) { task.Profile.Kbps++ }},
 		{"not signed by the network", func(task *work.Task) { task.Pay.Book.Prize++ }},
-		{"not signed by its book's gateway", func(task *work.Task) { stranger.Sign(network, &task.Pay.Ticket) }},
-		{"another worker or job", resigned(func(p *work.Pay) { p.Ticket.Worker = stranger.Key() })},
+		{"not signed by its book's gateway", func(task *work.Task) { outsider.Sign(network, &task.Pay.Ticket) }},
+		{"another worker or job", resigned(func(p *work.Pay) { p.Ticket.Worker = outsider.Key() })},
 		{"not a part", resigned(func(p *work.Pay) { p.Ticket.Offset = prize - 1 })},
 		{"not a part", resigned(func(p *work.Pay) { p.Ticket.Book[0]++ })},
 		{"worth 199; the price is 200", resigned(func(p *work.Pay) { p.Ticket.Size-- })},
 		{"drawn in round 11", resigned(func(p *work.Pay) { p.Book.Draw = 11 })},
-		{"another gateway's", resigned(func(p *work.Pay) { p.Book.Gateway = stranger.Key() })},
+		{"another gateway's", resigned(func(p *work.Pay) { p.Book.Gateway = outsider.Key() })},
 		{"overlaps", resigned(func(p *work.Pay) { p.Ticket.Offset = 199 })},
 	} {
 		assign, data := s.offer(1)
@@ -108,7 +108,7 @@ func TestRoundsGoOnUnheard(t *testing.T) {
 
 func TestSignsNothingThatFailed(t *testing.T) {
 	w := newWorker(t)
-	held, s := w.gate(), w.link()
+	held, s := w.holdRenditions(), w.link()
 	assign, data := s.offer(1)
 	data[len(data)-1]++
 	s.send(work.KindAssign, assign, data)
@@ -123,7 +123,7 @@ func TestSignsNothingThatFailed(t *testing.T) {
 
 func TestNeverQueuesAndTellsOfRoom(t *testing.T) {
 	w := newWorker(t)
-	held, second := w.gate(), w.gateway("gateway-2")
+	held, second := w.holdRenditions(), w.gateway("gateway-2")
 	a := w.link()
 	b := second.welcome()
 	a.assign(3)
@@ -136,7 +136,7 @@ func TestNeverQueuesAndTellsOfRoom(t *testing.T) {
 	a.send(work.KindCancel, &work.Cancel{ID: 1})
 	receive(t, first.Ctx.Done())
 	require.Equal(t, work.TaskID(1), a.declined(work.Cancelled, "").ID)
-	require.Equal(t, work.Load{Free: 1, Seen: 1}, b.pulse())
+	require.Equal(t, work.Load{Free: 1, Seen: 1}, b.heartbeat())
 	first.release()
 	other.release()
 	result, _ := a.result()
@@ -144,13 +144,13 @@ func TestNeverQueuesAndTellsOfRoom(t *testing.T) {
 	require.Equal(t, uint16(2), result.Free)
 }
 
-func TestPulsesOnlyWhileItHoldsATask(t *testing.T) {
+func TestHeartbeatsOnlyWhileItHoldsATask(t *testing.T) {
 	w := newWorker(t)
-	held, s := w.gate(), w.link()
+	held, s := w.holdRenditions(), w.link()
 	began := time.Now()
 	s.assign(1)
 	for range 3 {
-		require.Equal(t, work.Load{Free: 1, Seen: 1}, s.pulse())
+		require.Equal(t, work.Load{Free: 1, Seen: 1}, s.heartbeat())
 	}
 	require.GreaterOrEqual(t, time.Since(began), 3*work.PulseEvery)
 	receive(t, held).release()
@@ -158,12 +158,12 @@ func TestPulsesOnlyWhileItHoldsATask(t *testing.T) {
 	time.Sleep(3 * work.PulseEvery)
 	require.Empty(t, s.frames)
 	s.send(work.KindPing, nil)
-	require.Equal(t, work.Load{Free: 2, Seen: 1}, s.pulse())
+	require.Equal(t, work.Load{Free: 2, Seen: 1}, s.heartbeat())
 }
 
 func TestRedialsAndFollowsTheLedger(t *testing.T) {
 	w := newWorker(t)
-	held, first := w.gate(), w.gateway("gateway-1")
+	held, first := w.holdRenditions(), w.gateway("gateway-1")
 	w.start()
 	first.accept().send(work.KindRefusal, &work.Refusal{Reason: "not yet"})
 	forged := first.accept()
@@ -177,7 +177,7 @@ func TestRedialsAndFollowsTheLedger(t *testing.T) {
 	receive(t, orphan.Ctx.Done())
 	s = first.welcome()
 
-	// The gateway has a new run, though its old link never closed.
+	// The gateway has a new incarnation, though its old link never closed.
 	w.ledger.set(func() {
 		old := w.ledger.gateways[0]
 		w.ledger.gateways[0] = &pb.Gateway{Name: old.Name, LinkAddress: old.LinkAddress, Run: []byte("new")}
@@ -216,7 +216,7 @@ func TestAStalledGatewayLosesItsSlots(t *testing.T) {
 
 func TestStoppingDrains(t *testing.T) {
 	w := newWorker(t)
-	held, g := w.gate(), w.gateway("gateway-1")
+	held, g := w.holdRenditions(), w.gateway("gateway-1")
 	stop, wait := w.start()
 	s := g.welcome()
 	s.assign(1)
@@ -234,7 +234,7 @@ func TestStoppingDrains(t *testing.T) {
 func TestADrainHasAnEnd(t *testing.T) {
 	w := newWorker(t)
 	w.cfg.DrainTimeout = time.Millisecond
-	held, g := w.gate(), w.gateway("gateway-1")
+	held, g := w.holdRenditions(), w.gateway("gateway-1")
 	stop, wait := w.start()
 	g.welcome().assign(1)
 	stuck := receive(t, held)

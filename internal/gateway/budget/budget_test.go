@@ -38,7 +38,7 @@ func TestAnOwnerLeavesAsMuchAsItTakes(t *testing.T) {
 	require.Zero(t, b.Used())
 }
 
-func TestReservationsStandAgainstAnyCrowd(t *testing.T) {
+func TestReservationsStandAgainstAnyLoad(t *testing.T) {
 	b := budget.New(1000)
 	b.Reserve("on air", 100)
 	for i := range 100 {

@@ -86,16 +86,16 @@ func (v *variant) note(r *playlist.Rendition) {
 	}
 }
 
-// peakBitRate is that of the densest run of segments that lasts 0.5 to 1.5 target durations (RFC 8216, 4.1).
+// peakBitRate is that of the densest sequence of segments that lasts 0.5 to 1.5 target durations (RFC 8216, 4.1).
 func peakBitRate(spans []span) (peak uint64) {
 	for i := range spans {
-		var run span
+		var window span
 		for _, s := range spans[i:] {
-			if run = run.plus(s); run.ms > targetMs*3/2 {
+			if window = window.plus(s); window.ms > targetMs*3/2 {
 				break
 			}
-			if run.ms >= targetMs/2 {
-				peak = max(peak, run.bitRate())
+			if window.ms >= targetMs/2 {
+				peak = max(peak, window.bitRate())
 			}
 		}
 	}

@@ -28,12 +28,12 @@ func newBook(b ticket.Book, lanes ticket.Amount) *book {
 }
 
 // cut takes an unused slice from a random lane that has room.
-func (b *book) cut(price ticket.Amount, dice *rand.Rand) (ticket.Slice, bool) {
+func (b *book) cut(price ticket.Amount, random *rand.Rand) (ticket.Slice, bool) {
 	var chosen *ticket.Slice
 	fits := 0
 	for i := range b.lanes {
 		if b.lanes[i].Size >= price {
-			if fits++; fits == 1 || dice.IntN(fits) == 0 {
+			if fits++; fits == 1 || random.IntN(fits) == 0 {
 				chosen = &b.lanes[i]
 			}
 		}

@@ -18,13 +18,13 @@ const (
 	voidTime = 12 * time.Second
 	// Before anything is known of an account's use, a book covers this many segments.
 	firstBookSegments = 20
-	// Re-runs are expected to cost one part in rerunShare of first runs.
+	// Re-runs are expected to cost one part in rerunShare of first attempts.
 	rerunShare = 8
 	maxOrders  = 1000
 )
 
 type account struct {
-	first, rerun pocket
+	first, rerun pool
 	need         Need
 	promised     ticket.Amount
 	usedAt       time.Time
@@ -37,15 +37,15 @@ func (a *account) idle(now time.Time) bool {
 	return (unused > idleAfter || a.poor && unused > poorIdleAfter) && a.promised == 0 && !a.first.ordered && !a.rerun.ordered
 }
 
-func (a *account) pocket(rerun bool) *pocket {
+func (a *account) pool(rerun bool) *pool {
 	if rerun {
 		return &a.rerun
 	}
 	return &a.first
 }
 
-// A pocket holds an account's open books of one kind, oldest first.
-type pocket struct {
+// A pool holds an account's open books of one kind, oldest first.
+type pool struct {
 	books     []*book
 	ordered   bool
 	refusedAt time.Time
@@ -55,17 +55,17 @@ type pocket struct {
 	perSecond float64
 }
 
-func (k *pocket) left() (sum ticket.Amount) {
+func (k *pool) left() (sum ticket.Amount) {
 	for _, b := range k.books {
 		sum += b.left
 	}
 	return sum
 }
 
-func (k *pocket) dry(now time.Time) bool { return now.Sub(k.refusedAt) < askAgainAfter }
+func (k *pool) dry(now time.Time) bool { return now.Sub(k.refusedAt) < askAgainAfter }
 
 // Expect notes that an account is about to have segments, so that its books are bought ahead.
-func (p *Purse) Expect(now time.Time, name string, need Need) {
+func (p *Payer) Expect(now time.Time, name string, need Need) {
 	a := p.accounts[name]
 	if a == nil {
 		a = &account{}
@@ -76,14 +76,14 @@ func (p *Purse) Expect(now time.Time, name string, need Need) {
 }
 
 // Funded notes that an account may have money again.
-func (p *Purse) Funded(name string) {
+func (p *Payer) Funded(name string) {
 	if a := p.accounts[name]; a != nil {
 		a.first.refusedAt, a.rerun.refusedAt = time.Time{}, time.Time{}
 	}
 }
 
 // Orders returns the books to buy now. Each must be answered by Bought or Refused.
-func (p *Purse) Orders(now time.Time) []*v1.BuyBooksRequest_Order {
+func (p *Payer) Orders(now time.Time) []*v1.BuyBooksRequest_Order {
 	var orders []*v1.BuyBooksRequest_Order
 	for name, a := range p.short {
 		if len(orders) > maxOrders-2 {
@@ -100,8 +100,8 @@ func (p *Purse) Orders(now time.Time) []*v1.BuyBooksRequest_Order {
 	return orders
 }
 
-func (p *Purse) wants(now time.Time, a *account, rerun bool) bool {
-	k := a.pocket(rerun)
+func (p *Payer) wants(now time.Time, a *account, rerun bool) bool {
+	k := a.pool(rerun)
 	if p.stopping || k.ordered || k.dry(now) {
 		return false
 	}
@@ -116,8 +116,8 @@ func (p *Purse) wants(now time.Time, a *account, rerun bool) bool {
 	return k.left() < max(low, newest.Prize/4) || newest.Draw <= p.round+p.margin()+p.lead()
 }
 
-func (p *Purse) order(now time.Time, name string, a *account, rerun bool) *v1.BuyBooksRequest_Order {
-	k := a.pocket(rerun)
+func (p *Payer) order(now time.Time, name string, a *account, rerun bool) *v1.BuyBooksRequest_Order {
+	k := a.pool(rerun)
 	if k.spent > 0 {
 		k.perSecond = float64(k.spent) / max(now.Sub(k.since), 2*time.Second).Seconds()
 	}
@@ -137,7 +137,7 @@ func (p *Purse) order(now time.Time, name string, a *account, rerun bool) *v1.Bu
 	most = max(least, min(most, ticket.Amount(p.rules.GetBookJobs())*a.need.All/ticket.Amount(a.need.Jobs)))
 	lasts := ticket.Round(2*float64(most)/perSecond/roundTime.Seconds()) + 2*p.lead()
 
-	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.dice.Uint64()), p.dice.Uint64())
+	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.random.Uint64()), p.random.Uint64())
 	return &v1.BuyBooksRequest_Order{
 		Id: id, Account: name, Rerun: rerun, Least: uint64(least), Most: uint64(most),
 		Draw: uint64(p.round + min(lasts, usable) + p.margin()),
@@ -145,18 +145,18 @@ func (p *Purse) order(now time.Time, name string, a *account, rerun bool) *v1.Bu
 }
 
 // margin is how many rounds before its draw a book is closed.
-func (p *Purse) margin() ticket.Round {
+func (p *Payer) margin() ticket.Round {
 	rounds := max(ticket.GatewayMargin, ticket.Round(voidTime.Milliseconds())/ticket.Round(p.rules.GetRoundMs()))
 	return min(rounds, ticket.Round(p.rules.GetBookRounds())/2)
 }
 
 // lead is how many rounds before a book is closed the next one is bought.
-func (p *Purse) lead() ticket.Round { return max(1, p.margin()/3) }
+func (p *Payer) lead() ticket.Round { return max(1, p.margin()/3) }
 
 // Bought adds the book that an order brought.
-func (p *Purse) Bought(order *v1.BuyBooksRequest_Order, bought ticket.Book) {
+func (p *Payer) Bought(order *v1.BuyBooksRequest_Order, bought ticket.Book) {
 	a := p.accounts[order.GetAccount()]
-	k := a.pocket(order.GetRerun())
+	k := a.pool(order.GetRerun())
 	k.ordered = false
 	p.short[order.GetAccount()] = a
 	a.poor = uint64(bought.Prize) < min(order.GetMost(), 4*order.GetLeast())
@@ -175,8 +175,8 @@ func (p *Purse) Bought(order *v1.BuyBooksRequest_Order, bought ticket.Book) {
 }
 
 // Refused ends an order that brought no book.
-func (p *Purse) Refused(now time.Time, order *v1.BuyBooksRequest_Order, noFunds bool) {
-	k := p.accounts[order.GetAccount()].pocket(order.GetRerun())
+func (p *Payer) Refused(now time.Time, order *v1.BuyBooksRequest_Order, noFunds bool) {
+	k := p.accounts[order.GetAccount()].pool(order.GetRerun())
 	k.ordered = false
 	if noFunds {
 		k.refusedAt = now

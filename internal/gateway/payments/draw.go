@@ -6,10 +6,10 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
-func (p *Purse) nearDraw(b *book) bool { return b.Draw <= p.round+p.margin() }
+func (p *Payer) nearDraw(b *book) bool { return b.Draw <= p.round+p.margin() }
 
 // Advance takes the ledger's round.
-func (p *Purse) Advance(now time.Time, round ticket.Round) {
+func (p *Payer) Advance(now time.Time, round ticket.Round) {
 	if round == p.round {
 		return
 	}

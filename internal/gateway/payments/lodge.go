@@ -22,7 +22,7 @@ type stub struct {
 }
 
 // Unlodged returns one request's worth of the oldest stubs that the ledger lacks, and the mark to pass to Lodged once it has them.
-func (p *Purse) Unlodged() ([]*v1.Stub, Mark) {
+func (p *Payer) Unlodged() ([]*v1.Stub, Mark) {
 	batch := p.unlodged[:min(len(p.unlodged), money.MaxStubs)]
 	stubs := make([]*v1.Stub, 0, len(batch))
 	for _, s := range batch {
@@ -34,13 +34,13 @@ func (p *Purse) Unlodged() ([]*v1.Stub, Mark) {
 }
 
 // Lodged notes that the ledger has every ticket up to a mark.
-func (p *Purse) Lodged(mark Mark) {
+func (p *Payer) Lodged(mark Mark) {
 	if mark > p.lodged {
 		p.unlodged, p.lodged = slices.Delete(p.unlodged, 0, int(mark-p.lodged)), mark
 	}
 }
 
-// Safe reports whether the ledger has every standing ticket of these jobs.
-func (p *Purse) Safe(jobs []proof.Hash) bool {
+// Safe reports whether the ledger has every valid ticket of these jobs.
+func (p *Payer) Safe(jobs []proof.Hash) bool {
 	return !slices.ContainsFunc(p.unlodged, func(s stub) bool { return !s.void && slices.Contains(jobs, s.Job) })
 }

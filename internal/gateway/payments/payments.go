@@ -1,4 +1,4 @@
-// Package payments holds one gateway run's books: it issues their tickets, notes the void
+// Package payments holds one gateway incarnation's books: it issues their tickets, notes the void
 // ones, and works out what to buy, lodge and report. It does no I/O and reads no clock.
 package payments
 
@@ -18,11 +18,11 @@ const voidsPerReport = 50_000
 
 const keptEnds = 4
 
-// A Purse is not safe for concurrent use.
-type Purse struct {
-	network proof.Key
-	run     *proof.Signer
-	dice    *rand.Rand
+// A Payer is not safe for concurrent use.
+type Payer struct {
+	network     proof.Key
+	incarnation *proof.Signer
+	random      *rand.Rand
 
 	rules *v1.Rules
 	round ticket.Round
@@ -44,10 +44,10 @@ type Purse struct {
 	Issued, Voided ticket.Amount
 }
 
-// New returns an empty purse for a gateway's run key. Workers must not be able to predict dice.
-func New(network proof.Key, run *proof.Signer, rules *v1.Rules, dice rand.Source) *Purse {
-	return &Purse{
-		network: network, run: run, rules: rules, dice: rand.New(dice),
+// New returns an empty payer for a gateway's incarnation key. Workers must not be able to predict random.
+func New(network proof.Key, incarnation *proof.Signer, rules *v1.Rules, random rand.Source) *Payer {
+	return &Payer{
+		network: network, incarnation: incarnation, rules: rules, random: rand.New(random),
 		accounts: map[string]*account{}, short: map[string]*account{},
 		books: map[ticket.BookID]*book{}, byDraw: map[ticket.Round][]*book{}, unsaid: map[*book][]ticket.Slice{},
 	}
@@ -71,7 +71,7 @@ const (
 )
 
 // Admit sets funds aside for a segment, if there are also funds to check it. Release gives them up.
-func (p *Purse) Admit(now time.Time, name string, need Need) Answer {
+func (p *Payer) Admit(now time.Time, name string, need Need) Answer {
 	p.Expect(now, name, need)
 	a := p.accounts[name]
 	first, rerun := a.first.left() >= a.promised+need.All, a.rerun.left() >= need.One
@@ -86,32 +86,32 @@ func (p *Purse) Admit(now time.Time, name string, need Need) Answer {
 }
 
 // Release follows Admit, once the segment's tickets are issued or it has failed.
-func (p *Purse) Release(name string, need Need) { p.accounts[name].promised -= need.All }
+func (p *Payer) Release(name string, need Need) { p.accounts[name].promised -= need.All }
 
 // Issue implements scheduler.Purse.
-func (p *Purse) Issue(name string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
+func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
 	a := p.accounts[name]
 	if a == nil || len(p.unlodged) >= maxUnlodged {
 		return nil
 	}
 	p.short[name] = a
-	pocket := a.pocket(rerun)
-	for i := 0; i < len(pocket.books); {
-		b := pocket.books[i]
-		slice, ok := b.cut(price, p.dice)
+	pool := a.pool(rerun)
+	for i := 0; i < len(pool.books); {
+		b := pool.books[i]
+		slice, ok := b.cut(price, p.random)
 		if !ok {
 			// A poor account keeps a few ends for cheaper jobs, since a closed one is locked until its draw.
-			if a.poor && b.left >= a.need.One/4 && len(pocket.books) <= keptEnds && i < len(pocket.books)-1 {
+			if a.poor && b.left >= a.need.One/4 && len(pool.books) <= keptEnds && i < len(pool.books)-1 {
 				i++
 			} else {
-				p.close(pocket, b)
+				p.close(pool, b)
 			}
 			continue
 		}
-		pocket.spent += price
+		pool.spent += price
 		p.Issued += price
 		pay := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}
-		p.run.Sign(p.network, &pay.Ticket)
+		p.incarnation.Sign(p.network, &pay.Ticket)
 		p.unlodged = append(p.unlodged, stub{Ticket: &pay.Ticket})
 		return pay
 	}
@@ -119,7 +119,7 @@ func (p *Purse) Issue(name string, rerun bool, price ticket.Amount, worker proof
 }
 
 // Void implements scheduler.Purse. It is called at most once for a ticket, and is too late once the book is drawn.
-func (p *Purse) Void(pay *work.Pay) {
+func (p *Payer) Void(pay *work.Pay) {
 	if i := slices.Index(p.unlodged, stub{Ticket: &pay.Ticket}); i >= 0 {
 		p.unlodged[i].void = true
 	}
@@ -130,8 +130,8 @@ func (p *Purse) Void(pay *work.Pay) {
 }
 
 // close voids what is left of a book.
-func (p *Purse) close(pocket *pocket, b *book) {
-	pocket.books = slices.DeleteFunc(pocket.books, func(o *book) bool { return o == b })
+func (p *Payer) close(pool *pool, b *book) {
+	pool.books = slices.DeleteFunc(pool.books, func(o *book) bool { return o == b })
 	for _, lane := range b.lanes {
 		if lane.Size > 0 {
 			p.unsaid[b] = append(p.unsaid[b], lane)
@@ -141,25 +141,25 @@ func (p *Purse) close(pocket *pocket, b *book) {
 }
 
 // CloseAll voids what is left of every book, before the gateway stops.
-func (p *Purse) CloseAll() {
+func (p *Payer) CloseAll() {
 	p.stopping = true
 	for _, a := range p.accounts {
 		p.closeWhere(a, func(*book) bool { return true })
 	}
 }
 
-func (p *Purse) closeWhere(a *account, done func(*book) bool) {
-	for _, pocket := range []*pocket{&a.first, &a.rerun} {
-		for _, b := range slices.Clone(pocket.books) {
+func (p *Payer) closeWhere(a *account, done func(*book) bool) {
+	for _, pool := range []*pool{&a.first, &a.rerun} {
+		for _, b := range slices.Clone(pool.books) {
 			if done(b) {
-				p.close(pocket, b)
+				p.close(pool, b)
 			}
 		}
 	}
 }
 
 // TakeVoids returns one report's worth of the voids that the ledger has not been told of, and whether there are more.
-func (p *Purse) TakeVoids() (report []*v1.ReportRequest_Voids, more bool) {
+func (p *Payer) TakeVoids() (report []*v1.ReportRequest_Voids, more bool) {
 	taken := 0
 	for b, voids := range p.unsaid {
 		if taken >= voidsPerReport {

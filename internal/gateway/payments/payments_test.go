@@ -22,7 +22,7 @@ var need = Need{All: 499, One: 200, Jobs: 4}
 
 // A shop sells whatever is ordered while it has funds, and keeps what it is told.
 type shop struct {
-	*Purse
+	*Payer
 	now   time.Time
 	funds ticket.Amount
 	sold  map[ticket.BookID]ticket.Book
@@ -31,7 +31,7 @@ type shop struct {
 
 func newShop(funds ticket.Amount) *shop {
 	return &shop{
-		Purse: New(proof.Key{1}, proof.NewSigner(), money.DefaultRules(), rand.NewPCG(1, 2)), now: time.Unix(1e9, 0), funds: funds,
+		Payer: New(proof.Key{1}, proof.NewSigner(), money.DefaultRules(), rand.NewPCG(1, 2)), now: time.Unix(1e9, 0), funds: funds,
 		sold: map[ticket.BookID]ticket.Book{}, voids: map[ticket.BookID][]ticket.Slice{},
 	}
 }
@@ -62,11 +62,11 @@ func (s *shop) nextRound() {
 	s.Advance(s.now, s.round+1)
 }
 
-// Standing tickets and voids tile each book exactly, and a job is safe exactly when its ticket is lodged.
+// Valid tickets and voids tile each book exactly, and a job is safe exactly when its ticket is lodged.
 func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		s := newShop(rapid.SampledFrom([]ticket.Amount{3000, 1e9}).Draw(t, "funds"))
-		var standing []*work.Pay
+		var valid []*work.Pay
 		var issued uint64
 		lodged := map[ticket.Ticket]bool{}
 		stubOf := func(pay *work.Pay) ticket.Ticket {
@@ -91,21 +91,21 @@ func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 					if pay := s.Issue("a", rerun, price, proof.Key{byte(issued)}, proof.Sum(strconv.AppendUint(nil, issued, 10))); pay != nil {
 						require.Equal(t, price, pay.Ticket.Size)
 						require.Greater(t, pay.Book.Draw, s.round+ticket.WorkerMargin)
-						standing = append(standing, pay)
+						valid = append(valid, pay)
 					}
 				}
 			},
 			"void": func(*rapid.T) {
-				if last := len(standing) - 1; last >= 0 && standing[last].Book.Draw > s.round {
-					s.Void(standing[last])
-					require.True(t, s.Safe([]proof.Hash{standing[last].Ticket.Job}), "a void ticket is waited for")
-					standing = standing[:last]
+				if last := len(valid) - 1; last >= 0 && valid[last].Book.Draw > s.round {
+					s.Void(valid[last])
+					require.True(t, s.Safe([]proof.Hash{valid[last].Ticket.Job}), "a void ticket is waited for")
+					valid = valid[:last]
 				}
 			},
 			"round": func(*rapid.T) { s.nextRound() },
 			"lodge": lodge,
 			"": func(t *rapid.T) {
-				for _, pay := range standing {
+				for _, pay := range valid {
 					require.Equal(t, lodged[stubOf(pay)], s.Safe([]proof.Hash{{}, pay.Ticket.Job}))
 				}
 			},
@@ -114,7 +114,7 @@ func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 			s.nextRound()
 			lodge(t)
 		}
-		for _, pay := range standing {
+		for _, pay := range valid {
 			s.voids[pay.Book.ID] = append(s.voids[pay.Book.ID], pay.Ticket.Slice)
 			require.True(t, lodged[stubOf(pay)])
 		}

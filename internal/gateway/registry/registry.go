@@ -25,7 +25,7 @@ const (
 	// MaxAge is the oldest that the copy may be while the gateway dispatches, counted from when it was asked for.
 	MaxAge    = 5 * time.Second
 	syncEvery = 250 * time.Millisecond
-	// Strangers can cause a Refresh, so those are paced.
+	// Unauthenticated peers can cause a Refresh, so those are paced.
 	refreshEvery = 20 * time.Millisecond
 )
 
@@ -44,8 +44,8 @@ type Channel struct {
 	Ladder []proof.Profile
 }
 
-// A Directory is safe for concurrent use.
-type Directory struct {
+// A Registry is safe for concurrent use.
+type Registry struct {
 	ledger  Ledger
 	request v1.SyncRequest
 	hurry   chan struct{}
@@ -64,9 +64,9 @@ type Directory struct {
 
 type holder struct{ role, name string }
 
-// New returns an empty directory.
-func New(ledger Ledger) *Directory {
-	return &Directory{
+// New returns an empty registry.
+func New(ledger Ledger) *Registry {
+	return &Registry{
 		ledger: ledger, hurry: make(chan struct{}, 1), next: make(chan struct{}),
 		channels: map[string]*Channel{}, rateCaps: map[string]ticket.Rate{},
 		workers: map[proof.Key]*v1.Worker{}, gateways: map[string]*v1.Gateway{}, revoked: map[holder]bool{},
@@ -81,7 +81,7 @@ type Update struct {
 }
 
 // Sync reads the ledger once. It must not run beside Follow.
-func (d *Directory) Sync(ctx context.Context) (Update, error) {
+func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	asked := time.Now()
 	changes, err := d.ledger.Sync(ctx, &d.request)
 	if err != nil {
@@ -133,9 +133,9 @@ func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
 	return channels, nil
 }
 
-// Follow keeps the directory fresh until ctx ends, and passes each update to apply.
+// Follow keeps the registry fresh until ctx ends, and passes each update to apply.
 // It fails only if the ledger refuses this gateway's key.
-func (d *Directory) Follow(ctx context.Context, apply func(Update)) error {
+func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 	ticker := time.NewTicker(syncEvery)
 	defer ticker.Stop()
 	for {
@@ -169,7 +169,7 @@ func (d *Directory) Follow(ctx context.Context, apply func(Update)) error {
 }
 
 // Refresh waits for one more read, for a caller who may know of something just created.
-func (d *Directory) Refresh(ctx context.Context) {
+func (d *Registry) Refresh(ctx context.Context) {
 	d.mu.RLock()
 	done := d.next
 	d.mu.RUnlock()
@@ -184,42 +184,42 @@ func (d *Directory) Refresh(ctx context.Context) {
 }
 
 // Fresh reports whether the copy is provably under MaxAge old.
-func (d *Directory) Fresh() bool {
+func (d *Registry) Fresh() bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return time.Now().Before(d.freshUntil)
 }
 
 // Channel returns nil for a name that the ledger does not have.
-func (d *Directory) Channel(name string) *Channel {
+func (d *Registry) Channel(name string) *Channel {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.channels[name]
 }
 
 // RateCap returns the most that an account pays.
-func (d *Directory) RateCap(account string) ticket.Rate {
+func (d *Registry) RateCap(account string) ticket.Rate {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.rateCaps[account]
 }
 
 // Worker returns nil for a key that has not joined.
-func (d *Directory) Worker(key proof.Key) *v1.Worker {
+func (d *Registry) Worker(key proof.Key) *v1.Worker {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.workers[key]
 }
 
 // Revoked reports whether the keys of this role and name are refused.
-func (d *Directory) Revoked(role proof.Role, name string) bool {
+func (d *Registry) Revoked(role proof.Role, name string) bool {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	return d.revoked[holder{role.String(), name}]
 }
 
 // Gateways returns those that are not absent, by name.
-func (d *Directory) Gateways() []*v1.Gateway {
+func (d *Registry) Gateways() []*v1.Gateway {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	present := slices.DeleteFunc(slices.Collect(maps.Values(d.gateways)), (*v1.Gateway).GetAbsent)
@@ -228,7 +228,7 @@ func (d *Directory) Gateways() []*v1.Gateway {
 }
 
 // Engines returns those that are approved and not retired, by ID.
-func (d *Directory) Engines() []*v1.Engine {
+func (d *Registry) Engines() []*v1.Engine {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
 	live := slices.DeleteFunc(slices.Collect(maps.Values(d.engines)), (*v1.Engine).GetRetired)

@@ -30,7 +30,7 @@ func ask(ctx context.Context, links []*link, r request) (answer, error) {
 		return answer{}, cmp.Or(ctx.Err(), errNoLink)
 	}
 	answers := make(chan answer, len(links))
-	timer := time.NewTimer(patience)
+	timer := time.NewTimer(silenceTimeout)
 	defer timer.Stop()
 	var (
 		current *link

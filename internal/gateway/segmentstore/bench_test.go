@@ -25,7 +25,7 @@ func BenchmarkHold(b *testing.B) {
 				require.NoError(b, err)
 				if n%64 == 0 {
 					for _, node := range f.nodes {
-						node.shelf.expire(at(1 << 40))
+						node.cache.expire(at(1 << 40))
 					}
 				}
 			}
@@ -33,12 +33,12 @@ func BenchmarkHold(b *testing.B) {
 	}
 }
 
-// The shelf of a gateway that takes 300 segments a second: 28 s of its own and 14 s of copies.
+// The cache of a gateway that takes 300 segments a second: 28 s of its own and 14 s of copies.
 func BenchmarkSweep(b *testing.B) {
 	var before, after runtime.MemStats
 	runtime.GC()
 	runtime.ReadMemStats(&before)
-	s := newShelf(1 << 30)
+	s := newCache(1 << 30)
 	for n := range uint64(300 * (28 + 14)) {
 		s.put(&segment{id: segmentID{1, n}, channel: "news", blobs: randomBlobs(4_400, 2_100, 1_100, 600, 1_800)})
 	}

@@ -31,8 +31,8 @@ type node struct {
 	*Store
 	peer Peer
 	kill func()
-	// While gate is locked the node's link port reads nothing, as if it were paused.
-	gate sync.RWMutex
+	// While pauseLock is locked the node's link port reads nothing, as if it were paused.
+	pauseLock sync.RWMutex
 	// Each read on the link port takes this long.
 	readDelay atomic.Int64
 }
@@ -89,8 +89,8 @@ func (f *fleet) kill(name string) {
 
 func (f *fleet) pause(name string) (resume func()) {
 	n := f.nodes[name]
-	n.gate.Lock()
-	resume = sync.OnceFunc(n.gate.Unlock)
+	n.pauseLock.Lock()
+	resume = sync.OnceFunc(n.pauseLock.Unlock)
 	f.t.Cleanup(resume)
 	return resume
 }
@@ -100,10 +100,10 @@ func (f *fleet) eventually(what string, ok func() bool) {
 	require.Eventually(f.t, ok, 20*time.Second, 5*time.Millisecond, what)
 }
 
-// holdersOf looks at the shelves, and leaves caches out.
+// holdersOf looks at the held segments, and leaves caches out.
 func (f *fleet) holdersOf(h held) (names []string) {
 	for name, n := range f.nodes {
-		if slices.ContainsFunc(n.shelf.inventory(), func(seg *segment) bool { return seg.blobs[0].Hash == h.blobs[0].Hash }) {
+		if slices.ContainsFunc(n.cache.inventory(), func(seg *segment) bool { return seg.blobs[0].Hash == h.blobs[0].Hash }) {
 			names = append(names, name)
 		}
 	}
@@ -165,8 +165,8 @@ type gatedConn struct {
 
 func (c gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.node.gate.RLock()
-	defer c.node.gate.RUnlock()
+	c.node.pauseLock.RLock()
+	defer c.node.pauseLock.RUnlock()
 	time.Sleep(time.Duration(c.node.readDelay.Load()))
 	return n, err
 }

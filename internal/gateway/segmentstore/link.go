@@ -11,8 +11,8 @@ import (
 )
 
 const (
-	// patience is how long past its round trip a peer that owes an answer may be silent before it is avoided.
-	patience = 200 * time.Millisecond
+	// silenceTimeout is how long past its round trip a peer that owes an answer may be silent before it is avoided.
+	silenceTimeout = 200 * time.Millisecond
 	// refusalMemory is how long a full or draining peer is avoided for copies.
 	refusalMemory = time.Second
 	maxPending    = 8192
@@ -85,7 +85,7 @@ func (l *link) send(r request, answers chan<- answer) bool {
 func (l *link) overdue() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	allowed := patience + l.roundTrip
+	allowed := silenceTimeout + l.roundTrip
 	if len(l.pending) == 0 {
 		return -allowed
 	}
@@ -127,7 +127,7 @@ func (l *link) read() error {
 
 func (l *link) readAnswer() error {
 	frame, err := l.conn.Next()
-	if err != nil || frame.Kind == kindPulse {
+	if err != nil || frame.Kind == kindHeartbeat {
 		return err
 	}
 	a := answer{link: l}
@@ -148,7 +148,7 @@ func (l *link) readAnswer() error {
 	}
 	p := l.pending[0]
 	l.pending[0], l.pending = pending{}, l.pending[1:]
-	// The estimate falls at once and rises slowly, so that a pause does not buy the peer more patience.
+	// The estimate falls at once and rises slowly, so that a pause does not buy the peer a longer timeout.
 	l.roundTrip = min(time.Since(p.sent), l.roundTrip+time.Millisecond)
 	if p.kind == kindCopy && a.err != nil {
 		l.refused = time.Now()

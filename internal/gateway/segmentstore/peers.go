@@ -29,8 +29,8 @@ type Peer struct {
 	Name string
 	// Address is the host:port of its link port.
 	Address string
-	// Run changes each time it starts.
-	Run proof.Key
+	// Incarnation changes each time it starts.
+	Incarnation proof.Key
 }
 
 type peer struct {
@@ -163,7 +163,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		conn.Close()
 		return nil, err
 	}
-	l.roundTrip = min(time.Since(start), patience)
+	l.roundTrip = min(time.Since(start), silenceTimeout)
 	return l, nil
 }
 

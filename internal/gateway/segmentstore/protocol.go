@@ -25,7 +25,7 @@ const (
 	kindFetch
 	kindYes // after kindFetch, the payload is the blob
 	kindNo
-	kindPulse // a long copy is still arriving
+	kindHeartbeat // a long copy is still arriving
 )
 
 type greeting struct {

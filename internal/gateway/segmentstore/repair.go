@@ -37,14 +37,14 @@ func (s *Store) keepCopies(ctx context.Context) {
 			return
 		}
 		// A peer is lost when it is missing twice running: once may be this gateway's own pause.
-		orphans := s.shelf.orphans(s.cfg.Clock, func(l life) bool { return now[l] || before[l] })
+		orphans := s.cache.orphans(s.cfg.Clock, func(l life) bool { return now[l] || before[l] })
 		if before = now; len(orphans) > 0 {
 			calm = 0
 		}
 		failed := inBulk(orphans, func(seg *segment) bool {
 			takers := slices.DeleteFunc(s.takers(seg), func(l *link) bool { return !l.takesCopies() })
 			taker, err := s.copyTo(ctx, takers, seg, s.life, false)
-			s.shelf.copied(seg, taker.life())
+			s.cache.copied(seg, taker.life())
 			return err == nil
 		})
 		singleCopies.Set(float64(failed))
@@ -78,7 +78,7 @@ func (s *Store) Drain(ctx context.Context) error {
 			break
 		}
 	}
-	failed := inBulk(s.shelf.inventory(), func(seg *segment) bool {
+	failed := inBulk(s.cache.inventory(), func(seg *segment) bool {
 		if seg.expired(s.cfg.Clock(seg.channel)) {
 			return true
 		}

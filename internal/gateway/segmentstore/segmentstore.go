@@ -65,7 +65,7 @@ type Store struct {
 	cfg      Config
 	life     life
 	tls      *tls.Config
-	shelf    *shelf
+	cache    *cache
 	serial   atomic.Uint64
 	reserved atomic.Int64
 	draining atomic.Bool
@@ -89,7 +89,7 @@ func New(cfg Config) *Store {
 		cfg:     cfg,
 		life:    life(rand.Uint64() | 1),
 		tls:     cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
-		shelf:   newShelf(cfg.LimitBytes),
+		cache:   newCache(cfg.LimitBytes),
 		usages:  usages{byChannel: map[string]usage{}},
 		changed: make(chan struct{}, 1),
 	}
@@ -113,7 +113,7 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 		until: until, lingerUntil: until.Add(s.cfg.Window + lingerMargin),
 		custody: custody{first: true, copying: true},
 	}
-	if !s.shelf.put(seg) {
+	if !s.cache.put(seg) {
 		return holders, 0, ErrFull
 	}
 	s.usages.held(channel, cost(seg.blobs...))
@@ -123,24 +123,24 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 			return s.copyTo(ctx, s.takers(seg), seg, s.life, false)
 		})
 		if err != nil {
-			s.shelf.remove(seg)
+			s.cache.remove(seg)
 			copyFailures.Inc()
 			return holders, 0, fmt.Errorf("%w (%w)", ErrNoCopy, err)
 		}
 	}
-	s.shelf.copied(seg, second.life())
+	s.cache.copied(seg, second.life())
 	return [2]string{s.cfg.Self, second.name()}, until, nil
 }
 
 // Get returns a blob, which the caller must not change. holders and until are what Hold returned for it.
 func (s *Store) Get(ctx context.Context, channel string, hash proof.Hash, holders [2]string, until playlist.Time) ([]byte, error) {
-	if data, ok := s.shelf.get(hash); ok {
+	if data, ok := s.cache.get(hash); ok {
 		return data, nil
 	}
 	// One viewer who hangs up must not fail the others who wait for the same bytes.
 	shared := context.WithoutCancel(ctx)
 	result := s.fetches.DoChan(string(hash[:]), func() (any, error) {
-		if data, ok := s.shelf.get(hash); ok {
+		if data, ok := s.cache.get(hash); ok {
 			return data, nil
 		}
 		found, err := awaitingLinks(shared, func() (answer, error) { return s.fetch(shared, channel, hash, holders) })
@@ -153,7 +153,7 @@ func (s *Store) Get(ctx context.Context, channel string, hash proof.Hash, holder
 			return nil, fmt.Errorf("%w (%w)", ErrUnreachable, err)
 		}
 		fetchedBytes.Add(float64(len(found.data)))
-		s.shelf.cache(channel, Blob{hash, found.data}, until)
+		s.cache.putFetched(channel, Blob{hash, found.data}, until)
 		return found.data, nil
 	})
 	select {
@@ -169,7 +169,7 @@ func (s *Store) Get(ctx context.Context, channel string, hash proof.Hash, holder
 func (s *Store) Run(ctx context.Context) error {
 	var wg sync.WaitGroup
 	wg.Go(func() { s.keepLinks(ctx) })
-	wg.Go(func() { pace.Repeat(ctx, sweepInterval, func() { s.shelf.expire(s.cfg.Clock) }) })
+	wg.Go(func() { pace.Repeat(ctx, sweepInterval, func() { s.cache.expire(s.cfg.Clock) }) })
 	wg.Go(func() { s.keepCopies(ctx) })
 	wg.Wait()
 	return nil

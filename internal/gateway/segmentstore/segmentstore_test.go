@@ -55,10 +55,10 @@ func TestOneCopyOnlyInANetworkOfOne(t *testing.T) {
 
 	f.kill("g1")
 	f.eventually("it knows that nobody can take a copy", func() bool { return !f.nodes["g0"].CanHold() })
-	before := f.nodes["g0"].shelf.heldBytes.Load()
+	before := f.nodes["g0"].cache.heldBytes.Load()
 	_, _, err = f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(100))
 	require.ErrorIs(t, err, ErrNoCopy)
-	require.Equal(t, before, f.nodes["g0"].shelf.heldBytes.Load())
+	require.Equal(t, before, f.nodes["g0"].cache.heldBytes.Load())
 }
 
 func owed(l *link, kind transport.Kind) int {
@@ -104,7 +104,7 @@ func TestASlowCopyIsNotMistakenForSilence(t *testing.T) {
 		done <- err
 	}()
 	f.eventually("a sign of life comes before the answer", func() bool {
-		return slow.conn.Heard().After(sent.Add(patience)) && owed(slow, kindCopy) == 1
+		return slow.conn.Heard().After(sent.Add(silenceTimeout)) && owed(slow, kindCopy) == 1
 	})
 	require.NoError(t, <-done)
 }
@@ -126,7 +126,7 @@ func TestFullMemory(t *testing.T) {
 	elsewhere := f.hold("g0", "news", 30_000)
 	require.NotEqual(t, name, elsewhere.holders[1])
 	f.requireGets(name, elsewhere)
-	_, ok := small.shelf.get(first.blobs[0].Hash)
+	_, ok := small.cache.get(first.blobs[0].Hash)
 	require.True(t, ok, "fetched bytes must not push held ones out")
 
 	f.clock.Store(60_000)

@@ -13,8 +13,8 @@ import (
 
 const (
 	// While a copy arrives, the sender hears of it this often, and so can tell a slow link from a dead one.
-	pulseInterval = 50 * time.Millisecond
-	pulseBytes    = 32 << 10
+	heartbeatInterval = 50 * time.Millisecond
+	heartbeatBytes    = 32 << 10
 )
 
 // Protocol answers other gateways on the link port.
@@ -45,7 +45,7 @@ func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
 		if err := frame.Decode(&hash); err != nil {
 			return err
 		}
-		data, ok := s.shelf.get(hash)
+		data, ok := s.cache.get(hash)
 		return s.reply(conn, ok, data)
 	case kindCopy:
 		ok, err := s.takeCopy(conn, frame)
@@ -93,19 +93,19 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (bool, err
 	if seg.partner == s.life {
 		seg.partner = 0
 	}
-	pulsed := time.Now()
+	lastHeartbeat := time.Now()
 	for i, b := range m.blobs {
 		seg.blobs[i] = Blob{b.hash, make([]byte, b.bytes)}
-		for part := range slices.Chunk(seg.blobs[i].Data, pulseBytes) {
+		for part := range slices.Chunk(seg.blobs[i].Data, heartbeatBytes) {
 			if err := conn.ReadPayload(part); err != nil {
 				return false, err
 			}
-			if time.Since(pulsed) > pulseInterval {
-				pulsed = time.Now()
-				_ = conn.Send(kindPulse, nil) // A closed link fails the next read.
+			if time.Since(lastHeartbeat) > heartbeatInterval {
+				lastHeartbeat = time.Now()
+				_ = conn.Send(kindHeartbeat, nil) // A closed link fails the next read.
 			}
 		}
 	}
 	// A drain that began meanwhile may have missed this copy, so the sender must not count on it.
-	return s.shelf.put(seg) && !s.draining.Load(), nil
+	return s.cache.put(seg) && !s.draining.Load(), nil
 }

@@ -49,7 +49,7 @@ func (all *usages) yields(newcomer usage, after fill, now time.Time, kept time.D
 			older = true
 		}
 	}
-	return older && after.crowded()
+	return older && after.nearlyFull()
 }
 
 // Admits reports whether a channel may add a segment of at most this size. As the store fills, the room that is left
@@ -77,7 +77,7 @@ func (s *Store) Admits(channel string, bytes int, duration time.Duration) bool {
 	case after.used > after.limit/8 && now.Sub(u.since) < newFor && all.yields(u, after, now, 2*s.cfg.Window+lingerMargin):
 		delete(all.byChannel, channel) // It gains no seniority by waiting.
 		return false
-	case after.crowded() && bytes > 2*u.bytes:
+	case after.nearlyFull() && bytes > 2*u.bytes:
 		return false
 	}
 	// A sender's clock may run fast, so a segment counts for a little less than it lasts.

@@ -10,7 +10,7 @@ import (
 
 func TestAFillingStoreKeepsItsRoomForChannelsThatGoOnAsTheyWere(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := &Store{cfg: Config{LimitBytes: 1000, Window: DefaultWindow}, shelf: newShelf(1000), usages: usages{byChannel: map[string]usage{}}}
+		s := &Store{cfg: Config{LimitBytes: 1000, Window: DefaultWindow}, cache: newCache(1000), usages: usages{byChannel: map[string]usage{}}}
 		admits := func(channel string, bytes int) bool { return s.Admits(channel, bytes, 2*time.Second) }
 		for range 10 {
 			require.True(t, admits("steady", 10) && admits("grows", 10))
@@ -19,11 +19,11 @@ func TestAFillingStoreKeepsItsRoomForChannelsThatGoOnAsTheyWere(t *testing.T) {
 			}
 			time.Sleep(2 * time.Second)
 		}
-		s.shelf.heldBytes.Store(600)
+		s.cache.heldBytes.Store(600)
 		require.False(t, admits("fast", 10))
 		require.True(t, admits("new", 10))
 
-		s.shelf.heldBytes.Store(850)
+		s.cache.heldBytes.Store(850)
 		for range 10 {
 			require.True(t, admits("steady", 10))
 			require.False(t, admits("new", 10))
@@ -37,10 +37,10 @@ func TestAFillingStoreKeepsItsRoomForChannelsThatGoOnAsTheyWere(t *testing.T) {
 func TestANewChannelLeavesRoomForAnOlderOneToGrowInto(t *testing.T) {
 	for heldBytes, want := range map[int64]bool{20: true, 60: false} {
 		synctest.Test(t, func(t *testing.T) {
-			s := &Store{cfg: Config{LimitBytes: 1000, Window: DefaultWindow}, shelf: newShelf(1000), usages: usages{byChannel: map[string]usage{}}}
+			s := &Store{cfg: Config{LimitBytes: 1000, Window: DefaultWindow}, cache: newCache(1000), usages: usages{byChannel: map[string]usage{}}}
 			require.True(t, s.Admits("older", 60, 2*time.Second))
 			s.usages.held("older", heldBytes)
-			s.shelf.heldBytes.Store(200)
+			s.cache.heldBytes.Store(200)
 			time.Sleep(4 * time.Second)
 			require.Equal(t, want, s.Admits("new", 10, 2*time.Second))
 		})

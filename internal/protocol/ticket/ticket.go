@@ -34,7 +34,7 @@ const (
 // A Book is the range [0, Prize), of which one point wins Prize. The network signs it.
 type Book struct {
 	ID BookID
-	// Gateway is the run key that alone may issue the book's tickets.
+	// Gateway is the incarnation key that alone may issue the book's tickets.
 	Gateway proof.Key
 	Prize   Amount
 	Draw    Round

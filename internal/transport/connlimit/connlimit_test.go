@@ -11,21 +11,21 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-func TestTheLargestPartyLosesItsOldestSeat(t *testing.T) {
-	room := NewRoom("test", 4)
+func TestTheLargestOriginLosesItsOldestSlot(t *testing.T) {
+	limiter := New("test", 4)
 	var lost []string
-	enter := func(name string) *Seat { return room.Enter(name[:1], func() { lost = append(lost, name) }) }
-	seats := []*Seat{enter("a1"), enter("b1"), enter("b2"), enter("b3")}
-	seats[1].renew()
-	// Once all parties are of one size, the oldest goes.
-	seats = append(seats, enter("c1"), enter("d1"), enter("e1"))
+	acquire := func(name string) *Slot { return limiter.Acquire(name[:1], func() { lost = append(lost, name) }) }
+	slots := []*Slot{acquire("a1"), acquire("b1"), acquire("b2"), acquire("b3")}
+	slots[1].renew()
+	// Once all origins are of one size, the oldest goes.
+	slots = append(slots, acquire("c1"), acquire("d1"), acquire("e1"))
 	require.Equal(t, []string{"b2", "b3", "a1"}, lost)
-	for _, seat := range seats {
-		seat.Leave()
-		seat.Leave()
+	for _, slot := range slots {
+		slot.Release()
+		slot.Release()
 	}
-	require.Zero(t, room.taken)
-	require.Empty(t, room.origins)
+	require.Zero(t, limiter.taken)
+	require.Empty(t, limiter.origins)
 }
 
 func TestOneIPv6UserIsOneOrigin(t *testing.T) {
@@ -35,9 +35,9 @@ func TestOneIPv6UserIsOneOrigin(t *testing.T) {
 	require.Equal(t, "192.0.2.1", origin("::ffff:192.0.2.1"))
 }
 
-func TestPaceHoldsBackOnlyTheHasty(t *testing.T) {
+func TestRateLimiterHoldsBackOnlyTheHasty(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		pace := NewPace("test", 1, 2)
+		pace := NewRateLimiter("test", 1, 2)
 		require.Equal(t, []bool{true, true, false}, []bool{pace.Allow("a"), pace.Allow("a"), pace.Allow("a")})
 		others := 0
 		for i := range 100 {
@@ -55,12 +55,12 @@ func TestListenerClosesTheConnectionSilentLongest(t *testing.T) {
 	bound, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer bound.Close()
-	room := NewRoom("test", 2)
+	limiter := New("test", 2)
 	connect := func() (client, server net.Conn) {
 		client, err := net.Dial("tcp", bound.Addr().String())
 		require.NoError(t, err)
 		t.Cleanup(func() { client.Close() })
-		server, err = room.Listener(bound).Accept()
+		server, err = limiter.Listener(bound).Accept()
 		require.NoError(t, err)
 		return client, server
 	}
@@ -78,5 +78,5 @@ func TestListenerClosesTheConnectionSilentLongest(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	speak()
 	require.NoError(t, served.Close())
-	require.Equal(t, 1, room.taken)
+	require.Equal(t, 1, limiter.taken)
 }

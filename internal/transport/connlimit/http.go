@@ -16,11 +16,11 @@ var errLongHead = fmt.Errorf("a request's head has more than %d lines", maxHeadL
 
 type connKey struct{}
 
-// BoundRequests keeps what a server holds for requests in step with its seats, for connections from a Room's Listener.
-// A request's context ends when its connection loses its seat, and its head may have at most 100 lines.
+// BoundRequests keeps what a server holds for requests in step with its slots, for connections from a Limiter's Listener.
+// A request's context ends when its connection loses its slot, and its head may have at most 100 lines.
 func BoundRequests(server *http.Server) {
 	server.ConnContext = func(ctx context.Context, conn net.Conn) context.Context {
-		c := conn.(*seated)
+		c := conn.(*limitedConn)
 		c.head.begin()
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, connKey{}, c))
 		c.cancel.Store(&cancel)
@@ -28,13 +28,13 @@ func BoundRequests(server *http.Server) {
 	}
 	server.ConnState = func(conn net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
-			conn.(*seated).head.begin()
+			conn.(*limitedConn).head.begin()
 		}
 	}
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A pipelined head was read before it was looked for.
-		r.Context().Value(connKey{}).(*seated).head.reading.Store(false)
+		r.Context().Value(connKey{}).(*limitedConn).head.reading.Store(false)
 		next.ServeHTTP(w, r)
 	})
 }

@@ -17,12 +17,12 @@ import (
 )
 
 // serve returns a way to open a connection to the handler, and send it some text.
-func serve(t *testing.T, seats int, handler http.HandlerFunc) (dial func(text string) net.Conn) {
+func serve(t *testing.T, slots int, handler http.HandlerFunc) (dial func(text string) net.Conn) {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute, ErrorLog: crash.ServerLog()}
 	connlimit.BoundRequests(server)
-	go server.Serve(connlimit.NewRoom("test", seats).Listener(listener)) //nolint:errcheck // It ends with the test.
+	go server.Serve(connlimit.New("test", slots).Listener(listener)) //nolint:errcheck // It ends with the test.
 	t.Cleanup(func() { server.Close() })
 	return func(text string) net.Conn {
 		conn, err := net.Dial("tcp", listener.Addr().String())
@@ -63,7 +63,7 @@ func TestOnlyAHeadsLinesAreLimited(t *testing.T) {
 }
 
 // net/http stops watching for a close once the next request has begun to arrive.
-func TestAPipelinedRequestEndsWithItsSeat(t *testing.T) {
+func TestAPipelinedRequestEndsWithItsSlot(t *testing.T) {
 	began, ended := make(chan struct{}, 2), make(chan struct{}, 2)
 	dial := serve(t, 1, func(_ http.ResponseWriter, r *http.Request) {
 		began <- struct{}{}

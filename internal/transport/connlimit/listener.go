@@ -8,13 +8,13 @@ import (
 	"github.com/tombola-live/tombola/internal/transport/tcp"
 )
 
-// Listener seats each connection of a TCP listener. Bytes that arrive renew the seat,
+// Listener gives a slot to each connection of a TCP listener. Bytes that arrive renew the slot,
 // so the connection that an origin loses is the one that has been silent longest.
-func (r *Room) Listener(l net.Listener) net.Listener { return listener{l.(*net.TCPListener), r} }
+func (r *Limiter) Listener(l net.Listener) net.Listener { return listener{l.(*net.TCPListener), r} }
 
 type listener struct {
 	*net.TCPListener
-	room *Room
+	limiter *Limiter
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -22,30 +22,30 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &seated{Conn: tcp.Direct(conn)}
-	c.seat = l.room.Enter(Origin(conn.RemoteAddr()), func() { _ = conn.Close(); c.endRequests() })
+	c := &limitedConn{Conn: tcp.Direct(conn)}
+	c.slot = l.limiter.Acquire(Origin(conn.RemoteAddr()), func() { _ = conn.Close(); c.endRequests() })
 	return c, nil
 }
 
-// seated embeds the concrete type, which keeps vectored writes and half-closing.
-type seated struct {
+// limitedConn embeds the concrete type, which keeps vectored writes and half-closing.
+type limitedConn struct {
 	*tcp.Conn
-	seat *Seat
+	slot *Slot
 	// These are used only under BoundRequests.
 	head   headCounter
 	cancel atomic.Pointer[context.CancelFunc]
 }
 
-func (c *seated) endRequests() {
+func (c *limitedConn) endRequests() {
 	if cancel := c.cancel.Load(); cancel != nil {
 		(*cancel)()
 	}
 }
 
-func (c *seated) Read(p []byte) (int, error) {
+func (c *limitedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
 	if n > 0 {
-		c.seat.renew()
+		c.slot.renew()
 	}
 	if err := c.head.count(p[:n]); err != nil {
 		return 0, err
@@ -53,8 +53,8 @@ func (c *seated) Read(p []byte) (int, error) {
 	return n, err
 }
 
-func (c *seated) Close() error {
-	c.seat.Leave()
+func (c *limitedConn) Close() error {
+	c.slot.Release()
 	c.endRequests()
 	return c.Conn.Close()
 }

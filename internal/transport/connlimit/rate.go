@@ -7,17 +7,17 @@ import (
 	"golang.org/x/time/rate"
 )
 
-// A Pace limits how often each origin may do something. Its memory is fixed:
+// A RateLimiter limits how often each origin may do something. Its memory is fixed:
 // origins share 4,096 allowances by a secret hash, so nobody can aim at another's.
-type Pace struct {
+type RateLimiter struct {
 	seed       maphash.Seed
 	allowances [4096]*rate.Limiter
 	refused    prometheus.Counter
 }
 
-// NewPace returns a pace with all allowances full. The name labels its metric.
-func NewPace(name string, perSecond, burst int) *Pace {
-	p := &Pace{seed: maphash.MakeSeed(), refused: turnedAway.WithLabelValues(name)}
+// NewRateLimiter returns one with all allowances full. The name labels its metric.
+func NewRateLimiter(name string, perSecond, burst int) *RateLimiter {
+	p := &RateLimiter{seed: maphash.MakeSeed(), refused: turnedAway.WithLabelValues(name)}
 	for i := range p.allowances {
 		p.allowances[i] = rate.NewLimiter(rate.Limit(perSecond), burst)
 	}
@@ -25,7 +25,7 @@ func NewPace(name string, perSecond, burst int) *Pace {
 }
 
 // Allow spends one of the origin's allowance, if it has any.
-func (p *Pace) Allow(origin string) bool {
+func (p *RateLimiter) Allow(origin string) bool {
 	ok := p.allowances[maphash.String(p.seed, origin)%uint64(len(p.allowances))].Allow()
 	if !ok {
 		p.refused.Inc()

@@ -27,7 +27,7 @@ type segmentID struct {
 	serial uint64
 }
 
-// A segment is the blobs of one Hold. Only its custody changes, under the shelf's lock.
+// A segment is the blobs of one Hold. Only its custody changes, under the cache's lock.
 type segment struct {
 	id                 segmentID
 	channel            string
@@ -85,8 +85,8 @@ type cachedBlob struct {
 	until   playlist.Time
 }
 
-// A shelf is the memory: held segments, which go only when they expire, and a cache in the space that they leave.
-type shelf struct {
+// A cache has the held segments, which go only when they expire, and fetched blobs in the space that they leave.
+type cache struct {
 	limit     int64
 	heldBytes atomic.Int64 // written under mu
 
@@ -95,16 +95,16 @@ type shelf struct {
 	segments    map[segmentID]*segment
 	cached      []cachedBlob // oldest first
 	cachedBytes int64
-	// agenda files each segment under the first sweep that could find it expired.
-	agenda map[uint64][]*segment
-	sweeps uint64
+	// expiries files each segment under the first sweep that could find it expired.
+	expiries map[uint64][]*segment
+	sweeps   uint64
 }
 
-func newShelf(limit int64) *shelf {
-	return &shelf{limit: limit, blobs: map[proof.Hash]counted{}, segments: map[segmentID]*segment{}, agenda: map[uint64][]*segment{}}
+func newCache(limit int64) *cache {
+	return &cache{limit: limit, blobs: map[proof.Hash]counted{}, segments: map[segmentID]*segment{}, expiries: map[uint64][]*segment{}}
 }
 
-func (s *shelf) get(hash proof.Hash) ([]byte, bool) {
+func (s *cache) get(hash proof.Hash) ([]byte, bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	b, ok := s.blobs[hash]
@@ -112,7 +112,7 @@ func (s *shelf) get(hash proof.Hash) ([]byte, bool) {
 }
 
 // put holds seg, unless memory is full. A segment that is already here only learns of its new custody.
-func (s *shelf) put(seg *segment) bool {
+func (s *cache) put(seg *segment) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if have := s.segments[seg.id]; have != nil {
@@ -136,13 +136,13 @@ func (s *shelf) put(seg *segment) bool {
 	return true
 }
 
-func (s *shelf) remove(seg *segment) {
+func (s *cache) remove(seg *segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.drop(seg)
 }
 
-func (s *shelf) drop(seg *segment) {
+func (s *cache) drop(seg *segment) {
 	delete(s.segments, seg.id)
 	for _, b := range seg.blobs {
 		s.release(b.Hash)
@@ -150,13 +150,13 @@ func (s *shelf) drop(seg *segment) {
 	s.account(-cost(seg.blobs...))
 }
 
-func (s *shelf) account(bytes int64) {
+func (s *cache) account(bytes int64) {
 	s.heldBytes.Add(bytes)
 	heldBytes.Add(float64(bytes))
 }
 
 // retain returns the one slice that stands for b's hash.
-func (s *shelf) retain(b Blob) []byte {
+func (s *cache) retain(b Blob) []byte {
 	c, ok := s.blobs[b.Hash]
 	if !ok {
 		c.data = b.Data
@@ -166,7 +166,7 @@ func (s *shelf) retain(b Blob) []byte {
 	return c.data
 }
 
-func (s *shelf) release(hash proof.Hash) {
+func (s *cache) release(hash proof.Hash) {
 	if c := s.blobs[hash]; c.refs > 1 {
 		c.refs--
 		s.blobs[hash] = c
@@ -176,7 +176,7 @@ func (s *shelf) release(hash proof.Hash) {
 }
 
 // copied ends an attempt to copy seg. partner is zero if it failed.
-func (s *shelf) copied(seg *segment, partner life) {
+func (s *cache) copied(seg *segment, partner life) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seg.copying = false
@@ -186,8 +186,8 @@ func (s *shelf) copied(seg *segment, partner life) {
 }
 
 // orphans returns the segments that may still be listed and whose partner is lost.
-// This shelf becomes their first holder, and the caller must call copied for each.
-func (s *shelf) orphans(clock func(string) playlist.Time, alive func(life) bool) (found []*segment) {
+// This cache becomes their first holder, and the caller must call copied for each.
+func (s *cache) orphans(clock func(string) playlist.Time, alive func(life) bool) (found []*segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {
@@ -200,7 +200,7 @@ func (s *shelf) orphans(clock func(string) playlist.Time, alive func(life) bool)
 }
 
 // inventory returns a copy of each held segment, as it is now.
-func (s *shelf) inventory() []*segment {
+func (s *cache) inventory() []*segment {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
 	all := make([]*segment, 0, len(s.segments))
@@ -210,7 +210,7 @@ func (s *shelf) inventory() []*segment {
 	return all
 }
 
-func (s *shelf) cache(channel string, b Blob, until playlist.Time) {
+func (s *cache) putFetched(channel string, b Blob, until playlist.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b.Data = s.retain(b)
@@ -220,13 +220,13 @@ func (s *shelf) cache(channel string, b Blob, until playlist.Time) {
 	s.trimCache()
 }
 
-func (s *shelf) trimCache() {
+func (s *cache) trimCache() {
 	for s.cachedBytes > min(s.limit/4, s.limit-s.heldBytes.Load()) {
 		s.evict()
 	}
 }
 
-func (s *shelf) evict() {
+func (s *cache) evict() {
 	oldest := s.cached[0].Blob
 	s.cached[0], s.cached = cachedBlob{}, s.cached[1:]
 	s.release(oldest.Hash)
@@ -235,17 +235,17 @@ func (s *shelf) evict() {
 }
 
 // file halves the wait, which allows for a clock that was read late and catches up.
-func (s *shelf) file(seg *segment, left time.Duration) {
+func (s *cache) file(seg *segment, left time.Duration) {
 	sweep := s.sweeps + 1 + uint64(min(left/2, longestFiling)/sweepInterval)
-	s.agenda[sweep] = append(s.agenda[sweep], seg)
+	s.expiries[sweep] = append(s.expiries[sweep], seg)
 }
 
 // expire drops what the playlists no longer need. While a group's clock stands still, its bytes stay.
-func (s *shelf) expire(clock func(string) playlist.Time) {
+func (s *cache) expire(clock func(string) playlist.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.sweeps++
-	for _, seg := range s.agenda[s.sweeps] {
+	for _, seg := range s.expiries[s.sweeps] {
 		switch now := clock(seg.channel); {
 		case s.segments[seg.id] != seg:
 		case seg.expired(now) && !seg.copying:
@@ -254,7 +254,7 @@ func (s *shelf) expire(clock func(string) playlist.Time) {
 			s.file(seg, time.Duration(seg.expiry()-min(now, seg.expiry()))*time.Millisecond)
 		}
 	}
-	delete(s.agenda, s.sweeps)
+	delete(s.expiries, s.sweeps)
 	for len(s.cached) > 0 && clock(s.cached[0].channel) > s.cached[0].until {
 		s.evict()
 	}

@@ -19,20 +19,20 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// gated serves echo and api on a port where the keys in bonded are workers, and all others strangers.
-func gated(t testing.TB, bonded *sync.Map, api http.HandlerFunc) server {
+// limited serves echo and api on a port where the keys in bonded are workers, and all others unauthenticated.
+func limited(t testing.TB, bonded *sync.Map, api http.HandlerFunc) server {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	gate := transport.NewGate(func(peer identity.Peer) transport.Standing {
+	port := transport.NewServer(func(peer identity.Peer) transport.Trust {
 		if _, ok := bonded.Load(peer.Key); ok {
 			return transport.Bonded
 		}
-		return transport.Stranger
+		return transport.Unauthenticated
 	})
 	network, done := proof.NewSigner(), make(chan error)
 	config := identity.Issue(network, proof.RoleGateway, "gateway").ServerTLS(network.Key())
 	go func() {
-		done <- gate.Serve(t.Context(), listener, config, api, transport.Protocol{Name: protocol, Limits: limits, Serve: echo})
+		done <- port.Serve(t.Context(), listener, config, api, transport.Protocol{Name: protocol, Limits: limits, Serve: echo})
 	}()
 	t.Cleanup(func() { require.NoError(t, <-done) })
 	return server{network, listener.Addr().String()}
@@ -47,7 +47,7 @@ func ping(conn *transport.Conn) error {
 func TestAWorkersNinthLinkClosesItsFirst(t *testing.T) {
 	worker, bonded := identity.New(), new(sync.Map)
 	bonded.Store(worker.Key(), nil)
-	s := gated(t, bonded, nil)
+	s := limited(t, bonded, nil)
 	var links []*transport.Conn
 	for i := range 9 {
 		links = append(links, s.dial(t, worker))
@@ -59,7 +59,7 @@ func TestAWorkersNinthLinkClosesItsFirst(t *testing.T) {
 
 func TestStalledRequestsAreBounded(t *testing.T) {
 	var held, ended atomic.Int64
-	s := gated(t, new(sync.Map), func(_ http.ResponseWriter, r *http.Request) {
+	s := limited(t, new(sync.Map), func(_ http.ResponseWriter, r *http.Request) {
 		held.Add(1)
 		<-r.Context().Done()
 		ended.Add(1)
@@ -83,13 +83,13 @@ func TestStalledRequestsAreBounded(t *testing.T) {
 	require.Eventually(t, func() bool { return ended.Load() >= 64 }, time.Minute, time.Millisecond)
 }
 
-// BenchmarkFleetRestart times 800 workers that dial at once from one address, while strangers
+// BenchmarkFleetRestart times 800 workers that dial at once from one address, while unauthenticated peers
 // at other addresses open connections as fast as they can and leave them idle.
 func BenchmarkFleetRestart(b *testing.B) {
 	for _, strangers := range []int{0, 4} {
 		b.Run(fmt.Sprint("strangers=", strangers), func(b *testing.B) {
 			bonded := new(sync.Map)
-			s := gated(b, bonded, nil)
+			s := limited(b, bonded, nil)
 			var opened, redials atomic.Int64
 			for i := range strangers {
 				go s.crowd(b.Context(), net.IPv4(127, 0, 1, byte(i+1)), i%2 == 0, &opened)

@@ -22,10 +22,10 @@ func (m *fill) Fields(c *canon.Codec) {
 
 func (m fill) spare() int64 { return m.limit - m.used }
 
-func (m fill) crowded() bool { return m.spare() <= m.limit*3/16 }
+func (m fill) nearlyFull() bool { return m.spare() <= m.limit*3/16 }
 
 func (s *Store) fill() fill {
-	return fill{s.shelf.heldBytes.Load() + s.reserved.Load(), s.cfg.LimitBytes}
+	return fill{s.cache.heldBytes.Load() + s.reserved.Load(), s.cfg.LimitBytes}
 }
 
 // offered is the fill that peers are told of. A store that is draining has no room for them.
@@ -64,7 +64,7 @@ func (s *Store) Full() bool { return !s.roomFor(s.reserved.Load(), 0) }
 // The rest allows for old news, and for copies that fall unevenly.
 func (s *Store) roomFor(inFlight, newest int64) bool {
 	// A store stops its own segments before it stops copies, so that publishers move to the emptier gateway.
-	if s.shelf.heldBytes.Load()+2*inFlight > s.cfg.LimitBytes-s.cfg.LimitBytes/32 {
+	if s.cache.heldBytes.Load()+2*inFlight > s.cfg.LimitBytes-s.cfg.LimitBytes/32 {
 		return false
 	}
 	peers, linked, shares := s.others(), false, int64(0)
@@ -81,9 +81,9 @@ func (s *Store) roomFor(inFlight, newest int64) bool {
 	return !linked // Having no link is for CanHold to report.
 }
 
-// Crowded reports whether this store, or every peer that it has a link to, is so nearly full
+// NearlyFull reports whether this store, or every peer that it has a link to, is so nearly full
 // that the room left should go to running broadcasts.
-func (s *Store) Crowded() bool {
+func (s *Store) NearlyFull() bool {
 	links := s.ranked("")
-	return s.fill().crowded() || len(links) > 0 && !slices.ContainsFunc(links, func(l *link) bool { return !l.fill().crowded() })
+	return s.fill().nearlyFull() || len(links) > 0 && !slices.ContainsFunc(links, func(l *link) bool { return !l.fill().nearlyFull() })
 }

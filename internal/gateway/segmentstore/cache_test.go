@@ -12,17 +12,17 @@ func at(now playlist.Time) func(string) playlist.Time {
 	return func(string) playlist.Time { return now }
 }
 
-func has(s *shelf, b Blob) bool {
+func has(s *cache, b Blob) bool {
 	_, ok := s.get(b.Hash)
 	return ok
 }
 
 func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
-	s, blobs := newShelf(1<<20), randomBlobs(10, 20, 30, 40)
+	s, blobs := newCache(1<<20), randomBlobs(10, 20, 30, 40)
 	first, second, shared, cached := blobs[0], blobs[1], blobs[2], blobs[3]
 	s.put(&segment{id: segmentID{1, 1}, blobs: []Blob{first, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{first: true}})
 	s.put(&segment{id: segmentID{2, 1}, blobs: []Blob{second, shared}, until: 12_000, lingerUntil: 28_000})
-	s.cache("news", cached, 12_000)
+	s.putFetched("news", cached, 12_000)
 
 	for _, step := range []struct {
 		now                   playlist.Time
@@ -39,7 +39,7 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 }
 
 func TestASurvivorLingersInPlaceOfTheFirstHolder(t *testing.T) {
-	s, blobs := newShelf(1<<20), randomBlobs(10)
+	s, blobs := newCache(1<<20), randomBlobs(10)
 	s.put(&segment{blobs: blobs, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
 	require.Empty(t, s.orphans(at(0), func(l life) bool { return l == 5 }))
 	orphans := s.orphans(at(0), func(life) bool { return false })
@@ -50,9 +50,9 @@ func TestASurvivorLingersInPlaceOfTheFirstHolder(t *testing.T) {
 }
 
 func TestTheCacheYieldsToHeldBytes(t *testing.T) {
-	s, blobs := newShelf(100_000), randomBlobs(10_000, 10_000, 10_000, 85_000)
+	s, blobs := newCache(100_000), randomBlobs(10_000, 10_000, 10_000, 85_000)
 	for _, b := range blobs[:3] {
-		s.cache("news", b, 12_000)
+		s.putFetched("news", b, 12_000)
 	}
 	require.Equal(t, []bool{false, true, true}, []bool{has(s, blobs[0]), has(s, blobs[1]), has(s, blobs[2])})
 	require.True(t, s.put(&segment{blobs: blobs[3:]}))

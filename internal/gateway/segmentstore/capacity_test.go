@@ -55,11 +55,11 @@ func TestWhatWasReservedIsHeldThoughAllReserveAtOnce(t *testing.T) {
 				}
 				admitted = len(inFlight) > 0
 			}
-			require.True(t, f.nodes["g0"].Crowded(), "it refuses segments, but not broadcasts")
+			require.True(t, f.nodes["g0"].NearlyFull(), "it refuses segments, but not broadcasts")
 
 			f.clock.Store(60_000)
 			for _, n := range f.nodes {
-				f.eventually("there is room again", func() bool { return !n.Crowded() && !n.Full() && hasRoom(n, size) })
+				f.eventually("there is room again", func() bool { return !n.NearlyFull() && !n.Full() && hasRoom(n, size) })
 			}
 		})
 	}
@@ -69,10 +69,10 @@ func TestBroadcastsAreRefusedBeforeSegments(t *testing.T) {
 	t.Parallel()
 	f := sizedFleet(t, 10_000_000, 1_000_000)
 	f.hold("g0", "news", 800_000)
-	require.False(t, f.nodes["g0"].Crowded() || f.nodes["g1"].Crowded())
+	require.False(t, f.nodes["g0"].NearlyFull() || f.nodes["g1"].NearlyFull())
 	f.hold("g0", "news", 20_000)
 	for _, n := range f.nodes {
-		require.True(t, n.Crowded())
+		require.True(t, n.NearlyFull())
 		require.True(t, hasRoom(n, 20_000))
 	}
 }

@@ -1,0 +1,152 @@
+// Package connlimit bounds what unauthenticated peers can take of a port, without letting them keep others out.
+package connlimit
+
+import (
+	"container/heap"
+	"container/list"
+	"net"
+	"net/netip"
+	"sync"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+)
+
+var turnedAway = promauto.NewCounterVec(prometheus.CounterOpts{
+	Name: "tombola_turned_away_total", Help: "Connections and requests that were closed or refused at a limit.",
+}, []string{"limit"})
+
+// Origin names where a connection comes from: an IPv4 address, or the /64 that one IPv6 user gets whole.
+func Origin(remote net.Addr) string {
+	address, _ := netip.ParseAddrPort(remote.String())
+	ip := address.Addr().Unmap()
+	if ip.Is6() {
+		block, _ := ip.Prefix(64)
+		return block.String()
+	}
+	return ip.String()
+}
+
+// A Limiter has a fixed number of slots. A newcomer always gets one: when all are taken, the origin with
+// the most loses its oldest. Refusing newcomers instead would let whoever came first keep everyone else out.
+type Limiter struct {
+	slots   int
+	evicted prometheus.Counter
+
+	mu       sync.Mutex
+	taken    int
+	arrivals uint64
+	origins  map[string]*originSlots
+	largest  originHeap
+}
+
+// New returns a limiter with all slots free. The name labels its metric.
+func New(name string, slots int) *Limiter {
+	return &Limiter{slots: slots, evicted: turnedAway.WithLabelValues(name), origins: map[string]*originSlots{}}
+}
+
+// A Slot is held until it is released or lost.
+type Slot struct {
+	limiter *Limiter
+	owner   *originSlots
+	place   *list.Element // nil once the slot is free
+	evict   func()
+}
+
+// Acquire takes a slot. If that is lost to a newcomer, evict is called, and must not block.
+func (r *Limiter) Acquire(origin string, evict func()) *Slot {
+	slot, loser := r.acquire(origin, evict)
+	if loser != nil {
+		r.evicted.Inc()
+		loser.evict()
+	}
+	return slot
+}
+
+func (r *Limiter) acquire(origin string, evict func()) (slot, loser *Slot) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.taken == r.slots {
+		loser = r.largest[0].slots.Front().Value.(*Slot)
+		loser.free()
+	}
+	p := r.origins[origin]
+	if p == nil {
+		r.arrivals++
+		p = &originSlots{origin: origin, since: r.arrivals}
+		r.origins[origin] = p
+		heap.Push(&r.largest, p)
+	}
+	slot = &Slot{limiter: r, owner: p, evict: evict}
+	slot.place = p.slots.PushBack(slot)
+	r.taken++
+	heap.Fix(&r.largest, p.index)
+	return slot, loser
+}
+
+// renew makes the slot its origin's newest.
+func (s *Slot) renew() {
+	s.limiter.mu.Lock()
+	defer s.limiter.mu.Unlock()
+	if s.place != nil {
+		s.owner.slots.MoveToBack(s.place)
+	}
+}
+
+// Release frees the slot, if it is still held.
+func (s *Slot) Release() {
+	s.limiter.mu.Lock()
+	defer s.limiter.mu.Unlock()
+	if s.place != nil {
+		s.free()
+	}
+}
+
+func (s *Slot) free() {
+	r, p := s.limiter, s.owner
+	p.slots.Remove(s.place)
+	s.place = nil
+	r.taken--
+	if p.slots.Len() > 0 {
+		heap.Fix(&r.largest, p.index)
+	} else {
+		heap.Remove(&r.largest, p.index)
+		delete(r.origins, p.origin)
+	}
+}
+
+// An originSlots is one origin's slots, oldest first.
+type originSlots struct {
+	origin string
+	slots  list.List
+	index  int
+	// since orders origins of one size, so that the newest is not always the one to go.
+	since uint64
+}
+
+// originHeap is a heap with the largest on top.
+type originHeap []*originSlots
+
+func (h originHeap) Len() int { return len(h) }
+
+func (h originHeap) Less(i, j int) bool {
+	a, b := h[i].slots.Len(), h[j].slots.Len()
+	return a > b || a == b && h[i].since < h[j].since
+}
+
+func (h originHeap) Swap(i, j int) {
+	h[i], h[j] = h[j], h[i]
+	h[i].index, h[j].index = i, j
+}
+
+func (h *originHeap) Push(p any) {
+	p.(*originSlots).index = len(*h)
+	*h = append(*h, p.(*originSlots))
+}
+
+func (h *originHeap) Pop() any {
+	last := len(*h) - 1
+	p := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return p
+}

@@ -1,0 +1,190 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// The limits of one port. The bursts let a whole fleet restart behind one address.
+const (
+	maxHandshakes                   = 2048
+	dialsPerSecond, dialBurst       = 500, 4096
+	maxUnauthenticated              = 1024
+	maxPerWorker                    = 8
+	maxRequests                     = 2048
+	requestsPerSecond, requestBurst = 2000, 8192
+
+	// reviewEvery is how often the peers of open connections are judged again.
+	reviewEvery = 500 * time.Millisecond
+)
+
+var errRevoked = errors.New("the peer's key is revoked")
+
+// A Trust is what a port's owner makes of a peer.
+type Trust uint8
+
+const (
+	// Unauthenticated has a key that anybody could have made. All such peers share a few slots.
+	Unauthenticated Trust = iota + 1
+	// Bonded is a worker that paid to join, and has slots of its own.
+	Bonded
+	// Trusted holds a role, and has no limits.
+	Trusted
+	// Revoked held a role. Its links are closed and its requests refused.
+	Revoked
+)
+
+// A Server decides who may use a port, and how much.
+type Server struct {
+	classify                              func(identity.Peer) Trust
+	handshakes, unauthenticated, requests *connlimit.Limiter
+	dials, calls                          *connlimit.RateLimiter
+
+	mu     sync.Mutex
+	conns  map[net.Conn]*peerConn
+	bonded map[proof.Key][]*peerConn // oldest first
+	seen   map[identity.Peer]bool    // bounded by the keys that the network has issued
+}
+
+// A peerConn is a connection whose peer has proved its key.
+type peerConn struct {
+	socket net.Conn
+	peer   identity.Peer
+	origin string
+
+	// The server's lock guards these.
+	trust Trust
+	slot  *connlimit.Slot
+}
+
+func (v *peerConn) close() { _ = v.socket.Close() }
+
+// NewServer returns a server that asks classify about each connection and request, and again about those that stay open.
+func NewServer(classify func(identity.Peer) Trust) *Server {
+	return &Server{
+		classify:        classify,
+		handshakes:      connlimit.New("handshakes", maxHandshakes),
+		unauthenticated: connlimit.New("strangers", maxUnauthenticated),
+		requests:        connlimit.New("requests", maxRequests),
+		dials:           connlimit.NewRateLimiter("dial_rate", dialsPerSecond, dialBurst),
+		calls:           connlimit.NewRateLimiter("request_rate", requestsPerSecond, requestBurst),
+		conns:           map[net.Conn]*peerConn{}, bonded: map[proof.Key][]*peerConn{}, seen: map[identity.Peer]bool{},
+	}
+}
+
+// Seen returns the holders of roles that have ever connected.
+func (s *Server) Seen() []identity.Peer {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return slices.Collect(maps.Keys(s.seen))
+}
+
+func (s *Server) enter(conn *tls.Conn, origin string) {
+	v := &peerConn{socket: conn.NetConn(), peer: identity.PeerOf(conn.ConnectionState()), origin: origin}
+	trust := s.classify(v.peer)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.conns[conn] = v
+	if v.peer.Role != proof.RoleNone {
+		s.seen[v.peer] = true
+	}
+	s.place(v, trust)
+}
+
+func (s *Server) leave(conn net.Conn) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.place(s.conns[conn], 0)
+	delete(s.conns, conn)
+}
+
+// place moves a connection to the slots of a level of trust, or to none for 0. The caller holds s.mu.
+func (s *Server) place(v *peerConn, trust Trust) {
+	key := v.peer.Key
+	switch v.trust {
+	case Unauthenticated, Revoked:
+		v.slot.Release()
+	case Bonded:
+		if s.bonded[key] = slices.DeleteFunc(s.bonded[key], func(other *peerConn) bool { return other == v }); len(s.bonded[key]) == 0 {
+			delete(s.bonded, key)
+		}
+	}
+	switch v.trust = trust; trust {
+	case Unauthenticated, Revoked:
+		v.slot = s.unauthenticated.Acquire(v.origin, v.close)
+	case Bonded:
+		if s.bonded[key] = append(s.bonded[key], v); len(s.bonded[key]) > maxPerWorker {
+			s.bonded[key][0].close()
+			s.bonded[key] = slices.Delete(s.bonded[key], 0, 1)
+		}
+	}
+}
+
+// review closes what was opened before a revocation, and reclassifies workers that have joined or left.
+func (s *Server) review() {
+	s.mu.Lock()
+	conns := maps.Clone(s.conns)
+	s.mu.Unlock()
+	for conn, v := range conns {
+		trust := s.classify(v.peer)
+		s.mu.Lock()
+		if s.conns[conn] == v && v.trust != trust {
+			s.place(v, trust)
+			if trust == Revoked {
+				v.close()
+			}
+		}
+		s.mu.Unlock()
+	}
+}
+
+type peerConnKey struct{}
+
+func (s *Server) withPeerConn(ctx context.Context, conn net.Conn) context.Context {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return context.WithValue(ctx, peerConnKey{}, s.conns[conn])
+}
+
+// guard refuses the requests of revoked keys, and bounds those of keys without a role.
+func (s *Server) guard(api http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		v := r.Context().Value(peerConnKey{}).(*peerConn)
+		trust, origin := s.classify(v.peer), v.origin
+		if trust == Bonded {
+			origin = string(v.peer.Key[:])
+		}
+		switch {
+		case trust == Trusted:
+		case !s.calls.Allow(origin):
+			refuse(w, http.StatusServiceUnavailable, "unavailable", fmt.Sprintf("the limit is %d requests a second; slow down", requestsPerSecond))
+			return
+		case trust == Revoked:
+			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("%s %q is revoked; issue a key under a new name", v.peer.Role, v.peer.Name))
+			return
+		default:
+			defer s.requests.Acquire(origin, v.close).Release()
+		}
+		api.ServeHTTP(w, r)
+	})
+}
+
+// refuse answers in the form of a Connect error, so that the ledger's clients show the cause.
+func refuse(w http.ResponseWriter, status int, code, message string) {
+	w.Header().Set("Content-Type", "application/json")
+	w.WriteHeader(status)
+	_ = json.NewEncoder(w).Encode(map[string]string{"code": code, "message": message})
+}
