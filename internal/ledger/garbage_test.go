@@ -24,7 +24,7 @@ func TestNoRequestReachesAPanic(t *testing.T) {
 	n := newNetwork(t)
 	blobs := [][]byte{
 		nil, {1}, make([]byte, 16), make([]byte, 32), make([]byte, 33), make([]byte, 64), canon.Marshal(n.winner(100)),
-		bytesOf(n.worker.Key()), bytesOf(n.owner.Key()), bytesOf(n.run.Key()),
+		bytesOf(n.worker.Key()), bytesOf(n.owner.Key()), bytesOf(n.incarnation.Key()),
 	}
 	methods := pb.File_tombola_v1_ledger_proto.Services().Get(0).Methods()
 	var callers sync.WaitGroup

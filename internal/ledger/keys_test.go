@@ -46,7 +46,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"admin": n.admin, "owner": n.owner, "operator": n.operator, "worker": n.worker, "gateway": n.gateway, "referee": n.referee,
 		"stranger": n.party(proof.RoleNone), "ledger": n.party(proof.RoleLedger), "run": n.party(proof.RoleRun),
 	}
-	worker, run := bytesOf(n.worker.Key()), bytesOf(n.run.Key())
+	worker, incarnation := bytesOf(n.worker.Key()), bytesOf(n.incarnation.Key())
 	// The requests name real records but change nothing that a later case needs.
 	methods := map[string]struct {
 		allowed string
@@ -72,9 +72,9 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"Overturn":         {"admin", &pb.OverturnRequest{}},
 		"StartRun":         {"gateway", &pb.StartRunRequest{}},
 		"Sync":             {"gateway admin", &pb.SyncRequest{}},
-		"BuyBooks":         {"gateway", &pb.BuyBooksRequest{Run: run}},
-		"Lodge":            {"gateway", &pb.LodgeRequest{Run: run}},
-		"Report":           {"gateway", &pb.ReportRequest{Run: run}},
+		"BuyBooks":         {"gateway", &pb.BuyBooksRequest{Run: incarnation}},
+		"Lodge":            {"gateway", &pb.LodgeRequest{Run: incarnation}},
+		"Report":           {"gateway", &pb.ReportRequest{Run: incarnation}},
 		"Inspect":          {"admin", &pb.InspectRequest{}},
 		"ApproveEngine":    {"admin referee", &pb.ApproveEngineRequest{}},
 		"RetireEngine":     {"admin", &pb.RetireEngineRequest{}},

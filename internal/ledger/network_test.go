@@ -32,7 +32,7 @@ type party struct {
 }
 
 // A network is three real ledger nodes in this process, with account "acme", operator "op",
-// its worker, a gateway with a run, and a referee.
+// its worker, a gateway with an incarnation, and a referee.
 type network struct {
 	testing.TB
 	ctx     context.Context
@@ -43,7 +43,7 @@ type network struct {
 	stops   map[string]func()
 
 	admin, owner, operator, worker, gateway, referee party
-	run                                              *proof.Signer
+	incarnation                                      *proof.Signer
 }
 
 func must[T any](value T, err error) T {
@@ -66,7 +66,7 @@ func newNetwork(t testing.TB) *network {
 func layOut(t testing.TB) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	t.Cleanup(cancel)
-	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), secret: identity.New(), stops: map[string]func(){}, run: proof.NewSigner()}
+	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), secret: identity.New(), stops: map[string]func(){}, incarnation: proof.NewSigner()}
 	n.public = &identity.Network{Key: n.secret.Key(), PlaylistGroups: 1, Engine: "builtin"}
 	for i := range 3 {
 		n.members = append(n.members, n.newMember(fmt.Sprint("ledger-", i)))
@@ -93,10 +93,10 @@ func (n *network) populate() {
 	must(n.operator.JoinWorker(ctx, &pb.JoinWorkerRequest{
 		Operator: "op", Worker: bytesOf(n.worker.Key()), Consent: money.Consent(n.public.Key, n.worker.Signer, "op"),
 	}))
-	started := must(n.gateway.StartRun(ctx, &pb.StartRunRequest{Run: bytesOf(n.run.Key()), LinkAddress: "gateway.invalid:1", Url: "http://gateway.invalid"}))
+	started := must(n.gateway.StartRun(ctx, &pb.StartRunRequest{Run: bytesOf(n.incarnation.Key()), LinkAddress: "gateway.invalid:1", Url: "http://gateway.invalid"}))
 	var certificate proof.Certificate
 	n.signed(started.Certificate, &certificate)
-	require.Equal(n, proof.Certificate{Role: proof.RoleRun, Key: n.run.Key(), Name: "gateway", Signed: certificate.Signed}, certificate)
+	require.Equal(n, proof.Certificate{Role: proof.RoleRun, Key: n.incarnation.Key(), Name: "gateway", Signed: certificate.Signed}, certificate)
 }
 
 func (n *network) path(name string) string { return filepath.Join(n.dir, name) }
@@ -192,15 +192,15 @@ func (n *network) winner(prize uint64) *ticket.Ticket {
 	var sale *pb.BuyBooksResponse_Sale
 	n.until(func() bool { // On a busy machine, the chosen round can pass before the order arrives.
 		order := &pb.BuyBooksRequest_Order{Id: []byte(rand.Text()[:16]), Account: "acme", Least: prize, Most: prize, Draw: n.round() + 4}
-		sale = must(n.gateway.BuyBooks(n.ctx, &pb.BuyBooksRequest{Run: bytesOf(n.run.Key()), Orders: []*pb.BuyBooksRequest_Order{order}})).Sales[0]
+		sale = must(n.gateway.BuyBooks(n.ctx, &pb.BuyBooksRequest{Run: bytesOf(n.incarnation.Key()), Orders: []*pb.BuyBooksRequest_Order{order}})).Sales[0]
 		return sale.Refusal == ""
 	})
 	var book ticket.Book
 	n.signed(sale.Book, &book)
-	require.Equal(n, n.run.Key(), book.Gateway)
+	require.Equal(n, n.incarnation.Key(), book.Gateway)
 	n.until(func() bool { return n.round() >= uint64(book.Draw) })
 	t := &ticket.Ticket{Book: book.ID, Slice: ticket.Slice{Size: book.Prize}, Worker: n.worker.Key()}
-	n.run.Sign(n.public.Key, t)
+	n.incarnation.Sign(n.public.Key, t)
 	return t
 }
 

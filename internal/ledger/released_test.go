@@ -37,7 +37,7 @@ func eachRelease(t *testing.T, test func(*network)) {
 func released(t *testing.T, commit string) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	t.Cleanup(cancel)
-	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), stops: map[string]func(){}, run: proof.NewSigner()}
+	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), stops: map[string]func(){}, incarnation: proof.NewSigner()}
 	archive := must(zip.OpenReader("testdata/released-" + commit + ".zip"))
 	defer archive.Close()
 	require.NoError(t, os.CopyFS(n.dir, archive))

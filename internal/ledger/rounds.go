@@ -16,7 +16,7 @@ import (
 // found returns once the ledger has rules, which this node proposes if it is the first to lead.
 func (s *service) found(ctx context.Context, dir string) {
 	for s.machine.Stats().RoundMs == 0 && pace.Sleep(ctx, startupPoll) {
-		// Past the barrier, a node that is only replaying its log has the rules.
+		// Past the read index request, a node that is only replaying its log has the rules.
 		if s.barrier(ctx) != nil || s.machine.Stats().RoundMs != 0 {
 			continue
 		}

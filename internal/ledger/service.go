@@ -42,10 +42,10 @@ func (s *service) sign(statement proof.Statement) []byte {
 	return canon.Marshal(statement)
 }
 
-// barrier returns once the machine holds all that was committed before the call. Only a leader's does.
+// readIndex returns once the machine holds all that was committed before the call. Only a leader's does.
 func (s *service) barrier(ctx context.Context) error {
 	done := make(chan error, 1)
-	s.node.Barrier(moneyGroup, func(err error) { done <- err })
+	s.node.ReadIndex(moneyGroup, func(err error) { done <- err })
 	select {
 	case err := <-done:
 		return err

@@ -46,7 +46,7 @@ func TestAWinSurvivesItsLeaderAndAFullRestart(t *testing.T) {
 	paidOnce()
 }
 
-// Two issuers that hold one run key each give the whole of a book to a worker of their own.
+// Two issuers that hold one incarnation key each give the whole of a book to a worker of their own.
 func TestASharedBookPaysOnce(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
@@ -57,7 +57,7 @@ func TestASharedBookPaysOnce(t *testing.T) {
 	first := n.winner(700)
 	second := *first
 	second.Worker = other.Key()
-	n.run.Sign(n.public.Key, &second)
+	n.incarnation.Sign(n.public.Key, &second)
 
 	var (
 		racing sync.WaitGroup
@@ -85,7 +85,7 @@ func TestEveryNodeGivesTheReceiptOfAWinThatWasPaid(t *testing.T) {
 	payment := must(n.redeem(n.worker, winner))
 	other := *winner
 	other.Worker[0]++
-	n.run.Sign(n.public.Key, &other)
+	n.incarnation.Sign(n.public.Key, &other)
 	for _, m := range n.members {
 		n.until(func() bool {
 			receipt, err := n.worker.Node(m.Address).Redeem(n.ctx, &pb.RedeemRequest{Ticket: canon.Marshal(winner)})
@@ -150,14 +150,14 @@ func TestAdminsWhoEnterOneInvoiceAtOncePayItOnce(t *testing.T) {
 func TestALodgedWinOutlivesEveryNode(t *testing.T) {
 	t.Parallel()
 	n := newNetwork(t)
-	run := bytesOf(n.run.Key())
+	incarnation := bytesOf(n.incarnation.Key())
 	order := &pb.BuyBooksRequest_Order{Id: make([]byte, 16), Account: "acme", Least: 900, Most: 900}
 	n.until(func() bool {
 		order.Draw = n.round() + 20
-		return must(n.gateway.BuyBooks(n.ctx, &pb.BuyBooksRequest{Run: run, Orders: []*pb.BuyBooksRequest_Order{order}})).Sales[0].Refusal == ""
+		return must(n.gateway.BuyBooks(n.ctx, &pb.BuyBooksRequest{Run: incarnation, Orders: []*pb.BuyBooksRequest_Order{order}})).Sales[0].Refusal == ""
 	})
 	for offset := uint64(0); offset < 900; offset += 100 {
-		must(n.gateway.Lodge(n.ctx, &pb.LodgeRequest{Run: run, Stubs: []*pb.Stub{{Book: order.Id, Offset: offset, Size: 100, Worker: bytesOf(n.worker.Key())}}}))
+		must(n.gateway.Lodge(n.ctx, &pb.LodgeRequest{Run: incarnation, Stubs: []*pb.Stub{{Book: order.Id, Offset: offset, Size: 100, Worker: bytesOf(n.worker.Key())}}}))
 	}
 	for _, m := range n.members {
 		n.stops[m.Name]()

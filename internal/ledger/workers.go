@@ -67,14 +67,14 @@ func (s *service) Redeem(ctx context.Context, r *pb.RedeemRequest) (*pb.Payment,
 	if peer := peerOf(ctx); peer.Role != proof.RoleGateway && peer.Key != t.Worker {
 		return nil, money.Refuse(money.Denied, "the ticket is worker %s's; only that key or a gateway can redeem it", t.Worker)
 	}
-	run, err := optimistic(ctx, s, func() (proof.Key, error) { return s.machine.Issuer(t.Book) })
+	incarnation, err := optimistic(ctx, s, func() (proof.Key, error) { return s.machine.Issuer(t.Book) })
 	if err != nil {
 		return nil, err
 	}
-	if !run.Signs(s.network.Key, &t) {
+	if !incarnation.Signs(s.network.Key, &t) {
 		return nil, money.Refuse(money.Invalid, "the ticket is not signed by the gateway that bought book %s", t.Book)
 	}
-	claim := money.Claim(&t, run)
+	claim := money.Claim(&t, incarnation)
 	// Nearly every win was lodged, and paid at its draw.
 	if payment := s.machine.Paid(claim); payment != nil {
 		return payment, nil

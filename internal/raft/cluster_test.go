@@ -23,7 +23,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const patience = 30 * time.Second
+const timeout = 30 * time.Second
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -189,7 +189,7 @@ func (h *host) await() error {
 
 func (c *cluster) until(what string, ok func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(patience); !ok(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(timeout); !ok(); time.Sleep(5 * time.Millisecond) {
 		require.True(c.t, time.Now().Before(deadline), "waited in vain until %s", what)
 	}
 }
@@ -223,9 +223,9 @@ func (h *host) propose(g raft.GroupID, cmd []byte) (result any, err error) {
 	return result, err
 }
 
-func (h *host) barrier(g raft.GroupID) error {
+func (h *host) readIndex(g raft.GroupID) error {
 	done := make(chan error, 1)
-	h.Barrier(g, func(err error) { done <- err })
+	h.ReadIndex(g, func(err error) { done <- err })
 	return <-done
 }
 

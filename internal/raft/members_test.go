@@ -13,7 +13,7 @@ import (
 
 // change repeats a change of members until the leader gives a final answer.
 func (c *cluster) change(f func(context.Context, *host) error) (err error) {
-	ctx, cancel := context.WithTimeout(c.t.Context(), patience)
+	ctx, cancel := context.WithTimeout(c.t.Context(), timeout)
 	defer cancel()
 	c.until("a change of members is answered", func() bool {
 		err = f(ctx, c.leader(0))

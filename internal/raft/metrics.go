@@ -22,7 +22,7 @@ var (
 		Buckets: prometheus.ExponentialBuckets(0.00025, 4, 8),
 	})
 	batchRequests = promauto.NewHistogram(prometheus.HistogramOpts{
-		Name: "tombola_replica_batch_requests", Help: "Commands and barriers in one batch.",
+		Name: "tombola_replica_batch_requests", Help: "Commands and read index requests in one batch.",
 		Buckets: prometheus.ExponentialBuckets(1, 4, 7),
 	})
 )

@@ -26,8 +26,8 @@ import (
 
 const (
 	defaultSnapshotBytes = 4 << 20
-	// handoverTimeout is how long a node that is stopping waits for others to take its groups.
-	handoverTimeout = 300 * time.Millisecond
+	// transferTimeout is how long a node that is stopping waits for others to take its groups.
+	transferTimeout = 300 * time.Millisecond
 	contactInterval = 100 * time.Millisecond
 	backupAttempts  = 5
 	reportInterval  = 5 * time.Second
@@ -155,7 +155,7 @@ func (n *Node) keepTime(ctx, running context.Context) error {
 		case <-report:
 			n.reportRecovery()
 		case <-ending:
-			ending, deadline = nil, time.After(handoverTimeout)
+			ending, deadline = nil, time.After(transferTimeout)
 			n.event((*core.Core).Retire)
 		case <-deadline:
 			return nil

@@ -26,7 +26,7 @@ func TestCommandsReachEveryNodeAndSurviveARestartOfAll(t *testing.T) {
 		for g := range raft.GroupID(3) {
 			line := fmt.Sprint("for group ", g)
 			require.Equal(t, line, c.commit(g, line))
-			c.until("a barrier passes", func() bool { return c.leader(g).barrier(g) == nil })
+			c.until("a read index passes", func() bool { return c.leader(g).readIndex(g) == nil })
 		}
 		c.stop()
 		for _, h := range c.start().hosts {
@@ -77,7 +77,7 @@ func TestEveryCallerGetsItsOwnResultWhileLeadersChange(t *testing.T) {
 				}
 			})
 			if i%100 == 0 {
-				_ = h.barrier(0) // It only spreads the proposals over many batches.
+				_ = h.readIndex(0) // It only spreads the proposals over many batches.
 			}
 		}
 		h.stop()
@@ -109,7 +109,7 @@ func TestPlaylistLeadersSpreadOverTheNodes(t *testing.T) {
 		cfg.OnLeader = func(_ raft.GroupID, now bool) { leading.Add(map[bool]int64{true: 1, false: -1}[now]) }
 	}
 	c.start().hosts[1].stop()
-	c.commit(1, "without its favourite")
+	c.commit(1, "without its preferred leader")
 	c.hosts[1].start()
 	c.until("each node leads a playlist group", func() bool {
 		return len(map[*host]bool{c.leader(1): true, c.leader(2): true, c.leader(3): true}) == 3 && leading.Load() == 4

@@ -67,7 +67,7 @@ func Restore(dir, self string, members []Member, backup []byte) error {
 		return err
 	}
 	owner := storage.Owner{Network: b.Network, Name: self, Groups: uint32(len(b.Groups))}
-	return storage.Create(vfs.Default, dir, owner, core.Refound(b.Groups, members))
+	return storage.Create(vfs.Default, dir, owner, core.FromBackup(b.Groups, members))
 }
 
 func checkMembers(self string, members []Member) error {

@@ -36,10 +36,10 @@ func (n *Node) Propose(g GroupID, cmd []byte, done func(result any, err error)) 
 	n.inbox.add(core.Request{Group: g, Command: cmd, Done: done})
 }
 
-// Barrier calls done with nil once the machine holds every command that was acknowledged
+// ReadIndex calls done with nil once the machine holds every command that was acknowledged
 // before the call, by any node. It works on the leader only, and is otherwise like Propose.
-func (n *Node) Barrier(g GroupID, done func(err error)) {
-	n.inbox.add(core.Request{Group: g, Barrier: true, Done: func(_ any, err error) { done(err) }})
+func (n *Node) ReadIndex(g GroupID, done func(err error)) {
+	n.inbox.add(core.Request{Group: g, ReadIndex: true, Done: func(_ any, err error) { done(err) }})
 }
 
 // BeforeBatch calls gather once, just in time for its proposals to join the next batch. A caller that

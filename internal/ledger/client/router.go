@@ -17,14 +17,14 @@ import (
 )
 
 const (
-	// patience is how long a node has to itself before the others are asked too.
-	patience = 250 * time.Millisecond
+	// hedgeDelay is how long a node has to itself before the others are asked too.
+	hedgeDelay = 250 * time.Millisecond
 	// Attempts slow down from minPause to maxPause as an outage lasts.
 	minPause = 20 * time.Millisecond
 	maxPause = 500 * time.Millisecond
 	// Workers are thousands, and each node that one asks costs a handshake. So they sit out a brief stall or an election.
-	workerPatience = 1500 * time.Millisecond
-	workerPause    = maxPause
+	workerHedgeDelay = 1500 * time.Millisecond
+	workerPause      = maxPause
 	// From this status on, the fault is the node's: it is stopping, slow or not the leader.
 	statusCancelled = 499
 	// net/http deadlocks when more requests wait for one HTTP/2 connection than it has streams.
@@ -66,22 +66,22 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 	case <-request.Context().Done():
 		return nil, request.Context().Err()
 	}
-	favourite, wait, pause := &r.leader, patience, minPause
+	preferred, wait, pause := &r.leader, hedgeDelay, minPause
 	poll := request.URL.Path == tombolav1connect.LedgerServicePollProcedure
 	// The node that told of a draw has applied it, and so has the receipts of its lodged wins.
 	if poll || request.URL.Path == tombolav1connect.LedgerServiceRedeemProcedure {
-		favourite, wait, pause = &r.reader, workerPatience, workerPause
+		preferred, wait, pause = &r.reader, workerHedgeDelay, workerPause
 	}
 	ctx, cancel := context.WithCancel(request.Context())
 	defer cancel()
 
 	var (
 		began    = time.Now()
-		first    = *favourite.Load()
+		first    = *preferred.Load()
 		cursor   = slices.Index(r.nodes, first)
 		open     = map[string]bool{}
 		ended    = make(chan attempt)
-		timer    = time.NewTimer(patience)
+		timer    = time.NewTimer(hedgeDelay)
 		cause    = first + " is silent"
 		followed string
 	)
@@ -89,7 +89,7 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 	ask := func(node string) {
 		open[node] = true
 		timer.Reset(wait)
-		wait = patience
+		wait = hedgeDelay
 		go func() {
 			select {
 			case ended <- r.try(ctx, node, request, body):
@@ -114,8 +114,8 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 		case a := <-ended:
 			if a.err == nil {
 				// Only the leader refuses a poll or pays a ticket, which is no reason to send it all later polls.
-				if favourite == &r.leader || poll && a.response.StatusCode == http.StatusOK {
-					favourite.Store(&a.node)
+				if preferred == &r.leader || poll && a.response.StatusCode == http.StatusOK {
+					preferred.Store(&a.node)
 				}
 				return a.response, nil
 			}

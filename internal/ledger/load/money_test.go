@@ -75,11 +75,11 @@ func (t *traffic) startMoney(b *testing.B, secret *identity.Identity, network *i
 	require.NoError(b, joining.Wait())
 
 	for i := range *gateways {
-		ledger, run := client.New(network, identity.Issue(secret.Signer, proof.RoleGateway, fmt.Sprint("gateway-", i))), proof.NewSigner()
-		key := run.Key()
+		ledger, incarnation := client.New(network, identity.Issue(secret.Signer, proof.RoleGateway, fmt.Sprint("gateway-", i))), proof.NewSigner()
+		key := incarnation.Key()
 		_, err := ledger.StartRun(t.ctx, &pb.StartRunRequest{Run: key[:], LinkAddress: "gateway:7001", Url: "http://gateway:7000"})
 		require.NoError(b, err)
-		go t.pay(ledger, network.Key, run, payees)
+		go t.pay(ledger, network.Key, incarnation, payees)
 	}
 	for _, p := range payees {
 		go t.collect(client.New(network, p.id), p.wins)
@@ -87,8 +87,8 @@ func (t *traffic) startMoney(b *testing.B, secret *identity.Identity, network *i
 }
 
 // pay is a gateway. It voids every other book, and gives all of the rest to one worker each.
-func (t *traffic) pay(ledger *client.Client, network proof.Key, run *proof.Signer, payees []payee) {
-	key, rounds := run.Key(), make(chan uint64, 1)
+func (t *traffic) pay(ledger *client.Client, network proof.Key, incarnation *proof.Signer, payees []payee) {
+	key, rounds := incarnation.Key(), make(chan uint64, 1)
 	go func() {
 		var request pb.SyncRequest
 		pace.Repeat(t.ctx, 250*time.Millisecond, func() {
@@ -131,7 +131,7 @@ func (t *traffic) pay(ledger *client.Client, network proof.Key, run *proof.Signe
 			report.Voids = append(report.Voids, &pb.ReportRequest_Voids{Book: id[:], Slices: []*pb.Slice{{Size: stubs}}})
 		} else {
 			winner := &ticket.Ticket{Book: id, Slice: ticket.Slice{Size: stubs}, Worker: worker}
-			run.Sign(network, winner)
+			incarnation.Sign(network, winner)
 			p.wins <- win{order.Draw, canon.Marshal(winner)}
 		}
 		if turn%int(round/lodgeEvery) == 0 {

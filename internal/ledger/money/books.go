@@ -63,10 +63,10 @@ func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 }
 
 // sell returns no book and no error if the account cannot pay.
-func (s *state) sell(run []byte, order *pb.BuyBooksRequest_Order) (*book, error) {
+func (s *state) sell(incarnation []byte, order *pb.BuyBooksRequest_Order) (*book, error) {
 	a := s.accounts[order.Account]
 	switch b := s.book(order.Id); {
-	case b != nil && bytes.Equal(b.Run, run) && b.Account == order.Account:
+	case b != nil && bytes.Equal(b.Run, incarnation) && b.Account == order.Account:
 		return b, nil
 	case b != nil:
 		return nil, fmt.Errorf("book %x belongs to another run or account; choose ids at random", order.Id)
@@ -83,7 +83,7 @@ func (s *state) sell(run []byte, order *pb.BuyBooksRequest_Order) (*book, error)
 		return nil, fmt.Errorf("the ledger has its limit of %d books", maxBooks)
 	}
 	b := &book{Book: &pb.Book{
-		Id: order.Id, Account: a.Name, Run: run, Draw: order.Draw, State: pb.Book_STATE_ESCROWED,
+		Id: order.Id, Account: a.Name, Run: incarnation, Draw: order.Draw, State: pb.Book_STATE_ESCROWED,
 		Rerun: order.Rerun, FromReserve: order.Rerun && a.Deposit < order.Least,
 	}}
 	funds := a.source(b)

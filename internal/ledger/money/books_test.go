@@ -176,8 +176,8 @@ func issuedAtFirstRefusal(t require.TestingT, deposit uint64, busy int) (share f
 	const segment, check, most = 500, 125, 125_000 // four renditions at the default rate; one; 1,000
 	w := emptyWorld(t, shortRules())
 	w.addAccount("acme", deposit, deposit/10)
-	type purse struct{ current, next ticket.Amount }
-	var purses [10][2]purse
+	type payer struct{ current, next ticket.Amount }
+	var payers [10][2]payer
 	refill := func(g, kind int) (prize ticket.Amount) {
 		order := w.order("acme", []uint64{segment, check}[kind], most)
 		order.Rerun = kind == 1
@@ -186,15 +186,15 @@ func issuedAtFirstRefusal(t require.TestingT, deposit uint64, busy int) (share f
 		}
 		return w.buy(fmt.Sprint("g", g), order).Prize
 	}
-	for g := range purses {
+	for g := range payers {
 		w.must(gateway(fmt.Sprint("g", g)), start(fmt.Sprint("g", g)))
 		for kind := range 2 {
-			purses[g][kind] = purse{refill(g, kind), refill(g, kind)}
+			payers[g][kind] = payer{refill(g, kind), refill(g, kind)}
 		}
 	}
 	var issued ticket.Amount
 	spend := func(g, kind int, price ticket.Amount) bool {
-		p := &purses[g][kind]
+		p := &payers[g][kind]
 		if p.current < price {
 			p.current, p.next = p.next, refill(g, kind)
 		}

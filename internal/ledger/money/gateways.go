@@ -15,29 +15,29 @@ import (
 const (
 	maxGateways = 10_000
 	maxAddress  = 512
-	// rememberedRuns lets a gateway that is draining finish its books beside its successor.
-	rememberedRuns = 16
-	absentAfter    = 30 * time.Second
-	// supersededAfter is how many rounds the newest run may be silent while an older one reports.
+	// rememberedIncarnations lets a gateway that is draining finish its books beside its successor.
+	rememberedIncarnations = 16
+	absentAfter            = 30 * time.Second
+	// supersededAfter is how many rounds the newest incarnation may be silent while an older one reports.
 	supersededAfter = 3
 )
 
 type gateway struct {
 	*pb.Gateway
-	runs []*moneyv1.Runs_Run
+	incarnations []*moneyv1.Runs_Run
 }
 
-func (g *gateway) run(key []byte) *moneyv1.Runs_Run {
-	for _, run := range g.runs {
-		if bytes.Equal(run.Start.Run, key) {
-			return run
+func (g *gateway) incarnation(key []byte) *moneyv1.Runs_Run {
+	for _, incarnation := range g.incarnations {
+		if bytes.Equal(incarnation.Start.Run, key) {
+			return incarnation
 		}
 	}
 	return nil
 }
 
-func (s *state) checkRun(name string, key []byte) error {
-	if g := s.gateways[name]; g == nil || g.run(key) == nil {
+func (s *state) checkIncarnation(name string, key []byte) error {
+	if g := s.gateways[name]; g == nil || g.incarnation(key) == nil {
 		return Refuse(Denied, "key %.32x is not a recent run of gateway %q; start the run first", key, name)
 	}
 	return nil
@@ -53,16 +53,16 @@ func checkAddresses(r *pb.StartRunRequest) error {
 	return nil
 }
 
-func (s *state) startRun(name string, r *pb.StartRunRequest) error {
+func (s *state) startIncarnation(name string, r *pb.StartRunRequest) error {
 	if err := cmp.Or(checkKey("run", r.Run), checkAddresses(r)); err != nil {
 		return err
 	}
 	g := s.gateways[name]
-	if g != nil && g.run(r.Run) != nil {
+	if g != nil && g.incarnation(r.Run) != nil {
 		return nil
 	}
 	for _, other := range s.gateways {
-		if other.run(r.Run) != nil {
+		if other.incarnation(r.Run) != nil {
 			return Refuse(Taken, "key %x is a run of another gateway; make a new key at each start", r.Run)
 		}
 	}
@@ -73,16 +73,16 @@ func (s *state) startRun(name string, r *pb.StartRunRequest) error {
 		g = &gateway{Gateway: &pb.Gateway{Name: name}}
 		s.gateways[name] = g
 	}
-	if len(g.runs) == rememberedRuns {
-		quietest := slices.MinFunc(g.runs, func(a, b *moneyv1.Runs_Run) int { return cmp.Compare(a.Heard, b.Heard) })
-		g.runs = slices.DeleteFunc(g.runs, func(run *moneyv1.Runs_Run) bool { return run == quietest })
+	if len(g.incarnations) == rememberedIncarnations {
+		quietest := slices.MinFunc(g.incarnations, func(a, b *moneyv1.Runs_Run) int { return cmp.Compare(a.Heard, b.Heard) })
+		g.incarnations = slices.DeleteFunc(g.incarnations, func(incarnation *moneyv1.Runs_Run) bool { return incarnation == quietest })
 	}
-	g.runs = append(g.runs, &moneyv1.Runs_Run{Start: r, Heard: s.round})
+	g.incarnations = append(g.incarnations, &moneyv1.Runs_Run{Start: r, Heard: s.round})
 	s.announce(g, r)
 	return nil
 }
 
-// announce makes a run the one that workers and other gateways are sent to.
+// announce makes an incarnation the one that workers and other gateways are sent to.
 func (s *state) announce(g *gateway, start *pb.StartRunRequest) {
 	g.Run, g.LinkAddress, g.Url, g.Absent = start.Run, start.LinkAddress, start.Url, false
 	g.RtmpPort, g.SrtPort = start.RtmpPort, start.SrtPort
@@ -100,7 +100,7 @@ func (s *state) markAbsentees() {
 	limit := roundsIn(s.rules, absentAfter)
 	s.present = slices.DeleteFunc(s.present, func(name string) bool {
 		g := s.gateways[name]
-		if g.Absent = s.round-g.run(g.Run).Heard > limit; g.Absent {
+		if g.Absent = s.round-g.incarnation(g.Run).Heard > limit; g.Absent {
 			s.feed.touch(g.Gateway)
 		}
 		return g.Absent
@@ -109,14 +109,14 @@ func (s *state) markAbsentees() {
 
 func (s *state) report(name string, r *pb.ReportRequest) *pb.ReportResponse {
 	g := s.gateways[name]
-	run := g.run(r.Run)
-	run.Heard = s.round
-	// The start of a run that died at once can reach the log after its successor's.
-	if g.Absent || s.round-g.run(g.Run).Heard > supersededAfter {
-		s.announce(g, run.Start)
+	incarnation := g.incarnation(r.Run)
+	incarnation.Heard = s.round
+	// The start of an incarnation that died at once can reach the log after its successor's.
+	if g.Absent || s.round-g.incarnation(g.Run).Heard > supersededAfter {
+		s.announce(g, incarnation.Start)
 	}
-	if r.Sequence > run.Sequence {
-		run.Sequence = r.Sequence
+	if r.Sequence > incarnation.Sequence {
+		incarnation.Sequence = r.Sequence
 		for _, passed := range r.Passed {
 			if w, err := s.worker(passed.Worker); err == nil && w.Probation > 0 {
 				w.Probation -= min(passed.Jobs, w.Probation)

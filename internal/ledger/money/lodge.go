@@ -21,7 +21,7 @@ const MaxStubs = 10_000
 // checkStubs refuses winners and losers alike. It passes those of an unknown book or worker,
 // which are ignored, so that they cannot hold up the rest.
 func (s *state) checkStubs(gateway string, r *pb.LodgeRequest) error {
-	if err := s.checkRun(gateway, r.GetRun()); err != nil {
+	if err := s.checkIncarnation(gateway, r.GetRun()); err != nil {
 		return err
 	}
 	if len(r.Stubs) > MaxStubs {

@@ -169,7 +169,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_Revoke:
 		return s.revoke(c.Revoke)
 	case *moneyv1.Command_StartRun:
-		return nil, s.startRun(cmd.Caller.GetGateway(), c.StartRun)
+		return nil, s.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_BuyBooks:
 		return s.buyBooks(c.BuyBooks)
 	case *moneyv1.Command_Lodge:

@@ -71,11 +71,11 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		}
 		_, err = s.worker(c.Convict.Worker)
 	case *moneyv1.Command_BuyBooks:
-		err = s.checkRun(caller.GetGateway(), c.BuyBooks.Run)
+		err = s.checkIncarnation(caller.GetGateway(), c.BuyBooks.Run)
 	case *moneyv1.Command_Lodge:
 		err = s.checkStubs(caller.GetGateway(), c.Lodge.Request)
 	case *moneyv1.Command_Report:
-		err = s.checkRun(caller.GetGateway(), c.Report.Run)
+		err = s.checkIncarnation(caller.GetGateway(), c.Report.Run)
 	}
 	return err
 }

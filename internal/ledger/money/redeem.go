@@ -13,7 +13,7 @@ func errUnknownBook(id []byte) error {
 	return Refuse(Unknown, "there is no book %.16x; if there was, it was paid or given back, and has been forgotten", id)
 }
 
-// Issuer returns the run key that alone may sign a book's tickets.
+// Issuer returns the incarnation key that alone may sign a book's tickets.
 func (m *Machine) Issuer(id ticket.BookID) (proof.Key, error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
@@ -85,8 +85,8 @@ func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 	return b.Payment, nil
 }
 
-// Claim returns the command's form of a ticket that this run key is known to have signed.
-func Claim(t *ticket.Ticket, run proof.Key) *moneyv1.Claim {
+// Claim returns the command's form of a ticket that this incarnation key is known to have signed.
+func Claim(t *ticket.Ticket, incarnation proof.Key) *moneyv1.Claim {
 	slice := &pb.Slice{Offset: uint64(t.Offset), Size: uint64(t.Size)}
-	return &moneyv1.Claim{Book: t.Book[:], Slice: slice, Worker: t.Worker[:], Run: run[:]}
+	return &moneyv1.Claim{Book: t.Book[:], Slice: slice, Worker: t.Worker[:], Run: incarnation[:]}
 }

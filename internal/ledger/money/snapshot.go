@@ -45,7 +45,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 		live.Operators = append(live.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil})
 	}
 	for _, name := range keys(m.gateways) {
-		live.Runs = append(live.Runs, &moneyv1.Runs{Gateway: name, Runs: m.gateways[name].runs})
+		live.Runs = append(live.Runs, &moneyv1.Runs{Gateway: name, Runs: m.gateways[name].incarnations})
 	}
 	for _, round := range keys(m.sealed) {
 		live.Sealed = append(live.Sealed, &pb.Draw{Round: round, Seed: new(m.sealed[round])[:]})
@@ -147,7 +147,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 	}
 	s.restoreRecords(snap.Records)
 	for _, runs := range snap.Runs {
-		s.gateways[runs.Gateway].runs = runs.Runs
+		s.gateways[runs.Gateway].incarnations = runs.Runs
 	}
 	for _, due := range snap.Books {
 		for _, stored := range due.Books {

@@ -22,13 +22,13 @@ func sliceOf[S span](s S) ticket.Slice {
 	return ticket.Slice{Offset: ticket.Amount(s.GetOffset()), Size: ticket.Amount(s.GetSize())}
 }
 
-func (s *state) void(run []byte, reports []*pb.ReportRequest_Voids) *pb.ReportResponse {
+func (s *state) void(incarnation []byte, reports []*pb.ReportRequest_Voids) *pb.ReportResponse {
 	reply := &pb.ReportResponse{}
 	for _, report := range reports {
 		switch b := s.book(report.Book); {
 		case b == nil || b.Draw <= s.round:
 			reply.TooLate = append(reply.TooLate, report.Book)
-		case !bytes.Equal(b.Run, run):
+		case !bytes.Equal(b.Run, incarnation):
 			reply.Refused = append(reply.Refused, report.Book)
 		case b.State != pb.Book_STATE_ESCROWED:
 			// It is all void already.

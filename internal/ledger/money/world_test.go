@@ -66,9 +66,9 @@ func gateway(name string) *moneyv1.Caller {
 	return &moneyv1.Caller{Key: key("gateway " + name), Gateway: name}
 }
 
-// start is for a run with the gateway's own name, unless the test needs several.
-func start(run string) *pb.StartRunRequest {
-	return &pb.StartRunRequest{Run: key(run), LinkAddress: run + ":1", Url: "http://" + run}
+// start is for an incarnation with the gateway's own name, unless the test needs several.
+func start(incarnation string) *pb.StartRunRequest {
+	return &pb.StartRunRequest{Run: key(incarnation), LinkAddress: incarnation + ":1", Url: "http://" + incarnation}
 }
 
 // command wraps a change in whichever of the command's fields has its type.

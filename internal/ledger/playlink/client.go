@@ -20,22 +20,22 @@ var ErrUnavailable = errors.New("the playlist group cannot be reached from this 
 
 var errBusy = fmt.Errorf("too many playlist requests are waiting: %w", ErrUnavailable)
 
-// The client counts its timeouts in pulses, not by a clock. A gateway that wakes from
+// The client counts its timeouts in ticks, not by a clock. A gateway that wakes from
 // a pause then reads its links before it concludes that anyone else was silent.
 const (
-	pulse = 50 * time.Millisecond
-	// patience outlasts an election, and leaves a sender time to try another gateway.
-	patience = int(2500 * time.Millisecond / pulse)
+	clientTick = 50 * time.Millisecond
+	// timeoutTicks outlasts an election, and leaves a sender time to try another gateway.
+	timeoutTicks = int(2500 * time.Millisecond / clientTick)
 )
 
 // A Client is a gateway's side. Any goroutine may call it.
 type Client struct {
-	network *identity.Network
-	id      *identity.Identity
-	clock   uint64
-	born    time.Time
-	groups  []*remote
-	courier *courier
+	network      *identity.Network
+	id           *identity.Identity
+	clock        uint64
+	born         time.Time
+	groups       []*remote
+	writeBatcher *writeBatcher
 
 	mu    sync.Mutex
 	links map[string]*link // by address
@@ -45,11 +45,11 @@ type Client struct {
 // NewClient returns a client, whose calls wait for Run.
 func NewClient(network *identity.Network, id *identity.Identity) *Client {
 	c := &Client{
-		network: network, id: id, clock: rand.Uint64() | 1, born: time.Now(), courier: newCourier(),
+		network: network, id: id, clock: rand.Uint64() | 1, born: time.Now(), writeBatcher: newWriteBatcher(),
 		links: map[string]*link{}, names: map[string]bool{},
 	}
 	for i := range max(network.PlaylistGroups, 1) {
-		c.groups = append(c.groups, newRemote(i, c.courier))
+		c.groups = append(c.groups, newRemote(i, c.writeBatcher))
 	}
 	return c
 }
@@ -64,11 +64,11 @@ func (c *Client) Run(ctx context.Context) error {
 		}
 	}()
 	defer crash.OnPanic()
-	running.Go(func() { c.courier.run(ctx) })
+	running.Go(func() { c.writeBatcher.run(ctx) })
 	for _, address := range c.network.Ledgers {
 		c.connect(ctx, &running, address, true)
 	}
-	ticker := time.NewTicker(pulse)
+	ticker := time.NewTicker(clientTick)
 	defer ticker.Stop()
 	for {
 		select {
@@ -76,9 +76,9 @@ func (c *Client) Run(ctx context.Context) error {
 			return nil
 		case <-ticker.C:
 		}
-		c.pulseLinks()
+		c.tickLinks()
 		for _, g := range c.groups {
-			if name, address := g.pulse(); address != "" && !c.listed(name) {
+			if name, address := g.tick(); address != "" && !c.listed(name) {
 				c.connect(ctx, &running, address, false)
 			}
 		}
@@ -111,7 +111,7 @@ func (c *Client) InTouch() []bool {
 	heard := make([]bool, len(c.groups))
 	for i, g := range c.groups {
 		g.mu.Lock()
-		heard[i] = g.leader != nil && g.silent <= hintPatience
+		heard[i] = g.leader != nil && g.silent <= hintTicks
 		g.mu.Unlock()
 	}
 	return heard

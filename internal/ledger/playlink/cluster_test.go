@@ -21,7 +21,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const testPatience = 30 * time.Second
+const testTimeout = 30 * time.Second
 
 func TestMain(m *testing.M) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -34,8 +34,8 @@ type cluster struct {
 	signer  *proof.Signer
 	network *identity.Network
 	hosts   []*host
-	// crowd is how many more gateways the nodes think that they have.
-	crowd atomic.Int64
+	// extraGateways is how many more gateways the nodes think that they have.
+	extraGateways atomic.Int64
 
 	mu       sync.Mutex
 	isolated *host
@@ -122,7 +122,7 @@ func (h *host) start() {
 	})
 	require.NoError(t, err)
 	server.Attach(node)
-	server.spacing = func(gateways int) time.Duration { return spacingFor(gateways + int(h.cluster.crowd.Load())) }
+	server.spacing = func(gateways int) time.Duration { return spacingFor(gateways + int(h.cluster.extraGateways.Load())) }
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 2)
 	go func() { ended <- node.Run(ctx) }()
@@ -172,7 +172,7 @@ func (c *cluster) isolate(h *host) {
 
 func (c *cluster) until(what string, ok func() bool) {
 	c.t.Helper()
-	for deadline := time.Now().Add(testPatience); !ok(); time.Sleep(5 * time.Millisecond) {
+	for deadline := time.Now().Add(testTimeout); !ok(); time.Sleep(5 * time.Millisecond) {
 		require.True(c.t, time.Now().Before(deadline), "waited in vain until %s", what)
 	}
 }

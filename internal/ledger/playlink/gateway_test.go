@@ -90,7 +90,7 @@ func (g *gateway) freeze(frozen bool, hosts ...*host) {
 }
 
 func (g *gateway) ctx() context.Context {
-	ctx, cancel := context.WithTimeout(g.cluster.t.Context(), testPatience)
+	ctx, cancel := context.WithTimeout(g.cluster.t.Context(), testTimeout)
 	g.cluster.t.Cleanup(cancel)
 	return ctx
 }

@@ -92,14 +92,14 @@ func unexpected(err error) bool {
 
 func TestReadersWhoAlternateNeverSeeLessOrDiffer(t *testing.T) {
 	t.Parallel()
-	for _, crowd := range []int64{0, 100} {
-		t.Run(fmt.Sprint("beside ", crowd, " gateways"), func(t *testing.T) { alternate(t, crowd) })
+	for _, extraGateways := range []int64{0, 100} {
+		t.Run(fmt.Sprint("beside ", extraGateways, " gateways"), func(t *testing.T) { alternate(t, extraGateways) })
 	}
 }
 
-func alternate(t *testing.T, crowd int64) {
+func alternate(t *testing.T, extraGateways int64) {
 	c, a, b := twoGateways(t)
-	c.crowd.Store(crowd)
+	c.extraGateways.Store(extraGateways)
 	gateways := []*gateway{a, b, c.gateway("c")}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

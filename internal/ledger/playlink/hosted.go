@@ -16,42 +16,42 @@ import (
 
 // A caller is where an answer goes.
 type caller struct {
-	courier *courier
-	conn    *transport.Conn
-	ref     ref
+	writeBatcher *writeBatcher
+	conn         *transport.Conn
+	ref          ref
 }
 
-// tell leaves a frame for the courier's next round.
+// tell leaves a frame for the write batcher's next round.
 func (c *caller) tell(kind transport.Kind, payload ...[]byte) {
-	c.courier.hold(c.conn, kind, &c.ref, payload...)
+	c.writeBatcher.hold(c.conn, kind, &c.ref, payload...)
 }
 
-// An audience is the gateways that watch one channel.
-type audience struct {
+// A subscription is the gateways that watch one channel.
+type subscription struct {
 	watchers []caller
 	// next is the first position that has not been pushed to them.
 	next proof.Position
 }
 
 // hosted is one playlist group on a ledger node. It pushes changes while it applies them,
-// so on each link they come before the answer to any later command or barrier.
+// so on each link they come before the answer to any later command or read index request.
 type hosted struct {
 	server   *Server
 	id       raft.GroupID
 	proposer *proposer
 	clock    atomic.Uint64
 
-	mu        sync.Mutex
-	machine   *playlist.Machine
-	audiences map[string]*audience
-	watching  map[*transport.Conn]map[string]struct{}
+	mu            sync.Mutex
+	machine       *playlist.Machine
+	subscriptions map[string]*subscription
+	watching      map[*transport.Conn]map[string]struct{}
 }
 
 func newHosted(s *Server, index int) *hosted {
 	id := raft.GroupID(index + 1)
 	return &hosted{
 		server: s, id: id, proposer: newProposer(s, id), machine: playlist.NewMachine(),
-		audiences: map[string]*audience{}, watching: map[*transport.Conn]map[string]struct{}{},
+		subscriptions: map[string]*subscription{}, watching: map[*transport.Conn]map[string]struct{}{},
 	}
 }
 
@@ -86,7 +86,7 @@ func (g *hosted) Restore(snapshot []byte) error {
 	if err := g.machine.Restore(snapshot); err != nil {
 		return err
 	}
-	for channel := range g.audiences {
+	for channel := range g.subscriptions {
 		g.push(channel)
 	}
 	g.clock.Store(uint64(g.machine.Now()))
@@ -94,7 +94,7 @@ func (g *hosted) Restore(snapshot []byte) error {
 }
 
 func (g *hosted) push(channel string) {
-	a := g.audiences[channel]
+	a := g.subscriptions[channel]
 	if a == nil {
 		return
 	}
@@ -119,12 +119,12 @@ func (g *hosted) watch(conn *transport.Conn, r *watchRequest) error {
 		g.watching[conn] = map[string]struct{}{}
 	}
 	g.watching[conn][r.Channel] = struct{}{}
-	a := g.audiences[r.Channel]
+	a := g.subscriptions[r.Channel]
 	if a == nil {
-		a = new(audience)
-		g.audiences[r.Channel] = a
+		a = new(subscription)
+		g.subscriptions[r.Channel] = a
 	}
-	watcher := caller{g.server.courier, conn, r.ref}
+	watcher := caller{g.server.writeBatcher, conn, r.ref}
 	a.watchers = append(a.watchers, watcher)
 	if change, next := g.machine.Since(r.Channel, r.Next); change != nil {
 		a.next = next
@@ -150,10 +150,10 @@ func (g *hosted) leave(conn *transport.Conn) {
 
 func (g *hosted) forget(conn *transport.Conn, channel string) {
 	delete(g.watching[conn], channel)
-	if a := g.audiences[channel]; a != nil {
+	if a := g.subscriptions[channel]; a != nil {
 		a.watchers = slices.DeleteFunc(a.watchers, func(w caller) bool { return w.conn == conn })
 		if len(a.watchers) == 0 {
-			delete(g.audiences, channel)
+			delete(g.subscriptions, channel)
 		}
 	}
 }

@@ -19,16 +19,16 @@ import (
 const (
 	dialTimeout = 2 * time.Second
 	redialDelay = 100 * time.Millisecond
-	// linkPatience is how many pulses a link may be silent. After a cut, a new link beats TCP's back-off.
-	linkPatience = int(3 * time.Second / pulse)
-	maxLinks     = 32
+	// linkTimeoutTicks is how many ticks a link may be silent. After a cut, a new link beats TCP's back-off.
+	linkTimeoutTicks = int(3 * time.Second / clientTick)
+	maxLinks         = 32
 )
 
-// A link is the client's standing attempt to reach one address. Client.mu guards it.
+// A link is the client's continuing attempt to reach one address. Client.mu guards it.
 type link struct {
 	conn   *transport.Conn // nil between connections
 	heard  time.Time
-	silent int // pulses
+	silent int // ticks
 }
 
 // connect keeps a link to an address. One that is not listed in the network file is given up when it fails.
@@ -64,7 +64,7 @@ func (c *Client) listed(name string) bool {
 	return c.names[name]
 }
 
-func (c *Client) pulseLinks() {
+func (c *Client) tickLinks() {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
@@ -73,7 +73,7 @@ func (c *Client) pulseLinks() {
 		}
 		if heard := l.conn.Heard(); !heard.Equal(l.heard) {
 			l.heard, l.silent = heard, 0
-		} else if l.silent++; l.silent > linkPatience {
+		} else if l.silent++; l.silent > linkTimeoutTicks {
 			l.conn.Close()
 		}
 	}
@@ -116,8 +116,8 @@ type receiver struct {
 }
 
 func (r *receiver) handle(frame transport.Frame) error {
-	if frame.Kind == kindBeat {
-		return r.beat(frame)
+	if frame.Kind == kindHeartbeat {
+		return r.heartbeat(frame)
 	}
 	var answer reply
 	var head canon.Value = &answer.ref
@@ -156,24 +156,18 @@ func (r *receiver) decodePayload(frame transport.Frame, v canon.Value) error {
 	return canon.Unmarshal(r.payload, v)
 }
 
-func (r *receiver) beat(frame transport.Frame) error {
-	var b beat
+func (r *receiver) heartbeat(frame transport.Frame) error {
+	var b heartbeat
 	if err := frame.Decode(&b); err != nil {
 		return err
 	}
 	if len(b.Groups) != len(r.client.groups) {
 		return fmt.Errorf("the node has %d playlist groups and the network file %d; use the network's own file", len(b.Groups), len(r.client.groups))
 	}
-	if frame.PayloadBytes > 0 {
-		var t tempo
-		if err := r.decodePayload(frame, &t); err != nil {
-			return fmt.Errorf("a beat's tempo: %w", err)
-		}
-		r.client.courier.spacing.Store(int64(min(t.Spacing, maxSpacing)))
-	}
+	r.client.writeBatcher.spacing.Store(int64(min(b.Spacing, maxSpacing)))
 	// The first echo goes before any command, so the node can always tell a command's age.
-	// The rest keep this gateway's claims alive.
-	r.client.courier.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})
+	// The rest keep this gateway's leases alive.
+	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})
 	for i, g := range r.client.groups {
 		g.observe(r.conn, &b.Groups[i])
 	}

@@ -21,8 +21,8 @@ var (
 
 // On gateways.
 var (
-	barriersSent = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "tombola_playlist_barriers_total", Help: "Read barriers that this gateway asked for.",
+	readIndexesSent = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_barriers_total", Help: "Read index requests that this gateway sent.",
 	})
 	leaderChanges = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_leader_changes_total", Help: "Times that this gateway took up a playlist group's leader.",

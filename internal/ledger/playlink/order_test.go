@@ -53,15 +53,15 @@ func TestOneSegmentAtTwoGatewaysIsListedOnce(t *testing.T) {
 
 func TestTwoBroadcastsClaimOneChannel(t *testing.T) {
 	_, a, b := twoGateways(t)
-	var claims [2]playlist.Broadcast
+	var leases [2]playlist.Broadcast
 	var errs [2]error
 	var both sync.WaitGroup
 	for i, g := range []*gateway{a, b} {
-		both.Go(func() { claims[i], errs[i] = g.Start(g.ctx(), "c", [16]byte{byte(i)}, proof.DefaultLadder()) })
+		both.Go(func() { leases[i], errs[i] = g.Start(g.ctx(), "c", [16]byte{byte(i)}, proof.DefaultLadder()) })
 	}
 	both.Wait()
 	require.NoError(t, errors.Join(errs[:]...))
-	require.ElementsMatch(t, []playlist.Broadcast{{Number: 1}, {Number: 2}}, claims[:])
+	require.ElementsMatch(t, []playlist.Broadcast{{Number: 1}, {Number: 2}}, leases[:])
 	_, err := a.Open(a.ctx(), source("c", 1, 0), time.Now())
 	require.ErrorIs(t, err, playlist.ErrFenced)
 	require.True(t, b.list(source("c", 2, 0), time.Now()))
@@ -152,7 +152,7 @@ func TestAnIdleWatchIsDroppedAtBothEnds(t *testing.T) {
 		for _, h := range c.hosts {
 			for _, g := range h.run.Load().server.groups {
 				g.mu.Lock()
-				n += len(g.audiences)
+				n += len(g.subscriptions)
 				g.mu.Unlock()
 			}
 		}

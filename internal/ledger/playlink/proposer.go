@@ -27,12 +27,12 @@ const (
 type proposer struct {
 	server *Server
 	id     raft.GroupID
-	claims *claims
+	leases *leases
 
-	mu       sync.Mutex
-	commands []playlist.Command
-	callers  []caller
-	barriers []caller
+	mu          sync.Mutex
+	commands    []playlist.Command
+	callers     []caller
+	readIndexes []caller
 	// due says that the node will call flush. flushed is when that last had an entry to propose.
 	due     bool
 	flushed time.Duration
@@ -50,7 +50,7 @@ type epoch struct {
 }
 
 func newProposer(s *Server, id raft.GroupID) *proposer {
-	return &proposer{server: s, id: id, claims: newClaims()}
+	return &proposer{server: s, id: id, leases: newLeases()}
 }
 
 func (p *proposer) submit(c caller, cmd *playlist.Command) {
@@ -64,20 +64,20 @@ func (p *proposer) submit(c caller, cmd *playlist.Command) {
 	p.schedule()
 }
 
-func (p *proposer) barrier(c caller) {
+func (p *proposer) readIndex(c caller) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if len(p.barriers) >= maxQueued {
+	if len(p.readIndexes) >= maxQueued {
 		c.tell(kindRetry)
 		return
 	}
-	p.barriers = append(p.barriers, c)
+	p.readIndexes = append(p.readIndexes, c)
 	p.schedule()
 }
 
-// poll keeps the clock of an idle group going, and ends claims.
+// poll keeps the clock of an idle group going, and ends leases.
 func (p *proposer) poll(leading bool) {
-	p.retry(p.claims.lapse(time.Now()))
+	p.retry(p.leases.lapse(time.Now()))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if leading && p.tickDue() {
@@ -94,48 +94,48 @@ func (p *proposer) schedule() {
 	}
 }
 
-// flush proposes all that is queued, or a tick. An entry that commits proves as much as a barrier
-// does, so barriers need a round of their own only when there is no entry.
+// flush proposes all that is queued, or a tick. An entry that commits proves as much as a read index request
+// does, so read index requests need a round of their own only when there is no entry.
 func (p *proposer) flush() {
 	p.mu.Lock()
-	commands, callers, barriers := p.commands, p.callers, p.barriers
+	commands, callers, readIndexes := p.commands, p.callers, p.readIndexes
 	entry := len(commands) > 0 || p.tickDue()
 	p.commands, p.callers = make([]playlist.Command, 0, len(commands)), make([]caller, 0, len(callers))
-	if p.due, p.barriers = false, nil; entry {
+	if p.due, p.readIndexes = false, nil; entry {
 		p.flushed = p.server.now()
 	}
 	p.mu.Unlock()
 
 	if !entry {
-		p.confirm(barriers)
+		p.confirm(readIndexes)
 		return
 	}
 	term := leadingTerm(p.server.node.Status(p.id))
 	for term != 0 && p.inFlight.Load() < maxInFlight {
 		n := min(len(commands), playlist.MaxCommands)
-		p.propose(term, commands[:n], slices.Clip(callers[:n]), barriers)
-		if commands, callers, barriers = commands[n:], callers[n:], nil; len(commands) == 0 {
+		p.propose(term, commands[:n], slices.Clip(callers[:n]), readIndexes)
+		if commands, callers, readIndexes = commands[n:], callers[n:], nil; len(commands) == 0 {
 			break
 		}
 	}
-	p.retry(append(callers, barriers...))
+	p.retry(append(callers, readIndexes...))
 }
 
-func (p *proposer) confirm(barriers []caller) {
-	p.server.node.Barrier(p.id, func(err error) {
+func (p *proposer) confirm(readIndexes []caller) {
+	p.server.node.ReadIndex(p.id, func(err error) {
 		if err != nil {
-			p.retry(barriers)
+			p.retry(readIndexes)
 			return
 		}
-		tellAll(barriers, kindCurrent)
-		p.server.courier.deliver()
+		tellAll(readIndexes, kindCurrent)
+		p.server.writeBatcher.deliver()
 	})
 }
 
 func (p *proposer) retry(callers []caller) {
 	if len(callers) > 0 {
 		tellAll(callers, kindRetry)
-		p.server.courier.deliver()
+		p.server.writeBatcher.deliver()
 	}
 }
 
@@ -145,7 +145,7 @@ func tellAll(callers []caller, kind transport.Kind) {
 	}
 }
 
-func (p *proposer) propose(term uint64, commands []playlist.Command, callers, barriers []caller) {
+func (p *proposer) propose(term uint64, commands []playlist.Command, callers, readIndexes []caller) {
 	learned, now := p.server.clocks.count(), p.server.now()
 	e := &p.epoch
 	begins := e.term != term || e.clocks != learned || now-e.last > stallLimit || p.broken.Load() == e.id
@@ -163,27 +163,27 @@ func (p *proposer) propose(term uint64, commands []playlist.Command, callers, ba
 		outcome, _ := result.(*playlist.Outcome)
 		if err != nil || outcome.Void {
 			p.broken.Store(id)
-			p.retry(append(callers, barriers...))
+			p.retry(append(callers, readIndexes...))
 			return
 		}
 		commitSeconds.Observe((p.server.now() - now).Seconds())
 		commandsApplied.Add(float64(len(callers)))
 		p.answer(commands, callers, outcome.Results)
-		tellAll(barriers, kindCurrent)
-		p.server.courier.deliver()
+		tellAll(readIndexes, kindCurrent)
+		p.server.writeBatcher.deliver()
 	})
 }
 
 func (p *proposer) answer(commands []playlist.Command, callers []caller, results []playlist.Result) {
 	now := time.Now()
 	for i, c := range callers {
-		wait, freed := p.claims.note(now, c.conn, c, &commands[i], &results[i])
+		wait, freed := p.leases.note(now, c.conn, c, &commands[i], &results[i])
 		tellAll(freed, kindRetry)
 		if wait {
 			opensHeld.Inc()
-			c.courier.hold(c.conn, kindCurrent, &ref{Group: c.ref.Group}) // Or an idle gateway would take the wait for an outage.
+			c.writeBatcher.hold(c.conn, kindCurrent, &ref{Group: c.ref.Group}) // Or an idle gateway would take the wait for an outage.
 		} else {
-			c.courier.hold(c.conn, kindResult, &reply{c.ref, results[i]})
+			c.writeBatcher.hold(c.conn, kindResult, &reply{c.ref, results[i]})
 		}
 	}
 }

@@ -1,7 +1,7 @@
 // Package playlink connects gateways to the playlist groups.
 //
 // A gateway keeps one link to every ledger node, and all groups share it. Nodes say in
-// their beats which groups they lead. The gateway sends commands to a group's leader,
+// their heartbeats which groups they lead. The gateway sends commands to a group's leader,
 // and keeps a copy of each playlist that its viewers read, which the leader updates.
 package playlink
 
@@ -16,9 +16,9 @@ import (
 )
 
 const (
-	protocolName = "tombola-playlist/2"
-	// beatInterval is how often a node reports on each link, if nothing changes sooner.
-	beatInterval = 100 * time.Millisecond
+	protocolName = "tombola-playlist/3"
+	// heartbeatInterval is how often a node reports on each link, if nothing changes sooner.
+	heartbeatInterval = 100 * time.Millisecond
 	// maxWatches bounds the channels that one gateway follows in one group.
 	maxWatches = 1 << 15
 	maxGroups  = 1 << 10
@@ -31,21 +31,21 @@ var (
 
 // From a gateway.
 const (
-	kindEcho    transport.Kind = iota + 1 // echo
-	kindCommand                           // request
-	kindBarrier                           // ref
-	kindWatch                             // watchRequest
-	kindUnwatch                           // watchRequest
-	kindLeave                             // ref without an id: forget all watches in the group
+	kindEcho      transport.Kind = iota + 1 // echo
+	kindCommand                             // request
+	kindReadIndex                           // ref
+	kindWatch                               // watchRequest
+	kindUnwatch                             // watchRequest
+	kindLeave                               // ref without an id: forget all watches in the group
 )
 
 // From a ledger node.
 const (
-	kindBeat    transport.Kind = iota + 64 // beat, and perhaps a tempo as the payload
-	kindResult                             // reply
-	kindCurrent                            // ref of a barrier: all changes committed before it was sent have been pushed. With no id, a sign of life
-	kindRetry                              // ref of a command or a barrier that may not have taken effect
-	kindChange                             // ref of a watch, and a playlist.Change as the payload
+	kindHeartbeat transport.Kind = iota + 64 // heartbeat
+	kindResult                               // reply
+	kindCurrent                              // ref of a read index request: all changes committed before it was sent have been pushed. With no id, a sign of life
+	kindRetry                                // ref of a command or a read index request that may not have taken effect
+	kindChange                               // ref of a watch, and a playlist.Change as the payload
 )
 
 // groupOf returns the index of a channel's group. It must never change, since stored state depends on it.
@@ -99,28 +99,24 @@ func (w *watchRequest) Fields(c *canon.Codec) {
 	c.Require(len(w.Channel) <= playlist.MaxNameBytes)
 }
 
-// A beat is a node's report on itself.
-type beat struct {
+// A heartbeat is a node's report on itself.
+type heartbeat struct {
 	// Sent is a reading of the node's monotonic clock, for the gateway to echo.
-	Sent   time.Duration
-	Groups []standing
+	Sent time.Duration
+	// Spacing is the least time that the gateway should leave between its writes.
+	Spacing time.Duration
+	Groups  []groupStatus
 }
 
-func (b *beat) Fields(c *canon.Codec) {
+func (b *heartbeat) Fields(c *canon.Codec) {
 	canon.U64(c, &b.Sent)
+	canon.U64(c, &b.Spacing)
+	c.Require(b.Spacing >= 0)
 	canon.List(c, &b.Groups, maxGroups)
 }
 
-// A tempo asks a gateway to space its writes. It is a payload, which an older gateway skips.
-type tempo struct{ Spacing time.Duration }
-
-func (t *tempo) Fields(c *canon.Codec) {
-	canon.U64(c, &t.Spacing)
-	c.Require(t.Spacing >= 0)
-}
-
-// A standing is a node's place in one group.
-type standing struct {
+// A groupStatus is a node's place in one group.
+type groupStatus struct {
 	// Term is the one that the node leads, or zero.
 	Term  uint64
 	Clock playlist.Time
@@ -128,7 +124,7 @@ type standing struct {
 	Leader, LeaderAddress string
 }
 
-func (s *standing) Fields(c *canon.Codec) {
+func (s *groupStatus) Fields(c *canon.Codec) {
 	canon.U64(c, &s.Term)
 	canon.U64(c, &s.Clock)
 	c.String(&s.Leader)

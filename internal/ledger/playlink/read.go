@@ -11,14 +11,14 @@ import (
 )
 
 const (
-	// barrierSpacing is the least time between a gateway's barriers to one group.
-	barrierSpacing = 4 * time.Millisecond
-	// lazyPulses is how long a blocked read goes unproven before it gets a barrier of its own.
-	lazyPulses = int(250 * time.Millisecond / pulse)
-	// A playlist that nobody has read for idlePulses is dropped, by a sweep every sweepPulses.
-	idlePulses  = int(10 * time.Second / pulse)
-	sweepPulses = int(2 * time.Second / pulse)
-	maxReaders  = 1 << 17
+	// readIndexSpacing is the least time between a gateway's read index requests to one group.
+	readIndexSpacing = 4 * time.Millisecond
+	// lazyTicks is how long a blocked read goes unproven before it gets a read index request of its own.
+	lazyTicks = int(250 * time.Millisecond / clientTick)
+	// A playlist that nobody has read for idleTicks is dropped, by a sweep every sweepTicks.
+	idleTicks  = int(10 * time.Second / clientTick)
+	sweepTicks = int(2 * time.Second / clientTick)
+	maxReaders = 1 << 17
 )
 
 // copies is the reading half of a remote, under the same lock.
@@ -31,11 +31,11 @@ type copies struct {
 	readers   int
 	unproven  []*reader // oldest first; may hold some that have given up
 
-	firstID   uint64 // of the requests to this leader
-	wanted    uint64 // an answer after this id is all that some read still waits for; 0 if none
-	barrier   uint64 // the one in flight, or 0
-	barrierAt time.Time
-	pacing    bool // a timer will call hurry
+	firstID     uint64 // of the requests to this leader
+	wanted      uint64 // an answer after this id is all that some read still waits for; 0 if none
+	readIndex   uint64 // the one in flight, or 0
+	readIndexAt time.Time
+	pacing      bool // a timer will call requestReadIndex
 }
 
 // A watch is this gateway's copy of one playlist.
@@ -44,7 +44,7 @@ type watch struct {
 	id      uint64
 	view    *playlist.View // nil if the channel has never broadcast, or nothing has come yet
 	readers []*reader
-	used    int // the pulse of the last read
+	used    int // the tick of the last read
 }
 
 type reader struct {
@@ -52,7 +52,7 @@ type reader struct {
 	index  int    // in watch.readers
 	next   proof.Position
 	after  uint64 // the last id when the read began
-	began  int    // pulse
+	began  int    // tick
 	proven bool
 	view   *playlist.View
 	done   chan error
@@ -69,7 +69,7 @@ func (g *remote) read(ctx context.Context, channel string, wait *proof.Position)
 	if wait != nil {
 		r.next = max(*wait+1, *wait) // The last position must not wrap to the first.
 	}
-	if err := g.enrol(channel, r); err != nil {
+	if err := g.addReader(channel, r); err != nil {
 		return nil, err
 	}
 	select {
@@ -85,7 +85,7 @@ func (g *remote) read(ctx context.Context, channel string, wait *proof.Position)
 	}
 }
 
-func (g *remote) enrol(channel string, r *reader) error {
+func (g *remote) addReader(channel string, r *reader) error {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	w := g.watches[channel]
@@ -100,7 +100,7 @@ func (g *remote) enrol(channel string, r *reader) error {
 		watchedChannels.Inc()
 		g.subscribe(w)
 	}
-	r.watch, r.index, r.after, r.began = w, len(w.readers), g.lastID, g.pulses
+	r.watch, r.index, r.after, r.began = w, len(w.readers), g.lastID, g.ticks
 	w.readers, g.unproven = append(w.readers, r), append(g.unproven, r)
 	g.readers++
 	g.review(r)
@@ -113,7 +113,7 @@ func (g *remote) review(r *reader) {
 	case !r.content():
 	case !r.proven:
 		g.wanted = max(g.wanted, r.after)
-		g.hurry()
+		g.requestReadIndex()
 	case r.watch.view == nil:
 		g.finish(r, playlist.ErrUnknownChannel)
 	default:
@@ -128,7 +128,7 @@ func (g *remote) finish(r *reader, err error) {
 	moved := w.readers[last]
 	w.readers[r.index], moved.index = moved, r.index
 	w.readers[last] = nil
-	w.readers, w.used, r.watch = w.readers[:last], g.pulses, nil
+	w.readers, w.used, r.watch = w.readers[:last], g.ticks, nil
 	g.readers--
 	r.done <- err
 }
@@ -138,8 +138,8 @@ func (g *remote) prove(id uint64) {
 	if id < g.firstID {
 		return
 	}
-	if id >= g.barrier {
-		g.barrier = 0
+	if id >= g.readIndex {
+		g.readIndex = 0
 	}
 	if id > g.wanted {
 		g.wanted = 0
@@ -151,29 +151,29 @@ func (g *remote) prove(id uint64) {
 			g.review(r)
 		}
 	}
-	g.hurry()
+	g.requestReadIndex()
 }
 
-// hurry sends a barrier if one is wanted, as soon as the last is answered and its spacing has passed.
-func (g *remote) hurry() {
-	if g.wanted == 0 || g.barrier != 0 || g.pacing || g.leader == nil {
+// requestReadIndex sends a read index request if one is wanted, as soon as the last is answered and its spacing has passed.
+func (g *remote) requestReadIndex() {
+	if g.wanted == 0 || g.readIndex != 0 || g.pacing || g.leader == nil {
 		return
 	}
 	now := time.Now()
-	if early := barrierSpacing - now.Sub(g.barrierAt); early > 0 {
+	if early := readIndexSpacing - now.Sub(g.readIndexAt); early > 0 {
 		g.pacing = true
 		time.AfterFunc(early, func() {
 			g.mu.Lock()
 			defer g.mu.Unlock()
 			g.pacing = false
-			g.hurry()
+			g.requestReadIndex()
 		})
 		return
 	}
 	r := g.nextRef()
-	g.barrier, g.barrierAt = r.ID, now
-	g.send(kindBarrier, &r)
-	barriersSent.Inc()
+	g.readIndex, g.readIndexAt = r.ID, now
+	g.send(kindReadIndex, &r)
+	readIndexesSent.Inc()
 }
 
 func (g *remote) changed(id uint64, change *playlist.Change) error {
@@ -209,19 +209,19 @@ func (g *remote) rewatch() {
 	for _, w := range g.watches {
 		g.subscribe(w)
 	}
-	g.firstID, g.barrier = g.lastID+1, 0
+	g.firstID, g.readIndex = g.lastID+1, 0
 }
 
-func (g *remote) pulseCopies() {
-	if len(g.unproven) > 0 && g.pulses-g.unproven[0].began >= lazyPulses {
+func (g *remote) tickCopies() {
+	if len(g.unproven) > 0 && g.ticks-g.unproven[0].began >= lazyTicks {
 		g.wanted = max(g.wanted, g.unproven[0].after)
 	}
-	g.hurry()
-	if g.pulses%sweepPulses != 0 {
+	g.requestReadIndex()
+	if g.ticks%sweepTicks != 0 {
 		return
 	}
 	for _, w := range g.watches {
-		if len(w.readers) == 0 && g.pulses-w.used >= idlePulses {
+		if len(w.readers) == 0 && g.ticks-w.used >= idleTicks {
 			g.send(kindUnwatch, &watchRequest{ref: ref{Group: g.index}, Channel: w.channel})
 			g.drop(w)
 		}

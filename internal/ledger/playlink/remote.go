@@ -16,25 +16,25 @@ import (
 
 const (
 	maxCalls = 1 << 14
-	// hintPatience is how many pulses without a leader make a gateway look beyond its network file.
-	hintPatience = int(500 * time.Millisecond / pulse)
+	// hintTicks is how many ticks without a leader make a gateway look beyond its network file.
+	hintTicks = int(500 * time.Millisecond / clientTick)
 )
 
 // remote is one playlist group as a gateway sees it.
 type remote struct {
-	index   uint16
-	courier *courier
-	clock   atomic.Uint64
-	ready   atomic.Bool
+	index        uint16
+	writeBatcher *writeBatcher
+	clock        atomic.Uint64
+	ready        atomic.Bool
 
 	mu         sync.Mutex
 	leader     *transport.Conn // nil while there is none
 	term       uint64
-	hint       standing // the last word on who leads
-	silent     int      // pulses since the leader last said that it leads
-	unanswered int      // pulses for which requests have waited, with no answer to any
-	down       bool     // either went on too long: everything fails at once
-	pulses     int
+	hint       groupStatus // the last word on who leads
+	silent     int         // ticks since the leader last said that it leads
+	unanswered int         // ticks for which requests have waited, with no answer to any
+	down       bool        // either went on too long: everything fails at once
+	ticks      int
 	lastID     uint64
 	calls      map[uint64]*call
 	copies
@@ -48,9 +48,9 @@ type call struct {
 	done    chan error
 }
 
-func newRemote(index int, courier *courier) *remote {
+func newRemote(index int, writeBatcher *writeBatcher) *remote {
 	return &remote{
-		index: uint16(index), courier: courier, calls: map[uint64]*call{},
+		index: uint16(index), writeBatcher: writeBatcher, calls: map[uint64]*call{},
 		copies: copies{watches: map[string]*watch{}, watchByID: map[uint64]*watch{}},
 	}
 }
@@ -63,7 +63,7 @@ func (g *remote) nextRef() ref {
 // send does nothing without a leader: all that matters is sent again to the next one.
 func (g *remote) send(kind transport.Kind, head canon.Value) {
 	if g.leader != nil {
-		g.courier.send(g.leader, kind, head)
+		g.writeBatcher.send(g.leader, kind, head)
 	}
 }
 
@@ -113,7 +113,7 @@ func (g *remote) reissue(all bool) {
 	}
 }
 
-// answered takes the answer to a command or a barrier. Either one shows that the leader
+// answered takes the answer to a command or a read index request. Either one shows that the leader
 // has pushed all that was committed before the request was sent.
 func (g *remote) answered(conn *transport.Conn, id uint64, result playlist.Result) {
 	g.mu.Lock()
@@ -133,21 +133,21 @@ func (g *remote) answered(conn *transport.Conn, id uint64, result playlist.Resul
 	g.prove(id)
 }
 
-// bounced notes a request that the next pulse must send again.
+// bounced notes a request that the next tick must send again.
 func (g *remote) bounced(conn *transport.Conn, id uint64) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	if c := g.calls[id]; c != nil && conn == g.leader {
 		c.bounced = true
 	}
-	if id == g.barrier {
-		g.barrier = 0
+	if id == g.readIndex {
+		g.readIndex = 0
 	}
 }
 
-// observe takes a node's standing. The claim with the highest term wins, so a dead
+// observe takes a node's status. The leader with the highest term wins, so a dead
 // or paused leader is left as soon as its successor speaks.
-func (g *remote) observe(conn *transport.Conn, s *standing) {
+func (g *remote) observe(conn *transport.Conn, s *groupStatus) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.clock.Store(max(g.clock.Load(), uint64(s.Clock)))
@@ -189,19 +189,19 @@ func (g *remote) follow(conn *transport.Conn) {
 	g.unanswered = 0
 	g.rewatch()
 	g.reissue(true)
-	g.hurry()
+	g.requestReadIndex()
 }
 
-// pulse does the group's timed work. While no leader is heard, it returns who others say leads.
-func (g *remote) pulse() (name, address string) {
+// tick does the group's timed work. While no leader is heard, it returns who others say leads.
+func (g *remote) tick() (name, address string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.pulses++
+	g.ticks++
 	g.silent++
 	if g.unanswered++; len(g.calls) == 0 && g.wanted == 0 {
 		g.unanswered = 0
 	}
-	if max(g.silent, g.unanswered) > patience && !g.down {
+	if max(g.silent, g.unanswered) > timeoutTicks && !g.down {
 		slog.Warn("no leader of a playlist group is within reach", "group", g.index+1)
 		outages.Inc()
 		g.giveUp()
@@ -209,8 +209,8 @@ func (g *remote) pulse() (name, address string) {
 	if g.leader != nil {
 		g.reissue(false)
 	}
-	g.pulseCopies()
-	if g.silent > hintPatience {
+	g.tickCopies()
+	if g.silent > hintTicks {
 		return g.hint.Leader, g.hint.LeaderAddress
 	}
 	return "", ""

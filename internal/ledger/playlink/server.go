@@ -14,7 +14,6 @@ import (
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
@@ -29,17 +28,17 @@ type Node interface {
 	Propose(g raft.GroupID, cmd []byte, done func(result any, err error))
 	BeforeBatch(gather func())
 	SpaceBatches(least time.Duration)
-	Barrier(g raft.GroupID, done func(err error))
+	ReadIndex(g raft.GroupID, done func(err error))
 	Status(g raft.GroupID) raft.Status
 }
 
 // A Server is a ledger node's side: it holds the playlist groups' machines, and drives those that the node leads.
 type Server struct {
-	born    time.Time
-	node    Node
-	clocks  clocks
-	groups  []*hosted
-	courier *courier
+	born         time.Time
+	node         Node
+	clocks       clocks
+	groups       []*hosted
+	writeBatcher *writeBatcher
 	// spacing is spacingFor, except in tests.
 	spacing func(gateways int) time.Duration
 
@@ -50,7 +49,7 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		born: time.Now(), clocks: clocks{known: map[uint64]echo{}}, courier: newCourier(), spacing: spacingFor,
+		born: time.Now(), clocks: clocks{known: map[uint64]echo{}}, writeBatcher: newWriteBatcher(), spacing: spacingFor,
 		links: map[*transport.Conn]struct{}{},
 	}
 	for i := range network.PlaylistGroups {
@@ -76,27 +75,27 @@ func (s *Server) Protocol() transport.Protocol {
 	return transport.Protocol{Name: protocolName, Limits: serverLimits, Serve: s.serve}
 }
 
-// Run proposes for the groups that the node leads, and sends beats, until ctx ends.
+// Run proposes for the groups that the node leads, and sends heartbeats, until ctx ends.
 func (s *Server) Run(ctx context.Context) error {
 	var running sync.WaitGroup
 	defer running.Wait()
 	defer crash.OnPanic()
-	running.Go(func() { s.courier.run(ctx) })
+	running.Go(func() { s.writeBatcher.run(ctx) })
 	poll := time.NewTicker(pollInterval)
 	defer poll.Stop()
-	var last beat
+	var last heartbeat
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-poll.C:
 		}
-		b := s.beat()
+		b := s.heartbeat()
 		for i, g := range s.groups {
 			g.proposer.poll(b.Groups[i].Term != 0)
 		}
-		sameTerms := slices.EqualFunc(b.Groups, last.Groups, func(a, b standing) bool { return a.Term == b.Term })
-		if !sameTerms || b.Sent-last.Sent > beatInterval-pollInterval/2 {
+		sameTerms := slices.EqualFunc(b.Groups, last.Groups, func(a, b groupStatus) bool { return a.Term == b.Term })
+		if !sameTerms || b.Sent-last.Sent > heartbeatInterval-pollInterval/2 {
 			last = b
 			s.broadcast(&b)
 		}
@@ -105,11 +104,11 @@ func (s *Server) Run(ctx context.Context) error {
 
 func (s *Server) now() time.Duration { return time.Since(s.born) }
 
-func (s *Server) beat() beat {
-	b := beat{Sent: s.now(), Groups: make([]standing, len(s.groups))}
+func (s *Server) heartbeat() heartbeat {
+	b := heartbeat{Sent: s.now(), Groups: make([]groupStatus, len(s.groups))}
 	for i, g := range s.groups {
 		status := s.node.Status(g.id)
-		b.Groups[i] = standing{
+		b.Groups[i] = groupStatus{
 			Term: leadingTerm(status), Clock: playlist.Time(g.clock.Load()),
 			Leader: status.Leader.Name, LeaderAddress: status.Leader.Address,
 		}
@@ -124,19 +123,18 @@ func leadingTerm(status raft.Status) uint64 {
 	return 0
 }
 
-func (s *Server) broadcast(b *beat) {
+func (s *Server) broadcast(b *heartbeat) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	spacing := s.spacing(len(s.links))
-	s.node.SpaceBatches(spacing)
-	payload := canon.Marshal(&tempo{spacing})
+	b.Spacing = s.spacing(len(s.links))
+	s.node.SpaceBatches(b.Spacing)
 	for conn := range s.links {
 		if time.Since(conn.Heard()) > gatewaySilence {
 			conn.Close()
 		}
-		s.courier.hold(conn, kindBeat, b, payload)
+		s.writeBatcher.hold(conn, kindHeartbeat, b)
 	}
-	s.courier.deliver()
+	s.writeBatcher.deliver()
 }
 
 func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
@@ -145,7 +143,7 @@ func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
 	}
 	s.mu.Lock()
 	s.links[conn] = struct{}{}
-	_ = conn.Send(kindBeat, new(s.beat()))
+	_ = conn.Send(kindHeartbeat, new(s.heartbeat()))
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
@@ -186,8 +184,8 @@ func (s *Server) handle(conn *transport.Conn, frame transport.Frame) error {
 		if groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
 			return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", r.Command.Channel, g.id)
 		}
-		g.proposer.submit(caller{s.courier, conn, r.ref}, &r.Command)
-	case kindBarrier, kindLeave:
+		g.proposer.submit(caller{s.writeBatcher, conn, r.ref}, &r.Command)
+	case kindReadIndex, kindLeave:
 		var r ref
 		g, err := s.route(frame.Decode(&r), &r)
 		if err != nil {
@@ -196,7 +194,7 @@ func (s *Server) handle(conn *transport.Conn, frame transport.Frame) error {
 		if frame.Kind == kindLeave {
 			g.leave(conn)
 		} else {
-			g.proposer.barrier(caller{s.courier, conn, r})
+			g.proposer.readIndex(caller{s.writeBatcher, conn, r})
 		}
 	case kindWatch, kindUnwatch:
 		var r watchRequest

@@ -21,8 +21,8 @@ func deadlineAt(now Time, ageMs int64) Time {
 	return now + Time(limit-min(max(ageMs, 0), limit))
 }
 
-// reckon charges pending positions for the time that the group's clock did not count.
-func (ch *channel) reckon(now Time, clocks map[uint64]int64) {
+// recomputeDeadlines charges pending positions for the time that the group's clock did not count.
+func (ch *channel) recomputeDeadlines(now Time, clocks map[uint64]int64) {
 	for i := range ch.pending {
 		s := &ch.pending[i]
 		if !s.opened() {
@@ -76,8 +76,8 @@ func (ch *channel) nextDue() Time {
 	}
 	// While the playlist has entries, its next change sweeps the removed ones.
 	if len(listed) == 0 {
-		for i := range ch.shown.spines {
-			due = min(due, ch.shown.spines[i].until.Add(Afterlife))
+		for i := range ch.shown.infos {
+			due = min(due, ch.shown.infos[i].until.Add(Afterlife))
 		}
 	}
 	return due
@@ -96,7 +96,7 @@ func (ch *channel) advance(now Time) bool {
 	}
 
 	s := &ch.shown
-	old, oldest, next := s.heading, s.oldest(), s.next()
+	old, oldest, next := s.viewHeader, s.oldest(), s.next()
 	ch.show()
 	s.retire(now, s.next() > next)
 	moved := s.first != old.first || s.next() != next
@@ -114,7 +114,7 @@ func (ch *channel) advance(now Time) bool {
 	return true
 }
 
-// show moves the decided prefix of pending to the shelf.
+// show moves the decided prefix of pending to the window.
 func (ch *channel) show() {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
@@ -125,7 +125,7 @@ func (ch *channel) show() {
 
 // retire removes every entry up to the last one whose time has come. When s has just grown,
 // it also removes those that would not last until it grows again: one change a segment, not two.
-func (s *shelf) retire(now Time, grew bool) {
+func (s *window) retire(now Time, grew bool) {
 	listed, soon := s.listed(), now
 	if grew {
 		soon += Time(listed[len(listed)-1].durationMs) * 3 / 2
@@ -147,10 +147,10 @@ func (s *shelf) retire(now Time, grew bool) {
 }
 
 // sweep forgets every removed entry up to the last one whose afterlife is over.
-func (s *shelf) sweep(now Time) {
+func (s *window) sweep(now Time) {
 	n := max(s.removed-MaxEntries, 0)
 	for i := n; i < s.removed; i++ {
-		if s.spines[i].until.Add(Afterlife) <= now {
+		if s.infos[i].until.Add(Afterlife) <= now {
 			n = i + 1
 		}
 	}

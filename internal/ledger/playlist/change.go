@@ -5,8 +5,8 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// A heading is a View without its entries.
-type heading struct {
+// A viewHeader is a View without its entries.
+type viewHeader struct {
 	revision        uint64
 	first           proof.Position
 	discontinuities uint64
@@ -16,7 +16,7 @@ type heading struct {
 
 // bounds is all of a Change but its entries.
 type bounds struct {
-	heading
+	viewHeader
 	// The view keeps the positions from oldest on. Those from from on are in the Change.
 	oldest, from proof.Position
 }

@@ -34,11 +34,11 @@ type channel struct {
 	heard     Time // when the broadcast last opened a position
 	lifetime  Time // how long the last listing was given; a gap gets the same
 
-	shown   shelf
+	shown   window
 	pending []slot // the positions from shown.next() on
 
 	due   Time
-	place int // in the agenda, from 1; 0 if not on it
+	place int // in the timer heap, from 1; 0 if not on it
 }
 
 // A slot is a position that viewers cannot see yet.

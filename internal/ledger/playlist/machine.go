@@ -13,7 +13,7 @@ type Machine struct {
 	epoch      uint64
 	epochBegan Time
 	channels   map[string]*channel
-	agenda     agenda
+	timerHeap  timerHeap
 }
 
 // NewMachine returns a group with no channels, at time zero.
@@ -40,7 +40,7 @@ func (m *Machine) Since(channel string, next proof.Position) ([]byte, proof.Posi
 		return nil, next
 	}
 	const typicalBytes = 512
-	return canon.Append(make([]byte, 0, typicalBytes), &excerpt{&ch.shown, next}), ch.shown.next()
+	return canon.Append(make([]byte, 0, typicalBytes), &delta{&ch.shown, next}), ch.shown.next()
 }
 
 // Apply advances the clock, settles what fell due, and then runs the commands in order.
@@ -53,8 +53,8 @@ func (m *Machine) Apply(b *Batch) Outcome {
 	m.now = max(m.now, m.epochBegan+b.Elapsed)
 
 	out := Outcome{Results: make([]Result, len(b.Commands))}
-	for len(m.agenda) > 0 && m.agenda[0].due <= m.now {
-		m.settle(m.agenda[0], &out)
+	for len(m.timerHeap) > 0 && m.timerHeap[0].due <= m.now {
+		m.settle(m.timerHeap[0], &out)
 	}
 	for i := range b.Commands {
 		out.Results[i] = m.run(&b.Commands[i], &out)
@@ -68,13 +68,13 @@ func (m *Machine) beginEpoch(b *Batch) {
 	for _, r := range b.Readings {
 		clocks[r.Clock] = r.Ms
 	}
-	for _, ch := range m.agenda {
+	for _, ch := range m.timerHeap {
 		if len(ch.pending) > 0 {
-			ch.reckon(m.now, clocks)
+			ch.recomputeDeadlines(m.now, clocks)
 			ch.due = ch.nextDue()
 		}
 	}
-	heap.Init(&m.agenda)
+	heap.Init(&m.timerHeap)
 }
 
 func (m *Machine) run(cmd *Command, out *Outcome) Result {
@@ -105,10 +105,10 @@ func (m *Machine) run(cmd *Command, out *Outcome) Result {
 	}
 }
 
-// settle brings a channel up to date with the clock, and puts it back on the agenda.
+// settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
 	if ch.advance(m.now) {
 		out.Changed = append(out.Changed, ch.name)
 	}
-	m.agenda.schedule(ch)
+	m.timerHeap.schedule(ch)
 }

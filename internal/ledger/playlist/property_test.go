@@ -70,7 +70,7 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 
 		m.check(t, m.wait(Silence.Milliseconds()))
 		m.check(t, m.wait(2*Silence.Milliseconds()))
-		require.Empty(t, m.machine.agenda, "idle channels cost nothing")
+		require.Empty(t, m.machine.timerHeap, "idle channels cost nothing")
 		for _, h := range m.channels {
 			require.True(t, h.view.Ended)
 			require.Nil(t, h.view.kept)

@@ -42,7 +42,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		return fmt.Errorf("the playlist snapshot is damaged: %w", err)
 	}
 	for _, ch := range restored.channels {
-		restored.agenda.schedule(ch)
+		restored.timerHeap.schedule(ch)
 	}
 	*m = *restored
 	return nil

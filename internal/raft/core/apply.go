@@ -55,10 +55,10 @@ func appendCommand(data, cmd []byte) []byte {
 func (g *group) apply(e *pb.Entry) {
 	g.applied = EntryID{e.GetTerm(), e.GetIndex()}
 	g.sinceSnapshot += len(e.Data) + entryOverheadBytes
-	requests := g.claim(g.applied)
+	requests := g.takeRequests(g.applied)
 	if e.GetType() == pb.EntryConfChange {
-		g.applyRoster(e)
-		g.finish(requests, g.roster.Version, nil)
+		g.applyMembership(e)
+		g.finish(requests, g.membership.Version, nil)
 		return
 	}
 	g.task(Task{Run: func(m Machine) error {
@@ -88,7 +88,7 @@ func (g *group) finish(requests []Request, result any, err error) {
 func (g *group) restore(s Snapshot) {
 	g.log.install(s)
 	g.applied, g.sinceSnapshot = g.log.base, 0
-	g.setRoster(s.Roster)
+	g.setMembership(s.Membership)
 	if s.Index <= firstIndex {
 		return
 	}
@@ -108,9 +108,9 @@ func (g *group) snapshotEvery() int {
 }
 
 func (g *group) maybeSnapshot() {
-	if !g.snapshotting && (g.sinceSnapshot >= g.snapshotEvery() || g.log.snapshot.Roster.Index != g.roster.Index) {
+	if !g.snapshotting && (g.sinceSnapshot >= g.snapshotEvery() || g.log.snapshot.Membership.Index != g.membership.Index) {
 		g.snapshotting, g.sinceSnapshot, g.stagger = true, 0, g.core.rand.Float64()
-		g.task(Task{Snapshot: &Snapshot{Index: g.applied.Index, Term: g.applied.Term, Roster: g.roster}})
+		g.task(Task{Snapshot: &Snapshot{Index: g.applied.Index, Term: g.applied.Term, Membership: g.membership}})
 	}
 }
 
@@ -128,7 +128,7 @@ func (c *Core) Snapshotted(id GroupID, s *Snapshot) {
 func (g *group) publish() {
 	status := Status{Term: g.state.Term}
 	if g.recovery == nil {
-		status.Leader = g.roster.member(g.leader)
+		status.Leader = g.membership.member(g.leader)
 		status.Leading, status.Serving = g.leading(), status.Leader.Name != ""
 	}
 	if status != g.status {

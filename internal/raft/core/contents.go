@@ -13,7 +13,7 @@ type GroupID uint32
 const MaxGroups = 1024
 
 // firstIndex is the index of a new group's snapshot, which stands for a machine that has applied
-// nothing. No log reaches back past it, so a node with an empty disk always gets a roster first.
+// nothing. No log reaches back past it, so a node with an empty disk always gets a membership first.
 const firstIndex = 1
 
 // Contents is all that a node keeps on disk.
@@ -43,7 +43,7 @@ func (s *State) Fields(c *canon.Codec) {
 // A Snapshot is a machine's state after the entry at Index.
 type Snapshot struct {
 	Index, Term uint64
-	Roster      Roster
+	Membership  Membership
 	Data        []byte
 	// Filed, if not zero, is the size of data that only the disk has. The driver reads it
 	// into Data before it sends the snapshot or backs it up.
@@ -56,7 +56,7 @@ func (s *Snapshot) size() int { return max(len(s.Data), s.Filed) }
 func (s *Snapshot) Fields(c *canon.Codec) {
 	canon.U64(c, &s.Index)
 	canon.U64(c, &s.Term)
-	s.Roster.Fields(c)
+	s.Membership.Fields(c)
 	c.Bytes(&s.Data)
 }
 
@@ -95,14 +95,14 @@ func Genesis(members []Member, groups int) Contents {
 	for i := range saved {
 		saved[i] = Saved{State: State{Term: 1, Commit: firstIndex}, Snapshot: Snapshot{Index: firstIndex, Term: 1}}
 	}
-	return Refound(saved, members)
+	return FromBackup(saved, members)
 }
 
-// Refound returns what each member starts from, in a cluster that carries on from a Backup.
-func Refound(backup []Saved, members []Member) Contents {
+// FromBackup returns what each member starts from, in a cluster that carries on from a Backup.
+func FromBackup(backup []Saved, members []Member) Contents {
 	var contents Contents
 	for _, saved := range backup {
-		saved.Snapshot.Roster = Roster{Index: saved.Snapshot.Index, Version: 1, Members: members}
+		saved.Snapshot.Membership = Membership{Index: saved.Snapshot.Index, Version: 1, Members: members}
 		entries := make([]*pb.Entry, len(saved.Entries))
 		for i, e := range saved.Entries {
 			if entries[i] = e; e.GetType() != pb.EntryNormal {

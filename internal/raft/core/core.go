@@ -65,8 +65,8 @@ type Core struct {
 	incarnation uint64
 	known       Incarnations
 	peers       map[uint64]*peer
-	// wanted is the newest roster of group 0 that is known to be committed.
-	wanted Roster
+	// wanted is the newest membership of group 0 that is known to be committed.
+	wanted Membership
 	// followed is the version that all groups have on disk.
 	followed uint64
 
@@ -181,7 +181,7 @@ func (c *Core) Retire() { c.retiring = true }
 
 // Leads reports whether this node leads a group that another could lead.
 func (c *Core) Leads() bool {
-	return slices.ContainsFunc(c.groups, func(g *group) bool { return g.lead != nil && len(g.roster.Members) > 1 })
+	return slices.ContainsFunc(c.groups, func(g *group) bool { return g.lead != nil && len(g.membership.Members) > 1 })
 }
 
 // Stop fails every request that is still open. Only Take may follow.

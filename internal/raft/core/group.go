@@ -17,13 +17,13 @@ const (
 )
 
 type group struct {
-	core   *Core
-	id     GroupID
-	raft   *raft.RawNode
-	log    memoryLog
-	state  State
-	roster Roster
-	// followed is the version of the roster that is on disk.
+	core       *Core
+	id         GroupID
+	raft       *raft.RawNode
+	log        memoryLog
+	state      State
+	membership Membership
+	// followed is the version of the membership that is on disk.
 	followed uint64
 
 	// recovery is nil once the node has recovered.
@@ -35,8 +35,8 @@ type group struct {
 	leader uint64
 	// lead is nil unless this node is the leader.
 	lead *leadership
-	// quiet counts the ticks without a leader's word, up to patience.
-	quiet, patience int
+	// quiet counts the ticks without a leader's word, up to timeout.
+	quiet, timeout int
 	// offered is the snapshot in the message that Raft is handling.
 	offered *Snapshot
 
@@ -89,7 +89,7 @@ func (g *group) tick() {
 	if g.quiet++; g.quiet >= leaseTicks {
 		_ = g.raft.ForgetLeader() // It has no way to fail.
 	}
-	if g.quiet >= g.patience && g.mayStand() {
+	if g.quiet >= g.timeout && g.mayStand() {
 		_ = g.raft.Campaign() // Nor has this.
 		g.wait()
 	}
@@ -97,7 +97,7 @@ func (g *group) tick() {
 
 func (g *group) mayStand() bool { return g.recovery == nil && g.core.willing() }
 
-func (g *group) wait() { g.quiet, g.patience = 0, electionTicks+g.core.rand.IntN(electionSpreadTicks) }
+func (g *group) wait() { g.quiet, g.timeout = 0, electionTicks+g.core.rand.IntN(electionSpreadTicks) }
 
 func (g *group) receive(m Message) {
 	if !g.admits(m.raft) {
@@ -207,7 +207,7 @@ func (g *group) send(m *pb.Message) {
 		message := Message{Group: g.id, raft: m, snapshot: new(g.log.snapshot)}
 		g.core.out.Packets = append(g.core.out.Packets, &Packet{To: to.name, Messages: []Message{message}})
 		return
-	case m.GetType() == pb.MsgApp && len(m.Entries) == 0 && g.lead != nil && g.lead.rosterAt <= g.applied.Index:
+	case m.GetType() == pb.MsgApp && len(m.Entries) == 0 && g.lead != nil && g.lead.membershipAt <= g.applied.Index:
 		// Raft announces every commit with an empty append, which doubles the traffic. Followers
 		// serve nobody and can wait; one a tick is enough to find a lost append.
 		if g.lead.probed[m.GetTo()] {

@@ -84,7 +84,7 @@ func (c *Core) forget(node uint64) {
 	}
 	for _, g := range c.groups {
 		switch {
-		case !g.roster.has(node):
+		case !g.membership.has(node):
 		case g.role == raft.StateCandidate:
 			g.follow(g.state.Term + 1)
 		case g.role == raft.StateLeader:

@@ -35,30 +35,30 @@ func (e *NotLeaderError) Error() string {
 	return fmt.Sprintf("this node does not lead the group; ask %s at %s", e.Leader.Name, e.Leader.Address)
 }
 
-// A Request is a command to commit, or a barrier: a wait until the machine is known to be current.
+// A Request is a command to commit, or a read index request: a wait until the machine is known to be current.
 type Request struct {
-	Group   GroupID
-	Barrier bool
-	Command []byte
+	Group     GroupID
+	ReadIndex bool
+	Command   []byte
 	// Done is called once, by a Task.
 	Done func(result any, err error)
 }
 
 // A leadership lasts for one term, so no request can be matched with another term's entry.
 type leadership struct {
-	// commands and barriers wait to be handed to Raft.
-	commands, barriers []Request
-	proposed           []pending
+	// commands and read index requests wait to be handed to Raft.
+	commands, readIndexes []Request
+	proposed              []pending
 	// confirming waits for a quorum to confirm this leader; confirmed, for the machine to catch up.
 	confirming, confirmed []pending
 	// open counts all of the above.
 	open int
 
-	// rosterAt is the index of the last change of members that this leader proposed.
-	rosterAt uint64
+	// membershipAt is the index of the last change of members that this leader proposed.
+	membershipAt uint64
 	// probed holds the followers that got an empty append in this tick.
 	probed map[uint64]bool
-	handover
+	transfer
 }
 
 type pending struct {
@@ -74,9 +74,9 @@ func (c *Core) Submit(requests []Request) {
 			g.finish([]Request{r}, nil, g.notLeader())
 		case g.lead.open >= maxOpenRequests || g.swamped():
 			g.finish([]Request{r}, nil, ErrOverloaded)
-		case r.Barrier:
+		case r.ReadIndex:
 			g.lead.open++
-			g.lead.barriers = append(g.lead.barriers, r)
+			g.lead.readIndexes = append(g.lead.readIndexes, r)
 		default:
 			g.lead.open++
 			g.lead.commands = append(g.lead.commands, r)
@@ -87,18 +87,18 @@ func (c *Core) Submit(requests []Request) {
 
 func (g *group) leading() bool { return g.lead != nil && g.applied.Term == g.state.Term }
 
-func (g *group) notLeader() error { return &NotLeaderError{Leader: g.roster.member(g.leader)} }
+func (g *group) notLeader() error { return &NotLeaderError{Leader: g.membership.member(g.leader)} }
 
 func (g *group) serve() {
 	l := g.lead
 	if !g.leading() {
 		return
 	}
-	if len(l.barriers) > 0 {
-		l.confirming, l.barriers = append(l.confirming, pending{requests: l.barriers}), nil
+	if len(l.readIndexes) > 0 {
+		l.confirming, l.readIndexes = append(l.confirming, pending{requests: l.readIndexes}), nil
 		g.raft.ReadIndex(binaryTerm(g.state.Term))
 	}
-	for len(l.commands) > 0 && l.heir == 0 && g.lead == l {
+	for len(l.commands) > 0 && l.transferee == 0 && g.lead == l {
 		g.propose()
 	}
 	if g.drain(); g.lead != l {
@@ -136,8 +136,8 @@ func (g *group) track(requests []Request, refusal error) {
 	g.drain()
 }
 
-// claim returns the requests that wait for a committed entry.
-func (g *group) claim(id EntryID) []Request {
+// takeRequests returns the requests that wait for a committed entry.
+func (g *group) takeRequests(id EntryID) []Request {
 	if l := g.lead; l != nil && len(l.proposed) > 0 && id == (EntryID{g.state.Term, l.proposed[0].index}) {
 		return l.take(&l.proposed)
 	}
@@ -173,9 +173,9 @@ func (g *group) resign() {
 	for _, p := range l.proposed {
 		g.finish(p.requests, nil, ErrDeposed)
 	}
-	refused := slices.Concat(l.commands, l.barriers)
+	refused := slices.Concat(l.commands, l.readIndexes)
 	for _, p := range slices.Concat(l.confirming, l.confirmed) {
 		refused = append(refused, p.requests...)
 	}
-	g.finish(refused, nil, &NotLeaderError{Leader: g.roster.member(cmp.Or(g.leader, l.heir))})
+	g.finish(refused, nil, &NotLeaderError{Leader: g.membership.member(cmp.Or(g.leader, l.transferee))})
 }

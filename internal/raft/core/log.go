@@ -69,7 +69,7 @@ func (l *memoryLog) compact(s Snapshot, tailBytes int) {
 type storage struct{ *group }
 
 func (s storage) InitialState() (*pb.HardState, *pb.ConfState, error) {
-	return &pb.HardState{Term: new(s.state.Term), Vote: new(s.state.Vote), Commit: new(s.state.Commit)}, s.roster.confState(), nil
+	return &pb.HardState{Term: new(s.state.Term), Vote: new(s.state.Vote), Commit: new(s.state.Commit)}, s.membership.confState(), nil
 }
 
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*pb.Entry, error) {
@@ -104,12 +104,12 @@ func (s storage) FirstIndex() (uint64, error) { return s.log.base.Index + 1, nil
 
 func (s storage) Snapshot() (*pb.Snapshot, error) {
 	// A new member would refuse a snapshot from before it joined.
-	if s.log.snapshot.Roster.Index != s.roster.Index {
+	if s.log.snapshot.Membership.Index != s.membership.Index {
 		return nil, raft.ErrSnapshotTemporarilyUnavailable
 	}
 	return s.log.snapshot.forRaft(), nil
 }
 
 func (s Snapshot) forRaft() *pb.Snapshot {
-	return &pb.Snapshot{Data: s.Data, Metadata: &pb.SnapshotMetadata{Index: &s.Index, Term: &s.Term, ConfState: s.Roster.confState()}}
+	return &pb.Snapshot{Data: s.Data, Metadata: &pb.SnapshotMetadata{Index: &s.Index, Term: &s.Term, ConfState: s.Membership.confState()}}
 }

@@ -39,8 +39,8 @@ func (p *Packet) Fields(c *canon.Codec) {
 type Hello struct {
 	// Informed says that enough peers have answered the node, and Fit that it could lead.
 	Informed, Fit bool
-	// Wanted is the newest roster that it knows of, and Followed the version that all its groups have on disk.
-	Wanted   Roster
+	// Wanted is the newest membership that it knows of, and Followed the version that all its groups have on disk.
+	Wanted   Membership
 	Followed uint64
 }
 
@@ -95,21 +95,21 @@ func (m *Message) Fields(c *canon.Codec) {
 
 // An Entry is the encoding of a log entry, less its index.
 type Entry struct {
-	term, index  uint64
-	changeRoster bool
-	data         []byte
+	term, index      uint64
+	changeMembership bool
+	data             []byte
 }
 
 // EntryOf prepares e for encoding.
 func EntryOf(e *pb.Entry) Entry {
-	return Entry{term: e.GetTerm(), changeRoster: e.GetType() == pb.EntryConfChange, data: e.Data}
+	return Entry{term: e.GetTerm(), changeMembership: e.GetType() == pb.EntryConfChange, data: e.Data}
 }
 
 // At returns the decoded entry.
 func (e *Entry) At(index uint64) *pb.Entry {
 	e.index = index
 	entry := &pb.Entry{Term: &e.term, Index: &e.index, Data: e.data}
-	if e.changeRoster {
+	if e.changeMembership {
 		entry.Type = pb.EntryConfChange.Enum()
 	}
 	return entry
@@ -118,7 +118,7 @@ func (e *Entry) At(index uint64) *pb.Entry {
 // Fields implements canon.Value.
 func (e *Entry) Fields(c *canon.Codec) {
 	canon.U64(c, &e.term)
-	c.Bool(&e.changeRoster)
+	c.Bool(&e.changeMembership)
 	c.Bytes(&e.data)
 }
 

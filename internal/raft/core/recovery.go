@@ -15,8 +15,8 @@ import (
 // or an earlier one. Until its log is level with theirs, it votes only for one that is.
 type recovery struct {
 	answers map[uint64]Answer
-	// roster is the newest that the node or an answer has shown.
-	roster Roster
+	// membership is the newest that the node or an answer has shown.
+	membership Membership
 	// informed is set once enough have answered. No log behind floor is sure to hold all that was committed.
 	informed bool
 	floor    EntryID
@@ -25,9 +25,9 @@ type recovery struct {
 
 // An Answer tells a recovering node how far a peer has come in one group.
 type Answer struct {
-	Term   uint64
-	Last   EntryID
-	Roster Roster
+	Term       uint64
+	Last       EntryID
+	Membership Membership
 }
 
 // Fields implements canon.Value.
@@ -35,7 +35,7 @@ func (a *Answer) Fields(c *canon.Codec) {
 	canon.U64(c, &a.Term)
 	canon.U64(c, &a.Last.Term)
 	canon.U64(c, &a.Last.Index)
-	a.Roster.Fields(c)
+	a.Membership.Fields(c)
 }
 
 // Recovered reports whether the node has caught up in all groups. Until then, no other node's disk may be lost.
@@ -51,7 +51,7 @@ func (c *Core) informed() bool {
 func (c *Core) Unanswered() (names []string) {
 	for _, g := range c.groups {
 		if r := g.recovery; r != nil && !r.informed {
-			for _, m := range r.roster.Members {
+			for _, m := range r.membership.Members {
 				if r.answers[idOf(m.Name)].Last.Index == 0 && m.Name != c.name && !slices.Contains(names, m.Name) {
 					names = append(names, m.Name)
 				}
@@ -67,7 +67,7 @@ func (c *Core) answer(to string) {
 	asker := c.known.of(idOf(to))
 	answers := make([]Answer, len(c.groups))
 	for i, g := range c.groups {
-		answers[i] = Answer{Term: g.state.Term, Last: g.log.last(), Roster: g.committedRoster()}
+		answers[i] = Answer{Term: g.state.Term, Last: g.log.last(), Membership: g.committedMembership()}
 	}
 	c.whenDurable(func() {
 		if c.known.of(idOf(to)) == asker {
@@ -85,16 +85,16 @@ func (g *group) answered(from uint64, a Answer) {
 
 func (g *group) weigh() {
 	r := g.recovery
-	r.roster = g.committedRoster()
+	r.membership = g.committedMembership()
 	term := g.state.Term
 	for _, a := range r.answers {
-		if term = max(term, a.Term); a.Roster.Index > r.roster.Index {
-			r.roster = a.Roster
+		if term = max(term, a.Term); a.Membership.Index > r.membership.Index {
+			r.membership = a.Membership
 		}
 	}
 	var lasts []EntryID
-	size, others, stocked := len(r.roster.Members), 0, 0
-	for _, m := range r.roster.Members {
+	size, others, stocked := len(r.membership.Members), 0, 0
+	for _, m := range r.membership.Members {
 		if m.Name != g.core.name {
 			others++
 			if a, ok := r.answers[idOf(m.Name)]; ok {
@@ -103,7 +103,7 @@ func (g *group) weigh() {
 			}
 		}
 	}
-	// Of an even roster this is one more than it needs, which covers the rosters before and after it.
+	// Of an even membership this is one more than it needs, which covers the memberships before and after it.
 	needed := min(others, size/2+1)
 	if size == 0 || len(lasts) < needed {
 		return
@@ -153,8 +153,8 @@ func (g *group) checkCaughtUp() {
 			return
 		}
 		g.recovery = nil
-		if g.leader == 0 && g.favourite() == g.core.id {
-			g.quiet, g.patience = 0, eagerTicks
+		if g.leader == 0 && g.preferredLeader() == g.core.id {
+			g.quiet, g.timeout = 0, eagerTicks
 		}
 	})
 }

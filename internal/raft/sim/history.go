@@ -133,7 +133,7 @@ func (w *world) propose(h *host, g core.GroupID, cmd []byte, acknowledged func(m
 
 func (w *world) read(h *host, g core.GroupID) {
 	history, before := w.histories[g], w.histories[g].seen
-	w.submit(h, core.Request{Group: g, Barrier: true, Done: func(_ any, err error) {
+	w.submit(h, core.Request{Group: g, ReadIndex: true, Done: func(_ any, err error) {
 		if err == nil {
 			applied := h.machines[g].applied
 			require(applied >= before, "not linearizable: %s read at %d, though %d was seen before", h, applied, before)

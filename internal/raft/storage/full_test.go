@@ -77,7 +77,7 @@ func TestANewFolderSurvivesAPowerLossAtAnyDepth(t *testing.T) {
 	require.NoError(t, Create(mem, dir, owner, genesis))
 	d, contents, err := Open(mem.CrashClone(vfs.CrashCloneCfg{}), dir, owner)
 	require.NoError(t, err)
-	require.Equal(t, genesis.Groups[0].Snapshot.Roster, contents.Groups[0].Snapshot.Roster)
+	require.Equal(t, genesis.Groups[0].Snapshot.Membership, contents.Groups[0].Snapshot.Membership)
 	require.NoError(t, d.Close())
 }
 

@@ -14,7 +14,7 @@ import (
 
 func (d *Disk) load(owner Owner) (core.Contents, error) {
 	contents := core.Contents{Groups: make([]core.Saved, owner.Groups)}
-	if err := d.claim(owner); err != nil {
+	if err := d.checkOwner(owner); err != nil {
 		return contents, err
 	}
 	if err := d.get(key(keyKnown, 0), &contents.Known); err != nil {
@@ -32,8 +32,8 @@ func (d *Disk) load(owner Owner) (core.Contents, error) {
 	return contents, nil
 }
 
-// claim refuses a folder that is not the owner's, and marks one that is nobody's yet.
-func (d *Disk) claim(owner Owner) error {
+// checkOwner refuses a folder that is not the owner's, and marks one that is nobody's yet.
+func (d *Disk) checkOwner(owner Owner) error {
 	found, place := owner, key(keyOwner, 0)
 	switch err := d.get(place, &found); {
 	case errors.Is(err, errVersion):

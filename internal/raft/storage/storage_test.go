@@ -65,7 +65,7 @@ func TestEveryWriteSurvivesAPowerLoss(t *testing.T) {
 		after, contents, err := Open(mem.CrashClone(vfs.CrashCloneCfg{}), "node", owner)
 		require.NoError(t, err, "a write was lost")
 		require.Equal(t, canon.Marshal(&step.want), canon.Marshal(&contents.Groups[1]), "a write was lost in step %d", i)
-		require.Equal(t, first.Roster, contents.Groups[0].Snapshot.Roster)
+		require.Equal(t, first.Membership, contents.Groups[0].Snapshot.Membership)
 		require.NoError(t, after.Close())
 	}
 }

@@ -7,11 +7,11 @@ import (
 
 const never = Time(math.MaxUint64)
 
-// An agenda is a heap of the channels that wait for the clock, soonest first,
+// A timerHeap holds the channels that wait for the clock, soonest first,
 // so that a tick touches only what is due.
-type agenda []*channel
+type timerHeap []*channel
 
-func (a *agenda) schedule(ch *channel) {
+func (a *timerHeap) schedule(ch *channel) {
 	ch.due = ch.nextDue()
 	switch {
 	case ch.place == 0 && ch.due != never:
@@ -23,22 +23,22 @@ func (a *agenda) schedule(ch *channel) {
 	}
 }
 
-func (a *agenda) Len() int           { return len(*a) }
-func (a *agenda) Less(i, j int) bool { return (*a)[i].due < (*a)[j].due }
+func (a *timerHeap) Len() int           { return len(*a) }
+func (a *timerHeap) Less(i, j int) bool { return (*a)[i].due < (*a)[j].due }
 
-func (a *agenda) Swap(i, j int) {
+func (a *timerHeap) Swap(i, j int) {
 	h := *a
 	h[i], h[j] = h[j], h[i]
 	h[i].place, h[j].place = i+1, j+1
 }
 
-func (a *agenda) Push(x any) {
+func (a *timerHeap) Push(x any) {
 	ch := x.(*channel)
 	*a = append(*a, ch)
 	ch.place = len(*a)
 }
 
-func (a *agenda) Pop() any {
+func (a *timerHeap) Pop() any {
 	last := len(*a) - 1
 	ch := (*a)[last]
 	*a, ch.place = (*a)[:last], 0

@@ -24,10 +24,10 @@ func spacingFor(gateways int) time.Duration {
 	return min(time.Duration(max(gateways-fewGateways, 0))*spacingPerGateway, maxSpacing)
 }
 
-// A courier writes to one side's links in rounds. The frames are spread over so many links
+// A writeBatcher writes to one side's links in rounds. The frames are spread over so many links
 // that few would share a packet by chance, and a packet costs far more than a frame.
 // A link keeps the order of its frames, and one that fails ends its own reader.
-type courier struct {
+type writeBatcher struct {
 	// spacing is the least time between two rounds. A node needs none, since its batches time them.
 	spacing atomic.Int64
 	wake    chan struct{}
@@ -36,12 +36,12 @@ type courier struct {
 	waiting map[*transport.Conn]struct{}
 }
 
-func newCourier() *courier {
-	return &courier{wake: make(chan struct{}, 1), waiting: map[*transport.Conn]struct{}{}}
+func newWriteBatcher() *writeBatcher {
+	return &writeBatcher{wake: make(chan struct{}, 1), waiting: map[*transport.Conn]struct{}{}}
 }
 
 // hold leaves a frame for the next round.
-func (c *courier) hold(conn *transport.Conn, kind transport.Kind, head canon.Value, payload ...[]byte) {
+func (c *writeBatcher) hold(conn *transport.Conn, kind transport.Kind, head canon.Value, payload ...[]byte) {
 	conn.Hold(kind, head, payload...)
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -49,7 +49,7 @@ func (c *courier) hold(conn *transport.Conn, kind transport.Kind, head canon.Val
 }
 
 // deliver asks for a round.
-func (c *courier) deliver() {
+func (c *writeBatcher) deliver() {
 	select {
 	case c.wake <- struct{}{}:
 	default:
@@ -57,7 +57,7 @@ func (c *courier) deliver() {
 }
 
 // send writes a frame as soon as the spacing allows.
-func (c *courier) send(conn *transport.Conn, kind transport.Kind, head canon.Value) {
+func (c *writeBatcher) send(conn *transport.Conn, kind transport.Kind, head canon.Value) {
 	if c.spacing.Load() == 0 {
 		_ = conn.Send(kind, head)
 		return
@@ -66,7 +66,7 @@ func (c *courier) send(conn *transport.Conn, kind transport.Kind, head canon.Val
 	c.deliver()
 }
 
-func (c *courier) run(ctx context.Context) {
+func (c *writeBatcher) run(ctx context.Context) {
 	round := map[*transport.Conn]struct{}{}
 	for {
 		select {

@@ -38,8 +38,8 @@ func idOf(name string) uint64 {
 	return h.Sum64()>>2 + nobody + 1
 }
 
-// A Roster is a group's members. Group 0's is changed by command, and the other groups follow it.
-type Roster struct {
+// A Membership is a group's members. Group 0's is changed by command, and the other groups follow it.
+type Membership struct {
 	// Index is that of the entry that set it.
 	Index uint64
 	// Version counts group 0's changes. Another group has the version that it last matched.
@@ -48,13 +48,13 @@ type Roster struct {
 }
 
 // Fields implements canon.Value.
-func (r *Roster) Fields(c *canon.Codec) {
+func (r *Membership) Fields(c *canon.Codec) {
 	canon.U64(c, &r.Index)
 	canon.U64(c, &r.Version)
 	canon.List(c, &r.Members, 2*MaxMembers)
 }
 
-func (r Roster) member(id uint64) Member {
+func (r Membership) member(id uint64) Member {
 	for _, m := range r.Members {
 		if idOf(m.Name) == id {
 			return m
@@ -63,9 +63,9 @@ func (r Roster) member(id uint64) Member {
 	return Member{}
 }
 
-func (r Roster) has(id uint64) bool { return r.member(id).Name != "" }
+func (r Membership) has(id uint64) bool { return r.member(id).Name != "" }
 
-func (r Roster) confState() *pb.ConfState {
+func (r Membership) confState() *pb.ConfState {
 	state := pb.EnsureConfState(nil)
 	for _, m := range r.Members {
 		state.Voters = append(state.Voters, idOf(m.Name))
@@ -98,9 +98,9 @@ func (c *Core) Changed(version uint64, name string) bool {
 func (c *Core) Contacts() []Member {
 	contacts := slices.Clone(c.wanted.Members)
 	for _, g := range c.groups {
-		contacts = append(contacts, g.roster.Members...)
+		contacts = append(contacts, g.membership.Members...)
 		if g.recovery != nil {
-			contacts = append(contacts, g.recovery.roster.Members...)
+			contacts = append(contacts, g.recovery.membership.Members...)
 		}
 	}
 	return slices.DeleteFunc(contacts, func(m Member) bool { return m.Name == c.name })
@@ -119,22 +119,22 @@ func (c *Core) RemoveMember(name string, done func(any, error)) {
 func (c *Core) changeMembers(m Member, add bool, done func(any, error)) {
 	defer c.settle()
 	g, requests := c.groups[0], []Request{{Done: done}}
-	if !g.leading() || g.lead.heir != 0 {
+	if !g.leading() || g.lead.transferee != 0 {
 		g.finish(requests, nil, g.notLeader())
 		return
 	}
-	next := g.roster.with(m, add)
+	next := g.membership.with(m, add)
 	if err := g.vet(m, add, next); err != nil {
 		g.finish(requests, nil, fmt.Errorf("%w: %w", ErrRefused, err))
-	} else if g.roster.has(idOf(m.Name)) == add {
-		g.finish(requests, g.roster.Version, nil)
+	} else if g.membership.has(idOf(m.Name)) == add {
+		g.finish(requests, g.membership.Version, nil)
 	} else {
 		next.Version++
-		g.proposeRoster(m, next, requests)
+		g.proposeMembership(m, next, requests)
 	}
 }
 
-func (r Roster) with(m Member, add bool) Roster {
+func (r Membership) with(m Member, add bool) Membership {
 	r.Members = slices.DeleteFunc(slices.Clone(r.Members), func(old Member) bool { return old.Name == m.Name })
 	if add {
 		r.Members = append(r.Members, m)
@@ -142,8 +142,8 @@ func (r Roster) with(m Member, add bool) Roster {
 	return r
 }
 
-func (g *group) vet(m Member, add bool, next Roster) error {
-	c, old := g.core, g.roster.member(idOf(m.Name))
+func (g *group) vet(m Member, add bool, next Membership) error {
+	c, old := g.core, g.membership.member(idOf(m.Name))
 	up := 0
 	for _, member := range next.Members {
 		if member.Name == c.name || c.alive(c.meet(member.Name)) {
@@ -151,7 +151,7 @@ func (g *group) vet(m Member, add bool, next Roster) error {
 		}
 	}
 	switch {
-	case g.lead.rosterAt > g.applied.Index:
+	case g.lead.membershipAt > g.applied.Index:
 		return errors.New("another change is under way; try again")
 	case add && old.Name != "" && old != m:
 		return fmt.Errorf("%s is a member at %s; remove it before adding it at another address", old.Name, old.Address)
@@ -171,14 +171,14 @@ func (g *group) vet(m Member, add bool, next Roster) error {
 // followWanted takes a playlist group one member closer to group 0.
 func (g *group) followWanted() {
 	wanted := g.core.wanted
-	if g.id == 0 || g.roster.Version >= wanted.Version || !g.leading() || g.lead.heir != 0 || g.lead.rosterAt > g.applied.Index {
+	if g.id == 0 || g.membership.Version >= wanted.Version || !g.leading() || g.lead.transferee != 0 || g.lead.membershipAt > g.applied.Index {
 		return
 	}
 	// With no difference in names, the entry adds a member that is there, and only carries the version.
 	m, next := wanted.Members[0], wanted
 	var steps []Member
-	for _, either := range slices.Concat(wanted.Members, g.roster.Members) {
-		if id := idOf(either.Name); wanted.has(id) != g.roster.has(id) {
+	for _, either := range slices.Concat(wanted.Members, g.membership.Members) {
+		if id := idOf(either.Name); wanted.has(id) != g.membership.has(id) {
 			steps = append(steps, either)
 		}
 	}
@@ -186,13 +186,13 @@ func (g *group) followWanted() {
 		m = steps[0]
 	}
 	if len(steps) > 1 {
-		next = g.roster.with(m, wanted.has(idOf(m.Name)))
+		next = g.membership.with(m, wanted.has(idOf(m.Name)))
 	}
-	g.proposeRoster(m, next, nil)
+	g.proposeMembership(m, next, nil)
 }
 
-// proposeRoster proposes next, which differs from the roster by m alone.
-func (g *group) proposeRoster(m Member, next Roster, requests []Request) {
+// proposeMembership proposes next, which differs from the membership by m alone.
+func (g *group) proposeMembership(m Member, next Membership, requests []Request) {
 	id, kind := idOf(m.Name), pb.ConfChangeRemoveNode
 	if next.has(id) {
 		kind = pb.ConfChangeAddNode
@@ -200,30 +200,30 @@ func (g *group) proposeRoster(m Member, next Roster, requests []Request) {
 	next.Index = g.log.last().Index + 1
 	err := g.raft.ProposeConfChange(&pb.ConfChange{Type: &kind, NodeId: &id, Context: canon.Marshal(&next)})
 	if err == nil {
-		g.lead.rosterAt = next.Index
+		g.lead.membershipAt = next.Index
 	}
 	g.lead.open += len(requests)
 	g.track(requests, err)
 }
 
-func decodeRoster(e *pb.Entry) (*pb.ConfChange, Roster) {
-	change, roster := new(pb.ConfChange), Roster{}
-	if err := errors.Join(proto.Unmarshal(e.Data, change), canon.Unmarshal(change.Context, &roster)); err != nil {
-		panic(fmt.Errorf("entry %d is not the roster that a leader wrote: %w", e.GetIndex(), err))
+func decodeMembership(e *pb.Entry) (*pb.ConfChange, Membership) {
+	change, membership := new(pb.ConfChange), Membership{}
+	if err := errors.Join(proto.Unmarshal(e.Data, change), canon.Unmarshal(change.Context, &membership)); err != nil {
+		panic(fmt.Errorf("entry %d is not the membership that a leader wrote: %w", e.GetIndex(), err))
 	}
-	return change, roster
+	return change, membership
 }
 
-func (g *group) applyRoster(e *pb.Entry) {
-	change, roster := decodeRoster(e)
+func (g *group) applyMembership(e *pb.Entry) {
+	change, membership := decodeMembership(e)
 	g.raft.ApplyConfChange(change)
-	g.setRoster(roster)
+	g.setMembership(membership)
 	// Forgetting this commit in a crash could leave the node waiting for a member that is gone.
 	g.write(Change{})
 }
 
-func (g *group) setRoster(r Roster) {
-	g.roster = r
+func (g *group) setMembership(r Membership) {
+	g.membership = r
 	for _, m := range r.Members {
 		g.core.meet(m.Name)
 	}
@@ -236,19 +236,19 @@ func (g *group) setRoster(r Roster) {
 	})
 }
 
-func (c *Core) want(r Roster) {
+func (c *Core) want(r Membership) {
 	if r.Version > c.wanted.Version {
 		c.wanted = r
 	}
 }
 
-// committedRoster looks ahead of what is applied, which waits for the disk.
-func (g *group) committedRoster() Roster {
+// committedMembership looks ahead of what is applied, which waits for the disk.
+func (g *group) committedMembership() Membership {
 	for _, e := range slices.Backward(g.log.between(g.applied.Index, g.state.Commit)) {
 		if e.GetType() == pb.EntryConfChange {
-			_, roster := decodeRoster(e)
-			return roster
+			_, membership := decodeMembership(e)
+			return membership
 		}
 	}
-	return g.roster
+	return g.membership
 }

@@ -22,11 +22,11 @@ func TestGatewaysTakeTheirSpacingFromTheNodes(t *testing.T) {
 		_, stop := c.client(c.network.Ledgers...)
 		stops = append(stops, stop)
 	}
-	c.until("it spaces its writes", func() bool { return a.courier.spacing.Load() == int64(3*spacingPerGateway) })
+	c.until("it spaces its writes", func() bool { return a.writeBatcher.spacing.Load() == int64(3*spacingPerGateway) })
 	a.start("c", 1)
 	for _, stop := range stops {
 		stop()
 	}
-	c.until("it writes at once again", func() bool { return a.courier.spacing.Load() == 0 })
+	c.until("it writes at once again", func() bool { return a.writeBatcher.spacing.Load() == 0 })
 	require.True(t, a.list(source("c", 1, 0), time.Now()))
 }

@@ -9,17 +9,17 @@ import (
 )
 
 const (
-	// claimTerm bounds the wait behind a gateway that is alive but does not get the work done.
-	// It is shorter than a client's patience.
-	claimTerm = 2 * time.Second
-	// claimSilence has passed by the time that a publisher gives up on a paused gateway.
-	claimSilence = 300 * time.Millisecond
-	maxClaims    = 1 << 16
+	// leaseTerm bounds the wait behind a gateway that is alive but does not get the work done.
+	// It is shorter than a client's timeout.
+	leaseTerm = 2 * time.Second
+	// leaseSilence has passed by the time that a publisher gives up on a paused gateway.
+	leaseSilence = 300 * time.Millisecond
+	maxLeases    = 1 << 16
 	maxWaiting   = 16
 )
 
-// A worker is the link of the gateway that works on a position.
-type worker interface {
+// A holder is the link of the gateway that works on a position.
+type holder interface {
 	Heard() time.Time
 	Done() <-chan struct{}
 }
@@ -29,34 +29,34 @@ type place struct {
 	position proof.Position
 }
 
-type claim struct {
-	by    worker
+type lease struct {
+	by    holder
 	since time.Time
 }
 
-func (c claim) holds(now time.Time) bool {
+func (c lease) holds(now time.Time) bool {
 	select {
 	case <-c.by.Done():
 		return false
 	default:
-		return now.Sub(c.since) < claimTerm && now.Sub(c.by.Heard()) < claimSilence
+		return now.Sub(c.since) < leaseTerm && now.Sub(c.by.Heard()) < leaseSilence
 	}
 }
 
-// claims lets one gateway at a time pay for a position. The first to open it is answered, and
-// the rest wait until it is decided or the claim lapses, and are then told to ask again.
-// Only the leader has them: to lose a claim costs a second transcode, and no promise.
-type claims struct {
+// leases lets one gateway at a time pay for a position. The first to open it is answered, and
+// the rest wait until it is decided or the lease lapses, and are then told to ask again.
+// Only the leader has them: to lose a lease costs a second transcode, and no promise.
+type leases struct {
 	mu      sync.Mutex
-	held    map[place]claim
+	held    map[place]lease
 	waiting map[place][]caller
 	swept   time.Time
 }
 
-func newClaims() *claims { return &claims{held: map[place]claim{}, waiting: map[place][]caller{}} }
+func newLeases() *leases { return &leases{held: map[place]lease{}, waiting: map[place][]caller{}} }
 
 // note takes a command's result. It reports whether c must wait for its answer, and who need wait no more.
-func (cs *claims) note(now time.Time, by worker, c caller, cmd *playlist.Command, r *playlist.Result) (wait bool, freed []caller) {
+func (cs *leases) note(now time.Time, by holder, c caller, cmd *playlist.Command, r *playlist.Result) (wait bool, freed []caller) {
 	if r.Refusal != 0 || (cmd.Op != playlist.OpOpen && cmd.Op != playlist.OpDecide) {
 		return false, nil
 	}
@@ -72,16 +72,16 @@ func (cs *claims) note(now time.Time, by worker, c caller, cmd *playlist.Command
 		cs.waiting[at], wait = append(cs.waiting[at], c), true
 	case ok && len(cs.waiting[at]) > 0 && old.holds(now):
 		// A repeated open must not keep others waiting past the term.
-	case ok || len(cs.held) < maxClaims:
+	case ok || len(cs.held) < maxLeases:
 		freed = cs.waiting[at]
 		delete(cs.waiting, at)
-		cs.held[at] = claim{by, now}
+		cs.held[at] = lease{by, now}
 	}
 	return wait, freed
 }
 
-// lapse returns those who waited behind a claim that no longer holds.
-func (cs *claims) lapse(now time.Time) (freed []caller) {
+// lapse returns those who waited behind a lease that no longer holds.
+func (cs *leases) lapse(now time.Time) (freed []caller) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	for at, callers := range cs.waiting {
@@ -91,10 +91,10 @@ func (cs *claims) lapse(now time.Time) (freed []caller) {
 			delete(cs.held, at)
 		}
 	}
-	if now.Sub(cs.swept) >= claimTerm {
+	if now.Sub(cs.swept) >= leaseTerm {
 		cs.swept = now
 		for at, c := range cs.held {
-			if now.Sub(c.since) >= claimTerm {
+			if now.Sub(c.since) >= leaseTerm {
 				delete(cs.held, at)
 			}
 		}
