@@ -5,10 +5,12 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/lab/audit"
 	"github.com/tombola-live/tombola/internal/testutil/mutant"
 )
 
@@ -22,6 +24,7 @@ type videoReport struct {
 		Remade int
 	}
 	Violations []struct{ Rule, Evidence string }
+	Audit      []audit.Tally
 }
 
 func runVideo(t *testing.T, flags ...string) (r videoReport, failure error) {
@@ -49,6 +52,13 @@ func TestRealVideo(t *testing.T) {
 		require.Positive(t, g.Fit, protocol)
 	}
 	require.Equal(t, 4, r.Video.Remade)
+	tried := 0
+	for _, tally := range r.Audit {
+		if strings.Contains(tally.Rule, " real ") && tally.Checked >= 4 {
+			tried++
+		}
+	}
+	require.Equal(t, 2, tried, "no other scenario tries the rules for real video")
 }
 
 // Every signature and hash holds in this build, since the gateway signs what it cut.
