@@ -51,7 +51,7 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P3, an output is not listed before its check"},
 	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: "if r.delivered() && (r.spared && !r.doubted || !j.spot && j.seconded(r)) {", New: "if r.delivered() {"}},
 }, {
-	"P3 the structural check is ignored", "cheats",
+	"P3 the structural check is ignored", "garbage",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
 	[]mutant.Edit{{File: "internal/gateway/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
 }, {
@@ -155,7 +155,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	t.Parallel()
 	lab, tombola := mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola")
 	for scenario, promises := range map[string]string{
-		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P9", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8",
+		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P9", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8",
 	} {
 		t.Run(scenario, func(t *testing.T) {
