@@ -61,7 +61,7 @@ both began within 100 ms of the push, and within half the quickest honest run, a
 job, right or wrong: 3,522 cases in a run that had 21 wrong outputs.
 
 **Bought again, or checked late?** One more run after a result may be a check that waited for room, so it is excused and counted.
-In runs without ledger faults that was 2 of 44,740 results and 1 of 45,848. The build that buys everything twice has 40%, so a
+In runs without ledger faults that was 2 of 44,740 results and 1 of 45,848, and 86 of 42,414 once workers had simulated cores and declined more. The build that buys everything twice has 40%, so a
 bound catches what the rule alone cannot.
 
 **A count is bounded by a target**, not by the audit, because the right bound depends on the scenario's faults.

@@ -95,7 +95,9 @@ func (c *channel) mayHaveFailed(s *slot, r *run, by record.Time) bool {
 		return slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return e.Answered-e.Sent >= push.Quiet })
 	}
 	return c.countStruck(c.run.Gateways, from, by) > 0 ||
-		slices.ContainsFunc(pushes, func(attempt *record.Attempt) bool { return attempt.Received-min(attempt.Sent, s.firstSent()) >= push.Quiet })
+		slices.ContainsFunc(pushes, func(attempt *record.Attempt) bool {
+			return attempt.Received-min(attempt.Sent, s.firstSent()) >= push.Quiet
+		})
 }
 
 // startedOver reports whether a gateway had every rendition when a push to it failed, and ran them all again after that.

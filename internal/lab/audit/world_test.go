@@ -117,8 +117,8 @@ func (w *world) fault(do, node string, began, ended record.Time) *record.Fault {
 	return add(w, &record.Fault{Node: node, Do: do, Began: began, Ended: ended})
 }
 
-func (w *world) failPush(sent, received record.Time) *record.Attempt {
-	return add(w, &record.Attempt{Path: push.PathSegment, Sent: sent, Received: received})
+func (w *world) failPush(sent, received record.Time) {
+	add(w, &record.Attempt{Path: push.PathSegment, Sent: sent, Received: received})
 }
 
 // catch has the referee find the worker "other" wrong at 0.82 s.
