@@ -17,7 +17,7 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 	go meter.Run(ctx)
 	reports := vitals.Handler(func() vitals.Report {
 		report := meter.Read()
-		report.Run = g.incarnation.Key()
+		report.Incarnation = g.incarnation.Key()
 		if g.draining.Load() {
 			report.Problem = "stopping"
 		} else if err := g.health(); err != nil {

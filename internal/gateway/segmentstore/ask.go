@@ -113,7 +113,7 @@ func (s *Store) takers(seg *segment) []*link {
 }
 
 // copyTo gives seg to one of links, and tells it who has the other copy and whether it is now the first holder.
-func (s *Store) copyTo(ctx context.Context, links []*link, seg *segment, partner life, first bool) (answer, error) {
+func (s *Store) copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation, first bool) (answer, error) {
 	head := &copyRequest{
 		id: seg.id, channel: seg.channel, until: seg.until, lingerUntil: seg.lingerUntil,
 		partner: partner, first: first, blobs: make([]blobHead, len(seg.blobs)),

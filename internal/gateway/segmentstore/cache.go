@@ -23,7 +23,7 @@ const (
 )
 
 type segmentID struct {
-	origin life
+	origin incarnation
 	serial uint64
 }
 
@@ -38,7 +38,7 @@ type segment struct {
 
 type custody struct {
 	// partner has the other copy, or is zero.
-	partner life
+	partner incarnation
 	// first is set on the holder that keeps the bytes until lingerUntil.
 	first   bool
 	copying bool
@@ -176,7 +176,7 @@ func (s *cache) release(hash proof.Hash) {
 }
 
 // copied ends an attempt to copy seg. partner is zero if it failed.
-func (s *cache) copied(seg *segment, partner life) {
+func (s *cache) copied(seg *segment, partner incarnation) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	seg.copying = false
@@ -187,7 +187,7 @@ func (s *cache) copied(seg *segment, partner life) {
 
 // orphans returns the segments that may still be listed and whose partner is lost.
 // This cache becomes their first holder, and the caller must call copied for each.
-func (s *cache) orphans(clock func(string) playlist.Time, alive func(life) bool) (found []*segment) {
+func (s *cache) orphans(clock func(string) playlist.Time, alive func(incarnation) bool) (found []*segment) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for _, seg := range s.segments {

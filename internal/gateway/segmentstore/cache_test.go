@@ -41,8 +41,8 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 func TestASurvivorLingersInPlaceOfTheFirstHolder(t *testing.T) {
 	s, blobs := newCache(1<<20), randomBlobs(10)
 	s.put(&segment{blobs: blobs, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
-	require.Empty(t, s.orphans(at(0), func(l life) bool { return l == 5 }))
-	orphans := s.orphans(at(0), func(life) bool { return false })
+	require.Empty(t, s.orphans(at(0), func(l incarnation) bool { return l == 5 }))
+	orphans := s.orphans(at(0), func(incarnation) bool { return false })
 	require.Len(t, orphans, 1)
 	s.copied(orphans[0], 7)
 	s.expire(at(28_000))

@@ -6,14 +6,11 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// A fill says how full a store is. Each answer on a link carries one.
+// A fill says how full a store is. A link's greeting and each of its answers carry one.
 type fill struct {
 	// used counts held bytes and those reserved for segments in flight.
 	used, limit int64
 }
-
-// untold stands for a peer that has not said how full it is.
-var untold = fill{limit: 1 << 50}
 
 func (m *fill) Fields(c *canon.Codec) {
 	canon.U64(c, &m.used)

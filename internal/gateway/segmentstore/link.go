@@ -38,11 +38,11 @@ func (a answer) name() string {
 	return a.link.name
 }
 
-func (a answer) life() life {
+func (a answer) incarnation() incarnation {
 	if a.link == nil {
 		return 0
 	}
-	return a.link.life
+	return a.link.incarnation
 }
 
 type request struct {
@@ -57,7 +57,7 @@ type pending struct {
 	answers chan<- answer // has room, or is nil
 }
 
-// A link carries this gateway's requests to one life of one peer.
+// A link carries this gateway's requests to one incarnation of one peer.
 type link struct {
 	greeting
 	conn *transport.Conn
@@ -141,10 +141,8 @@ func (l *link) readAnswer() error {
 	if len(l.pending) == 0 {
 		return fmt.Errorf("gateway %s answered a request that was not made", l.name)
 	}
-	if len(frame.Head) > 0 {
-		if err := frame.Decode(&l.told); err != nil {
-			return err
-		}
+	if err := frame.Decode(&l.told); err != nil {
+		return err
 	}
 	p := l.pending[0]
 	l.pending[0], l.pending = pending{}, l.pending[1:]

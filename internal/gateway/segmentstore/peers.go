@@ -151,7 +151,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	l, start := &link{conn: conn, told: untold}, time.Now()
+	l, start := &link{conn: conn}, time.Now()
 	frame, err := conn.Next()
 	if err == nil {
 		err = frame.Decode(&l.greeting)
@@ -163,7 +163,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		conn.Close()
 		return nil, err
 	}
-	l.roundTrip = min(time.Since(start), silenceTimeout)
+	l.told, l.roundTrip = l.offered, min(time.Since(start), silenceTimeout)
 	return l, nil
 }
 

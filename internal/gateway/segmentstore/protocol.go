@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	protocolName = "tombola-store/1"
+	protocolName = "tombola-store/2"
 	// maxBlobs is a whole ladder and its proof.
 	maxBlobs = proof.MaxRenditions + 1
 )
@@ -17,7 +17,7 @@ const (
 var limits = transport.Limits{Head: 4 << 10, Payload: maxBlobs * proof.MaxOutputBytes, Backlog: 512 << 20}
 
 // The gateway that dialled asks. The other greets it, then answers each request in order.
-// The head of a yes or a no is a fill. The first version sends none, and ignores it.
+// The head of a yes or a no is a fill.
 const (
 	kindGreeting transport.Kind = iota + 1
 	kindPing
@@ -29,20 +29,22 @@ const (
 )
 
 type greeting struct {
-	name string
-	life life
+	name        string
+	incarnation incarnation
+	offered     fill
 }
 
 func (m *greeting) Fields(c *canon.Codec) {
 	c.String(&m.name)
-	canon.U64(c, &m.life)
+	canon.U64(c, &m.incarnation)
+	m.offered.Fields(c)
 }
 
 type copyRequest struct {
 	id                 segmentID
 	channel            string
 	until, lingerUntil playlist.Time
-	partner            life
+	partner            incarnation
 	first              bool
 	blobs              []blobHead
 }

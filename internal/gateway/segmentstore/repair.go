@@ -26,7 +26,7 @@ const (
 
 // keepCopies copies again each segment whose other holder has died, restarted or gone silent.
 func (s *Store) keepCopies(ctx context.Context) {
-	var before map[life]bool
+	var before map[incarnation]bool
 	calm := 0
 	pace.Repeat(ctx, repairInterval, func() {
 		now := s.answeringLives()
@@ -37,14 +37,14 @@ func (s *Store) keepCopies(ctx context.Context) {
 			return
 		}
 		// A peer is lost when it is missing twice running: once may be this gateway's own pause.
-		orphans := s.cache.orphans(s.cfg.Clock, func(l life) bool { return now[l] || before[l] })
+		orphans := s.cache.orphans(s.cfg.Clock, func(l incarnation) bool { return now[l] || before[l] })
 		if before = now; len(orphans) > 0 {
 			calm = 0
 		}
 		failed := inBulk(orphans, func(seg *segment) bool {
 			takers := slices.DeleteFunc(s.takers(seg), func(l *link) bool { return !l.takesCopies() })
-			taker, err := s.copyTo(ctx, takers, seg, s.life, false)
-			s.cache.copied(seg, taker.life())
+			taker, err := s.copyTo(ctx, takers, seg, s.incarnation, false)
+			s.cache.copied(seg, taker.incarnation())
 			return err == nil
 		})
 		singleCopies.Set(float64(failed))
@@ -55,14 +55,14 @@ func (s *Store) keepCopies(ctx context.Context) {
 	})
 }
 
-func (s *Store) answeringLives() map[life]bool {
-	lives := map[life]bool{}
+func (s *Store) answeringLives() map[incarnation]bool {
+	incarnations := map[incarnation]bool{}
 	for _, p := range s.others() {
 		if l := p.link.Load(); l != nil && l.answering() {
-			lives[l.life] = true
+			incarnations[l.incarnation] = true
 		}
 	}
-	return lives
+	return incarnations
 }
 
 // Drain refuses further copies and hands this gateway's on, so that its stop leaves as many as there were.
@@ -84,7 +84,7 @@ func (s *Store) Drain(ctx context.Context) error {
 		}
 		// The partner is the last resort: with no third gateway, it at least learns that it is the first holder.
 		takers := preferring(s.ranked(seg.channel), searchDepth, func(l *link) bool {
-			return l.life != seg.partner && l.takesCopies()
+			return l.incarnation != seg.partner && l.takesCopies()
 		})
 		_, err := s.copyTo(ctx, takers, seg, seg.partner, seg.first)
 		return err == nil

@@ -57,20 +57,20 @@ type Blob struct {
 	Data []byte
 }
 
-// A life names one Store from New until its process ends: what it took, it still has.
-type life uint64
+// An incarnation names one Store from New until its process ends: what it took, it still has.
+type incarnation uint64
 
 // A Store is one gateway's share of the bytes.
 type Store struct {
-	cfg      Config
-	life     life
-	tls      *tls.Config
-	cache    *cache
-	serial   atomic.Uint64
-	reserved atomic.Int64
-	draining atomic.Bool
-	usages   usages
-	fetches  singleflight.Group
+	cfg         Config
+	incarnation incarnation
+	tls         *tls.Config
+	cache       *cache
+	serial      atomic.Uint64
+	reserved    atomic.Int64
+	draining    atomic.Bool
+	usages      usages
+	fetches     singleflight.Group
 
 	peersMu sync.Mutex // orders writers of peers
 	peers   atomic.Pointer[[]*peer]
@@ -86,12 +86,12 @@ func New(cfg Config) *Store {
 		cfg.LimitBytes = DefaultLimitBytes
 	}
 	return &Store{
-		cfg:     cfg,
-		life:    life(rand.Uint64() | 1),
-		tls:     cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
-		cache:   newCache(cfg.LimitBytes),
-		usages:  usages{byChannel: map[string]usage{}},
-		changed: make(chan struct{}, 1),
+		cfg:         cfg,
+		incarnation: incarnation(rand.Uint64() | 1),
+		tls:         cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
+		cache:       newCache(cfg.LimitBytes),
+		usages:      usages{byChannel: map[string]usage{}},
+		changed:     make(chan struct{}, 1),
 	}
 }
 
@@ -109,7 +109,7 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 	}
 	until = s.cfg.Clock(channel).Add(s.cfg.Window)
 	seg := &segment{
-		id: segmentID{s.life, s.serial.Add(1)}, channel: channel, blobs: distinct(blobs),
+		id: segmentID{s.incarnation, s.serial.Add(1)}, channel: channel, blobs: distinct(blobs),
 		until: until, lingerUntil: until.Add(s.cfg.Window + lingerMargin),
 		custody: custody{first: true, copying: true},
 	}
@@ -120,7 +120,7 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 	var second answer
 	if peers := s.peers.Load(); peers == nil || len(*peers) > 0 {
 		second, err = awaitingLinks(ctx, func() (answer, error) {
-			return s.copyTo(ctx, s.takers(seg), seg, s.life, false)
+			return s.copyTo(ctx, s.takers(seg), seg, s.incarnation, false)
 		})
 		if err != nil {
 			s.cache.remove(seg)
@@ -128,7 +128,7 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 			return holders, 0, fmt.Errorf("%w (%w)", ErrNoCopy, err)
 		}
 	}
-	s.cache.copied(seg, second.life())
+	s.cache.copied(seg, second.incarnation())
 	return [2]string{s.cfg.Self, second.name()}, until, nil
 }
 

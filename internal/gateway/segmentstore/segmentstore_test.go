@@ -103,7 +103,7 @@ func TestASlowCopyIsNotMistakenForSilence(t *testing.T) {
 		_, _, err := f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(1_400_000))
 		done <- err
 	}()
-	f.eventually("a sign of life comes before the answer", func() bool {
+	f.eventually("a sign of incarnation comes before the answer", func() bool {
 		return slow.conn.Heard().After(sent.Add(silenceTimeout)) && owed(slow, kindCopy) == 1
 	})
 	require.NoError(t, <-done)

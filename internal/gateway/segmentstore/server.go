@@ -26,7 +26,7 @@ func (s *Store) serve(_ context.Context, conn *transport.Conn) error {
 	if conn.Peer().Role != proof.RoleGateway {
 		return errors.New("only a gateway may use the store")
 	}
-	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.life})
+	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.incarnation, s.offered()})
 	for err == nil {
 		var frame transport.Frame
 		if frame, err = conn.Next(); err == nil {
@@ -90,7 +90,7 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (bool, err
 		id: m.id, channel: m.channel, until: m.until, lingerUntil: m.lingerUntil,
 		blobs: make([]Blob, len(m.blobs)), custody: custody{partner: m.partner, first: m.first},
 	}
-	if seg.partner == s.life {
+	if seg.partner == s.incarnation {
 		seg.partner = 0
 	}
 	lastHeartbeat := time.Now()
