@@ -79,7 +79,7 @@ func TestOneCommandJoinsAMachineThatThenWorks(t *testing.T) {
 	require.Positive(t, own.Expected)
 	awaitPlaylist(t, c.PlaylistURL, "short", "the new ladder", func(m *m3u8.Media) bool { return !m.Segments[len(m.Segments)-1].Gap })
 
-	require.NoError(t, machine.Stop(t.Context(), patience))
+	require.NoError(t, machine.Stop(t.Context(), testTimeout))
 	require.Contains(t, tombola(t, join...).ok(), own.Key)
 	require.Regexp(t, `Bond +400000\n`, n.tombola("worker", "retire", own.Key, "--operator", "acme").ok())
 	require.Regexp(t, own.Key+` +retired`, n.tombola("operator", "show", "acme").ok())

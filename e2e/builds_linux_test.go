@@ -154,7 +154,7 @@ func TestRetiredEngineFinishesItsJobsAndIsPaidBeforeItsLinksDrop(t *testing.T) {
 	require.NoError(t, witness.Stop(bounded(t)))
 	engine, build, err := engine.Open(t.Context(), n.Network)
 	require.NoError(t, err)
-	g := &gate{Engine: engine}
+	g := &heldEngine{Engine: engine}
 	var offers []offer
 	var mu sync.Mutex
 	var dials atomic.Int64

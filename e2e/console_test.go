@@ -48,7 +48,7 @@ type consolePage struct {
 
 func (p consolePage) do(actions ...chromedp.Action[chromedp.Void]) {
 	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.tab, patience)
+	ctx, cancel := context.WithTimeout(p.tab, testTimeout)
 	defer cancel()
 	require.NoError(p.t, chromedp.Do(ctx, actions...))
 }
@@ -179,11 +179,11 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	p.shows("#state", "Live")
 
 	// A page on another port of the same host is the nearest that a stranger's script can get.
-	stranger := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	outsider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		fmt.Fprintf(w, `<html><body><script>fetch(%q, {credentials: "include"}).then((r) => r.text(), String).then((text) => document.body.append(text))</script>`, base+"api/tables/accounts")
 	}))
-	defer stranger.Close()
-	p.do(chromedp.Navigate(stranger.URL))
+	defer outsider.Close()
+	p.do(chromedp.Navigate(outsider.URL))
 	p.shows("body", "^TypeError: Failed to fetch$")
 	p.do(chromedp.Navigate(base))
 	p.shows("#matches", "^6,000 found")

@@ -16,8 +16,8 @@ import (
 	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
-// A gate is an engine that holds back the outputs of chosen channels.
-type gate struct {
+// A heldEngine is an engine that holds back the outputs of chosen channels.
+type heldEngine struct {
 	engine.Engine
 	holds sync.Map // channel name → *hold
 }
@@ -28,23 +28,23 @@ type hold struct {
 	opened  chan struct{}
 }
 
-// startGated starts a network in which nothing is transcoded but through the gate.
-func startGated(t *testing.T) (*network, *gate) {
-	return gated(startNetwork(t, cluster.Spec{Gateways: 3, Referees: -1, Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 256}}}))
+// startWithHeldEngine starts a network in which nothing is transcoded but through a heldEngine.
+func startWithHeldEngine(t *testing.T) (*network, *heldEngine) {
+	return withHeldEngine(startNetwork(t, cluster.Spec{Gateways: 3, Referees: -1, Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 256}}}))
 }
 
-// gated puts a network's workers behind a gate.
-func gated(n *network) (*network, *gate) {
+// withHeldEngine gives a network's workers a heldEngine.
+func withHeldEngine(n *network) (*network, *heldEngine) {
 	engine, err := engine.New(n.Network)
 	require.NoError(n.t, err)
-	g := &gate{Engine: engine}
+	g := &heldEngine{Engine: engine}
 	for _, w := range n.Workers {
 		n.impersonate(w, func(cfg *worker.Config) { cfg.Engine = g })
 	}
 	return n, g
 }
 
-func (g *gate) hold(channel string) *hold {
+func (g *heldEngine) hold(channel string) *hold {
 	h := &hold{reached: make(chan struct{}), opened: make(chan struct{})}
 	g.holds.Store(channel, h)
 	return h
@@ -52,7 +52,7 @@ func (g *gate) hold(channel string) *hold {
 
 func (h *hold) open() { close(h.opened) }
 
-func (g *gate) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+func (g *heldEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if held, ok := g.holds.Load(worker.OfferOf(renditions[0].Ctx).Source.Channel); ok {
 		h := held.(*hold)
 		h.once.Do(func() { close(h.reached) })
@@ -70,7 +70,7 @@ type straggler struct {
 	answer           chan *segment
 }
 
-func startStragglers(n *network, g *gate, count int, gateway *cluster.Node) []*straggler {
+func startStragglers(n *network, g *heldEngine, count int, gateway *cluster.Node) []*straggler {
 	all := make([]*straggler, count)
 	for i := range all {
 		b := n.broadcaster(fmt.Sprint(gateway.Name, "-", i), gateway)
@@ -92,7 +92,7 @@ func startStragglers(n *network, g *gate, count int, gateway *cluster.Node) []*s
 
 func TestResultIsListedJustBeforeSixSecondsAndNeverJustAfter(t *testing.T) {
 	t.Parallel()
-	n, g := startGated(t)
+	n, g := startWithHeldEngine(t)
 	stragglers := startStragglers(n, g, 14, n.Gateways[0])
 	early, late, near := stragglers[0], stragglers[1], stragglers[2:]
 	time.AfterFunc(time.Until(early.earliest.Add(deadline-500*time.Millisecond)), early.open)
@@ -123,7 +123,7 @@ func TestGatewayThatWakesWithFinishedRenditionsFillsNoGap(t *testing.T) {
 	for _, pause := range []time.Duration{deadline + 100*time.Millisecond, 15 * time.Second} {
 		t.Run(pause.String(), func(t *testing.T) {
 			t.Parallel()
-			n, g := startGated(t)
+			n, g := startWithHeldEngine(t)
 			sleeper, others := n.Gateways[0], n.Gateways[1:]
 			mover := n.broadcaster("mover", n.Gateways...)
 			stopMover := mover.stream()
@@ -157,13 +157,13 @@ func TestGatewayThatWakesWithFinishedRenditionsFillsNoGap(t *testing.T) {
 func TestSegmentAgesInTheSocketOfAGatewayThatItsSenderNeverMet(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{})
-	b, stranger := n.broadcaster("stale", n.Gateways[0]), n.Gateways[1]
+	b, outsider := n.broadcaster("stale", n.Gateways[0]), n.Gateways[1]
 	// The pause is too short for the gateway's view of the ledger to go stale, which would also stop the segment.
 	const pause = 2500 * time.Millisecond
 	s := b.next()
-	stranger.Pause()
-	time.AfterFunc(pause+100*time.Millisecond, stranger.Resume)
-	_, _ = b.via(stranger).Send(t.Context(), &s.Source, s.data, time.Now().Add(pause-deadline))
+	outsider.Pause()
+	time.AfterFunc(pause+100*time.Millisecond, outsider.Resume)
+	_, _ = b.via(outsider).Send(t.Context(), &s.Source, s.data, time.Now().Add(pause-deadline))
 
 	require.NotContains(t, n.viewer(b.channel).confirm(b.push(b.next())), s.Position)
 }

@@ -23,8 +23,8 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
-// patience bounds every wait for something that must happen. It is no speed target.
-const patience = 90 * time.Second
+// testTimeout bounds every wait for something that must happen. It is no speed target.
+const testTimeout = 90 * time.Second
 
 // binary is the tombola program under test.
 var binary string
@@ -104,9 +104,9 @@ func quickRules() *tombolav1.Rules {
 	return rules
 }
 
-// bounded returns a context that ends with the test, or when patience runs out.
+// bounded returns a context that ends with the test, or after testTimeout.
 func bounded(t *testing.T) context.Context {
-	ctx, cancel := context.WithTimeout(t.Context(), patience)
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)
 	return ctx
 }
@@ -115,7 +115,7 @@ func bounded(t *testing.T) context.Context {
 func eventually(t *testing.T, what string, condition func() bool) {
 	t.Helper()
 	for began := time.Now(); !condition(); time.Sleep(100 * time.Millisecond) {
-		require.Less(t, time.Since(began), patience, "still waiting for %s", what)
+		require.Less(t, time.Since(began), testTimeout, "still waiting for %s", what)
 	}
 }
 

@@ -37,7 +37,7 @@ func TestWorkersThatStallAndRestartAreNotConvictedAndKeepTheirPay(t *testing.T) 
 		// The victim is whoever has just been given a job.
 		seen := len(payroll.offers())
 		for began := time.Now(); len(payroll.offers()) == seen; time.Sleep(time.Millisecond) {
-			require.Less(t, time.Since(began), patience, "still waiting for a job")
+			require.Less(t, time.Since(began), testTimeout, "still waiting for a job")
 		}
 		for _, w := range n.Workers {
 			if w.Key != payroll.offers()[seen].Pay.Ticket.Worker {

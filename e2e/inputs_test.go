@@ -41,7 +41,7 @@ func bySRT(n *network, c channel, path string) {
 	config := srt.DefaultConfig()
 	address, err := config.UnmarshalURL(c.SRTURL)
 	require.NoError(n.t, err)
-	config.TooLatePacketDrop, config.SendDropDelay = false, patience
+	config.TooLatePacketDrop, config.SendDropDelay = false, testTimeout
 	conn, err := srt.Dial("srt", address, config)
 	require.NoError(n.t, err)
 	defer conn.Close()

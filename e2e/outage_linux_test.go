@@ -139,7 +139,7 @@ func TestEncoderIsKeptWhileTheWholeLedgerIsDown(t *testing.T) {
 
 func TestRenditionsAreBoughtOnceWhateverIsRetried(t *testing.T) {
 	t.Parallel()
-	n, g := startGated(t)
+	n, g := startWithHeldEngine(t)
 	gateway := n.Gateways[0]
 	// Each outage outlasts the gateway's wait for an election or a peer, so the publisher is refused and resends.
 	for _, outage := range []struct {
@@ -170,14 +170,14 @@ func TestRenditionsAreBoughtOnceWhateverIsRetried(t *testing.T) {
 func TestOnePlaylistGroupOutOfReachTouchesOnlyItsChannels(t *testing.T) {
 	t.Parallel()
 	relays := map[string]*relay{}
-	n, g := gated(startNetwork(t, cluster.Spec{Gateways: 1, Referees: -1, Customize: func(node *cluster.Node) {
+	n, g := withHeldEngine(startNetwork(t, cluster.Spec{Gateways: 1, Referees: -1, Customize: func(node *cluster.Node) {
 		if node.Role == cluster.Ledger {
 			relays[node.Name] = &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool { return offers(hello, "tombola-playlist/") }}
 			relays[node.Name].front(node)
 		}
 	}}))
 	gateway := n.Gateways[0]
-	var all, spared []*broadcaster
+	var all, unaffected []*broadcaster
 	for i := range 8 {
 		all = append(all, n.broadcaster(fmt.Sprint("channel-", i), gateway))
 	}
@@ -189,7 +189,7 @@ func TestOnePlaylistGroupOutOfReachTouchesOnlyItsChannels(t *testing.T) {
 	eventually(t, "a node that leads some of the groups", func() bool {
 		for _, r := range relays {
 			r.cut.Store(true)
-			if spared = readable(); len(spared) > 0 && len(spared) < len(all) {
+			if unaffected = readable(); len(unaffected) > 0 && len(unaffected) < len(all) {
 				return true
 			}
 			r.cut.Store(false)
@@ -198,9 +198,9 @@ func TestOnePlaylistGroupOutOfReachTouchesOnlyItsChannels(t *testing.T) {
 		return false
 	})
 
-	time.AfterFunc(1500*time.Millisecond, g.hold(spared[0].channel).open)
-	lost := all[slices.IndexFunc(all, func(b *broadcaster) bool { return !slices.Contains(spared, b) })]
-	answers := together([]*broadcaster{spared[0], lost}, func(b *broadcaster) *segment { return b.push(b.next()) })
+	time.AfterFunc(1500*time.Millisecond, g.hold(unaffected[0].channel).open)
+	lost := all[slices.IndexFunc(all, func(b *broadcaster) bool { return !slices.Contains(unaffected, b) })]
+	answers := together([]*broadcaster{unaffected[0], lost}, func(b *broadcaster) *segment { return b.push(b.next()) })
 	require.Equal(t, push.Listed, answers[0].outcome)
 	require.Error(t, answers[1].err)
 	require.Equal(t, len(proof.DefaultLadder()), n.attempts(gateway, "first"))
@@ -209,7 +209,7 @@ func TestOnePlaylistGroupOutOfReachTouchesOnlyItsChannels(t *testing.T) {
 
 func TestResentSegmentIsCheckedInFull(t *testing.T) {
 	t.Parallel()
-	n, g := startGated(t)
+	n, g := startWithHeldEngine(t)
 	first, second := n.Gateways[0], n.Gateways[1]
 	b, jobs := n.broadcaster("resent", second), len(proof.DefaultLadder())
 	const firstSends = 10
@@ -256,19 +256,19 @@ func TestGatewayWithoutWorkersOrPeersSendsItsEncodersAway(t *testing.T) {
 		_, metrics := httpGet(t, g.OpsURL()+"/metrics")
 		return bytes.Contains(metrics, []byte("\ntombola_gateway_workers 1\n"))
 	})
-	staffed, others := n.Gateways[i], slices.Delete(slices.Clone(n.Gateways), i, i+1)
+	withWorker, others := n.Gateways[i], slices.Delete(slices.Clone(n.Gateways), i, i+1)
 	eventually(t, "a gateway without workers to learn that another has some", func() bool {
 		return strings.Contains(others[0].LogTail(50), "sending encoders to other gateways")
 	})
 	require.Regexp(t, "no workers; connect to another gateway\n", uploadClip(bounded(t), others[0], c.StreamKey, 0))
 	require.NoError(t, others[0].Ready(t.Context()), "it can still serve viewers")
 
-	require.NoError(t, uploadClip(bounded(t), staffed, c.StreamKey, 0))
+	require.NoError(t, uploadClip(bounded(t), withWorker, c.StreamKey, 0))
 	for _, g := range others {
 		g.Pause()
 		defer g.Resume()
 	}
-	require.Regexp(t, "second copy.*connect to another gateway", uploadClip(bounded(t), staffed, c.StreamKey, 1))
+	require.Regexp(t, "second copy.*connect to another gateway", uploadClip(bounded(t), withWorker, c.StreamKey, 1))
 }
 
 // An endless engine finishes nothing, and counts the renditions that have not been cancelled.

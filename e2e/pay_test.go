@@ -80,7 +80,7 @@ func TestWinIsPaidFromTheDepositOnce(t *testing.T) {
 
 	publisher := n.playClip(n.createChannel("clip"))
 	eventually(t, "a win", func() bool { return first.Load() != nil })
-	require.NoError(t, publisher.Stop(t.Context(), patience))
+	require.NoError(t, publisher.Stop(t.Context(), testTimeout))
 	var after status.Summary
 	eventually(t, "every book to be settled", func() bool { after = n.status(); return after.Accounts[0].Escrow == 0 })
 

@@ -68,9 +68,9 @@ func TestPlayerRefusesTamperingAndPlaysThroughADeathAndAGap(t *testing.T) {
 
 	// The gateway that was killed may be the CDN's origin.
 	p = openPlayer(t, "http://"+survivor+"/watch/newsroom#key="+proof.NewSigner().Key().String())
-	stranger := p.await("refusals under another network's key", func(s playerState) bool { return s.Refused >= 6 })
-	require.Contains(t, stranger.Alert, "not signed by this network's key")
-	require.Zero(t, stranger.Verified+stranger.Frames)
+	outsider := p.await("refusals under another network's key", func(s playerState) bool { return s.Refused >= 6 })
+	require.Contains(t, outsider.Alert, "not signed by this network's key")
+	require.Zero(t, outsider.Verified+outsider.Frames)
 }
 
 func TestPlayerFollowsBroadcastsAndLeavesAPausedGateway(t *testing.T) {

@@ -124,9 +124,9 @@ func TestPublisherTakesStandardInputAndViewersCatchTampering(t *testing.T) {
 	verify(cdn(func(b []byte) []byte { b[len(b)/2] ^= 1; return b }), n.NetworkFile()).fails(1, `360p.*bytes`)
 	verify(cdn(func([]byte) []byte { return first }), n.NetworkFile()).fails(1, `360p.*bytes`)
 
-	stranger := filepath.Join(t.TempDir(), "network.json")
-	require.NoError(t, identity.Network{Key: identity.New().Key()}.Save(stranger))
-	verify(c.PlaylistURL, stranger).fails(1, "not signed by this network's key")
+	outsider := filepath.Join(t.TempDir(), "network.json")
+	require.NoError(t, identity.Network{Key: identity.New().Key()}.Save(outsider))
+	verify(c.PlaylistURL, outsider).fails(1, "not signed by this network's key")
 }
 
 func TestSegmentWithNoWorkersIsAGap(t *testing.T) {
@@ -165,18 +165,18 @@ func TestWrongKeysAreRefusedAndHarmNoOtherChannel(t *testing.T) {
 	require.NotZero(t, streamFile(t, card, n.Gateways[0].RTMPURL(guessed.StreamKey)).code)
 	n.publishClip(guessed, 1).fails(1, "stream key")
 
-	stranger := filepath.Join(t.TempDir(), "stranger.key")
-	tombola(t, "key", "new", stranger).ok()
-	n.publishClip(other, 1, "--key", stranger).fails(1, "key")
+	outsider := filepath.Join(t.TempDir(), "stranger.key")
+	tombola(t, "key", "new", outsider).ok()
+	n.publishClip(other, 1, "--key", outsider).fails(1, "key")
 	n.tombola("account", "fund", "demo", "--deposit", "1", "--id", "a", "--key", n.AccountKey("demo")).fails(1, "admin")
-	n.tombola("channel", "create", "third", "--key", stranger).fails(1, "refused")
-	n.tombola("status", "--key", stranger).fails(1, "admin")
+	n.tombola("channel", "create", "third", "--key", outsider).fails(1, "refused")
+	n.tombola("status", "--key", outsider).fails(1, "admin")
 
 	foreign := t.TempDir()
 	tombola(t, "network", "init", "--dir", foreign, "--engine", "builtin", "--ledger", n.Ledgers[0].Link()).ok()
 	n.tombola("status", "--key", filepath.Join(foreign, "admin.key")).fails(1, "another network")
 	gateway := exec.CommandContext(bounded(t), binary, "gateway")
-	gateway.Env = append(os.Environ(), "TOMBOLA_OPS=", "TOMBOLA_GATEWAY_NETWORK="+n.NetworkFile(), "TOMBOLA_GATEWAY_KEY="+stranger)
+	gateway.Env = append(os.Environ(), "TOMBOLA_OPS=", "TOMBOLA_GATEWAY_NETWORK="+n.NetworkFile(), "TOMBOLA_GATEWAY_KEY="+outsider)
 	runProgram(t, gateway).fails(1, "role gateway")
 
 	var rotated channel

@@ -90,8 +90,8 @@ func rollBack(n *cluster.Node) error {
 	return errors.Join(os.RemoveAll(n.DataDir()), os.Rename(n.DataDir()+".old", n.DataDir()))
 }
 
-// strike makes every fault, so many times. All nodes recover from one before the next, so one disk is lost at a time.
-func strike(ctx context.Context, c *cluster.Cluster, times int, logf func(string, ...any)) error {
+// injectFaults makes every fault, so many times. All nodes recover from one before the next, so one disk is lost at a time.
+func injectFaults(ctx context.Context, c *cluster.Cluster, times int, logf func(string, ...any)) error {
 	for range times {
 		for _, i := range rand.Perm(len(faults)) {
 			time.Sleep(outage / 2)

@@ -162,7 +162,7 @@ func (w *world) play(t *testing.T) error {
 	}
 	group.Go(func() error {
 		defer over.Store(true)
-		return strike(ctx, w.Cluster, *repeats, t.Logf)
+		return injectFaults(ctx, w.Cluster, *repeats, t.Logf)
 	})
 	if err := group.Wait(); err != nil {
 		return err

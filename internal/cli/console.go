@@ -24,13 +24,13 @@ func (r consoleResult) Print(w io.Writer) {
 
 func (c consoleCommand) Run(ctx context.Context, w io.Writer) error {
 	return c.asAdmin(ctx, func(_ context.Context, ledger caller) error {
-		staff, err := console.Open(console.Config{Network: ledger.network, Admin: ledger.id, Listen: c.Listen, URL: c.URL})
+		view, err := console.Open(console.Config{Network: ledger.network, Admin: ledger.id, Listen: c.Listen, URL: c.URL})
 		if err != nil {
 			return err
 		}
-		err = c.print(w, consoleResult{staff.Link()})
+		err = c.print(w, consoleResult{view.Link()})
 		if err == nil {
-			staff.Run(ctx)
+			view.Run(ctx)
 		}
 		return err
 	})

@@ -108,12 +108,12 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	if err := writeManifest(manifest, c); err != nil {
 		return err
 	}
-	staff, err := openConsole(c)
+	view, err := openConsole(c)
 	if err != nil {
 		return err
 	}
-	background.Go(func() { staff.Run(ctx) })
-	o.Tell(ready(c, account, o, staff.Link()))
+	background.Go(func() { view.Run(ctx) })
+	o.Tell(ready(c, account, o, view.Link()))
 	watch(ctx, c, o.Tell)
 	return nil
 }

@@ -95,7 +95,7 @@ func (h *Host) inspectOften(ctx context.Context) {
 	}
 }
 
-// settle waits until the books of the load have been drawn and paid, or the scenario's patience ends.
+// settle waits until the books of the load have been drawn and paid, or the scenario's timeout passes.
 func (h *Host) settle(ctx context.Context) error {
 	first, err := h.inspect(ctx)
 	if err != nil {
@@ -109,7 +109,7 @@ func (h *Host) settle(ctx context.Context) error {
 			lastDraw = max(lastDraw, b.Draw)
 		}
 	}
-	// Even without patience, the last voids need two rounds to reach the ledger.
+	// Even with no timeout, the last voids need two rounds to reach the ledger.
 	deadline := max(h.Plan.Duration+scenario.Seconds(h.Plan.SettleS), first.Received+2*round)
 	for h.clock.Sleep(ctx, min(deadline, h.clock.Now()+inspectRounds*round)) {
 		e, err := h.inspect(ctx)

@@ -22,8 +22,8 @@ import (
 // recoveryTimeout is how long a ledger node that lost its disk may take to catch up.
 const recoveryTimeout = 2 * time.Minute
 
-// strike makes the plan's faults on this host's nodes, and returns once all are undone.
-func (h *Host) strike(ctx context.Context) error {
+// injectFaults makes the plan's faults on this host's nodes, and returns once all are undone.
+func (h *Host) injectFaults(ctx context.Context) error {
 	faults, ctx := errgroup.WithContext(ctx)
 	// The promises hold while one ledger disk is lost at a time.
 	var ledgerDisk sync.Mutex
@@ -75,8 +75,8 @@ func awaitRecovery(ctx context.Context, n *node) error {
 }
 
 func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error) {
-	n.struck.Lock()
-	defer n.struck.Unlock()
+	n.faulted.Lock()
+	defer n.faulted.Unlock()
 	if h.noteCrash(n) {
 		return nil
 	}
@@ -139,7 +139,7 @@ func rollBack(n *cluster.Node, wait func()) error {
 }
 
 // moneyLeader returns the ledger node that serves a linearizable read, or "" if none does.
-// With several hosts each asks only once, or a late one would strike the next leader too.
+// With several hosts each asks only once, or a late one would hit the next leader too.
 func (h *Host) moneyLeader(ctx context.Context) string {
 	for tries := 0; tries == 0 || tries < 20 && len(h.Hosts) == 0; tries++ {
 		if name := h.askForLeader(ctx); name != "" {
@@ -172,9 +172,9 @@ func (h *Host) askForLeader(ctx context.Context) string {
 // noteCrashes records the nodes that have ended without a fault.
 func (h *Host) noteCrashes() {
 	for _, n := range h.nodes {
-		if n.struck.TryLock() {
+		if n.faulted.TryLock() {
 			h.noteCrash(n)
-			n.struck.Unlock()
+			n.faulted.Unlock()
 		}
 	}
 }

@@ -57,8 +57,8 @@ type Host struct {
 // A node is one of this host's.
 type node struct {
 	*cluster.Node
-	// struck is held for as long as a fault is.
-	struck  sync.Mutex
+	// faulted is held for as long as a fault is.
+	faulted sync.Mutex
 	crashed bool
 }
 
@@ -178,7 +178,7 @@ func (h *Host) play(ctx context.Context) error {
 
 	slog.Info("the load begins", "warmup", h.Plan.Warmup, "duration", h.Plan.Duration, "folder", h.Dir)
 	load, loading := errgroup.WithContext(ctx)
-	load.Go(func() error { return h.strike(loading) })
+	load.Go(func() error { return h.injectFaults(loading) })
 	load.Go(func() error { h.meter(loading, audiences); return nil })
 	load.Go(func() error { return h.profile(loading) })
 	if h.isAdmin() {

@@ -92,7 +92,7 @@ func (h *Host) drop(ctx context.Context, cut record.Cut, wait func()) error {
 	return heal()
 }
 
-// cut makes a partial cut, heals it and records it. Other faults can strike its nodes meanwhile.
+// cut makes a partial cut, heals it and records it. Other faults can hit its nodes meanwhile.
 func (h *Host) cut(ctx context.Context, f scenario.Fault) error {
 	cut := record.Cut{Nodes: h.resolveLeader(ctx, f.Nodes), OneWay: f.Direction != scenario.Both}
 	cut.Others = slices.DeleteFunc(h.resolveLeader(ctx, f.From), func(name string) bool { return slices.Contains(cut.Nodes, name) })

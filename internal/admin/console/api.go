@@ -22,10 +22,10 @@ func (c *Console) handler() http.Handler {
 	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, "console/index.html") })
 	mux.Handle("GET /console/{file}", http.FileServerFS(files))
 	mux.Handle("GET /player/icon.svg", http.FileServerFS(files))
-	mux.HandleFunc("POST /api/session", c.door.enter)
-	mux.HandleFunc("GET /api/overview", c.door.inside(c.serveOverview))
-	mux.HandleFunc("GET /api/tables/{name}", c.door.inside(c.serveTable))
-	return c.door.guard(mux)
+	mux.HandleFunc("POST /api/session", c.auth.signIn)
+	mux.HandleFunc("GET /api/overview", c.auth.requireSession(c.serveOverview))
+	mux.HandleFunc("GET /api/tables/{name}", c.auth.requireSession(c.serveTable))
+	return c.auth.guard(mux)
 }
 
 // An overview is all of the page but its table. Its size does not grow with the network.

@@ -24,8 +24,8 @@ import (
 const (
 	// period is two segments long, so that one channel makes a level line, and is within
 	// the shortest playlist window, so that no gap goes unseen.
-	period         = 4 * time.Second
-	ledgerPatience = 5 * time.Second
+	period        = 4 * time.Second
+	ledgerTimeout = 5 * time.Second
 )
 
 // Config says which network a console shows, and where.
@@ -42,7 +42,7 @@ type Config struct {
 type Console struct {
 	config   Config
 	listener net.Listener
-	door     *door
+	auth     *authenticator
 
 	mu      sync.Mutex
 	summary *status.Summary
@@ -66,7 +66,7 @@ func Open(config Config) (*Console, error) {
 		listener.Close()
 		return nil, err
 	}
-	return &Console{config: config, listener: listener, door: newDoor(base), history: newHistory(time.Now())}, nil
+	return &Console{config: config, listener: listener, auth: newAuthenticator(base), history: newHistory(time.Now())}, nil
 }
 
 func baseURL(given string, listening *net.TCPAddr) (*url.URL, error) {
@@ -81,7 +81,7 @@ func baseURL(given string, listening *net.TCPAddr) (*url.URL, error) {
 }
 
 // Link lets a browser in. The token is in the fragment, which reaches no proxy's log.
-func (c *Console) Link() string { return c.door.base.String() + "#token=" + c.door.token }
+func (c *Console) Link() string { return c.auth.base.String() + "#token=" + c.auth.token }
 
 // Run serves until ctx ends.
 func (c *Console) Run(ctx context.Context) {
@@ -96,7 +96,7 @@ func (c *Console) Run(ctx context.Context) {
 	defer reader.Close()
 	for ticks := time.Tick(period); ; {
 		began := time.Now()
-		summary, err := reader.Read(ctx, ledgerPatience)
+		summary, err := reader.Read(ctx, ledgerTimeout)
 		c.record(began, summary, err)
 		select {
 		case <-ctx.Done():

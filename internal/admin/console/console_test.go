@@ -68,7 +68,7 @@ func TestDataNeedsBothHalvesOfASessionFromItsOwnPage(t *testing.T) {
 			require.Equal(t, http.StatusUnauthorized, code("localhost", headers...), headers)
 		}
 	}
-	for _, token := range []string{"", key, c.door.token[1:]} {
+	for _, token := range []string{"", key, c.auth.token[1:]} {
 		w := call(c, http.MethodPost, "http://localhost/api/session", keyHeader, token)
 		require.Equal(t, http.StatusUnauthorized, w.Code)
 		require.Empty(t, w.Header().Get("Set-Cookie"))

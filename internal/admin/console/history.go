@@ -52,7 +52,7 @@ func (h *history) add(at time.Time, s *status.Summary, current bool) {
 			continue
 		}
 		// What a gateway did before the console started belongs to no point.
-		if last := h.last[g.Name]; last != nil && last.Run == g.Report.Run {
+		if last := h.last[g.Name]; last != nil && last.Incarnation == g.Report.Incarnation {
 			next.traffic = append(next.traffic, g.Report.Total.Since(last.Total))
 		} else if g.Report.Total.Seconds < at.Sub(h.began).Seconds() {
 			next.traffic = append(next.traffic, g.Report.Total)

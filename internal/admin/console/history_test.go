@@ -12,7 +12,7 @@ import (
 )
 
 func reading(run byte, seconds float64, listed, gaps uint64) *status.Summary {
-	report := &vitals.Report{Run: proof.Key{run}, Total: vitals.Traffic{Seconds: seconds, Listed: listed, Gaps: gaps}}
+	report := &vitals.Report{Incarnation: proof.Key{run}, Total: vitals.Traffic{Seconds: seconds, Listed: listed, Gaps: gaps}}
 	return &status.Summary{Gateways: []status.Gateway{{Name: "g", Report: report}}}
 }
 

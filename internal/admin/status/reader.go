@@ -56,11 +56,11 @@ func (r *Reader) Close() {
 
 // Read gives the ledger so long to answer. With an error it still returns a summary:
 // the ledger's last answers, and what each node says of itself now.
-func (r *Reader) Read(ctx context.Context, patience time.Duration) (*Summary, error) {
-	err := r.readMoney(ctx, patience)
+func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, error) {
+	err := r.readMoney(ctx, timeout)
 	nodes, reports := r.probe(ctx)
 	if err == nil {
-		err = r.readPlaylists(ctx, patience, nodes)
+		err = r.readPlaylists(ctx, timeout, nodes)
 	}
 	s := Summarize(r.state, r.playlists)
 	s.Ledgers = nodes
@@ -68,8 +68,8 @@ func (r *Reader) Read(ctx context.Context, patience time.Duration) (*Summary, er
 	return s, err
 }
 
-func (r *Reader) readMoney(ctx context.Context, patience time.Duration) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	members, err := r.ledger.ListMembers(ctx, &tombolav1.ListMembersRequest{})
 	if err != nil {
@@ -106,8 +106,8 @@ func (r *Reader) syncChannels(ctx context.Context) error {
 }
 
 // readPlaylists asks first the healthy node that leads least, which keeps the cost off segments' path.
-func (r *Reader) readPlaylists(ctx context.Context, patience time.Duration, nodes []LedgerNode) error {
-	ctx, cancel := context.WithTimeout(ctx, patience)
+func (r *Reader) readPlaylists(ctx context.Context, timeout time.Duration, nodes []LedgerNode) error {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	network := *r.network
 	network.Ledgers = nil
@@ -142,7 +142,7 @@ func (r *Reader) probe(ctx context.Context) ([]LedgerNode, map[string]*vitals.Re
 	for _, g := range r.state.Gateways {
 		asking.Go(func() {
 			// Another gateway may have taken over a retired one's address.
-			if report, err := r.gateways.Ask(ctx, g.LinkAddress); err == nil && slices.Equal(report.Run[:], g.Run) {
+			if report, err := r.gateways.Ask(ctx, g.LinkAddress); err == nil && slices.Equal(report.Incarnation[:], g.Run) {
 				mu.Lock()
 				defer mu.Unlock()
 				reports[g.Name] = report

@@ -21,7 +21,7 @@ const (
 // A Report is one gateway's answer.
 type Report struct {
 	// Run changes when the gateway restarts, and Total then starts again.
-	Run proof.Key `json:"run"`
+	Incarnation proof.Key `json:"run"`
 	// Problem says why it cannot serve, if it cannot.
 	Problem string `json:"problem"`
 	// Linked has the keys of the workers and referees that are connected.

@@ -44,7 +44,7 @@ func TestOnlyAnAdminIsAnswered(t *testing.T) {
 	root := proof.NewSigner()
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	want := Report{Run: root.Key(), Linked: []proof.Key{root.Key()}, Total: Traffic{Waits: map[int]uint64{50: 3}}}
+	want := Report{Incarnation: root.Key(), Linked: []proof.Key{root.Key()}, Total: Traffic{Waits: map[int]uint64{50: 3}}}
 	server := identity.Issue(root, proof.RoleGateway, "g").ServerTLS(root.Key())
 	go transport.Serve(t.Context(), listener, server, Handler(func() Report { return want })) //nolint:errcheck // It ends with the test.
 	ask := func(id *identity.Identity) (*Report, error) {

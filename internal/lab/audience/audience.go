@@ -96,7 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 	for _, b := range broadcasters {
 		actors.Go(func() { b.run(ctx) })
 		for rendition := range a.ladder {
-			actors.Go(func() { a.observe(ctx, b.channel, rendition, b.agenda) })
+			actors.Go(func() { a.observe(ctx, b.channel, rendition, b.schedule) })
 		}
 	}
 	for i := cfg.Shard; i < len(cfg.Plan.Viewers); i += cfg.Shards {

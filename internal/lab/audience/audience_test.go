@@ -55,10 +55,10 @@ func TestObserverLeavesASilentGatewayAndAFailingOne(t *testing.T) {
 		defer server.Close()
 		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(server.URL, "http://"), dialer: new(dialer)})
 	}
-	agenda := newAgenda()
-	agenda.add(7, 0)
-	agenda.close()
-	a.observe(t.Context(), &scenario.Channel{Name: "c", Cost: 1, Period: time.Second}, 0, agenda)
+	schedule := newSchedule()
+	schedule.add(7, 0)
+	schedule.close()
+	a.observe(t.Context(), &scenario.Channel{Name: "c", Cost: 1, Period: time.Second}, 0, schedule)
 	require.NoError(t, w.Close())
 
 	var reads []*record.Playlist

@@ -26,7 +26,7 @@ type broadcaster struct {
 	channel      *scenario.Channel
 	sender       *publisher.Sender
 	senderConfig publisher.SenderConfig
-	agenda       *agenda
+	schedule     *schedule
 	random       *rand.Rand
 	seed         uint64
 	index        uint64
@@ -41,7 +41,7 @@ type broadcaster struct {
 }
 
 func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity) (b *broadcaster, err error) {
-	b = &broadcaster{audience: a, channel: c, agenda: newAgenda(), random: a.Plan.Rand("segments", c.Index)}
+	b = &broadcaster{audience: a, channel: c, schedule: newSchedule(), random: a.Plan.Rand("segments", c.Index)}
 	b.seed = b.random.Uint64()
 	b.Mishaps, b.stalls, b.chance = a.Plan.Scenario.Channels[c.Group].Mishaps, a.Plan.Stalls(c), a.Plan.Rand("mishaps", c.Index)
 	b.senderConfig = publisher.SenderConfig{
@@ -58,7 +58,7 @@ func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity)
 
 func (b *broadcaster) run(ctx context.Context) {
 	defer b.resends.Wait()
-	defer b.agenda.close()
+	defer b.schedule.close()
 	for _, planned := range b.channel.Broadcasts {
 		var refusal error
 		var refusedAt record.Time
@@ -100,7 +100,7 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 		}
 		return
 	}
-	b.agenda.add(b.broadcast.Next, due)
+	b.schedule.add(b.broadcast.Next, due)
 	data := b.capture(e)
 	if !b.Clock.Sleep(ctx, due) {
 		return
@@ -108,7 +108,7 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 	// As in the real publisher, the next segment takes the place of a refused one, so that none waits behind it.
 	if r := b.refused.Swap(nil); r != nil && r.Broadcast == b.broadcast.Number && r.Position == b.broadcast.Next-1 {
 		b.broadcast.Next, e.Source.Discontinuity = r.Position, true
-		b.agenda.add(r.Position, due)
+		b.schedule.add(r.Position, due)
 	}
 	e.Placed, e.Source.Broadcast, e.Source.Position = true, b.broadcast.Number, b.broadcast.Next
 	b.broadcast.Next++
@@ -145,7 +145,7 @@ func (a *audience) noteAttempts(c *scenario.Channel) func(publisher.Attempt) {
 			return
 		}
 		zero := a.Clock.At(0)
-		e := &record.Attempt{
+		e := &record.PushAttempt{
 			Channel: uint32(c.Index), Gateway: uint16(slices.Index(a.urls, attempt.Gateway)), Path: attempt.Path,
 			Sent: attempt.Sent.Sub(zero), Received: attempt.Ended.Sub(zero), Error: attempt.Err.Error(),
 		}

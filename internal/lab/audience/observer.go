@@ -15,8 +15,8 @@ import (
 // watchFor is how long after it was due the observer still looks for a segment.
 const watchFor = 12 * time.Second
 
-// An agenda tells a channel's observers which positions to expect, and when.
-type agenda struct {
+// A schedule tells a channel's observers which positions to expect, and when.
+type schedule struct {
 	mu      sync.Mutex
 	changed sync.Cond
 	items   []expected
@@ -28,13 +28,13 @@ type expected struct {
 	due      record.Time
 }
 
-func newAgenda() *agenda {
-	a := new(agenda)
+func newSchedule() *schedule {
+	a := new(schedule)
 	a.changed.L = &a.mu
 	return a
 }
 
-func (a *agenda) add(position proof.Position, due record.Time) {
+func (a *schedule) add(position proof.Position, due record.Time) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	// A new broadcast takes over the positions that the last one never opened.
@@ -43,7 +43,7 @@ func (a *agenda) add(position proof.Position, due record.Time) {
 	a.changed.Broadcast()
 }
 
-func (a *agenda) close() {
+func (a *schedule) close() {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.closed = true
@@ -51,7 +51,7 @@ func (a *agenda) close() {
 }
 
 // next waits for the first position, from the given one on, that is still worth looking for.
-func (a *agenda) next(from proof.Position, now record.Time) (expected, bool) {
+func (a *schedule) next(from proof.Position, now record.Time) (expected, bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	for {
@@ -80,17 +80,17 @@ func (a *audience) newObserver(c *scenario.Channel, rendition int) *observer {
 
 // observe follows one media playlist with blocking reloads.
 // It moves on from a gateway that fails, or that is silent well past the time that the work should take.
-func (a *audience) observe(ctx context.Context, c *scenario.Channel, rendition int, agenda *agenda) {
+func (a *audience) observe(ctx context.Context, c *scenario.Channel, rendition int, schedule *schedule) {
 	r := a.newObserver(c, rendition)
-	patience := 200*time.Millisecond + 2*a.Plan.Service.Median(0, c.Cost, c.Period)
+	timeout := 200*time.Millisecond + 2*a.Plan.Service.Median(0, c.Cost, c.Period)
 	var next proof.Position
 	for failures := 0; ctx.Err() == nil; {
-		want, ok := agenda.next(next, a.Clock.Now())
+		want, ok := schedule.next(next, a.Clock.Now())
 		if !ok {
 			return
 		}
-		// Patience grows, or a network that is slow everywhere would also face a storm of new connections.
-		deadline := max(want.due+patience, a.Clock.Now()+patience/2<<min(failures/2, 3))
+		// The timeout grows, or a network that is slow everywhere would also face a storm of new connections.
+		deadline := max(want.due+timeout, a.Clock.Now()+timeout/2<<min(failures/2, 3))
 		if r.await(min(next, want.position), deadline) == http.StatusOK && r.end > next {
 			next, failures = r.end, 0
 			continue

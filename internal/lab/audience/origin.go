@@ -21,7 +21,7 @@ import (
 type origin struct {
 	address string
 	dialer  *dialer
-	// faults is when the plan strikes the gateway. Only the observer may look at it.
+	// faults is when the plan hits the gateway. Only the observer may look at it.
 	faults []scenario.Span
 	mu     sync.Mutex
 	idle   []*connection

@@ -17,7 +17,7 @@ const convalescence = 5 * time.Second
 
 // An observer times listings. It is an instrument, and stands for no viewer.
 //
-// It stays at a gateway that a fault is about to strike, since the audit wants those reads. Its witness then
+// It stays at a gateway that a fault is about to hit, since the audit wants those reads. Its witness then
 // makes the same request at a gateway that the plan spares. So a run without such faults pays nothing for it.
 type observer struct {
 	*reader
@@ -60,7 +60,7 @@ func (a *audience) healthy(gateway int, from, to record.Time) bool {
 	})
 }
 
-// faultsOf returns when a plan strikes a node.
+// faultsOf returns when a plan hits a node.
 func faultsOf(plan *scenario.Plan, node string) (spans []scenario.Span) {
 	for _, f := range plan.Faults {
 		if slices.Contains(f.Nodes, node) || slices.Contains(f.From, node) {

@@ -23,7 +23,7 @@ func (a *audit) caught(worker uint32) record.Time {
 }
 
 // checkBan judges a task of a worker that was caught or banned at some time.
-func (c *channel) checkBan(s *slot, r *run) {
+func (c *channel) checkBan(s *slot, r *attempt) {
 	caught, banned := c.caught(r.Worker), record.Never
 	if ban := c.bans[r.Worker]; ban != nil {
 		banned = ban.By
@@ -35,7 +35,7 @@ func (c *channel) checkBan(s *slot, r *run) {
 	worker, gateway := c.ends(r)
 	told := min(banned, c.toldBy(r.Worker, func(referee string, from, to record.Time) bool {
 		// A gateway that dies forgets the verdict, and must read it on the ledger.
-		direct := c.reaches(referee, gateway, from-recovery, to) && !c.struck(gateway, to, r.At, deaths...)
+		direct := c.reaches(referee, gateway, from-recovery, to) && !c.faulted(gateway, to, r.At, deaths...)
 		return direct || c.canFile(referee, from, to) && !c.ledgerShaky(from, to)
 	}))
 	if !c.before(told+banWithin, r.At) || c.whyDelayed(s, r, told+banWithin) != none {
@@ -46,7 +46,7 @@ func (c *channel) checkBan(s *slot, r *run) {
 }
 
 // whyDelayed says what may have held a task that left its gateway by a deadline, until its worker read it.
-func (c *channel) whyDelayed(s *slot, r *run, deadline record.Time) allowance {
+func (c *channel) whyDelayed(s *slot, r *attempt, deadline record.Time) allowance {
 	if len(s.segments) == 0 || c.before(deadline, s.firstSent()) {
 		return none
 	}
@@ -74,7 +74,7 @@ func (a *audit) toldBy(worker uint32, path func(referee string, from, to record.
 			if t > f.At {
 				until = t + recovery
 			}
-			if t >= first || a.struck(referee, f.At, until, deaths...) {
+			if t >= first || a.faulted(referee, f.At, until, deaths...) {
 				break
 			}
 			if path(referee, t, until) {
@@ -111,7 +111,7 @@ func (a *audit) respites(from record.Time) []record.Time {
 
 // canFile reports whether a referee's verdict had a path to the ledger: its own, or through a gateway.
 func (a *audit) canFile(referee string, from, to record.Time) bool {
-	return !a.struck(referee, from, to) && !a.cutFromLedger(referee, from, to) || slices.ContainsFunc(a.run.Gateways, func(gateway string) bool {
+	return !a.faulted(referee, from, to) && !a.cutFromLedger(referee, from, to) || slices.ContainsFunc(a.run.Gateways, func(gateway string) bool {
 		return a.reaches(referee, gateway, from-recovery, to) && !a.cutFromLedger(gateway, from, to)
 	})
 }
@@ -153,8 +153,8 @@ func (a *audit) checkCaught(worker uint32, ban *record.Ban) {
 	}
 	// While the ledger is down the verdict is only in memory, so one of its holders must outlast that.
 	filed := a.toldBy(worker, func(referee string, from, to record.Time) bool {
-		lost := a.ledgerShaky(from, to) && a.struck(referee, from, from+banWithin, deaths...) &&
-			a.countStruck(a.run.Gateways, from-recovery, from+banWithin, deaths...) == len(a.run.Gateways)
+		lost := a.ledgerShaky(from, to) && a.faulted(referee, from, from+banWithin, deaths...) &&
+			a.countFaulted(a.run.Gateways, from-recovery, from+banWithin, deaths...) == len(a.run.Gateways)
 		return a.canFile(referee, from, to) && !lost
 	})
 	switch {

@@ -29,9 +29,9 @@ type channel struct {
 type slot struct {
 	position proof.Position
 	segments []*record.Segment
-	runs     []*run
+	attempts []*attempt
 	// failed has the pushes that failed.
-	failed []*record.Attempt
+	failed []*record.PushAttempt
 	// shown is by rendition.
 	shown []*sighting
 	// listed is the segment whose outputs were shown, if any.
@@ -48,8 +48,8 @@ type sighting struct {
 	fetched, proved record.Time
 }
 
-// A run is a task and what became of it.
-type run struct {
+// An attempt is a task and what became of it.
+type attempt struct {
 	*record.Task
 	reply     *record.Reply
 	cancelled record.Time
@@ -57,11 +57,11 @@ type run struct {
 	acknowledged bool
 }
 
-// gave reports whether the run's result had this output in its receipt.
-func (r *run) gave(output proof.Hash) bool { return r.reply != nil && r.reply.Output == output }
+// gave reports whether the attempt's result had this output in its receipt.
+func (r *attempt) gave(output proof.Hash) bool { return r.reply != nil && r.reply.Output == output }
 
 func (a *audit) checkChannels(dir string) error {
-	channels, runs := map[uint32]*channel{}, map[record.TaskKey]*run{}
+	channels, attempts := map[uint32]*channel{}, map[record.TaskKey]*attempt{}
 	of := func(index uint32) *channel {
 		if channels[index] == nil {
 			channels[index] = &channel{
@@ -78,7 +78,7 @@ func (a *audit) checkChannels(dir string) error {
 				s := of(e.Channel).slot(e.Source.Position)
 				s.segments = append(s.segments, e)
 			}
-		case *record.Attempt:
+		case *record.PushAttempt:
 			if e.Path == push.PathSegment {
 				s := of(e.Channel).slot(e.Position)
 				s.failed = append(s.failed, e)
@@ -93,14 +93,14 @@ func (a *audit) checkChannels(dir string) error {
 			of(e.Channel).noteProof(e)
 		case *record.Task:
 			s := of(e.Channel).slot(e.Position)
-			runs[e.TaskKey] = &run{Task: e, cancelled: record.Never}
-			s.runs = append(s.runs, runs[e.TaskKey])
+			attempts[e.TaskKey] = &attempt{Task: e, cancelled: record.Never}
+			s.attempts = append(s.attempts, attempts[e.TaskKey])
 		case *record.Reply:
-			runs[e.TaskKey].reply = e
+			attempts[e.TaskKey].reply = e
 		case *record.Cancel:
-			runs[e.TaskKey].cancelled = min(runs[e.TaskKey].cancelled, e.At)
+			attempts[e.TaskKey].cancelled = min(attempts[e.TaskKey].cancelled, e.At)
 		case *record.Acknowledgement:
-			runs[e.TaskKey].acknowledged = true
+			attempts[e.TaskKey].acknowledged = true
 		}
 	})
 	for _, c := range channels {
@@ -122,7 +122,7 @@ func (c *channel) check() error {
 	slices.SortFunc(c.reads, func(x, y read) int { return cmp.Compare(x.Sent, y.Sent) })
 	slots := slices.SortedFunc(maps.Values(c.slots), func(x, y *slot) int { return cmp.Compare(x.position, y.position) })
 	for _, s := range slots {
-		slices.SortStableFunc(s.runs, func(x, y *run) int { return cmp.Compare(x.At, y.At) })
+		slices.SortStableFunc(s.attempts, func(x, y *attempt) int { return cmp.Compare(x.At, y.At) })
 		if err := c.checkOutputs(s); err != nil {
 			return err
 		}
@@ -131,7 +131,7 @@ func (c *channel) check() error {
 		c.checkMadeOnTime(s)
 		c.checkPurchases(s)
 		c.checkListable(s)
-		for _, r := range s.runs {
+		for _, r := range s.attempts {
 			c.checkBan(s, r)
 			c.passTicketOn(s, r)
 		}

@@ -9,15 +9,15 @@ import (
 )
 
 // checkWrong judges a listed rendition for which any worker sent a wrong output.
-func (c *channel) checkWrong(s *slot, seen *sighting, makers []*run) {
-	wrong := func(r *run) bool {
+func (c *channel) checkWrong(s *slot, seen *sighting, makers []*attempt) {
+	wrong := func(r *attempt) bool {
 		return r.Rendition == seen.read.Rendition && r.delivered() && r.reply.Quality == record.Wrong
 	}
-	if !slices.ContainsFunc(s.runs, wrong) || !c.breaks(passedChecks, wrong(makers[0])) {
+	if !slices.ContainsFunc(s.attempts, wrong) || !c.breaks(passedChecks, wrong(makers[0])) {
 		return
 	}
-	// If several runs gave it, one that has an excuse is enough to let it pass.
-	var check *run
+	// If several attempts gave it, one that has an excuse is enough to let it pass.
+	var check *attempt
 	for _, maker := range makers {
 		var why allowance
 		if check, why = c.checkOf(s, maker, seen); c.excuse(why) {
@@ -30,21 +30,21 @@ func (c *channel) checkWrong(s *slot, seen *sighting, makers []*run) {
 		c.run.Workers[check.Worker].Name, c.run.Gateways[check.Gateway], at(check.At), len(check.Claims) > 0)
 }
 
-// checkOf returns a run that should have kept a maker's wrong output from being listed, or else why there is none.
-func (c *channel) checkOf(s *slot, maker *run, seen *sighting) (*run, allowance) {
+// checkOf returns an attempt that should have kept a maker's wrong output from being listed, or else why there is none.
+func (c *channel) checkOf(s *slot, maker *attempt, seen *sighting) (*attempt, allowance) {
 	why := unsampled
-	for _, r := range s.runs {
+	for _, r := range s.attempts {
 		disputes := slices.ContainsFunc(r.Claims, func(claim record.Claim) bool { return claim.Output == seen.Hash })
 		differs := r.delivered() && !r.gave(seen.Hash)
 		// A result is a check only at a gateway that had these bytes to compare it with.
-		compared := slices.ContainsFunc(s.runs, func(o *run) bool {
+		compared := slices.ContainsFunc(s.attempts, func(o *attempt) bool {
 			return o.gave(seen.Hash) && c.sameIncarnation(o, r) && (o == maker || c.inTime(s, o, seen))
 		})
 		switch {
 		case r.Rendition != maker.Rendition || !disputes && !differs:
 		case !disputes && !compared:
 			why = max(why, checkElsewhere)
-		case !c.sameIncarnation(r, maker) && !c.before(c.firstRun(s, r).At, c.firstRun(s, maker).At):
+		case !c.sameIncarnation(r, maker) && !c.before(c.firstAttempt(s, r).At, c.firstAttempt(s, maker).At):
 			why = max(why, checkElsewhere)
 		case disputes && !c.mayFollowListing(s, r, seen), differs && c.inTime(s, r, seen):
 			return r, none
@@ -55,48 +55,48 @@ func (c *channel) checkOf(s *slot, maker *run, seen *sighting) (*run, allowance)
 	return nil, why
 }
 
-// firstRun returns the first that a run's gateway started for the slot.
-func (c *channel) firstRun(s *slot, r *run) *run {
-	if i := slices.IndexFunc(s.runs, func(o *run) bool { return c.sameIncarnation(o, r) }); i >= 0 && s.runs[i].At < r.At {
-		return s.runs[i]
+// firstAttempt returns the first that an attempt's gateway started for the slot.
+func (c *channel) firstAttempt(s *slot, r *attempt) *attempt {
+	if i := slices.IndexFunc(s.attempts, func(o *attempt) bool { return c.sameIncarnation(o, r) }); i >= 0 && s.attempts[i].At < r.At {
+		return s.attempts[i]
 	}
 	return r
 }
 
-// inTime reports whether a run's result surely reached its gateway before the listed outputs were chosen.
-func (c *channel) inTime(s *slot, r *run, seen *sighting) bool {
+// inTime reports whether an attempt's result surely reached its gateway before the listed outputs were chosen.
+func (c *channel) inTime(s *slot, r *attempt, seen *sighting) bool {
 	return !c.mayBeLost(r) && !c.mayBeLate(s, r) && c.before(r.reply.At, seen.read.Received)
 }
 
 // mayFollowListing reports whether a dispute could have come of a result that crossed its cancel, once the outputs
 // were chosen. It cannot if some listed output had yet to be made.
-func (c *channel) mayFollowListing(s *slot, dispute *run, seen *sighting) bool {
-	return !c.before(dispute.At, s.madeAt()) && slices.ContainsFunc(s.runs, func(r *run) bool {
+func (c *channel) mayFollowListing(s *slot, dispute *attempt, seen *sighting) bool {
+	return !c.before(dispute.At, s.madeAt()) && slices.ContainsFunc(s.attempts, func(r *attempt) bool {
 		return r.Gateway == dispute.Gateway && r.Rendition == dispute.Rendition && len(r.Claims) == 0 && r.reply != nil && !r.gave(seen.Hash) &&
 			r.reply.Quality != record.Declined && r.reply.Quality != record.Withheld && !c.before(dispute.At, r.reply.At) &&
 			(c.mayBeLate(s, r) || c.mayBeLost(r))
 	})
 }
 
-// hedgeAfter is the least that a run must have had before a gateway could take it for slow: half the time
+// hedgeAfter is the least that an attempt must have had before a gateway could take it for slow: half the time
 // of the quickest honest one, or as long as a worker takes to say that it lacks CPU.
 func (a *audit) hedgeAfter(rendition uint8) time.Duration {
 	return min(a.quickest[rendition]/2, engine.StarvedEvery)
 }
 
-// checkConfirmed judges a job that had two runs going before either could be a hedge. One was the other's
+// checkConfirmed judges a job that had two attempts going before either could be a hedge. One was the other's
 // check, so the listed bytes need a referee's word, or two workers'.
-func (c *channel) checkConfirmed(s *slot, seen *sighting, makers []*run) {
+func (c *channel) checkConfirmed(s *slot, seen *sighting, makers []*attempt) {
 	maker := makers[0]
-	early := func(r *run) bool { return c.before(r.At, s.firstSent()+c.hedgeAfter(r.Rendition)) }
-	i := slices.IndexFunc(s.runs, func(r *run) bool {
+	early := func(r *attempt) bool { return c.before(r.At, s.firstSent()+c.hedgeAfter(r.Rendition)) }
+	i := slices.IndexFunc(s.attempts, func(r *attempt) bool {
 		going := r.delivered() || r.acknowledged || r.reply == nil && r.cancelled != record.Never
 		return r != maker && r.Rendition == maker.Rendition && going && early(r) && c.sameIncarnation(r, maker)
 	})
 	if i < 0 || !early(maker) || !c.breaks(checkAwaited, len(makers) == 1 && !c.run.Workers[maker.Worker].Referee) {
 		return
 	}
-	check := s.runs[i]
+	check := s.attempts[i]
 	// A gateway takes a worker's jobs away at any moment if it is convicted, seems to have stalled, or loses its link.
 	if min(check.cancelled, c.linkEnd(check)) < maker.reply.At+c.run.ClockError {
 		c.excuse(checkMayBeRerun)

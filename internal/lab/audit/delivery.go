@@ -12,23 +12,23 @@ const crossing = 1500 * time.Millisecond
 
 // The record has only a worker's end of a link. These say what follows from it about the gateway's end.
 
-func (a *audit) ends(r *run) (worker, gateway string) {
+func (a *audit) ends(r *attempt) (worker, gateway string) {
 	return a.run.Workers[r.Worker].Name, a.run.Gateways[r.Gateway]
 }
 
-// delivered reports whether the run sent a well-formed result.
-func (r *run) delivered() bool {
+// delivered reports whether the attempt sent a well-formed result.
+func (r *attempt) delivered() bool {
 	return r.reply != nil && (r.reply.Quality == record.Right || r.reply.Quality == record.Wrong)
 }
 
-// heldUp reports whether a fault of a run's worker, gateway or link may have delayed a message between two times.
-func (a *audit) heldUp(r *run, from, to record.Time) bool {
+// heldUp reports whether a fault of an attempt's worker, gateway or link may have delayed a message between two times.
+func (a *audit) heldUp(r *attempt, from, to record.Time) bool {
 	worker, gateway := a.ends(r)
 	return !a.reaches(worker, gateway, from, to)
 }
 
-// linkEnd is when the link that carried a run's task ended, or Never.
-func (a *audit) linkEnd(r *run) record.Time {
+// linkEnd is when the link that carried an attempt's task ended, or Never.
+func (a *audit) linkEnd(r *attempt) record.Time {
 	worker, gateway := a.ends(r)
 	end := record.Never
 	for _, t := range a.disconnects[link{r.Worker, r.Gateway}] {
@@ -44,8 +44,8 @@ func (a *audit) linkEnd(r *run) record.Time {
 	return end
 }
 
-// arrivedBy is the latest that a run's result can have reached its gateway, if it did.
-func (a *audit) arrivedBy(r *run) record.Time {
+// arrivedBy is the latest that an attempt's result can have reached its gateway, if it did.
+func (a *audit) arrivedBy(r *attempt) record.Time {
 	worker, gateway := a.ends(r)
 	by := r.reply.At + transit
 	spans := slices.Concat(a.stalls(worker, gateway), a.spans(worker, "pause"), a.spans(gateway, "pause"))
@@ -60,17 +60,17 @@ func (a *audit) arrivedBy(r *run) record.Time {
 	return by
 }
 
-// mayBeLost reports whether the link ended while a run's result may have been on it. A link that lasts
+// mayBeLost reports whether the link ended while an attempt's result may have been on it. A link that lasts
 // loses nothing, and one that is closed for no fault must first be read to its end.
-func (a *audit) mayBeLost(r *run) bool {
+func (a *audit) mayBeLost(r *attempt) bool {
 	by := a.arrivedBy(r)
 	return !a.before(by, a.linkEnd(r)) &&
 		(by > r.reply.At+transit || a.heldUp(r, r.At-transit, by) || a.sluggish(r.At, by) || !a.honest(r.Worker))
 }
 
-// mayBeLate reports whether a run's result may have reached the gateway only after the segment's outputs were chosen.
-// The gateway will then have cancelled the run, before it read the result.
-func (c *channel) mayBeLate(s *slot, r *run) bool {
+// mayBeLate reports whether an attempt's result may have reached the gateway only after the segment's outputs were chosen.
+// The gateway will then have cancelled the attempt, before it read the result.
+func (c *channel) mayBeLate(s *slot, r *attempt) bool {
 	return r.cancelled != record.Never && r.cancelled <= c.arrivedBy(r)+crossing && !c.before(c.arrivedBy(r), s.madeAt())
 }
 
@@ -90,7 +90,7 @@ func (s *slot) madeAt() record.Time {
 // firstMade is when any worker first sent an entry's bytes, or Never.
 func (s *slot) firstMade(seen *sighting) record.Time {
 	made := record.Never
-	for _, r := range s.runs {
+	for _, r := range s.attempts {
 		if r.gave(seen.Hash) {
 			made = min(made, r.reply.At)
 		}
@@ -98,7 +98,7 @@ func (s *slot) firstMade(seen *sighting) record.Time {
 	return made
 }
 
-// sameIncarnation reports whether two runs came from one gateway that did not die between them.
-func (a *audit) sameIncarnation(x, y *run) bool {
-	return x.Gateway == y.Gateway && !a.struck(a.run.Gateways[x.Gateway], min(x.At, y.At), max(x.At, y.At), deaths...)
+// sameIncarnation reports whether two attempts came from one gateway that did not die between them.
+func (a *audit) sameIncarnation(x, y *attempt) bool {
+	return x.Gateway == y.Gateway && !a.faulted(a.run.Gateways[x.Gateway], min(x.At, y.At), max(x.At, y.At), deaths...)
 }

@@ -66,10 +66,10 @@ func newAudit(run *record.Run) *audit {
 // sortFile sends a file's events to their channels' bins, and keeps the others.
 func (a *audit) sortFile(path string) error {
 	log := newWorkLog()
-	var stranger record.Event
+	var unknown record.Event
 	ofChannel := func(channel uint32, known bool, e record.Event) {
 		if !known || int(channel) >= len(a.run.Channels) {
-			stranger = e
+			unknown = e
 			return
 		}
 		a.byChannel.write(channel, e)
@@ -87,7 +87,7 @@ func (a *audit) sortFile(path string) error {
 			ofChannel(e.Channel, true, e)
 		case *record.Examination:
 			ofChannel(e.Channel, len(e.Outputs) == len(a.run.Ladder), e)
-		case *record.Attempt:
+		case *record.PushAttempt:
 			ofChannel(e.Channel, true, e)
 		case *record.Playlist:
 			a.noteSpeed(e)
@@ -109,7 +109,7 @@ func (a *audit) sortFile(path string) error {
 			ofTask(e.TaskKey, e)
 		case *record.Finding:
 			if int(e.Referee) >= len(a.run.Workers) {
-				stranger = e
+				unknown = e
 			}
 			a.keep(e)
 		case *record.Redemption:
@@ -118,8 +118,8 @@ func (a *audit) sortFile(path string) error {
 			a.keep(e)
 		}
 	})
-	if err == nil && stranger != nil {
-		return fmt.Errorf("%s names what run.json does not have: %+v", path, stranger)
+	if err == nil && unknown != nil {
+		return fmt.Errorf("%s names what run.json does not have: %+v", path, unknown)
 	}
 	if err == nil {
 		a.readLog(log)

@@ -19,8 +19,8 @@ type faults map[string][]*record.Fault
 
 func overlaps(f *record.Fault, from, to record.Time) bool { return f.Began <= to && from <= f.Ended }
 
-// struck reports whether a node had a fault between two times: of these kinds, or else of any.
-func (a *audit) struck(node string, from, to record.Time, kinds ...string) bool {
+// faulted reports whether a node had a fault between two times: of these kinds, or else of any.
+func (a *audit) faulted(node string, from, to record.Time, kinds ...string) bool {
 	return slices.ContainsFunc(a.faults[node], func(f *record.Fault) bool {
 		return overlaps(f, from-a.run.ClockError, to+a.run.ClockError) && (len(kinds) == 0 || slices.Contains(kinds, f.Do))
 	})
@@ -73,7 +73,7 @@ func (a *audit) parted(node string, from, to record.Time, others ...string) bool
 
 // reaches reports whether two nodes, and the link between them, had no fault between two times.
 func (a *audit) reaches(x, y string, from, to record.Time) bool {
-	return !a.struck(x, from, to) && !a.struck(y, from, to) && !a.parted(x, from, to, y)
+	return !a.faulted(x, from, to) && !a.faulted(y, from, to) && !a.parted(x, from, to, y)
 }
 
 // ledgerSplit reports whether ledger nodes were cut from each other between two times, or just before.
@@ -83,7 +83,7 @@ func (a *audit) ledgerSplit(from, to record.Time) bool {
 
 // cutFromLedger reports whether a node was cut from a ledger node, which may have led, between two times.
 func (a *audit) cutFromLedger(node string, from, to record.Time) bool {
-	return a.struck(node, from, to, "cut-off") || a.parted(node, from, to, a.run.Ledgers...)
+	return a.faulted(node, from, to, "cut-off") || a.parted(node, from, to, a.run.Ledgers...)
 }
 
 // ledgerChanged reports whether a ledger node failed or returned between two times.
@@ -96,12 +96,12 @@ func (a *audit) ledgerChanged(from, to record.Time) bool {
 
 // ledgerShaky reports whether a group may have lacked a leader at some time between two.
 func (a *audit) ledgerShaky(from, to record.Time) bool {
-	return a.ledgerChanged(from-recovery, to) || a.ledgerSplit(from, to) || 2*a.countStruck(a.run.Ledgers, from, to) >= len(a.run.Ledgers)
+	return a.ledgerChanged(from-recovery, to) || a.ledgerSplit(from, to) || 2*a.countFaulted(a.run.Ledgers, from, to) >= len(a.run.Ledgers)
 }
 
-func (a *audit) countStruck(nodes []string, from, to record.Time, kinds ...string) (n int) {
+func (a *audit) countFaulted(nodes []string, from, to record.Time, kinds ...string) (n int) {
 	for _, node := range nodes {
-		if a.struck(node, from, to, kinds...) {
+		if a.faulted(node, from, to, kinds...) {
 			n++
 		}
 	}
@@ -138,7 +138,7 @@ func (a *audit) noteSpeed(e *record.Playlist) {
 func (a *audit) sluggish(from, to record.Time) bool {
 	for i, node := range a.run.Gateways {
 		for t := (from - time.Second).Truncate(time.Second); t <= to; t += time.Second {
-			if a.slow[moment{uint16(i), t}] && !a.struck(node, t-recovery, t+recovery) {
+			if a.slow[moment{uint16(i), t}] && !a.faulted(node, t-recovery, t+recovery) {
 				return true
 			}
 		}

@@ -97,7 +97,7 @@ func (c *channel) whyFailed(s *slot, f failure, later *read) allowance {
 		succeeded = seen.proved
 	}
 	switch passing := f.Status != http.StatusNotFound; {
-	case passing && c.struck(asked, f.Sent-recovery, f.Received):
+	case passing && c.faulted(asked, f.Sent-recovery, f.Received):
 		return fetchGatewayDown
 	case later == nil || later.first > f.position:
 		return fetchUnlisted
@@ -118,11 +118,11 @@ func (a *audit) cutFromPeers(gateway string, from, to record.Time) bool {
 	return a.parted(gateway, from, to, slices.Concat(a.run.Gateways, a.run.Ledgers, []string{record.Audience})...)
 }
 
-// listerStruck reports whether a gateway that may have listed an entry had a fault between its making and a time.
+// listerFaulted reports whether a gateway that may have listed an entry had a fault between its making and a time.
 // That gateway is one of the holders for as long as it lives.
-func (c *channel) listerStruck(s *slot, seen *sighting, by record.Time, kinds ...string) bool {
-	return slices.ContainsFunc(s.runs, func(r *run) bool {
-		return r.gave(seen.Hash) && c.struck(c.run.Gateways[r.Gateway], r.reply.At, by, kinds...)
+func (c *channel) listerFaulted(s *slot, seen *sighting, by record.Time, kinds ...string) bool {
+	return slices.ContainsFunc(s.attempts, func(r *attempt) bool {
+		return r.gave(seen.Hash) && c.faulted(c.run.Gateways[r.Gateway], r.reply.At, by, kinds...)
 	})
 }
 
@@ -136,7 +136,7 @@ func (c *channel) holdersDied(s *slot, seen *sighting, by record.Time) bool {
 			for _, y := range c.run.Gateways {
 				if x != y && slices.ContainsFunc(c.spans(y, deaths...), func(second span) bool {
 					return second.began >= first.began && !c.before(by, second.began) &&
-						c.listerStruck(s, seen, second.began, deaths...) && !c.couldCopy(y, first.began, second.began)
+						c.listerFaulted(s, seen, second.began, deaths...) && !c.couldCopy(y, first.began, second.began)
 				}) {
 					return true
 				}
@@ -148,7 +148,7 @@ func (c *channel) holdersDied(s *slot, seen *sighting, by record.Time) bool {
 
 // holdersAway reports whether both holders may have been out at a request: one was, and another went before it could make a new copy.
 func (c *channel) holdersAway(s *slot, seen *sighting, f failure) bool {
-	if !c.listerStruck(s, seen, f.Received) {
+	if !c.listerFaulted(s, seen, f.Received) {
 		return false
 	}
 	for _, y := range c.run.Gateways {

@@ -101,9 +101,9 @@ func (c *channel) awaitedGateway(s *slot, from, to record.Time) bool {
 	return slices.ContainsFunc(c.run.Ledgers, func(node string) bool {
 		return slices.ContainsFunc(c.faults[node], func(f *record.Fault) bool {
 			restarted := slices.Contains(deaths, f.Do) && !c.before(f.Ended, from) && !c.before(to, f.Ended)
-			return restarted && slices.ContainsFunc(s.runs, func(r *run) bool {
+			return restarted && slices.ContainsFunc(s.attempts, func(r *attempt) bool {
 				gateway := c.run.Gateways[r.Gateway]
-				return c.struck(gateway, r.At, to, deaths...) || c.struck(gateway, f.Ended, to)
+				return c.faulted(gateway, r.At, to, deaths...) || c.faulted(gateway, f.Ended, to)
 			})
 		})
 	})
@@ -112,7 +112,7 @@ func (c *channel) awaitedGateway(s *slot, from, to record.Time) bool {
 // openedBy is the first proof that the position's group knew of it: work begins only after that.
 func (s *slot) openedBy() record.Time {
 	opened := record.Never
-	for _, r := range s.runs {
+	for _, r := range s.attempts {
 		opened = min(opened, r.At)
 	}
 	for _, segment := range s.segments {

@@ -39,9 +39,9 @@ func (c *channel) checkOutput(s *slot, seen *sighting, right bool) {
 	if right {
 		quality = record.Right
 	}
-	var makers []*run
+	var makers []*attempt
 	origin := "no worker signed it for this source"
-	for _, r := range s.runs {
+	for _, r := range s.attempts {
 		if r.Rendition != seen.read.Rendition || !r.gave(seen.Hash) || c.before(seen.read.Received, r.reply.At) {
 			continue
 		}

@@ -17,9 +17,9 @@ const (
 	taskLife = 11 * time.Second
 )
 
-// passTicketOn sends a run's task to its book's bin, with its reply if that was an honest worker's result.
+// passTicketOn sends an attempt's task to its book's bin, with its reply if that was an honest worker's result.
 // If there was no result, an Acknowledgement says by when that was settled.
-func (c *channel) passTicketOn(s *slot, r *run) {
+func (c *channel) passTicketOn(s *slot, r *attempt) {
 	if c.run.Workers[r.Worker].Referee {
 		return
 	}
@@ -44,10 +44,10 @@ func (c *channel) passTicketOn(s *slot, r *run) {
 
 // doubt says why a right result may not have earned its ticket. It was sent in place of any acknowledgement,
 // so it is earned unless it was lost, or came after its rendition was listed.
-func (c *channel) doubt(s *slot, r *run) allowance {
+func (c *channel) doubt(s *slot, r *attempt) allowance {
 	// An output that was listed, and that nobody else made, arrived whatever failed.
 	if seen := s.shown[r.Rendition]; seen != nil && r.gave(seen.Hash) &&
-		!slices.ContainsFunc(s.runs, func(other *run) bool { return other != r && other.gave(seen.Hash) }) {
+		!slices.ContainsFunc(s.attempts, func(other *attempt) bool { return other != r && other.gave(seen.Hash) }) {
 		return none
 	}
 	// Nobody may have seen a listing that was there.
@@ -77,7 +77,7 @@ func (b *book) checkVoids() {
 	if b.last == nil {
 		return
 	}
-	var standing, doubted ticket.Amount
+	var earned, uncertain ticket.Amount
 	var unsure []*issued
 	for _, t := range b.tickets {
 		switch doubt := b.doubts[t.TaskKey]; {
@@ -87,20 +87,20 @@ func (b *book) checkVoids() {
 				b.report(earnedStands, "%s: the %s was earned, but is void", b, b.describe(t))
 			}
 		case doubt != none:
-			unsure, doubted = append(unsure, t), doubted+t.Slice.Size
+			unsure, uncertain = append(unsure, t), uncertain+t.Slice.Size
 		default:
-			standing += t.Slice.Size
+			earned += t.Slice.Size
 		}
 	}
 	room := ticket.Amount(b.last.Prize - min(b.last.Prize, b.last.VoidTotal))
-	if standing > 0 && b.breaks(earnedStands, standing > room) {
-		b.report(earnedStands, "%s has a prize of %d, of which %d was earned and %d is void", b, b.last.Prize, standing, b.last.VoidTotal)
+	if earned > 0 && b.breaks(earnedStands, earned > room) {
+		b.report(earnedStands, "%s has a prize of %d, of which %d was earned and %d is void", b, b.last.Prize, earned, b.last.VoidTotal)
 	}
-	// If the total shows more voids than were caught, they are put down to the doubted results.
+	// If the total shows more voids than were caught, they are put down to the uncertain results.
 	for _, t := range unsure {
-		if standing+doubted > room {
+		if earned+uncertain > room {
 			b.excuse(b.doubts[t.TaskKey])
-			doubted -= t.Slice.Size
+			uncertain -= t.Slice.Size
 		}
 	}
 }
@@ -127,7 +127,7 @@ func (b *book) checkUnearned() {
 			continue
 		}
 		// A task that was held up may be read even after its draw.
-		answered := min(t.At+taskLife, b.arrivedBy(&run{Task: t.Task, reply: &record.Reply{At: t.declined.At}}))
+		answered := min(t.At+taskLife, b.arrivedBy(&attempt{Task: t.Task, reply: &record.Reply{At: t.declined.At}}))
 		if !b.excuse(b.whyNotVoid(min(t.At, draw)-taskLife, answered, b.run.Gateways[t.Gateway])) {
 			b.report(unearnedVoid, "%s: the %s had no result, but was not void at the draw at %s", b, b.describe(t), at(draw))
 		}
@@ -154,7 +154,7 @@ func (b *book) whyNotVoid(from, known record.Time, gateways ...string) allowance
 	case b.bookLife() < 2*taskLife && !b.before(known+transit, draw):
 		return voidShortBook
 	case b.ledgerShaky(from, until), slices.ContainsFunc(gateways, func(gateway string) bool {
-		return b.struck(gateway, from, until) || b.cutFromLedger(gateway, from, until)
+		return b.faulted(gateway, from, until) || b.cutFromLedger(gateway, from, until)
 	}):
 		return voidNotFiled
 	}
@@ -187,8 +187,8 @@ func (b *book) whyUnpaid(t *issued) allowance {
 	case last.round < t.Book.Draw+redeemRounds || since == nil:
 		return winPending
 	// A gateway that died may have left the ticket with its worker alone, who needs time to redeem it.
-	case b.struck(b.run.Gateways[t.Gateway], t.At, last.received, deaths...) && b.struck(worker, since.At-recovery, last.received) &&
-		!b.struck(worker, t.At, last.received, "wipe"):
+	case b.faulted(b.run.Gateways[t.Gateway], t.At, last.received, deaths...) && b.faulted(worker, since.At-recovery, last.received) &&
+		!b.faulted(worker, t.At, last.received, "wipe"):
 		return winWorkerAway
 	}
 	return none

@@ -22,7 +22,7 @@ func (c *channel) noteExamination(e *record.Examination) {
 			continue
 		}
 		// A stream that was once held up stays behind for as long as its segments are slow.
-		heldUp := len(c.run.Cuts) > 0 || c.countStruck(c.run.Gateways, -c.run.Warmup, e.IngestedBy) > 0 || c.sluggish(segment.Sent, e.IngestedBy)
+		heldUp := len(c.run.Cuts) > 0 || c.countFaulted(c.run.Gateways, -c.run.Warmup, e.IngestedBy) > 0 || c.sluggish(segment.Sent, e.IngestedBy)
 		if segment.Due = e.IngestedBy; !heldUp {
 			segment.Due = min(segment.Due, segment.Sent+cutWithin)
 		}
@@ -63,7 +63,7 @@ func (c *channel) checkVideo(s *slot) {
 			continue
 		}
 		right := e.Outputs[rendition]
-		if seen.Hash != right.Hash && slices.ContainsFunc(s.runs, func(r *run) bool { return r.gave(seen.Hash) && r.reply.Quality != record.Right }) {
+		if seen.Hash != right.Hash && slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.gave(seen.Hash) && r.reply.Quality != record.Right }) {
 			continue // A cheat's output is for checkOutput to judge.
 		}
 		switch {

@@ -13,8 +13,8 @@ const notice = 2 * time.Second
 
 // checkListable judges the first task that each gateway sent for a slot.
 func (c *channel) checkListable(s *slot) {
-	for _, r := range s.runs {
-		if len(s.segments) == 0 || len(r.Claims) > 0 || c.firstRun(s, r) != r {
+	for _, r := range s.attempts {
+		if len(s.segments) == 0 || len(r.Claims) > 0 || c.firstAttempt(s, r) != r {
 			continue
 		}
 		since, grace, cause := c.hopeless(s, r)
@@ -31,13 +31,13 @@ func (c *channel) checkListable(s *slot) {
 }
 
 // delayed reports whether a fault may have held a task that a gateway was about to send at some time.
-func (c *channel) delayed(r *run, since record.Time) bool {
+func (c *channel) delayed(r *attempt, since record.Time) bool {
 	worker, gateway := c.ends(r)
-	return c.during(c.stalls(worker, gateway), since, r.At) || c.struck(worker, since, r.At, "pause") || c.struck(gateway, since, r.At, "pause")
+	return c.during(c.stalls(worker, gateway), since, r.At) || c.faulted(worker, since, r.At, "pause") || c.faulted(gateway, since, r.At, "pause")
 }
 
-// hopeless returns from when a run's gateway could not have listed its output, how long it has to learn that, and the cause.
-func (c *channel) hopeless(s *slot, r *run) (since record.Time, grace time.Duration, cause string) {
+// hopeless returns from when an attempt's gateway could not have listed its output, how long it has to learn that, and the cause.
+func (c *channel) hopeless(s *slot, r *attempt) (since record.Time, grace time.Duration, cause string) {
 	gateway := c.run.Gateways[r.Gateway]
 	since, grace, cause = s.lastDue()+gapAfter, transit, fmt.Sprint("it was ingested at ", at(s.lastDue()))
 	for _, seen := range s.shown {
@@ -77,7 +77,7 @@ func (a *audit) isolatedSince(node string, peers []string, from, to record.Time)
 // checkDeaths judges each segment that was offered while a gateway was dead, or as one died.
 func (c *channel) checkDeaths() {
 	for _, e := range c.offered {
-		i := slices.IndexFunc(c.run.Gateways, func(gateway string) bool { return c.struck(gateway, e.Due-recovery, e.Answered, deaths...) })
+		i := slices.IndexFunc(c.run.Gateways, func(gateway string) bool { return c.faulted(gateway, e.Due-recovery, e.Answered, deaths...) })
 		if i < 0 {
 			continue
 		}
@@ -106,7 +106,7 @@ func (c *channel) whyLost(s *slot, e *record.Segment, dead string) allowance {
 	case wasRefused(e):
 		return lostRefused
 	// A listing needs two gateways.
-	case len(others) < 2, cut, c.countStruck(others, from, to) > 0, c.ledgerShaky(e.Due, to), c.sluggish(e.Due, to), c.workersFailed(s, to):
+	case len(others) < 2, cut, c.countFaulted(others, from, to) > 0, c.ledgerShaky(e.Due, to), c.sluggish(e.Due, to), c.workersFailed(s, to):
 		return lostOtherFault
 	}
 	return none
@@ -114,8 +114,8 @@ func (c *channel) whyLost(s *slot, e *record.Segment, dead string) allowance {
 
 // workersFailed reports whether a slot's tasks went out and none brought a sound result in time, or else whether all workers were down.
 func (c *channel) workersFailed(s *slot, due record.Time) bool {
-	if len(s.runs) > 0 {
-		return !slices.ContainsFunc(s.runs, func(r *run) bool { return c.bought(r) && c.before(c.arrivedBy(r), due) })
+	if len(s.attempts) > 0 {
+		return !slices.ContainsFunc(s.attempts, func(r *attempt) bool { return c.bought(r) && c.before(c.arrivedBy(r), due) })
 	}
-	return !slices.ContainsFunc(c.run.Workers, func(w record.Worker) bool { return !w.Referee && !c.struck(w.Name, due-gapAfter-recovery, due) })
+	return !slices.ContainsFunc(c.run.Workers, func(w record.Worker) bool { return !w.Referee && !c.faulted(w.Name, due-gapAfter-recovery, due) })
 }

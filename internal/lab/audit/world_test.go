@@ -90,7 +90,7 @@ func (w *world) send(t *testing.T, position proof.Position, index uint64) (*reco
 	return segment, outputs[0]
 }
 
-// work adds a run of the first job. Its ticket is from a book of its own, unless the test changes that.
+// work adds an attempt of the first job. Its ticket is from a book of its own, unless the test changes that.
 func (w *world) work(worker uint32, at record.Time, output proof.Hash) (*record.Task, *record.Reply) {
 	key := record.TaskKey{Worker: worker, Serial: uint64(len(w.events))}
 	task := add(w, &record.Task{TaskKey: key, At: at, Book: ticket.Book{ID: ticket.BookID{byte(key.Serial)}, Prize: prize, Draw: 5}, Slice: ticket.Slice{Size: 1}})
@@ -118,7 +118,7 @@ func (w *world) fault(do, node string, began, ended record.Time) *record.Fault {
 }
 
 func (w *world) failPush(sent, received record.Time) {
-	add(w, &record.Attempt{Path: push.PathSegment, Sent: sent, Received: received})
+	add(w, &record.PushAttempt{Path: push.PathSegment, Sent: sent, Received: received})
 }
 
 // catch has the referee find the worker "other" wrong at 0.82 s.
@@ -160,7 +160,7 @@ func (w *world) sever(worker uint32, at record.Time) {
 	w.disconnect(worker, at)
 }
 
-// voidLast voids the ticket of the latest run.
+// voidLast voids the ticket of the latest attempt.
 func (w *world) voidLast() {
 	b := w.ledger.Books[len(w.ledger.Books)-1]
 	b.Voids, b.VoidTotal = []*tombolav1.Slice{{Size: 1}}, 1

@@ -37,7 +37,7 @@
 //   - P9, listed bytes can be fetched: [Fetch] and [Proof]. After a failure a probe tries
 //     other gateways and reads the playlist again, which shows whether the entry was still listed.
 //   - P10, no pay for the network's trouble: each [Task] of a job against its earlier ones, against each
-//     [Attempt] that failed, and against the faults. A task with an [Acknowledgement] must be void.
+//     [PushAttempt] that failed, and against the faults. A task with an [Acknowledgement] must be void.
 //
 // A [Playback] is what a viewer saw, and a [Mishap] what a broadcaster did wrong on purpose.
 //

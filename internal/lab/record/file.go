@@ -32,7 +32,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Segment](), reflect.TypeFor[Playlist](), reflect.TypeFor[Fetch](), reflect.TypeFor[Proof](),
 	reflect.TypeFor[Task](), reflect.TypeFor[Reply](), reflect.TypeFor[Cancel](), reflect.TypeFor[Redemption](),
 	reflect.TypeFor[Funding](), reflect.TypeFor[Inspection](), reflect.TypeFor[Draw](), reflect.TypeFor[Ban](),
-	reflect.TypeFor[Fault](), reflect.TypeFor[Usage](), reflect.TypeFor[Floor](), reflect.TypeFor[Attempt](),
+	reflect.TypeFor[Fault](), reflect.TypeFor[Usage](), reflect.TypeFor[Floor](), reflect.TypeFor[PushAttempt](),
 	reflect.TypeFor[Acknowledgement](), reflect.TypeFor[Disconnect](), reflect.TypeFor[Finding](),
 	reflect.TypeFor[Capture](), reflect.TypeFor[Source](), reflect.TypeFor[Examination](), reflect.TypeFor[Reference](),
 	reflect.TypeFor[Playback](), reflect.TypeFor[Mishap](),

@@ -91,8 +91,8 @@ func (e *Segment) Outputs(ladder []proof.Profile) ([]proof.Hash, error) {
 	return hashes, nil
 }
 
-// An Attempt is a publisher's request to one gateway that failed, or that it gave up for another's answer.
-type Attempt struct {
+// A PushAttempt is a publisher's request to one gateway that failed, or that it gave up for another's answer.
+type PushAttempt struct {
 	Channel uint32
 	Gateway uint16
 	// Path says what was asked. Only a segment has a Position.
@@ -103,7 +103,7 @@ type Attempt struct {
 }
 
 // Fields implements canon.Value.
-func (e *Attempt) Fields(c *canon.Codec) {
+func (e *PushAttempt) Fields(c *canon.Codec) {
 	canon.U32(c, &e.Channel)
 	canon.U16(c, &e.Gateway)
 	c.String(&e.Path)

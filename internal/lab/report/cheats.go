@@ -45,14 +45,14 @@ type CheatFigures struct {
 	Pay       Number `json:"pay"`
 	BondsLost Number `json:"bonds_lost"`
 	NetGain   Number `json:"net_gain"`
-	// PayShare is the value of their standing tickets over that of all, for the jobs that they took and did not do right.
+	// PayShare is the value of their valid tickets over that of all, for the jobs that they took and did not do right.
 	PayShare Number `json:"pay_share"`
 }
 
 // A conduct sums up what one key did.
 type conduct struct {
 	attempts, bad, malformed int
-	// pay is for attempts. Of the price of jobs that were taken and not done right, kept is in standing tickets.
+	// pay is for attempts. Of the price of jobs that were taken and not done right, kept is in valid tickets.
 	pay, price, kept Number
 	maxBanMs         Number
 	signs            bool

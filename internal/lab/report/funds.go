@@ -20,7 +20,7 @@ type Funds struct {
 	Bystanders int `json:"bystander_refusals"`
 }
 
-type purse struct {
+type dryAccount struct {
 	firstRefusal     record.Time
 	refusals         int
 	issued, stranded uint64
@@ -28,13 +28,13 @@ type purse struct {
 }
 
 func (f *facts) funds() Funds {
-	dry := map[string]*purse{}
+	dry := map[string]*dryAccount{}
 	accountOf := func(channel uint32) string { return f.run.Accounts[f.run.Channels[channel].Account].Name }
 	for _, e := range f.segments {
 		p := dry[accountOf(e.Channel)]
 		if e.Outcome == record.NoFunds {
 			if p == nil {
-				p = &purse{firstRefusal: e.Answered}
+				p = &dryAccount{firstRefusal: e.Answered}
 				dry[accountOf(e.Channel)] = p
 			}
 			p.firstRefusal = min(p.firstRefusal, e.Answered)
@@ -78,7 +78,7 @@ func (f *facts) unspent(a record.Account) bool {
 	return false
 }
 
-func (f *facts) countIssued(dry map[string]*purse) {
+func (f *facts) countIssued(dry map[string]*dryAccount) {
 	type use struct {
 		issued  uint64
 		first   record.Time
@@ -117,7 +117,7 @@ func (f *facts) countIssued(dry map[string]*purse) {
 }
 
 // resumption looks only a little way past a top-up, since the account may run dry again.
-func (p *purse) resumption(topUp record.Time) time.Duration {
+func (p *dryAccount) resumption(topUp record.Time) time.Duration {
 	const horizon = 10 * time.Second
 	var refusedUntil time.Duration
 	resumed := false

@@ -37,7 +37,7 @@ func (s *sieve) keeps(event record.Event) bool {
 		return s.sampled(e.Channel)
 	case *record.Playback:
 		return false // The tally has them.
-	case *record.Attempt:
+	case *record.PushAttempt:
 		return s.sampled(e.Channel)
 	case *record.Playlist:
 		return s.keepsReader(e.Request)

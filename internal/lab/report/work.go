@@ -29,14 +29,14 @@ type Work struct {
 // work divides by the segments that reached a worker, so that those that were turned away make nothing look cheaper.
 func (f *facts) work(scope scenario.Scope) Work {
 	var jobs, runs, declined, cancelled, refereed, copies int
-	var standing, value ticket.Amount
+	var valid, value ticket.Amount
 	dispatch, listing := histogram{}, histogram{}
 	for s := range f.worked(scope) {
 		jobs += renditions
 		for i := range s.tasks {
 			t, n := &s.tasks[i], 1
 			if t.stands() {
-				standing += t.slice.Size
+				valid += t.slice.Size
 			}
 			if !slices.ContainsFunc(s.tasks[:i], func(u task) bool { return u.worker == t.worker && t.at-u.at < 100*time.Microsecond }) {
 				copies++
@@ -66,7 +66,7 @@ func (f *facts) work(scope scenario.Scope) Work {
 	}
 	holds := f.stallHolds(scope)
 	return Work{
-		WorkRatio: ratio(runs, jobs), PayRatio: ratio(standing, value),
+		WorkRatio: ratio(runs, jobs), PayRatio: ratio(valid, value),
 		Declined: ratio(declined, jobs), Cancelled: ratio(cancelled, jobs), Refereed: ratio(refereed, jobs),
 		SourceCopies: ratio(copies*renditions, jobs), StallHoldMs: holds.quantiles(), StalledJobs: holds.count(),
 		DispatchMs: dispatch.quantiles(), ListingMs: listing.quantiles(),
@@ -83,7 +83,7 @@ func (s *slot) lastReply(by record.Time) record.Time {
 	return last
 }
 
-// listedValue prices each listed rendition by the first standing ticket for it that was answered rightly, with those bytes.
+// listedValue prices each listed rendition by the first valid ticket for it that was answered rightly, with those bytes.
 // So a wrong output, or one that nobody was paid for, has no value.
 func (s *slot) listedValue() (value ticket.Amount) {
 	for r, seen := range s.seen {

@@ -14,7 +14,7 @@ import (
 // MoneyLeader stands for whichever ledger node leads the money group when a fault begins.
 const MoneyLeader = "money-leader"
 
-// A Fault strikes some nodes at once, and is undone after a while.
+// A Fault hits some nodes at once, and is undone after a while.
 type Fault struct {
 	At, For time.Duration
 	Do      Action

@@ -55,9 +55,9 @@ func TestIdleStrangersAreBoundedAndKeepNobodyOut(t *testing.T) {
 		}
 	}})
 	gateway, ledger := n.Gateways[0], n.Ledgers[0]
-	stranger := identity.New().ClientTLS(n.Network.Key, proof.RoleNone, "h2")
+	outsider := identity.New().ClientTLS(n.Network.Key, proof.RoleNone, "h2")
 	for _, port := range []string{ledger.Link(), gateway.Link()} {
-		loiter(t, port, stranger, 1074, 1024, 10*time.Second)
+		loiter(t, port, outsider, 1074, 1024, 10*time.Second)
 		loiter(t, port, nil, 2098, 2048, 5*time.Second)
 	}
 	loiter(t, strings.TrimPrefix(gateway.URL(), "http://"), nil, 2098, 2048, 10*time.Second)
@@ -84,12 +84,12 @@ func TestWorkerThatChattersLosesItsLink(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, work.KindWelcome, frame.Kind)
 
-	impatient := time.AfterFunc(patience/3, conn.Close)
+	watchdog := time.AfterFunc(testTimeout/3, conn.Close)
 	for range 200_000 {
 		_ = conn.Send(work.KindPulse, &work.Load{})
 	}
 	for err == nil {
 		_, err = conn.Next()
 	}
-	require.True(t, impatient.Stop(), "the gateway kept the link")
+	require.True(t, watchdog.Stop(), "the gateway kept the link")
 }

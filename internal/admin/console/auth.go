@@ -16,18 +16,18 @@ const (
 		"base-uri 'none'; form-action 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'"
 )
 
-// A door decides who may look. Its secrets last as long as the process.
+// An authenticator decides who may look. Its secrets last as long as the process.
 //
 // A session has two halves. Scripts cannot read the cookie, but browsers send it to every port of
 // the host. So the page keeps the other half in its own origin's storage, and sends it in a header.
-type door struct {
+type authenticator struct {
 	base           *url.URL
 	token, pageKey string
 	cookie         http.Cookie
 }
 
-func newDoor(base *url.URL) *door {
-	return &door{base: base, token: rand.Text(), pageKey: rand.Text(), cookie: http.Cookie{
+func newAuthenticator(base *url.URL) *authenticator {
+	return &authenticator{base: base, token: rand.Text(), pageKey: rand.Text(), cookie: http.Cookie{
 		// The port keeps two consoles on one host apart.
 		Name: "tombola-console" + base.Port(), Value: rand.Text(), Path: "/api/",
 		HttpOnly: true, SameSite: http.SameSiteStrictMode, Secure: base.Scheme == "https",
@@ -35,7 +35,7 @@ func newDoor(base *url.URL) *door {
 }
 
 // guard refuses host names that are not the console's, which is how DNS rebinding shows.
-func (d *door) guard(next http.Handler) http.Handler {
+func (a *authenticator) guard(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		h := w.Header()
 		h.Set("Content-Security-Policy", policy)
@@ -46,7 +46,7 @@ func (d *door) guard(next http.Handler) http.Handler {
 		h.Set("Cache-Control", "no-store")
 		host, site := (&url.URL{Host: r.Host}).Hostname(), r.Header.Get("Sec-Fetch-Site")
 		switch {
-		case net.ParseIP(host) == nil && host != "localhost" && !strings.EqualFold(host, d.base.Hostname()):
+		case net.ParseIP(host) == nil && host != "localhost" && !strings.EqualFold(host, a.base.Hostname()):
 			http.Error(w, "the console does not answer to this host name; start it with --url", http.StatusMisdirectedRequest)
 		case strings.HasPrefix(r.URL.Path, "/api/") && site != "" && site != "same-origin":
 			http.Error(w, "only the console's own page may call it", http.StatusForbidden)
@@ -56,20 +56,20 @@ func (d *door) guard(next http.Handler) http.Handler {
 	})
 }
 
-// enter exchanges the token for a session.
-func (d *door) enter(w http.ResponseWriter, r *http.Request) {
-	if !same(r.Header.Get(keyHeader), d.token) {
+// signIn exchanges the token for a session.
+func (a *authenticator) signIn(w http.ResponseWriter, r *http.Request) {
+	if !same(r.Header.Get(keyHeader), a.token) {
 		turnAway(w)
 		return
 	}
-	http.SetCookie(w, &d.cookie)
-	reply(w, d.pageKey)
+	http.SetCookie(w, &a.cookie)
+	reply(w, a.pageKey)
 }
 
-func (d *door) inside(next http.HandlerFunc) http.HandlerFunc {
+func (a *authenticator) requireSession(next http.HandlerFunc) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		cookie, err := r.Cookie(d.cookie.Name)
-		if err != nil || !same(cookie.Value, d.cookie.Value) || !same(r.Header.Get(keyHeader), d.pageKey) {
+		cookie, err := r.Cookie(a.cookie.Name)
+		if err != nil || !same(cookie.Value, a.cookie.Value) || !same(r.Header.Get(keyHeader), a.pageKey) {
 			turnAway(w)
 			return
 		}
