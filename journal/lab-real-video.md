@@ -78,6 +78,9 @@ judged by. Continuous ladders are measured with one on every core, since that is
 | 720p30 beside 1080p60, on 16 | 1,200 | 1,013, from the run above | 1.18 |
 | 1080p60 in that run | 2,590 | 2,104, from another | 1.23 |
 
+- Six cores fit about 7 continuous 720p30 ladders. With almost no other work on those cores, 2 channels stayed whole, at a median of
+  1,050 ms. With 3, 24 of 30 segments were incomplete and each source was sent 12 times. So the knee is near 30%. In two runs
+  on a busier machine even 2 failed, so measure capacity only on cores that nothing else uses.
 - One 720p30 channel took 1.7 cores of workers, twice a continuous ladder, before any hedge.
 - One 1080p60 channel on eight cores that other work also used had 7 of 15 segments incomplete, with 2.65 runs for each job. Each hedge
   took CPU from the run that it was to rescue.
