@@ -1,0 +1,109 @@
+// Package segment holds a source while it arrives, so that any number of readers can follow it or start it again.
+package segment
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Chunks get shorter toward a segment's nominal end, because only the last one is waited for.
+const (
+	longestChunkMs  = 250
+	shortestChunkMs = 60
+)
+
+// A Prefix is the start of a source. Its MPEG-TS ends between two frames, and never changes.
+type Prefix struct {
+	Data []byte
+	// Frames is how many video frames after the pre-roll, in display order, are sure to be kept. All of them are in Data.
+	Frames uint32
+	// Ms is how much of the segment's duration that covers.
+	Ms uint32
+}
+
+// A Trailer ends a segment.
+type Trailer struct {
+	// Source is the signed statement. Before the signer has it, it has only DurationMs, Frames and Discontinuity.
+	Source proof.Source
+	// Ingested is when the last byte was in hand, on this machine's monotonic clock. The 6 s count from it.
+	Ingested time.Time
+}
+
+// A Snapshot is what a Stream's readers may see at one moment.
+type Snapshot struct {
+	Prefix
+	// Trailer is set once Prefix is the whole source, and Err once it never will be.
+	Trailer *Trailer
+	Err     error
+	// Changed is closed when there is a newer snapshot. It is nil in the last one.
+	Changed <-chan struct{}
+}
+
+// A Stream has one writer, who adds frames as they come. Its readers see them in chunks.
+type Stream struct {
+	nominalMs uint32
+	written   Prefix
+
+	mu      sync.Mutex
+	shown   Snapshot
+	changed chan struct{}
+}
+
+// New returns an empty stream for a segment that should last nominalMs, and have about sizeHint bytes.
+func New(nominalMs uint32, sizeHint int) *Stream {
+	s := &Stream{nominalMs: nominalMs, written: Prefix{Data: make([]byte, 0, sizeHint)}, changed: make(chan struct{})}
+	s.shown.Changed = s.changed
+	return s
+}
+
+// Whole returns a stream of one chunk. It keeps data.
+func Whole(data []byte, trailer Trailer) *Stream {
+	s := New(0, 0)
+	s.written.Data = data
+	s.End(nil, trailer)
+	return s
+}
+
+// Append copies in whole frames, with the totals that they bring the segment to.
+func (s *Stream) Append(data []byte, frames, ms uint32) {
+	s.written = Prefix{append(s.written.Data, data...), frames, ms}
+	// Only the writer changes shown, so it reads it without the lock.
+	left := s.nominalMs - min(s.shown.Ms, s.nominalMs)
+	if len(s.shown.Data) == 0 || ms >= s.shown.Ms+min(max(left/2, shortestChunkMs), longestChunkMs) {
+		s.show(nil, nil)
+	}
+}
+
+// End copies in the last frames, if any, and shows all with the trailer.
+func (s *Stream) End(data []byte, trailer Trailer) {
+	s.written = Prefix{append(s.written.Data, data...), trailer.Source.Frames, trailer.Source.DurationMs}
+	s.show(&trailer, nil)
+}
+
+// Abort says why the segment will have no trailer. It does nothing after End.
+func (s *Stream) Abort(err error) { s.show(nil, err) }
+
+// Memory returns how many bytes the stream holds. It is for the writer.
+func (s *Stream) Memory() int { return cap(s.written.Data) }
+
+// Snapshot never blocks.
+func (s *Stream) Snapshot() Snapshot {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.shown
+}
+
+func (s *Stream) show(trailer *Trailer, err error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.changed == nil {
+		return
+	}
+	close(s.changed)
+	if s.changed = nil; trailer == nil && err == nil {
+		s.changed = make(chan struct{})
+	}
+	s.shown = Snapshot{s.written, trailer, err, s.changed}
+}
