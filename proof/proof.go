@@ -8,8 +8,6 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-const formatVersion = 1
-
 // A Proof is the chain of statements behind all renditions of one segment.
 type Proof struct {
 	Channel Channel
@@ -23,12 +21,12 @@ type Proof struct {
 
 // Fields implements canon.Value.
 func (p *Proof) Fields(c *canon.Codec) {
-	version := uint8(formatVersion)
+	version := p.Source.Version()
 	canon.U8(c, &version)
-	c.Require(version == formatVersion)
 	p.Channel.Fields(c)
 	canon.Optional(c, &p.Delegation)
 	p.Source.Fields(c)
+	c.Require(version == p.Source.Version())
 	canon.List(c, &p.Receipts, MaxRenditions)
 	p.Gateway.Fields(c)
 	p.Seal.Fields(c)
@@ -38,7 +36,7 @@ func (p *Proof) Fields(c *canon.Codec) {
 func Parse(data []byte) (*Proof, error) {
 	var p Proof
 	if err := canon.Unmarshal(data, &p); err != nil {
-		return nil, fmt.Errorf("not a proof of version %d: %w", formatVersion, err)
+		return nil, fmt.Errorf("not a proof of version 1 or 2: %w", err)
 	}
 	return &p, nil
 }
@@ -87,6 +85,9 @@ func (p *Proof) verifySource(network Key) error {
 
 func (p *Proof) verifyOutput(network Key, seg Segment) error {
 	i := slices.IndexFunc(p.Receipts, func(r Receipt) bool { return r.Job.Profile.Name == seg.Rendition })
+	if i < 0 && seg.Rendition == SourceRendition {
+		return p.verifyPassthrough(network, seg)
+	}
 	if i < 0 {
 		return fmt.Errorf("the proof has no receipt for rendition %q", seg.Rendition)
 	}
@@ -102,6 +103,18 @@ func (p *Proof) verifyOutput(network Key, seg Segment) error {
 		return errors.New("the seal is not signed by the gateway")
 	case receipt.Output != seg.Hash:
 		return errors.New("the bytes are not the ones that the worker signed")
+	}
+	return nil
+}
+
+func (p *Proof) verifyPassthrough(network Key, seg Segment) error {
+	switch {
+	case p.Seal.Source != Digest(network, &p.Source):
+		return errors.New("the gateway's seal does not cover the source")
+	case !p.Gateway.Key.Signs(network, &p.Seal):
+		return errors.New("the seal is not signed by the gateway")
+	case p.Source.Hash != seg.Hash:
+		return errors.New("the bytes are not the source that was signed")
 	}
 	return nil
 }

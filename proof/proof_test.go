@@ -51,8 +51,37 @@ func TestEveryByteOfAProofMatters(t *testing.T) {
 
 // Players in other languages depend on these bytes. A change here needs a new version.
 func TestFormatIsFrozen(t *testing.T) {
-	whole := canon.Marshal(signers.Prove("news", 7, true, output))
-	require.Equal(t, "775909001ddf0a3546aec6a0fbef0673ee25fcb6e72444059bbd5a991fadaa83", proof.Sum(whole).String())
+	s := signers
+	for version, want := range map[uint8]string{
+		1: "775909001ddf0a3546aec6a0fbef0673ee25fcb6e72444059bbd5a991fadaa83",
+		2: "4a822070421e33968a9a882b46c290e142a10405a93d8923ed8ba23bd12e2d87",
+	} {
+		s.Version = version
+		whole := canon.Marshal(s.Prove("news", 7, true, output))
+		require.Equal(t, version, whole[0])
+		require.Equal(t, want, proof.Sum(whole).String())
+	}
+}
+
+func TestASourceHasOneEncoding(t *testing.T) {
+	timed := proof.Source{Channel: "news", Time: 1, FrameRate: 30_000, Discontinuity: true}
+	var got proof.Source
+	for _, want := range []proof.Source{timed, {Channel: "news"}} {
+		require.NoError(t, canon.Unmarshal(canon.Marshal(&want), &got))
+		require.Equal(t, want, got, "nothing is left of the source before")
+	}
+	noTime := canon.Marshal(&timed)
+	noTime[len(noTime)-ed25519.SignatureSize-5] = 0
+	require.ErrorIs(t, canon.Unmarshal(noTime, &got), canon.ErrMalformed)
+}
+
+func TestAProofHasTheVersionOfItsSource(t *testing.T) {
+	for _, c := range prooftest.Cases() {
+		other := canon.Marshal(c.Proof)
+		other[0] = 3 - other[0]
+		_, err := proof.Parse(other)
+		require.ErrorIs(t, err, canon.ErrMalformed)
+	}
 }
 
 func TestSignatureCoversTagNetworkAndFields(t *testing.T) {

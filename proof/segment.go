@@ -40,10 +40,32 @@ type Source struct {
 	Signed
 }
 
-// Tag implements Statement.
-func (*Source) Tag() string { return "tombola/source/1" }
+// SourceRendition names the source's own bytes as a rendition. It needs no receipt.
+const SourceRendition = "source"
 
-// Fields implements canon.Value.
+// A source's flags take the byte in which version 1 has only its discontinuity.
+const (
+	flagDiscontinuity = 1 << iota
+	flagTimed
+)
+
+// Version is 2 for a source with a Time, and otherwise 1. A proof has the version of its source.
+func (s *Source) Version() uint8 {
+	if s.Time == 0 {
+		return 1
+	}
+	return 2
+}
+
+// Tag implements Statement.
+func (s *Source) Tag() string {
+	if s.Version() == 1 {
+		return "tombola/source/1"
+	}
+	return "tombola/source/2"
+}
+
+// Fields implements canon.Value, for both versions.
 func (s *Source) Fields(c *canon.Codec) {
 	c.String(&s.Channel)
 	canon.U64(c, &s.Broadcast)
@@ -52,7 +74,23 @@ func (s *Source) Fields(c *canon.Codec) {
 	canon.U32(c, &s.DurationMs)
 	canon.U32(c, &s.LeadIn)
 	canon.U32(c, &s.Frames)
-	c.Bool(&s.Discontinuity)
+	var flags uint8
+	if s.Discontinuity {
+		flags |= flagDiscontinuity
+	}
+	if s.Version() == 2 {
+		flags |= flagTimed
+	}
+	canon.U8(c, &flags)
+	c.Require(flags <= flagDiscontinuity|flagTimed)
+	if c.Decoding() {
+		s.Discontinuity, s.Time, s.FrameRate = flags&flagDiscontinuity != 0, 0, 0
+	}
+	if flags&flagTimed != 0 {
+		canon.U64(c, &s.Time)
+		canon.U32(c, &s.FrameRate)
+		c.Require(s.Time != 0)
+	}
 	c.Fixed(s.Signature[:])
 }
 

@@ -51,14 +51,19 @@ func TestBrowserAndGoAgreeOnProofs(t *testing.T) {
 	for _, c := range prooftest.Cases() {
 		add(c, canon.Marshal(c.Proof))
 	}
-	good := prooftest.Cases()[1]
-	whole := canon.Marshal(good.Proof)
-	add(good, slices.Concat(whole, []byte{0}))
-	for i := 0; i < len(whole); i += 3 {
-		flipped := bytes.Clone(whole)
-		flipped[i] ^= 1 << (i % 8)
-		add(good, flipped)
-		add(good, whole[:i])
+	for _, good := range prooftest.Cases() {
+		if good.Want != "" || good.Proof.Delegation == nil {
+			continue
+		}
+		whole := canon.Marshal(good.Proof)
+		add(good, slices.Concat(whole, []byte{0}))
+		add(good, slices.Concat([]byte{3 - whole[0]}, whole[1:]))
+		for i := 0; i < len(whole); i += 3 {
+			flipped := bytes.Clone(whole)
+			flipped[i] ^= 1 << (i % 8)
+			add(good, flipped)
+			add(good, whole[:i])
+		}
 	}
 	require.Equal(t, want, judge(t, cases))
 }

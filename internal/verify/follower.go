@@ -141,9 +141,13 @@ func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.
 		}
 		return err
 	}
+	var captured time.Time
+	if p.Source.Time != 0 {
+		captured = time.UnixMilli(int64(p.Source.Time)).UTC()
+	}
 	f.result.Segments = append(f.result.Segments, Segment{
 		Position: position, Bytes: len(data), Broadcaster: p.Channel.Broadcaster,
-		Delegated: p.Delegation != nil, Worker: receipt.Worker, Gateway: p.Gateway.Name,
+		Delegated: p.Delegation != nil, Worker: receipt.Worker, Gateway: p.Gateway.Name, Time: captured,
 	})
 	return nil
 }

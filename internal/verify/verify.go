@@ -10,6 +10,7 @@ import (
 	"net/url"
 	"path"
 	"strings"
+	"time"
 
 	m3u8 "github.com/bluenviron/gohlslib/v2/pkg/playlist"
 	"golang.org/x/sync/errgroup"
@@ -48,6 +49,8 @@ type Segment struct {
 	Delegated bool      `json:"delegated"`
 	Worker    proof.Key `json:"worker"`
 	Gateway   string    `json:"gateway"`
+	// Time is when the first frame reached the source's signer, by its clock. A proof of version 1 has none.
+	Time time.Time `json:"time,omitzero"`
 }
 
 // String gives a line for each segment.
@@ -59,8 +62,12 @@ func (r Report) String() string {
 			if s.Delegated {
 				how = "delegated by"
 			}
-			fmt.Fprintf(&b, "ok  %s %s #%d  %d bytes  %s %.8s  worker %.8s  sealed by %s\n",
+			fmt.Fprintf(&b, "ok  %s %s #%d  %d bytes  %s %.8s  worker %.8s  sealed by %s",
 				r.Channel, rendition.Name, s.Position, s.Bytes, how, s.Broadcaster, s.Worker, s.Gateway)
+			if !s.Time.IsZero() {
+				b.WriteString(s.Time.Format("  captured 2006-01-02T15:04:05.000Z"))
+			}
+			b.WriteByte('\n')
 		}
 		if rendition.Gaps > 0 {
 			fmt.Fprintf(&b, "--  %s %s  gaps: %d\n", r.Channel, rendition.Name, rendition.Gaps)

@@ -109,6 +109,7 @@ func TestChecksTheNewestOfEachRendition(t *testing.T) {
 		require.Equal(t, []proof.Position{11, 12}, positions(r))
 	}
 	require.Contains(t, report.String(), "ok  news 480p #12  18 bytes  signed by "+signers.Broadcaster.Key().String()[:8]+"  worker")
+	require.Contains(t, report.String(), "  captured 2027-01-15T08:00:00.000Z\n")
 }
 
 func TestWaitsForMoreAndSkipsGaps(t *testing.T) {

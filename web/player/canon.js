@@ -13,7 +13,7 @@ export class Reader {
 
   /** @param {boolean} ok */
   require(ok) {
-    if (!ok) throw new Error("not a proof of version 1: malformed encoding");
+    if (!ok) throw new Error("not a proof of version 1 or 2: malformed encoding");
   }
 
   /** @param {number} length */

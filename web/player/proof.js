@@ -6,14 +6,18 @@ import { verify } from "./ed25519.js";
 
 const maxRenditions = 8;
 const roleRun = 4;
+const flagDiscontinuity = 1;
+const flagTimed = 2;
+const sourceRendition = "source";
 
 /**
  * What a viewer asked for. None of it comes from the proof.
  * @typedef {{network: string, channel: string, position: number, rendition: string}} Wanted
  *
- * Who vouched for a segment. Keys and the hash are hex.
+ * Who vouched for a segment. Keys and the hash are hex. The source as a rendition has an empty worker and engine.
+ * The time is when the first frame reached the source's signer, in Unix ms. It is 0 in a proof of version 1.
  * @typedef {Wanted & {broadcaster: string, delegated: boolean, worker: string, engine: string,
- *   gateway: string, gatewayKey: string, hash: string, bytes: number}} Verdict
+ *   gateway: string, gatewayKey: string, hash: string, bytes: number, time: number}} Verdict
  *
  * @typedef {{message: Uint8Array, signature: Uint8Array}} Signed
  */
@@ -27,6 +31,25 @@ const sum = (data) => etc.bytesToHex(blake3(data));
  */
 const signs = (key, statement) => verify(etc.hexToBytes(key), statement.message, statement.signature);
 
+/** @param {Reader} r */
+function readSource(r) {
+  const fields = {
+    channel: r.string(),
+    broadcast: r.u64(),
+    position: r.u64(),
+    hash: r.id(),
+    durationMs: r.uint(4),
+    leadIn: r.uint(4),
+    frames: r.uint(4),
+  };
+  const flags = r.uint(1);
+  const timed = (flags & flagTimed) !== 0;
+  const time = timed ? r.u64() : 0n;
+  const frameRate = timed ? r.uint(4) : 0;
+  r.require(flags <= (flagDiscontinuity | flagTimed) && timed === (time !== 0n));
+  return { ...fields, discontinuity: (flags & flagDiscontinuity) !== 0, time, frameRate, version: timed ? 2 : 1 };
+}
+
 /**
  * @param {Uint8Array} data
  * @param {string} network
@@ -37,30 +60,22 @@ function parse(data, network) {
    * @template T
    * @param {string} type
    * @param {() => T} read
+   * @param {number} version
    * @returns {T & Signed}
    */
-  const statement = (type, read) => {
+  const statement = (type, read, version = 1) => {
     const start = r.offset;
     const fields = read();
-    const tag = new TextEncoder().encode(`tombola/${type}/1\0`);
+    const tag = new TextEncoder().encode(`tombola/${type}/${version}\0`);
     const message = etc.concatBytes(tag, etc.hexToBytes(network), data.subarray(start, r.offset));
     return { ...fields, message, signature: r.fixed(64) };
   };
 
-  r.require(r.uint(1) === 1);
+  const version = r.uint(1);
   const proof = {
     channel: statement("channel", () => ({ name: r.string(), broadcaster: r.id() })),
     delegation: r.bool() ? statement("delegation", () => ({ channel: r.string() })) : null,
-    source: statement("source", () => ({
-      channel: r.string(),
-      broadcast: r.u64(),
-      position: r.u64(),
-      hash: r.id(),
-      durationMs: r.uint(4),
-      leadIn: r.uint(4),
-      frames: r.uint(4),
-      discontinuity: r.bool(),
-    })),
+    source: statement("source", () => readSource(r), version),
     receipts: r.list(maxRenditions, () =>
       statement("receipt", () => ({
         channel: r.string(),
@@ -76,7 +91,7 @@ function parse(data, network) {
     gateway: statement("certificate", () => ({ role: r.uint(1), key: r.id(), name: r.string() })),
     seal: statement("seal", () => ({ source: r.id(), receipts: r.list(maxRenditions, () => r.id()) })),
   };
-  r.require(r.offset === data.length);
+  r.require(r.offset === data.length && proof.source.version === version);
   return proof;
 }
 
@@ -122,28 +137,36 @@ export function verifySegment(wanted, proof, segment) {
 
   const receipt = receipts.find((r) => r.profile.name === wanted.rendition);
   const sourceDigest = sum(source.message);
-  check(receipt, `the proof has no receipt for rendition "${wanted.rendition}"`);
-  check(
-    receipt.source === sourceDigest && receipt.channel === wanted.channel && receipt.position === position,
-    "the receipt is for another source",
-  );
-  check(signs(receipt.worker, receipt), "the receipt is not signed by its worker");
-  check(
-    seal.source === sourceDigest && seal.receipts.includes(sum(receipt.message)),
-    "the gateway's seal does not cover the receipt",
-  );
-  check(signs(gateway.key, seal), "the seal is not signed by the gateway");
-  check(receipt.output === sum(segment), "the bytes are not the ones that the worker signed");
+  const hash = sum(segment);
+  if (!receipt && wanted.rendition === sourceRendition) {
+    check(seal.source === sourceDigest, "the gateway's seal does not cover the source");
+    check(signs(gateway.key, seal), "the seal is not signed by the gateway");
+    check(source.hash === hash, "the bytes are not the source that was signed");
+  } else {
+    check(receipt, `the proof has no receipt for rendition "${wanted.rendition}"`);
+    check(
+      receipt.source === sourceDigest && receipt.channel === wanted.channel && receipt.position === position,
+      "the receipt is for another source",
+    );
+    check(signs(receipt.worker, receipt), "the receipt is not signed by its worker");
+    check(
+      seal.source === sourceDigest && seal.receipts.includes(sum(receipt.message)),
+      "the gateway's seal does not cover the receipt",
+    );
+    check(signs(gateway.key, seal), "the seal is not signed by the gateway");
+    check(receipt.output === hash, "the bytes are not the ones that the worker signed");
+  }
 
   return {
     ...wanted,
     broadcaster: channel.broadcaster,
     delegated: delegation !== null,
-    worker: receipt.worker,
-    engine: receipt.engine,
+    worker: receipt?.worker ?? "",
+    engine: receipt?.engine ?? "",
     gateway: gateway.name,
     gatewayKey: gateway.key,
-    hash: receipt.output,
+    hash,
     bytes: segment.length,
+    time: Number(source.time),
   };
 }

@@ -1,6 +1,9 @@
 package prooftest
 
 import (
+	"fmt"
+	"slices"
+
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -17,13 +20,16 @@ type Case struct {
 	Want string
 }
 
-// Cases breaks each link of the chain in turn.
-func Cases() (cases []Case) {
+// Cases breaks each link of the chain in turn, in proofs of each version.
+func Cases() []Case { return slices.Concat(casesOf(1), casesOf(2)) }
+
+func casesOf(version uint8) (cases []Case) {
 	s, stranger := NewSigners(), proof.SignerFromSeed([32]byte{9})
+	s.Version = version
 	network, good, forged := s.Network.Key(), []byte("the 720p output"), []byte("something else")
 	add := func(name, want string, delegated bool, change func(*Case, *proof.Proof)) {
 		p := s.Prove("news", 7, delegated, good, []byte("the 480p output"))
-		c := Case{name, network, p, "news", 7, "720p", good, want}
+		c := Case{fmt.Sprint(name, ", version ", version), network, p, "news", 7, "720p", good, want}
 		change(&c, p)
 		cases = append(cases, c)
 	}
@@ -85,5 +91,28 @@ func Cases() (cases []Case) {
 		resign(p)
 		s.Worker.Sign(network, &p.Seal)
 	})
+	add("another time", "source is not signed", false, func(_ *Case, p *proof.Proof) { p.Source.Time++ })
+	if version == 2 {
+		add("another frame rate", "source is not signed", false, func(_ *Case, p *proof.Proof) { p.Source.FrameRate++ })
+		add("a source without its time", "source is not signed", false, func(_ *Case, p *proof.Proof) { p.Source.Time = 0 })
+	}
+
+	addSource := func(name, want string, change func(*Case, *proof.Proof)) {
+		add(name, want, false, func(c *Case, p *proof.Proof) {
+			c.Rendition, c.Data, p.Receipts = proof.SourceRendition, []byte("the source"), nil
+			p.Source.Hash, p.Source.Discontinuity = proof.Sum(c.Data), true
+			s.Broadcaster.Sign(network, &p.Source)
+			s.Seal(p)
+			change(c, p)
+		})
+	}
+	addSource("the source as a rendition", "", func(*Case, *proof.Proof) {})
+	addSource("other bytes as the source", "not the source that was signed", func(c *Case, _ *proof.Proof) { c.Data = forged })
+	addSource("the source as another rendition", "no receipt", func(c *Case, _ *proof.Proof) { c.Rendition = "720p" })
+	addSource("a source that no gateway accepted", "seal does not cover the source", func(_ *Case, p *proof.Proof) {
+		p.Source.Frames++
+		s.Broadcaster.Sign(network, &p.Source)
+	})
+	addSource("a source that its broadcaster sealed", "seal is not signed", func(_ *Case, p *proof.Proof) { s.Broadcaster.Sign(network, &p.Seal) })
 	return cases
 }

@@ -5,15 +5,20 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
+// Time is that of every source of version 2.
+const Time = 1_800_000_000_000
+
 // Signers holds every key behind a proof.
 type Signers struct {
 	Network, Broadcaster, Gateway, Worker *proof.Signer
+	// Version is that of the sources and proofs that they make.
+	Version uint8
 }
 
 // NewSigners returns the same keys each time.
 func NewSigners() Signers {
 	key := func(n byte) *proof.Signer { return proof.SignerFromSeed([32]byte{n}) }
-	return Signers{key(1), key(2), key(3), key(4)}
+	return Signers{key(1), key(2), key(3), key(4), 2}
 }
 
 // Prove signs the chain for one segment, whose outputs are those of the default ladder's first renditions.
@@ -23,6 +28,9 @@ func (s Signers) Prove(channel string, position proof.Position, delegated bool, 
 		Channel: proof.Channel{Name: channel, Broadcaster: s.Broadcaster.Key()},
 		Source:  proof.Source{Channel: channel, Broadcast: 1, Position: position, DurationMs: 2000, Frames: 60},
 		Gateway: proof.Certificate{Role: proof.RoleRun, Key: s.Gateway.Key(), Name: "gateway-1"},
+	}
+	if s.Version == 2 {
+		p.Source.Time, p.Source.FrameRate = Time, 30_000
 	}
 	s.Network.Sign(network, &p.Channel)
 	s.Network.Sign(network, &p.Gateway)
