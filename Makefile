@@ -6,7 +6,7 @@ BUILD := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 BUF   := go tool -modfile=tools/buf/go.mod buf
 LINT  := go tool -modfile=tools/lint/go.mod golangci-lint
 
-.PHONY: run build libraries test needs lint unit e2e generate dist clean
+.PHONY: run build libraries quick test needs lint unit e2e generate dist clean
 .NOTPARALLEL:
 
 # Starts a whole network on this machine, with a demo channel on air.
@@ -24,6 +24,11 @@ libraries: web/node_modules/.package-lock.json
 
 web/node_modules/.package-lock.json: web/package-lock.json
 	cd web && npm ci --no-audit --no-fund
+
+# For every commit: no linters, no race detector and no e2e.
+quick: libraries
+	go vet ./...
+	go test $$(go list ./... | grep -v /e2e)
 
 test: needs libraries lint unit e2e
 
