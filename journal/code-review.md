@@ -2,12 +2,12 @@
 
 ## The gateway
 
-**The problem.** `dispatch`, `purse`, `directory`, `gateway` and `wire` hold the money and the checks, and only their
+**The problem.** `scheduler`, `payments`, `registry`, `gateway` and `transport` hold the money and the checks, and only their
 author had read them. Their tests asked whether anything wrong was listed or left behind, and seldom what one party's
 fault cost the others.
 
 **The method.** Each file was read against the promises. Each suspicion became a test, which had to fail before its
-fix. Figures from `dispatch` are from its simulated fleet of 20 workers.
+fix. Figures from `scheduler` are from its simulated fleet of 20 workers.
 
 ### Fixed
 

@@ -56,7 +56,7 @@ That is 21% less CPU, where the aim was a quarter. What is left is mostly writes
 leave them 60% busy. Allowed 32, it cost 0.430 cores against 0.425 when allowed 2. One core had been rejected above for its median of 556 ms, but the
 gateway then needed two thirds of it. Now a probe saw a p99 of 15 ms on one core and 19 ms on two. The price: a container's CPU limit is read only at the start.
 
-**HLS requests** (`internal/fastget`). For each blocked reload `net/http` holds a second goroutine, which watches for the client leaving, and 10 KB of buffers.
+**HLS requests** (`fastget`, since deleted). For each blocked reload `net/http` holds a second goroutine, which watches for the client leaving, and 10 KB of buffers.
 Without them a gateway took 212 MB in place of 264, part of which was then spent on collecting less often. fasthttp was read and not tried: it keeps its
 read buffer, which is also its limit on headers, if bodies are streamed, and ingest must stream them. So the parser is still the standard library's, and any request but
 a plain GET goes back to `net/http` unread. A test holds the two to the same answers. The price: a reload whose viewer has left waits out its 6 s.

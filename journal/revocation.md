@@ -24,7 +24,7 @@ A revoked gateway's books are not cancelled. The ledger cannot tell a thief's ti
 
 ## Where it is enforced
 
-One gate in `wire` judges each connection after its handshake, each request, and every open connection twice a second. Checks in each
+One server in `transport` judges each connection after its handshake, each request, and every open connection twice a second. Checks in each
 protocol were the other option: there are five, and a sixth would be forgotten. TLS's `VerifyConnection` is too early, since Go calls it
 before the client has proved its key, so the gate runs the handshake itself.
 

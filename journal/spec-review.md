@@ -10,8 +10,8 @@ What we chose to leave is in [docs/standards.md](../docs/standards.md).
 | `mpegts`, the segmenter | ISO/IEC 13818-1 of 2000: 2.4.3, 2.4.4 and 2.7. ISO/IEC 13818-7 of 2004, on the ADTS header. tshark 4.0 and tsreport on our output |
 | `ingest`, RTMP | RTMP 1.0 of 2012, FLV 10.1's video tag, Enhanced RTMP v2-2026-01-31-r2. The chunk code of ffmpeg, SRS, gortmplib and an older OBS |
 | `ingest`, SRT | gosrt's listener, connection and receiver; libsrt's handshake codes, and its issues 2289 and 2760 |
-| `replica` | Raft 3.7's `read_only.go`. Its storage contract from memory. Pebble 2.1.7's open, commit, flush and log replay; renameio 2.0.2 |
-| `transcode` | ffmpeg 5.1, by experiment |
+| `raft` | Raft 3.7's `read_only.go`. Its storage contract from memory. Pebble 2.1.7's open, commit, flush and log replay; renameio 2.0.2 |
+| `worker/engine` | ffmpeg 5.1, by experiment |
 
 We did not have the text of a later 13818-1, which adds H.264 and HEVC, nor of ISO/IEC 14496-3 and 14496-15, which define the configuration
 records. Real encoders stand in for those. We tried no hardware encoder, OBS or HE-AAC, and ran nothing for hours: wraps were reached by offsets.

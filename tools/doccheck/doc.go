@@ -1,0 +1,2 @@
+// Package doccheck tests that the documents keep up with the tree.
+package doccheck
