@@ -22,7 +22,7 @@ var (
 	})
 )
 
-func (g *gateway) count(in *ingest.Segment, r ingest.Result) {
+func (g *gateway) count(in *wholeSegment, r ingest.Result) {
 	waits.Observe(time.Since(in.Ingested).Seconds())
 	switch {
 	case r.Gap:

@@ -32,7 +32,7 @@ var (
 )
 
 // process is a segment's whole path through the gateway.
-func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment) (ingest.Result, error) {
+func (g *gateway) process(ctx context.Context, s *submission, in wholeSegment) (ingest.Result, error) {
 	// A publisher can go elsewhere, but an encoder's last segments cannot.
 	if g.draining.Load() && !in.Delegated {
 		return ingest.Result{}, errDraining
@@ -115,7 +115,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in ingest.Segment)
 }
 
 // read binds a source to its broadcaster, and works out its jobs.
-func (g *gateway) read(channel *registry.Channel, in *ingest.Segment) (*scheduler.Segment, error) {
+func (g *gateway) read(channel *registry.Channel, in *wholeSegment) (*scheduler.Segment, error) {
 	source, hash := &in.Source, proof.Sum(in.Data)
 	switch {
 	case in.Delegated:
@@ -178,7 +178,7 @@ func (g *gateway) transcode(seg *scheduler.Segment, dispatched func()) (outputs 
 }
 
 // list decides the position. It keeps trying with the outputs in hand until the segment is overdue, and then offers a gap.
-func (g *gateway) list(ctx context.Context, channel *registry.Channel, in *ingest.Segment, seg *scheduler.Segment, outputs []scheduler.Output) (playlist.Entry, error) {
+func (g *gateway) list(ctx context.Context, channel *registry.Channel, in *wholeSegment, seg *scheduler.Segment, outputs []scheduler.Output) (playlist.Entry, error) {
 	timely, cancel := context.WithDeadline(ctx, in.Ingested.Add(playlist.Deadline))
 	defer cancel()
 	var listing playlist.Listing
@@ -195,7 +195,7 @@ func (g *gateway) list(ctx context.Context, channel *registry.Channel, in *inges
 }
 
 // hold seals the outputs, and has a second gateway hold them. It returns a gap if none has when ctx ends.
-func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *ingest.Segment, outputs []scheduler.Output) (playlist.Listing, playlist.Time) {
+func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *wholeSegment, outputs []scheduler.Output) (playlist.Listing, playlist.Time) {
 	listing := playlist.Listing{Renditions: make([]playlist.Rendition, len(outputs))}
 	blobs := make([]segmentstore.Blob, len(outputs), len(outputs)+1)
 	for i, out := range outputs {
@@ -221,7 +221,7 @@ func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *inges
 }
 
 // seal returns the encoded proof of a segment's accepted outputs.
-func (g *gateway) seal(channel *registry.Channel, in *ingest.Segment, outputs []scheduler.Output) []byte {
+func (g *gateway) seal(channel *registry.Channel, in *wholeSegment, outputs []scheduler.Output) []byte {
 	p := proof.Proof{Channel: channel.Certificate, Source: in.Source, Gateway: *g.incarnation.Certificate}
 	if in.Delegated {
 		p.Delegation = channel.Delegation

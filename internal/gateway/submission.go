@@ -40,8 +40,19 @@ type submissionKey struct {
 	delegated bool
 }
 
+// A wholeSegment is one whose trailer has come.
+type wholeSegment struct {
+	ingest.Segment
+	ingest.Whole
+}
+
 // Submit implements ingest.Pipeline.
-func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result, error) {
+func (g *gateway) Submit(ctx context.Context, arriving ingest.Segment) (ingest.Result, error) {
+	whole, err := arriving.Await(ctx)
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	in := wholeSegment{arriving, whole}
 	key, fresh := submissionKey{in.Source, in.Delegated}, &submission{opened: make(chan struct{}), done: make(chan struct{})}
 	found, repeat := g.submissions.LoadOrStore(key, fresh)
 	if !repeat {
@@ -74,7 +85,7 @@ func (g *gateway) awaitSubmissions(ctx context.Context) error {
 }
 
 // await returns a submission's end, or lets its caller go early if another gateway may do better.
-func (g *gateway) await(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
+func (g *gateway) await(ctx context.Context, s *submission, in *wholeSegment) (ingest.Result, error) {
 	check := time.NewTicker(checkEvery)
 	defer check.Stop()
 	for opened := s.opened; ; {
@@ -109,7 +120,7 @@ func closed(c <-chan struct{}) bool {
 }
 
 // letGo says why a caller should wait no longer. A publisher can try another gateway at no loss, and an encoder cannot.
-func (g *gateway) letGo(s *submission, in *ingest.Segment) error {
+func (g *gateway) letGo(s *submission, in *wholeSegment) error {
 	if in.Delegated {
 		return g.sentAway(in.Source.Channel)
 	}

@@ -33,8 +33,9 @@ func (s *sink) Authorize(_ context.Context, r ingest.Request) (string, error) {
 	return ingest.ChannelOf(r.StreamKey), nil
 }
 
-func (s *sink) Submit(context.Context, ingest.Segment) (ingest.Result, error) {
-	return ingest.Result{}, nil
+func (s *sink) Submit(ctx context.Context, seg ingest.Segment) (ingest.Result, error) {
+	_, err := seg.Await(ctx)
+	return ingest.Result{}, err
 }
 
 func (s *sink) End(context.Context, string, uint64, proof.Position) error {

@@ -24,8 +24,10 @@ import (
 const (
 	// IdleTimeout allows for an encoder that starts just after a keyframe, with 10 s to the next.
 	IdleTimeout = 20 * time.Second
-	// callTimeout bounds each call of the pipeline, which decides any segment in 6 s.
+	// callTimeout bounds each call of the pipeline, which decides any segment within 6 s of its end.
 	callTimeout = 10 * time.Second
+	// retryPause separates two calls of a pipeline that is unavailable.
+	retryPause = 200 * time.Millisecond
 )
 
 var (
@@ -52,18 +54,26 @@ type Broadcast struct {
 	idle *time.Timer
 	// cutter blocks while the encoder is ahead of the network.
 	cutter *segmenter.Segmenter
-	// held is the cutter's memory. Each segment takes its part along when it leaves.
+	// held is the cutter's memory. A whole segment takes its part along when it leaves.
 	held *budget.Hold
 
 	pace    *rate.Limiter
 	slots   chan struct{}
 	flights sync.WaitGroup
-	// The next segment leaves when the last is done, or when it would be due in real time.
-	lastDone <-chan struct{}
-	due      time.Time
+	// last is the newest of the launched flights. growing is the same, until its stream ends, and has written bytes.
+	last, growing     *Flight
+	launched, written int
+	// lastTime is the newest header's Time, and lastBytes the size of the last segment that ended.
+	lastTime  uint64
+	lastBytes int
+	// A whole segment leaves when the last is done, or when it would be due in real time.
+	due time.Time
+	// realTime says that the segment which ended at lastCut took about its own duration to arrive.
+	realTime bool
+	lastCut  time.Time
 	// uploaded is when the last byte came of the upload that is being cut, if any.
 	uploaded time.Time
-	// onFlight, if set, is told of each segment as it leaves.
+	// onFlight, if set, is told of each segment as it ends.
 	onFlight func(*Flight)
 	// trouble is the newest refusal that the encoder has not been told of.
 	trouble atomic.Pointer[error]
@@ -73,8 +83,8 @@ type Broadcast struct {
 
 	mu      sync.Mutex
 	current playlist.Broadcast
-	// placed is the ingest of the last segment that was given a position in current.
-	placed time.Time
+	// placed is the number of the last segment that was given a position in current.
+	placed int
 	// broken says that a segment with a discontinuity was lost, or that its position is used again.
 	broken  bool
 	refused string
@@ -107,7 +117,7 @@ func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 			b.stop(errIdle)
 		}
 	})
-	b.cutter = b.newCutter()
+	b.cutter, b.lastCut = b.newCutter(), time.Now()
 	b.log.Info("broadcast started", "position", b.current.Next)
 	broadcasts.WithLabelValues(r.Protocol).Inc()
 
@@ -185,9 +195,9 @@ func (b *Broadcast) Feed(read func() error) {
 
 // newCutter returns a segmenter whose segments leave the parser, and with it the place where a panic is contained.
 func (b *Broadcast) newCutter() *segmenter.Segmenter {
-	cutter := segmenter.New(func(cut segmenter.Segment) error {
+	cutter := segmenter.New(func(c segmenter.Chunk) error {
 		defer crash.OnPanic()
-		return b.emit(cut)
+		return b.emit(c)
 	})
 	// Rounding keeps the hold still for most frames.
 	cutter.Charge = func(bytes int) error { return b.held.Resize(broadcastBytes + bytes/PieceBytes*PieceBytes + PieceBytes) }
@@ -207,6 +217,7 @@ func Malformed(err error) error {
 func (b *Broadcast) Finish() error {
 	cause := context.Cause(b.ctx)
 	b.Feed(b.cutter.Flush)
+	b.abandon()
 	b.cutter = b.newCutter() // This drops the frames of the last.
 	b.held.Release()
 	b.flights.Wait()
@@ -238,15 +249,10 @@ func (b *Broadcast) Finish() error {
 
 // Persist makes a call that is safe to repeat, again and again while the pipeline is unavailable.
 func Persist(ctx context.Context, call func(context.Context) error) error {
-	return persistUntil(ctx, time.Now().Add(5*time.Second), call)
-}
-
-// persistUntil is Persist, whose last try is the first to begin after until.
-func persistUntil(ctx context.Context, until time.Time, call func(context.Context) error) error {
-	const pause = 200 * time.Millisecond
+	until := time.Now().Add(5 * time.Second)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for ; ; time.Sleep(pause) {
+	for ; ; time.Sleep(retryPause) {
 		last := !time.Now().Before(until)
 		err := call(ctx)
 		if !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrSentAway) || last || ctx.Err() != nil {

@@ -49,7 +49,7 @@ func play(t *testing.T, p *pipeline, segments int, pause time.Duration) error {
 // busy returns a pipeline that takes that long over a segment, and notes the most that it had at once.
 func busy(work time.Duration, most *atomic.Int32) *pipeline {
 	var now atomic.Int32
-	return &pipeline{submit: func(ingest.Segment) error {
+	return &pipeline{submit: func(submitted) error {
 		most.Store(max(most.Load(), now.Add(1)))
 		time.Sleep(work)
 		now.Add(-1)
@@ -82,7 +82,7 @@ func TestAFastStreamIsHeldBack(t *testing.T) {
 
 func TestAStreamThatIsAheadWaitsForASlowSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pipeline{submit: func(s ingest.Segment) error {
+		p := &pipeline{submit: func(s submitted) error {
 			if s.Source.Position == 5 {
 				time.Sleep(5 * time.Second)
 			}
@@ -96,7 +96,7 @@ func TestAStreamThatIsAheadWaitsForASlowSegment(t *testing.T) {
 func TestABroadcastOutlivesAnEmptyAccount(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		p := &pipeline{submit: func(ingest.Segment) error {
+		p := &pipeline{submit: func(submitted) error {
 			if age := time.Since(began); age > 7*time.Second && age < 607*time.Second {
 				return ingest.ErrNoFunds
 			}
@@ -114,7 +114,7 @@ func TestABroadcastOutlivesAnEmptyAccount(t *testing.T) {
 func TestAShortOutageLosesNoSegment(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		began := time.Now()
-		p := &pipeline{submit: func(ingest.Segment) error {
+		p := &pipeline{submit: func(submitted) error {
 			if age := time.Since(began); age > 5*time.Second && age < 9*time.Second {
 				return ingest.ErrUnavailable
 			}
@@ -127,7 +127,7 @@ func TestAShortOutageLosesNoSegment(t *testing.T) {
 
 func TestABroadcastThatIsTooFarAheadStartsAgain(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pipeline{submit: func(s ingest.Segment) error {
+		p := &pipeline{submit: func(s submitted) error {
 			if s.Source.Broadcast == 1 && s.Source.Position >= 2 {
 				return playlist.ErrTooFarAhead
 			}

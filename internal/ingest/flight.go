@@ -3,26 +3,19 @@ package ingest
 import (
 	"context"
 	"errors"
-	"slices"
+	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	// maxFlights is more than a stream in real time can reach within callTimeout.
-	maxFlights = 6
-	// A stream may get maxLeadMs ahead of the clock, and then send maxSpeedMs of itself a second.
-	// Its renditions are held in memory that all channels share.
-	maxLeadMs  = 60_000
-	maxSpeedMs = 1100
-	// A shorter segment counts as minCostMs.
-	minCostMs = 250
-)
+// A refused segment is offered again this often while it arrives.
+const refusalPause = 500 * time.Millisecond
 
-// A Flight is a segment that has been submitted. Its other fields are set once Done is closed.
+// A Flight is a segment that has been submitted. Its other exported fields are set once Done is closed.
 type Flight struct {
 	Done   chan struct{}
 	Result Result
@@ -30,103 +23,124 @@ type Flight struct {
 	// Position is the one that the segment ended up with. If that was Opened for it, the playlist may list it in spite of Err.
 	Position proof.Position
 	Opened   bool
+
+	// number counts the broadcast's segments from 1.
+	number int
+	stream *segment.Stream
+	memory *budget.Hold
+	// ended is closed when the stream is. timeOut ends the calls for it.
+	ended   chan struct{}
+	timeOut context.CancelCauseFunc
+	// accepted says that the position has been opened, and refused that the latest try was turned down.
+	accepted, refused atomic.Bool
+
+	// The broadcast's lock guards these. The last two are set with the trailer.
+	header        proof.Header
+	discontinuity bool
+	ingested      time.Time
 }
 
-// emit submits a segment. In real time it never waits. A stream that is ahead goes one segment
-// at a time, so that it takes no more of the workers than they can finish in time.
-func (b *Broadcast) emit(cut segmenter.Segment) error {
-	if cause := context.Cause(b.ctx); errors.Is(cause, playlist.ErrFenced) || errors.Is(cause, ErrUnauthorized) {
-		return cause
-	}
-	b.idle.Stop()
-	// A long upload buys the time until the next is due.
-	defer func() { b.idle.Reset(IdleTimeout + min(time.Until(b.due), maxLeadMs*time.Millisecond)) }()
-	cost := max(cut.DurationMs, minCostMs)
-	_ = b.pace.WaitN(b.ctx, int(cost)) // A stopped broadcast has little left.
+func closed(c <-chan struct{}) bool {
 	select {
-	case <-b.lastDone:
-	case <-time.After(time.Until(b.due)):
+	case <-c:
+		return true
+	default:
+		return false
 	}
-	b.slots <- struct{}{}
-
-	seg := Segment{Data: cut.Data, Delegated: true, Ingested: b.ingested(), Source: proof.Source{
-		Channel: b.channel, DurationMs: cut.DurationMs, LeadIn: cut.LeadIn, Frames: cut.Frames, Discontinuity: cut.Discontinuity,
-	}}
-	b.place(&seg)
-	f := &Flight{Done: make(chan struct{})}
-	b.lastDone, b.due = f.Done, seg.Ingested.Add(max(0, b.due.Sub(seg.Ingested))+time.Duration(cost)*time.Millisecond)
-	if b.onFlight != nil {
-		b.onFlight(f)
-	}
-	seg.Memory = b.held.Split(len(seg.Data))
-	b.flights.Go(func() {
-		defer seg.Memory.Release()
-		if f.Result, f.Err = b.submit(f, seg); f.Err == nil {
-			b.server.Reserve(b.channel, len(seg.Data), StreamBytes)
-		}
-		close(f.Done)
-		<-b.slots
-	})
-	return nil
-}
-
-// ingested returns when a segment's 6 s begin. An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.
-func (b *Broadcast) ingested() time.Time {
-	if now := time.Now(); b.uploaded.IsZero() || b.due.After(now) {
-		return now
-	}
-	return slices.MaxFunc([]time.Time{b.uploaded, b.due}, time.Time.Compare)
 }
 
 // place gives a segment the next position. It reports false for one that would then follow a later part of the stream.
-func (b *Broadcast) place(seg *Segment) bool {
+func (b *Broadcast) place(f *Flight) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	src := &seg.Source
-	if moving := src.Broadcast != 0; moving && seg.Ingested.Before(b.placed) {
+	if f.number < b.placed {
 		return false
 	}
-	b.placed = seg.Ingested
-	src.Broadcast, src.Position = b.current.Number, b.current.Next
-	src.Discontinuity = src.Discontinuity || b.broken
+	b.placed = f.number
+	f.header.Broadcast, f.header.Position = b.current.Number, b.current.Next
+	f.header.Discontinuity = f.header.Discontinuity || b.broken
 	b.current.Next++
 	b.broken = false
+	if !f.ingested.IsZero() {
+		b.unanswered.Sent(f.name(), f.ingested)
+	}
 	return true
 }
 
-func (b *Broadcast) submit(f *Flight, seg Segment) (result Result, err error) {
-	ctx, opened := context.WithoutCancel(b.ctx), false
-	seg.Opened = func() { opened = true }
-	call := func(ctx context.Context) error {
-		// Asking each time lets a rotated key end the broadcast.
-		if _, err := b.server.Pipeline.Authorize(ctx, b.request); err != nil {
-			return err
+// name returns as much of the source as says where it goes.
+func (f *Flight) name() *proof.Source {
+	return &proof.Source{Broadcast: f.header.Broadcast, Position: f.header.Position}
+}
+
+// fly takes a segment from its first frame to its decision. Only its goroutine moves the segment once it is placed.
+func (b *Broadcast) fly(ctx context.Context, f *Flight) {
+	f.Result, f.Err = b.offer(ctx, f)
+	if errors.Is(f.Err, playlist.ErrTooFarAhead) {
+		f.Err = b.restart(ctx, f.header.Broadcast, f.Err)
+	} else if errors.Is(f.Err, playlist.ErrConflict) || errors.Is(f.Err, playlist.ErrTooLate) {
+		f.Err = errMoved // The position was used again, but a gateway had opened it after all.
+	}
+	if errors.Is(f.Err, errMoved) && b.place(f) {
+		f.Result, f.Err = b.offer(ctx, f)
+	}
+	f.Position, f.Opened = f.header.Position, f.accepted.Load() || f.Err == nil
+	if !fatal(f.Err) {
+		<-f.ended
+	}
+	if f.Err == nil {
+		b.unanswered.Answered(f.name(), f.ingested)
+		b.server.Reserve(b.channel, len(f.stream.Snapshot().Data), StreamBytes)
+	}
+	b.settle(f, f.Err)
+}
+
+// offer submits a segment, again and again while the pipeline is unavailable. The last try comes when the segment is overdue:
+// it cannot be listed then, but it becomes a gap at once. Any other refusal that time can cure stands only once the segment has ended.
+func (b *Broadcast) offer(ctx context.Context, f *Flight) (Result, error) {
+	for {
+		arriving := !closed(f.ended)
+		overdue := !arriving && time.Since(f.ingested) >= playlist.Deadline
+		result, err := b.submit(ctx, f)
+		pause := retryPause
+		switch {
+		case err != nil && ctx.Err() != nil:
+			return result, context.Cause(ctx)
+		case errors.Is(err, ErrSentAway), overdue:
+			return result, err
+		case arriving && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrNoWorkers)):
+			pause = refusalPause
+			f.refused.Store(true)
+		case !errors.Is(err, ErrUnavailable):
+			return result, err
 		}
-		seg.Overdue = b.unanswered.Overdue(&seg.Source)
-		result, err = b.server.Pipeline.Submit(ctx, seg)
-		return err
-	}
-	// The last try comes when the segment is overdue. It cannot be listed then, but it becomes a gap at once.
-	send := func() error {
-		b.unanswered.Sent(&seg.Source, seg.Ingested)
-		err := persistUntil(ctx, seg.Ingested.Add(playlist.Deadline), call)
-		if err == nil {
-			b.unanswered.Answered(&seg.Source, seg.Ingested)
+		var ended <-chan struct{}
+		if arriving {
+			ended = f.ended
 		}
-		return err
+		select {
+		case <-time.After(pause):
+		case <-ended:
+		}
+		if err := f.stream.Snapshot().Err; err != nil {
+			return Result{}, err
+		}
 	}
-	err = send()
-	if errors.Is(err, playlist.ErrTooFarAhead) {
-		err = b.restart(ctx, seg.Source.Broadcast, err)
-	} else if errors.Is(err, playlist.ErrConflict) || errors.Is(err, playlist.ErrTooLate) {
-		err = errMoved // The position was used again, but a gateway had opened it after all.
+}
+
+func (b *Broadcast) submit(ctx context.Context, f *Flight) (Result, error) {
+	// Asking each time lets a rotated key end the broadcast.
+	if _, err := b.server.Pipeline.Authorize(ctx, b.request); err != nil {
+		return Result{}, err
 	}
-	if errors.Is(err, errMoved) && b.place(&seg) {
-		err = send()
-	}
-	b.settle(&seg.Source, opened, err)
-	f.Position, f.Opened = seg.Source.Position, opened || err == nil
-	return result, err
+	return b.server.Pipeline.Submit(ctx, Segment{
+		Header: f.header, Stream: f.stream, Memory: f.memory, Delegated: true,
+		Overdue: b.unanswered.Overdue(f.name()), Opened: func() { f.accepted.Store(true) },
+	})
+}
+
+// fatal reports whether a refusal ends the broadcast.
+func fatal(err error) bool {
+	return errors.Is(err, playlist.ErrFenced) || errors.Is(err, ErrUnauthorized) || errors.Is(err, ErrMalformed) || errors.Is(err, ErrSentAway)
 }
 
 // errMoved says that a segment needs another position.
@@ -143,16 +157,16 @@ func (b *Broadcast) restart(ctx context.Context, number uint64, cause error) err
 		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.current, b.placed = started, time.Time{}
+		b.current, b.placed = started, 0
 	}
 	return errMoved
 }
 
 // settle acts on a segment's end. A broadcast outlives every refusal that time can cure.
-func (b *Broadcast) settle(src *proof.Source, opened bool, err error) {
+func (b *Broadcast) settle(f *Flight, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	was := b.refused
+	src, was := &f.header, b.refused
 	if err == nil {
 		if b.refused = ""; was != "" {
 			b.log.Info("segments are accepted again")
@@ -163,16 +177,16 @@ func (b *Broadcast) settle(src *proof.Source, opened bool, err error) {
 	switch {
 	case src.Broadcast != b.current.Number:
 		return
-	case errors.Is(err, playlist.ErrFenced), errors.Is(err, ErrUnauthorized), errors.Is(err, ErrMalformed), errors.Is(err, ErrSentAway):
+	case fatal(err):
 		b.trouble.Store(&err)
 		b.stop(err)
 		return
-	case opened:
+	case f.Opened:
 	case src.Position+1 == b.current.Next && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded)):
 		// Players get over one discontinuity far better than over a run of gaps.
 		b.current.Next, b.broken = src.Position, true
 	default:
-		b.broken = b.broken || src.Discontinuity
+		b.broken = b.broken || src.Discontinuity || f.discontinuity
 	}
 	if b.refused != was {
 		b.log.Warn("segments are being refused; the broadcast goes on", "cause", err)

@@ -38,7 +38,7 @@ func TestEveryKindOfStreamIsCutWithoutLoss(t *testing.T) {
 	}
 }
 
-func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments []ingest.Segment) {
+func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments []submitted) {
 	var want, got []string
 	for _, part := range parts {
 		want = append(want, pictures(t, part)...)

@@ -34,7 +34,7 @@ func encoder(t *testing.T, url string) (*exec.Cmd, func() string) {
 
 func (w *world) awaitBroadcast(t *testing.T, number uint64) {
 	await(t, "a segment", func() bool {
-		return slices.ContainsFunc(w.listed(), func(s ingest.Segment) bool { return s.Source.Broadcast == number })
+		return slices.ContainsFunc(w.listed(), func(s submitted) bool { return s.Source.Broadcast == number })
 	})
 }
 
@@ -84,7 +84,7 @@ func TestAnEncoderThatReconnectsTakesOver(t *testing.T) {
 func TestAnEncoderIsToldOfAnEmptyAccount(t *testing.T) {
 	t.Parallel()
 	refused := make(chan struct{}, 200)
-	w := newWorld(t, &pipeline{submit: func(ingest.Segment) error { refused <- struct{}{}; return ingest.ErrNoFunds }})
+	w := newWorld(t, &pipeline{submit: func(submitted) error { refused <- struct{}{}; return ingest.ErrNoFunds }})
 	tap, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
 	defer tap.Close()

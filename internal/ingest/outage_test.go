@@ -20,7 +20,7 @@ func TestAfterAnOutageEveryPositionIsSubmittedOrDeclaredOverdue(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			began, p := time.Now(), &pipeline{}
 			var first, overdue proof.Position
-			p.submit = func(s ingest.Segment) error {
+			p.submit = func(s submitted) error {
 				p.mu.Lock()
 				defer p.mu.Unlock()
 				switch age := time.Since(began); {
@@ -62,7 +62,7 @@ func TestAnEncoderThatIsSentAwayIsNotKeptForAnotherTry(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		tries := map[proof.Position]int{}
 		p := &pipeline{}
-		p.submit = func(s ingest.Segment) error {
+		p.submit = func(s submitted) error {
 			p.mu.Lock()
 			defer p.mu.Unlock()
 			tries[s.Source.Position]++
@@ -76,7 +76,7 @@ func TestAnEncoderThatIsSentAwayIsNotKeptForAnotherTry(t *testing.T) {
 
 func TestSegmentsThatMoveToANewBroadcastKeepTheirOrder(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		p := &pipeline{submit: func(s ingest.Segment) error {
+		p := &pipeline{submit: func(s submitted) error {
 			if s.Source.Broadcast > 1 || s.Source.Position < 2 {
 				return nil
 			}
@@ -87,6 +87,6 @@ func TestSegmentsThatMoveToANewBroadcastKeepTheirOrder(t *testing.T) {
 		}}
 		require.NoError(t, play(t, p, 7, 2*time.Second))
 		assert.Len(t, p.listed(), 6)
-		assert.True(t, slices.IsSortedFunc(p.listed(), func(a, b ingest.Segment) int { return a.Ingested.Compare(b.Ingested) }))
+		assert.True(t, slices.IsSortedFunc(p.listed(), func(a, b submitted) int { return a.Ingested.Compare(b.Ingested) }))
 	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -55,19 +56,47 @@ type Start struct {
 
 // A Segment is a source on its way to a playlist.
 type Segment struct {
-	Source proof.Source
-	// Data belongs to the Pipeline from here on. Nobody changes it.
-	Data []byte
-	// Memory counts Data. A Pipeline that keeps Data after Submit has returned must share it.
+	// Header is unsigned if the segment is Delegated, or if its source came whole and signed.
+	Header proof.Header
+	// Stream has its first frame already. If the segment is Delegated, its trailer's Source
+	// has only DurationMs, Frames and Discontinuity. Its writer always ends or aborts it.
+	Stream *segment.Stream
+	// Memory counts the stream's bytes. A Pipeline that keeps them after Submit has returned must share it.
 	Memory *budget.Hold
-	// Delegated asks the gateway to fill in the hash and sign. Otherwise it checks both.
+	// Delegated asks the gateway to sign the header and the source. Otherwise it checks them.
 	Delegated bool
-	// Ingested is when the last byte reached the segmenter, on this machine's monotonic clock.
-	Ingested time.Time
 	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
 	Overdue proof.Position
-	// Opened, if set, is called on Submit's goroutine once the position is open.
+	// Opened, if set, is called on Submit's goroutine once the position is leased or open.
 	Opened func()
+}
+
+// Whole is a segment's source once all of it has come.
+type Whole struct {
+	// Source lacks its hash and its signature if the segment is Delegated.
+	Source   proof.Source
+	Data     []byte
+	Ingested time.Time
+}
+
+// Await waits for the segment's trailer.
+func (s *Segment) Await(ctx context.Context) (Whole, error) {
+	for {
+		now := s.Stream.Snapshot()
+		switch {
+		case now.Trailer != nil && s.Delegated:
+			return Whole{s.Header.Source(proof.Hash{}, &now.Trailer.Source), now.Data, now.Trailer.Ingested}, nil
+		case now.Trailer != nil:
+			return Whole{now.Trailer.Source, now.Data, now.Trailer.Ingested}, nil
+		case now.Err != nil:
+			return Whole{}, now.Err
+		}
+		select {
+		case <-now.Changed:
+		case <-ctx.Done():
+			return Whole{}, ctx.Err()
+		}
+	}
 }
 
 // An Output is one listed rendition. Data is nil where another gateway listed it.
@@ -100,7 +129,8 @@ type Pipeline interface {
 	// Authorize returns the channel of a stream key. It is cheap, and is asked for every request.
 	Authorize(ctx context.Context, r Request) (channel string, err error)
 	Start(ctx context.Context, s Start) (playlist.Broadcast, error)
-	// Submit blocks until the segment is decided. It is safe to repeat, and a repeat buys nothing again.
+	// Submit is called at a segment's first frame, and blocks until its position is decided. It is safe
+	// to repeat, with the same Stream or a new one for the same header, and a repeat buys nothing again.
 	Submit(ctx context.Context, s Segment) (Result, error)
 	// End closes the playlist once the positions before next are decided.
 	End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error

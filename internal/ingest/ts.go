@@ -88,6 +88,9 @@ func (b *Broadcast) ReadTS(head []byte, pieces <-chan []byte, end *error) error 
 			if _, err := reader.Write(piece); err != nil {
 				return Malformed(err)
 			}
+			if err := b.Advance(); err != nil {
+				return Malformed(err)
+			}
 		}
 	}
 }

@@ -221,7 +221,7 @@ func TestABadUploadIsRefusedAndHarmsNothing(t *testing.T) {
 func TestARefusedUploadMayBeSentAgain(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		u.ok(0, piece(0, 2000))
-		u.submit = func(ingest.Segment) error { return ingest.ErrNoFunds }
+		u.submit = func(submitted) error { return ingest.ErrNoFunds }
 		assert.Equal(u.t, http.StatusPaymentRequired, u.put(1, piece(1, 2000)).Code)
 		u.submit = nil
 		u.ok(1, piece(1, 2000))

@@ -33,10 +33,16 @@ func TestMain(m *testing.M) {
 	m.Run()
 }
 
+type submitted struct {
+	ingest.Segment
+	ingest.Whole
+}
+
 // A pipeline has one channel. It fences as a playlist does, and keeps the segments that it lists.
 type pipeline struct {
-	// submit, if set, runs first, and may refuse.
-	submit func(ingest.Segment) error
+	// header and submit, if set, run at a segment's first frame and at its trailer, and may refuse.
+	header func(ingest.Segment) error
+	submit func(submitted) error
 	// startTakes delays the start of a broadcast.
 	startTakes time.Duration
 
@@ -44,7 +50,7 @@ type pipeline struct {
 	revoked  bool
 	refusal  error
 	current  playlist.Broadcast
-	segments []ingest.Segment
+	segments []submitted
 	ends     []proof.Position
 }
 
@@ -65,7 +71,17 @@ func (p *pipeline) Start(context.Context, ingest.Start) (playlist.Broadcast, err
 	return p.current, nil
 }
 
-func (p *pipeline) Submit(_ context.Context, s ingest.Segment) (ingest.Result, error) {
+func (p *pipeline) Submit(ctx context.Context, arriving ingest.Segment) (ingest.Result, error) {
+	if p.header != nil {
+		if err := p.header(arriving); err != nil {
+			return ingest.Result{}, err
+		}
+	}
+	whole, err := arriving.Await(ctx)
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	s := submitted{arriving, whole}
 	if p.submit != nil {
 		if err := p.submit(s); err != nil {
 			return ingest.Result{}, err
@@ -92,10 +108,10 @@ func (p *pipeline) End(_ context.Context, _ string, _ uint64, next proof.Positio
 	return nil
 }
 
-func (p *pipeline) listed() []ingest.Segment {
+func (p *pipeline) listed() []submitted {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.SortedFunc(slices.Values(p.segments), func(a, b ingest.Segment) int { return int(a.Source.Position) - int(b.Source.Position) })
+	return slices.SortedFunc(slices.Values(p.segments), func(a, b submitted) int { return int(a.Source.Position) - int(b.Source.Position) })
 }
 
 func (p *pipeline) ended() bool {

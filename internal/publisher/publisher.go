@@ -106,7 +106,11 @@ func (r remote) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, 
 	return r.sender.start(ctx, s.Nonce)
 }
 
-func (r remote) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+func (r remote) Submit(ctx context.Context, arriving ingest.Segment) (ingest.Result, error) {
+	s, err := arriving.Await(ctx)
+	if err != nil {
+		return ingest.Result{}, err
+	}
 	r.sender.Sign(&s.Source, s.Data)
 	outcome, err := r.sender.Send(ctx, &s.Source, s.Data, s.Ingested)
 	return ingest.Result{Gap: outcome == push.Gap, Partial: outcome == push.Partial}, err

@@ -33,7 +33,7 @@ type gateway struct {
 
 	mu sync.Mutex
 	behaviour
-	segments []ingest.Segment
+	segments []ingest.Whole
 	ages     []time.Duration
 	starts   []ingest.Start
 }
@@ -107,8 +107,12 @@ func (g *gateway) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, 
 func (g *gateway) End(context.Context, string, uint64, proof.Position) error { return g.get().refusal }
 
 func (g *gateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+	whole, err := s.Await(ctx)
+	if err != nil {
+		return ingest.Result{}, err
+	}
 	g.mu.Lock()
-	g.segments, g.ages = append(g.segments, s), append(g.ages, time.Since(s.Ingested))
+	g.segments, g.ages = append(g.segments, whole), append(g.ages, time.Since(whole.Ingested))
 	b := g.behaviour
 	g.mu.Unlock()
 	if b.cutOff {

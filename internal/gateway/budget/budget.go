@@ -141,7 +141,7 @@ func (h *Hold) Resize(size int) error {
 	return nil
 }
 
-// Share lets another goroutine keep the bytes: it then takes one more Release to free them. The size must no longer change.
+// Share lets another goroutine keep the bytes: it then takes one more Release to free them. Only one of those who keep them may change the size.
 func (h *Hold) Share() { h.sharers.Add(1) }
 
 // Release empties the hold, which can then be used again.

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -127,20 +128,21 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request) (ingest.Re
 	if err != nil {
 		return ingest.Result{}, err
 	}
+	var trailer segment.Trailer
 	var timed bool
-	if seg.Ingested, timed, err = s.ingestedAt(r.Header, time.Now()); err != nil {
+	if trailer.Ingested, timed, err = s.ingestedAt(r.Header, time.Now()); err != nil {
 		return ingest.Result{}, err
 	}
-	if err := push.ParseSource(r.Header.Get(push.HeaderSource), &seg.Source); err != nil {
+	if err := push.ParseSource(r.Header.Get(push.HeaderSource), &trailer.Source); err != nil {
 		return ingest.Result{}, fmt.Errorf("%w request: %w", ingest.ErrMalformed, err)
 	}
 	overdue, err := strconv.ParseUint(cmp.Or(r.Header.Get(push.HeaderOverdue), "0"), 10, 64)
 	seg.Overdue = proof.Position(overdue)
 	switch {
-	case err != nil || seg.Overdue > seg.Source.Position:
+	case err != nil || seg.Overdue > trailer.Source.Position:
 		return ingest.Result{}, fmt.Errorf("%w request: %s must be a position, no later than the segment's own", ingest.ErrMalformed, push.HeaderOverdue)
-	case seg.Source.Channel != channel:
-		return ingest.Result{}, fmt.Errorf("%w: the stream key is not for channel %q", ingest.ErrUnauthorized, seg.Source.Channel)
+	case trailer.Source.Channel != channel:
+		return ingest.Result{}, fmt.Errorf("%w: the stream key is not for channel %q", ingest.ErrUnauthorized, trailer.Source.Channel)
 	case r.ContentLength <= 0:
 		return ingest.Result{}, fmt.Errorf("%w request: a segment needs a body and a Content-Length", ingest.ErrMalformed)
 	case r.ContentLength > proof.MaxSourceBytes:
@@ -156,7 +158,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request) (ingest.Re
 	progress := startProgress(w, r.Body)
 	defer progress.stop()
 	seg.Opened = progress.open
-	seg.Data, err = readBody(progress, int(r.ContentLength), seg.Memory)
+	data, err := readBody(progress, int(r.ContentLength), seg.Memory)
 	if progress.arrived.Store(false); ingest.OutOfMemory(err) {
 		return ingest.Result{}, err
 	} else if err != nil {
@@ -166,9 +168,10 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request) (ingest.Re
 	if !timed {
 		return ingest.Result{}, fmt.Errorf("%w: it cannot tell how long the request waited; send %s, from this reply's reading", ingest.ErrUnavailable, push.HeaderClock)
 	}
+	seg.Header, seg.Stream = trailer.Source.Header(), segment.Whole(data, trailer)
 	result, err := s.Pipeline.Submit(r.Context(), seg)
 	if err == nil {
-		s.Reserve(channel, len(seg.Data), 0)
+		s.Reserve(channel, len(data), 0)
 	}
 	return result, err
 }

@@ -189,7 +189,7 @@ func FuzzConn(f *testing.F) {
 			return
 		}
 		require.NoError(t, conn.Accept())
-		cutter := segmenter.New(func(seg segmenter.Segment) error {
+		cutter := segmenter.New(func(seg segmenter.Chunk) error {
 			_, err := mpegts.Scan(seg.Data)
 			require.NoError(t, err)
 			return nil

@@ -132,6 +132,9 @@ func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
 		if err := b.Add(f.codec, f.Frame); err != nil {
 			return ingest.Malformed(err)
 		}
+		if err := b.Advance(); err != nil {
+			return ingest.Malformed(err)
+		}
 		if trouble := b.TakeTrouble(); trouble != nil {
 			encoder.Warn(trouble)
 		}

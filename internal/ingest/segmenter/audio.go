@@ -131,14 +131,13 @@ func audioLength(data []byte) (total ticks) {
 	return total
 }
 
-// take returns the frames that start before end. Those of another format wait for the next segment.
-func (a *audioTrack) take(end ticks) (source []mpegts.Frame, format audioFormat) {
+// before returns the frames that start before end. Those of another format wait for the next segment.
+func (a *audioTrack) before(end ticks) (source []mpegts.Frame, format audioFormat) {
 	for _, f := range a.frames {
 		if f.pts >= end || f.format != a.frames[0].format {
 			break
 		}
 		source, format = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.pts.stamp(), Data: f.data}), f.format
 	}
-	a.frames = slices.Delete(a.frames, 0, len(source))
 	return source, format
 }

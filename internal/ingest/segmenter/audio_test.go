@@ -29,11 +29,11 @@ func packets(from, size int) (all []mpegts.Frame) {
 
 func requireSoundsFrom(t *testing.T, first int, packets []mpegts.Frame) {
 	var got []mpegts.Frame
-	s := segmenter.New(func(seg segmenter.Segment) error {
+	s := segmenter.New(joined(t, func(seg segment) error {
 		info, err := mpegts.Scan(seg.Data)
 		got = append(got, info.Audio.Frames()...)
 		return err
-	})
+	}))
 	for _, pes := range packets {
 		require.NoError(t, s.Add(mpegts.AAC, pes))
 	}
@@ -66,7 +66,7 @@ func TestALayoutThatIsGivenOnlyOnceIsRefused(t *testing.T) {
 	for layout, refused := range map[string]bool{"5.1(side)": true, "quad": true, "5.1": false, "7.1": false} {
 		stream, err := os.ReadFile(samples.Encode(t, "sound.ts", "-f lavfi -i sine=r=48000 -t 0.5 -c:a aac -af aformat=channel_layouts="+layout))
 		require.NoError(t, err)
-		reader := mpegts.Reader{OnFrame: segmenter.New(func(segmenter.Segment) error { return nil }).Add}
+		reader := mpegts.Reader{OnFrame: segmenter.New(func(segmenter.Chunk) error { return nil }).Add}
 		if _, err = reader.Write(stream); refused {
 			assert.ErrorContains(t, err, "channel layout", layout)
 		} else {

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"slices"
 
-	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -14,6 +14,8 @@ const (
 	// To meet a keyframe, and so need no pre-roll, a segment may be this short or this long.
 	minLocked = 1500 * ms
 	maxLocked = 2400 * ms
+	// A segment that is being sent runs this far past its target, rather than stop short where only the next frame shows the cut.
+	overshoot = 150 * ms
 )
 
 // cutBefore is called with a frame that is shown after all before it. Decoding and display agree
@@ -31,21 +33,21 @@ func (s *Segmenter) cutBefore(f *videoFrame) error {
 	// After them, the next source can start at this keyframe.
 	leads := f.key && here < f.pts
 	switch fits := next-s.start <= maxLength; {
+	case s.cutEarly:
+		s.aim(f, here, leads)
+		return nil
 	case v.unshown() == 0, here < s.start+ms:
 		return nil
 	case s.endsSoon(f.pts, v.step()):
 		return nil
 	case here >= s.target, !fits && here-s.start >= minLocked:
-	case !fits, leads, s.target-here > next-s.target:
+	case !fits, leads, s.target-here > next-s.target, s.open != nil && !f.key && next-s.target <= overshoot:
 		return nil
 	}
 	if err := s.cut(here, here); err != nil {
 		return err
 	}
-	if f.key && !leads {
-		s.target = here + length
-	}
-	s.aim(f)
+	s.aim(f, here, leads)
 	return nil
 }
 
@@ -58,8 +60,12 @@ func (s *Segmenter) endsSoon(now, frame ticks) bool {
 	return last >= now && last+frame-s.start <= maxLength
 }
 
-// aim moves the target onto a keyframe, or towards one, if they come regularly and about as often as segments.
-func (s *Segmenter) aim(f *videoFrame) {
+// aim sets the target of a segment that begins here with f. It moves it onto a keyframe, or towards one,
+// if they come regularly and about as often as segments.
+func (s *Segmenter) aim(f *videoFrame, here ticks, leads bool) {
+	if f.key && !leads {
+		s.target = min(max(here+length, s.start+minLocked), s.start+maxLocked)
+	}
 	key, interval := s.video.rhythm(f)
 	if interval == 0 || interval > maxLocked {
 		return
@@ -78,37 +84,39 @@ func (s *Segmenter) cutUpTo(end ticks) error {
 	return nil
 }
 
-// cut emits the video that is shown before end, with the audio from before audioEnd.
+// cut ends the segment with the video that is shown before end, and the audio from before audioEnd.
 func (s *Segmenter) cut(end, audioEnd ticks) error {
-	seg := Segment{DurationMs: uint32(max(1, rounded(end)-rounded(s.start)))}
-	held := s.held()
+	if s.open != nil {
+		end = max(end, s.open.floor)
+	}
 	var now tracks
-	var video, audio []mpegts.Frame
-	if video, seg.LeadIn, seg.Frames = s.video.take(end); seg.Frames > 0 {
+	p := s.video.plan(end)
+	if p.kept > 0 {
 		now.codec, now.picture = s.video.codec, s.video.picture
 	}
-	if audio, now.audio = s.audio.take(audioEnd); len(audio) == 0 && end-s.start < slack {
+	audio, format := s.audio.before(s.audioEnd(max(end, audioEnd)))
+	if now.audio = format; len(audio) == 0 && end-s.start < slack {
 		now.audio = s.tracks.audio // Too short to show that the audio has stopped.
 	}
+	var err error
+	if p.kept == 0 && len(audio) == 0 {
+		s.broken = true
+	} else {
+		if s.open == nil {
+			s.openSegment(p.preRoll, p.kept > 0, len(audio) > 0, end)
+		}
+		err = s.send(s.video.source(p), audio, Chunk{Frames: p.kept, Ms: max(1, s.msUntil(end)), Last: true, Discontinuity: s.discontinuous(now)})
+		s.broken, s.tracks = false, now
+	}
+	s.video.drop(p)
+	s.audio.frames = slices.Delete(s.audio.frames, 0, len(audio))
 
 	// Targets keep to a grid, so that errors do not add up.
 	if s.target += length; s.target < end+minLocked || s.target > end+maxLocked {
 		s.target = end + length
 	}
-	s.start, s.fresh = end, false
-	if len(video)+len(audio) == 0 {
-		s.broken = true
-		return nil
-	}
-	seg.Discontinuity = s.broken || s.tracks != tracks{} && s.tracks != now
-	s.broken, s.tracks = false, now
-	if err := s.charge(held + muxedBytes(video, audio)); err != nil {
-		return err
-	}
-	if seg.Data = mpegts.Write(now.codec, video, audio); len(seg.Data) > proof.MaxSourceBytes {
-		return errTooLarge
-	}
-	return s.emit(seg)
+	s.start, s.open, s.fresh, s.cutEarly = end, nil, false, false
+	return err
 }
 
 // rounded returns whole milliseconds. Durations are differences of these, so their sum does not drift.

@@ -1,5 +1,5 @@
 // Package segmenter cuts a live stream into sources of two seconds, wherever its keyframes fall.
-// It does no I/O and reads no clock: frames go in, and segments come out.
+// It does no I/O and reads no clock: frames go in, and segments come out, whole or in chunks.
 package segmenter
 
 import (
@@ -29,27 +29,23 @@ func (t ticks) stamp() mpegts.Time { return mpegts.Time(0).Add(int64(t)) }
 // near returns the time with this timestamp that is nearest to t.
 func (t ticks) near(stamp mpegts.Time) ticks { return t + ticks(stamp.Sub(t.stamp())) }
 
-// A Segment is MPEG-TS, and the fields of a proof.Source that describe it.
-type Segment struct {
-	Data           []byte
-	DurationMs     uint32
-	LeadIn, Frames uint32
-	Discontinuity  bool
-}
-
 // A Segmenter cuts one stream. After an error it is of no use, except to Flush.
 type Segmenter struct {
 	// Charge, if set, is told how many bytes the segmenter is about to hold in all, and may refuse.
-	// A segment counts until emit returns.
+	// A chunk counts until emit returns.
 	Charge func(bytes int) error
 
-	emit  func(Segment) error
+	emit  func(Chunk) error
 	video videoTrack
 	audio audioTrack
 
 	// The segment in the making begins at start and should end near target.
 	running       bool
 	start, target ticks
+	// open is nil until its header has been made.
+	open *openSegment
+	// cutEarly says that the last segment ended at its own last frame, and that no video has come since.
+	cutEarly bool
 	// fresh says that the segment is the first on its timeline, and broken that a discontinuity is owed.
 	fresh, broken bool
 	// tracks describes the last segment. Players must be told when it changes.
@@ -64,8 +60,8 @@ type tracks struct {
 	audio   audioFormat
 }
 
-// New returns a segmenter that calls emit with each segment as soon as it is whole.
-func New(emit func(Segment) error) *Segmenter { return &Segmenter{emit: emit} }
+// New returns a segmenter that calls emit with each chunk.
+func New(emit func(Chunk) error) *Segmenter { return &Segmenter{emit: emit} }
 
 // Add takes a video frame in Annex B or any number of AAC frames in ADTS. It does not keep the data.
 func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
@@ -140,7 +136,17 @@ func (s *Segmenter) Flush() error {
 	if err := s.placeStrays(); err != nil {
 		return err
 	}
+	s.takeTail()
 	return s.drain()
+}
+
+// takeTail removes the moment of audio that came after a segment which was cut early. If no picture follows it,
+// it is worth no segment of its own, which would tell players that the video has gone.
+func (s *Segmenter) takeTail() (tail []audioFrame) {
+	if a := &s.audio; s.cutEarly && a.next <= s.start+slack {
+		tail, a.frames = a.frames, nil
+	}
+	return tail
 }
 
 // drain emits every frame that has a place on the timeline.
@@ -172,6 +178,6 @@ func (s *Segmenter) end() ticks {
 
 // begin starts a timeline at t.
 func (s *Segmenter) begin(t ticks) {
-	s.broken = s.running
+	s.broken, s.cutEarly = s.running, false
 	s.running, s.fresh, s.start, s.target = true, true, t, t+length
 }

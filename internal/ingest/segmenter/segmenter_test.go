@@ -97,13 +97,13 @@ func (e encoder) inputs() (all []input) {
 // A viewer checks each segment as a worker does, and notes what it would play.
 type viewer struct {
 	t                require.TestingT
-	segments         []segmenter.Segment
+	segments         []segment
 	pictures, sounds []int
 	durationMs       int64
 	discontinuities  int
 }
 
-func (v *viewer) take(seg segmenter.Segment) error {
+func (v *viewer) take(seg segment) error {
 	_, err := engine.Expect(engine.FFmpeg, &proof.Source{DurationMs: seg.DurationMs, LeadIn: seg.LeadIn, Frames: seg.Frames}, seg.Data)
 	require.NoError(v.t, err)
 	info, _ := mpegts.Scan(seg.Data)
@@ -126,10 +126,18 @@ func (v *viewer) take(seg segmenter.Segment) error {
 }
 
 func cut(t require.TestingT, inputs []input) *viewer {
+	return cutLive(t, inputs, func(int) bool { return false })
+}
+
+// cutLive lets the segmenter advance after the inputs that live picks.
+func cutLive(t require.TestingT, inputs []input, live func(i int) bool) *viewer {
 	v := &viewer{t: t}
-	s := segmenter.New(v.take)
-	for _, in := range inputs {
+	s := segmenter.New(joined(v.t, v.take))
+	for i, in := range inputs {
 		require.NoError(t, s.Add(in.codec, in.Frame))
+		if live(i) {
+			require.NoError(t, s.Advance())
+		}
 	}
 	require.NoError(t, s.Flush())
 	return v
@@ -159,11 +167,20 @@ func drawEncoder(t *rapid.T) encoder {
 	return e
 }
 
+// drawPace says after which inputs a reader would have to wait. The last picture comes with the stream's end, as it does in MPEG-TS.
+func drawPace(t *rapid.T, inputs []input) func(i int) bool {
+	every, last := rapid.SampledFrom([]int{0, 1, 1, 7, 50}).Draw(t, "pace"), len(inputs)-1
+	for inputs[last].codec == mpegts.AAC {
+		last--
+	}
+	return func(i int) bool { return every > 0 && i%every == 0 && i < last }
+}
+
 func TestAnyEncoderIsCutWithoutLossOrDrift(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		e := drawEncoder(t)
 		inputs := e.inputs()
-		v := cut(t, inputs)
+		v := cutLive(t, inputs, drawPace(t, inputs))
 		require.Equal(t, upTo(e.frames), v.pictures)
 		require.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
 		require.InDelta(t, int64(e.frames)*e.step/90, v.durationMs, 1)
@@ -192,7 +209,7 @@ func TestAClockJumpIsOneDiscontinuity(t *testing.T) {
 				inputs[i].PTS, inputs[i].DTS = in.PTS.Add(jump), in.DTS.Add(jump)
 			}
 		}
-		v := cut(t, inputs)
+		v := cutLive(t, inputs, drawPace(t, inputs))
 		require.Equal(t, upTo(e.frames), v.pictures)
 		require.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
 		require.Equal(t, 1, v.discontinuities)
@@ -201,7 +218,7 @@ func TestAClockJumpIsOneDiscontinuity(t *testing.T) {
 
 func TestASegmentLeavesWithTheNextFrame(t *testing.T) {
 	v := &viewer{t: t}
-	s := segmenter.New(v.take)
+	s := segmenter.New(joined(v.t, v.take))
 	for i, in := range (encoder{step: 3000, frames: 200, gop: 250}).inputs() {
 		require.NoError(t, s.Add(in.codec, in.Frame))
 		require.Len(t, v.segments, i/60)
@@ -211,9 +228,8 @@ func TestASegmentLeavesWithTheNextFrame(t *testing.T) {
 func TestRegularKeyframesNeedNoLeadIn(t *testing.T) {
 	for _, gop := range []int{30, 48, 57, 60, 70} {
 		// A stray keyframe at the start puts the rest out of step with the first target.
-		inputs := encoder{step: 3000, frames: 25, gop: 25}.inputs()
-		v := cut(t, append(inputs, encoder{origin: 25 * 3000, step: 3000, frames: 1200, gop: gop}.inputs()...))
-		for _, seg := range v.segments[8:] {
+		inputs := append(encoder{step: 3000, frames: 25, gop: 25}.inputs(), encoder{origin: 25 * 3000, step: 3000, frames: 1200, gop: gop}.inputs()...)
+		for _, seg := range slices.Concat(cut(t, inputs).segments[8:], cutLive(t, inputs, always).segments[8:]) {
 			assert.Zero(t, seg.LeadIn, "a keyframe every %d frames", gop)
 		}
 	}
@@ -259,7 +275,7 @@ func TestMemoryIsBounded(t *testing.T) {
 		"not advance":        func(int64) input { return picture(0, nil, 0, 0) },
 		"do not advance":     func(int64) input { return sound(0, 2, 0) },
 	} {
-		s := segmenter.New(func(segmenter.Segment) error { return nil })
+		s := segmenter.New(func(segmenter.Chunk) error { return nil })
 		err := s.Add(mpegts.H264, picture(0, wide, 0, 0).Frame)
 		for i := int64(1); i < 5000 && err == nil; i++ {
 			in := next(i)
@@ -272,10 +288,11 @@ func TestMemoryIsBounded(t *testing.T) {
 // Whatever the timestamps do, every segment is one that a worker accepts, and no frame is shown twice.
 func FuzzTimestamps(f *testing.F) {
 	f.Add(bytes.Repeat([]byte{1, 3, 0, 0, 3, 2, 4, 2, 0}, 80))
+	f.Add(bytes.Repeat([]byte{8, 3, 0, 7, 3, 2, 11, 2, 0}, 80))
 	f.Add([]byte{1, 0, 0, 0, 100, 9, 4, 200, 0, 2, 130, 0, 5, 7, 0, 0, 255, 255, 6, 0, 0, 0, 3, 3})
 	f.Fuzz(func(t *testing.T, script []byte) {
 		v := &viewer{t: t}
-		s := segmenter.New(v.take)
+		s := segmenter.New(joined(v.t, v.take))
 		var video, audio int64
 		for i := 0; i+3 <= len(script); i += 3 {
 			step := int64(int8(script[i+1]))
@@ -292,7 +309,7 @@ func FuzzTimestamps(f *testing.F) {
 				require.NoError(t, s.Flush())
 				continue
 			}
-			if s.Add(in.codec, in.Frame) != nil {
+			if s.Add(in.codec, in.Frame) != nil || script[i]/7%2 == 1 && s.Advance() != nil {
 				return
 			}
 		}
@@ -310,16 +327,16 @@ func FuzzStream(f *testing.F) {
 	f.Add(mpegts.Write(mpegts.H264, video, audio), uint8(100))
 	f.Add(mpegts.Write(mpegts.HEVC, video, nil), uint8(187))
 	f.Fuzz(func(t *testing.T, stream []byte, size uint8) {
-		s := segmenter.New(func(seg segmenter.Segment) error {
+		s := segmenter.New(joined(t, func(seg segment) error {
 			info, err := mpegts.Scan(seg.Data)
 			require.NoError(t, err)
 			require.LessOrEqual(t, int(seg.LeadIn+seg.Frames), len(info.Video.Units))
 			require.True(t, seg.DurationMs >= 1 && seg.DurationMs <= proof.MaxDurationMs, "%d ms", seg.DurationMs)
 			return nil
-		})
+		}))
 		reader := mpegts.Reader{OnFrame: s.Add}
 		for piece := range slices.Chunk(stream, 1+int(size)*7) {
-			if _, err := reader.Write(piece); err != nil {
+			if _, err := reader.Write(piece); err != nil || size%2 == 0 && s.Advance() != nil {
 				break
 			}
 		}

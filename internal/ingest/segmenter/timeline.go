@@ -66,17 +66,21 @@ func (s *Segmenter) addVideo(codec mpegts.Codec, in mpegts.Frame) error {
 		if v.unshown() > 0 {
 			f.pts = max(f.pts, s.start-slack)
 		}
+		if s.open != nil && s.open.hasVideo {
+			f.pts = max(f.pts, s.open.keyTime) // It is too late to send the GOP before.
+		}
+		v.unsteady = v.unsteady || s.cutEarly && f.pts <= v.shown
 		if v.order(&f); f.pts > v.top {
 			err = s.cutBefore(&f)
 		}
 	}
+	if err == nil && v.unshown() == 0 {
+		err = s.resumeVideo(&f)
+	}
 	if err != nil {
 		return err
 	}
-	if v.unshown() == 0 {
-		s.resumeVideo(&f)
-	}
-	v.codec, v.picture, s.audio.alone = codec, v.sequence.Picture(), 0
+	v.codec, v.picture, s.audio.alone, s.cutEarly = codec, v.sequence.Picture(), 0, false
 	if err := v.append(f); err != nil || !jumped {
 		return err
 	}
@@ -89,7 +93,7 @@ func (s *Segmenter) skipVideo() error {
 	if s.video.skipped++; s.video.skipped > maxFrames {
 		return errNoKeyframe
 	}
-	if a := &s.audio; s.fresh && s.tracks == (tracks{}) {
+	if a := &s.audio; s.fresh && s.open == nil && s.tracks == (tracks{}) {
 		a.frames = slices.DeleteFunc(a.frames, func(f audioFrame) bool { return f.pts < a.next-slack/2 })
 		if len(a.frames) > 0 {
 			s.start, s.target = a.frames[0].pts, a.frames[0].pts+length
@@ -120,9 +124,14 @@ func (s *Segmenter) followVideo(f *videoFrame) error {
 	if s.videoFlows() {
 		from = v.last + v.step()
 	}
+	tail := s.takeTail()
 	if err := s.drain(); err != nil {
 		return err
 	}
+	for i := range tail {
+		tail[i].pts += f.dts - from
+	}
+	a.frames = tail
 	a.next, a.offset = a.next+f.dts-from, a.offset+f.dts-from
 	if f.key {
 		v.restart(f)
@@ -145,20 +154,28 @@ func (s *Segmenter) joinVideo(f *videoFrame) error {
 		if err := s.cut(end, end); err != nil {
 			return err
 		}
-		s.target = end + length
+		s.target = s.start + length
 	}
 	s.video.restart(f)
 	return nil
 }
 
 // resumeVideo makes room in the segment for its first frame.
-func (s *Segmenter) resumeVideo(f *videoFrame) {
+func (s *Segmenter) resumeVideo(f *videoFrame) error {
+	if s.open != nil { // It was declared to have no picture.
+		end := max(min(f.pts, s.target), s.start+ms)
+		if err := s.cut(end, end); err != nil {
+			return err
+		}
+		s.target = s.start + length
+	}
 	switch {
 	case !s.running, f.pts < s.start-slack:
 		s.begin(f.pts)
 	case s.fresh && f.pts < s.start+slack:
 		s.start, s.target = f.pts, f.pts+length
 	}
+	return nil
 }
 
 // placeAudio takes a frame with the sender's timestamp.
@@ -215,11 +232,13 @@ func (s *Segmenter) placeStrays() error {
 func (s *Segmenter) appendAudio(f audioFrame) error {
 	a := &s.audio
 	f.pts += a.offset
-	if n := len(a.frames); n > 0 {
+	n := len(a.frames)
+	if n > 0 {
 		f.pts = max(f.pts, a.frames[n-1].pts+1)
-		if f.format != a.frames[n-1].format {
-			s.target = max(min(s.target, f.pts), s.start+ms)
-		}
+	}
+	// Audio that this segment cannot take ends it soon.
+	if n > 0 && f.format != a.frames[n-1].format || s.open != nil && !s.open.hasAudio {
+		s.target = max(min(s.target, f.pts), s.start+ms)
 	}
 	for f.pts >= s.target && !s.endsSoon(f.pts, f.duration) && (!s.videoFlows() || f.pts >= s.target+2*skew) {
 		if err := s.cut(s.target, s.target); err != nil {

@@ -33,6 +33,10 @@ type videoTrack struct {
 	shown, top, last ticks
 	steps            [2]ticks
 	keys             []ticks
+	// intervals has the latest steps, for the nominal frame rate.
+	intervals []ticks
+	// unsteady says that a frame came between others that looked complete, so that only the next can show where they end.
+	unsteady bool
 	// skipped counts the frames that came while there was no keyframe to decode them from.
 	skipped int
 }
@@ -57,7 +61,7 @@ func (v *videoTrack) unshown() ticks { return v.top - v.shown }
 
 // restart forgets the frames in hand, since f is a keyframe that needs none of them.
 func (v *videoTrack) restart(f *videoFrame) {
-	v.frames, v.bytes, v.keys, v.skipped = nil, 0, nil, 0
+	v.frames, v.bytes, v.keys, v.intervals, v.skipped = nil, 0, nil, nil, 0
 	v.shown, v.top, v.last = f.pts-1, f.pts-1, f.dts-v.step()
 }
 
@@ -82,6 +86,7 @@ func (v *videoTrack) order(f *videoFrame) {
 func (v *videoTrack) append(f videoFrame) error {
 	if step := f.dts - v.last; v.begun() && step >= ms {
 		v.steps = [2]ticks{v.steps[1], min(step, length)}
+		v.intervals = append(v.intervals[max(0, len(v.intervals)+1-rateWindow):], v.steps[1])
 	}
 	if f.key {
 		v.keys = append(v.keys[max(0, len(v.keys)-2):], f.pts)
@@ -118,32 +123,52 @@ func (v *videoTrack) rhythm(f *videoFrame) (key, interval ticks) {
 	return 0, 0
 }
 
-// take returns the source of the frames that are shown before end: all that a decoder needs for them.
-func (v *videoTrack) take(end ticks) (source []mpegts.Frame, preRoll, kept uint32) {
-	first, shown, last := end, v.shown, -1
-	for i, f := range v.frames {
-		if f.pts > v.shown && f.pts < end {
-			first, shown, last = min(first, f.pts), max(shown, f.pts), i
-			kept++
+// A plan is the source of the unshown frames before some time: all that a decoder needs for them.
+type plan struct {
+	// The source is made of the frames in [from, to).
+	from, to      int
+	preRoll, kept uint32
+	// first and shown are when the first and the last kept frames are shown.
+	first, shown ticks
+}
+
+func (v *videoTrack) plan(end ticks) plan {
+	p := plan{first: end, shown: v.shown}
+	for i := range v.frames {
+		if pts := v.frames[i].pts; pts > v.shown && pts < end {
+			p.first, p.shown, p.to = min(p.first, pts), max(p.shown, pts), i+1
+			p.kept++
 		}
 	}
-	if kept == 0 {
-		return nil, 0, 0
+	if p.kept == 0 {
+		return p
 	}
-	from := v.keyFor(first)
-	source = make([]mpegts.Frame, 0, last+1-from)
-	for _, f := range v.frames[from : last+1] {
-		if f.pts < v.frames[from].pts {
-			continue // It leads the keyframe, and needs the GOP before.
+	p.from = v.keyFor(p.first)
+	for _, f := range v.frames[p.from:p.to] {
+		if f.pts >= v.frames[p.from].pts && f.pts < p.first {
+			p.preRoll++
 		}
-		if f.pts < first {
-			preRoll++
-		}
-		source = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.dts.stamp(), Key: f.key, Data: f.data})
 	}
-	v.shown = shown
-	v.dropBefore(v.keyFor(shown))
-	return source, preRoll, kept
+	return p
+}
+
+func (v *videoTrack) source(p plan) []mpegts.Frame {
+	source := make([]mpegts.Frame, 0, p.to-p.from)
+	for _, f := range v.frames[p.from:p.to] {
+		// One that leads the keyframe needs the GOP before.
+		if f.pts >= v.frames[p.from].pts {
+			source = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.dts.stamp(), Key: f.key, Data: f.data})
+		}
+	}
+	return source
+}
+
+// drop marks a plan's frames as shown, and forgets those that the next source will not need.
+func (v *videoTrack) drop(p plan) {
+	if p.kept > 0 {
+		v.shown = p.shown
+		v.dropBefore(v.keyFor(p.shown))
+	}
 }
 
 // keyFor returns the last keyframe from which all that is unshown, and what is shown at t, can be decoded.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"math"
+	"slices"
 )
 
 const (
@@ -26,19 +27,27 @@ type Frame struct {
 // Write makes a segment of one program. Either track may be empty, and each is in decoding order.
 // Counters start afresh and say so, which lets segments that were written apart play in a row.
 func Write(codec Codec, video, audio []Frame) []byte {
-	packets, audioCodec := 3, AAC // The tables, and room for a Stamp.
-	for _, track := range [][]Frame{video, audio} {
-		for _, frame := range track {
-			packets += len(frame.Data)/bodyBytes + 2
-		}
-	}
+	audioCodec := AAC
 	if len(video) == 0 {
 		codec = 0
 	}
 	if len(audio) == 0 {
 		audioCodec = 0
 	}
-	w := NewWriter(codec, audioCodec, "", packets*PacketBytes)
+	w := NewWriter(codec, audioCodec, "", 0)
+	w.Interleave(video, audio)
+	return w.Bytes()
+}
+
+// Interleave adds the frames of both tracks, in decoding order.
+func (w *Writer) Interleave(video, audio []Frame) {
+	packets := 1 // Room for a Stamp.
+	for _, track := range [][]Frame{video, audio} {
+		for _, frame := range track {
+			packets += len(frame.Data)/bodyBytes + 2
+		}
+	}
+	w.out = slices.Grow(w.out, packets*PacketBytes)
 	for len(video)+len(audio) > 0 {
 		if len(audio) == 0 || len(video) > 0 && VideoFirst(video[0].DTS, audio[0].DTS) {
 			w.Video(video[0])
@@ -48,7 +57,6 @@ func Write(codec Codec, video, audio []Frame) []byte {
 			audio = audio[1:]
 		}
 	}
-	return w.Bytes()
 }
 
 // VideoFirst reports whether, of two frames with these decoding times, Write puts the video before the audio.
@@ -85,6 +93,12 @@ func (w *Writer) VideoInPlace(frame Frame, packets int, fill func(room []byte)) 
 
 // Bytes returns the segment so far. Later frames do not change it.
 func (w *Writer) Bytes() []byte { return w.out }
+
+// Take returns Bytes, and keeps none of them.
+func (w *Writer) Take() (data []byte) {
+	data, w.out = w.out, nil
+	return data
+}
 
 // Stamp appends a packet that holds the mark, and that players skip.
 func Stamp(segment []byte, mark [markBytes]byte) []byte {

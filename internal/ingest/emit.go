@@ -1,0 +1,199 @@
+package ingest
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file turns the segmenter's chunks into flights, and decides which segments leave before they are whole.
+
+const (
+	// maxFlights is more than a stream in real time can reach, from a first frame to callTimeout after the last.
+	maxFlights = 7
+	// A stream may get maxLeadMs ahead of the clock, and then send maxSpeedMs of itself a second.
+	// Its renditions are held in memory that all channels share.
+	maxLeadMs  = 60_000
+	maxSpeedMs = 1100
+	// A shorter segment counts as minCostMs.
+	minCostMs = 250
+	// A stream that was ahead has slowed down once a segment has been arriving for slowedAfter.
+	slowedAfter = 400 * time.Millisecond
+	// verdictWait is how long after a segment's end the next waits to hear that its position was taken.
+	verdictWait = 250 * time.Millisecond
+)
+
+var errAbandoned = errors.New("the stream broke off in the middle of the segment")
+
+// Advance sends on what has been added, if the stream comes in real time. Call it inside Feed, whenever more input would have to be waited for.
+func (b *Broadcast) Advance() error {
+	if b.growing == nil && !b.mayLeaveEarly() {
+		return nil
+	}
+	return b.cutter.Advance()
+}
+
+// mayLeaveEarly reports whether a segment may take a position before it is whole.
+func (b *Broadcast) mayLeaveEarly() bool {
+	waited := time.Since(b.lastCut)
+	if b.last == nil || closed(b.last.Done) {
+		return b.realTime || waited >= slowedAfter
+	}
+	// The position of a segment that is refused is used again, which it cannot be once the next has been taken.
+	return b.realTime && (b.last.accepted.Load() || !b.last.refused.Load() && waited >= verdictWait)
+}
+
+func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
+	switch cause := context.Cause(b.ctx); {
+	case errors.Is(cause, playlist.ErrFenced), errors.Is(cause, ErrUnauthorized):
+		err = cause
+	case c.Header != nil:
+		b.abandon()
+		err = b.launch(c)
+	case b.growing == nil:
+		err = errAbandoned
+	default:
+		err = b.extend(b.growing, c)
+	}
+	if err != nil {
+		b.abandon()
+	}
+	return err
+}
+
+// launch submits a segment with its first chunk. In real time it never waits. A stream that is ahead goes one whole segment
+// at a time, so that it takes no more of the workers than they can finish in time.
+func (b *Broadcast) launch(c segmenter.Chunk) error {
+	arrived := time.Now()
+	b.idle.Stop()
+	defer b.expectMore()
+	_ = b.pace.WaitN(b.ctx, int(max(c.Header.NominalMs, minCostMs))) // A stopped broadcast has little left.
+	if c.Last && b.last != nil {
+		select {
+		case <-b.last.Done:
+		case <-time.After(time.Until(b.due)):
+		}
+	}
+	b.slots <- struct{}{}
+	b.lastCut = b.lastCut.Add(time.Since(arrived)) // Being held back is no sign of real time.
+
+	b.launched++
+	ctx, timeOut := context.WithCancelCause(context.WithoutCancel(b.ctx))
+	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header}
+	b.lastTime = max(b.lastTime+1, uint64(arrived.UnixMilli())-uint64(c.Ms))
+	f.header.Channel, f.header.Time = b.channel, b.lastTime
+	if c.Last {
+		f.memory = b.held.Split(len(c.Data))
+		b.place(f)
+		f.stream = segment.Whole(c.Data, b.trailer(f, c))
+		b.seal(f)
+	} else {
+		if err := b.startStream(f, c); err != nil {
+			<-b.slots
+			return err
+		}
+		b.place(f)
+	}
+	b.last = f
+	b.flights.Go(func() {
+		b.fly(ctx, f)
+		timeOut(nil)
+		f.memory.Release()
+		close(f.Done)
+		<-b.slots
+	})
+	return nil
+}
+
+// startStream makes room for a segment a little larger than the last, so that it is seldom copied as it grows.
+func (b *Broadcast) startStream(f *Flight, c segmenter.Chunk) error {
+	f.memory = b.server.Memory.Hold(b.channel)
+	size := max(len(c.Data), b.lastBytes*9/8)
+	if f.memory.Resize(size) != nil {
+		size = len(c.Data)
+	}
+	if err := f.memory.Resize(size); err != nil {
+		return err
+	}
+	f.memory.Share() // The flight may be over before the stream is.
+	f.stream, b.growing = segment.New(f.header.NominalMs, size), f
+	f.stream.Append(c.Data, c.Frames, c.Ms)
+	b.written = len(c.Data)
+	return nil
+}
+
+func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
+	// A buffer that is outgrown is replaced by one of at most twice what it must hold.
+	if b.written += len(c.Data); b.written > f.stream.Memory() {
+		if err := f.memory.Resize(2*b.written + PieceBytes); err != nil {
+			return err
+		}
+	}
+	if c.Last {
+		f.stream.End(c.Data, b.trailer(f, c))
+	} else {
+		f.stream.Append(c.Data, c.Frames, c.Ms)
+	}
+	_ = f.memory.Resize(f.stream.Memory()) // It does not grow.
+	if c.Last {
+		b.growing = nil
+		f.memory.Release()
+		b.seal(f)
+		b.expectMore()
+	}
+	return nil
+}
+
+// trailer starts a segment's 6 s.
+func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
+	now, ingested := time.Now(), b.ingested()
+	b.realTime, b.lastCut = now.Sub(b.lastCut) >= time.Duration(c.Ms)*time.Millisecond*3/4, now
+	b.due = ingested.Add(max(0, b.due.Sub(ingested)) + time.Duration(max(c.Ms, minCostMs))*time.Millisecond)
+
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	// The segment before may have been lost since this one began.
+	f.ingested, f.discontinuity, b.broken = ingested, c.Discontinuity || b.broken, false
+	b.unanswered.Sent(f.name(), ingested)
+	return segment.Trailer{Source: proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}, Ingested: ingested}
+}
+
+// ingested returns when a segment's 6 s begin. An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.
+func (b *Broadcast) ingested() time.Time {
+	if now := time.Now(); b.uploaded.IsZero() || b.due.After(now) {
+		return now
+	}
+	return slices.MaxFunc([]time.Time{b.uploaded, b.due}, time.Time.Compare)
+}
+
+// seal tells a flight that its stream has ended.
+func (b *Broadcast) seal(f *Flight) {
+	b.lastBytes = len(f.stream.Snapshot().Data)
+	close(f.ended)
+	timeOut := f.timeOut // The timer must not keep the stream.
+	time.AfterFunc(callTimeout, func() { timeOut(context.DeadlineExceeded) })
+	if b.onFlight != nil {
+		b.onFlight(f)
+	}
+}
+
+// abandon aborts a segment that has begun and cannot be ended.
+func (b *Broadcast) abandon() {
+	if f := b.growing; f != nil {
+		b.growing = nil
+		f.stream.Abort(errAbandoned)
+		f.memory.Release()
+		b.seal(f)
+	}
+}
+
+// expectMore restarts the wait for input. A long upload buys the time until the next is due.
+func (b *Broadcast) expectMore() {
+	b.idle.Reset(IdleTimeout + min(max(time.Until(b.due), 0), maxLeadMs*time.Millisecond))
+}

@@ -1,0 +1,61 @@
+package segmenter
+
+import (
+	"math"
+	"slices"
+)
+
+// This file tells what it can of frames that have yet to come, from the pace of those that have.
+
+// rateWindow is how many intervals between frames make the nominal frame rate.
+const rateWindow = 64
+
+func (v *videoTrack) window() (total ticks) {
+	for _, interval := range v.intervals {
+		total += interval
+	}
+	return total
+}
+
+// rateKnown reports whether there are enough frames to tell their rate, though RTMP counts whole milliseconds.
+func (v *videoTrack) rateKnown() bool { return len(v.intervals) == rateWindow || v.window() >= slack }
+
+// rate returns the nominal frames in 1,000 s. Except for a slide show, it is a whole number a second, so that it holds still.
+func (v *videoTrack) rate() uint32 {
+	perSecond := float64(second) / float64(v.step())
+	if len(v.intervals) > 0 {
+		perSecond = float64(second) * float64(len(v.intervals)) / float64(v.window())
+	}
+	if perSecond >= 5 {
+		perSecond = math.Round(perSecond)
+	}
+	return uint32(math.Round(perSecond * 1000))
+}
+
+// preRollKnown is false while the segment has only a keyframe, and frames that lead it and need the GOP before may follow.
+func (v *videoTrack) preRollKnown() bool {
+	i := slices.IndexFunc(v.frames, func(f videoFrame) bool { return f.pts > v.shown })
+	return i < len(v.frames)-1 || !v.frames[i].key || v.frames[i].pts <= v.last+1
+}
+
+// steadyEnd returns where the unshown frames end, if they are evenly spaced and so have no room for another between them.
+func (v *videoTrack) steadyEnd() (end ticks, steady bool) {
+	var room [128]ticks
+	times := room[:0]
+	for i := range v.frames {
+		if pts := v.frames[i].pts; pts > v.shown {
+			times = append(times, pts)
+		}
+	}
+	slices.Sort(times)
+	step := v.step()
+	if v.unsteady || len(times) < 2 || times[0]-v.shown >= step*3/2 {
+		return 0, false
+	}
+	for i, t := range times[1:] {
+		if apart(t-times[i], step) > step/3 {
+			return 0, false
+		}
+	}
+	return v.top + (v.top-times[0])/ticks(len(times)-1), true
+}

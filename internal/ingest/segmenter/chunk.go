@@ -1,0 +1,161 @@
+package segmenter
+
+import (
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file sends a segment while it grows. Nothing that has been sent is ever taken back.
+
+// A Chunk is the next part of a segment's source. A segment that leaves whole is one chunk.
+type Chunk struct {
+	// Header is set in a segment's first chunk. It has LeadIn, FrameRate, NominalMs and Discontinuity.
+	Header *proof.Header
+	// Data is MPEG-TS that ends between two frames. It is the receiver's to keep.
+	Data []byte
+	// Frames and Ms say how much of the segment is sure to be kept. In the last chunk, that is all of it.
+	Frames, Ms uint32
+	// Last marks the end of the segment, which is when Discontinuity is known.
+	Last, Discontinuity bool
+}
+
+// An openSegment is one whose header has been made.
+type openSegment struct {
+	// header is nil once it has been sent.
+	header             *proof.Header
+	writer             *mpegts.Writer
+	hasVideo, hasAudio bool
+	// videoSent and audioSent count frames of the source.
+	videoSent, audioSent, bytes int
+	// keyTime is when the source's first video frame is shown. The cut may not come before floor.
+	keyTime, floor ticks
+}
+
+// Advance emits all that is certain of the segment in the making, and ends it if its last frame has come.
+// Without it, each segment leaves whole when the next one's first frame is added.
+func (s *Segmenter) Advance() error {
+	switch {
+	case !s.running:
+		return nil
+	case s.video.unshown() > 0:
+		return s.advanceVideo()
+	case s.audioOnly():
+		return s.advanceAudio()
+	}
+	return nil
+}
+
+// audioOnly reports whether there is audio in hand, and no reason to expect a picture with it.
+func (s *Segmenter) audioOnly() bool {
+	v := &s.video
+	return len(s.audio.frames) > 0 && (s.open != nil || !v.begun() && v.skipped == 0 || s.audio.alone >= skew)
+}
+
+// tracksKnown reports whether a track that has not come is unlikely to. Encoders start theirs up to a second apart.
+func (s *Segmenter) tracksKnown() bool {
+	return s.tracks != tracks{} || s.video.begun() && len(s.audio.frames) > 0 || s.end()-s.start >= minLocked
+}
+
+func (s *Segmenter) advanceVideo() error {
+	v := &s.video
+	if end, ok := s.earlyEnd(); ok {
+		err := s.cut(end, end)
+		s.cutEarly = true
+		return err
+	}
+	// A cut comes after all frames in hand, unless they overrun the segment.
+	limit := v.top + 1
+	if v.end()-s.start > maxLength {
+		limit = s.target
+	}
+	if s.open != nil {
+		limit = max(limit, s.open.floor)
+	}
+	p := v.plan(limit)
+	if s.open == nil {
+		if p.kept == 0 || !v.preRollKnown() || !v.rateKnown() || !s.tracksKnown() {
+			return nil
+		}
+		s.openSegment(p.preRoll, true, s.tracks.audio != 0 || len(s.audio.frames) > 0, s.target)
+		s.open.keyTime, s.open.floor = v.frames[p.from].pts, p.first+1
+	}
+	// No frame is shown before it is decoded, so none can still come between those that are shown by now.
+	sure := v.plan(min(limit, v.last+1))
+	s.open.floor = max(s.open.floor, sure.shown+1)
+	audio, _ := s.audio.before(s.audioEnd(s.open.floor))
+	return s.send(v.source(p), audio, Chunk{Frames: sure.kept, Ms: s.msUntil(sure.shown)})
+}
+
+// earlyEnd returns where the segment ends, if the next frame could only confirm it. Audio that lags far behind rules that out:
+// should the stream end here, too much of it would have no segment.
+func (s *Segmenter) earlyEnd() (end ticks, ok bool) {
+	v, a := &s.video, &s.audio
+	if v.top+2*v.step() < s.target || len(a.frames) > 0 && a.next < v.end()-slack {
+		return 0, false
+	}
+	end, ok = v.steadyEnd()
+	return end, ok && end >= max(s.target-v.step()/2, s.start+ms) && end-s.start <= maxLength
+}
+
+func (s *Segmenter) advanceAudio() error {
+	if s.audio.next >= s.target {
+		return s.cut(s.target, s.target)
+	}
+	audio, _ := s.audio.before(s.target)
+	if len(audio) == 0 || !s.tracksKnown() {
+		return nil
+	}
+	if s.open == nil {
+		s.openSegment(0, false, true, s.target)
+	}
+	last := s.audio.frames[len(audio)-1].pts
+	s.open.floor = last + 1
+	return s.send(nil, audio, Chunk{Ms: s.msUntil(last)})
+}
+
+// msUntil returns how long the segment has lasted at t.
+func (s *Segmenter) msUntil(t ticks) uint32 { return uint32(max(0, rounded(t)-rounded(s.start))) }
+
+// audioEnd returns end, unless the segment has been declared silent. Its audio then waits for the next.
+func (s *Segmenter) audioEnd(end ticks) ticks {
+	if s.open != nil && !s.open.hasAudio {
+		return -forever
+	}
+	return end
+}
+
+func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominalEnd ticks) {
+	header := &proof.Header{LeadIn: preRoll, NominalMs: max(1, s.msUntil(nominalEnd))}
+	now, audio := tracks{audio: s.tracks.audio}, mpegts.Codec(0)
+	if hasVideo {
+		now.codec, now.picture, header.FrameRate = s.video.codec, s.video.picture, s.video.rate()
+	}
+	if hasAudio {
+		audio = mpegts.AAC
+	}
+	header.Discontinuity = s.discontinuous(now)
+	s.open = &openSegment{header: header, writer: mpegts.NewWriter(now.codec, audio, "", 0), hasVideo: hasVideo, hasAudio: hasAudio, floor: -forever}
+}
+
+func (s *Segmenter) discontinuous(now tracks) bool {
+	return s.broken || s.tracks != tracks{} && s.tracks != now
+}
+
+// send emits those of the source's frames that have not been sent, if there are any or the chunk is the last.
+func (s *Segmenter) send(video, audio []mpegts.Frame, c Chunk) error {
+	o := s.open
+	video, audio = video[min(o.videoSent, len(video)):], audio[min(o.audioSent, len(audio)):]
+	if len(video)+len(audio) == 0 && !c.Last {
+		return nil
+	}
+	if err := s.charge(s.held() + muxedBytes(video, audio)); err != nil {
+		return err
+	}
+	o.writer.Interleave(video, audio)
+	c.Header, c.Data, o.header = o.header, o.writer.Take(), nil
+	o.videoSent, o.audioSent = o.videoSent+len(video), o.audioSent+len(audio)
+	if o.bytes += len(c.Data); o.bytes > proof.MaxSourceBytes {
+		return errTooLarge
+	}
+	return s.emit(c)
+}

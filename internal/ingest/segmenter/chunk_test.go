@@ -1,0 +1,152 @@
+package segmenter_test
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/proof"
+)
+
+type segment struct {
+	proof.Header
+	Data               []byte
+	DurationMs, Frames uint32
+	Discontinuity      bool
+	prefixes           []prefix
+}
+
+type prefix struct {
+	bytes      int
+	frames, ms uint32
+}
+
+// joined returns a receiver that joins chunks into segments. It checks that the end of each contradicts nothing that came before.
+func joined(t require.TestingT, each func(segment) error) func(segmenter.Chunk) error {
+	var seg segment
+	return func(c segmenter.Chunk) error {
+		if require.Equal(t, seg.Data == nil, c.Header != nil, "a header comes first, and once"); c.Header != nil {
+			seg.Header = *c.Header
+		}
+		seg.Data = append(seg.Data, c.Data...)
+		require.True(t, c.Frames >= seg.Frames && c.Ms >= seg.DurationMs, "%d frames and %d ms follow %d and %d", c.Frames, c.Ms, seg.Frames, seg.DurationMs)
+		seg.Frames, seg.DurationMs, seg.Discontinuity = c.Frames, c.Ms, c.Discontinuity
+		if !c.Last {
+			seg.prefixes = append(seg.prefixes, prefix{len(seg.Data), c.Frames, c.Ms})
+			return nil
+		}
+		whole := seg
+		seg = segment{}
+		require.True(t, whole.Discontinuity || !whole.Header.Discontinuity)
+		require.Equal(t, whole.Frames > 0, whole.FrameRate > 0)
+		require.True(t, whole.NominalMs >= 1 && whole.NominalMs <= proof.MaxDurationMs, "%d ms", whole.NominalMs)
+		all := displayTimes(t, whole.Data)
+		for _, p := range whole.prefixes {
+			if n := whole.LeadIn + p.frames; p.frames > 0 {
+				times := displayTimes(t, whole.Data[:p.bytes])
+				require.True(t, int(n) <= len(times) && slices.Equal(all[:n], times[:n]), "a frame that was sure to be kept is missing, or has moved")
+			}
+		}
+		return each(whole)
+	}
+}
+
+func displayTimes(t require.TestingT, data []byte) (times []mpegts.Time) {
+	info, err := mpegts.Scan(data)
+	require.NoError(t, err)
+	for _, unit := range info.Video.Units {
+		times = append(times, unit.PTS)
+	}
+	slices.SortFunc(times, func(a, b mpegts.Time) int { return int(a.Sub(b)) })
+	return times
+}
+
+func always(int) bool { return true }
+
+// The viewer and joined hold the properties: each source is one that a worker accepts, and no prefix is contradicted.
+func TestChunksAreNeverTakenBackWhateverTheStreamDoes(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var inputs []input
+		for at, part := int64(0), 0; part < 3; part++ {
+			e := drawEncoder(t)
+			e.origin, e.frames = at, rapid.IntRange(1, int(6*second/e.step)).Draw(t, "length")
+			jitter, video := rapid.SampledFrom([]int64{0, 0, 90, 2 * e.step}).Draw(t, "jitter"), rapid.IntRange(0, 4).Draw(t, "video") > 0
+			for i, in := range e.inputs() {
+				if in.PTS = in.PTS.Add(int64(i*i%7) * jitter / 6); video || in.codec == mpegts.AAC {
+					inputs = append(inputs, in)
+				}
+			}
+			at += int64(e.frames)*e.step + rapid.SampledFrom([]int64{0, 0, -second / 10, second / 2, 9 * second, -5 * second}).Draw(t, "pause")
+		}
+		every := rapid.IntRange(1, 9).Draw(t, "pace")
+		assert.Len(t, cutLive(t, inputs, func(i int) bool { return i%every == 0 }).pictures, len(cut(t, inputs).pictures))
+	})
+}
+
+func TestFramesLeaveAsTheyComeAndTheLastEndsTheSegment(t *testing.T) {
+	for _, bFrames := range []int{0, 3} {
+		var source []byte
+		var latest segmenter.Chunk
+		s := segmenter.New(func(c segmenter.Chunk) error {
+			if latest = c; c.Header != nil {
+				assert.Equal(t, proof.Header{FrameRate: 30_000, NominalMs: 2000}, *c.Header)
+				source = nil
+			}
+			source = append(source, c.Data...)
+			return nil
+		})
+		frames := 0
+		for _, in := range (encoder{step: 3000, frames: 240, gop: 60, bFrames: bFrames, audio: true}).inputs() {
+			// RTMP counts whole milliseconds.
+			in.PTS, in.DTS = mpegts.Time(0).Add((in.PTS.Sub(0)+45)/90*90), mpegts.Time(0).Add((in.DTS.Sub(0)+45)/90*90)
+			require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance()))
+			if in.codec == mpegts.AAC {
+				continue
+			}
+			// The first header waits for the frame rate, and a keyframe for the frame that shows whether others lead it.
+			if frames++; frames < 20 || frames%60 == 1 && bFrames > 0 {
+				continue
+			}
+			sent := (frames-1)%60 + 1
+			require.Len(t, displayTimes(t, source), sent)
+			require.GreaterOrEqual(t, int(latest.Frames), sent-1)
+			require.Equal(t, sent == 60, latest.Last)
+		}
+		assert.EqualValues(t, 2000, latest.Ms)
+	}
+}
+
+func TestAStreamThatEndsAtACutGetsNoSegmentWithoutAPicture(t *testing.T) {
+	inputs := encoder{step: 3000, frames: 120, gop: 60, bFrames: 2, audio: true}.inputs()
+	v := cutLive(t, inputs, always)
+	assert.Len(t, v.segments, 2)
+	assert.Equal(t, upTo(120), v.pictures)
+	assert.Equal(t, upTo(count(inputs, mpegts.AAC)-3), v.sounds, "only what came after the last picture is left out")
+}
+
+func TestATrackIsDeclaredOnlyWhileItFlows(t *testing.T) {
+	inputs := slices.DeleteFunc(encoder{step: 3000, frames: 470, gop: 60, audio: true}.inputs(), func(in input) bool {
+		return in.codec == mpegts.AAC && in.sent > 3*second && in.sent < 9*second
+	})
+	v := cutLive(t, inputs, always)
+	var declared, silent []int
+	for i, seg := range v.segments {
+		if bytes.Contains(seg.Data[:2*mpegts.PacketBytes], []byte{byte(mpegts.AAC), 0xe1, 1}) {
+			declared = append(declared, i)
+		}
+		if info, _ := mpegts.Scan(seg.Data); len(info.Audio.Units) == 0 {
+			silent = append(silent, i)
+		}
+	}
+	assert.Equal(t, []int{2, 3, 4}, silent)
+	assert.Equal(t, []int{0, 1, 2, 5}, declared[:4], "only the first silent segment cannot know")
+	assert.Len(t, v.sounds, count(inputs, mpegts.AAC))
+	assert.Equal(t, 2, v.discontinuities)
+}
