@@ -47,7 +47,7 @@ func loiter(t *testing.T, address string, config *tls.Config, count, limit int, 
 	}
 }
 
-func TestIdleStrangersAreBoundedAndKeepNobodyOut(t *testing.T) {
+func TestIdleUnauthenticatedPeersAreBoundedAndKeepNobodyOut(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 1, Customize: func(node *cluster.Node) {
 		if node.Role == cluster.Gateway {

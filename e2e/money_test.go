@@ -69,7 +69,7 @@ func TestGatewayKilledAHundredTimesNeverRepeatsATicket(t *testing.T) {
 	n.requireNobodyConvicted()
 }
 
-// A twinPlan gives a process the run key and the books of a gateway, as a cloned machine would have them.
+// A twinPlan gives a process the incarnation key and the books of a gateway, as a cloned machine would have them.
 type twinPlan struct {
 	Network, GatewayKey, RunKey string
 	Books                       []ticket.Book

@@ -86,13 +86,13 @@ func TestStalledRequestsAreBounded(t *testing.T) {
 // BenchmarkFleetRestart times 800 workers that dial at once from one address, while unauthenticated peers
 // at other addresses open connections as fast as they can and leave them idle.
 func BenchmarkFleetRestart(b *testing.B) {
-	for _, strangers := range []int{0, 4} {
-		b.Run(fmt.Sprint("strangers=", strangers), func(b *testing.B) {
+	for _, unauthenticated := range []int{0, 4} {
+		b.Run(fmt.Sprint("unauthenticated=", unauthenticated), func(b *testing.B) {
 			bonded := new(sync.Map)
 			s := limited(b, bonded, nil)
 			var opened, redials atomic.Int64
-			for i := range strangers {
-				go s.crowd(b.Context(), net.IPv4(127, 0, 1, byte(i+1)), i%2 == 0, &opened)
+			for i := range unauthenticated {
+				go s.flood(b.Context(), net.IPv4(127, 0, 1, byte(i+1)), i%2 == 0, &opened)
 			}
 			configs := make([]*tls.Config, 800)
 			for i := range configs {
@@ -114,7 +114,7 @@ func BenchmarkFleetRestart(b *testing.B) {
 				fleet.Wait()
 			}
 			b.ReportMetric(float64(redials.Load())/float64(b.N), "redials/op")
-			b.ReportMetric(float64(opened.Load())/b.Elapsed().Seconds(), "strangers/s")
+			b.ReportMetric(float64(opened.Load())/b.Elapsed().Seconds(), "unauthenticated/s")
 		})
 	}
 }
@@ -128,7 +128,7 @@ func (s server) visit(ctx context.Context, config *tls.Config) bool {
 	return ping(conn) == nil
 }
 
-func (s server) crowd(ctx context.Context, from net.IP, handshake bool, opened *atomic.Int64) {
+func (s server) flood(ctx context.Context, from net.IP, handshake bool, opened *atomic.Int64) {
 	dialer := net.Dialer{LocalAddr: &net.TCPAddr{IP: from}}
 	config := identity.New().ClientTLS(s.network.Key(), proof.RoleGateway, protocol)
 	pending := make(chan struct{}, 8)

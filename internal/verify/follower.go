@@ -44,8 +44,8 @@ func (f *follower) follow(ctx context.Context) error {
 			return fmt.Errorf("%s: the broadcast has ended, with %d of %d segments checked", f.result.Name, done, f.Segments)
 		case done > before:
 			progress = time.Now()
-		case time.Since(progress) > patience:
-			return fmt.Errorf("%s: no segment was listed for %v, with %d of %d checked", f.result.Name, patience, done, f.Segments)
+		case time.Since(progress) > stallTimeout:
+			return fmt.Errorf("%s: no segment was listed for %v, with %d of %d checked", f.result.Name, stallTimeout, done, f.Segments)
 		default:
 			if !pace.Sleep(ctx, askAgainAfter) {
 				return ctx.Err()

@@ -15,13 +15,13 @@ import (
 const (
 	maxPlaylistBytes = 1 << 20
 	maxProofBytes    = 64 << 10
-	// patience is how long a channel may list nothing, or a gateway answer 503.
-	patience = 20 * time.Second
+	// stallTimeout is how long a channel may list nothing, or a gateway answer 503.
+	stallTimeout = 20 * time.Second
 	// askAgainAfter spaces the requests meanwhile.
 	askAgainAfter = 250 * time.Millisecond
 )
 
-var client = &http.Client{Timeout: patience}
+var client = &http.Client{Timeout: stallTimeout}
 
 // resolve keeps a playlist, which is not signed, from sending the viewer to other hosts.
 func resolve(base *url.URL, reference string) (*url.URL, error) {
@@ -43,7 +43,7 @@ func get(ctx context.Context, u *url.URL, limit int64) ([]byte, error) {
 			return nil, fmt.Errorf("%s is over the limit of %d bytes", u, limit)
 		case status == http.StatusOK:
 			return body, nil
-		case status != http.StatusServiceUnavailable || time.Since(start) > patience:
+		case status != http.StatusServiceUnavailable || time.Since(start) > stallTimeout:
 			return nil, fmt.Errorf("%s answered %d: %.200q", u, status, bytes.TrimSpace(body))
 		}
 		if !pace.Sleep(ctx, askAgainAfter) {

@@ -72,10 +72,10 @@ func childrenCPUTime() time.Duration {
 func watchChildren() (result func() int) {
 	var samples []int
 	var watcher sync.WaitGroup
-	stop, strangers := make(chan struct{}), map[int]bool{}
+	stop, unrelated := make(chan struct{}), map[int]bool{}
 	watcher.Go(func() {
 		for {
-			if n := runnableChildThreads(strangers); n > 0 {
+			if n := runnableChildThreads(unrelated); n > 0 {
 				samples = append(samples, n)
 			}
 			select {
@@ -96,14 +96,14 @@ func watchChildren() (result func() int) {
 }
 
 // runnableChildThreads skips whatever ends while it looks.
-func runnableChildThreads(strangers map[int]bool) (n int) {
+func runnableChildThreads(unrelated map[int]bool) (n int) {
 	all, _ := procfs.AllProcs()
 	for _, p := range all {
-		if strangers[p.PID] {
+		if unrelated[p.PID] {
 			continue
 		}
 		if stat, err := p.Stat(); err != nil || stat.PPID != os.Getpid() {
-			strangers[p.PID] = true
+			unrelated[p.PID] = true
 			continue
 		}
 		threads, _ := procfs.AllThreads(p.PID)
