@@ -32,11 +32,12 @@ const (
 var errAbandoned = errors.New("the stream broke off in the middle of the segment")
 
 // Advance sends on what has been added, if the stream comes in real time. Call it inside Feed, whenever more input would have to be waited for.
-func (b *Broadcast) Advance() error {
+// pictureBegun says that the first bytes of another video frame have come.
+func (b *Broadcast) Advance(pictureBegun bool) error {
 	if b.growing == nil && !b.mayLeaveEarly() {
 		return nil
 	}
-	return b.cutter.Advance()
+	return b.cutter.Advance(pictureBegun)
 }
 
 // mayLeaveEarly reports whether a segment may take a position before it is whole.

@@ -88,7 +88,7 @@ func (b *Broadcast) ReadTS(head []byte, pieces <-chan []byte, end *error) error 
 			if _, err := reader.Write(piece); err != nil {
 				return Malformed(err)
 			}
-			if err := b.Advance(); err != nil {
+			if err := b.Advance(reader.PictureBegun()); err != nil {
 				return Malformed(err)
 			}
 		}

@@ -7,6 +7,7 @@ import (
 	"io"
 	"time"
 
+	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
@@ -16,6 +17,8 @@ const (
 	maxChunkStreams = 256
 	// A message's buffer starts with at least firstBytes, and doubles.
 	firstBytes = 4 << 10
+	// A video message of pictureBytes is a frame, and no configuration or end of sequence.
+	pictureBytes = 2 << 10
 	// extendedMark, in place of a timestamp, says that one of four bytes follows the header.
 	extendedMark = 1<<24 - 1
 )
@@ -32,6 +35,7 @@ type chunkReader struct {
 	// held is the memory in unfinished messages, and in the one that was read last. charge, if set, may refuse more.
 	held, last int
 	charge     func(bytes int) error
+	onPicture  func()
 	// repeats says whether the peer puts an extended timestamp in every chunk. It is nil until a chunk shows it.
 	repeats *bool
 }
@@ -120,6 +124,9 @@ func (r *chunkReader) header() (*chunkStream, error) {
 		return nil, errUnfinished
 	}
 	s.ms, s.body, r.room = s.ms+s.stamp, []byte{}, r.room-s.length
+	if s.kind == byte(message.TypeVideo) && s.length >= pictureBytes && r.onPicture != nil {
+		r.onPicture()
+	}
 	return s, nil
 }
 

@@ -145,6 +145,10 @@ func (c *Conn) ChargeTo(charge func(bytes int) error) {
 	}
 }
 
+// OnPicture has begun called, inside ReadFrame, as soon as a large video frame begins to arrive.
+// A keyframe takes several frames' time to cross an encoder's uplink.
+func (c *Conn) OnPicture(begun func()) { c.reader.onPicture = begun }
+
 // Accept tells the encoder to start sending.
 func (c *Conn) Accept() error {
 	c.source.limit, c.reader.room = math.MaxInt64, c.reader.room+unfinishedBytes-unauthenticatedUnfinishedBytes

@@ -128,11 +128,16 @@ func awaitFirst(ctx context.Context, conn net.Conn, encoder *Conn) (first codedF
 }
 
 func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
+	encoder.OnPicture(func() {
+		if err := b.Advance(true); err != nil {
+			b.Stop(ingest.Malformed(err))
+		}
+	})
 	for ; err == nil && b.Context().Err() == nil; f, err = nextFrame(encoder) {
 		if err := b.Add(f.codec, f.Frame); err != nil {
 			return ingest.Malformed(err)
 		}
-		if err := b.Advance(); err != nil {
+		if err := b.Advance(false); err != nil {
 			return ingest.Malformed(err)
 		}
 		if trouble := b.TakeTrouble(); trouble != nil {

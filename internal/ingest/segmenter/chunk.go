@@ -33,12 +33,13 @@ type openSegment struct {
 
 // Advance emits all that is certain of the segment in the making, and ends it if its last frame has come.
 // Without it, each segment leaves whole when the next one's first frame is added.
-func (s *Segmenter) Advance() error {
+// pictureBegun says that the first bytes of another video frame have come.
+func (s *Segmenter) Advance(pictureBegun bool) error {
 	switch {
 	case !s.running:
 		return nil
 	case s.video.unshown() > 0:
-		return s.advanceVideo()
+		return s.advanceVideo(pictureBegun)
 	case s.audioOnly():
 		return s.advanceAudio()
 	}
@@ -53,12 +54,12 @@ func (s *Segmenter) audioOnly() bool {
 
 // tracksKnown reports whether a track that has not come is unlikely to. Encoders start theirs up to a second apart.
 func (s *Segmenter) tracksKnown() bool {
-	return s.tracks != tracks{} || s.video.begun() && len(s.audio.frames) > 0 || s.end()-s.start >= minLocked
+	return s.tracks != tracks{} || s.video.begun() && len(s.audio.frames) > 0 || s.now()-s.start >= minLocked
 }
 
-func (s *Segmenter) advanceVideo() error {
+func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 	v := &s.video
-	if end, ok := s.earlyEnd(); ok {
+	if end, ok := s.earlyEnd(pictureBegun); ok {
 		err := s.cut(end, end)
 		s.cutEarly = true
 		return err
@@ -76,7 +77,7 @@ func (s *Segmenter) advanceVideo() error {
 		if p.kept == 0 || !v.preRollKnown() || !v.rateKnown() || !s.tracksKnown() {
 			return nil
 		}
-		s.openSegment(p.preRoll, true, s.tracks.audio != 0 || len(s.audio.frames) > 0, s.target)
+		s.openSegment(p.preRoll, true, s.expectsAudio(), s.target)
 		s.open.keyTime, s.open.floor = v.frames[p.from].pts, p.first+1
 	}
 	// No frame is shown before it is decoded, so none can still come between those that are shown by now.
@@ -86,16 +87,18 @@ func (s *Segmenter) advanceVideo() error {
 	return s.send(v.source(p), audio, Chunk{Frames: sure.kept, Ms: s.msUntil(sure.shown)})
 }
 
-// earlyEnd returns where the segment ends, if the next frame could only confirm it. Audio that lags far behind rules that out:
-// should the stream end here, too much of it would have no segment.
-func (s *Segmenter) earlyEnd() (end ticks, ok bool) {
-	v, a := &s.video, &s.audio
-	if v.top+2*v.step() < s.target || len(a.frames) > 0 && a.next < v.end()-slack {
+// earlyEnd returns where the segment ends, if the next frame could only confirm it. With audio it must be known that
+// there is a next: the audio of a segment's last moments comes after its last picture, and goes in the segment after.
+func (s *Segmenter) earlyEnd(pictureBegun bool) (end ticks, ok bool) {
+	v := &s.video
+	if v.top+2*v.step() < s.target || !pictureBegun && s.expectsAudio() {
 		return 0, false
 	}
 	end, ok = v.steadyEnd()
 	return end, ok && end >= max(s.target-v.step()/2, s.start+ms) && end-s.start <= maxLength
 }
+
+func (s *Segmenter) expectsAudio() bool { return s.tracks.audio != 0 || len(s.audio.frames) > 0 }
 
 func (s *Segmenter) advanceAudio() error {
 	if s.audio.next >= s.target {

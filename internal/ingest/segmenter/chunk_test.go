@@ -106,7 +106,7 @@ func TestFramesLeaveAsTheyComeAndTheLastEndsTheSegment(t *testing.T) {
 		for _, in := range (encoder{step: 3000, frames: 240, gop: 60, bFrames: bFrames, audio: true}).inputs() {
 			// RTMP counts whole milliseconds.
 			in.PTS, in.DTS = mpegts.Time(0).Add((in.PTS.Sub(0)+45)/90*90), mpegts.Time(0).Add((in.DTS.Sub(0)+45)/90*90)
-			require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance()))
+			require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance(true)))
 			if in.codec == mpegts.AAC {
 				continue
 			}
@@ -123,16 +123,16 @@ func TestFramesLeaveAsTheyComeAndTheLastEndsTheSegment(t *testing.T) {
 	}
 }
 
-func TestAStreamThatEndsAtACutGetsNoSegmentWithoutAPicture(t *testing.T) {
+func TestAStreamThatEndsAtACutKeepsItsAudioInThatSegment(t *testing.T) {
 	inputs := encoder{step: 3000, frames: 120, gop: 60, bFrames: 2, audio: true}.inputs()
 	v := cutLive(t, inputs, always)
 	assert.Len(t, v.segments, 2)
 	assert.Equal(t, upTo(120), v.pictures)
-	assert.Equal(t, upTo(count(inputs, mpegts.AAC)-3), v.sounds, "only what came after the last picture is left out")
+	assert.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
 }
 
 func TestATrackIsDeclaredOnlyWhileItFlows(t *testing.T) {
-	inputs := slices.DeleteFunc(encoder{step: 3000, frames: 470, gop: 60, audio: true}.inputs(), func(in input) bool {
+	inputs := slices.DeleteFunc(encoder{step: 3000, frames: 480, gop: 60, audio: true}.inputs(), func(in input) bool {
 		return in.codec == mpegts.AAC && in.sent > 3*second && in.sent < 9*second
 	})
 	v := cutLive(t, inputs, always)
@@ -149,4 +149,13 @@ func TestATrackIsDeclaredOnlyWhileItFlows(t *testing.T) {
 	assert.Equal(t, []int{0, 1, 2, 5}, declared[:4], "only the first silent segment cannot know")
 	assert.Len(t, v.sounds, count(inputs, mpegts.AAC))
 	assert.Equal(t, 2, v.discontinuities)
+}
+
+func TestASilentSegmentEndsAtItsOwnLastFrame(t *testing.T) {
+	v := &viewer{t: t}
+	s := segmenter.New(joined(t, v.take))
+	for i, in := range (encoder{step: 3000, frames: 200, gop: 60, bFrames: 3}).inputs() {
+		require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance(false)))
+		require.Len(t, v.segments, (i+1)/60)
+	}
 }

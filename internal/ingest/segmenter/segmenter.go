@@ -140,8 +140,8 @@ func (s *Segmenter) Flush() error {
 	return s.drain()
 }
 
-// takeTail removes the moment of audio that came after a segment which was cut early. If no picture follows it,
-// it is worth no segment of its own, which would tell players that the video has gone.
+// takeTail removes the moment of audio that was left for the segment after an early cut. If that one's first picture
+// breaks off, or is on another clock, it gets no segment of its own, which would tell players that the video has gone.
 func (s *Segmenter) takeTail() (tail []audioFrame) {
 	if a := &s.audio; s.cutEarly && a.next <= s.start+slack {
 		tail, a.frames = a.frames, nil

@@ -136,7 +136,7 @@ func cutLive(t require.TestingT, inputs []input, live func(i int) bool) *viewer 
 	for i, in := range inputs {
 		require.NoError(t, s.Add(in.codec, in.Frame))
 		if live(i) {
-			require.NoError(t, s.Advance())
+			require.NoError(t, s.Advance(i+1 < len(inputs) && inputs[i+1].codec != mpegts.AAC))
 		}
 	}
 	require.NoError(t, s.Flush())
@@ -167,20 +167,17 @@ func drawEncoder(t *rapid.T) encoder {
 	return e
 }
 
-// drawPace says after which inputs a reader would have to wait. The last picture comes with the stream's end, as it does in MPEG-TS.
-func drawPace(t *rapid.T, inputs []input) func(i int) bool {
-	every, last := rapid.SampledFrom([]int{0, 1, 1, 7, 50}).Draw(t, "pace"), len(inputs)-1
-	for inputs[last].codec == mpegts.AAC {
-		last--
-	}
-	return func(i int) bool { return every > 0 && i%every == 0 && i < last }
+// drawPace says after which inputs a reader would have to wait.
+func drawPace(t *rapid.T) func(i int) bool {
+	every := rapid.SampledFrom([]int{0, 1, 1, 7, 50}).Draw(t, "pace")
+	return func(i int) bool { return every > 0 && i%every == 0 }
 }
 
 func TestAnyEncoderIsCutWithoutLossOrDrift(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		e := drawEncoder(t)
 		inputs := e.inputs()
-		v := cutLive(t, inputs, drawPace(t, inputs))
+		v := cutLive(t, inputs, drawPace(t))
 		require.Equal(t, upTo(e.frames), v.pictures)
 		require.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
 		require.InDelta(t, int64(e.frames)*e.step/90, v.durationMs, 1)
@@ -209,7 +206,7 @@ func TestAClockJumpIsOneDiscontinuity(t *testing.T) {
 				inputs[i].PTS, inputs[i].DTS = in.PTS.Add(jump), in.DTS.Add(jump)
 			}
 		}
-		v := cutLive(t, inputs, drawPace(t, inputs))
+		v := cutLive(t, inputs, drawPace(t))
 		require.Equal(t, upTo(e.frames), v.pictures)
 		require.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
 		require.Equal(t, 1, v.discontinuities)
@@ -309,7 +306,7 @@ func FuzzTimestamps(f *testing.F) {
 				require.NoError(t, s.Flush())
 				continue
 			}
-			if s.Add(in.codec, in.Frame) != nil || script[i]/7%2 == 1 && s.Advance() != nil {
+			if s.Add(in.codec, in.Frame) != nil || script[i]/7%2 == 1 && s.Advance(script[i]/14%2 == 1) != nil {
 				return
 			}
 		}
@@ -336,7 +333,7 @@ func FuzzStream(f *testing.F) {
 		}))
 		reader := mpegts.Reader{OnFrame: s.Add}
 		for piece := range slices.Chunk(stream, 1+int(size)*7) {
-			if _, err := reader.Write(piece); err != nil || size%2 == 0 && s.Advance() != nil {
+			if _, err := reader.Write(piece); err != nil || size%2 == 0 && s.Advance(reader.PictureBegun()) != nil {
 				break
 			}
 		}
