@@ -170,17 +170,6 @@ func (b *Broadcast) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	return b.cutter.Add(codec, frame)
 }
 
-// AddUpload feeds the broadcast an upload whose last byte came at that time, and tells onFlight of each segment as it leaves.
-func (b *Broadcast) AddUpload(u *segmenter.Upload, whole bool, uploaded time.Time, onFlight func(*Flight)) (remainderMs int, err error) {
-	b.uploaded, b.onFlight = uploaded, onFlight
-	cut := false
-	b.Feed(func() error { err := b.cutter.AddUpload(u, whole); cut = err == nil; return Malformed(err) })
-	if b.uploaded, b.onFlight = (time.Time{}), nil; !cut {
-		err = context.Cause(b.ctx)
-	}
-	return b.cutter.RemainderMs(), err
-}
-
 // Feed runs read, which hands frames to the cutter, and stops the broadcast for any cause that it returns.
 // Its panic stops only the broadcast, so it must do nothing but parse.
 func (b *Broadcast) Feed(read func() error) {

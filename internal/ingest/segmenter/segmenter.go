@@ -3,9 +3,6 @@
 package segmenter
 
 import (
-	"bytes"
-	"cmp"
-
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
@@ -72,60 +69,6 @@ func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 		return s.addAudio(frame)
 	}
 	return s.addVideo(codec, frame)
-}
-
-// An Upload holds the frames of a piece of the stream that ends between two of them.
-type Upload struct {
-	// Grow, if set, is asked for the memory of each frame, and may refuse.
-	Grow func(bytes int) error
-
-	frames []uploaded
-	// The last frame to be shown, and the end of the audio.
-	video, audio *mpegts.Time
-}
-
-type uploaded struct {
-	codec mpegts.Codec
-	frame mpegts.Frame
-}
-
-// Add copies a frame into the upload.
-func (u *Upload) Add(codec mpegts.Codec, frame mpegts.Frame) error {
-	if u.Grow != nil {
-		if err := u.Grow(len(frame.Data) + frameOverhead); err != nil {
-			return err
-		}
-	}
-	frame.Data = bytes.Clone(frame.Data)
-	u.frames = append(u.frames, uploaded{codec, frame})
-	if codec == mpegts.AAC {
-		if frame.Untimed && u.audio != nil {
-			frame.PTS = *u.audio
-		}
-		u.audio = new(frame.PTS.Add(int64(audioLength(frame.Data))))
-	} else if u.video == nil || frame.PTS.Sub(*u.video) > 0 {
-		u.video = &frame.PTS
-	}
-	return nil
-}
-
-// Empty reports whether the upload has no frames.
-func (u *Upload) Empty() bool { return len(u.frames) == 0 }
-
-// AddUpload adds the frames, and cuts at their end without waiting for more.
-// Unless whole is set, a short remainder waits for the next upload.
-func (s *Segmenter) AddUpload(u *Upload, whole bool) error {
-	s.horizon = cmp.Or(u.video, u.audio)
-	defer func() { s.horizon = nil }()
-	for _, f := range u.frames {
-		if err := s.Add(f.codec, f.frame); err != nil {
-			return err
-		}
-	}
-	if whole || s.running && s.end()-s.start >= minLocked {
-		return s.Flush()
-	}
-	return nil
 }
 
 // RemainderMs returns how much has been added that is in no segment yet.

@@ -75,6 +75,11 @@ func (h *history) classify(id uploadID, idle bool) (arrival, *answer) {
 	return late, nil
 }
 
+// expects reports whether an upload with this number is the next in order, whatever its bytes.
+func (h *history) expects(seq int64) bool {
+	return len(h.taken) > 0 && !h.ended && seq == h.taken[len(h.taken)-1].seq+1
+}
+
 // newest reports whether no upload was taken after the one with this answer.
 func (h *history) newest(a *answer) bool { return h.taken[len(h.taken)-1].answer == a }
 

@@ -20,7 +20,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
@@ -134,7 +133,7 @@ func (u *uploader) servePlaylist(body io.Reader) error {
 
 func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request ingest.Request, seq int64, body *uploadBody) error {
 	whole := strings.Contains(r.Header.Get("Accept"), "multipart/mixed")
-	reply, err := u.take(request, seq, whole, body)
+	reply, err := u.take(request, &incoming{uploader: u, seq: seq, whole: whole, unsized: r.ContentLength < 0}, body)
 	if err != nil {
 		return err
 	}
@@ -164,27 +163,45 @@ func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request 
 	return nil
 }
 
-// readUpload takes an upload apart before any of it reaches the broadcast, which a bad one then cannot harm.
+// read takes an upload apart. Unless it gets a head start, none of it reaches the broadcast, which a bad one then cannot harm.
 // held counts its frames, and unfinished the one that is being read.
-func readUpload(body io.Reader, held, unfinished *budget.Hold) (*segmenter.Upload, proof.Hash, error) {
+func (in *incoming) read(body io.Reader, held, unfinished *budget.Hold) (proof.Hash, error) {
 	defer unfinished.Release()
-	upload, hash := &segmenter.Upload{Grow: held.Grow}, sha256.New()
-	reader := ingest.Demuxer{Reader: mpegts.Reader{OnFrame: upload.Add}, Held: unfinished}
+	in.upload.Grow = held.Grow
+	hash := sha256.New()
+	reader := &streamer{ingest.Demuxer{Reader: mpegts.Reader{OnFrame: in.upload.Add}, Held: unfinished}, in}
 	err := ingest.Parse(func() error {
-		if _, err := io.Copy(&reader, io.TeeReader(body, hash)); err != nil {
+		if _, err := io.Copy(reader, io.TeeReader(body, hash)); err != nil {
 			return err
 		}
 		return reader.Flush()
 	})
-	if err == nil && upload.Empty() {
+	if err == nil && in.upload.Len() == 0 {
 		err = errors.New("the upload has no video or audio")
+	}
+	if err != nil {
+		in.brokeOff()
 	}
 	if err != nil && !ingest.OutOfMemory(err) {
 		// A body that is too large or cut short is the better explanation.
 		_, broken := io.Copy(io.Discard, body)
 		err = cmp.Or(broken, ingest.Malformed(err))
 	}
-	return upload, proof.Hash(hash.Sum(nil)), err
+	return proof.Hash(hash.Sum(nil)), err
+}
+
+// A streamer is a demuxer that offers the broadcast what it has after each write.
+type streamer struct {
+	ingest.Demuxer
+	in *incoming
+}
+
+func (s *streamer) Write(data []byte) (int, error) {
+	n, err := s.Demuxer.Write(data)
+	if err == nil {
+		s.in.stream(s.PictureBegun())
+	}
+	return n, err
 }
 
 // wholeRendition returns a rendition's piece of each segment, or nil if one is missing.

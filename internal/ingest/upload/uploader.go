@@ -29,6 +29,8 @@ type uploader struct {
 	mu        sync.Mutex
 	broadcast *ingest.Broadcast
 	history   history
+	// head is set while the broadcast has only the start of the next upload.
+	head *headStart
 	// held is the history's memory, and expiry its timer, or nil while it is empty.
 	held      *budget.Hold
 	expiry    *time.Timer
@@ -64,42 +66,60 @@ type reply struct {
 }
 
 // take adds an upload to the broadcast in its turn, unless it was taken before or comes too late.
-// With whole set, its segments hold all of it and nothing that comes later.
-func (u *uploader) take(request ingest.Request, seq int64, whole bool, body *uploadBody) (reply, error) {
-	turn := u.turns.join(seq)
+func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) (reply, error) {
+	turn := u.turns.join(in.seq)
 	defer turn.leave()
 	memory, channel := u.server.Memory, ingest.ChannelOf(u.key)
 	held := memory.Hold(channel)
 	defer held.Release()
-	upload, hash, err := readUpload(body, held, memory.Hold(channel))
+	hash, err := in.read(body, held, memory.Hold(channel))
 	if err != nil {
 		return reply{}, err
 	}
-	id, uploaded := uploadID{seq, hash}, time.Now()
+	id, uploaded := uploadID{in.seq, hash}, time.Now()
 	turn.wait()
 	u.mu.Lock()
 	defer u.mu.Unlock()
 	how, earlier := u.history.classify(id, u.broadcast == nil && time.Since(u.lastTaken) >= ingest.IdleTimeout)
+	superseded := how == repeated && (!u.history.newest(earlier) || u.head != nil)
 	switch {
+	case how == repeated && (superseded || !earlier.void()):
+		return reply{earlier, superseded, earlier.use()}, nil
+	case how != repeated && in.given != nil && in.given != u.head:
+		return reply{}, tooLate(in.seq, "was taken only in part")
 	case how == late:
-		return reply{}, tooLate(seq, "is not listed")
-	case how == repeated && (!earlier.void() || !u.history.newest(earlier)):
-		return reply{earlier, !u.history.newest(earlier), earlier.use()}, nil
+		return reply{}, tooLate(in.seq, "is not listed whole")
 	}
-	if err := u.remember(); err != nil {
-		return reply{}, err
-	}
-	b, err := u.onAir(request)
+	a, err := u.add(request, in, uploaded)
 	if err != nil {
 		return reply{}, err
 	}
-	a := newAnswer(channel, whole, memory.Hold(channel))
-	a.seal(b.AddUpload(upload, whole, uploaded, a.follow))
 	turn.pass()
 	go u.reserve(a, body.bytes)
 	u.history.add(how, pastUpload{id, a})
 	u.lastTaken = time.Now()
+	u.boundRemainder()
 	return reply{a, false, a.use()}, nil
+}
+
+// add gives the broadcast all of an upload that it does not have yet.
+func (u *uploader) add(request ingest.Request, in *incoming, uploaded time.Time) (*answer, error) {
+	if err := u.remember(); err != nil {
+		return nil, err
+	}
+	if u.head.resumes(in) {
+		return u.finishHead(in, uploaded), nil
+	}
+	u.dropHead()
+	b, err := u.onAir(request)
+	if err != nil {
+		return nil, err
+	}
+	channel := ingest.ChannelOf(u.key)
+	a := newAnswer(channel, in.whole, u.server.Memory.Hold(channel))
+	b.Follow(a.follow)
+	a.seal(b.AddUpload(&in.upload, 0, in.whole, uploaded))
+	return a, nil
 }
 
 // tooLate refuses an upload for good.
@@ -135,6 +155,7 @@ func (u *uploader) forget() {
 		u.expiry.Reset(left)
 		return
 	}
+	u.dropHead()
 	u.history.dropRenditions(0)
 	u.history, u.expiry = history{}, nil
 	u.held.Release()

@@ -1,0 +1,44 @@
+package ingest
+
+import (
+	"context"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+)
+
+// This file feeds a broadcast whose stream comes in files.
+
+// Follow has onFlight told of each segment as it ends, until the next AddUpload returns.
+func (b *Broadcast) Follow(onFlight func(*Flight)) { b.onFlight = onFlight }
+
+// AddUploadSoFar adds the frames of an unfinished upload, from an index on, and advances.
+func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, from int, pictureBegun bool) {
+	b.Feed(func() error {
+		if err := b.cutter.AddUploadSoFar(u, from); err != nil {
+			return Malformed(err)
+		}
+		return Malformed(b.Advance(pictureBegun))
+	})
+}
+
+// AddUpload adds the frames, from an index on, of an upload whose last byte came at that time.
+func (b *Broadcast) AddUpload(u *segmenter.Upload, from int, whole bool, uploaded time.Time) (remainderMs int, err error) {
+	b.uploaded = uploaded
+	cut := false
+	b.Feed(func() error { err := b.cutter.AddUpload(u, from, whole); cut = err == nil; return Malformed(err) })
+	if b.uploaded, b.onFlight = (time.Time{}), nil; !cut {
+		err = context.Cause(b.ctx)
+	}
+	return b.cutter.RemainderMs(), err
+}
+
+// InSegment reports whether a segment has been submitted, and has not ended.
+func (b *Broadcast) InSegment() bool { return b.growing != nil }
+
+// EndSegment ends such a segment with what it has. The broadcast goes on.
+func (b *Broadcast) EndSegment() {
+	if b.InSegment() {
+		b.Feed(func() error { return Malformed(b.cutter.Flush()) })
+	}
+}
