@@ -15,6 +15,8 @@ import (
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A turncoat is honest until it turns, and then cheats one gateway. The others can learn of it only from the ledger.
@@ -23,11 +25,15 @@ type turncoat struct {
 	victim atomic.Pointer[string]
 }
 
-func (e *turncoat) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+func (e *turncoat) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) { e.transcode(source, renditions) })
+}
+
+func (e *turncoat) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if offer, victim := worker.OfferOf(renditions[0].Ctx), e.victim.Load(); victim != nil && offer.Gateway == *victim {
-		e.wrongEngine.Transcode(source, renditions)
+		engine.StartWhole(e.wrongEngine, source, renditions)
 	} else {
-		e.Engine.Transcode(source, renditions)
+		engine.StartWhole(e.Engine, source, renditions)
 	}
 }
 

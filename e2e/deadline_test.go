@@ -14,6 +14,8 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A heldEngine is an engine that holds back the outputs of chosen channels.
@@ -52,13 +54,17 @@ func (g *heldEngine) hold(channel string) *hold {
 
 func (h *hold) open() { close(h.opened) }
 
-func (g *heldEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+func (g *heldEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) { g.transcode(source, renditions) })
+}
+
+func (g *heldEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if held, ok := g.holds.Load(worker.OfferOf(renditions[0].Ctx).Source.Channel); ok {
 		h := held.(*hold)
 		h.once.Do(func() { close(h.reached) })
 		<-h.opened
 	}
-	g.Engine.Transcode(source, renditions)
+	engine.StartWhole(g.Engine, source, renditions)
 }
 
 // A straggler is a channel whose second segment is with workers that hold its outputs back.

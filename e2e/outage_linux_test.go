@@ -26,6 +26,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -277,13 +278,17 @@ type endless struct {
 	running atomic.Int64
 }
 
-func (e *endless) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+func (e *endless) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) { e.transcode(source, renditions) })
+}
+
+func (e *endless) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
 		e.running.Add(1)
 		<-r.Ctx.Done()
 		e.running.Add(-1)
 	}
-	e.Engine.Transcode(source, renditions)
+	engine.StartWhole(e.Engine, source, renditions)
 }
 
 func TestGatewayThatIsCutOffCancelsItsJobs(t *testing.T) {

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -128,10 +129,14 @@ type repairedEngine struct {
 	repaired atomic.Bool
 }
 
-func (e *repairedEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+func (e *repairedEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) { e.transcode(source, renditions) })
+}
+
+func (e *repairedEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if e.repaired.Load() {
-		e.Engine.Transcode(source, renditions)
+		engine.StartWhole(e.Engine, source, renditions)
 	} else {
-		e.wrongEngine.Transcode(source, renditions)
+		engine.StartWhole(e.wrongEngine, source, renditions)
 	}
 }

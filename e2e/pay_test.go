@@ -21,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -121,7 +122,11 @@ type wrongEngine struct {
 	jobs *atomic.Int64
 }
 
-func (e wrongEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+func (e wrongEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) { e.transcode(source, renditions) })
+}
+
+func (e wrongEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
 		done := r.Done
 		e.jobs.Add(1)
@@ -131,7 +136,7 @@ func (e wrongEngine) Transcode(source *validate.Expectation, renditions []engine
 			}
 			done(output, err)
 		}
-		e.Engine.Transcode(source, []engine.Rendition{r})
+		engine.StartWhole(e.Engine, source, []engine.Rendition{r})
 	}
 }
 

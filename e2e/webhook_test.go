@@ -20,6 +20,8 @@ import (
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // hooks is a network's own service. It reads plain JSON, as a receiver in any language would.
@@ -154,10 +156,14 @@ func TestEventWebhookHearsOfBroadcastsGapsFundsAndConvictions(t *testing.T) {
 // truncatingEngine returns one packet of each output.
 type truncatingEngine struct{ engine.Engine }
 
-func (e truncatingEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+func (e truncatingEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) { e.transcode(source, renditions) })
+}
+
+func (e truncatingEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
 		done := r.Done
 		r.Done = func(output []byte, err error) { done(output[:min(len(output), 188)], err) }
-		e.Engine.Transcode(source, []engine.Rendition{r})
+		engine.StartWhole(e.Engine, source, []engine.Rendition{r})
 	}
 }

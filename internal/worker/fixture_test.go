@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -98,9 +99,13 @@ type heldRendition struct {
 	release func()
 }
 
-func (g gatedEngine) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+func (g gatedEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) { g.transcode(source, renditions) })
+}
+
+func (g gatedEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
-		g.held <- heldRendition{r, func() { g.honest.Transcode(source, []engine.Rendition{r}) }}
+		g.held <- heldRendition{r, func() { engine.StartWhole(g.honest, source, []engine.Rendition{r}) }}
 	}
 }
 

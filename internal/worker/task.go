@@ -132,7 +132,7 @@ func (l *link) start(src *proof.Source, data []byte, tasks []*task) {
 		}
 	}
 	if len(renditions) > 0 {
-		l.engine.Transcode(source, renditions)
+		engine.StartWhole(l.engine, source, renditions)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -29,14 +30,19 @@ type intent struct {
 	guessed bool
 }
 
-// Transcode implements engine.Engine: the builtin engine's output, after the service times have been spent on the worker's cores.
-func (a *agent) Transcode(source *validate.Expectation, renditions []engine.Rendition) {
+// Start implements engine.Engine. It waits for the whole source.
+func (a *agent) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) { a.transcode(source, renditions) })
+}
+
+// transcode gives the builtin engine's output, after the service times have been spent on the worker's cores.
+func (a *agent) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	if a.network.Engine == engine.FFmpeg {
 		a.transcodeVideo(source, renditions)
 		return
 	}
 	if worker.OfferOf(renditions[0].Ctx) == nil {
-		a.builtin.Transcode(source, renditions) // The self-test.
+		engine.StartWhole(a.builtin, source, renditions) // The self-test.
 		return
 	}
 	jobs := make([]job, len(renditions))

@@ -145,7 +145,7 @@ func TestTheLabSpendsCoresAsTheFFmpegEngineDoes(t *testing.T) {
 			// On a busy machine one assignment can end long before the other, so the watch ends with the first.
 			runnable := sync.OnceValue(watchChildren())
 			measured := play(t, assignments, func(renditions []engine.Rendition) {
-				ffmpeg.Transcode(source, renditions)
+				engine.StartWhole(ffmpeg, source, renditions)
 				runnable()
 			}, childrenCPUTime)
 			wanted := runnable()

@@ -30,7 +30,7 @@ func (a *agent) transcodeVideo(source *validate.Expectation, renditions []engine
 		_, chance := a.drawJob(offer)
 		renditions[i].Done = a.dishonestly(source, offer, r, chance)
 	}
-	a.builtin.Transcode(source, renditions)
+	engine.StartWhole(a.builtin, source, renditions)
 }
 
 // keepSource saves real video, which the lab cannot make again, since a gateway cut it.

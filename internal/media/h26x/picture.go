@@ -18,9 +18,25 @@ type Picture struct {
 	Refresh bool
 }
 
+// Coding is what a transcoder must know of a track, beside its picture.
+type Coding struct {
+	Color Color
+	// Reorder is the most frames that a decoder holds back, to put them in display order.
+	Reorder int
+	// Unstated says that the track does not give that number, so Reorder is all that its level allows.
+	Unstated bool
+}
+
+// Color holds the code points of ITU-T H.273.
+type Color struct{ Primaries, Transfer, Matrix uint8 }
+
+// Unspecified is the code point that says nothing.
+const Unspecified = 2
+
 // A Description is what a keyframe's sequence parameter set says of its track.
 type Description struct {
 	Picture Picture
+	Coding  Coding
 	// Name is the codec's RFC 6381 name, with its profile.
 	Name string
 }
@@ -52,7 +68,7 @@ func (d *Description) readSequence(codec Codec, sequence nal) error {
 	if codec == HEVC {
 		read = d.readHEVC
 	}
-	d.Picture.PixelWidth, d.Picture.PixelHeight = 1, 1
+	d.Picture.PixelWidth, d.Picture.PixelHeight, d.Coding.Color = 1, 1, Color{Unspecified, Unspecified, Unspecified}
 	if err := read(sequence); err != nil {
 		return fmt.Errorf("malformed %s sequence parameter set: %w", codec, err)
 	}
@@ -70,9 +86,32 @@ func (d *Description) readH264(sequence nal) error {
 	d.Picture.Width, d.Picture.Height = sps.Width(), sps.Height()
 	if v := sps.VUI; v != nil {
 		d.Picture.setPixel(v.AspectRatioIdc, v.SarWidth, v.SarHeight)
+		if v.ColourDescriptionPresentFlag {
+			d.Coding.Color = Color{v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}
+		}
+	}
+	if sps.VUI != nil && sps.VUI.BitstreamRestriction != nil {
+		d.Coding.Reorder = int(min(sps.VUI.BitstreamRestriction.MaxNumReorderFrames, MaxReorder))
+	} else {
+		d.Coding.Reorder, d.Coding.Unstated = levelFrames(sps.LevelIdc, d.Picture), true
 	}
 	d.Name = fmt.Sprintf("avc1.%x", []byte(sequence[1:4]))
 	return nil
+}
+
+// MaxReorder is the most frames that a decoder of either codec holds back.
+const MaxReorder = 16
+
+// bufferMacroblocks is the size of H.264's decoded picture buffer at each level from 3, by table A-1.
+var bufferMacroblocks = map[uint8]int{30: 8100, 31: 18000, 32: 20480, 40: 32768, 41: 32768, 42: 34816, 50: 110400, 51: 184320, 52: 184320}
+
+// levelFrames returns how many such pictures that buffer holds, at most.
+func levelFrames(level uint8, p Picture) int {
+	room, known := bufferMacroblocks[level]
+	if !known || min(p.Width, p.Height) < 1 {
+		return MaxReorder
+	}
+	return min(room/max((p.Width+15)/16*((p.Height+15)/16), 1), MaxReorder)
 }
 
 func (d *Description) readHEVC(sequence nal) error {
@@ -83,6 +122,12 @@ func (d *Description) readHEVC(sequence nal) error {
 	d.Picture.Width, d.Picture.Height = sps.Width(), sps.Height()
 	if v := sps.VUI; v != nil {
 		d.Picture.setPixel(v.AspectRatioIdc, v.SarWidth, v.SarHeight)
+		if v.ColourDescriptionPresentFlag {
+			d.Coding.Color = Color{v.ColourPrimaries, v.TransferCharacteristics, v.MatrixCoefficients}
+		}
+	}
+	for _, frames := range sps.MaxNumReorderPics {
+		d.Coding.Reorder = max(d.Coding.Reorder, int(min(frames, MaxReorder)))
 	}
 	level := sps.ProfileTierLevel
 	var compatible uint32

@@ -7,7 +7,6 @@ import (
 	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/bits"
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // maxHeldBytes bounds a track's parameter sets, and apart from them the messages that wait for a picture.
@@ -124,23 +123,10 @@ func (s *Sequence) assemble(picture []byte, key bool) []byte {
 
 // recoveryPoint reports whether an H.264 unit has the message that marks an open GOP's keyframe.
 func recoveryPoint(unit nal) bool {
-	if unit[0]&31 != 6 {
-		return false
-	}
-	rest := h264.EmulationPreventionRemove(unit[1:])
-	number := func() (n int) {
-		for b := byte(0xff); b == 0xff && len(rest) > 0; rest = rest[1:] {
-			b = rest[0]
-			n += int(b)
-		}
-		return n
-	}
-	for len(rest) > 2 {
-		kind, size := number(), number()
-		if kind == 6 {
+	for kind := range unit.messages(H264) {
+		if kind == seiRecoveryPoint {
 			return true
 		}
-		rest = rest[min(size, len(rest)):]
 	}
 	return false
 }

@@ -19,8 +19,12 @@ type Info struct {
 	Video, Audio Track
 	// Picture describes the first video frame.
 	Picture h26x.Picture
+	// Coding is the rest of what that frame says of the video.
+	Coding h26x.Coding
 	// Descriptors are those that the PMT has for the whole program.
 	Descriptors string
+	// ListsVideo and ListsAudio say that the PMT has such a track, whether or not a frame of it has come.
+	ListsVideo, ListsAudio bool
 }
 
 // Codecs returns the RFC 6381 names of the tracks, as a playlist lists them.
@@ -58,26 +62,52 @@ type AccessUnit struct {
 }
 
 // Scan reads a whole segment. It refuses one that is cut short, has lost packets, or has no track that it knows.
-func Scan(data []byte) (info Info, err error) {
-	err = crash.Contain(func() (err error) { info, err = scan(data); return err })
+func Scan(data []byte) (Info, error) { return new(Scanner).Extend(data) }
+
+// A Scanner reads a segment while it arrives. Its zero value is ready.
+type Scanner struct {
+	scanner scanner
+	read    int
+}
+
+// Extend returns what Scan would, given a longer start of the segment than the last time. It reads only what is new.
+// It refuses data that adds to a frame that it has returned. After an error the Scanner is of no use.
+func (s *Scanner) Extend(data []byte) (info Info, err error) {
+	err = crash.Contain(func() (err error) { info, err = s.scanner.extend(data, s.read); return err })
+	s.read = len(data)
 	return info, err
 }
 
-func scan(data []byte) (Info, error) {
+func (s *scanner) extend(data []byte, from int) (Info, error) {
 	if len(data) == 0 || len(data)%PacketBytes != 0 {
 		return Info{}, fmt.Errorf("not MPEG-TS: %d bytes are not a whole number of %d-byte packets", len(data), PacketBytes)
 	}
-	s := scanner{Info: Info{Video: Track{data: data}, Audio: Track{data: data}}}
-	for at := 0; at < len(data); at += PacketBytes {
+	s.Video.data, s.Audio.data = data, data
+	video, audio := s.Video.end(), s.Audio.end()
+	for at := from; at < len(data); at += PacketBytes {
 		if err := s.packet(packet(data[at:at+PacketBytes]), at); err != nil {
 			return Info{}, fmt.Errorf("MPEG-TS packet %d: %w", at/PacketBytes, err)
 		}
 		at += s.Video.takeRun(data[at+PacketBytes:])
 	}
-	if err := s.finish(); err != nil {
-		return Info{}, err
+	if s.Video.grew(video) || s.Audio.grew(audio) {
+		return Info{}, fmt.Errorf("the chunk that ends at byte %d ends inside a frame; chunks must hold whole frames", from)
 	}
-	return s.Info, nil
+	return s.describe()
+}
+
+// A trackEnd is how many access units a track had, and the size of the last.
+type trackEnd struct{ units, bytes int }
+
+func (t *Track) end() trackEnd {
+	if len(t.Units) == 0 {
+		return trackEnd{}
+	}
+	return trackEnd{len(t.Units), t.Units[len(t.Units)-1].bytes}
+}
+
+func (t *Track) grew(since trackEnd) bool {
+	return since.units > 0 && t.Units[since.units-1].bytes != since.bytes
 }
 
 type scanner struct {
@@ -190,32 +220,41 @@ func readTime(b []byte) Time {
 	return Time(b[0]>>1&7)<<30 | Time(b[1])<<22 | Time(b[2]>>1)<<15 | Time(b[3])<<7 | Time(b[4]>>1)
 }
 
-func (s *scanner) finish() error {
+func (s *scanner) describe() (Info, error) {
 	if !s.mapped {
-		return errors.New("the MPEG-TS has no program map")
+		return Info{}, errors.New("the MPEG-TS has no program map")
 	}
 	if len(s.Video.Units)+len(s.Audio.Units) == 0 {
-		return errors.New("the MPEG-TS has no H.264, HEVC or AAC frames")
+		return Info{}, errors.New("the MPEG-TS has no H.264, HEVC or AAC frames")
 	}
-	if err := errors.Join(s.Video.complete(), s.Audio.complete()); err != nil {
-		return err
+	err := errors.Join(s.Video.complete(), s.Audio.complete())
+	if err == nil && len(s.Audio.Units) > 0 && s.Audio.Name == "" {
+		err = s.describeAudio()
 	}
-	if len(s.Audio.Units) == 0 {
-		s.Audio = Track{}
-	} else if err := s.describeAudio(); err != nil {
-		return err
+	if err == nil && len(s.Video.Units) > 0 && s.Video.Name == "" {
+		err = s.describeVideo()
 	}
-	if len(s.Video.Units) == 0 {
-		s.Video = Track{}
-		return nil
+	if err != nil {
+		return Info{}, err
 	}
-	return s.describeVideo()
+	info := s.Info
+	info.ListsVideo, info.ListsAudio = s.Video.Codec != 0, s.Audio.Codec != 0
+	if len(info.Video.Units) == 0 {
+		info.Video = Track{}
+	}
+	if len(info.Audio.Units) == 0 {
+		info.Audio = Track{}
+	}
+	return info, nil
 }
+
+// Bytes returns the size of its payload.
+func (u AccessUnit) Bytes() int { return u.bytes }
 
 // Frame copies out the i-th unit.
 func (t *Track) Frame(i int) Frame {
 	unit := t.Units[i]
-	return Frame{PTS: unit.PTS, DTS: unit.DTS, Key: unit.Key, Data: t.prefix(i, unit.bytes)}
+	return Frame{PTS: unit.PTS, DTS: unit.DTS, Key: unit.Key, Data: t.Head(i, unit.bytes)}
 }
 
 // Frames copies out all units.
@@ -227,8 +266,8 @@ func (t *Track) Frames() []Frame {
 	return frames
 }
 
-// prefix copies at most limit bytes from the start of the i-th unit.
-func (t *Track) prefix(i, limit int) []byte { return t.appendPrefix(nil, i, limit) }
+// Head copies at most limit bytes from the start of the i-th unit.
+func (t *Track) Head(i, limit int) []byte { return t.appendPrefix(nil, i, limit) }
 
 func (t *Track) appendPrefix(out []byte, i, limit int) []byte {
 	n, size := len(out), min(limit, t.Units[i].bytes)

@@ -18,12 +18,8 @@ type Shape struct {
 
 // MaxBytes bounds a rendition, with room to spare for any honest one.
 func (e *Expectation) MaxBytes(profile proof.Profile) int {
-	// Each unit may waste most of two packets, and the tables and a stamp take three.
-	size := e.Info.Audio.Bytes + (3+2*len(e.Times)+2*len(e.Info.Audio.Units))*mpegts.PacketBytes
-	if len(e.Times) > 0 {
-		size += e.Form.VideoBytes(e, profile)
-	}
-	return min(size+size/16, proof.MaxOutputBytes)
+	audio := e.Info.Audio.Bytes + 2*len(e.Info.Audio.Units)*mpegts.PacketBytes
+	return e.Form.MaxBytes(profile, Extent{e.Info.Picture, len(e.Times), len(e.Data), e.Source.DurationMs, audio})
 }
 
 // Check reads an output's headers and holds them against the source: its size, tracks, picture and

@@ -22,24 +22,13 @@ const (
 	OverrunMs = 1000
 )
 
-// A Form is what an engine says that its outputs of one source look like.
-type Form struct {
-	// Copied says that they have the source's own frames. Otherwise they have H.264 of the profile's size, without B-frames.
-	Copied bool
-	// Descriptors are those that their PMT has for the program.
-	Descriptors string
-	// VideoBytes bounds the video of one of them.
-	VideoBytes func(*Expectation, proof.Profile) int
-}
-
 // An Expectation is a source that has been read, and so all that its renditions must have in common with it.
 // It keeps the source's bytes, and is safe for concurrent use.
 type Expectation struct {
-	Hash       proof.Hash
-	DurationMs uint32
-	Bytes      int
-	Info       mpegts.Info
-	Form       Form
+	Source proof.Source
+	Data   []byte
+	Info   mpegts.Info
+	Form   Form
 	// Shown indexes the video's access units in display order. Those from PreRoll on are kept, one for each of Times.
 	Shown   []int
 	PreRoll int
@@ -59,7 +48,7 @@ func Expect(src *proof.Source, data []byte, formOf func(*mpegts.Info) (Form, err
 	if err != nil {
 		return nil, err
 	}
-	e := &Expectation{Hash: src.Hash, DurationMs: src.DurationMs, Bytes: len(data), Info: info}
+	e := &Expectation{Source: *src, Data: data, Info: info}
 	if e.Form, err = formOf(&e.Info); err != nil {
 		return nil, err
 	}
@@ -72,7 +61,7 @@ func Expect(src *proof.Source, data []byte, formOf func(*mpegts.Info) (Form, err
 	if err := e.keep(src); err != nil {
 		return nil, err
 	}
-	return e, checkPicture(info.Picture)
+	return e, CheckPicture(info.Picture)
 }
 
 func (e *Expectation) keep(src *proof.Source) error {
@@ -83,7 +72,7 @@ func (e *Expectation) keep(src *proof.Source) error {
 	if uint64(src.LeadIn)+uint64(src.Frames) > uint64(len(units)) {
 		return fmt.Errorf("the source has %d video frames, too few to skip %d and keep %d", len(units), src.LeadIn, src.Frames)
 	}
-	e.Shown, e.PreRoll, e.Times = displayOrder(units), int(src.LeadIn), make([]mpegts.Time, src.Frames)
+	e.Shown, e.PreRoll, e.Times = DisplayOrder(units), int(src.LeadIn), make([]mpegts.Time, src.Frames)
 	for i := range e.Times {
 		e.Times[i] = units[e.Shown[e.PreRoll+i]].PTS
 	}
@@ -93,7 +82,8 @@ func (e *Expectation) keep(src *proof.Source) error {
 	return nil
 }
 
-func displayOrder(units []mpegts.AccessUnit) []int {
+// DisplayOrder indexes access units by their presentation times.
+func DisplayOrder(units []mpegts.AccessUnit) []int {
 	order := make([]int, len(units))
 	for i := range order {
 		order[i] = i
@@ -104,7 +94,8 @@ func displayOrder(units []mpegts.AccessUnit) []int {
 	return order
 }
 
-func checkPicture(p h26x.Picture) error {
+// CheckPicture refuses a picture that is too large or too small.
+func CheckPicture(p h26x.Picture) error {
 	if width := shownWidth(p); max(p.Width, p.Height, width) > MaxSide || min(p.Width, p.Height, width) < 2 {
 		return fmt.Errorf("the picture is %dx%d, shown as %dx%d; each side must be from 2 to %d", p.Width, p.Height, width, p.Height, MaxSide)
 	}
@@ -116,16 +107,7 @@ func shownWidth(p h26x.Picture) int {
 	return (p.Width*p.PixelWidth + p.PixelHeight/2) / p.PixelHeight
 }
 
-// Size returns a rendition's picture: the source's shape in square pixels, with
-// its shorter side at most the profile's height, and both sides even.
+// Size returns a rendition's picture.
 func (e *Expectation) Size(profile proof.Profile) (width, height int) {
-	p := e.Info.Picture
-	if e.Form.Copied {
-		return p.Width, p.Height
-	}
-	width, height = shownWidth(p), p.Height
-	short := min(width, height)
-	want := max(2, min(short, int(profile.Height))&^1)
-	scale := func(side int) int { return min((side*want+short)/(2*short)*2, side&^1) }
-	return scale(width), scale(height)
+	return e.Form.Size(e.Info.Picture, profile)
 }

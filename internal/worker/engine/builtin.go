@@ -3,6 +3,10 @@ package engine
 import (
 	"context"
 	"encoding/binary"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
@@ -13,51 +17,144 @@ import (
 )
 
 // builtin needs no codec. It passes real video through, and scales filler. Its work is a chain
-// of hashes from the source's hash, whose end is in the output, so there is no short cut.
+// of hashes from the source's first frame, whose end is in the output, so there is no short cut.
 type builtin struct {
 	cost uint32
 }
 
-// Transcode implements Engine.
-func (b builtin) Transcode(source *validate.Expectation, renditions []Rendition) {
-	for i, r := range renditions {
-		if b.cost > 0 && i < len(renditions)-1 {
-			go func() { r.Done(b.make(r.Ctx, source, r.Profile)) }()
+// Start implements Engine.
+func (b builtin) Start(h *proof.Header, renditions []Rendition, progress Progress) Transcoder {
+	return newTranscoder().start(Builtin, &builtinEncoder{cost: b.cost, renditions: make([]builtinRendition, len(renditions))}, h, renditions, progress)
+}
+
+type builtinEncoder struct {
+	cost       uint32
+	renditions []builtinRendition
+	// passed counts the frames that have been dealt with: in decoding order for real video, and in display order for filler.
+	passed int
+	begun  bool
+	spent  atomic.Int64
+}
+
+type builtinRendition struct {
+	seed, mark proof.Hash
+	// rounds is the chain's length so far, in thousands.
+	rounds uint64
+
+	filler *filler.Track
+	// read counts the packets of filler that have been scaled, and packets those that were made of them.
+	read, packets int
+}
+
+func (b *builtinEncoder) advance(ctx context.Context, source *arrival, outputs []output) (uint32, bool, error) {
+	// The chain waits for a frame that is sure to be in every way of cutting the source.
+	if !b.begun && source.whole == nil && source.header.FrameRate > 0 && !source.hasVideo() {
+		return source.prefix.Ms, false, nil
+	}
+	began := time.Now()
+	if !b.begun {
+		b.begin(source, outputs)
+	}
+	if source.form.Copied {
+		b.copyFrames(source, outputs)
+	} else {
+		b.scaleFiller(source, outputs)
+	}
+	b.spent.Add(int64(time.Since(began)))
+	var chains sync.WaitGroup
+	for i := range outputs {
+		if work := func() { b.work(&b.renditions[i], source, &outputs[i]) }; b.cost > 0 {
+			chains.Go(work)
 		} else {
-			r.Done(b.make(r.Ctx, source, r.Profile))
+			work()
+		}
+	}
+	chains.Wait()
+	return source.prefix.Ms, source.whole != nil, ctx.Err()
+}
+
+func (b *builtinEncoder) begin(source *arrival, outputs []output) {
+	var start []byte
+	if track := &source.info.Video; source.header.FrameRate > 0 && len(track.Units) > 0 {
+		start = track.Head(0, 512)
+	}
+	for i := range outputs {
+		seed := proof.Sum(canon.Append(slices.Clip(start), &outputs[i].Profile))
+		b.renditions[i].seed, b.renditions[i].mark = seed, seed
+	}
+	b.begun = true
+}
+
+// work brings a rendition's chain up to the source's length.
+func (b *builtinEncoder) work(r *builtinRendition, source *arrival, o *output) {
+	for due := uint64(b.cost) * uint64(o.Profile.Height) * uint64(source.prefix.Ms) / (360 * 2000); r.rounds < due && o.Ctx.Err() == nil; r.rounds++ {
+		began := time.Now()
+		for range 1000 {
+			r.mark = proof.Sum(r.mark[:])
+		}
+		b.spent.Add(int64(time.Since(began)))
+	}
+	if source.whole != nil {
+		r.mark = proof.Sum(slices.Concat(r.mark[:], source.whole.Source.Hash[:]))
+		o.stamp = &r.mark
+	}
+}
+
+// copyFrames passes on the kept frames in decoding order, as far as the first that may or may not be kept.
+func (b *builtinEncoder) copyFrames(source *arrival, outputs []output) {
+	track, preRoll := &source.info.Video, len(source.shown)-len(source.kept())
+	rank := make([]int, len(track.Units))
+	for i, unit := range source.shown {
+		rank[unit] = i + 1
+	}
+	isKept := func(rank int) bool { return rank > preRoll }
+	for first := slices.IndexFunc(rank, isKept); b.passed < len(rank) && (rank[b.passed] > 0 || source.whole != nil); b.passed++ {
+		if !isKept(rank[b.passed]) {
+			continue
+		}
+		frame := track.Frame(b.passed)
+		if b.passed == first && first > 0 {
+			frame.Data = h26x.WithParameters(h26x.Codec(track.Codec), frame.Data, track.Frame(0).Data)
+		}
+		for i := range outputs {
+			outputs[i].video = append(outputs[i].video, frame)
 		}
 	}
 }
 
-func (b builtin) make(ctx context.Context, e *validate.Expectation, profile proof.Profile) ([]byte, error) {
-	mark := proof.Sum(canon.Append(append(make([]byte, 0, 64), e.Hash[:]...), &profile))
-	for range uint64(b.cost) * uint64(profile.Height) * uint64(e.DurationMs) / (360 * 2000) {
-		if err := ctx.Err(); err != nil {
-			return nil, err
+// scaleFiller writes a frame for each that is kept, with the rendition's share of its bytes.
+func (b *builtinEncoder) scaleFiller(source *arrival, outputs []output) {
+	const payloadBytes, otherPackets = mpegts.PacketBytes - 4, 3 // The tables and the stamp.
+	for i := range outputs {
+		o, r := &outputs[i], &b.renditions[i]
+		if o.Ctx.Err() != nil || !o.open(source) {
+			continue
 		}
-		for range 1000 {
-			mark = proof.Sum(mark[:])
+		if r.filler == nil {
+			width, height := source.form.Size(source.info.Picture, o.Profile)
+			r.filler = filler.NewTrack(binary.BigEndian.Uint64(r.seed[:]), width, height)
+		}
+		for _, kept := range source.kept()[b.passed:] {
+			unit := source.info.Video.Units[kept]
+			r.read += (unit.Bytes() + payloadBytes - 1) / payloadBytes
+			due := fillerBytes(o.Profile, validate.Extent{Bytes: r.read * mpegts.PacketBytes}) / mpegts.PacketBytes
+			packets := max(due-otherPackets-r.packets, 1)
+			r.filler.Add(o.writer, unit.PTS, packets)
+			r.packets += packets
 		}
 	}
-	if e.Form.Descriptors == filler.Descriptor {
-		width, height := e.Size(profile)
-		return checked(e, profile, filler.Fill(binary.BigEndian.Uint64(mark[:]), width, height, e.Times, fillerBytes(e, profile)))
+	if !slices.ContainsFunc(outputs, func(o output) bool { return o.writer == nil && o.Ctx.Err() == nil }) {
+		b.passed = len(source.kept())
 	}
-	var video []mpegts.Frame
-	track := &e.Info.Video
-	for i, kept := range e.KeptUnits() {
-		frame := track.Frame(kept)
-		if i == 0 && kept > 0 {
-			frame.Data = h26x.WithParameters(h26x.Codec(track.Codec), frame.Data, track.Frame(0).Data)
-		}
-		video = append(video, frame)
-	}
-	return checked(e, profile, mpegts.Stamp(mpegts.Write(track.Codec, video, e.Info.Audio.Frames()), mark))
 }
+
+func (*builtinEncoder) stop() error { return nil }
+
+func (b *builtinEncoder) used() time.Duration { return time.Duration(b.spent.Load()) }
 
 // fillerKbps is the bitrate that filler stands for: the default ladder's 5,500 are 14/15 of it.
 const fillerKbps = 5893
 
-func fillerBytes(e *validate.Expectation, profile proof.Profile) int {
-	return min(e.Bytes*int(profile.Kbps)/fillerKbps, proof.MaxOutputBytes-mpegts.PacketBytes)
+func fillerBytes(profile proof.Profile, x validate.Extent) int {
+	return min(x.Bytes*int(profile.Kbps)/fillerKbps, proof.MaxOutputBytes-validate.MaxFrames*mpegts.PacketBytes)
 }

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -22,33 +23,38 @@ const (
 // Any other error of an engine is the machine's own.
 var ErrBadSource = errors.New("bad source")
 
-// An Engine makes renditions. It is safe for concurrent use.
+// An Engine makes renditions of a source while it arrives. Their bytes do not depend on how it is cut
+// into chunks, or on which renditions are made together. It is safe for concurrent use.
 type Engine interface {
-	// Transcode makes renditions of one source. It may block. It calls each Done at most once, from any
-	// goroutine, before or after it returns, and may leave out the call once that rendition's Ctx has ended.
-	Transcode(source *validate.Expectation, renditions []Rendition)
+	// Start begins renditions of one segment, and never blocks. The callbacks come from any goroutine,
+	// never two at once for one Transcoder, and never from inside Start, Write or Close. progress may be nil.
+	Start(h *proof.Header, renditions []Rendition, progress Progress) Transcoder
+}
+
+// Progress says that every rendition that is still wanted has finished the source up to ms, as far as it can without more input.
+// outputs[i] is all of rendition i's output so far. It never changes, and is a prefix of what its Done will get.
+type Progress = func(ms uint32, outputs [][]byte)
+
+// A Transcoder takes one source. It lives until it has failed or finished, or until no rendition is wanted.
+type Transcoder interface {
+	// Write takes all of the source so far. It never blocks.
+	Write(p segment.Prefix)
+	// Close takes the whole source, which the caller has checked against its statement. It need not follow a Write, and never blocks.
+	Close(source *validate.Expectation)
+	// Used returns the CPU time so far. It is final once the last Done has been called.
+	Used() time.Duration
 }
 
 // A Rendition is one output that is wanted.
 type Rendition struct {
-	// Ctx ends when the output is no longer wanted.
+	// Ctx ends when the output is no longer wanted. Done may then be left out.
 	Ctx     context.Context
 	Profile proof.Profile
-	// Done takes an error, or an output that is whole and has passed Check. A worker signs what it is given.
+	// Done takes an error, which may come before Close, or an output that is whole and has passed Check.
+	// It is called at most once. A worker signs what it is given.
 	Done func(output []byte, err error)
 	// Starved, if set, may be called every StarvedEvery while the run is getting under half of a core.
 	Starved func(Starvation)
-}
-
-// StarvedEvery is how often an engine looks at the CPU time of a run.
-const StarvedEvery = 100 * time.Millisecond
-
-// A Starvation describes a run that its machine is holding back, so that another would finish it sooner.
-type Starvation struct {
-	// Worked is the CPU time that it has had.
-	Worked time.Duration
-	// Share is the part of a core that it has had since the last look.
-	Share float64
 }
 
 // New returns this machine's engine of the network's kind, bound to the build that is installed now.
@@ -75,6 +81,14 @@ func CheckKind(name string) error {
 	return fmt.Errorf("unknown engine %q; the network file must name %q or %q", name, Builtin, FFmpeg)
 }
 
+// StartWhole begins renditions of a source that is all in hand.
+func StartWhole(engine Engine, source *validate.Expectation, renditions []Rendition) Transcoder {
+	header := source.Source.Header()
+	t := engine.Start(&header, renditions, nil)
+	t.Close(source)
+	return t
+}
+
 // Run makes one rendition and waits for it.
 func Run(ctx context.Context, engine Engine, source *validate.Expectation, profile proof.Profile) ([]byte, error) {
 	outputs, err := runAll(ctx, engine, source, profile)
@@ -93,7 +107,7 @@ func runAll(ctx context.Context, engine Engine, source *validate.Expectation, pr
 			done <- err
 		}}
 	}
-	engine.Transcode(source, renditions)
+	StartWhole(engine, source, renditions)
 	for range profiles {
 		select {
 		case err := <-done:
@@ -105,12 +119,4 @@ func runAll(ctx context.Context, engine Engine, source *validate.Expectation, pr
 		}
 	}
 	return outputs, nil
-}
-
-// checked is the last step of every engine.
-func checked(e *validate.Expectation, profile proof.Profile, output []byte) ([]byte, error) {
-	if _, err := e.Check(profile, output); err != nil {
-		return nil, fmt.Errorf("%w: %w", ErrBadSource, err)
-	}
-	return output, nil
 }

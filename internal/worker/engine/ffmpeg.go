@@ -4,8 +4,9 @@ import (
 	"context"
 	"fmt"
 	"os/exec"
+	"regexp"
 	"slices"
-	"strings"
+	"strconv"
 	"sync/atomic"
 	"time"
 
@@ -15,13 +16,15 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// ffmpeg runs one process for all renditions of a source. The process sees the video alone, on an
-// even clock. The true timestamps and the audio are put back here, where no build can differ.
+// ffmpeg starts fresh processes for each source. They see the video alone.
+// The true timestamps, the captions and the audio are put back here, where no build can differ.
 type ffmpeg struct {
 	path    string
 	timeout time.Duration
-	// memoryBytes bounds the process's heap, for each rendition and once more for the decoder.
+	// memoryBytes bounds a process's heap, for each of its outputs and once more for its input.
 	memoryBytes uint64
+	// threaded says that it runs each decoder and encoder on a thread of its own, as versions from 7 do.
+	threaded bool
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
 	inspect func(pid int) error
 }
@@ -31,111 +34,189 @@ func newFFmpeg() (*ffmpeg, error) {
 	if err != nil {
 		return nil, fmt.Errorf("this network's engine is ffmpeg; install version 5.1 or later, with libx264: %w", err)
 	}
-	return &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30}, nil
+	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30}
+	f.threaded = f.hasThreads()
+	return f, nil
 }
 
-// Transcode implements Engine.
-func (f *ffmpeg) Transcode(source *validate.Expectation, renditions []Rendition) {
-	videos := make([][]byte, len(renditions))
-	var failure error
-	if len(source.Times) > 0 {
-		videos, failure = f.encode(source, renditions)
-	}
-	for i, r := range renditions {
-		if failure != nil {
-			r.Done(nil, failure)
-		} else {
-			r.Done(assemble(source, r.Profile, videos[i]))
-		}
-	}
-}
+// formatVersion is the surest sign of a version, since a build from git has no number of its own.
+var formatVersion = regexp.MustCompile(`libavformat +(\d+)\.`)
 
-// encode runs for as long as any of the renditions is wanted.
-func (f *ffmpeg) encode(source *validate.Expectation, renditions []Rendition) ([][]byte, error) {
-	ctx, cancel := context.WithTimeoutCause(context.Background(), f.timeout, fmt.Errorf("ffmpeg took more than %v", f.timeout))
+func (f *ffmpeg) hasThreads() bool {
+	const ofVersion7 = 61
+	ctx, cancel := context.WithTimeout(context.Background(), f.timeout)
 	defer cancel()
-	var abandoned atomic.Int32
-	clock := clockOf(source)
-	args, limits := strings.Fields(inputFlags), make([]int, len(renditions))
-	for i, r := range renditions {
-		defer context.AfterFunc(r.Ctx, func() {
-			if int(abandoned.Add(1)) == len(renditions) {
-				cancel()
-			}
-		})()
-		args = append(args, outputArgs(source, r.Profile, clock, firstOutputFD+i)...)
-		limits[i] = source.MaxBytes(r.Profile)
+	cmd := exec.CommandContext(ctx, f.path, "-version")
+	cmd.Env = environment()
+	output, _ := cmd.Output() // A program that does not run is reported when it is traced.
+	match := formatVersion.FindSubmatch(output)
+	if match == nil {
+		return false
 	}
-	return f.run(ctx, args, videoOn(source, clock), limits, func(s Starvation) {
-		for _, r := range renditions {
-			if r.Starved != nil {
-				r.Starved(s)
-			}
-		}
-	})
+	major, _ := strconv.Atoi(string(match[1]))
+	return major >= ofVersion7
 }
 
-// Every flag that touches the bytes is part of the network's rules. Encoder threads would make them vary.
-// Without fps, x264 takes its level and its first bit budget from a rate that the source's headers may have wrong.
+// Start implements Engine.
+func (f *ffmpeg) Start(h *proof.Header, renditions []Rendition, progress Progress) Transcoder {
+	return f.start(h, renditions, progress, func() error { return nil })
+}
+
+// start has the outputs dropped if vouch fails, before or after they are made.
+func (f *ffmpeg) start(h *proof.Header, renditions []Rendition, progress Progress, vouch func() error) Transcoder {
+	t := newTranscoder()
+	return t.start(FFmpeg, &ffmpegEncoder{ffmpeg: f, vouch: vouch, wake: t.wake}, h, renditions, progress)
+}
+
 const (
-	inputFlags = `-nostdin -hide_banner -v error -xerror -copyts -filter_threads 1 -threads 1
-		-protocol_whitelist pipe -codec_whitelist h264,hevc -max_pixels 17000000 -noautorotate -f mpegts -i pipe:0`
-	outputFlags = `-map 0:v:0 -vf trim=start_pts=%d:end_pts=%d,scale=%d:%d:flags=bicubic+accurate_rnd+bitexact,setsar=1
-		-pix_fmt yuv420p -fps_mode passthrough -enc_time_base 1:90000
-		-c:v libx264 -preset veryfast -threads 1 -bf 0 -b:v %[5]dk -maxrate %[5]dk -bufsize %[6]dk -a53cc 1
-		-x264-params scenecut=0:cpu-independent=1:fps=90000/%[8]d -flags +bitexact -fflags +bitexact -map_metadata -1
-		-protocol_whitelist pipe -f mpegts pipe:%[7]d`
+	// maxEncoded bounds the frames after the pre-roll that are given to ffmpeg. All are, kept or not,
+	// because its input must not depend on when the cut became known.
+	maxEncoded = validate.MaxFrames + 4*h26x.MaxReorder
+	// reportEveryMs splits a long chunk, so that its output is released as it is made.
+	reportEveryMs = 250
 )
 
-func outputArgs(e *validate.Expectation, profile proof.Profile, clock evenClock, fd int) []string {
-	width, height := e.Size(profile)
-	from, to := clock.at(e.PreRoll), clock.at(e.PreRoll+len(e.Times))
-	return strings.Fields(fmt.Sprintf(outputFlags, from, to, width, height, profile.Kbps, 2*uint64(profile.Kbps), fd, clock))
+// An ffmpegEncoder feeds one source to a pipeline, and takes what comes out.
+type ffmpegEncoder struct {
+	ffmpeg *ffmpeg
+	vouch  func() error
+	wake   func()
+
+	pipeline atomic.Pointer[pipeline]
+	recipe   recipe
+	// undecodable indexes the frames that are left out. fed counts those that have been dealt with, in decoding order.
+	undecodable []int
+	fed         int
+	captions    [][]byte
+	ended       bool
+	// taken counts the frames that each output has been given.
+	taken []int
+	// milestones are those that have not been reached. newest is the last that was set, and finishedMs that of the last reached.
+	milestones []milestone
+	newest     milestone
+	finishedMs uint32
 }
 
-// An evenClock is the ticks between frames. It spares ffmpeg timestamps that wrap, repeat or jitter.
-type evenClock int64
-
-func clockOf(e *validate.Expectation) evenClock {
-	perSecond := (len(e.Times)*1000 + int(e.DurationMs)/2) / int(e.DurationMs)
-	return evenClock(1000 * mpegts.TicksPerMs / min(max(perSecond, 1), 240))
+// A milestone is reached when every rendition has that many frames.
+type milestone struct {
+	ms     uint32
+	frames int
 }
 
-func (c evenClock) at(frame int) mpegts.Time {
-	return mpegts.Time(c) * mpegts.Time(mpegts.MaxUnits+frame)
-}
-
-// videoOn returns the frames that the kept ones may need, timed by their order of display.
-func videoOn(e *validate.Expectation, clock evenClock) []byte {
-	track := &e.Info.Video
-	rank, delay := make([]int, len(e.Shown)), 0
-	for shown, unit := range e.Shown {
-		rank[unit], delay = shown, max(delay, unit-shown)
+func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []output) (uint32, bool, error) {
+	if !source.hasVideo() {
+		return source.prefix.Ms, source.whole != nil, nil
 	}
-	var frames []mpegts.Frame
-	for unit := range slices.Max(e.KeptUnits()) + 1 {
+	p := e.pipeline.Load()
+	if p == nil {
+		if !e.plan(source) {
+			return source.prefix.Ms, false, nil
+		}
+		if err := e.vouch(); err != nil {
+			return 0, false, err
+		}
+		profiles := make([]proof.Profile, len(outputs))
+		for i := range outputs {
+			profiles[i] = outputs[i].Profile
+		}
+		p, e.taken = e.ffmpeg.run(ctx, e.recipe.stages(profiles), e.recipe.limits(profiles), e.wake), make([]int, len(outputs))
+		p.write(e.recipe.inputHeader())
+		e.pipeline.Store(p)
+	}
+	if err := e.feed(p, source); err != nil {
+		return 0, false, err
+	}
+	encoded, exited, err := p.result()
+	if err != nil {
+		return 0, false, err
+	}
+	least, due := maxEncoded, e.fed-int(source.header.LeadIn)
+	for i := range outputs {
+		if exited && (!e.ended || len(encoded[i]) != due) {
+			return 0, false, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(encoded[i]), due)
+		}
+		if outputs[i].Ctx.Err() == nil {
+			e.take(encoded[i], i, source, &outputs[i])
+			least = min(least, len(encoded[i]))
+		}
+	}
+	for len(e.milestones) > 0 && e.milestones[0].frames <= least {
+		e.finishedMs, e.milestones = e.milestones[0].ms, e.milestones[1:]
+	}
+	return e.finishedMs, exited, nil
+}
+
+// plan writes the recipe. It reports false if that takes more of the source.
+func (e *ffmpegEncoder) plan(source *arrival) bool {
+	units, preRoll := source.info.Video.Units, int(source.header.LeadIn)
+	if preRoll > 0 {
 		// The leading frames of an open group refer to the group before, and nothing later refers to them.
-		if rank[unit] >= min(rank[0], e.PreRoll) {
-			frame := track.Frame(unit)
-			frame.PTS, frame.DTS = clock.at(rank[unit]), clock.at(unit-delay)
-			frames = append(frames, frame)
+		leading := slices.IndexFunc(units[1:], func(u mpegts.AccessUnit) bool { return u.PTS.Sub(units[0].PTS) >= 0 })
+		if leading < 0 && source.whole == nil {
+			return false
+		} else if leading < 0 {
+			leading = len(units) - 1
 		}
+		e.undecodable = validate.DisplayOrder(units[:1+leading])[:min(leading, preRoll)]
 	}
-	return mpegts.Write(track.Codec, frames, nil)
+	e.recipe = newRecipe(&source.header, &source.info, preRoll-len(e.undecodable), e.ffmpeg.threaded)
+	return true
 }
 
-// assemble joins the encoded video, if there is any, with the source's timestamps and audio.
-func assemble(e *validate.Expectation, profile proof.Profile, encoded []byte) ([]byte, error) {
-	var video []mpegts.Frame
-	if len(e.Times) > 0 {
-		info, err := mpegts.Scan(encoded)
-		if video = info.Video.Frames(); err != nil || len(video) != len(e.Times) {
-			return nil, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(video), len(e.Times))
-		}
-		for i, t := range e.Times {
-			video[i].PTS, video[i].DTS = t, t
-		}
-		video[0].Data = h26x.WithoutUserData(video[0].Data)
+// feed gives ffmpeg the new frames, and notes what it must make of them before it needs more.
+func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
+	if e.ended {
+		return nil
 	}
-	return checked(e, profile, mpegts.Write(mpegts.H264, video, e.Info.Audio.Frames()))
+	track, preRoll := &source.info.Video, int(source.header.LeadIn)
+	for ; e.fed < min(len(track.Units), preRoll+maxEncoded); e.fed++ {
+		frame := track.Frame(e.fed)
+		e.captions = append(e.captions, h26x.Captions(h26x.Codec(track.Codec), frame.Data))
+		if !slices.Contains(e.undecodable, e.fed) {
+			p.write(inputFrame(frame.PTS.Sub(track.Units[0].PTS), frame.Data)...)
+		}
+	}
+	if len(source.shown) > 0 && slices.Max(source.shown) >= e.fed {
+		return fmt.Errorf("%w: its frames are too far out of order", ErrBadSource)
+	}
+	next := milestone{source.prefix.Ms, min(int(source.prefix.Frames), e.fed-preRoll-e.recipe.held())}
+	if e.ended = source.whole != nil; e.ended {
+		next.frames = int(source.prefix.Frames)
+		p.closeInput()
+	}
+	if last := e.newest; next.ms > last.ms {
+		steps := max(int(next.ms-last.ms)/reportEveryMs, 1)
+		for i := 1; i <= steps; i++ {
+			e.milestones = append(e.milestones, milestone{last.ms + (next.ms-last.ms)*uint32(i)/uint32(steps), last.frames + (next.frames-last.frames)*i/steps})
+		}
+		e.newest = next
+	}
+	return nil
+}
+
+// take gives an output those of its frames that are sure to be kept.
+func (e *ffmpegEncoder) take(encoded []mpegts.Frame, i int, source *arrival, o *output) {
+	for kept := source.kept(); e.taken[i] < min(len(encoded), len(kept)); e.taken[i]++ {
+		frame, unit := encoded[e.taken[i]], kept[e.taken[i]]
+		if e.taken[i] == 0 {
+			frame.Data = h26x.WithoutUserData(frame.Data)
+		}
+		frame.Data = h26x.WithCaptions(frame.Data, e.captions[unit])
+		frame.PTS, frame.DTS = source.info.Video.Units[unit].PTS, source.info.Video.Units[unit].PTS
+		o.video = append(o.video, frame)
+	}
+}
+
+func (e *ffmpegEncoder) stop() error {
+	if p := e.pipeline.Load(); p != nil {
+		p.stop()
+	}
+	return e.vouch()
+}
+
+func (e *ffmpegEncoder) used() time.Duration {
+	if p := e.pipeline.Load(); p != nil {
+		return p.used()
+	}
+	return 0
 }

@@ -3,17 +3,14 @@ package engine
 import (
 	"bytes"
 	"context"
-	"errors"
 	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"syscall"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -175,22 +172,12 @@ func TestCaptionsSurvive(t *testing.T) {
 	}
 }
 
-func bundle(t testing.TB, e *validate.Expectation, ladder []proof.Profile) [][]byte {
-	outputs, renditions := make([][]byte, len(ladder)), make([]Rendition, len(ladder))
-	for i, profile := range ladder {
-		renditions[i] = Rendition{Ctx: t.Context(), Profile: profile, Done: func(output []byte, err error) {
-			require.NoError(t, err)
-			outputs[i] = output
-		}}
-	}
-	installed(t).Transcode(e, renditions)
-	return outputs
-}
-
 func TestSameBytesTogetherAndApart(t *testing.T) {
 	t.Parallel()
 	e, ladder := expect(t, FFmpeg, clip.Segment(2), 10, 45), []proof.Profile{proof.DefaultLadder()[2], proof.DefaultLadder()[3], small}
-	for i, together := range bundle(t, e, ladder) {
+	outputs, err := runAll(t.Context(), installed(t), e, ladder...)
+	require.NoError(t, err)
+	for i, together := range outputs {
 		require.Equal(t, proof.Sum(together), proof.Sum(run(t, installed(t), e, ladder[i])))
 	}
 }
@@ -231,36 +218,12 @@ func TestDamagedSource(t *testing.T) {
 func TestOneCancelledRenditionSparesTheOthers(t *testing.T) {
 	cancelled, cancel := context.WithCancel(t.Context())
 	cancel()
-	failure := errors.New("never done")
-	installed(t).Transcode(expect(t, FFmpeg, clip.Segment(0), 0, 10), []Rendition{
+	done := make(chan error)
+	StartWhole(installed(t), expect(t, FFmpeg, clip.Segment(0), 0, 10), []Rendition{
 		{Ctx: cancelled, Profile: small, Done: func([]byte, error) {}},
-		{Ctx: t.Context(), Profile: small, Done: func(_ []byte, err error) { failure = err }},
+		{Ctx: t.Context(), Profile: small, Done: func(_ []byte, err error) { done <- err }},
 	})
-	require.NoError(t, failure)
-}
-
-// BenchmarkLadder makes the default ladder of two seconds of 720p, in one process and in four at once.
-func BenchmarkLadder(b *testing.B) {
-	data := command(b, nil, "-f lavfi -i testsrc2=s=1280x720:r=30 -t 2 -c:v libx264 -preset veryfast -b:v 6M -f mpegts -")
-	e, ladder := expect(b, FFmpeg, data, 0, 60), proof.DefaultLadder()
-	childCPU := func() time.Duration {
-		var usage syscall.Rusage
-		require.NoError(b, syscall.Getrusage(syscall.RUSAGE_CHILDREN, &usage))
-		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-	}
-	for name, perProcess := range map[string]int{"together": len(ladder), "apart": 1} {
-		b.Run(name, func(b *testing.B) {
-			before := childCPU()
-			for b.Loop() {
-				var processes sync.WaitGroup
-				for part := range slices.Chunk(ladder, perProcess) {
-					processes.Go(func() { bundle(b, e, part) })
-				}
-				processes.Wait()
-			}
-			b.ReportMetric((childCPU()-before).Seconds()/float64(b.N), "cpu-s/op")
-		})
-	}
+	require.NoError(t, <-done)
 }
 
 // script writes a stand-in for ffmpeg, or a wrapper around it.

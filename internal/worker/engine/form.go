@@ -2,8 +2,11 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
@@ -32,10 +35,51 @@ func formOf(kind string, info *mpegts.Info) (validate.Form, error) {
 }
 
 // copiedBytes allows for the first frame being rewritten, with parameter sets added.
-func copiedBytes(e *validate.Expectation, _ proof.Profile) int { return 3 * e.Info.Video.Bytes }
+func copiedBytes(_ proof.Profile, x validate.Extent) int { return 3 * x.Bytes }
 
 // encodedBytes allows for the encoder's buffer of 2 s. On noise it can overshoot by a little in every macroblock.
-func encodedBytes(e *validate.Expectation, profile proof.Profile) int {
-	width, height := e.Size(profile)
-	return int(profile.Kbps)*(int(e.DurationMs)+validate.OverrunMs+2000)/8 + len(e.Times)*(512+width*height/256)
+func encodedBytes(profile proof.Profile, x validate.Extent) int {
+	width, height := validate.Form{}.Size(x.Picture, profile)
+	return int(profile.Kbps)*(int(x.Ms)+validate.OverrunMs+2000)/8 + x.Frames*(512+width*height/256)
+}
+
+// An Outline is what a source's first chunk says of all of it.
+type Outline struct {
+	// Width and Height are the picture's, as it is coded. They are 0 without video.
+	Width, Height int
+
+	form    validate.Form
+	picture h26x.Picture
+	audio   bool
+}
+
+// Begin reads the first chunk of a source, for that kind of engine. It refuses what Expect would surely refuse.
+func Begin(kind string, h *proof.Header, first []byte) (*Outline, error) {
+	if err := CheckKind(kind); err != nil {
+		return nil, err
+	}
+	if h.NominalMs == 0 || h.NominalMs > proof.MaxDurationMs {
+		return nil, fmt.Errorf("the source lasts %d ms; it must be from 1 to %d", h.NominalMs, proof.MaxDurationMs)
+	}
+	source := arrival{kind: kind, header: *h}
+	if err := source.extend(segment.Prefix{Data: first}); err != nil {
+		return nil, err
+	}
+	// If audio came first, the picture may yet be any.
+	o := &Outline{form: source.form, audio: source.info.ListsAudio}
+	o.picture = h26x.Picture{Width: validate.MaxSide, Height: validate.MaxSide, PixelWidth: 1, PixelHeight: 1}
+	if source.hasVideo() {
+		o.picture = source.info.Picture
+		o.Width, o.Height = o.picture.Width, o.picture.Height
+	}
+	return o, nil
+}
+
+// MaxBytes bounds an honest output of that much of the source. It only grows.
+func (o *Outline) MaxBytes(profile proof.Profile, p segment.Prefix) int {
+	x := validate.Extent{Picture: o.picture, Frames: int(min(p.Frames, validate.MaxFrames)), Bytes: len(p.Data), Ms: min(p.Ms, proof.MaxDurationMs)}
+	if o.audio {
+		x.AudioBytes = 2 * len(p.Data) // A frame has a packet or more in the source, and gains one at most.
+	}
+	return o.form.MaxBytes(profile, x)
 }

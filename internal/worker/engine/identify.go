@@ -17,7 +17,7 @@ import (
 )
 
 // recipeVersion must rise with any change to this program that can change an output's bytes. The flags are counted already.
-const recipeVersion = 1
+const recipeVersion = 2
 
 // A Build is an engine as it is installed. Two with one ID make the same bytes of every job.
 type Build struct {
@@ -74,7 +74,7 @@ func (in *installation) identify(ctx context.Context) (Build, error) {
 	if err != nil {
 		return Build{}, err
 	}
-	return Build{engineID(FFmpeg, inputFlags, outputFlags, plainMath, slices.Compact(contents), outputs), description}, nil
+	return Build{engineID(FFmpeg, allFlags, in.threaded, plainMath, slices.Compact(contents), outputs), description}, nil
 }
 
 // hashProgram hashes a file or, if it is ELF, the sections that are loaded. That leaves out the build ID and

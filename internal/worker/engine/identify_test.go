@@ -17,7 +17,7 @@ func identified(t testing.TB, kind string, cost uint32) (Engine, Build) {
 
 func TestBuiltinHasOneIDOnEveryMachine(t *testing.T) {
 	_, free := identified(t, Builtin, 0)
-	require.Equal(t, "builtin-8f1611c80b68d108", free.ID, "staff would have to approve a new engine; say so in the changelog")
+	require.Equal(t, "builtin-630ea6b164b58823", free.ID, "staff would have to approve a new engine; say so in the changelog")
 	_, costly := identified(t, Builtin, 1)
 	require.NotEqual(t, free.ID, costly.ID)
 	require.Contains(t, costly.Description, "engine_cost 1,")
@@ -36,7 +36,7 @@ func TestSelfTestNoticesADifferenceOnAwkwardSourcesAlone(t *testing.T) {
 	samples, engine := ffmpegSamples(), installed(t)
 	genuine, err := selfTest(t.Context(), FFmpeg, engine, samples)
 	require.NoError(t, err)
-	engine.path = script(t, "exec "+engine.path+` "${@/:flags=/:in_range=tv:out_range=tv:flags=}"`)
+	engine.path = script(t, "exec "+engine.path+` "${@//:flags=/:in_range=tv:flags=}"`)
 	other, err := selfTest(t.Context(), FFmpeg, engine, samples)
 	require.NoError(t, err)
 	var differing []string

@@ -12,8 +12,7 @@ import (
 	"strings"
 	"sync/atomic"
 
-	"github.com/tombola-live/tombola/internal/media/mpegts"
-	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/proof"
 )
 
 var errReplaced = errors.New("ffmpeg or one of its libraries has been replaced")
@@ -60,15 +59,15 @@ func findInstallation() (*installation, error) {
 
 // trace starts ffmpeg as a job would, and ends it once it has loaded its libraries.
 func trace(engine ffmpeg) (loaded []string, err error) {
-	ctx, cancel := context.WithTimeout(context.Background(), engine.timeout)
-	defer cancel()
 	traced := errors.New("traced")
 	engine.inspect = func(pid int) error {
 		loaded = loadedFiles(pid)
 		return traced
 	}
-	args := strings.Fields(inputFlags + " -f null -")
-	if _, err = engine.run(ctx, args, make([]byte, mpegts.PacketBytes), nil, func(Starvation) {}); !errors.Is(err, traced) {
+	args := strings.Fields(commonFlags + " " + new(recipe).inputFlags() + " -f null -")
+	p := engine.run(context.Background(), []stage{{args: args}}, nil, func() {})
+	<-p.exited
+	if _, _, err = p.result(); !errors.Is(err, traced) {
 		return nil, errors.Join(fmt.Errorf("%s does not run; install ffmpeg 5.1 or later, with libx264", engine.path), err)
 	}
 	return loaded, nil
@@ -91,24 +90,14 @@ func machOLibraries(program string) (paths []string) {
 	return paths
 }
 
-// Transcode implements Engine.
-func (in *installation) Transcode(source *validate.Expectation, renditions []Rendition) {
-	guarded := slices.Clone(renditions)
-	for i, r := range renditions {
-		guarded[i].Done = func(output []byte, err error) {
-			if in.replaced() {
-				output, err = nil, errReplaced
-			}
-			r.Done(output, err)
+// Start implements Engine.
+func (in *installation) Start(h *proof.Header, renditions []Rendition, progress Progress) Transcoder {
+	return in.start(h, renditions, progress, func() error {
+		if in.replaced() {
+			return errReplaced
 		}
-	}
-	if !in.replaced() {
-		in.ffmpeg.Transcode(source, guarded)
-		return
-	}
-	for _, r := range renditions {
-		r.Done(nil, errReplaced)
-	}
+		return nil
+	})
 }
 
 func (in *installation) replaced() bool {

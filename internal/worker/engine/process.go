@@ -3,18 +3,16 @@ package engine
 import (
 	"bytes"
 	"context"
-	"errors"
 	"fmt"
 	"io"
 	"os"
 	"os/exec"
 	"regexp"
 	"runtime"
+	"slices"
 	"strings"
-
-	"golang.org/x/sync/errgroup"
-
-	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"sync/atomic"
+	"time"
 )
 
 const (
@@ -29,77 +27,89 @@ func environment() []string {
 	return []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH"), plainMath}
 }
 
-// run gives ffmpeg its input and returns an output for each limit, all through pipes.
-// It returns them only if the process ended by itself, without a complaint.
-func (f *ffmpeg) run(ctx context.Context, args []string, input []byte, limits []int, starved func(Starvation)) ([][]byte, error) {
+// A process is one ffmpeg. It has only pipes.
+type process struct {
+	pid    int
+	stdin  *os.File
+	exited chan struct{}
+	// log and exit may be read once it has exited.
+	log  []byte
+	exit error
+	// spent is the most CPU time that it has been seen to have had.
+	spent atomic.Int64
+}
+
+// startProcess returns a process and that many outputs. It also gets the extra files, after those. It is killed when ctx ends.
+func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc, args []string, count int, extra []*os.File) (*process, []*os.File, error) {
+	// The last two pipes are its log and its input.
+	var ours, theirs []*os.File
+	defer func() { closeAll(theirs) }()
+	for i := range count + 2 {
+		r, w, err := os.Pipe()
+		if err != nil {
+			closeAll(ours)
+			return nil, nil, err
+		}
+		if i == count+1 {
+			r, w = w, r
+		}
+		ours, theirs = append(ours, r), append(theirs, w)
+	}
+	cmd := exec.CommandContext(ctx, f.path, args...)
+	cmd.Env, cmd.SysProcAttr = environment(), childAttributes()
+	cmd.ExtraFiles, cmd.Stderr, cmd.Stdin = slices.Concat(theirs[:count], extra), theirs[count], theirs[count+1]
+	p, started := &process{stdin: ours[count+1], exited: make(chan struct{})}, make(chan error)
+	go p.live(cmd, ours[count], kill, started)
+	if err := <-started; err != nil {
+		closeAll(ours)
+		return nil, nil, err
+	}
+	if err := confine(p.pid, f.memoryBytes*uint64(1+count)); err != nil {
+		kill(fmt.Errorf("limit ffmpeg's memory: %w", err))
+	}
+	return p, ours[:count], nil
+}
+
+func closeAll(files []*os.File) {
+	for _, file := range files {
+		file.Close()
+	}
+}
+
+func (p *process) live(cmd *exec.Cmd, log *os.File, kill context.CancelCauseFunc, started chan<- error) {
 	// The child is killed when the thread that started it ends, so that thread must outlive it.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	running, kill := context.WithCancelCause(ctx)
-	defer kill(nil)
-	cmd := exec.CommandContext(running, f.path, args...)
-	cmd.Env, cmd.SysProcAttr = environment(), childAttributes()
-
-	limits = append(limits, maxLogBytes)
-	outputs, writers := make([][]byte, len(limits)), make([]*os.File, 0, len(limits))
-	var readers errgroup.Group
-	closeWriters := func() {
-		for _, w := range writers {
-			w.Close()
-		}
+	cmd.Cancel = func() error { return killGroup(cmd.Process) }
+	if err := cmd.Start(); err != nil {
+		started <- err
+		return
 	}
-	defer closeWriters()
-	for i, limit := range limits {
-		r, w, err := os.Pipe()
-		if err != nil {
-			return nil, fmt.Errorf("start ffmpeg: %w", err)
-		}
-		writers = append(writers, w)
-		readers.Go(func() (err error) {
-			defer r.Close()
-			if outputs[i], err = io.ReadAll(io.LimitReader(r, int64(limit)+1)); len(outputs[i]) > limit {
-				kill(fmt.Errorf("%w: ffmpeg wrote more than %d bytes for it", ErrBadSource, limit))
-			}
-			return err
-		})
+	p.pid = cmd.Process.Pid
+	started <- nil
+	defer close(p.exited)
+	if p.log, _ = io.ReadAll(io.LimitReader(log, maxLogBytes+1)); len(p.log) > maxLogBytes {
+		kill(fmt.Errorf("%w: ffmpeg wrote more than %d bytes of errors for it", ErrBadSource, maxLogBytes))
 	}
-	last := len(limits) - 1
-	cmd.ExtraFiles, cmd.Stderr = writers[:last], writers[last]
-	stdin, err := cmd.StdinPipe()
-	if err == nil {
-		err = cmd.Start()
+	log.Close()
+	if p.exit = cmd.Wait(); cmd.ProcessState != nil {
+		p.note(cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime())
 	}
-	if err != nil {
-		return nil, fmt.Errorf("start ffmpeg: %w", err)
-	}
-	closeWriters()
-	go watchCPU(running, cmd.Process.Pid, starved)
-	if err := confine(cmd.Process.Pid, f.memoryBytes*uint64(len(limits))); err != nil {
-		kill(fmt.Errorf("limit ffmpeg's memory: %w", err))
-	} else if err := f.feed(running, cmd.Process.Pid, stdin, input); err != nil {
-		kill(err)
-	}
-	stdin.Close()
-	exit := errors.Join(cmd.Wait(), readers.Wait())
-	if err := context.Cause(running); err != nil {
-		return nil, err
-	}
-	return outputs[:last], complaint(outputs[last], exit)
 }
 
-// feed writes the input, and has the process inspected after the first packet. If it stops reading early, its exit or its outputs say why.
-func (f *ffmpeg) feed(ctx context.Context, pid int, stdin io.Writer, input []byte) error {
-	if f.inspect != nil {
-		if _, _ = stdin.Write(input[:mpegts.PacketBytes]); !awaitRead(ctx, stdin) {
-			return nil
-		}
-		if err := f.inspect(pid); err != nil {
-			return err
-		}
-		input = input[mpegts.PacketBytes:]
+func (p *process) used() time.Duration {
+	select {
+	case <-p.exited:
+	default:
+		p.note(cpuTime(p.pid))
 	}
-	_, _ = stdin.Write(input)
-	return nil
+	return time.Duration(p.spent.Load())
+}
+
+func (p *process) note(spent time.Duration) {
+	for seen := p.spent.Load(); int64(spent) > seen && !p.spent.CompareAndSwap(seen, int64(spent)); {
+		seen = p.spent.Load()
+	}
 }
 
 var (
@@ -108,12 +118,12 @@ var (
 	harmlessLine = regexp.MustCompile(`(?m)^.*(mmco: unref short failure|Last message repeated).*\n`)
 )
 
-// complaint reads ffmpeg's log, since ffmpeg can conceal damage and still exit with 0.
-func complaint(log []byte, exit error) error {
-	log = bytes.TrimSpace(harmlessLine.ReplaceAll(log, nil))
+// complaint reads the log, since ffmpeg can conceal damage and still exit with 0. Only the decoder can fault the source.
+func (p *process) complaint(decodes bool) error {
+	log, exit := bytes.TrimSpace(harmlessLine.ReplaceAll(p.log, nil)), p.exit
 	first, _, _ := strings.Cut(string(log[:min(len(log), 200)]), "\n")
 	switch {
-	case decoderLine.Match(log) && !bytes.Contains(log, []byte("allocate")):
+	case decodes && decoderLine.Match(log) && !bytes.Contains(log, []byte("allocate")):
 		return fmt.Errorf("%w: it does not decode cleanly: %q", ErrBadSource, first)
 	case exit != nil:
 		return fmt.Errorf("ffmpeg failed: %w: %q", exit, first)

@@ -1,14 +1,12 @@
 package engine
 
 import (
-	"context"
 	"errors"
+	"os"
 	"syscall"
 	"time"
 
 	"golang.org/x/sys/unix"
-
-	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // childAttributes ties ffmpeg's life to ours. In a group of its own, a terminal's interrupt does not cut a drain short.
@@ -25,19 +23,22 @@ func confine(pid int, memoryBytes uint64) error {
 	)
 }
 
-// watchCPU calls starved for each interval in which the process had under half of a core, until it or ctx ends.
-func watchCPU(ctx context.Context, pid int, starved func(Starvation)) {
-	clock := int32(^pid<<3 | 2) // As clock_getcpuclockid(3) makes it.
-	var worked time.Duration
-	for since := time.Now(); pace.Sleep(ctx, StarvedEvery); since = time.Now() {
-		var total unix.Timespec
-		if unix.ClockGettime(clock, &total) != nil {
-			return
-		}
-		more := time.Duration(total.Nano()) - worked
-		worked += more
-		if share := more.Seconds() / time.Since(since).Seconds(); share < 0.5 {
-			starved(Starvation{worked, share})
-		}
+// killGroup also ends the ffmpeg behind a wrapper script.
+func killGroup(leader *os.Process) error {
+	if unix.Kill(-leader.Pid, unix.SIGKILL) != nil {
+		return os.ErrProcessDone
 	}
+	return nil
 }
+
+// cpuTime returns what a process has had so far, or 0 if it has gone.
+func cpuTime(pid int) time.Duration {
+	var total unix.Timespec
+	_ = unix.ClockGettime(int32(^pid<<3|2), &total) // The clock that clock_getcpuclockid(3) names.
+	return time.Duration(total.Nano())
+}
+
+// widen lets a pipe hold most of a raw picture, if the system allows it.
+func widen(pipe *os.File) { _, _ = unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, rawPipeBytes) }
+
+var rawPipeBytes = 1 << 20

@@ -24,8 +24,9 @@ func TestNoOutputFromARunThatWentWrong(t *testing.T) {
 		{whole + "; exit 1", "exit status 1", false},
 		{whole + "; echo trouble >&2", "trouble", false},
 		{whole + "; echo '[h264 @ 0x1] concealing errors' >&2", "does not decode cleanly", true},
-		{"exit 0", "0 of its 10 frames", true},
-		{"exec yes >&3", "wrote more than", true},
+		{"exit 0", "0 of its 60 frames", true},
+		{"exec yes >&3", "not FLV", false},
+		{"printf FLV >&3; exec cat /dev/zero >&3", "wrote more than", true},
 		{"exec yes >&2", "wrote more than", true},
 		{"cat >/dev/null; echo x >" + t.TempDir() + "/file", "file size limit", false},
 	} {
@@ -36,25 +37,6 @@ func TestNoOutputFromARunThatWentWrong(t *testing.T) {
 		require.ErrorContains(t, err, c.want)
 		require.Equal(t, c.badSource, strings.HasPrefix(err.Error(), ErrBadSource.Error()), err)
 	}
-}
-
-func TestRunThatGetsNoCPUIsReported(t *testing.T) {
-	engine := installed(t)
-	engine.path = script(t, "i=0; while [ $i -lt 20000 ]; do i=$((i+1)); done; exec sleep 600")
-	ctx, cancel := context.WithCancel(t.Context())
-	defer cancel()
-	reports := make(chan Starvation, 1000)
-	go engine.Transcode(expect(t, FFmpeg, clip.Segment(0), 0, 10), []Rendition{
-		{Ctx: ctx, Profile: small, Done: func([]byte, error) { close(reports) }, Starved: func(s Starvation) {
-			if ctx.Err() == nil && s.Share == 0 && s.Worked > 5*time.Millisecond {
-				reports <- s
-				cancel()
-			}
-		}},
-	})
-	last, reported := <-reports
-	require.True(t, reported)
-	require.Less(t, last.Worked, 10*time.Second)
 }
 
 func TestTimeAndMemoryLimits(t *testing.T) {
@@ -92,7 +74,7 @@ func TestCancelKillsTheProcess(t *testing.T) {
 	engine := installed(t)
 	engine.path = path
 	ctx, cancel := context.WithCancel(t.Context())
-	go engine.Transcode(expect(t, FFmpeg, clip.Segment(0), 0, 60), []Rendition{{Ctx: ctx, Profile: small, Done: func([]byte, error) {}}})
+	StartWhole(engine, expect(t, FFmpeg, clip.Segment(0), 0, 60), []Rendition{{Ctx: ctx, Profile: small, Done: func([]byte, error) {}}})
 	proc := started()
 	cancel()
 	requireEnds(t, proc)

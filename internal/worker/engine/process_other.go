@@ -5,7 +5,9 @@ package engine
 import (
 	"context"
 	"io"
+	"os"
 	"syscall"
+	"time"
 )
 
 // childAttributes has nothing to set here: an orphaned ffmpeg ends when it finds its pipes closed.
@@ -14,8 +16,13 @@ func childAttributes() *syscall.SysProcAttr { return nil }
 // confine does nothing, since only Linux can set the limits of another process.
 func confine(int, uint64) error { return nil }
 
-// watchCPU does nothing, so a starved run is hedged only when it is overdue.
-func watchCPU(context.Context, int, func(Starvation)) {}
+func killGroup(leader *os.Process) error { return leader.Kill() }
+
+// cpuTime returns 0, so a process's time counts only once it has exited.
+func cpuTime(int) time.Duration { return 0 }
+
+// widen does nothing, since only Linux can resize a pipe.
+func widen(*os.File) {}
 
 // awaitRead does not wait, since loadedFiles has nothing to wait for.
 func awaitRead(context.Context, io.Writer) bool { return true }

@@ -1,0 +1,188 @@
+package engine
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+)
+
+// A pipeline is the processes that serve one source. None of its methods blocks but stop.
+type pipeline struct {
+	kill   context.CancelCauseFunc
+	wake   func()
+	input  chan struct{}
+	exited chan struct{}
+
+	mu        sync.Mutex
+	pending   net.Buffers
+	closed    bool
+	processes []*process
+	frames    [][]mpegts.Frame
+	ended     bool
+	err       error
+}
+
+// run starts a process for each stage. It calls wake at each frame that comes out, and when all have exited.
+func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake func()) *pipeline {
+	p := &pipeline{wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{}), frames: make([][]mpegts.Frame, len(limits))}
+	ctx, p.kill = context.WithCancelCause(ctx)
+	go func() {
+		ctx, cancel := context.WithTimeoutCause(ctx, f.timeout, fmt.Errorf("ffmpeg took more than %v", f.timeout))
+		defer cancel()
+		err := p.supervise(ctx, f, stages, limits)
+		p.mu.Lock()
+		p.ended, p.err = true, err
+		p.mu.Unlock()
+		close(p.exited)
+		wake()
+	}()
+	return p
+}
+
+// supervise returns nil only if every process ended by itself, without a complaint.
+func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, limits []int) error {
+	var readers sync.WaitGroup
+	var processes []*process
+	var raw []*os.File
+	// The decoder comes last, because it is given the other processes' inputs.
+	for i, s := range slices.Backward(stages) {
+		if i > 0 {
+			raw = nil
+		}
+		proc, outputs, err := f.startProcess(ctx, p.kill, s.args, len(s.renditions), raw)
+		if err != nil {
+			p.kill(fmt.Errorf("start ffmpeg: %w", err))
+			break
+		}
+		for k, rendition := range s.renditions {
+			readers.Go(func() { p.collect(outputs[k], rendition, limits[rendition]) })
+		}
+		processes = slices.Insert(processes, 0, proc)
+		if i == 1 {
+			for _, encoder := range processes {
+				widen(encoder.stdin)
+				raw = append(raw, encoder.stdin)
+			}
+		}
+	}
+	p.mu.Lock()
+	p.processes = processes
+	p.mu.Unlock()
+	if ctx.Err() == nil {
+		p.feed(ctx, f, processes)
+	}
+	for _, proc := range processes {
+		proc.stdin.Close()
+	}
+	var complaints []error
+	for i, proc := range processes {
+		<-proc.exited
+		complaints = append(complaints, proc.complaint(i == 0))
+	}
+	readers.Wait()
+	if err := context.Cause(ctx); err != nil {
+		return err
+	}
+	if errors.Is(complaints[0], ErrBadSource) {
+		return complaints[0] // The encoders only lost their input.
+	}
+	return errors.Join(complaints...)
+}
+
+// feed writes the input until it is closed. If the decoder stops reading early, its exit or its outputs say why.
+func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
+	// An encoder skips what comes before its input's header.
+	for _, proc := range processes {
+		_, _ = proc.stdin.WriteString(inputMagic)
+	}
+	for _, proc := range processes {
+		if f.inspect == nil {
+			break
+		}
+		if !awaitRead(ctx, proc.stdin) {
+			return
+		}
+		if err := f.inspect(proc.pid); err != nil {
+			p.kill(err)
+			return
+		}
+	}
+	decoder := processes[0]
+	for closed := false; !closed; {
+		select {
+		case <-p.input:
+		case <-decoder.exited:
+			return
+		}
+		var pending net.Buffers
+		p.mu.Lock()
+		pending, closed, p.pending = p.pending, p.closed, nil
+		p.mu.Unlock()
+		if _, err := pending.WriteTo(decoder.stdin); err != nil {
+			return
+		}
+	}
+}
+
+// collect reads one rendition's frames.
+func (p *pipeline) collect(output *os.File, rendition, limit int) {
+	defer output.Close()
+	limited := &io.LimitedReader{R: output, N: int64(limit)}
+	err := readFLV(limited, func(frame mpegts.Frame) {
+		p.mu.Lock()
+		p.frames[rendition] = append(p.frames[rendition], frame)
+		p.mu.Unlock()
+		p.wake()
+	})
+	if limited.N == 0 {
+		err = fmt.Errorf("%w: ffmpeg wrote more than %d bytes for it", ErrBadSource, limit)
+	}
+	if err != nil {
+		p.kill(err)
+	}
+}
+
+func (p *pipeline) write(data ...[]byte) { p.send(func() { p.pending = append(p.pending, data...) }) }
+
+func (p *pipeline) closeInput() { p.send(func() { p.closed = true }) }
+
+func (p *pipeline) send(change func()) {
+	p.mu.Lock()
+	change()
+	p.mu.Unlock()
+	select {
+	case p.input <- struct{}{}:
+	default:
+	}
+}
+
+// result returns each rendition's frames so far, and whether every process has exited.
+func (p *pipeline) result() (frames [][]mpegts.Frame, exited bool, err error) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return slices.Clone(p.frames), p.ended, p.err
+}
+
+// stop kills the processes that are left, and waits for them.
+func (p *pipeline) stop() {
+	p.kill(nil)
+	<-p.exited
+}
+
+func (p *pipeline) used() (total time.Duration) {
+	p.mu.Lock()
+	processes := p.processes
+	p.mu.Unlock()
+	for _, proc := range processes {
+		total += proc.used()
+	}
+	return total
+}
