@@ -122,7 +122,8 @@ func TestTheLabSpendsCoresAsTheFFmpegEngineDoes(t *testing.T) {
 	if regexp.MustCompile(`^ffmpeg version n?([7-9]|\d\d)\.`).Match(version) {
 		t.Skip("the lab stands for ffmpeg 5.1; from version 7, a process has a thread for each rendition")
 	}
-	data, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=s=1280x720:r=30 -t 2 -c:v libx264 -preset ultrafast -f mpegts -")...).Output()
+	// The lab stands for a source that is light enough for one process.
+	data, err := exec.Command("ffmpeg", strings.Fields("-v error -f lavfi -i testsrc2=s=854x480:r=30 -t 2 -c:v libx264 -preset ultrafast -f mpegts -")...).Output()
 	require.NoError(t, err)
 	source, err := engine.Expect(engine.FFmpeg, &proof.Source{Hash: proof.Sum(data), DurationMs: 2000, Frames: 60}, data)
 	require.NoError(t, err)
@@ -145,8 +146,9 @@ func TestTheLabSpendsCoresAsTheFFmpegEngineDoes(t *testing.T) {
 			// On a busy machine one assignment can end long before the other, so the watch ends with the first.
 			runnable := sync.OnceValue(watchChildren())
 			measured := play(t, assignments, func(renditions []engine.Rendition) {
+				done := renditions[0].Done
+				renditions[0].Done = func(output []byte, err error) { runnable(); done(output, err) }
 				engine.StartWhole(ffmpeg, source, renditions)
-				runnable()
 			}, childrenCPUTime)
 			wanted := runnable()
 			t.Logf("ffmpeg wanted %d cores and had %.2f; the lab used %.2f", wanted, measured.cores, simulated.cores)

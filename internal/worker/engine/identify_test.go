@@ -36,7 +36,7 @@ func TestSelfTestNoticesADifferenceOnAwkwardSourcesAlone(t *testing.T) {
 	samples, engine := ffmpegSamples(), installed(t)
 	genuine, err := selfTest(t.Context(), FFmpeg, engine, samples)
 	require.NoError(t, err)
-	engine.path = script(t, "exec "+engine.path+` "${@//:flags=/:in_range=tv:flags=}"`)
+	engine.path = script(t, "exec "+engine.path+` "${@//:out_range=tv/:in_range=tv:out_range=tv}"`)
 	other, err := selfTest(t.Context(), FFmpeg, engine, samples)
 	require.NoError(t, err)
 	var differing []string
