@@ -2,7 +2,9 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"os/exec"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -10,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
+	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -17,11 +20,15 @@ import (
 func TestAStreamThatFailsOnEveryWorkerHarmsNoOtherChannel(t *testing.T) {
 	t.Parallel()
 	const video = "-f lavfi -i testsrc2=s=160x90:r=15 -c:v libx264 -preset veryfast -g 30 -sc_threshold 0 -pix_fmt yuv420p -bf 3 -x264-params b-adapt=0 "
-	// Its B-frames claim to be shown as they are decoded. It decodes cleanly, and then ffmpeg aborts.
-	poison := samples.Encode(t, "poison.flv", video+"-t 10 -bsf:v setts=pts=DTS")
+	poison := samples.Encode(t, "poison.flv", video+"-t 10")
 	healthy := samples.Encode(t, "healthy.flv", video+"-t 8")
 	// A referee would stand in for ejected workers, and at this small size hide their loss.
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Referees: -1, Engine: engine.FFmpeg})
+	installed, err := engine.New(n.Network)
+	require.NoError(t, err)
+	for _, w := range n.Workers {
+		n.impersonate(w, func(cfg *worker.Config) { cfg.Engine = abortingEngine{installed} })
+	}
 	g, bad, good := n.Gateways[0], n.createChannel("poison"), n.createChannel("healthy")
 
 	background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-stream_loop", "-1", "-i", poison, "-c", "copy", "-f", "flv", bad.RTMPURL))
@@ -38,7 +45,20 @@ func TestAStreamThatFailsOnEveryWorkerHarmsNoOtherChannel(t *testing.T) {
 		}
 	}
 	for _, e := range n.viewer(bad.Name).await(g, "240p", 5) {
-		require.True(t, e.gap, "the engine now takes this stream, so the test needs one that it fails on")
+		require.True(t, e.gap)
 	}
 	n.requireNobodyConvicted()
+}
+
+// An abortingEngine fails at the end of one channel's segments, as an ffmpeg that aborts does. It does not blame the source.
+type abortingEngine struct{ engine.Engine }
+
+func (e abortingEngine) Start(h *proof.Header, renditions []engine.Rendition, progress engine.Progress) engine.Transcoder {
+	renditions = slices.Clone(renditions)
+	for i, r := range renditions {
+		if h.Channel == "poison" {
+			renditions[i].Done = func([]byte, error) { r.Done(nil, errors.New("ffmpeg failed: signal: aborted")) }
+		}
+	}
+	return e.Engine.Start(h, renditions, progress)
 }
