@@ -28,7 +28,7 @@ var errDraining = fmt.Errorf("%w: it is stopping", ingest.ErrUnavailable)
 
 // passing marks a playlist group's outage as one that a caller should ride out.
 func passing(err error) error {
-	if errors.Is(err, playlink.ErrUnavailable) {
+	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playlist.ErrTakenOver) {
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	return err

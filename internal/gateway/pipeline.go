@@ -187,7 +187,7 @@ func (g *gateway) list(ctx context.Context, channel *registry.Channel, in *whole
 		listing, until = g.hold(timely, channel, in, outputs)
 	}
 	for {
-		entry, err := g.playlists.Decide(ctx, &in.Source, in.Ingested, listing, until)
+		entry, err := g.playlists.Decide(ctx, &in.Source, in.Ingested, listing, until, seg.Resent)
 		if !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery) {
 			return entry, passing(err)
 		}

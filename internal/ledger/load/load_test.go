@@ -35,11 +35,12 @@ var (
 	workers   = flag.Int("workers", 0, "workers; with any, gateways and workers also call the money group")
 	nodeCores = flag.Int("cores", 0, "each node's GOMAXPROCS")
 	period    = flag.Duration("period", 2*time.Second, "time between a channel's segments; a longer one keeps the state and lowers the rate")
+	work      = flag.Duration("work", 100*time.Millisecond, "time from a segment's end to its decision")
+	whole     = flag.Bool("whole", false, "open each segment at its end, as for one that comes whole, and take no lease")
 	profiles  = flag.String("profiles", "", "a folder for the nodes' profiles")
 )
 
 const (
-	work = 400 * time.Millisecond
 	// kept is how many entries a channel has with the default window, listed or not.
 	kept = 16
 	// popular is how many channels have a viewer at nearly every gateway.
@@ -103,7 +104,7 @@ func (t *traffic) channel(i int) {
 		if _, err := home.Start(t.ctx, name, [16]byte{}, proof.DefaultLadder()); t.ok(err) {
 			break
 		}
-		time.Sleep(work)
+		time.Sleep(*work)
 	}
 	go func() {
 		for p := proof.Position(0); t.ctx.Err() == nil; p++ {
@@ -111,7 +112,7 @@ func (t *traffic) channel(i int) {
 				viewer = t.clients[mathrand.IntN(len(t.clients))]
 			}
 			if _, err := viewer.Read(t.ctx, name, &p); t.ok(err) {
-				t.seen.since(due(p).Add(work))
+				t.seen.since(due(p).Add(*work))
 			} else {
 				time.Sleep(time.Until(due(p + 1)))
 			}
@@ -119,17 +120,35 @@ func (t *traffic) channel(i int) {
 	}()
 	l := listing()
 	for p := proof.Position(0); t.ctx.Err() == nil; p++ {
+		src := &proof.Source{Channel: name, Broadcast: 1, Position: p, Hash: l.Renditions[0].Hash, DurationMs: 2000}
+		if !*whole {
+			// The segment before it is still to be decided.
+			go func() {
+				began := time.Now()
+				if _, err := home.Lease(t.ctx, new(src.Header()), due(p)); t.ok(err) {
+					t.opens.since(began)
+				}
+			}()
+		}
 		time.Sleep(time.Until(due(p)))
 		t.late.since(due(p))
-		src := &proof.Source{Channel: name, Broadcast: 1, Position: p, Hash: l.Renditions[0].Hash, DurationMs: 2000}
-		if _, err := home.Open(t.ctx, src, due(p)); !t.ok(err) {
-			continue
-		}
-		t.opens.since(due(p))
-		time.Sleep(work)
-		_, err := home.Decide(t.ctx, src, due(p), l, home.Clock(name).Add(kept**period-playlist.Afterlife))
-		t.ok(err)
+		go t.finish(home, src, due(p), l)
 	}
+}
+
+// finish decides a segment that has just ended.
+func (t *traffic) finish(home *playlink.Client, src *proof.Source, ended time.Time, l playlist.Listing) {
+	if *whole {
+		if _, err := home.Open(t.ctx, src, ended); !t.ok(err) {
+			return
+		}
+		t.opens.since(ended)
+	} else {
+		defer home.OpenIfSlow(t.ctx, src, ended, ended)()
+	}
+	time.Sleep(*work)
+	_, err := home.Decide(t.ctx, src, ended, l, home.Clock(src.Channel).Add(kept**period-playlist.Afterlife), false)
+	t.ok(err)
 }
 
 // view reloads a playlist and fetches a segment once a period. Each is a read at some gateway.
@@ -147,7 +166,7 @@ func (t *traffic) view(channel uint64) {
 	})
 }
 
-// BenchmarkLedger reports the wait for an open, the wait that both commits and the read add to a
+// BenchmarkLedger reports the wait for a lease or an open, the wait that the commits and the read add to a
 // segment ("seen"), and what a node spends. An iteration is one second; run it with -benchtime 30x.
 func BenchmarkLedger(b *testing.B) {
 	slog.SetDefault(slog.New(slog.DiscardHandler))
@@ -216,7 +235,8 @@ func BenchmarkLedger(b *testing.B) {
 	b.ReportMetric(busiest/b.Elapsed().Seconds(), "busiest-cores")
 	b.ReportMetric(after["process_resident_memory_bytes"]/1e6, "rss-MB")
 	for unit, name := range map[string]string{
-		"cores": "process_cpu_seconds_total", "entries/s": "tombola_playlist_commit_seconds_count", "syncs/s": "tombola_replica_sync_seconds_count",
+		"cores": "process_cpu_seconds_total", "commands/s": "tombola_playlist_commands_total",
+		"entries/s": "tombola_playlist_commit_seconds_count", "syncs/s": "tombola_replica_sync_seconds_count",
 	} {
 		b.ReportMetric((after[name]-before[name])/b.Elapsed().Seconds(), unit)
 	}

@@ -128,26 +128,7 @@ func (c *Client) Start(ctx context.Context, channel string, nonce [16]byte, ladd
 	return result.Broadcast, err
 }
 
-// Open records the source of a position. The result has the entry if the position is already decided,
-// and otherwise says whether it was opened before: by anyone, even by a try of this call whose answer was lost.
-// While another gateway works on the position, it waits for that one to decide it or to fail.
-// The 6 s run from ingested, which must come from time.Now in this process.
-func (c *Client) Open(ctx context.Context, src *proof.Source, ingested time.Time) (playlist.Result, error) {
-	return c.call(ctx, c.about(playlist.OpOpen, src, ingested))
-}
-
-// Decide offers a listing, or a gap if it has no renditions, and returns the decision that stands.
-func (c *Client) Decide(ctx context.Context, src *proof.Source, ingested time.Time, l playlist.Listing, until playlist.Time) (playlist.Entry, error) {
-	cmd := c.about(playlist.OpDecide, src, ingested)
-	cmd.Listing, cmd.Until = l, until
-	result, err := c.call(ctx, cmd)
-	if err != nil {
-		return playlist.Entry{}, err
-	}
-	return *result.Entry, nil
-}
-
-// Skip makes gaps of a broadcast's undecided positions before next. It follows the Open of a later one.
+// Skip makes gaps of a broadcast's undecided positions before next. It follows the Lease or Open of a later one.
 func (c *Client) Skip(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
 	_, err := c.call(ctx, playlist.Command{Op: playlist.OpSkip, Channel: channel, Broadcast: broadcast, Position: next})
 	return err
@@ -172,14 +153,6 @@ func (c *Client) group(channel string) *remote { return c.groups[c.Group(channel
 
 func (c *Client) reading(t time.Time) playlist.Reading {
 	return playlist.Reading{Clock: c.clock, Ms: t.Sub(c.born).Milliseconds()}
-}
-
-func (c *Client) about(op playlist.Op, src *proof.Source, ingested time.Time) playlist.Command {
-	return playlist.Command{
-		Op: op, Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position,
-		Source: proof.Digest(c.network.Key, src), DurationMs: src.DurationMs, Discontinuity: src.Discontinuity,
-		Ingested: c.reading(ingested),
-	}
 }
 
 func (c *Client) call(ctx context.Context, cmd playlist.Command) (playlist.Result, error) {

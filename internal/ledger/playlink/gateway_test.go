@@ -108,10 +108,23 @@ func listingBy(holder string) playlist.Listing {
 }
 
 func (g *gateway) decide(ctx context.Context, src *proof.Source, ingested time.Time) (playlist.Entry, error) {
-	return g.Decide(ctx, src, ingested, listingBy(g.name), g.Clock(src.Channel).Add(testWindow))
+	return g.Decide(ctx, src, ingested, listingBy(g.name), g.Clock(src.Channel).Add(testWindow), true)
+}
+
+func (g *gateway) decideUnchecked(src *proof.Source, ingested time.Time) (playlist.Entry, error) {
+	return g.Decide(g.ctx(), src, ingested, listingBy(g.name), g.Clock(src.Channel).Add(testWindow), false)
 }
 
 // The rest must succeed.
+
+// lease reports whether the position was reopened.
+func (g *gateway) lease(src *proof.Source, nominalEnd time.Time) bool {
+	g.cluster.t.Helper()
+	opened, err := g.Lease(g.ctx(), new(src.Header()), nominalEnd)
+	require.NoError(g.cluster.t, err)
+	require.Nil(g.cluster.t, opened.Entry)
+	return opened.Reopened
+}
 
 func (g *gateway) start(channel string, nonce byte) playlist.Broadcast {
 	g.cluster.t.Helper()

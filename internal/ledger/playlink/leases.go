@@ -9,13 +9,14 @@ import (
 )
 
 const (
-	// leaseTerm bounds the wait behind a gateway that is alive but does not get the work done.
-	// It is shorter than a client's timeout.
+	// leaseTerm bounds the wait, after a segment's end, behind a gateway that is alive but does not get the work done.
 	leaseTerm = 2 * time.Second
 	// leaseSilence has passed by the time that a publisher gives up on a paused gateway.
 	leaseSilence = 300 * time.Millisecond
-	maxLeases    = 1 << 16
-	maxWaiting   = 16
+	// askAgainAfter keeps a wait within the client's timeout.
+	askAgainAfter = time.Second
+	maxLeases     = 1 << 16
+	maxWaiting    = 16
 )
 
 // A holder is the link of the gateway that works on a position.
@@ -31,71 +32,114 @@ type place struct {
 
 type lease struct {
 	by    holder
-	since time.Time
+	until time.Time
+	// opened says that the gateway has the whole segment.
+	opened bool
 }
 
-func (c lease) holds(now time.Time) bool {
+func (l lease) holds(now time.Time) bool {
+	if !now.Before(l.until) {
+		return false
+	}
 	select {
-	case <-c.by.Done():
+	case <-l.by.Done():
 		return false
 	default:
-		return now.Sub(c.since) < leaseTerm && now.Sub(c.by.Heard()) < leaseSilence
+		return now.Sub(l.by.Heard()) < leaseSilence
 	}
 }
 
-// leases lets one gateway at a time pay for a position. The first to open it is answered, and
-// the rest wait until it is decided or the lease lapses, and are then told to ask again.
-// Only the leader has them: to lose a lease costs a second transcode, and no promise.
+type queue struct {
+	callers []caller
+	since   time.Time
+}
+
+// leases lets one gateway at a time pay for a position. The first to ask is answered, and the rest wait until it is decided
+// or the lease lapses, and are then told to ask again. Only an Open does not wait behind a gateway that has yet to send one.
+//
+// The group records who holds a position. Only its leader can tell who is alive, so it says which commands
+// take over. A mistake here, or a new leader's empty table, costs a second transcode, and no promise.
 type leases struct {
 	mu      sync.Mutex
 	held    map[place]lease
-	waiting map[place][]caller
+	waiting map[place]queue
 	swept   time.Time
 }
 
-func newLeases() *leases { return &leases{held: map[place]lease{}, waiting: map[place][]caller{}} }
+func newLeases() *leases { return &leases{held: map[place]lease{}, waiting: map[place]queue{}} }
 
-// note takes a command's result. It reports whether c must wait for its answer, and who need wait no more.
-func (cs *leases) note(now time.Time, by holder, c caller, cmd *playlist.Command, r *playlist.Result) (wait bool, freed []caller) {
-	if r.Refusal != 0 || (cmd.Op != playlist.OpOpen && cmd.Op != playlist.OpDecide) {
-		return false, nil
-	}
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	at := place{cmd.Channel, cmd.Position}
-	switch old, ok := cs.held[at]; {
-	case r.Entry != nil:
-		freed = cs.waiting[at]
-		delete(cs.waiting, at)
-		delete(cs.held, at)
-	case ok && old.by != by && old.holds(now) && len(cs.waiting[at]) < maxWaiting:
-		cs.waiting[at], wait = append(cs.waiting[at], c), true
-	case ok && len(cs.waiting[at]) > 0 && old.holds(now):
-		// A repeated open must not keep others waiting past the term.
-	case ok || len(cs.held) < maxLeases:
-		freed = cs.waiting[at]
-		delete(cs.waiting, at)
-		cs.held[at] = lease{by, now}
-	}
-	return wait, freed
+func asksToHold(cmd *playlist.Command) bool {
+	return cmd.Op == playlist.OpLease || cmd.Op == playlist.OpOpen
 }
 
-// lapse returns those who waited behind a lease that no longer holds.
-func (cs *leases) lapse(now time.Time) (freed []caller) {
-	cs.mu.Lock()
-	defer cs.mu.Unlock()
-	for at, callers := range cs.waiting {
-		if !cs.held[at].holds(now) {
-			freed = append(freed, callers...)
-			delete(cs.waiting, at)
-			delete(cs.held, at)
+// grant sets the Waits of a command that is about to be proposed.
+func (ls *leases) grant(now time.Time, by holder, cmd *playlist.Command) {
+	if cmd.Waits = false; !asksToHold(cmd) {
+		return
+	}
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	at, next := place{cmd.Channel, cmd.Position}, lease{by, now.Add(leaseTerm), cmd.Op == playlist.OpOpen}
+	if !next.opened {
+		next.until = next.until.Add(time.Duration(cmd.DurationMs) * time.Millisecond)
+	}
+	switch old, ok := ls.held[at]; {
+	case old.holds(now) && (old.opened || !next.opened):
+		cmd.Waits = old.by != by // The holder's repeat does not lengthen its term.
+	case ok || len(ls.held) < maxLeases:
+		ls.held[at] = next
+	}
+}
+
+// note takes a command's result. It reports whether c gets no answer to this try, and who should ask again.
+func (ls *leases) note(now time.Time, by holder, c caller, cmd *playlist.Command, r *playlist.Result) (wait bool, freed []caller) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	at := place{cmd.Channel, cmd.Position}
+	switch old := ls.held[at]; {
+	case r.Entry != nil:
+		return false, ls.end(at)
+	case cmd.Waits && r.Refusal == 0:
+		q, ok := ls.waiting[at]
+		if !old.holds(now) || len(q.callers) >= maxWaiting {
+			return true, []caller{c}
+		}
+		if !ok {
+			q.since = now
+		}
+		ls.waiting[at] = queue{append(q.callers, c), q.since}
+		return true, nil
+	case old.by != by:
+	case asksToHold(cmd) && r.Refusal != 0, cmd.Op.EndsLease() && !old.opened:
+		return false, ls.end(at)
+	}
+	return false, nil
+}
+
+func (ls *leases) end(at place) []caller {
+	freed := ls.waiting[at].callers
+	delete(ls.waiting, at)
+	delete(ls.held, at)
+	return freed
+}
+
+// lapse returns those who should ask again.
+func (ls *leases) lapse(now time.Time) (freed []caller) {
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	for at, q := range ls.waiting {
+		if !ls.held[at].holds(now) {
+			freed = append(freed, ls.end(at)...)
+		} else if now.Sub(q.since) >= askAgainAfter {
+			freed = append(freed, q.callers...)
+			delete(ls.waiting, at)
 		}
 	}
-	if now.Sub(cs.swept) >= leaseTerm {
-		cs.swept = now
-		for at, c := range cs.held {
-			if now.Sub(c.since) >= leaseTerm {
-				delete(cs.held, at)
+	if now.Sub(ls.swept) >= leaseTerm {
+		ls.swept = now
+		for at, l := range ls.held {
+			if !now.Before(l.until) {
+				delete(ls.held, at)
 			}
 		}
 	}

@@ -1,12 +1,14 @@
 package playlink
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 type fakeLink struct {
@@ -17,69 +19,109 @@ type fakeLink struct {
 func (l *fakeLink) Heard() time.Time      { return l.heard }
 func (l *fakeLink) Done() <-chan struct{} { return l.done }
 
+// ask puts a command for one position through the table, and reports whether its answer is held back.
+func ask(ls *leases, now time.Time, by *fakeLink, id uint64, op playlist.Op) (wait bool, freed []caller) {
+	cmd := &playlist.Command{Op: op, Channel: "c", Position: 7, DurationMs: 2000}
+	var r playlist.Result
+	if op == playlist.OpDecide {
+		r.Entry = new(playlist.Entry)
+	}
+	ls.grant(now, by, cmd)
+	return ls.note(now, by, caller{ref: ref{ID: id}}, cmd, &r)
+}
+
 func TestALeaseEnds(t *testing.T) {
 	began := time.Now()
-	open := &playlist.Command{Op: playlist.OpOpen, Channel: "c", Position: 7}
-	for name, end := range map[string]func(*leases, *fakeLink) []caller{
-		"with the decision": func(cs *leases, first *fakeLink) []caller {
-			decide := &playlist.Command{Op: playlist.OpDecide, Channel: "c", Position: 7}
-			_, freed := cs.note(began, first, caller{}, decide, &playlist.Result{Entry: new(playlist.Entry)})
-			return freed
-		},
-		"when its link closes": func(cs *leases, first *fakeLink) []caller {
-			close(first.done)
-			return cs.lapse(began)
-		},
-		"when its gateway goes quiet": func(cs *leases, _ *fakeLink) []caller { return cs.lapse(began.Add(leaseSilence)) },
-		"after its term, though repeated": func(cs *leases, first *fakeLink) []caller {
-			first.heard = began.Add(leaseTerm)
-			cs.note(began.Add(leaseTerm/2), first, caller{}, open, new(playlist.Result))
-			return cs.lapse(began.Add(leaseTerm))
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			cs := newLeases()
-			links := []*fakeLink{{began, make(chan struct{})}, {heard: began}, {heard: began}}
-			waits := func(i int) bool {
-				wait, _ := cs.note(began, links[i], caller{ref: ref{ID: uint64(i)}}, open, new(playlist.Result))
-				return wait
+	for op, term := range map[playlist.Op]time.Duration{playlist.OpOpen: leaseTerm, playlist.OpLease: 2*time.Second + leaseTerm} {
+		with := func(op playlist.Op) func(*leases, *fakeLink) []caller {
+			return func(ls *leases, first *fakeLink) []caller {
+				_, freed := ask(ls, began, first, 0, op)
+				return freed
 			}
-			require.Equal(t, []bool{false, true, true}, []bool{waits(0), waits(1), waits(2)})
-			require.Empty(t, cs.lapse(began.Add(leaseSilence-1)))
-			require.Equal(t, []caller{{ref: ref{ID: 1}}, {ref: ref{ID: 2}}}, end(cs, links[0]))
-			require.Equal(t, []bool{false, true}, []bool{waits(2), waits(1)}, "only one takes over")
-			cs.lapse(began.Add(time.Hour))
-			require.Empty(t, cs.held)
-			require.Empty(t, cs.waiting)
-		})
+		}
+		ends := map[string]func(*leases, *fakeLink) []caller{
+			"with the decision": with(playlist.OpDecide),
+			"when its link closes": func(ls *leases, first *fakeLink) []caller {
+				close(first.done)
+				return ls.lapse(began)
+			},
+			"when its gateway goes quiet": func(ls *leases, _ *fakeLink) []caller { return ls.lapse(began.Add(leaseSilence)) },
+			"after its term, though repeated": func(ls *leases, first *fakeLink) []caller {
+				first.heard = began.Add(term)
+				ask(ls, began.Add(term/2), first, 0, op)
+				require.True(t, ls.held[place{"c", 7}].holds(began.Add(term-1)))
+				return ls.lapse(began.Add(term))
+			},
+		}
+		if op == playlist.OpLease {
+			ends["when it is released"], ends["when it is yielded"] = with(playlist.OpRelease), with(playlist.OpYield)
+		}
+		for name, end := range ends {
+			t.Run(fmt.Sprint(op, " ", name), func(t *testing.T) {
+				ls := newLeases()
+				links := []*fakeLink{{began, make(chan struct{})}, {heard: began}, {heard: began}}
+				waits := func(i int) bool {
+					wait, _ := ask(ls, began, links[i], uint64(i), op)
+					return wait
+				}
+				require.Equal(t, []bool{false, true, true}, []bool{waits(0), waits(1), waits(2)})
+				require.Empty(t, ls.lapse(began.Add(leaseSilence-1)))
+				require.Equal(t, []caller{{ref: ref{ID: 1}}, {ref: ref{ID: 2}}}, end(ls, links[0]))
+				require.Equal(t, []bool{false, true}, []bool{waits(2), waits(1)}, "only one takes over")
+				ls.lapse(began.Add(time.Hour))
+				require.Empty(t, ls.held)
+				require.Empty(t, ls.waiting)
+			})
+		}
+	}
+}
+
+func TestAnOpenTakesALeaseOverAndKeepsIt(t *testing.T) {
+	ls, now := newLeases(), time.Now()
+	a, b := &fakeLink{heard: now.Add(time.Hour)}, &fakeLink{heard: now.Add(time.Hour)}
+	waits := func(by *fakeLink, op playlist.Op) bool {
+		wait, _ := ask(ls, now, by, 0, op)
+		return wait
+	}
+	require.False(t, waits(a, playlist.OpLease))
+	require.False(t, waits(b, playlist.OpOpen))
+	require.False(t, waits(b, playlist.OpLease))
+	require.False(t, waits(a, playlist.OpYield))
+	require.True(t, waits(a, playlist.OpOpen))
+	require.Len(t, ls.lapse(now.Add(askAgainAfter)), 1, "a long wait must not look like an outage")
+	require.True(t, waits(a, playlist.OpLease))
+}
+
+// pin keeps the lease on a position from lapsing, however busy the machine is, and returns whether a gateway waits for it.
+func (c *cluster) pin(p proof.Position) (waiting func() bool) {
+	ls := c.leader("c").run.Load().server.groups[groupOf("c", c.network.PlaylistGroups)].proposer.leases
+	ls.mu.Lock()
+	defer ls.mu.Unlock()
+	later := time.Now().Add(time.Hour)
+	ls.held[place{"c", p}] = lease{&fakeLink{heard: later}, later, ls.held[place{"c", p}].opened}
+	return func() bool {
+		ls.mu.Lock()
+		defer ls.mu.Unlock()
+		return len(ls.waiting[place{"c", p}].callers) > 0
 	}
 }
 
 func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	c, a, b := twoGateways(t)
 	a.start("c", 1)
-	leases := c.leader("c").run.Load().server.groups[groupOf("c", c.network.PlaylistGroups)].proposer.leases
 	src, ingested := source("c", 1, 0), time.Now()
 	a.open(src, ingested)
-	// So that a busy machine cannot make the lease lapse.
-	leases.mu.Lock()
-	later := ingested.Add(time.Hour)
-	leases.held[place{"c", 0}] = lease{&fakeLink{heard: later}, later}
-	leases.mu.Unlock()
+	waiting := c.pin(0)
 
-	var second playlist.Result
+	var second Opened
 	opened := make(chan error)
 	go func() {
 		var err error
 		second, err = b.Open(b.ctx(), src, ingested)
 		opened <- err
 	}()
-	c.until("the second open is held", func() bool {
-		leases.mu.Lock()
-		defer leases.mu.Unlock()
-		return len(leases.waiting) == 1
-	})
-	first, err := a.decide(a.ctx(), src, ingested)
+	c.until("the second open is held", waiting)
+	first, err := a.decideUnchecked(src, ingested)
 	require.NoError(t, err)
 	require.NoError(t, <-opened)
 	require.Equal(t, &first, second.Entry)

@@ -11,7 +11,7 @@ var (
 		Name: "tombola_playlist_commands_total", Help: "Playlist commands that this node committed as leader.",
 	})
 	opensHeld = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "tombola_playlist_opens_held_total", Help: "Opens that had to wait, because another gateway was working on the segment.",
+		Name: "tombola_playlist_opens_held_total", Help: "Leases and opens that had to wait, because another gateway was working on the segment.",
 	})
 	commitSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "tombola_playlist_commit_seconds", Help: "Time from proposing a playlist log entry to applying it.",
@@ -23,6 +23,12 @@ var (
 var (
 	readIndexesSent = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_barriers_total", Help: "Read index requests that this gateway sent.",
+	})
+	slowOpens = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_slow_opens_total", Help: "Leased segments that needed a third command, because they ended off time or were slow to be decided.",
+	})
+	decisionsRefused = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_playlist_taken_over_total", Help: "Decisions of this gateway that were refused, because another had taken the segment over.",
 	})
 	leaderChanges = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_leader_changes_total", Help: "Times that this gateway took up a playlist group's leader.",

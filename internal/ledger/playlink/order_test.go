@@ -134,7 +134,7 @@ func TestReadBlocksAndKeepsItsViewUntilAChange(t *testing.T) {
 func TestAnEntryIsGoneEverywhereOnceAnyClockPassesItsTime(t *testing.T) {
 	c, a, b := twoGateways(t)
 	a.start("c", 1)
-	entry, err := a.Decide(a.ctx(), source("c", 1, 0), time.Now(), listingBy("a"), a.Clock("c").Add(3*time.Second))
+	entry, err := a.Decide(a.ctx(), source("c", 1, 0), time.Now(), listingBy("a"), a.Clock("c").Add(3*time.Second), false)
 	require.NoError(t, err)
 	require.Equal(t, "0", b.playlist(nil))
 	c.until("the holder may drop the bytes", func() bool { return a.Clock("c") >= entry.Until })

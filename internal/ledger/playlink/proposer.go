@@ -153,6 +153,10 @@ func (p *proposer) propose(term uint64, commands []playlist.Command, callers, re
 		*e = epoch{id: rand.Uint64() | 1, term: term, clocks: learned, began: now}
 	}
 	e.last = now
+	granted := time.Now()
+	for i, c := range callers {
+		p.leases.grant(granted, c.conn, &commands[i])
+	}
 	batch := playlist.Batch{Epoch: e.id, Begins: begins, Elapsed: playlist.Time(0).Add(now - e.began), Commands: commands}
 	p.server.clocks.stamp(now, &batch)
 

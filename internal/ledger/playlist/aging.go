@@ -15,9 +15,9 @@ const (
 	minListedMs = 6000
 )
 
-// deadlineAt returns the deadline of a segment that is ageMs old now.
-func deadlineAt(now Time, ageMs int64) Time {
-	limit := Deadline.Milliseconds()
+// deadlineAt returns the deadline of a segment that ends left after a moment that was ageMs ago.
+func deadlineAt(now Time, left time.Duration, ageMs int64) Time {
+	limit := (left + Deadline).Milliseconds()
 	return now + Time(limit-min(max(ageMs, 0), limit))
 }
 
@@ -25,14 +25,21 @@ func deadlineAt(now Time, ageMs int64) Time {
 func (ch *channel) recomputeDeadlines(now Time, clocks map[uint64]int64) {
 	for i := range ch.pending {
 		s := &ch.pending[i]
-		if !s.opened() {
+		var deadline *Time
+		var left time.Duration
+		ms, known := clocks[s.ingested.Clock]
+		switch {
+		case s.opened():
+			deadline, s.ageUnknown = &s.deadline, !known
+		case s.expires() != never:
+			deadline, left = &s.lease.expires, s.nominal()
+		default:
 			continue
 		}
-		ms, known := clocks[s.ingested.Clock]
-		if s.ageUnknown = !known; known {
-			s.deadline = min(s.deadline, deadlineAt(now, ms-s.ingested.Ms))
+		if known {
+			*deadline = min(*deadline, deadlineAt(now, left, ms-s.ingested.Ms))
 		} else {
-			s.deadline = min(s.deadline, now.Add(clockGrace))
+			*deadline = min(*deadline, now.Add(left+clockGrace))
 		}
 	}
 }
@@ -48,8 +55,11 @@ func (ch *channel) gap(now Time, i int) {
 		s.entry.Until = max(s.entry.Until, shown[len(shown)-1].until) // Or it would take them with it.
 	}
 	// Nobody knows what became of the timestamps in segments that never arrived.
-	if !s.opened() && i+1 < len(ch.pending) && ch.pending[i+1].opened() {
+	if next := ch.slot(s.entry.Position + 1); s.leased() || !s.opened() && next != nil && (next.opened() || next.leased()) {
 		s.entry.Discontinuity = true
+	}
+	if ch.phase == silent && ch.shown.ended {
+		ch.phase, ch.heard = onAir, now // A playlist that shows as ended must not grow.
 	}
 }
 
@@ -68,7 +78,7 @@ func (ch *channel) nextDue() Time {
 		due = ch.heard.Add(Silence)
 	}
 	for i := range ch.pending {
-		due = min(due, ch.pending[i].due())
+		due = min(due, ch.pending[i].due(), ch.pending[i].expires())
 	}
 	listed := ch.shown.listed()
 	for i := range listed {
@@ -88,6 +98,7 @@ func (ch *channel) advance(now Time) bool {
 	if ch.phase == onAir && ch.heard.Add(Silence) <= now {
 		ch.phase = silent
 	}
+	ch.expireLeases(now)
 	overdue := false
 	for i := len(ch.pending) - 1; i >= 0; i-- {
 		if overdue = overdue || ch.pending[i].due() <= now; overdue {
@@ -103,7 +114,8 @@ func (ch *channel) advance(now Time) bool {
 	if moved || len(s.listed()) == 0 {
 		s.sweep(now)
 	}
-	s.ladder, s.ended = ch.ladder, ch.phase != onAir && len(ch.pending) == 0
+	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
+	s.ladder, s.ended = ch.ladder, ch.phase != onAir && (len(ch.pending) == 0 || old.ended && ch.phase == silent)
 	if !moved && s.oldest() == oldest && s.ended == old.ended && slices.Equal(s.ladder, old.ladder) {
 		return false
 	}

@@ -48,10 +48,15 @@ type slot struct {
 	source  proof.Hash // zero until it is opened
 	// deadline is when this position, and every one before it, must be settled.
 	deadline Time
-	// ingested is the first opener's word. It lets a later epoch tell the age.
+	// ingested is the first opener's word, or the nominal beginning of a lease. It lets a later epoch tell the age.
 	ingested Reading
 	// ageUnknown says that the current leader cannot read that gateway's clock.
 	ageUnknown bool
+
+	lease lease
+	// holder is the clock of the gateway that works on the position, or zero. contested says that it is not the first.
+	holder    uint64
+	contested bool
 }
 
 func (s *slot) opened() bool { return s.source != proof.Hash{} }
@@ -71,7 +76,9 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 	}
 	ch.nonces = append(ch.nonces, cmd.Nonce)
 	for i := range ch.pending {
-		if !ch.pending[i].opened() {
+		if s := &ch.pending[i]; s.leased() {
+			s.lease.expires = min(s.lease.expires, now.Add(fenceGrace))
+		} else if !s.opened() {
 			ch.gap(now, i) // Nobody can open it any more, so the new broadcast need not wait.
 		}
 	}
@@ -90,6 +97,11 @@ func (ch *channel) end(now Time, cmd *Command) Result {
 		ch.reach(min(cmd.Position, ch.shown.next()+MaxAhead) - 1)
 		if len(ch.pending) > had {
 			ch.pending[len(ch.pending)-1].deadline = now.Add(Deadline)
+		}
+	}
+	for i := range ch.pending {
+		if s := &ch.pending[i]; s.leased() && s.entry.Position >= max(cmd.Position, ch.broadcast.Next) {
+			ch.gap(now, i)
 		}
 	}
 	ch.phase = ended
@@ -117,20 +129,17 @@ func (ch *channel) skip(now Time, cmd *Command) Result {
 func (ch *channel) segment(now Time, cmd *Command) Result {
 	source, decided := ch.lookUp(cmd.Position)
 	known := source == cmd.Source
-	switch {
-	case cmd.Broadcast != ch.broadcast.Number:
+	if cmd.Broadcast != ch.broadcast.Number {
 		// A fenced broadcast may only finish what it began.
-		if !known || (decided != nil && cmd.Op == OpOpen) {
+		s := ch.slot(cmd.Position)
+		leased := s != nil && s.leased() && !s.decided && s.lease.broadcast == cmd.Broadcast
+		if !known && !leased || decided != nil && cmd.Op == OpOpen {
 			return Result{Refusal: ErrFenced}
 		}
-	case ch.phase == ended && cmd.Position >= ch.next():
-		return Result{Refusal: ErrFenced}
-	case cmd.Position < ch.shown.first:
-		return Result{Refusal: ErrTooLate}
-	case cmd.Position < ch.broadcast.Next, !known && source != proof.Hash{}:
+	} else if refusal := ch.checkPosition(cmd.Position); refusal != 0 {
+		return Result{Refusal: refusal}
+	} else if !known && source != (proof.Hash{}) {
 		return Result{Refusal: ErrConflict}
-	case cmd.Position >= ch.shown.next()+MaxAhead:
-		return Result{Refusal: ErrTooFarAhead}
 	}
 	if decided != nil {
 		return Result{Entry: decided}
@@ -142,7 +151,9 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 	case s.deadline <= now, s.ageUnknown:
 		ch.gap(now, i)
 	case cmd.Op == OpOpen:
-		return Result{Reopened: known}
+		return Result{Reopened: known || s.contested}
+	case !s.accepts(cmd):
+		return Result{Refusal: ErrTakenOver}
 	case cmd.Listing.Gap():
 		ch.gap(now, i)
 	case cmd.Until <= now:
@@ -153,6 +164,29 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 	}
 	entry := s.entry
 	return Result{Entry: &entry}
+}
+
+// checkPosition says why the newest broadcast may not use a position, or returns zero.
+func (ch *channel) checkPosition(p proof.Position) Refusal {
+	switch {
+	case ch.phase == ended && p >= ch.next():
+		return ErrFenced
+	case p < ch.shown.first:
+		return ErrTooLate
+	case p < ch.broadcast.Next:
+		return ErrConflict
+	case p >= ch.shown.next()+MaxAhead:
+		return ErrTooFarAhead
+	}
+	return 0
+}
+
+// slot returns a pending position's slot, or nil.
+func (ch *channel) slot(p proof.Position) *slot {
+	if p < ch.shown.next() || p >= ch.next() {
+		return nil
+	}
+	return &ch.pending[p-ch.shown.next()]
 }
 
 // lookUp returns a position's source if it was opened, and its entry if it was decided.
@@ -174,24 +208,26 @@ func (ch *channel) lookUp(p proof.Position) (proof.Hash, *Entry) {
 // open records an undecided position's source, and returns its index in pending.
 // A resend can bring the deadline forward, but never put it back.
 func (ch *channel) open(now Time, cmd *Command) int {
-	ch.reach(cmd.Position)
-	i := int(cmd.Position - ch.shown.next())
+	i := ch.reach(cmd.Position)
 	s := &ch.pending[i]
+	s.hold(cmd)
 	if !s.opened() {
 		s.source, s.ingested, s.entry.DurationMs = cmd.Source, cmd.Ingested, cmd.DurationMs
+		s.lease = lease{}
 		s.entry.Discontinuity = s.entry.Discontinuity || cmd.Discontinuity
 		if ch.heard = now; ch.phase == silent {
 			ch.phase = onAir
 		}
 	}
-	s.deadline = min(s.deadline, deadlineAt(now, int64(cmd.AgeMs)))
+	s.deadline = min(s.deadline, deadlineAt(now, 0, int64(cmd.AgeMs)))
 	return i
 }
 
-// reach makes slots up to and including p.
-func (ch *channel) reach(p proof.Position) {
+// reach makes slots up to and including p, and returns its index in pending.
+func (ch *channel) reach(p proof.Position) int {
 	for next := ch.next(); next <= p; next++ {
 		entry := Entry{Position: next, DurationMs: skippedDurationMs, Discontinuity: next == ch.broadcast.Next && next > 0}
 		ch.pending = append(ch.pending, slot{entry: entry, deadline: never})
 	}
+	return int(p - ch.shown.next())
 }

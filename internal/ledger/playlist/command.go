@@ -28,9 +28,10 @@ const (
 	// MaxNameBytes bounds the name of a channel, a rendition or a holder, and a list of codecs.
 	MaxNameBytes = 255
 
-	formatVersion = 1
-	// logVersion 2 added OpSkip. An entry of version 1 reads as it always did.
-	logVersion = 2
+	// snapshotVersion 2 added leases and holders.
+	snapshotVersion = 2
+	// logVersion 2 added OpSkip, and 3 leases and holders. An older entry means what it always did.
+	logVersion = 3
 )
 
 // An Op is what a Command asks for.
@@ -48,7 +49,18 @@ const (
 	OpEnd
 	// OpSkip says that a broadcast's positions before Position are overdue. Those that are pending become gaps.
 	OpSkip
+	// OpLease says that a position's segment has begun to arrive. It binds no source, and starts a deadline from the nominal end.
+	OpLease
+	// OpRelease takes back the lease of a segment that was refused, and leaves the position as it was before.
+	OpRelease
+	// OpYield says that a leased segment broke off, and may come to another gateway. Its deadline stands.
+	OpYield
+	// OpAbort says that a leased segment broke off for good. It becomes a gap.
+	OpAbort
 )
+
+// EndsLease reports whether the operation says that a leased segment will not be decided by its gateway.
+func (op Op) EndsLease() bool { return op == OpRelease || op == OpYield || op == OpAbort }
 
 // A Reading is a moment on one gateway's monotonic clock.
 type Reading struct {
@@ -76,21 +88,32 @@ type Command struct {
 	Broadcast uint64
 	Position  proof.Position
 
-	// Open and Decide.
-	Source        proof.Hash // the Digest of the statement
+	// All but Start, End and Skip. Open and Decide give the Digest of the source, and the moment of its end.
+	// The rest give that of the header, and Lease its nominal duration and beginning. Ingested's clock names the gateway.
+	Source        proof.Hash
 	DurationMs    uint32
 	Discontinuity bool
 	Ingested      Reading
 	// AgeMs is the leader's upper bound on the time from Ingested to the making of the Batch.
 	AgeMs uint32
+	// Waits is the leader's word that another gateway is still at work, so this Lease or Open does not take over.
+	Waits bool
 
 	// Decide only. A gap needs no Until.
 	Listing Listing
 	Until   Time
+	// Checked says that every output was compared with another worker's.
+	Checked bool
 }
 
 // Fields implements canon.Value.
 func (cmd *Command) Fields(c *canon.Codec) {
+	cmd.fieldsV2(c)
+	c.Bool(&cmd.Waits)
+	c.Bool(&cmd.Checked)
+}
+
+func (cmd *Command) fieldsV2(c *canon.Codec) {
 	canon.U8(c, &cmd.Op)
 	c.String(&cmd.Channel)
 	if cmd.Op == OpStart {
@@ -130,7 +153,9 @@ func (cmd *Command) Valid() bool {
 	switch cmd.Op {
 	case OpStart:
 		return len(cmd.Ladder) > 0
-	case OpOpen, OpDecide:
+	case OpRelease, OpYield, OpAbort:
+		return cmd.Source != proof.Hash{}
+	case OpLease, OpOpen, OpDecide:
 		return cmd.Source != proof.Hash{} && cmd.DurationMs > 0 && cmd.DurationMs <= proof.MaxDurationMs
 	}
 	return cmd.Op == OpEnd || cmd.Op == OpSkip
@@ -161,6 +186,10 @@ func (b *Batch) Fields(c *canon.Codec) {
 	c.Bool(&b.Begins)
 	canon.List(c, &b.Readings, MaxReadings)
 	canon.U64(c, &b.Elapsed)
+	if version < logVersion {
+		b.Commands = decodeCommandsV2(c)
+		return
+	}
 	canon.List(c, &b.Commands, MaxCommands)
 }
 
@@ -170,9 +199,9 @@ type Result struct {
 	Refusal Refusal
 	// Broadcast answers Start.
 	Broadcast Broadcast
-	// Entry answers Open and Decide, once the position is decided.
+	// Entry answers Lease, Open and Decide, once the position is decided.
 	Entry *Entry
-	// Reopened answers an Open that was not the position's first. Workers may have seen the source before.
+	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
 }
 

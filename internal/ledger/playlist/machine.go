@@ -100,6 +100,10 @@ func (m *Machine) run(cmd *Command, out *Outcome) Result {
 		return ch.end(m.now, cmd)
 	case OpSkip:
 		return ch.skip(m.now, cmd)
+	case OpLease:
+		return ch.lease(m.now, cmd)
+	case OpRelease, OpYield, OpAbort:
+		return ch.endLease(m.now, cmd)
 	default:
 		return ch.segment(m.now, cmd)
 	}

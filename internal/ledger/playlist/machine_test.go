@@ -113,23 +113,9 @@ func TestABadSnapshotChangesNothing(t *testing.T) {
 	m := steady(2).machine
 	good := m.Snapshot()
 	require.ErrorContains(t, m.Restore(nil), "version")
-	require.ErrorContains(t, m.Restore(append([]byte{formatVersion + 1}, good[1:]...)), "version")
+	require.ErrorContains(t, m.Restore(append([]byte{snapshotVersion + 1}, good[1:]...)), "version")
 	require.ErrorContains(t, m.Restore(good[:len(good)-1]), "damaged")
 	require.Equal(t, good, m.Snapshot())
-}
-
-func TestALogOfVersion1IsReplayed(t *testing.T) {
-	l := newLeader()
-	l.apply(startOf("c", "nonce"))
-	l.list("c", 30_000)
-	replica := NewMachine()
-	for _, entry := range l.log {
-		var b Batch
-		require.Error(t, canon.Unmarshal(append([]byte{logVersion + 1}, entry[1:]...), &b))
-		require.NoError(t, canon.Unmarshal(append([]byte{1}, entry[1:]...), &b))
-		replica.Apply(&b)
-	}
-	require.Equal(t, l.machine.Snapshot(), replica.Snapshot())
 }
 
 func FuzzRestoreAndApply(f *testing.F) {
@@ -137,6 +123,8 @@ func FuzzRestoreAndApply(f *testing.F) {
 	l.apply(startOf("c", "nonce"))
 	l.list("c", 30_000)
 	l.apply(l.openOf("c", 1, 3, "source", 1, 0))
+	l.play(f, strings.Fields("lease 1 5 header"))
+	l.play(f, strings.Fields("release 1 5 other"))
 	snapshot := l.machine.Snapshot()
 	for _, entry := range l.log {
 		f.Add(snapshot, entry)
@@ -145,7 +133,9 @@ func FuzzRestoreAndApply(f *testing.F) {
 		m := NewMachine()
 		var b Batch
 		if m.Restore(snapshot) == nil && canon.Unmarshal(entry, &b) == nil {
-			require.Equal(t, snapshot, m.Snapshot())
+			if snapshot[0] == snapshotVersion {
+				require.Equal(t, snapshot, m.Snapshot())
+			}
 			m.Apply(&b)
 		}
 	})

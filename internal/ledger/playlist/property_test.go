@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"fmt"
+	"maps"
 	"math"
 	"reflect"
 	"slices"
@@ -23,8 +24,19 @@ type history struct {
 	sources   map[proof.Position]proof.Hash
 	ingested  map[proof.Position]int64 // by the first opener, in real time
 	deadline  map[proof.Position]Time  // on the group's clock, at the latest
-	view      *View
-	copy      *View // a gateway's, built from changes
+	leases    map[proof.Position]*promised
+	// workers has the gateways that were told to go ahead with a position.
+	workers map[proof.Position]map[uint64]bool
+	view    *View
+	copy    *View // a gateway's, built from changes
+}
+
+// promised is a lease that has not ended.
+type promised struct {
+	header    proof.Hash
+	broadcast uint64
+	// The position is decided by expires, on the group's clock.
+	expires Time
 }
 
 type model struct {
@@ -39,6 +51,7 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 			m.channels = append(m.channels, &history{
 				name: name, decided: map[proof.Position]Entry{}, sources: map[proof.Position]proof.Hash{},
 				ingested: map[proof.Position]int64{}, deadline: map[proof.Position]Time{},
+				leases: map[proof.Position]*promised{}, workers: map[proof.Position]map[uint64]bool{},
 			})
 			m.start(t, m.channels[len(m.channels)-1], "first")
 		}
@@ -48,7 +61,7 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 				t.Cleanup(func() { require.Equal(t, then, written(frozen), "later commands leave a frozen state alone") })
 			}
 			h := rapid.SampledFrom(m.channels).Draw(t, "channel")
-			switch n := rapid.IntRange(0, 31).Draw(t, "step"); {
+			switch n := rapid.IntRange(0, 43).Draw(t, "step"); {
 			case n < 16:
 				m.segment(t, h)
 			case n < 24:
@@ -63,6 +76,10 @@ func TestPromisesHoldUnderRandomCommands(t *testing.T) {
 			case n < 31:
 				next := rapid.SampledFrom([]proof.Position{0, h.next - 2, h.next - 1, math.MaxUint64}).Draw(t, "next")
 				m.check(t, m.apply(Command{Op: OpSkip, Channel: h.name, Broadcast: h.broadcast.Number, Position: next}))
+			case n < 40:
+				m.lease(t, h)
+			case n < 43:
+				m.endLease(t, h)
 			default:
 				m.restart(t)
 			}
@@ -93,31 +110,102 @@ func (m *model) start(t *rapid.T, h *history, nonce string) {
 		require.Equal(t, h.broadcast.Number+1, r.Broadcast.Number)
 		require.GreaterOrEqual(t, r.Broadcast.Next, h.next, "positions never go back")
 		h.broadcast, h.next = r.Broadcast, r.Broadcast.Next
+		for p, l := range h.leases {
+			require.Less(t, p, h.next, "a leased position is not given to the next broadcast")
+			l.expires = min(l.expires, m.machine.Now().Add(fenceGrace))
+		}
 	}
 	m.check(t, out)
 }
 
-func (m *model) segment(t *rapid.T, h *history) {
+// draw returns an Open near the end of the playlist.
+func (m *model) draw(t *rapid.T, h *history) Command {
 	p := h.next + proof.Position(rapid.SampledFrom([]int64{0, 0, 0, -1, -1, -1, -2, -3, 1, 3, MaxAhead}).Draw(t, "offset"))
 	broadcast := h.broadcast.Number - rapid.SampledFrom([]uint64{0, 0, 0, 0, 1}).Draw(t, "older")
 	source := fmt.Sprint(broadcast, p, rapid.IntRange(0, 9).Draw(t, "source") == 9)
 	age := rapid.SampledFrom([]int64{0, 0, 400, 4000, 5999, 6000}).Draw(t, "age")
 	cmd := m.openOf(h.name, broadcast, p, source, rapid.Uint64Range(1, testGateways).Draw(t, "gateway"), age)
 	cmd.Discontinuity = rapid.Bool().Draw(t, "discontinuity")
+	cmd.Waits = rapid.IntRange(0, 4).Draw(t, "waits") == 4
+	return cmd
+}
+
+// goAhead checks the answer to a Lease or an Open that lets its gateway start work.
+func (h *history) goAhead(t *rapid.T, cmd *Command, r Result) {
+	if cmd.Waits {
+		return
+	}
+	p := cmd.Position
+	if h.workers[p] == nil {
+		h.workers[p] = map[uint64]bool{}
+	}
+	h.workers[p][cmd.Ingested.Clock] = true
+	_, opened := h.sources[p]
+	require.Equal(t, opened || len(h.workers[p]) > 1, r.Reopened, "all but the first say so")
+}
+
+func (m *model) lease(t *rapid.T, h *history) {
+	cmd := m.draw(t, h)
+	cmd.Op, cmd.DurationMs = OpLease, 1800
+	out, p := m.apply(cmd), cmd.Position
+	switch r := out.Results[0]; {
+	case r.Refusal != 0:
+	case r.Entry != nil:
+		h.learn(t, *r.Entry)
+	case !cmd.Waits:
+		require.Equal(t, h.broadcast.Number, cmd.Broadcast, "a fenced broadcast leases nothing")
+		h.goAhead(t, &cmd, r)
+		expires := m.machine.Now().Add(Deadline) + Time(cmd.DurationMs) - Time(cmd.AgeMs)
+		if l := h.leases[p]; l != nil && l.header == cmd.Source {
+			l.expires = min(l.expires, expires)
+		} else if _, opened := h.sources[p]; !opened {
+			h.leases[p] = &promised{cmd.Source, cmd.Broadcast, expires}
+		}
+	}
+	m.check(t, out)
+}
+
+func (m *model) endLease(t *rapid.T, h *history) {
+	cmd := m.draw(t, h)
+	if len(h.leases) > 0 {
+		cmd.Position = rapid.SampledFrom(slices.Sorted(maps.Keys(h.leases))).Draw(t, "leased")
+		cmd.Source = h.leases[cmd.Position].header
+	}
+	cmd.Op = rapid.SampledFrom([]Op{OpRelease, OpYield, OpAbort}).Draw(t, "op")
+	out, p := m.apply(cmd), cmd.Position
+	if l := h.leases[p]; l != nil && len(h.workers[p]) == 1 && h.workers[p][cmd.Ingested.Clock] {
+		_, decided := m.machine.channels[h.name].lookUp(p)
+		switch {
+		case cmd.Op == OpAbort:
+			require.True(t, decided != nil && decided.Gap(), "an aborted segment is a gap at once")
+		case cmd.Op == OpRelease && decided == nil:
+			delete(h.leases, p)
+			delete(h.workers, p)
+		}
+	}
+	m.check(t, out)
+}
+
+func (m *model) segment(t *rapid.T, h *history) {
+	cmd := m.draw(t, h)
+	p, broadcast, age := cmd.Position, cmd.Broadcast, int64(cmd.AgeMs)
 	if rapid.Bool().Draw(t, "decide") {
-		cmd.Op, cmd.Listing = OpDecide, listingBy(fmt.Sprint(len(m.log)))
+		cmd.Op, cmd.Listing, cmd.Checked = OpDecide, listingBy(fmt.Sprint(len(m.log))), rapid.Bool().Draw(t, "checked")
 		cmd.Until = m.machine.Now() + rapid.SampledFrom([]Time{30_000, 30_000, 10_000, 1000, 0}).Draw(t, "hold")
 	}
 	_, wasDecided := h.decided[p]
 	out := m.apply(cmd)
 	r := out.Results[0]
-	if _, opened := h.sources[p]; r.Refusal == 0 && r.Entry == nil {
-		require.Equal(t, opened, r.Reopened, "every open but the first says so")
+	if r.Refusal == 0 && r.Entry == nil {
+		h.goAhead(t, &cmd, r)
 	}
-	if r.Refusal == 0 || r.Refusal == ErrExpired {
+	if r.Refusal == 0 || r.Refusal == ErrExpired || r.Refusal == ErrTakenOver {
 		h.next = max(h.next, p+1)
 		if _, ok := h.sources[p]; !ok && (r.Entry == nil || !r.Entry.Gap()) {
-			require.Equal(t, h.broadcast.Number, broadcast, "a fenced broadcast opens nothing")
+			if l := h.leases[p]; l == nil || l.broadcast != broadcast {
+				require.Equal(t, h.broadcast.Number, broadcast, "a fenced broadcast opens only what it leased")
+			}
+			delete(h.leases, p)
 			h.sources[p], h.ingested[p], h.deadline[p] = cmd.Source, m.real-age, m.machine.Now().Add(Deadline)
 		}
 		if first, ok := h.sources[p]; ok {
@@ -128,6 +216,10 @@ func (m *model) segment(t *rapid.T, h *history) {
 		if !wasDecided && !r.Entry.Gap() {
 			require.Less(t, max(age, m.real-h.ingested[p]), Deadline.Milliseconds(), "nothing is listed late")
 			require.LessOrEqual(t, r.Entry.Until, cmd.Until)
+			require.Equal(t, cmd.DurationMs, r.Entry.DurationMs)
+			for gateway := range h.workers[p] {
+				require.True(t, cmd.Checked || gateway == cmd.Ingested.Clock, "an unchecked listing stands only if nobody else worked on it")
+			}
 		}
 		h.learn(t, *r.Entry)
 	}
@@ -158,6 +250,13 @@ func (m *model) check(t *rapid.T, out Outcome) {
 		for p, deadline := range h.deadline {
 			require.True(t, deadline > now || p < v.Next(), "position %d is overdue", p)
 		}
+		for p, l := range h.leases {
+			_, decided := m.machine.channels[h.name].lookUp(p)
+			require.True(t, l.expires > now || decided != nil || p < v.Next(), "the lease of position %d is overdue", p)
+			if p < v.Next() {
+				delete(h.leases, p)
+			}
+		}
 		if same {
 			continue
 		}
@@ -169,6 +268,7 @@ func (m *model) check(t *rapid.T, out Outcome) {
 		if old != nil {
 			require.GreaterOrEqual(t, v.First, old.First)
 			require.GreaterOrEqual(t, v.Next(), old.Next())
+			require.False(t, old.Ended && v.Ended && v.Next() > old.Next() && m.machine.channels[h.name].phase == silent, "an ended playlist grew")
 			next = old.Next()
 		}
 		h.view = v

@@ -14,6 +14,7 @@ const (
 	ErrTooFarAhead
 	ErrExpired
 	ErrInvalid
+	ErrTakenOver
 )
 
 func (r Refusal) Error() string {
@@ -32,6 +33,8 @@ func (r Refusal) Error() string {
 		return "the listing's bytes are held for too short a time; hold them again, or lengthen the window"
 	case ErrInvalid:
 		return "the playlist command is malformed or over a limit"
+	case ErrTakenOver:
+		return "another gateway has worked on the segment, so all of its outputs must be checked; send it again"
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

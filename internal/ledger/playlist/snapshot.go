@@ -13,7 +13,7 @@ import (
 // Freeze returns a function that writes the state as it is now, and may run beside later calls.
 // Equal states give equal bytes. It is quick, because entries never change and need no copy.
 func (m *Machine) Freeze() func(io.Writer) error {
-	buf := canon.Append([]byte{formatVersion}, &header{m.now, m.epoch, m.epochBegan, uint32(len(m.channels))})
+	buf := canon.Append([]byte{snapshotVersion}, &header{m.now, m.epoch, m.epochBegan, uint32(len(m.channels))})
 	channels := make([]channel, 0, len(m.channels))
 	for _, ch := range m.channels {
 		ch.shown.frozen = true
@@ -34,11 +34,11 @@ func (m *Machine) Freeze() func(io.Writer) error {
 
 // Restore replaces the state with what Freeze wrote. On an error it changes nothing.
 func (m *Machine) Restore(snapshot []byte) error {
-	if len(snapshot) == 0 || snapshot[0] != formatVersion {
-		return fmt.Errorf("the playlist snapshot is not of version %d; run the build that wrote it", formatVersion)
+	if len(snapshot) == 0 || snapshot[0] < 1 || snapshot[0] > snapshotVersion {
+		return fmt.Errorf("the playlist snapshot is not of a version from 1 to %d; run the build that wrote it", snapshotVersion)
 	}
 	restored := NewMachine()
-	if err := canon.Unmarshal(snapshot[1:], (*state)(restored)); err != nil {
+	if err := canon.Unmarshal(snapshot[1:], &state{restored, snapshot[0]}); err != nil {
 		return fmt.Errorf("the playlist snapshot is damaged: %w", err)
 	}
 	for _, ch := range restored.channels {
@@ -64,7 +64,10 @@ func (h *header) Fields(c *canon.Codec) {
 }
 
 // state is a Machine that is being decoded.
-type state Machine
+type state struct {
+	*Machine
+	version uint8
+}
 
 func (s *state) Fields(c *canon.Codec) {
 	var h header
@@ -72,7 +75,7 @@ func (s *state) Fields(c *canon.Codec) {
 	s.now, s.epoch, s.epochBegan = h.now, h.epoch, h.epochBegan
 	for last := ""; h.channels > 0; h.channels-- {
 		ch := new(channel)
-		ch.Fields(c)
+		ch.fields(c, s.version)
 		if c.Require(ch.name > last); ch.name <= last {
 			return
 		}
@@ -80,7 +83,9 @@ func (s *state) Fields(c *canon.Codec) {
 	}
 }
 
-func (ch *channel) Fields(c *canon.Codec) {
+func (ch *channel) Fields(c *canon.Codec) { ch.fields(c, snapshotVersion) }
+
+func (ch *channel) fields(c *canon.Codec, version uint8) {
 	c.String(&ch.name)
 	canon.List(c, &ch.nonces, rememberedNonces)
 	ch.broadcast.Fields(c)
@@ -89,13 +94,26 @@ func (ch *channel) Fields(c *canon.Codec) {
 	canon.U64(c, &ch.heard)
 	canon.U64(c, &ch.lifetime)
 	ch.shown.Fields(c)
-	canon.List(c, &ch.pending, MaxAhead)
+	if version == 1 {
+		ch.pending = decodeSlotsV1(c)
+	} else {
+		canon.List(c, &ch.pending, MaxAhead)
+	}
 	c.Require(ch.phase <= ended)
 }
 
 func (n *nonce) Fields(c *canon.Codec) { c.Fixed(n[:]) }
 
 func (s *slot) Fields(c *canon.Codec) {
+	s.fieldsV1(c)
+	canon.U64(c, &s.holder)
+	c.Bool(&s.contested)
+	s.lease.header.Fields(c)
+	canon.U64(c, &s.lease.broadcast)
+	canon.U64(c, &s.lease.expires)
+}
+
+func (s *slot) fieldsV1(c *canon.Codec) {
 	s.entry.Fields(c)
 	c.Bool(&s.decided)
 	s.source.Fields(c)

@@ -20,10 +20,10 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
-//	skip BROADCAST NEXT
+//	skip BROADCAST NEXT            lease, release, yield or abort BROADCAST POSITION HEADER
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
-// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, and for elect, lost=GATEWAY.
+// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1, checked=1, and for elect, lost=GATEWAY.
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -54,7 +54,7 @@ func TestTranscripts(t *testing.T) {
 	}
 }
 
-func (l *leader) play(t *testing.T, words []string) string {
+func (l *leader) play(t require.TestingT, words []string) string {
 	number := func(s string) int64 {
 		n, err := strconv.ParseInt(s, 10, 64)
 		require.NoError(t, err)
@@ -84,16 +84,17 @@ func (l *leader) play(t *testing.T, words []string) string {
 	default:
 		cmd = l.openOf("c", uint64(number(words[1])), proof.Position(number(words[2])), words[3], uint64(option["via"]), option["age"])
 		cmd.DurationMs, cmd.Discontinuity = uint32(option["ms"]), option["break"] == 1
-		if words[0] != "open" {
-			cmd.Op = OpDecide
-		}
+		cmd.Waits, cmd.Checked = option["waits"] == 1, option["checked"] == 1
+		cmd.Op = map[string]Op{
+			"open": OpOpen, "list": OpDecide, "gap": OpDecide, "lease": OpLease, "release": OpRelease, "yield": OpYield, "abort": OpAbort,
+		}[words[0]]
 		if words[0] == "list" {
 			cmd.Listing, cmd.Until = listingBy(fmt.Sprint("gw", option["via"])), l.machine.Now()+Time(option["hold"])
 		}
 	}
 	switch r := l.apply(cmd).Results[0]; {
 	case r.Refusal != 0:
-		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID"}[r.Refusal]
+		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER"}[r.Refusal]
 	case cmd.Op == OpStart:
 		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
 	case r.Reopened:

@@ -1,0 +1,121 @@
+package playlink
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func TestALeaseMakesItsGapThoughItsGatewayDies(t *testing.T) {
+	_, a, b := twoGateways(t)
+	a.start("c", 1)
+	require.False(t, a.lease(source("c", 1, 0), time.Now().Add(time.Second)))
+	entry, err := a.decideUnchecked(source("c", 1, 0), time.Now())
+	require.NoError(t, err)
+	require.False(t, entry.Gap())
+
+	nominalEnd := time.Now().Add(-3 * time.Second)
+	a.lease(source("c", 1, 1), nominalEnd)
+	a.stop()
+	require.Equal(t, "0 /1g", b.playlist(new(proof.Position(1))))
+	require.Greater(t, time.Since(nominalEnd), playlist.Deadline-time.Second)
+}
+
+func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
+	c, a, b := twoGateways(t)
+	a.start("c", 1)
+	src, end := source("c", 1, 0), time.Now().Add(2*time.Second)
+	a.lease(src, end)
+	waiting := c.pin(0)
+	second := make(chan Opened)
+	go func() {
+		opened, _ := b.Lease(b.ctx(), new(src.Header()), end)
+		second <- opened
+	}()
+	c.until("the second lease is held", waiting)
+	first, err := a.decideUnchecked(src, time.Now())
+	require.NoError(t, err, "a gateway that waits takes nothing over")
+	require.Equal(t, &first, (<-second).Entry)
+
+	src, end = source("c", 1, 1), time.Now().Add(2*time.Second)
+	a.lease(src, end)
+	require.NoError(t, a.Release(a.ctx(), new(src.Header())))
+	require.False(t, b.lease(src, end), "no worker saw a segment that was refused")
+	require.NoError(t, b.Yield(b.ctx(), new(src.Header())))
+	require.True(t, a.lease(src, end))
+	require.True(t, a.list(src, time.Now()))
+
+	a.lease(source("c", 1, 2), time.Now())
+	require.NoError(t, a.Abort(a.ctx(), new(source("c", 1, 2).Header())))
+	require.Equal(t, "0 1 /2g", a.playlist(nil))
+
+	a.lease(source("c", 1, 3), time.Now())
+	a.freeze(true, c.hosts...)
+	require.True(t, b.lease(source("c", 1, 3), time.Now()))
+	require.True(t, b.list(source("c", 1, 3), time.Now()))
+}
+
+func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
+	c, a, b := twoGateways(t)
+	a.start("c", 1)
+	takeOver := func(p proof.Position) (*proof.Source, time.Time) {
+		src, ended := source("c", 1, p), time.Now()
+		a.lease(src, ended)
+		c.pin(p)
+		opened, err := b.Open(b.ctx(), src, ended)
+		require.NoError(t, err, "the whole segment takes a lease over at once")
+		require.True(t, opened.Reopened)
+		return src, ended
+	}
+
+	src, ended := takeOver(0)
+	waiting := c.pin(0)
+	stands := make(chan playlist.Entry)
+	go func() {
+		entry, _ := a.decideUnchecked(src, ended)
+		stands <- entry
+	}()
+	c.until("the first gateway waits for the second", waiting)
+	require.True(t, b.list(src, ended))
+	require.Equal(t, b.name, (<-stands).Holders[0])
+
+	src, ended = takeOver(1)
+	b.stop()
+	_, err := a.decideUnchecked(src, ended)
+	require.ErrorIs(t, err, playlist.ErrTakenOver)
+	require.True(t, a.list(src, ended), "the segment is not lost with the second gateway")
+}
+
+func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
+	c, a, _ := twoGateways(t)
+	a.start("c", 1)
+	const far = time.Hour // So that only its rule can open a segment.
+	for p, test := range []struct {
+		endsIn, late time.Duration
+		opens        bool
+	}{
+		{far, 0, false},
+		{far, -earlyLimit, false},
+		{far, lateLimit, false},
+		{far, -2 * earlyLimit, true},
+		{far, 2 * lateLimit, true},
+		{-openAfter, 0, true},
+	} {
+		src, ended := source("c", 1, proof.Position(p)), time.Now().Add(test.endsIn)
+		a.lease(src, time.Now())
+		stop := a.OpenIfSlow(a.ctx(), src, ended, ended.Add(-test.late))
+		// A repeated lease is a resend only once the position is open.
+		opened := func() bool { return a.lease(src, time.Now()) }
+		if test.opens {
+			c.until("the position is open", opened)
+		} else {
+			require.False(t, opened() || opened())
+		}
+		stop()
+		require.True(t, a.list(src, time.Now()))
+	}
+}

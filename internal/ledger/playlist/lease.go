@@ -1,0 +1,109 @@
+package playlist
+
+import (
+	"time"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+// fenceGrace is how long a fenced broadcast has to bind a source to a position that it leased. That is enough for a gateway
+// that has the whole segment, and is over before the next broadcast's first segment is.
+const fenceGrace = time.Second
+
+// A lease is a position's record of a segment that has begun to arrive. It ends when a source is bound.
+type lease struct {
+	header    proof.Hash // zero without a lease
+	broadcast uint64
+	// expires is Deadline after the segment's nominal end, or never once that has passed.
+	expires Time
+}
+
+func (s *slot) leased() bool { return s.lease.header != proof.Hash{} }
+
+func (s *slot) expires() Time {
+	if !s.leased() {
+		return never
+	}
+	return s.lease.expires
+}
+
+// nominal is how long after its ingested a leased slot's segment should end.
+func (s *slot) nominal() time.Duration { return time.Duration(s.entry.DurationMs) * time.Millisecond }
+
+// hold makes a command's gateway the holder, if there is none or the command takes over.
+func (s *slot) hold(cmd *Command) {
+	switch gateway := cmd.Ingested.Clock; {
+	case s.holder == 0:
+		s.holder = gateway
+	case s.holder != gateway && cmd.Op != OpDecide && !cmd.Waits:
+		s.holder, s.contested = gateway, true
+	}
+}
+
+// accepts reports whether a Decide may stand. Once two gateways have worked on a position,
+// the check of one may have rejected the very bytes that the other did not sample.
+func (s *slot) accepts(cmd *Command) bool {
+	return cmd.Checked || s.holder == cmd.Ingested.Clock && (!s.contested || cmd.Listing.Gap())
+}
+
+func (ch *channel) lease(now Time, cmd *Command) Result {
+	if cmd.Broadcast != ch.broadcast.Number {
+		return Result{Refusal: ErrFenced}
+	}
+	if refusal := ch.checkPosition(cmd.Position); refusal != 0 {
+		return Result{Refusal: refusal}
+	}
+	if _, decided := ch.lookUp(cmd.Position); decided != nil || cmd.Waits {
+		return Result{Entry: decided}
+	}
+	i := ch.reach(cmd.Position)
+	s := &ch.pending[i]
+	s.hold(cmd)
+	if !s.opened() {
+		// A resend can bring the expiry forward, but never put it back. Another segment starts afresh.
+		if s.lease.header != cmd.Source {
+			s.lease = lease{cmd.Source, cmd.Broadcast, never}
+			s.ingested, s.entry.DurationMs = cmd.Ingested, cmd.DurationMs
+		}
+		s.lease.expires = min(s.lease.expires, deadlineAt(now, s.nominal(), int64(cmd.AgeMs)))
+	}
+	if s.expires() > now {
+		return Result{Reopened: s.opened() || s.contested}
+	}
+	ch.gap(now, i)
+	return Result{Entry: new(s.entry)}
+}
+
+// expireLeases makes gaps of the leases that have run out, and of the positions before them of which nothing has come.
+// One that was opened or leased keeps its own deadline, which may be later if the broadcast was fenced.
+func (ch *channel) expireLeases(now Time) {
+	expired := false
+	for i := len(ch.pending) - 1; i >= 0; i-- {
+		switch s := &ch.pending[i]; {
+		case s.expires() <= now:
+			expired, s.lease.expires = true, never
+			ch.gap(now, i)
+		case expired && !s.opened() && !s.leased():
+			ch.gap(now, i)
+		}
+	}
+}
+
+// endLease runs Release, Yield and Abort. They leave alone a position that another gateway has worked on.
+func (ch *channel) endLease(now Time, cmd *Command) Result {
+	s := ch.slot(cmd.Position)
+	switch {
+	case s == nil, s.decided, s.lease.header != cmd.Source, s.holder != cmd.Ingested.Clock, s.contested:
+	case cmd.Op == OpAbort, s.lease.broadcast != ch.broadcast.Number, cmd.Op == OpRelease && ch.phase == ended:
+		ch.gap(now, int(cmd.Position-ch.shown.next()))
+	case cmd.Op == OpRelease:
+		s.lease, s.holder, s.ingested, s.entry.DurationMs = lease{}, 0, Reading{}, skippedDurationMs
+		for n := len(ch.pending); n > 0 && ch.pending[n-1].idle(); n-- {
+			ch.pending = ch.pending[:n-1]
+		}
+	}
+	return Result{}
+}
+
+// idle reports whether the slot is there only because a later one is.
+func (s *slot) idle() bool { return !s.decided && !s.opened() && !s.leased() && s.deadline == never }

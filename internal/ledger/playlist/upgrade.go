@@ -1,0 +1,43 @@
+package playlist
+
+import "github.com/tombola-live/tombola/proof/canon"
+
+// Logs of versions 1 and 2, and snapshots of version 1, know no holders. Both are read as if a position's first
+// opener held it throughout, so a replica that replays an old log agrees with one that restores an old snapshot.
+
+type commandV2 Command
+
+func (old *commandV2) Fields(c *canon.Codec) {
+	cmd := (*Command)(old)
+	cmd.fieldsV2(c)
+	if cmd.Op > OpSkip {
+		cmd.Op = 0 // It was refused as invalid.
+	}
+	cmd.Waits, cmd.Checked = cmd.Op == OpOpen, cmd.Op == OpDecide
+}
+
+func decodeCommandsV2(c *canon.Codec) []Command {
+	var old []commandV2
+	canon.List(c, &old, MaxCommands)
+	commands := make([]Command, len(old))
+	for i := range old {
+		commands[i] = Command(old[i])
+	}
+	return commands
+}
+
+type slotV1 slot
+
+func (old *slotV1) Fields(c *canon.Codec) {
+	(*slot)(old).fieldsV1(c)
+	old.holder = old.ingested.Clock
+}
+
+func decodeSlotsV1(c *canon.Codec) (slots []slot) {
+	var old []slotV1
+	canon.List(c, &old, MaxAhead)
+	for i := range old {
+		slots = append(slots, slot(old[i]))
+	}
+	return slots
+}

@@ -1,0 +1,54 @@
+package playlist
+
+import (
+	"encoding/hex"
+	"os"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// The released build wrote a log, and the snapshot after it. Gateway 2 listed position 1 after gateway 1 had opened it.
+// Gateways 1 and then 2 have opened position 2, gateways 2 and then 1 position 4, and position 5 is decided.
+func TestTheReleasedLogAndSnapshotAgree(t *testing.T) {
+	snapshot, err := os.ReadFile("testdata/released-19020d4.snapshot")
+	require.NoError(t, err)
+	log, err := os.ReadFile("testdata/released-19020d4.entries")
+	require.NoError(t, err)
+	restored := NewMachine()
+	require.NoError(t, restored.Restore(snapshot))
+
+	// Version 2 only added an operation.
+	for _, version := range []byte{1, 2} {
+		replayed := NewMachine()
+		for line := range strings.FieldsSeq(string(log)) {
+			entry, err := hex.DecodeString(line)
+			require.NoError(t, err)
+			entry[0] = version
+			var b Batch
+			require.NoError(t, canon.Unmarshal(entry, &b))
+			replayed.Apply(&b)
+		}
+		require.Equal(t, restored.Snapshot(), replayed.Snapshot())
+	}
+
+	l := &leader{machine: restored, real: 1500, epoch: restored.epoch}
+	l.elect(0, 0)
+	require.Equal(t, "first=0 breaks=0 0 1", describe(restored.View("c")))
+	require.Equal(t, "listed gw1", l.play(t, strings.Fields("list 1 2 c age=1500")))
+	require.Equal(t, "reopened", l.play(t, strings.Fields("open 1 4 e via=3")))
+	l.wait(4499)
+	require.Equal(t, "first=0 breaks=0 0 1 2", describe(restored.View("c")))
+	l.wait(1)
+	require.Equal(t, "first=0 breaks=0 0 1 2 /3g 4g 5", describe(restored.View("c")))
+}
+
+func TestALaterLogIsRefused(t *testing.T) {
+	entry := canon.Marshal(new(Batch))
+	require.NoError(t, canon.Unmarshal(entry, new(Batch)))
+	entry[0]++
+	require.Error(t, canon.Unmarshal(entry, new(Batch)))
+}
