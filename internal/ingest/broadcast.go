@@ -206,7 +206,7 @@ func Malformed(err error) error {
 func (b *Broadcast) Finish() error {
 	cause := context.Cause(b.ctx)
 	b.Feed(b.cutter.Flush)
-	b.abandon()
+	b.abandon(errAbandoned)
 	b.cutter = b.newCutter() // This drops the frames of the last.
 	b.held.Release()
 	b.flights.Wait()

@@ -3,6 +3,7 @@ package ingest
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
@@ -55,7 +56,7 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	case errors.Is(cause, playlist.ErrFenced), errors.Is(cause, ErrUnauthorized):
 		err = cause
 	case c.Header != nil:
-		b.abandon()
+		b.abandon(errAbandoned)
 		err = b.launch(c)
 	case b.growing == nil:
 		err = errAbandoned
@@ -63,7 +64,7 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 		err = b.extend(b.growing, c)
 	}
 	if err != nil {
-		b.abandon()
+		b.abandon(fmt.Errorf("%w: %w", errAbandoned, err))
 	}
 	return err
 }
@@ -130,6 +131,13 @@ func (b *Broadcast) startStream(f *Flight, c segmenter.Chunk) error {
 }
 
 func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
+	if c.Last {
+		// The key may have been rotated since the header.
+		if _, err := b.server.Pipeline.Authorize(b.ctx, b.request); errors.Is(err, ErrUnauthorized) {
+			b.stop(err)
+			return err
+		}
+	}
 	// A buffer that is outgrown is replaced by one of at most twice what it must hold.
 	if b.written += len(c.Data); b.written > f.stream.Memory() {
 		if err := f.memory.Resize(2*b.written + PieceBytes); err != nil {
@@ -185,10 +193,10 @@ func (b *Broadcast) seal(f *Flight) {
 }
 
 // abandon aborts a segment that has begun and cannot be ended.
-func (b *Broadcast) abandon() {
+func (b *Broadcast) abandon(cause error) {
 	if f := b.growing; f != nil {
 		b.growing = nil
-		f.stream.Abort(errAbandoned)
+		f.stream.Abort(cause)
 		f.memory.Release()
 		b.seal(f)
 	}

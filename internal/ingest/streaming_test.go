@@ -24,7 +24,7 @@ import (
 const frameTime = time.Second / 30
 
 // captured returns a reader of pieces, whose frames are one packet each, and come at their capture times. It ends with err.
-func captured(data []byte, err error) io.Reader {
+func captured(data []byte, err error) io.ReadCloser {
 	stream, feed := io.Pipe()
 	go func() {
 		for packet := range slices.Chunk(data, mpegts.PacketBytes) {
@@ -112,6 +112,18 @@ func TestAStreamThatBreaksOffEndsItsSegment(t *testing.T) {
 		p, _ := watched()
 		require.ErrorIs(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, captured(piece(0, 5000), io.ErrClosedPipe)), io.ErrClosedPipe)
 		assert.Equal(t, []int{2000, 2000, 1000}, (&uploads{pipeline: p}).shape())
+	})
+}
+
+func TestAKeyThatIsRotatedInTheMiddleOfASegmentGetsNoneOfItListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := watched()
+		time.AfterFunc(5*time.Second, func() { p.mu.Lock(); p.revoked = true; p.mu.Unlock() })
+		stream := captured(piece(0, 8000), nil)
+		require.ErrorIs(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, stream), ingest.ErrUnauthorized)
+		stream.Close()
+		assert.Equal(t, 120, p.frames())
+		time.Sleep(time.Second)
 	})
 }
 
