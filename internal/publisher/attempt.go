@@ -15,18 +15,15 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
-	"github.com/tombola-live/tombola/proof"
 )
 
 const maxReplyBytes = 4096
 
-// A request is safe to repeat, at any gateway.
+// A request is safe to repeat, at any gateway. It has either a body or a segment.
 type request struct {
-	path   string
-	source *proof.Source
-	body   []byte
-	// since is a segment's ingest, or when any other request was first made.
-	since time.Time
+	path    string
+	body    []byte
+	segment *outgoing
 }
 
 type reply struct {
@@ -34,36 +31,48 @@ type reply struct {
 	broadcast push.Broadcast
 }
 
-// attempt makes one request to one gateway, and calls alive at each sign of progress.
-func (s *Sender) attempt(ctx context.Context, g *gateway, r *request, alive func()) (reply, error) {
+// A sign is what an attempt shows of its gateway.
+type sign uint8
+
+const (
+	connected sign = iota
+	heartbeat
+	opened
+	ended
+)
+
+// attempt makes one request to one gateway, and reports each sign but its end.
+func (s *Sender) attempt(ctx context.Context, g *gateway, r *request, report func(sign)) (reply, error) {
 	sent := time.Now()
-	got, err := s.timedExchange(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
-		GotConn:        func(httptrace.GotConnInfo) { alive() },
-		Got1xxResponse: func(int, textproto.MIMEHeader) error { alive(); return nil },
-	}), g, r)
+	got, err := s.timedExchange(ctx, g, r, report)
 	if err != nil && ctx.Err() != nil {
 		err = ctx.Err()
 	}
 	if s.cfg.OnAttempt != nil {
-		s.cfg.OnAttempt(Attempt{g.base, r.path, r.source, sent, time.Now(), got.outcome, err})
+		a := Attempt{Gateway: g.base, Path: r.path, Sent: sent, Ended: time.Now(), Outcome: got.outcome, Err: err}
+		if r.segment != nil {
+			a.Position = r.segment.name.Position
+		}
+		s.cfg.OnAttempt(a)
 	}
 	return got, err
 }
 
 // timedExchange sees to it that a segment carries a reading of the gateway's clock, without which it is refused.
-func (s *Sender) timedExchange(ctx context.Context, g *gateway, r *request) (reply, error) {
-	if r.source == nil {
-		return s.exchange(ctx, g, r)
+func (s *Sender) timedExchange(ctx context.Context, g *gateway, r *request, report func(sign)) (reply, error) {
+	if r.segment == nil {
+		return s.exchange(ctx, g, r, report)
 	}
-	if _, ok := s.reading(g, r.since); !ok {
-		if _, err := s.exchange(ctx, g, &request{path: push.PathClock}); err != nil {
+	now := time.Now()
+	if _, ok := s.reading(g, now); !ok {
+		if _, err := s.exchange(ctx, g, &request{path: push.PathClock}, report); err != nil {
 			return reply{}, err
 		}
 	}
-	before, _ := s.reading(g, r.since)
-	got, err := s.exchange(ctx, g, r)
-	if after, _ := s.reading(g, r.since); err != nil && after.Run != before.Run {
-		return s.exchange(ctx, g, r) // The gateway had restarted.
+	before, _ := s.reading(g, now)
+	got, err := s.exchange(ctx, g, r, report)
+	if after, _ := s.reading(g, now); err != nil && after.Run != before.Run {
+		return s.exchange(ctx, g, r, report) // The gateway had restarted.
 	}
 	return got, err
 }
@@ -74,36 +83,78 @@ func (s *Sender) reading(g *gateway, at time.Time) (push.Reading, bool) {
 	return g.clock.At(at)
 }
 
-func (s *Sender) exchange(ctx context.Context, g *gateway, r *request) (reply, error) {
-	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.base+r.path, bytes.NewReader(r.body))
+func (s *Sender) observeClock(g *gateway, header http.Header) {
+	if reading, ok := push.ParseReading(header.Get(push.HeaderClock)); ok {
+		s.mu.Lock()
+		defer s.mu.Unlock()
+		g.clock.Observe(reading, time.Now())
+	}
+}
+
+func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report func(sign)) (reply, error) {
+	sending, endBody := context.WithCancel(ctx)
+	defer endBody()
+	req, err := s.newRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
+		GotConn: func(conn httptrace.GotConnInfo) {
+			if !conn.WasIdle {
+				report(connected)
+			}
+		},
+		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+			switch s.observeClock(g, http.Header(header)); header.Get(push.HeaderProgress) {
+			case push.Answered:
+				endBody()
+				report(heartbeat)
+			case push.Opened:
+				report(opened)
+			default:
+				report(heartbeat)
+			}
+			return nil
+		},
+	}), sending, g, r)
 	if err != nil {
 		return reply{}, err
-	}
-	req.Header["Authorization"] = s.bearer
-	// These two keys are never sent. The first lets net/http repeat a request that met a closed idle connection.
-	req.Header["Idempotency-Key"], req.Header["User-Agent"] = nil, nil
-	if r.source != nil {
-		req.Header[push.HeaderSource] = []string{push.FormatSource(r.source)}
-		age := max(0, time.Since(r.since)) + time.Millisecond - 1
-		req.Header[push.HeaderAge] = []string{strconv.FormatInt(age.Milliseconds(), 10)}
-		if overdue := s.unanswered.Overdue(r.source); overdue > 0 {
-			req.Header[push.HeaderOverdue] = []string{strconv.FormatUint(uint64(overdue), 10)}
-		}
-		if reading, ok := s.reading(g, r.since); ok {
-			req.Header[push.HeaderClock] = []string{reading.String()}
-		}
 	}
 	resp, err := s.cfg.Client.Do(req)
 	if err != nil {
 		return reply{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	defer resp.Body.Close()
-	if reading, ok := push.ParseReading(resp.Header.Get(push.HeaderClock)); ok {
-		s.mu.Lock()
-		g.clock.Observe(reading, time.Now())
-		s.mu.Unlock()
-	}
+	s.observeClock(g, resp.Header)
 	return readReply(g, r, resp)
+}
+
+// newRequest makes a request whose body follows a segment that is still arriving, until sending ends.
+func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request) (*http.Request, error) {
+	o, whole, arriving := r.segment, r.body, false
+	if o != nil {
+		now := o.stream.Snapshot()
+		if arriving = now.Trailer == nil; !arriving {
+			whole = o.appendRecords(make([]byte, 0, 512+len(now.Data)), g, 0, &now)
+		}
+	}
+	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.base+r.path, bytes.NewReader(whole))
+	if err != nil {
+		return nil, err
+	}
+	req.Header["Authorization"] = s.bearer
+	// These two keys are never sent. The first lets net/http repeat a request that met a closed idle connection.
+	req.Header["Idempotency-Key"], req.Header["User-Agent"] = nil, nil
+	if o != nil {
+		if overdue := s.unanswered.Overdue(&o.name); overdue > 0 {
+			req.Header[push.HeaderOverdue] = []string{strconv.FormatUint(uint64(overdue), 10)}
+		}
+	}
+	if arriving {
+		req.GetBody = func() (io.ReadCloser, error) { return &body{outgoing: o, gateway: g, ctx: sending}, nil }
+		req.Body, _ = req.GetBody()
+		req.ContentLength = -1
+		if now, ok := s.reading(g, time.Now()); ok {
+			req.Header[push.HeaderClock] = []string{now.String()}
+		}
+	}
+	return req, nil
 }
 
 func readReply(g *gateway, r *request, resp *http.Response) (got reply, err error) {

@@ -1,10 +1,10 @@
 package publisher
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -24,142 +24,235 @@ const (
 	maxQuiet = 4 * push.Quiet
 )
 
-type answer struct {
+var errNoAnswer = fmt.Errorf("%w: no gateway answered within %s", ingest.ErrUnavailable, giveUpAfter)
+
+// An event is a sign from one gateway. The last has its reply or its error.
+type event struct {
 	gateway int
+	sign    sign
 	reply   reply
 	err     error
 }
 
-// A race is one request's attempts. A quiet gateway's attempt is left running
-// beside the next, so a false suspicion costs no time.
+// A race is one request's attempts. A silent gateway's attempt is left running beside the next, so a false suspicion
+// costs no time. But a segment that is still arriving goes on only to the first gateway that opens its position.
 type race struct {
 	*Sender
 	request *request
-	answers chan answer
+	events  chan event
 	lanes   []lane
-	latest  int
-	running int
-	// heard is the time of the last sign of progress, as a time.Duration after request.since.
-	heard atomic.Int64
+	// latest is the gateway whose silence is being timed, and running counts the attempts.
+	latest, running int
+
+	// arriving is closed when a segment ends, and nil from then on. since is then its ingest, or any other request's start.
+	arriving <-chan struct{}
+	since    time.Time
+
+	quiet time.Duration
+	timer *time.Timer
+	// due is when the timer should fire. It is zero while nothing is owed.
+	due time.Time
+
 	// left is 1 + the first gateway that was left for its silence; misjudged, that it spoke after all.
-	left      atomic.Int64
-	misjudged atomic.Bool
+	left                    int
+	misjudged, askedAnother bool
+	failure                 error
 }
 
 // A lane is a race's dealings with one gateway.
 type lane struct {
-	running bool
-	// restUntil is a time.Duration after request.since.
-	restUntil time.Duration
+	// cancel is set while an attempt is running. dropped says that it has been called.
+	cancel  context.CancelFunc
+	dropped bool
+	began   time.Time
+	// openedIn is how long the gateway took to answer the header, which is more than its round trip.
+	openedIn  time.Duration
+	restUntil time.Time
 }
 
 // call makes a request, at as many gateways as it takes to get an answer.
 func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	r := &race{Sender: s, request: req, answers: make(chan answer, len(s.gateways)), lanes: make([]lane, len(s.gateways))}
+	r := &race{Sender: s, request: req, events: make(chan event, 1), lanes: make([]lane, len(s.gateways)), since: time.Now(), failure: errNoAnswer}
 	s.mu.Lock()
-	first, quiet := s.current, max(s.quiet, push.Quiet)
+	first := s.current
+	r.quiet = max(s.quiet, push.Quiet)
 	s.mu.Unlock()
-	defer func() { s.adapt(r.misjudged.Load()) }()
+	r.timer = time.NewTimer(r.quiet)
+	defer r.timer.Stop()
+	defer func() { s.adapt(r.misjudged) }()
+	if req.segment != nil {
+		r.arriving = req.segment.stream.Ended()
+	}
+	if err := r.noticeEnd(); err != nil {
+		return reply{}, err
+	}
 	r.launch(ctx, first)
 
-	failure := fmt.Errorf("%w: no gateway answered within %s", ingest.ErrUnavailable, giveUpAfter)
-	askedAnother := false
-	due := r.age() + quiet
-	timer := time.NewTimer(quiet)
-	defer timer.Stop()
 	for {
-		wait := quiet
+		var e *event
+		var timedOut bool
 		select {
 		case <-ctx.Done():
 			return reply{}, ctx.Err()
-		case a := <-r.answers:
-			r.running--
-			r.lanes[a.gateway] = lane{restUntil: r.age() + retryPause}
-			switch {
-			case a.err == nil:
-				if a.gateway != first {
-					s.settle(a.gateway)
-				}
-				return a.reply, nil
-			case errors.Is(a.err, ingest.ErrOverloaded) && !askedAnother && len(r.lanes) > 1:
-				// One gateway may be full while the network is not. Asking them all would add to a real overload.
-				askedAnother = true
-			case errors.Is(a.err, ingest.ErrOverloaded) && r.running > 0:
-				continue // A slow gateway may still list it.
-			case !errors.Is(a.err, ingest.ErrUnavailable):
-				return reply{}, a.err
-			default:
-				s.leave(a.gateway)
-			}
-			failure = a.err
-			if a.gateway != r.latest && r.running > 0 {
-				continue
-			}
-			if !r.launchNext(ctx) {
-				r.heard.Store(int64(r.age() - quiet))
-				wait = retryPause
-			}
-		case <-timer.C:
-			switch silence := r.age() - time.Duration(r.heard.Load()); {
-			case silence < quiet:
-				wait = quiet - silence
-			case r.age()-due > ownStall && r.age() < resendFor:
-				wait = ownStall
-			default:
-				s.leave(r.latest)
-				silent := r.lanes[r.latest].running
-				if silent {
-					r.left.CompareAndSwap(0, int64(r.latest+1))
-				}
-				if !r.launchNext(ctx) {
-					wait = retryPause
-				} else if silent {
-					quiet = min(2*quiet, maxQuiet)
-					wait = quiet
-				}
-			}
+		case <-r.arriving:
+		case got := <-r.events:
+			e = &got
+		case <-r.timer.C:
+			timedOut = true
 		}
-		if age := r.age(); age >= giveUpAfter || (age >= resendFor && r.running == 0) {
-			return reply{}, failure
+		err := r.noticeEnd()
+		switch {
+		case err != nil:
+		case timedOut:
+			r.timeOut(ctx)
+		case e == nil:
+		case e.sign != ended:
+			r.hear(e.gateway, e.sign)
+		case e.err != nil:
+			err = r.fail(ctx, e.gateway, e.err)
+		default:
+			if r.hear(e.gateway, ended); e.gateway != first {
+				s.settle(e.gateway)
+			}
+			return e.reply, nil
 		}
-		due = r.age() + wait
-		timer.Reset(wait)
+		if age := r.age(); err == nil && (age >= giveUpAfter || (age >= resendFor && r.running == 0)) {
+			err = r.failure
+		}
+		if err != nil {
+			return reply{}, err
+		}
 	}
 }
 
-func (r *race) age() time.Duration { return time.Since(r.request.since) }
+func (r *race) age() time.Duration {
+	if r.arriving != nil {
+		return 0
+	}
+	return time.Since(r.since)
+}
 
-func (r *race) alive() { r.heard.Store(int64(r.age())) }
+func (r *race) wait(d time.Duration) {
+	r.due = time.Now().Add(d)
+	r.timer.Reset(d)
+}
+
+// noticeEnd starts a segment's age once it has its trailer, for which its gateway owes a sign. It returns the error of one that broke off.
+func (r *race) noticeEnd() error {
+	if r.arriving == nil {
+		return nil
+	}
+	now := r.request.segment.stream.Snapshot()
+	if now.Trailer == nil {
+		return now.Err
+	}
+	r.arriving, r.since = nil, now.Trailer.Ingested
+	r.unanswered.Sent(&r.request.segment.name, r.since)
+	if r.due.IsZero() {
+		r.wait(r.quiet - push.Quiet + min(push.TrailerQuiet+r.lanes[r.latest].openedIn, push.Quiet))
+	}
+	return nil
+}
+
+// hear takes a sign of life.
+func (r *race) hear(i int, s sign) {
+	l := &r.lanes[i]
+	if l.dropped {
+		return
+	}
+	r.misjudged = r.misjudged || (s != connected && r.left == i+1)
+	if o := r.request.segment; s == opened && o.opened != nil {
+		o.opened()
+		o.opened = nil
+	}
+	if s != opened || r.arriving == nil {
+		r.wait(r.quiet)
+		return
+	}
+	if l.openedIn == 0 {
+		l.openedIn = max(time.Since(l.began), 1)
+	}
+	r.latest, r.due = i, time.Time{}
+	r.timer.Stop()
+	for k := range r.lanes {
+		if other := &r.lanes[k]; k != i && other.cancel != nil {
+			other.dropped = true
+			other.cancel()
+			r.settle(i)
+		}
+	}
+}
+
+// fail goes on to another gateway, or returns a refusal that stands.
+func (r *race) fail(ctx context.Context, i int, err error) error {
+	dropped := r.lanes[i].dropped
+	r.running--
+	r.lanes[i] = lane{restUntil: time.Now().Add(retryPause)}
+	switch {
+	case dropped:
+		return nil
+	case errors.Is(err, ingest.ErrOverloaded) && !r.askedAnother && len(r.lanes) > 1:
+		// One gateway may be full while the network is not. Asking them all would add to a real overload.
+		r.askedAnother = true
+	case errors.Is(err, ingest.ErrOverloaded) && r.running > 0:
+		r.wait(r.quiet) // A slow gateway may still list it.
+		return nil
+	case !errors.Is(err, ingest.ErrUnavailable):
+		return err
+	default:
+		r.leave(i)
+	}
+	if r.failure = err; i == r.latest || r.running == 0 {
+		r.launchNext(ctx)
+	}
+	return nil
+}
+
+func (r *race) timeOut(ctx context.Context) {
+	if time.Since(r.due) > ownStall && r.age() < resendFor {
+		r.wait(ownStall)
+		return
+	}
+	r.leave(r.latest)
+	silent := r.lanes[r.latest].cancel != nil
+	if silent {
+		r.left = cmp.Or(r.left, r.latest+1)
+	}
+	if r.launchNext(ctx) && silent {
+		r.quiet = min(2*r.quiet, maxQuiet)
+		r.wait(r.quiet)
+	}
+}
 
 func (r *race) launch(ctx context.Context, i int) {
-	r.latest, r.lanes[i].running = i, true
+	attempting, cancel := context.WithCancel(ctx)
+	r.latest, r.lanes[i] = i, lane{cancel: cancel, began: time.Now()}
 	r.running++
-	r.alive()
+	r.wait(r.quiet)
+	post := func(e event) {
+		select {
+		case r.events <- e:
+		case <-ctx.Done():
+		}
+	}
 	go func() {
-		spoke := func() {
-			if r.alive(); r.left.Load() == int64(i+1) {
-				r.misjudged.Store(true)
-			}
-		}
-		got, err := r.attempt(ctx, &r.gateways[i], r.request, spoke)
-		if err == nil {
-			spoke()
-		}
-		r.answers <- answer{i, got, err}
+		defer cancel()
+		got, err := r.attempt(attempting, &r.gateways[i], r.request, func(s sign) { post(event{gateway: i, sign: s}) })
+		post(event{i, ended, got, err})
 	}()
 }
 
-// launchNext tries the next gateway that is neither busy with this request nor resting.
+// launchNext tries the next gateway that is neither busy with this request nor resting. If there is none, it waits to look again.
 func (r *race) launchNext(ctx context.Context) bool {
-	age := r.age()
-	for step := 1; step <= len(r.lanes) && age < resendFor; step++ {
-		if i := (r.latest + step) % len(r.lanes); !r.lanes[i].running && age >= r.lanes[i].restUntil {
+	for step := 1; step <= len(r.lanes) && r.age() < resendFor; step++ {
+		if i := (r.latest + step) % len(r.lanes); r.lanes[i].cancel == nil && time.Until(r.lanes[i].restUntil) <= 0 {
 			r.launch(ctx, i)
 			return true
 		}
 	}
+	r.wait(retryPause)
 	return false
 }
 

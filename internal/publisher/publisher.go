@@ -88,7 +88,7 @@ func logFailure(a Attempt) {
 	case errors.Is(a.Err, ingest.ErrUnavailable):
 		slog.Warn("a gateway failed", "gateway", a.Gateway, "cause", a.Err)
 	case a.Outcome == push.Gap || a.Outcome == push.Partial:
-		slog.Warn("a segment lacks renditions", "position", a.Source.Position, "outcome", a.Outcome)
+		slog.Warn("a segment lacks renditions", "position", a.Position, "outcome", a.Outcome)
 	}
 }
 
@@ -106,13 +106,8 @@ func (r remote) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, 
 	return r.sender.start(ctx, s.Nonce)
 }
 
-func (r remote) Submit(ctx context.Context, arriving ingest.Segment) (ingest.Result, error) {
-	s, err := arriving.Await(ctx)
-	if err != nil {
-		return ingest.Result{}, err
-	}
-	r.sender.Sign(&s.Source, s.Data)
-	outcome, err := r.sender.Send(ctx, &s.Source, s.Data, s.Ingested)
+func (r remote) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
+	outcome, err := r.sender.Stream(ctx, s.Header, s.Stream, s.Opened)
 	return ingest.Result{Gap: outcome == push.Gap, Partial: outcome == push.Partial}, err
 }
 

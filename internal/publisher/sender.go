@@ -14,10 +14,12 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -38,9 +40,9 @@ type SenderConfig struct {
 // An Attempt is one request to one gateway.
 type Attempt struct {
 	Gateway string
-	// Path is push.PathStart, PathSegment or PathEnd. Source is nil except for a segment.
+	// Path is push.PathStart, PathSegment or PathEnd. Only a segment has a Position.
 	Path        string
-	Source      *proof.Source
+	Position    proof.Position
 	Sent, Ended time.Time
 	Outcome     push.Outcome
 	// Err is a refusal, ingest.ErrUnavailable, or context.Canceled when the answer was no longer needed.
@@ -56,6 +58,8 @@ type Sender struct {
 	gateways []gateway
 
 	unanswered ingest.Unanswered
+	// lastBytes is the size of the last segment.
+	lastBytes atomic.Uint32
 
 	mu      sync.Mutex
 	current int
@@ -112,7 +116,7 @@ func (s *Sender) Start(ctx context.Context) (playlist.Broadcast, error) {
 
 func (s *Sender) start(ctx context.Context, nonce [16]byte) (playlist.Broadcast, error) {
 	body, _ := json.Marshal(push.Start{Nonce: nonce[:]})
-	got, err := s.call(ctx, &request{path: push.PathStart, body: body, since: time.Now()})
+	got, err := s.call(ctx, &request{path: push.PathStart, body: body})
 	if err != nil {
 		return playlist.Broadcast{}, err
 	}
@@ -125,20 +129,26 @@ func (s *Sender) Sign(src *proof.Source, data []byte) {
 	s.cfg.Signer.Sign(s.cfg.Network, src)
 }
 
-// Send pushes a signed segment whose last byte was in hand at ingested, and returns once it is decided.
-// An abandoned request may go on reading src and data for a moment: do not reuse them.
-func (s *Sender) Send(ctx context.Context, src *proof.Source, data []byte, ingested time.Time) (push.Outcome, error) {
-	s.unanswered.Sent(src, ingested)
-	got, err := s.call(ctx, &request{path: push.PathSegment, source: src, body: data, since: ingested})
+// Stream pushes a segment while it arrives, and returns once it is decided. The stream must have its first frame.
+// It signs the header, and the trailer's source unless that is signed. opened, if set, is called once a gateway has the position.
+func (s *Sender) Stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func()) (push.Outcome, error) {
+	out, began := s.newOutgoing(header, stream, opened), time.Now()
+	got, err := s.call(ctx, &request{path: push.PathSegment, segment: out})
 	if err == nil {
-		s.unanswered.Answered(src, ingested)
+		s.unanswered.Answered(&out.name, began)
 	}
 	return got.outcome, err
+}
+
+// Send is Stream for a whole, signed segment whose last byte was in hand at ingested.
+// An abandoned request may go on reading data for a moment: do not reuse it.
+func (s *Sender) Send(ctx context.Context, src *proof.Source, data []byte, ingested time.Time) (push.Outcome, error) {
+	return s.Stream(ctx, src.Header(), segment.Whole(data, segment.Trailer{Source: *src, Ingested: ingested}), nil)
 }
 
 // End closes the playlist after the positions before next.
 func (s *Sender) End(ctx context.Context, broadcast uint64, next proof.Position) error {
 	body, _ := json.Marshal(push.Broadcast{Number: broadcast, Next: next})
-	_, err := s.call(ctx, &request{path: push.PathEnd, body: body, since: time.Now()})
+	_, err := s.call(ctx, &request{path: push.PathEnd, body: body})
 	return err
 }

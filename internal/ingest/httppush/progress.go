@@ -10,50 +10,100 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
-// A progress tells a publisher that its segment is getting somewhere: bytes are arriving, or the
-// position is open. A gateway that cannot reach the ledger stays silent, and so is left.
-type progress struct {
-	body            io.Reader
-	arrived, opened atomic.Bool
+// endWithin is how long a publisher has to end its body, once the answer is ready. After that it loses the connection.
+const endWithin = 500 * time.Millisecond
 
-	mu    sync.Mutex
-	w     http.ResponseWriter // nil once stopped
-	timer *time.Timer
+// A progress tells a publisher who is owed an answer that its segment is getting somewhere: its first bytes
+// are arriving, or the position is open. A gateway that cannot reach the ledger stays silent, and so is left.
+type progress struct {
+	server *server
+	body   io.Reader
+	// arrived says that bytes have come since the last heartbeat, and endless that the publisher has not said where they end.
+	arrived, endless atomic.Bool
+
+	mu             sync.Mutex
+	w              http.ResponseWriter // nil once stopped
+	timer          *time.Timer
+	handed, opened bool
+	// trailerDue is the nominal end of a segment that is still arriving.
+	trailerDue time.Time
 }
 
-func startProgress(w http.ResponseWriter, body io.Reader) *progress {
-	p := &progress{w: w, body: body}
+func (s *server) startProgress(w http.ResponseWriter, r *http.Request) *progress {
+	p := &progress{server: s, w: w, body: r.Body}
+	p.endless.Store(r.ContentLength < 0)
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.timer = time.AfterFunc(push.FirstProgress, p.tick)
+	p.timer = time.AfterFunc(push.Heartbeat, p.tick)
 	return p
 }
 
 // Read reads the request's body.
 func (p *progress) Read(data []byte) (int, error) {
 	n, err := p.body.Read(data)
-	p.arrived.Store(true)
+	if p.arrived.Store(true); err != nil {
+		p.endless.Store(false)
+	}
 	return n, err
 }
 
-func (p *progress) open() { p.opened.Store(true) }
+// submitted notes that the pipeline has the segment, of which so much is still to come.
+func (p *progress) submitted(toCome time.Duration) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.handed = true; toCome > 0 {
+		p.trailerDue = time.Now().Add(toCome)
+	}
+}
+
+// open answers a header. Nothing more is owed until the trailer, which a slow link may be holding up once it is due.
+func (p *progress) open() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.opened = true; p.w != nil && !p.trailerDue.IsZero() {
+		p.send(push.Opened)
+		p.timer.Reset(max(time.Until(p.trailerDue), 0) + push.TrailerHeartbeat)
+	}
+}
+
+func (p *progress) trailerCame() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.trailerDue = (time.Time{}); p.w != nil {
+		p.timer.Reset(push.TrailerHeartbeat)
+	}
+}
 
 func (p *progress) tick() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.w == nil {
+	switch {
+	case p.w == nil:
 		return
-	}
-	if p.arrived.Swap(false) || p.opened.Load() {
+	case p.opened:
+		p.send(push.Opened)
+	case !p.handed && p.arrived.Swap(false):
 		p.w.WriteHeader(http.StatusProcessing)
 	}
-	p.timer.Reset(push.NextProgress)
+	p.timer.Reset(push.Heartbeat)
 }
 
-// stop hands the reply back to the handler.
+func (p *progress) send(state string) {
+	p.server.showClock(p.w)
+	p.w.Header()[push.HeaderProgress] = []string{state}
+	p.w.WriteHeader(http.StatusProcessing)
+	delete(p.w.Header(), push.HeaderProgress)
+}
+
+// stop hands the reply back to the handler. Over HTTP/1.1, net/http and most proxies hold a final
+// reply until the request's body has ended, but pass an interim one at once. So that asks for the end.
 func (p *progress) stop() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if p.w != nil && p.endless.Load() {
+		p.send(push.Answered)
+		_ = http.NewResponseController(p.w).SetReadDeadline(time.Now().Add(endWithin))
+	}
 	p.w = nil
 	p.timer.Stop()
 }

@@ -45,6 +45,7 @@ type Snapshot struct {
 type Stream struct {
 	nominalMs uint32
 	written   Prefix
+	ended     chan struct{}
 
 	mu      sync.Mutex
 	shown   Snapshot
@@ -53,7 +54,7 @@ type Stream struct {
 
 // New returns an empty stream for a segment that should last nominalMs, and have about sizeHint bytes.
 func New(nominalMs uint32, sizeHint int) *Stream {
-	s := &Stream{nominalMs: nominalMs, written: Prefix{Data: make([]byte, 0, sizeHint)}, changed: make(chan struct{})}
+	s := &Stream{nominalMs: nominalMs, written: Prefix{Data: make([]byte, 0, sizeHint)}, ended: make(chan struct{}), changed: make(chan struct{})}
 	s.shown.Changed = s.changed
 	return s
 }
@@ -65,6 +66,9 @@ func Whole(data []byte, trailer Trailer) *Stream {
 	s.End(nil, trailer)
 	return s
 }
+
+// Adopt is for a writer with a buffer of its own. It takes data, uncopied, as all the bytes so far, for Append or End to show.
+func (s *Stream) Adopt(data []byte) { s.written.Data = data }
 
 // Append copies in whole frames, with the totals that they bring the segment to.
 func (s *Stream) Append(data []byte, frames, ms uint32) {
@@ -88,6 +92,9 @@ func (s *Stream) Abort(err error) { s.show(nil, err) }
 // Memory returns how many bytes the stream holds. It is for the writer.
 func (s *Stream) Memory() int { return cap(s.written.Data) }
 
+// Ended is closed once the last snapshot is shown.
+func (s *Stream) Ended() <-chan struct{} { return s.ended }
+
 // Snapshot never blocks.
 func (s *Stream) Snapshot() Snapshot {
 	s.mu.Lock()
@@ -104,6 +111,8 @@ func (s *Stream) show(trailer *Trailer, err error) {
 	close(s.changed)
 	if s.changed = nil; trailer == nil && err == nil {
 		s.changed = make(chan struct{})
+	} else {
+		close(s.ended)
 	}
 	s.shown = Snapshot{s.written, trailer, err, s.changed}
 }

@@ -11,12 +11,15 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// Start and End have JSON bodies. A segment's body is its MPEG-TS. Clock only asks for HeaderClock.
+// Start and End have JSON bodies. A segment's body is a series of records. Clock only asks for HeaderClock.
 const (
-	PathStart   = "/push/v1/start"
-	PathSegment = "/push/v1/segment"
-	PathClock   = "/push/v1/clock"
-	PathEnd     = "/push/v1/end"
+	PathStart   = "/push/v2/start"
+	PathSegment = "/push/v2/segment"
+	PathClock   = "/push/v2/clock"
+	PathEnd     = "/push/v2/end"
+	// PathSegmentV1 takes a whole segment's MPEG-TS, with its Trailer in HeaderSource, HeaderAge and HeaderClock.
+	// Version 1 of the other requests is the same as version 2.
+	PathSegmentV1 = "/push/v1/segment"
 )
 
 const (
@@ -24,22 +27,34 @@ const (
 	HeaderSource = "Tombola-Source"
 	// HeaderAge is the segment's age in ms when the request was made.
 	HeaderAge = "Tombola-Age"
-	// HeaderClock is a Reading: the present in a reply, and the segment's ingest in a request.
+	// HeaderClock is a Reading: the present in a reply, or in a request that begins with a Header. In version 1 it is the segment's ingest.
 	HeaderClock = "Tombola-Clock"
 	// HeaderOverdue is an optional position. All before it are over 6 s old, and some may have reached no gateway.
 	HeaderOverdue = "Tombola-Overdue"
+	// HeaderProgress may be Opened or Answered, in a 102 Processing.
+	HeaderProgress = "Tombola-Progress"
 	// HeaderOutcome is an Outcome.
 	HeaderOutcome = "Tombola-Outcome"
 	// HeaderRefusal names the cause of a refusal. The body says it in words.
 	HeaderRefusal = "Tombola-Refusal"
 )
 
-// A gateway that is getting on with a segment sends 102 Processing after FirstProgress, which
-// most segments never reach, and then every NextProgress. One that is silent for Quiet has failed.
+// The values of HeaderProgress.
 const (
-	FirstProgress = 500 * time.Millisecond
-	NextProgress  = 500 * time.Millisecond
-	Quiet         = 800 * time.Millisecond
+	// Opened says that the gateway has the position.
+	Opened = "opened"
+	// Answered asks the publisher to end the body where it is, so that the answer can follow on a connection that stays usable.
+	Answered = "answered"
+)
+
+// A gateway owes a sign of life, which is 102 Processing or the answer, from a request's start until it has the position, and
+// again from the trailer on. It gives one every Heartbeat, and one that is silent for Quiet has failed. A segment
+// that was transcoded while it arrived is nearly done at its trailer, so the first sign after that is owed sooner.
+const (
+	Heartbeat        = 500 * time.Millisecond
+	Quiet            = 800 * time.Millisecond
+	TrailerHeartbeat = 125 * time.Millisecond
+	TrailerQuiet     = 375 * time.Millisecond
 )
 
 // An Outcome is what the playlist says of a segment.

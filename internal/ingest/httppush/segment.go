@@ -1,0 +1,159 @@
+package httppush
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"net/http"
+	"strconv"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A header that took longer than staleAfter to come may have lain in the socket while its publisher went elsewhere.
+// Nothing is bought for it until its trailer tells its age.
+const staleAfter = time.Second
+
+func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
+	progress := s.startProgress(w, r)
+	defer progress.stop()
+	result, err := s.submitSigned(w, r, progress)
+	progress.stop()
+	s.showClock(w)
+	if err != nil {
+		ingest.Refuse(w, err)
+		return
+	}
+	w.Header()[push.HeaderOutcome] = []string{string(result.Outcome())}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *progress) (ingest.Result, error) {
+	_, channel, err := s.authorizePush(w, r)
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	b := &body{server: s, records: push.Reader{Body: progress}}
+	trailer, mediaBytes, err := b.begin(r)
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	overdue, err := strconv.ParseUint(cmp.Or(r.Header.Get(push.HeaderOverdue), "0"), 10, 64)
+	switch {
+	case err != nil || proof.Position(overdue) > b.header.Position:
+		return ingest.Result{}, fmt.Errorf("%w request: %s must be a position, no later than the segment's own", ingest.ErrMalformed, push.HeaderOverdue)
+	case b.header.Channel != channel:
+		return ingest.Result{}, fmt.Errorf("%w: the stream key is not for channel %q", ingest.ErrUnauthorized, b.header.Channel)
+	}
+	if err := s.Limits.Acquire(channel); err != nil {
+		return ingest.Result{}, err
+	}
+	defer s.Limits.Release(channel)
+	b.memory, b.stream = s.Memory.Hold(channel), segment.New(b.header.NominalMs, 0)
+	defer b.memory.Release()
+
+	if trailer != nil {
+		err = b.addTrailer(trailer, mediaBytes)
+	}
+	for stale := s.stale(r); err == nil && !b.whole && (b.chunks == 0 || stale); {
+		err = b.next()
+	}
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	result, err := b.submit(r.Context(), progress, ingest.Segment{
+		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), Opened: progress.open,
+	})
+	if err == nil && b.whole {
+		s.Reserve(channel, len(b.data), 0)
+	}
+	return result, err
+}
+
+// begin reads the segment's header. It returns a trailer that came in its place, with the length of its media.
+func (b *body) begin(r *http.Request) (*push.Trailer, uint32, error) {
+	record, mediaBytes, err := b.first(r)
+	if err != nil {
+		return nil, 0, err
+	}
+	switch record := record.(type) {
+	case *push.Header:
+		b.header = *record
+		return nil, 0, nil
+	case *push.Trailer:
+		b.header.Header = record.Source.Header()
+		return record, mediaBytes, nil
+	}
+	return nil, 0, malformed("it begins with a chunk; send its header first")
+}
+
+// first reads a request's first record. Version 1 is a trailer alone, with its fields in HTTP headers.
+func (b *body) first(r *http.Request) (push.Record, uint32, error) {
+	if r.URL.Path != push.PathSegmentV1 {
+		record, mediaBytes, err := b.records.Next()
+		if err != nil {
+			err = readFailure(err)
+		}
+		return record, mediaBytes, err
+	}
+	ms, err := strconv.ParseUint(r.Header.Get(push.HeaderAge), 10, 32)
+	if err != nil {
+		return nil, 0, fmt.Errorf("%w request: %s must be the segment's age in ms", ingest.ErrMalformed, push.HeaderAge)
+	}
+	t := &push.Trailer{AgeMs: uint32(ms)}
+	if reading, ok := push.ParseReading(r.Header.Get(push.HeaderClock)); ok {
+		t.Ingested = reading
+	}
+	if err := push.ParseSource(r.Header.Get(push.HeaderSource), &t.Source); err != nil {
+		return nil, 0, fmt.Errorf("%w request: %w", ingest.ErrMalformed, err)
+	}
+	if r.ContentLength <= 0 {
+		return nil, 0, fmt.Errorf("%w request: a segment needs a body and a Content-Length", ingest.ErrMalformed)
+	}
+	return t, uint32(min(r.ContentLength, proof.MaxSourceBytes+1)), nil
+}
+
+func (s *server) stale(r *http.Request) bool {
+	sent, ok := push.ParseReading(r.Header.Get(push.HeaderClock))
+	return ok && sent.Run == s.incarnation && time.Since(s.began)-sent.Since > staleAfter
+}
+
+// submit reads the rest of the body while the pipeline has the segment.
+func (b *body) submit(ctx context.Context, progress *progress, seg ingest.Segment) (ingest.Result, error) {
+	if b.whole {
+		progress.submitted(0)
+		b.readEnd()
+		return b.Pipeline.Submit(ctx, seg)
+	}
+	progress.submitted(time.Duration(max(min(b.header.NominalMs, proof.MaxDurationMs), b.last.Ms+1)-b.last.Ms) * time.Millisecond)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	read := make(chan struct{})
+	go func() {
+		defer close(read)
+		for !b.whole {
+			if err := b.next(); err != nil {
+				b.stream.Abort(err)
+				cancel()
+				return
+			}
+		}
+		progress.trailerCame()
+		b.readEnd()
+	}()
+	result, err := b.Pipeline.Submit(ctx, seg)
+	if broke := b.stream.Snapshot().Err; broke != nil && err != nil {
+		err = broke
+	}
+	progress.stop()
+	<-read
+	return result, err
+}
+
+// readEnd reads to the body's end, after which net/http notices a publisher that hangs up.
+func (b *body) readEnd() { _, _ = io.ReadFull(b.records.Body, make([]byte, 1)) }

@@ -1,0 +1,115 @@
+package publisher
+
+import (
+	"context"
+	"io"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// An outgoing is a segment on its way, which all attempts at it share.
+type outgoing struct {
+	*Sender
+	stream *segment.Stream
+	// header is signed if the segment was streamed: it was still arriving when it was handed over.
+	header   push.Header
+	streamed bool
+	// name is as much of the source as says where it goes.
+	name   proof.Source
+	opened func()
+
+	signing sync.Once
+	source  proof.Source
+}
+
+func (s *Sender) newOutgoing(header proof.Header, stream *segment.Stream, opened func()) *outgoing {
+	o := &outgoing{Sender: s, stream: stream, streamed: stream.Snapshot().Trailer == nil, opened: opened}
+	o.header = push.Header{Header: header, ExpectedBytes: s.lastBytes.Load() / 4 * 5}
+	o.header.Channel, o.name = s.channel, proof.Source{Broadcast: header.Broadcast, Position: header.Position}
+	if o.streamed {
+		s.cfg.Signer.Sign(s.cfg.Network, &o.header.Header)
+	}
+	return o
+}
+
+// appendRecords adds to buffer the records that take a gateway from the first sent bytes to a snapshot.
+// A gateway that already has the header's jobs knows them by it, so a streamed segment keeps its header when it is sent again.
+func (o *outgoing) appendRecords(buffer []byte, g *gateway, sent int, now *segment.Snapshot) []byte {
+	if sent == 0 && o.streamed {
+		buffer = push.AppendRecord(buffer, &o.header, nil)
+	}
+	if now.Trailer == nil {
+		return push.AppendRecord(buffer, &push.Chunk{Frames: now.Frames, Ms: now.Ms}, now.Data[sent:])
+	}
+	o.signing.Do(func() {
+		o.lastBytes.Store(uint32(len(now.Data)))
+		if o.source = now.Trailer.Source; o.source.Signed == (proof.Signed{}) {
+			o.source = o.header.Source(proof.Hash{}, &now.Trailer.Source)
+			o.Sign(&o.source, now.Data)
+		}
+	})
+	age := max(0, time.Since(now.Trailer.Ingested)) + time.Millisecond - 1
+	trailer := push.Trailer{Source: o.source, AgeMs: uint32(age.Milliseconds())}
+	trailer.Ingested, _ = o.reading(g, now.Trailer.Ingested)
+	return push.AppendRecord(buffer, &trailer, now.Data[sent:])
+}
+
+// A body follows a stream for one request. A link that falls behind gets fewer and larger chunks.
+type body struct {
+	*outgoing
+	gateway *gateway
+	// ctx ends once the request needs no more of its body.
+	ctx context.Context
+
+	sent           int
+	changed        <-chan struct{}
+	buffer, unread []byte
+}
+
+// fill waits for the next chunk.
+func (b *body) fill() error {
+	if b.sent > 0 {
+		if b.changed == nil {
+			return io.EOF
+		}
+		select {
+		case <-b.changed:
+		case <-b.ctx.Done():
+			return io.EOF
+		}
+	}
+	now := b.stream.Snapshot()
+	if now.Err != nil {
+		return io.EOF
+	}
+	b.buffer = b.appendRecords(b.buffer[:0], b.gateway, b.sent, &now)
+	b.sent, b.changed, b.unread = len(now.Data), now.Changed, b.buffer
+	return nil
+}
+
+func (b *body) Read(into []byte) (int, error) {
+	if len(b.unread) == 0 {
+		if err := b.fill(); err != nil {
+			return 0, err
+		}
+	}
+	n := copy(into, b.unread)
+	b.unread = b.unread[n:]
+	return n, nil
+}
+
+// WriteTo makes a chunk one write over HTTP/1.1, whatever its size.
+func (b *body) WriteTo(w io.Writer) (total int64, err error) {
+	for err == nil && (len(b.unread) > 0 || b.fill() == nil) {
+		var n int
+		n, err = w.Write(b.unread)
+		total, b.unread = total+int64(n), nil
+	}
+	return total, err
+}
+
+func (*body) Close() error { return nil }
