@@ -158,7 +158,7 @@ func (g *greed) send(ctx context.Context, parts ...[]byte) {
 func (g *greed) push(ctx context.Context, key string, length, sent int) {
 	channel, _, _ := strings.Cut(key, ".")
 	g.send(ctx, fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\n%s: %s\r\n%s: 0\r\nContent-Length: %d\r\n\r\n",
-		push.PathSegment, key, push.HeaderSource, push.FormatSource(&proof.Source{Channel: channel}), push.HeaderAge, length), g.body[:sent])
+		push.PathSegmentV1, key, push.HeaderSource, push.FormatSource(&proof.Source{Channel: channel}), push.HeaderAge, length), g.body[:sent])
 }
 
 // hoard uploads 6 MiB segments flat out, and asks for their renditions without reading them.

@@ -109,7 +109,7 @@ func TestNoRequestEndsAGateway(t *testing.T) {
 				cancel()
 				continue
 			case 3:
-				method, path = "POST", push.PathSegment
+				method, path = "POST", pick(push.PathSegment, push.PathSegmentV1)
 			default:
 				body = nil
 			}

@@ -48,6 +48,9 @@ type wholeSegment struct {
 
 // Submit implements ingest.Pipeline.
 func (g *gateway) Submit(ctx context.Context, arriving ingest.Segment) (ingest.Result, error) {
+	if !arriving.Delegated && arriving.Opened != nil && arriving.Stream.Snapshot().Trailer == nil {
+		arriving.Opened() // A publisher leaves a gateway that does not answer its header.
+	}
 	whole, err := arriving.Await(ctx)
 	if err != nil {
 		return ingest.Result{}, err

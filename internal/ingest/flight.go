@@ -12,8 +12,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A refused segment is offered again this often while it arrives.
-const refusalPause = 500 * time.Millisecond
+// RefusalPause is how often a refused segment is offered again while it arrives.
+const RefusalPause = 500 * time.Millisecond
 
 // A Flight is a segment that has been submitted. Its other exported fields are set once Done is closed.
 type Flight struct {
@@ -107,8 +107,8 @@ func (b *Broadcast) offer(ctx context.Context, f *Flight) (Result, error) {
 			return result, context.Cause(ctx)
 		case errors.Is(err, ErrSentAway), overdue:
 			return result, err
-		case arriving && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrNoWorkers)):
-			pause = refusalPause
+		case arriving && Curable(err):
+			pause = RefusalPause
 			f.refused.Store(true)
 		case !errors.Is(err, ErrUnavailable):
 			return result, err
@@ -136,6 +136,11 @@ func (b *Broadcast) submit(ctx context.Context, f *Flight) (Result, error) {
 		Header: f.header, Stream: f.stream, Memory: f.memory, Delegated: true,
 		Overdue: b.unanswered.Overdue(f.name()), Opened: func() { f.accepted.Store(true) },
 	})
+}
+
+// Curable reports whether a refusal may be lifted before the segment has ended.
+func Curable(err error) bool {
+	return errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrNoWorkers)
 }
 
 // fatal reports whether a refusal ends the broadcast.

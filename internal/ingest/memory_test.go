@@ -36,7 +36,7 @@ func TestWhatDoesNotFitIsRefusedAndAllMemoryComesBack(t *testing.T) {
 		assert.Equal(t, []int{0, 1, 2, 3, 4}, u.order())
 
 		unread := bytes.NewReader(large)
-		w := u.request(http.MethodPost, push.PathSegment, unread,
+		w := u.request(http.MethodPost, push.PathSegmentV1, unread,
 			"Authorization", "Bearer "+key, push.HeaderSource, push.FormatSource(&proof.Source{Channel: "show"}), push.HeaderAge, "0")
 		assert.Equal(t, "unavailable", w.Header().Get(push.HeaderRefusal))
 		assert.Equal(t, len(large), unread.Len())

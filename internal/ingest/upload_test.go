@@ -242,7 +242,7 @@ func TestABadPushIsRefused(t *testing.T) {
 			{key, mine, "0", proof.MaxSourceBytes + 1, "too-large"},
 			{key, mine, "0", 1, "unavailable"}, // It has no reading of the gateway's clock.
 		} {
-			w := u.request(http.MethodPost, push.PathSegment, bytes.NewReader(make([]byte, bad.size)),
+			w := u.request(http.MethodPost, push.PathSegmentV1, bytes.NewReader(make([]byte, bad.size)),
 				"Authorization", "Bearer "+bad.bearer, push.HeaderSource, bad.source, push.HeaderAge, bad.age)
 			assert.Equal(u.t, bad.code, w.Header().Get(push.HeaderRefusal))
 		}

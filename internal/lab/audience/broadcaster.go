@@ -26,6 +26,7 @@ type broadcaster struct {
 	channel      *scenario.Channel
 	sender       *publisher.Sender
 	senderConfig publisher.SenderConfig
+	sending      scenario.Sending
 	schedule     *schedule
 	random       *rand.Rand
 	seed         uint64
@@ -44,8 +45,9 @@ func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity)
 	b = &broadcaster{audience: a, channel: c, schedule: newSchedule(), random: a.Plan.Rand("segments", c.Index)}
 	b.seed = b.random.Uint64()
 	b.Mishaps, b.stalls, b.chance = a.Plan.Scenario.Channels[c.Group].Mishaps, a.Plan.Stalls(c), a.Plan.Rand("mishaps", c.Index)
+	b.sending = a.Plan.Scenario.Channels[c.Group].Send
 	b.senderConfig = publisher.SenderConfig{
-		Client:    a.push,
+		Client:    b.client(a.push.Transport),
 		Gateways:  a.urlsFrom(c.Gateway),
 		Network:   a.Cluster.Network.Key,
 		Signer:    owner.Signer,
@@ -91,18 +93,18 @@ func (b *broadcaster) run(ctx context.Context) {
 	}
 }
 
-// offer makes a segment ahead of time, and hands it to the publisher when it is due.
+// offer makes a segment ahead of time, and gives it a position when its first chunk is due.
 func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error) {
 	e := b.next(due)
 	if b.broadcast == nil {
-		if e.Sent = due; b.Clock.Sleep(ctx, due) {
+		if e.Began, e.Sent = due, due; b.Clock.Sleep(ctx, due) {
 			b.finish(e, "", refusal)
 		}
 		return
 	}
 	b.schedule.add(b.broadcast.Next, due)
-	data := b.capture(e)
-	if !b.Clock.Sleep(ctx, due) {
+	t := b.capture(e)
+	if !b.Clock.Sleep(ctx, t.captured(1)) {
 		return
 	}
 	// As in the real publisher, the next segment takes the place of a refused one, so that none waits behind it.
@@ -113,20 +115,16 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 	e.Placed, e.Source.Broadcast, e.Source.Position = true, b.broadcast.Number, b.broadcast.Next
 	b.broadcast.Next++
 	resend := b.drawResend(ctx)
+	t.fault = b.drawFault()
 	b.inFlight.Go(func() {
-		b.sender.Sign(&e.Source, data)
-		b.hold(ctx, e)
-		if e.Sent = b.Clock.Now(); b.poison.Fails(&e.Source) {
-			b.noteMishap(e, record.Mishap{Kind: record.Poisoned, At: e.Sent})
-		}
-		outcome, err := b.send(ctx, b.sender, e, data)
+		outcome, err := t.play(ctx)
 		if errors.Is(err, playlist.ErrTooFarAhead) || errors.Is(err, playlist.ErrFenced) {
 			b.lost.Store(e.Source.Broadcast)
 		}
 		if b.finish(e, outcome, err); e.Outcome == record.NoFunds || e.Outcome == record.Overloaded {
 			b.refused.Store(&e.Source)
 		}
-		resend(e, data)
+		resend(t)
 	})
 }
 
@@ -146,11 +144,8 @@ func (a *audience) noteAttempts(c *scenario.Channel) func(publisher.Attempt) {
 		}
 		zero := a.Clock.At(0)
 		e := &record.PushAttempt{
-			Channel: uint32(c.Index), Gateway: uint16(slices.Index(a.urls, attempt.Gateway)), Path: attempt.Path,
+			Channel: uint32(c.Index), Gateway: uint16(slices.Index(a.urls, attempt.Gateway)), Path: attempt.Path, Position: attempt.Position,
 			Sent: attempt.Sent.Sub(zero), Received: attempt.Ended.Sub(zero), Error: attempt.Err.Error(),
-		}
-		if attempt.Source != nil {
-			e.Position = attempt.Source.Position
 		}
 		a.Record.Write(e)
 	}

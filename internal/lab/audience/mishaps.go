@@ -2,6 +2,7 @@ package audience
 
 import (
 	"context"
+	"math"
 	"math/rand/v2"
 	"net"
 	"net/http"
@@ -11,11 +12,17 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
-// lastGasp is how long a broadcaster that vanishes goes on sending its last segment.
-const lastGasp = 200 * time.Millisecond
+const (
+	// lastGasp is how long a broadcaster that vanishes goes on sending its last segment.
+	lastGasp = 200 * time.Millisecond
+	// stoppedFor is how long past its due time a segment that has stopped keeps its request open.
+	stoppedFor = 7 * time.Second
+)
 
 // mishaps decide when, how often and how much of a segment is sent. How it is made and sent is the broadcaster's business.
 type mishaps struct {
@@ -31,34 +38,45 @@ func (b *broadcaster) noteMishap(e *record.Segment, m record.Mishap) {
 	b.Record.Write(&m)
 }
 
-// hold waits until the uplink carries segments again. All that fell due meanwhile then leave at once, with their true ages.
-func (b *broadcaster) hold(ctx context.Context, e *record.Segment) {
-	release := e.Due
-	for _, s := range b.stalls {
-		if s.From <= release && release < s.To {
-			release = s.To
+// release returns when the uplink carries what was captured at a time.
+func (m *mishaps) release(at record.Time) record.Time {
+	for _, s := range m.stalls {
+		if s.From <= at && at < s.To {
+			at = s.To
 		}
 	}
-	if release > e.Due {
-		b.Clock.Sleep(ctx, release)
-		b.noteMishap(e, record.Mishap{Kind: record.Held, At: b.Clock.Now()})
+	return at
+}
+
+// drawFault returns what goes wrong with the next segment, if anything.
+func (m *mishaps) drawFault() record.MishapKind {
+	if m.StopShare+m.MissignShare == 0 {
+		return 0
 	}
+	switch draw := m.chance.Float64(); {
+	case draw < m.StopShare:
+		return record.Stopped
+	case draw < m.StopShare+m.MissignShare:
+		return record.Missigned
+	}
+	return 0
 }
 
 // drawResend returns what to do with the next segment once it is answered: mostly nothing, or else send it to any gateway again.
-func (b *broadcaster) drawResend(ctx context.Context) func(e *record.Segment, data []byte) {
+func (b *broadcaster) drawResend(ctx context.Context) func(*take) {
 	if b.chance.Float64() >= b.ResendShare {
-		return func(*record.Segment, []byte) {}
+		return func(*take) {}
 	}
 	after, gateway := scenario.Seconds(b.ResendAfterS.Draw(b.chance)), b.chance.IntN(len(b.urls))
-	return func(e *record.Segment, data []byte) {
-		if e.Outcome != record.Listed && e.Outcome != record.Gap {
+	return func(t *take) {
+		e := t.event
+		if t.fault != 0 || e.Outcome != record.Listed && e.Outcome != record.Gap {
 			return
 		}
 		b.resends.Go(func() {
 			if b.Clock.Sleep(ctx, e.Answered+after) {
 				m := record.Mishap{Kind: record.Resent, At: b.Clock.Now(), First: e.Outcome}
-				m.Again = outcomeOf(b.send(ctx, b.spareSender(b.push, gateway), e, data))
+				m.Again = outcomeOf(t.sendWhole(ctx, b.spareSender(b.push.Transport, gateway)))
 				b.noteMishap(e, m)
 			}
 		})
@@ -68,14 +86,14 @@ func (b *broadcaster) drawResend(ctx context.Context) func(e *record.Segment, da
 // vanish sends the start of one more segment, and then nothing. Its connection stays open until the run is over.
 func (b *broadcaster) vanish(ctx context.Context, due record.Time) {
 	e := b.next(due)
-	data := b.capture(e)
-	if !b.Clock.Sleep(ctx, due) {
+	t := b.capture(e)
+	if !b.Clock.Sleep(ctx, t.captured((t.steps+1)/2)) {
 		return
 	}
 	e.Source.Broadcast, e.Source.Position = b.broadcast.Number, b.broadcast.Next
-	b.sender.Sign(&e.Source, data)
+	b.sender.Sign(&e.Source, t.data)
 	var budget atomic.Int64
-	budget.Store(int64(len(data) / 2))
+	budget.Store(int64(len(t.data) / 2))
 	transport := &http.Transport{DialContext: func(dialing context.Context, network, address string) (net.Conn, error) {
 		conn, err := b.gateways[0].dialer.dial(dialing, network, address)
 		if err != nil {
@@ -87,13 +105,22 @@ func (b *broadcaster) vanish(ctx context.Context, due record.Time) {
 	sending, cancel := context.WithTimeout(ctx, lastGasp)
 	defer cancel()
 	b.noteMishap(e, record.Mishap{Kind: record.Vanished, At: b.Clock.Now()})
-	_, _ = b.send(sending, b.spareSender(&http.Client{Transport: transport}, b.channel.Gateway), e, data) // No answer can come.
+	sender := b.spareSender(transport, b.channel.Gateway)
+	if t.steps == 1 {
+		_, _ = t.sendWhole(sending, sender) // No answer can come.
+		return
+	}
+	budget.Store(math.MaxInt64)
+	stream := segment.New(e.Source.DurationMs, 0)
+	stream.Append(t.data[:filler.FrameEnd(t.data, 0)], 1, e.Source.DurationMs/t.steps)
+	// Once the gateway has answered the header, not even the end of the request's body reaches it.
+	_, _ = sender.Stream(sending, e.Source.Header(), stream, func() { budget.Store(0) })
 }
 
 // spareSender does not record its failures, which the audit would take as a reason to buy a segment again.
-func (b *broadcaster) spareSender(client *http.Client, gateway int) *publisher.Sender {
+func (b *broadcaster) spareSender(transport http.RoundTripper, gateway int) *publisher.Sender {
 	cfg := b.senderConfig
-	cfg.Client, cfg.Gateways, cfg.OnAttempt = client, b.urlsFrom(gateway), nil
+	cfg.Client, cfg.Gateways, cfg.OnAttempt = b.client(transport), b.urlsFrom(gateway), nil
 	sender, _ := publisher.NewSender(cfg) // The broadcaster's own was made of the same key and URLs.
 	return sender
 }

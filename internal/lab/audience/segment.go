@@ -1,11 +1,16 @@
 package audience
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"sync"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -21,15 +26,112 @@ func (b *broadcaster) next(due record.Time) *record.Segment {
 	return e
 }
 
-// capture makes a segment's bytes.
-func (b *broadcaster) capture(e *record.Segment) (data []byte) {
-	data, e.Source.Frames = filler.Source(e.Seed, e.Index, int(e.Bytes), e.Source.DurationMs)
-	return data
+// A take is one segment on its way from the camera to the publisher.
+type take struct {
+	*broadcaster
+	event *record.Segment
+	data  []byte
+	// steps is how many parts it is handed over in: its frames, or one.
+	steps uint32
+	// fault is Stopped, Missigned or zero.
+	fault record.MishapKind
 }
 
-// send pushes a signed segment. However late that is, it was ingested when it was due.
-func (b *broadcaster) send(ctx context.Context, sender *publisher.Sender, e *record.Segment, data []byte) (push.Outcome, error) {
-	return sender.Send(ctx, &e.Source, data, b.Clock.At(e.Due))
+// capture makes a segment's bytes.
+func (b *broadcaster) capture(e *record.Segment) *take {
+	t, src := &take{broadcaster: b, event: e, steps: 1}, &e.Source
+	t.data, src.Frames = filler.Source(e.Seed, e.Index, int(e.Bytes), src.DurationMs)
+	if b.sending != scenario.SendV1 {
+		src.Time, src.FrameRate = uint64(b.Clock.At(e.Due-b.channel.Period).UnixMilli()), src.Header().FrameRate
+	}
+	if b.sending == scenario.SendFrames {
+		t.steps = src.Frames
+	}
+	return t
+}
+
+// captured returns when the camera has finished that many steps. The last is when the segment is due.
+func (t *take) captured(steps uint32) record.Time {
+	return t.event.Due - t.channel.Period*time.Duration(t.steps-steps)/time.Duration(t.steps)
+}
+
+// play hands each frame to the publisher once it is captured and the uplink carries it, and the trailer with the last.
+// However late that is, the segment was ingested when it was due. It returns the publisher's answer.
+func (t *take) play(ctx context.Context) (outcome push.Outcome, err error) {
+	e, last := t.event, t.steps
+	if t.fault == record.Stopped {
+		last = (t.steps + 1) / 2
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithDeadline(ctx, t.Clock.At(e.Due+stoppedFor))
+		defer cancel()
+	}
+	header, stream := e.Source.Header(), segment.New(e.Source.DurationMs, 0)
+	var sending sync.WaitGroup
+	for step, end, began := uint32(1), 0, false; step <= last; step++ {
+		t.Clock.Sleep(ctx, t.release(t.captured(step)))
+		if step == t.steps && t.fault != record.Stopped {
+			t.end(stream)
+		} else {
+			end = filler.FrameEnd(t.data, end)
+			stream.Adopt(t.data[:end])
+			stream.Append(nil, step, e.Source.DurationMs*step/t.steps)
+		}
+		// What piled up in a stall leaves at once.
+		if now := t.Clock.Now(); !began && (step == last || t.captured(step+1) > now) {
+			if began, e.Began = true, now; step == t.steps {
+				e.Began = cmp.Or(e.Sent, now)
+			}
+			sending.Go(func() { outcome, err = t.publish(ctx, header, stream) })
+		}
+	}
+	if t.fault == record.Stopped {
+		t.sender.Sign(&e.Source, t.data) // For the record alone.
+		t.noteMishap(e, record.Mishap{Kind: record.Stopped, At: t.Clock.Now()})
+		t.Clock.Sleep(ctx, e.Due)
+		e.Sent = e.Due
+	}
+	sending.Wait()
+	return outcome, err
+}
+
+// end signs the segment, and gives the stream its last frames and its trailer.
+func (t *take) end(stream *segment.Stream) {
+	e := t.event
+	t.sender.Sign(&e.Source, t.data)
+	signed := e.Source
+	if t.fault == record.Missigned {
+		t.sender.Sign(&signed, t.data[1:])
+	}
+	e.Sent = t.Clock.Now()
+	stream.Adopt(t.data)
+	stream.End(nil, segment.Trailer{Source: signed, Ingested: t.Clock.At(e.Due)})
+	for kind, happened := range [...]bool{record.Held: t.release(e.Due) > e.Due, record.Poisoned: t.poison.Fails(&e.Source), record.Missigned: t.fault == record.Missigned} {
+		if happened {
+			t.noteMishap(e, record.Mishap{Kind: record.MishapKind(kind), At: e.Sent})
+		}
+	}
+}
+
+// publish does as the real publisher: a refusal that time can cure stands only once the segment has ended.
+func (t *take) publish(ctx context.Context, header proof.Header, stream *segment.Stream) (push.Outcome, error) {
+	for {
+		arriving := stream.Snapshot().Trailer == nil
+		outcome, err := t.sender.Stream(ctx, header, stream, nil)
+		if !arriving || !ingest.Curable(err) {
+			return outcome, err
+		}
+		select {
+		case <-time.After(ingest.RefusalPause):
+		case <-stream.Ended():
+		case <-ctx.Done():
+			return outcome, err
+		}
+	}
+}
+
+// sendWhole pushes a segment that has been signed.
+func (t *take) sendWhole(ctx context.Context, sender *publisher.Sender) (push.Outcome, error) {
+	return sender.Send(ctx, &t.event.Source, t.data, t.Clock.At(t.event.Due))
 }
 
 func outcomeOf(outcome push.Outcome, err error) record.Outcome {

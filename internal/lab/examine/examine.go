@@ -179,7 +179,7 @@ func (x *examiner) match() (map[captureKey]*source, error) {
 }
 
 func segmentOf(c *record.Capture, s *source) *record.Segment {
-	e := &record.Segment{Channel: c.Channel, Index: c.Index, Due: c.Due, Sent: c.Sent, Answered: c.Due + undecided, Outcome: record.Unknown, Error: c.Error}
+	e := &record.Segment{Channel: c.Channel, Index: c.Index, Due: c.Due, Began: c.Sent, Sent: c.Sent, Answered: c.Due + undecided, Outcome: record.Unknown, Error: c.Error}
 	if s == nil {
 		e.Source.DurationMs, e.Error = uint32(scenario.VideoPeriod.Milliseconds()), cmp.Or(e.Error, "no worker was sent the segment")
 		return e

@@ -71,6 +71,10 @@ const (
 	Resent
 	// Poisoned is a segment on which every worker's engine fails.
 	Poisoned
+	// Stopped is a segment whose frames stopped half-way, and that never had a trailer. The broadcast went on.
+	Stopped
+	// Missigned is a segment whose trailer signs other bytes than were sent.
+	Missigned
 )
 
 // Fields implements canon.Value.

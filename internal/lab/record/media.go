@@ -32,8 +32,9 @@ const (
 type Segment struct {
 	Channel uint32
 	// Due is when its last byte left the encoder, by the plan. It is the time of ingest that the
-	// publisher tells gateways. Before Sent, no gateway had the segment.
-	Due, Sent, Answered Time
+	// publisher tells gateways. Before Began, when its header left, no gateway had any of the segment, and before
+	// Sent, when its trailer left, none had all. They are the same for one that was sent whole.
+	Due, Began, Sent, Answered Time
 	// Placed says that the segment got a position. If not, Source has no Broadcast, Position or Hash.
 	// After NoFunds or Overloaded, the channel's next segment may take the same position.
 	Placed bool
@@ -50,7 +51,7 @@ type Segment struct {
 // Fields implements canon.Value.
 func (e *Segment) Fields(c *canon.Codec) {
 	canon.U32(c, &e.Channel)
-	times(c, &e.Due, &e.Sent, &e.Answered)
+	times(c, &e.Due, &e.Began, &e.Sent, &e.Answered)
 	c.Bool(&e.Placed)
 	c.String(&e.Source.Channel)
 	canon.U64(c, &e.Source.Broadcast)
@@ -59,6 +60,8 @@ func (e *Segment) Fields(c *canon.Codec) {
 	canon.U32(c, &e.Source.DurationMs)
 	canon.U32(c, &e.Source.Frames)
 	c.Bool(&e.Source.Discontinuity)
+	canon.U64(c, &e.Source.Time)
+	canon.U32(c, &e.Source.FrameRate)
 	canon.U64(c, &e.Seed)
 	canon.U64(c, &e.Index)
 	canon.U32(c, &e.Bytes)

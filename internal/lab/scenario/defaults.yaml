@@ -84,6 +84,7 @@ channels:
     segment_ms: 2000         # dist
     cost: 1                  # dist; multiplies service times.
     gateways: []             # Numbers of the entry gateways, from 1; by default all.
+    send: frames             # Filler leaves frame by frame. Or whole, or v1, which is whole and by /push/v1.
     video: ""                # Such as 720p30: real H.264 and AAC in place of filler. For all groups or none.
     kbps: 4000               # Of that video.
     protocol: rtmp           # Or srt, publisher or upload.
@@ -95,6 +96,8 @@ channels:
     resend_share: 0          # Of the answered segments, which are sent again, to any gateway,
     resend_after_s: 1        # this long after the answer (dist).
     poison_share: 0          # Of the segments, on which every worker's engine fails.
+    stop_share: 0            # Of the segments, which stop half-way and have no trailer. The broadcast goes on.
+    missign_share: 0         # Of the segments, whose trailer signs other bytes than were sent.
 
 workers:
   "*":

@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"encoding/binary"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/proof"
@@ -16,7 +17,19 @@ type Mishaps struct {
 	ResendShare  float64 `yaml:"resend_share"`
 	ResendAfterS Dist    `yaml:"resend_after_s"`
 	PoisonShare  float64 `yaml:"poison_share"`
+	StopShare    float64 `yaml:"stop_share"`
+	MissignShare float64 `yaml:"missign_share"`
 }
+
+// A Sending is how a channel of filler pushes its segments.
+type Sending string
+
+// Frame by frame, each segment once it is whole, or that by /push/v1.
+const (
+	SendFrames Sending = "frames"
+	SendWhole  Sending = "whole"
+	SendV1     Sending = "v1"
+)
 
 // A Span is a stretch of a run.
 type Span struct{ From, To time.Duration }
@@ -55,8 +68,12 @@ func (s *Scenario) checkMishaps(need func(bool, string, ...any)) {
 	for name, g := range s.Channels {
 		need(g.StallForS.low >= 0 && g.ResendAfterS.low >= 0, "channels.%s: stall_for_s and resend_after_s must not be below 0", name)
 		need(!g.StallEveryS.set || g.StallAtS.set && g.StallEveryS.low > 0, "channels.%s.stall_every_s must be above 0, and needs stall_at_s", name)
-		need(min(g.ResendShare, g.PoisonShare) >= 0 && max(g.ResendShare, g.PoisonShare) <= 1, "channels.%s: resend_share and poison_share must be from 0 to 1", name)
-		need(g.Format == "" || !g.StallAtS.set && !g.Vanish && g.ResendShare == 0 && g.PoisonShare == 0,
-			"channels.%s: only channels without video can stall, vanish, resend or send poison", name)
+		shares := []float64{g.ResendShare, g.PoisonShare, g.StopShare, g.MissignShare}
+		need(slices.Min(shares) >= 0 && slices.Max(shares) <= 1, "channels.%s: resend_share, poison_share, stop_share and missign_share must be from 0 to 1", name)
+		need(g.Format == "" || !g.StallAtS.set && !g.Vanish && slices.Max(shares) == 0,
+			"channels.%s: only channels without video can stall, vanish, resend, stop, missign or send poison", name)
+		need(g.Send == SendFrames || g.Format == "" && (g.Send == SendWhole || g.Send == SendV1),
+			"channels.%s.send: %q must be frames or, without video, whole or v1", name, g.Send)
+		need(g.StopShare == 0 || g.Send == SendFrames, "channels.%s.stop_share needs send: frames", name)
 	}
 }

@@ -76,17 +76,18 @@ type Accounts struct {
 
 // Channels is a group of channels.
 type Channels struct {
-	Count     int    `yaml:"count"`
-	Accounts  string `yaml:"accounts"`
-	ArriveS   Dist   `yaml:"arrive_s"`
-	LifeS     Dist   `yaml:"life_s"`
-	AwayS     Dist   `yaml:"away_s"`
-	LeaveS    Dist   `yaml:"leave_s"`
-	Phase     Dist   `yaml:"phase"`
-	Bytes     Dist   `yaml:"bytes"`
-	SegmentMs Dist   `yaml:"segment_ms"`
-	Cost      Dist   `yaml:"cost"`
-	Gateways  []int  `yaml:"gateways"`
+	Count     int     `yaml:"count"`
+	Accounts  string  `yaml:"accounts"`
+	ArriveS   Dist    `yaml:"arrive_s"`
+	LifeS     Dist    `yaml:"life_s"`
+	AwayS     Dist    `yaml:"away_s"`
+	LeaveS    Dist    `yaml:"leave_s"`
+	Phase     Dist    `yaml:"phase"`
+	Bytes     Dist    `yaml:"bytes"`
+	SegmentMs Dist    `yaml:"segment_ms"`
+	Cost      Dist    `yaml:"cost"`
+	Gateways  []int   `yaml:"gateways"`
+	Send      Sending `yaml:"send"`
 	Encoder   `yaml:",inline"`
 	Mishaps   `yaml:",inline"`
 }

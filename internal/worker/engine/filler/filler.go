@@ -11,11 +11,15 @@ import (
 // Descriptor marks filler: it is a registration descriptor, on the program.
 const Descriptor = "\x05\x04FILL"
 
+// longestFrameMs gives two seconds 16 frames, if the source has a packet for each.
+const longestFrameMs = 125
+
 // Source makes a load test's source: 1080p H.264 by its headers, with noise for slices. Its size is
 // the nearest whole number of packets, and at least 3. Its timestamps follow from its position.
 func Source(seed, position uint64, bytes int, durationMs uint32) (data []byte, frames uint32) {
-	// A frame takes a packet in every rendition, so a small source has few.
-	count := max(1, min(bytes/(32*mpegts.PacketBytes), int(durationMs)*30/1000, mpegts.MaxUnits))
+	// A frame takes a packet in every rendition, so a small source has only as many as it needs to be sent in chunks.
+	least := min((int(durationMs)+longestFrameMs-1)/longestFrameMs, bytes/mpegts.PacketBytes-2)
+	count := max(1, least, min(bytes/(32*mpegts.PacketBytes), int(durationMs)*30/1000, mpegts.MaxUnits))
 	ticks := int64(durationMs) * mpegts.TicksPerMs
 	start := mpegts.Time(0).Add(int64(position) * ticks)
 	times := make([]mpegts.Time, count)
@@ -24,6 +28,16 @@ func Source(seed, position uint64, bytes int, durationMs uint32) (data []byte, f
 	}
 	noise := noise(seed)
 	return Fill(noise.next()+position*0xd1342543de82ef95, 1920, 1080, times, bytes), uint32(count)
+}
+
+// FrameEnd returns where the frame of filler ends that begins at an offset. The tables belong to the first frame.
+func FrameEnd(data []byte, offset int) int {
+	const unitStart = 0x40
+	end := max(offset, 2*mpegts.PacketBytes) + mpegts.PacketBytes
+	for end < len(data) && data[end+1]&unitStart == 0 {
+		end += mpegts.PacketBytes
+	}
+	return end
 }
 
 // Fill makes filler of about that many bytes, with a frame at each time. Width and height must be even.
