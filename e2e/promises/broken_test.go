@@ -67,7 +67,7 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P5, an acknowledged win stays paid"},
 	[]mutant.Edit{{
 		File: "internal/ledger/service.go", Old: "done := make(chan money.Result, 1)",
-		New: `if (cmd.GetRedeem() != nil || cmd.GetLodge() != nil) && s.barrier(ctx) == nil {
+		New: `if (cmd.GetRedeem() != nil || cmd.GetLodge() != nil) && s.readIndex(ctx) == nil {
 			result := s.machine.Apply(money.Encode(cmd)).(money.Result)
 			return result.Reply, result.Err
 		}

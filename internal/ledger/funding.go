@@ -15,7 +15,7 @@ func fund[Reply proto.Message](ctx context.Context, s *service, name, id string,
 	turn := &s.fundings[proof.Sum([]byte(name + id))[0]]
 	turn.Lock()
 	defer turn.Unlock()
-	if err := s.barrier(ctx); err != nil {
+	if err := s.readIndex(ctx); err != nil {
 		return reply, err
 	}
 	admin := peerOf(ctx)

@@ -14,7 +14,7 @@ import (
 )
 
 func (s *service) Revoke(ctx context.Context, r *pb.Holder) (*pb.Holder, error) {
-	if err := s.barrier(ctx); err != nil {
+	if err := s.readIndex(ctx); err != nil {
 		return nil, err
 	}
 	member := slices.ContainsFunc(s.node.Members(), func(m raft.Member) bool { return m.Name == r.Name })

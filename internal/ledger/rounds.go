@@ -17,7 +17,7 @@ import (
 func (s *service) found(ctx context.Context, dir string) {
 	for s.machine.Stats().RoundMs == 0 && pace.Sleep(ctx, startupPoll) {
 		// Past the read index request, a node that is only replaying its log has the rules.
-		if s.barrier(ctx) != nil || s.machine.Stats().RoundMs != 0 {
+		if s.readIndex(ctx) != nil || s.machine.Stats().RoundMs != 0 {
 			continue
 		}
 		rules, err := foundingRules(dir)

@@ -43,7 +43,7 @@ func (s *service) sign(statement proof.Statement) []byte {
 }
 
 // readIndex returns once the machine holds all that was committed before the call. Only a leader's does.
-func (s *service) barrier(ctx context.Context) error {
+func (s *service) readIndex(ctx context.Context) error {
 	done := make(chan error, 1)
 	s.node.ReadIndex(moneyGroup, func(err error) { done <- err })
 	select {
@@ -73,7 +73,7 @@ func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Mess
 
 // current is a linearizable read.
 func current[T any](ctx context.Context, s *service, read func() (T, error)) (none T, err error) {
-	if err := s.barrier(ctx); err != nil {
+	if err := s.readIndex(ctx); err != nil {
 		return none, err
 	}
 	return read()
