@@ -69,6 +69,7 @@ func (t *take) play(ctx context.Context) (outcome push.Outcome, err error) {
 	var sending sync.WaitGroup
 	for step, end, began := uint32(1), 0, false; step <= last; step++ {
 		t.Clock.Sleep(ctx, t.release(t.captured(step)))
+		e.Lag = max(e.Lag, t.Clock.Now()-t.captured(step))
 		if step == t.steps && t.fault != record.Stopped {
 			t.end(stream)
 		} else {

@@ -35,6 +35,8 @@ type Segment struct {
 	// publisher tells gateways. Before Began, when its header left, no gateway had any of the segment, and before
 	// Sent, when its trailer left, none had all. They are the same for one that was sent whole.
 	Due, Began, Sent, Answered Time
+	// Lag is the most that any frame was handed to the publisher after its capture.
+	Lag Time
 	// Placed says that the segment got a position. If not, Source has no Broadcast, Position or Hash.
 	// After NoFunds or Overloaded, the channel's next segment may take the same position.
 	Placed bool
@@ -51,7 +53,7 @@ type Segment struct {
 // Fields implements canon.Value.
 func (e *Segment) Fields(c *canon.Codec) {
 	canon.U32(c, &e.Channel)
-	times(c, &e.Due, &e.Began, &e.Sent, &e.Answered)
+	times(c, &e.Due, &e.Began, &e.Sent, &e.Answered, &e.Lag)
 	c.Bool(&e.Placed)
 	c.String(&e.Source.Channel)
 	canon.U64(c, &e.Source.Broadcast)
