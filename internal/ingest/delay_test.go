@@ -101,9 +101,9 @@ func sendTS(b *testing.B, path string, to io.WriteCloser, through *wire) (ends [
 
 // BenchmarkTrailer times ingest from the last byte of a segment's last picture to its trailer, with 720p30 at 4 Mbit/s.
 func BenchmarkTrailer(b *testing.B) {
-	path := samples.Encode(b, "in.ts", "-f lavfi -i testsrc2=s=1280x720:r=30,noise=alls=12,noise=alls=3:allf=t -f lavfi -i sine=r=48000 -t 20 "+
+	path := samples.Encode(b, "in.flv", "-f lavfi -i testsrc2=s=1280x720:r=30,noise=alls=12,noise=alls=3:allf=t -f lavfi -i sine=r=48000 -t 20 "+
 		"-c:v libx264 -preset veryfast -g 60 -sc_threshold 0 -b:v 4M -maxrate 4M -bufsize 4M -c:a aac")
-	silent := samples.Encode(b, "silent.ts", "-i "+path+" -c copy -an")
+	silent := samples.Encode(b, "silent.flv", "-i "+path+" -c copy -an")
 	for name, send := range map[string]func(*testing.B, *world, *wire) []int{
 		"rtmp":        func(b *testing.B, w *world, through *wire) []int { return sendRTMP(b, w, path, through) },
 		"rtmp-silent": func(b *testing.B, w *world, through *wire) []int { return sendRTMP(b, w, silent, through) },

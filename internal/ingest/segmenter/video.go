@@ -135,13 +135,17 @@ type plan struct {
 func (v *videoTrack) plan(end ticks) plan {
 	p := plan{first: end, shown: v.shown}
 	for i := range v.frames {
-		if pts := v.frames[i].pts; pts > v.shown && pts < end {
+		switch pts := v.frames[i].pts; {
+		case pts <= v.shown:
+			// After a cut among B-frames this may follow a frame that is kept. Later ones will bring it in, so it is pre-roll from the start.
+			p.to = i + 1
+		case pts < end:
 			p.first, p.shown, p.to = min(p.first, pts), max(p.shown, pts), i+1
 			p.kept++
 		}
 	}
 	if p.kept == 0 {
-		return p
+		return plan{shown: v.shown}
 	}
 	p.from = v.keyFor(p.first)
 	for _, f := range v.frames[p.from:p.to] {
