@@ -57,7 +57,7 @@ worker:
   key: worker.key
   # The folder for its tickets. No two workers may share one. A referee needs none.
   dir: worker-data
-  # How many renditions are made at once. 0 means one for each core.
+  # How many cores it may keep busy. 0 means all that it has.
   slots: 0
   # How long a stop waits for the jobs in hand.
   drain_timeout: 10s

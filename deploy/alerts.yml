@@ -10,7 +10,7 @@ groups:
         expr: sum(rate(tombola_gateway_segments_total{outcome="partial"}[5m])) > 0.001 * sum(rate(tombola_gateway_segments_total[5m]))
         for: 5m
         labels: {severity: page}
-        annotations: {summary: "Over 0.1% of segments lack a rendition. The fleet is short of slots."}
+        annotations: {summary: "Over 0.1% of segments lack a rendition. The fleet is short of CPU."}
       - alert: TombolaSlowTail
         expr: histogram_quantile(0.999, sum by (le) (rate(tombola_gateway_wait_seconds_bucket[5m]))) > 3
         for: 10m

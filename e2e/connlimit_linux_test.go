@@ -79,14 +79,14 @@ func TestWorkerThatChattersLosesItsLink(t *testing.T) {
 	conn, err := transport.Dial(bounded(t), n.Gateways[0].Link(), id.ClientTLS(n.Network.Key, proof.RoleGateway, work.Protocol), work.Limits)
 	require.NoError(t, err)
 	defer conn.Close()
-	require.NoError(t, conn.Send(work.KindHello, &work.Hello{Engine: build.ID, Slots: 1}))
+	require.NoError(t, conn.Send(work.KindHello, &work.Hello{Engine: build.ID}))
 	frame, err := conn.Next()
 	require.NoError(t, err)
 	require.Equal(t, work.KindWelcome, frame.Kind)
 
 	watchdog := time.AfterFunc(testTimeout/3, conn.Close)
 	for range 200_000 {
-		_ = conn.Send(work.KindPulse, &work.Load{})
+		_ = conn.Send(work.KindHeartbeat, &work.Load{})
 	}
 	for err == nil {
 		_, err = conn.Next()

@@ -59,7 +59,7 @@ func (g *heldEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ eng
 }
 
 func (g *heldEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
-	if held, ok := g.holds.Load(worker.OfferOf(renditions[0].Ctx).Source.Channel); ok {
+	if held, ok := g.holds.Load(worker.OfferOf(renditions[0].Ctx).Header.Channel); ok {
 		h := held.(*hold)
 		h.once.Do(func() { close(h.reached) })
 		<-h.opened

@@ -7,9 +7,6 @@ import (
 	"crypto/rand"
 	"encoding/hex"
 	"fmt"
-	"slices"
-
-	"lukechampine.com/blake3"
 
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -21,19 +18,7 @@ type Key [ed25519.PublicKeySize]byte
 type Hash [32]byte
 
 // Sum hashes data.
-func Sum(data []byte) (sum Hash) {
-	// The library spreads anything larger over goroutines, and waking them costs more than the hashing.
-	const serialBytes = 48 << 10
-	if len(data) <= serialBytes {
-		return blake3.Sum256(data)
-	}
-	hasher := blake3.New(len(sum), nil)
-	for piece := range slices.Chunk(data, serialBytes) {
-		_, _ = hasher.Write(piece) // It cannot fail.
-	}
-	hasher.Sum(sum[:0])
-	return sum
-}
+func Sum(data []byte) Hash { return new(Hasher).Sum(data) }
 
 // Fields implements canon.Value.
 func (k *Key) Fields(c *canon.Codec) { c.Fixed(k[:]) }

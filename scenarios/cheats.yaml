@@ -26,6 +26,9 @@ workers:
   new-keys: {count: 2, strategy: wrong, after_jobs: 40, new_keys: 3, operators: 1}
   oversized: {count: 2, strategy: oversized, after_jobs: 40}
   endless: {count: 2, strategy: endless, after_jobs: 40}
+  bluffing: {count: 2, strategy: bluff, after_jobs: 40}
+  probing: {count: 3, strategy: probe, after_jobs: 100, operators: 3}
+  timing: {count: 3, strategy: timing, after_jobs: 100, operators: 3}
 viewers: {count: 500}
 targets:
   cheats.honest_convicted: {max: 0}

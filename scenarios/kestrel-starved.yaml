@@ -1,3 +1,3 @@
-# The reference, but its slow jobs are slow for lack of CPU, which a worker sees and reports. In kestrel they give no sign.
+# The reference, but its slow jobs are slow for lack of CPU. In kestrel they use more of it, which also lowers their worker's capacity.
 extends: kestrel.yaml
 service: {starved: true}

@@ -5,7 +5,7 @@ duration_s: 90
 channels:
   main: {count: 10}
 workers:
-  normal: {count: 8, slots: 4}
+  normal: {count: 8, slots: 2}
 operators: {count: 8}
 cpus:
   fleet: {cores: 16}

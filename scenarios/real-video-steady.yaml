@@ -11,7 +11,7 @@ channels:
   main: {count: 4, video: 720p30, kbps: 4000}
 operators: {count: 4}
 workers:
-  normal: {count: 4, slots: 8}   # As in `tombola dev`.
+  normal: {count: 4, slots: 3}   # Each has its share of the cores, as in `tombola dev`.
 cpus:
   fleet: {on: [all-worker, all-referee], cores: 10, shared: true}
 viewers: {fetch_all: true}

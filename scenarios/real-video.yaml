@@ -26,7 +26,7 @@ channels:
   ramp-6: {arrive_s: 120, count: 4}
 operators: {count: 4}
 workers:
-  normal: {count: 4, slots: 8}   # As in `tombola dev`.
+  normal: {count: 4, slots: 4}   # Each has its share of the cores, as in `tombola dev`.
 cpus:
   fleet: {on: [all-worker, all-referee], cores: 16, shared: true}
 viewers: {fetch_all: true, proof_share: 0.25}

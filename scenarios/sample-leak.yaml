@@ -1,6 +1,6 @@
-# Half of the workers pool all that they see, and mark the jobs that look unchecked. They never cheat,
-# so none is banned. Strangers should still have run 3.1% of those jobs: the 5% that are checked, less
-# the 8 in 17 checks that go to the group itself, plus the referee's 0.5%.
+# Each half of the workers pools all that it sees, and marks the jobs that look unchecked: one by tickets, and one by the
+# timing of chunks. They never cheat, so none is banned. Strangers should still have run 3.1% of those jobs: the 5% that
+# are checked, less the 8 in 17 checks that go to the group itself, plus the referee's 0.5%.
 extends: smoke.yaml
 duration_s: 60
 settle_s: 0
@@ -10,12 +10,15 @@ accounts:
   main: {count: 1}
 operators: {count: 9}
 workers:
-  # A bundle holds four slots until its end. With too few, declines scramble the offsets that the guessers read.
+  # With too little credit, declines scramble the offsets that the guessers read.
   "*": {slots: 24, cores: 6}
-  normal: {count: 9}
+  normal: null
+  timing: {count: 9, strategy: timing, share: 0, operators: 9}
   guessing: {count: 9, strategy: guess, share: 0, operators: 9}
 viewers: {count: 0}
 targets:
   incomplete: null
-  cheats.sample.guessed: {min: 800}
-  cheats.sample.high: {min: 0.031}
+  cheats.strategies.guessing.sample.guessed: {min: 800}
+  cheats.strategies.guessing.sample.high: {min: 0.031}
+  cheats.strategies.timing.sample.guessed: {min: 800}
+  cheats.strategies.timing.sample.high: {min: 0.031}

@@ -58,7 +58,7 @@ worker:
   network: network.json
   key: worker.key
   dir: data
-  # Renditions made at once. 0 means one for each core.
+  # How many cores it may keep busy. 0 means all that it has.
   slots: 0
 `
 

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"syscall"
@@ -174,10 +175,13 @@ func spec(o Options) cluster.Spec {
 	rules.RoundMs, rules.BookJobs, rules.BookRounds, rules.UnlockRounds = 1000, 12, 30, 60
 	// Probation runs every job twice, which two cores can afford only briefly.
 	rules.ProbationJobs = 4
+	// The workers share this machine's cores.
+	const workers = 4
+	cores := (runtime.GOMAXPROCS(0) + workers - 1) / workers
 	return cluster.Spec{
-		Ledgers: 3, Gateways: 3, Referees: 1, Workers: 4,
+		Ledgers: 3, Gateways: 3, Referees: 1, Workers: workers,
 		Engine: cmp.Or(o.Engine, installed), Rules: rules,
 		Host: "127.0.0.1", FirstPort: o.FirstPort,
-		Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": 8}, cluster.Referee: {"slots": 8}},
+		Settings: map[cluster.Role]cluster.Settings{cluster.Worker: {"slots": cores}},
 	}
 }

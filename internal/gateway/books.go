@@ -29,7 +29,7 @@ func (g *gateway) need(channel *registry.Channel, durationMs uint32) payments.Ne
 	if top := g.scheduler.TopRate(); top > 0 {
 		rate = min(rate, top)
 	}
-	all, one := scheduler.Cost(channel.Ladder, durationMs, rate)
+	all, one := scheduler.Price(channel.Ladder, durationMs, rate)
 	return payments.Need{All: all, One: one, Jobs: len(channel.Ladder)}
 }
 

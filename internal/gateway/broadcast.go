@@ -76,18 +76,18 @@ type broadcastLadder struct {
 	ladder    []proof.Profile
 }
 
-// asBroadcast returns the channel with the ladder of a source's broadcast. Only the playlist
+// asBroadcast returns the channel with the ladder of a segment's broadcast. Only the playlist
 // knows that ladder, and is asked once for each broadcast.
-func (g *gateway) asBroadcast(ctx context.Context, source *proof.Source, c *registry.Channel) (*registry.Channel, error) {
-	stored, _ := g.ladders.Load(source.Channel)
+func (g *gateway) asBroadcast(ctx context.Context, h *proof.Header, c *registry.Channel) (*registry.Channel, error) {
+	stored, _ := g.ladders.Load(h.Channel)
 	known, ok := stored.(broadcastLadder)
-	if !ok || known.broadcast != source.Broadcast {
-		view, err := g.playlists.Read(ctx, source.Channel, nil)
+	if !ok || known.broadcast != h.Broadcast {
+		view, err := g.playlists.Read(ctx, h.Channel, nil)
 		if err != nil {
 			return nil, passing(err)
 		}
-		known = broadcastLadder{source.Broadcast, view.Ladder}
-		g.ladders.Store(source.Channel, known)
+		known = broadcastLadder{h.Broadcast, view.Ladder}
+		g.ladders.Store(h.Channel, known)
 	}
 	if slices.Equal(known.ladder, c.Ladder) {
 		return c, nil

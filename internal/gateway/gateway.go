@@ -62,7 +62,7 @@ type gateway struct {
 
 	// mu orders the events of the two state machines, and guards what follows it.
 	mu        sync.Mutex
-	scheduler *scheduler.Dispatcher
+	scheduler *scheduler.Scheduler
 	payer     *payments.Payer
 	links     map[proof.Key]*workerLink
 	// verdicts counts those against each worker that the registry may not show yet.
@@ -138,7 +138,7 @@ func secretRandom() mathrand.Source {
 	return mathrand.NewChaCha8(seed)
 }
 
-// apply passes news from the ledger on. Bans take hold before the lease that they came with.
+// apply passes news from the ledger on. Bans take hold before the view that has them counts as fresh.
 func (g *gateway) apply(update registry.Update) {
 	g.moneySilence.Store(0)
 	if len(update.GetGateways()) > 0 {
@@ -148,22 +148,21 @@ func (g *gateway) apply(update registry.Update) {
 		}
 		g.segmentStore.SetPeers(peers)
 	}
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	now := time.Now()
-	for _, w := range update.GetWorkers() {
-		m := g.member(proof.Key(w.GetKey()))
-		g.scheduler.Update(now, m)
-		if w.GetHeldUntil() > 0 { // The record changes again when the bond is forfeited, which is no news.
-			g.events.Convicted(m.Key, m.Operator, w.GetOverturned())
+	g.schedule(func(now time.Time) {
+		for _, w := range update.GetWorkers() {
+			m := g.member(proof.Key(w.GetKey()))
+			g.scheduler.Update(now, m)
+			if w.GetHeldUntil() > 0 { // The record changes again when the bond is forfeited, which is no news.
+				g.events.Convicted(m.Key, m.Operator, w.GetOverturned())
+			}
 		}
-	}
-	g.drainRetiredEngines(now)
-	for _, account := range update.GetAccounts() {
-		g.payer.Funded(account.GetName())
-	}
-	g.payer.Advance(now, ticket.Round(update.GetRound()))
-	g.scheduler.Lease(update.FreshUntil)
+		g.drainRetiredEngines(now)
+		for _, account := range update.GetAccounts() {
+			g.payer.Funded(account.GetName())
+		}
+		g.payer.Advance(now, ticket.Round(update.GetRound()))
+		g.scheduler.Fresh(update.FreshUntil)
+	})
 }
 
 // trust classifies a peer on the link port.
@@ -184,14 +183,12 @@ func (g *gateway) tick(ctx context.Context) {
 	var queued time.Duration
 	every(ctx, scheduler.TickEvery, func() {
 		asked := time.Now()
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		now := time.Now()
-		queued = min(max(queued+now.Sub(asked)-scheduler.TickEvery, 0), time.Second)
-		lag := max(queued, g.cores.Lag(now))
-		g.valve.Adjust(now, lag, g.cores.Short())
-		g.scheduler.Lagging(now, lag)
-		g.scheduler.Tick(now)
+		g.schedule(func(now time.Time) {
+			queued = min(max(queued+now.Sub(asked)-scheduler.TickEvery, 0), time.Second)
+			lag := max(queued, g.cores.Lag(now))
+			g.valve.Adjust(now, lag, g.cores.Short())
+			g.scheduler.Tick(now, lag)
+		})
 	})
 }
 

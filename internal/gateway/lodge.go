@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Most segments take several times lodgeEvery, so their tickets are lodged while their jobs run.
+	// Tickets are lodged while their segment arrives.
 	lodgeEvery = 100 * time.Millisecond
 	// A faster segment has them sent at once, but calls are at least lodgeGap apart.
 	lodgeGap = 10 * time.Millisecond
@@ -65,11 +65,7 @@ func (g *gateway) lodgeOnce(ctx context.Context) error {
 }
 
 // awaitLodged returns once the ledger has every valid ticket of these jobs. Their outputs are not used before.
-func (g *gateway) awaitLodged(ctx context.Context, jobs []proof.Job) error {
-	ids := make([]proof.Hash, 0, proof.MaxRenditions)
-	for i := range jobs {
-		ids = append(ids, jobs[i].ID())
-	}
+func (g *gateway) awaitLodged(ctx context.Context, ids []proof.Hash) error {
 	lodging := g.hurryLodging(ids)
 	if lodging == nil {
 		return nil

@@ -18,16 +18,16 @@ var (
 
 	waits = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "tombola_gateway_wait_seconds", Help: "Time from a segment's last byte to its decision.",
-		Buckets: []float64{.05, .1, .2, .3, .4, .5, .6, .8, 1, 1.25, 1.5, 2, 3, 4, 6},
+		Buckets: []float64{.025, .05, .075, .1, .15, .2, .3, .4, .5, .6, .8, 1, 1.25, 1.5, 2, 3, 4, 6},
 	})
 )
 
-func (g *gateway) count(in *wholeSegment, r ingest.Result) {
-	waits.Observe(time.Since(in.Ingested).Seconds())
+func (g *gateway) count(src *source, r ingest.Result) {
+	waits.Observe(time.Since(src.Ingested).Seconds())
 	switch {
 	case r.Gap:
 		gapSegments.Inc()
-		g.events.Gap(in.Source.Channel, in.Source.Position)
+		g.events.Gap(src.Source.Channel, src.Source.Position)
 	case r.Partial:
 		partialSegments.Inc()
 	default:
@@ -54,7 +54,7 @@ func (g *gateway) exportMetrics() (stop func()) {
 	}
 	counts := &g.scheduler.Counts
 	for i, purpose := range scheduler.Purposes {
-		counter("runs_total", "Tasks sent to workers and referees.", prometheus.Labels{"purpose": purpose}, &counts.Runs[i])
+		counter("runs_total", "Tasks sent to workers and referees.", prometheus.Labels{"purpose": purpose}, &counts.Tasks[i])
 	}
 	counter("declined_total", "Tasks that workers declined.", nil, &counts.Declined)
 	counter("stalls_total", "Times that a worker went silent and lost its tasks.", nil, &counts.Stalls)

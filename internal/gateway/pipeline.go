@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -13,8 +14,8 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
-	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -31,171 +32,158 @@ var (
 	errShort = fmt.Errorf("%w: this gateway has too little CPU for all of its channels", ingest.ErrOverloaded)
 )
 
-// process is a segment's whole path through the gateway.
-func (g *gateway) process(ctx context.Context, s *submission, in wholeSegment) (ingest.Result, error) {
-	// A publisher can go elsewhere, but an encoder's last segments cannot.
-	if g.draining.Load() && !in.Delegated {
-		return ingest.Result{}, errDraining
-	}
-	if !g.hasWorkers.Load() && !in.Delegated && time.Since(in.Ingested) < passOnFor {
-		return ingest.Result{}, fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
-	}
-	// A segment that is overdue buys nothing, and opening it makes its gap.
-	if err := g.cannotStart(in.Source.Channel); err != nil && time.Since(in.Ingested) < playlist.Deadline {
+// process is a segment's whole path through the gateway, from its first frame or from its end.
+func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
+	first := in.Stream.Snapshot()
+	if err := cmp.Or(first.Err, g.refuse(in, first.Trailer)); err != nil {
 		return ingest.Result{}, err
 	}
-	if !g.valve.Admits(in.Source.Channel) {
-		return ingest.Result{}, errShort
+	channel, err := g.channel(in.Header.Channel, in.Delegated)
+	if err == nil {
+		channel, err = g.asBroadcast(ctx, &in.Header, channel)
 	}
-	if g.segmentStore.Full() {
-		return ingest.Result{}, errFull
+	if err != nil {
+		return ingest.Result{}, err
+	}
+	t, err := g.newTranscoding(channel, in, first)
+	if err != nil {
+		return ingest.Result{}, err
 	}
 
-	channel, err := g.channel(in.Source.Channel, in.Delegated)
-	if err == nil {
-		channel, err = g.asBroadcast(ctx, &in.Source, channel)
-	}
-	if err != nil {
-		return ingest.Result{}, err
-	}
-	seg, err := g.read(channel, &in)
-	if err != nil {
-		return ingest.Result{}, err
-	}
-	if !g.segmentStore.Admits(seg.Source.Channel, mostBytes(seg), time.Duration(seg.Source.DurationMs)*time.Millisecond) {
+	// Room, funds and the position come before any work.
+	size := t.mostBytes()
+	if !g.segmentStore.Admits(t.Header.Channel, size, milliseconds(t.Header.NominalMs)) {
 		return ingest.Result{}, errFull
 	}
-	reserved, ok := g.segmentStore.Reserve(mostBytes(seg))
+	reserved, ok := g.segmentStore.Reserve(size)
 	if !ok {
 		return ingest.Result{}, errFull
 	}
 	defer g.segmentStore.Release(reserved)
-	release, err := g.admit(ctx, channel, seg.Source.DurationMs)
+	release, err := g.admit(ctx, channel, t.Header.NominalMs)
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	opened, err := g.playlists.Open(ctx, seg.Source, in.Ingested)
-	if err != nil {
-		release()
-		return ingest.Result{}, passing(err)
+	opened, err := g.takePosition(ctx, s, t, in.Delegated)
+	if err == nil && opened.Entry == nil {
+		t.Resent = opened.Reopened
+		g.start(t)
 	}
-	if opened.Entry != nil {
-		release()
+	if release(); err != nil {
+		return ingest.Result{}, passing(err)
+	} else if opened.Entry != nil {
 		return result(opened.Entry, channel, nil), nil
 	}
-	close(s.opened)
+	s.open()
 	if in.Overdue > 0 {
 		// If this fails, the deadline of this position settles them.
-		go g.playlists.Skip(ctx, in.Source.Channel, in.Source.Broadcast, in.Overdue) //nolint:errcheck // See above.
+		go g.playlists.Skip(ctx, t.Header.Channel, t.Header.Broadcast, in.Overdue) //nolint:errcheck // See above.
 	}
 
+	if err := g.follow(s.arriving, t, in); err != nil {
+		return ingest.Result{}, err
+	}
+	if first.Trailer == nil {
+		defer g.playlists.OpenIfSlow(ctx, &t.source.Source, t.source.Ingested, t.nominalEnd())()
+	}
 	whole := false
 	defer func() { g.valve.Ended(whole) }()
-	seg.Resent = opened.Reopened
-	outputs, abandoned := g.transcode(seg, release)
+	abandoned := g.awaitOutputs(t)
 	s.transcoded.Store(new(time.Now()))
+	outputs := t.Outputs
 	if abandoned && !in.Delegated {
 		// Its publisher has gone to a gateway that can list all of it.
 		outputs = nil
-		pace.Sleep(ctx, time.Until(in.Ingested.Add(playlist.Deadline)))
+		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
 	}
-	entry, err := g.list(ctx, channel, &in, seg, outputs)
+	entry, err := g.list(ctx, t, in.Delegated, outputs)
 	if err != nil {
 		return ingest.Result{}, err
 	}
 	if !entry.Gap() {
-		g.mu.Lock()
-		g.scheduler.Listed(time.Now(), seg)
-		g.mu.Unlock()
+		g.schedule(func(time.Time) { g.scheduler.Listed(&t.Segment) })
 	}
 	r := result(&entry, channel, outputs)
-	g.count(&in, r)
+	g.count(t.source, r)
 	whole = !r.Gap && !r.Partial
 	return r, nil
 }
 
-// read binds a source to its broadcaster, and works out its jobs.
-func (g *gateway) read(channel *registry.Channel, in *wholeSegment) (*scheduler.Segment, error) {
-	source, hash := &in.Source, proof.Sum(in.Data)
-	switch {
-	case in.Delegated:
-		source.Hash = hash
-		g.incarnation.Sign(g.network.Key, source)
-	case !channel.Certificate.Broadcaster.Signs(g.network.Key, source):
-		return nil, fmt.Errorf("%w: the segment is not signed by the key of channel %q's account", ingest.ErrUnauthorized, source.Channel)
-	case source.Hash != hash:
-		return nil, fmt.Errorf("%w segment: its bytes are not the ones that were signed", ingest.ErrMalformed)
+// refuse says why this gateway should not begin a segment now. The trailer is nil unless the segment has ended.
+func (g *gateway) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
+	var age time.Duration
+	if trailer != nil {
+		age = time.Since(trailer.Ingested)
 	}
-	expect, err := engine.Expect(g.network.Engine, source, in.Data)
-	if err != nil {
-		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
+	// A publisher can go elsewhere, but an encoder's last segments cannot.
+	if g.draining.Load() && !in.Delegated {
+		return errDraining
 	}
-	seg := &scheduler.Segment{
-		Source: source, Data: in.Data, Expect: expect, Ingested: in.Ingested,
-		Account: channel.Account, RateCap: g.registry.RateCap(channel.Account),
-		Jobs: make([]proof.Job, len(channel.Ladder)),
+	if !g.hasWorkers.Load() && !in.Delegated && age < passOnFor {
+		return fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 	}
-	digest := proof.Digest(g.network.Key, source)
-	for i, profile := range channel.Ladder {
-		seg.Jobs[i] = proof.Job{Channel: source.Channel, Position: source.Position, Source: digest, Profile: profile, Engine: g.network.Engine}
+	// A segment that is overdue buys nothing, and opening it makes its gap.
+	if err := g.cannotStart(in.Header.Channel); err != nil && age < playlist.Deadline {
+		return err
 	}
-	return seg, nil
+	if !g.valve.Admits(in.Header.Channel) {
+		return errShort
+	}
+	if g.segmentStore.Full() {
+		return errFull
+	}
+	return nil
 }
 
-// mostBytes bounds a segment's renditions.
-func mostBytes(seg *scheduler.Segment) (bytes int) {
-	for i := range seg.Jobs {
-		bytes += seg.Expect.MaxBytes(seg.Jobs[i].Profile)
+// takePosition opens the position of a whole source, and leases that of one that is arriving.
+// A lease waits for any other gateway that has the position, but no longer than the segment takes to end.
+func (g *gateway) takePosition(ctx context.Context, s *submission, t *transcoding, delegated bool) (playlink.Opened, error) {
+	if t.source != nil {
+		return g.playlists.Open(ctx, &t.source.Source, t.source.Ingested)
 	}
-	return bytes
-}
-
-// transcode waits for the outputs that pass their checks in time. It calls dispatched once the first tickets are out.
-// It abandons the jobs if this gateway cannot list them while others could.
-func (g *gateway) transcode(seg *scheduler.Segment, dispatched func()) (outputs []scheduler.Output, abandoned bool) {
-	done := make(chan []scheduler.Output, 1)
-	seg.Done = func(outputs []scheduler.Output) { done <- outputs }
-	g.mu.Lock()
-	g.scheduler.Submit(time.Now(), seg)
-	g.mu.Unlock()
-	dispatched()
-
-	check := time.NewTicker(checkEvery)
-	defer check.Stop()
-	for {
-		select {
-		case outputs = <-done:
-			return outputs, abandoned && len(outputs) < len(seg.Jobs)
-		case <-check.C:
-			if channel := seg.Source.Channel; g.sentAway(channel) != nil && g.cannotList(channel) != nil {
-				abandoned = true
-				g.mu.Lock()
-				g.scheduler.Abandon(time.Now(), seg)
-				g.mu.Unlock()
-			}
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer time.AfterFunc(checkEvery, func() {
+		if !delegated {
+			s.open() // Its publisher would otherwise take the wait for silence.
 		}
+		for now := s.stream.Snapshot(); now.Changed != nil && ctx.Err() == nil; now = s.stream.Snapshot() {
+			<-now.Changed
+		}
+		cancel()
+	}).Stop()
+	leased, err := g.playlists.Lease(ctx, t.Header, t.nominalEnd())
+	if leased.Entry != nil || errors.Is(ctx.Err(), context.Canceled) && err != nil {
+		return leased, errWantsWhole
 	}
+	return leased, err
 }
 
 // list decides the position. It keeps trying with the outputs in hand until the segment is overdue, and then offers a gap.
-func (g *gateway) list(ctx context.Context, channel *registry.Channel, in *wholeSegment, seg *scheduler.Segment, outputs []scheduler.Output) (playlist.Entry, error) {
-	timely, cancel := context.WithDeadline(ctx, in.Ingested.Add(playlist.Deadline))
+func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, outputs []scheduler.Output) (playlist.Entry, error) {
+	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
 	defer cancel()
 	var listing playlist.Listing
 	var until playlist.Time
-	if len(outputs) > 0 && g.awaitLodged(timely, seg.Jobs) == nil {
-		listing, until = g.hold(timely, channel, in, outputs)
+	if len(outputs) > 0 && g.awaitLodged(timely, t.Tickets) == nil {
+		listing, until = g.hold(timely, t.Header.Channel, outputs, g.seal(t, delegated, outputs))
 	}
 	for {
-		entry, err := g.playlists.Decide(ctx, &in.Source, in.Ingested, listing, until, seg.Resent)
+		entry, err := g.playlists.Decide(ctx, &t.source.Source, t.source.Ingested, listing, until, t.Resent)
+		if errors.Is(err, playlist.ErrTakenOver) {
+			// The gateway that took the position over has failed, and its check may have rejected these outputs.
+			<-timely.Done()
+			listing = playlist.Listing{}
+			entry, err = g.playlists.Decide(ctx, &t.source.Source, t.source.Ingested, listing, until, true)
+		}
 		if !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery) {
 			return entry, passing(err)
 		}
 	}
 }
 
-// hold seals the outputs, and has a second gateway hold them. It returns a gap if none has when ctx ends.
-func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *wholeSegment, outputs []scheduler.Output) (playlist.Listing, playlist.Time) {
+// hold has a second gateway hold the outputs and their proof. It returns a gap if none has when ctx ends.
+func (g *gateway) hold(ctx context.Context, channel string, outputs []scheduler.Output, sealed []byte) (playlist.Listing, playlist.Time) {
 	listing := playlist.Listing{Renditions: make([]playlist.Rendition, len(outputs))}
 	blobs := make([]segmentstore.Blob, len(outputs), len(outputs)+1)
 	for i, out := range outputs {
@@ -205,11 +193,10 @@ func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *whole
 			Width: out.Shape.Width, Height: out.Shape.Height, Codecs: out.Shape.Codecs,
 		}
 	}
-	sealed := g.seal(channel, in, outputs)
 	listing.Proof = proof.Sum(sealed)
 	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for {
-		holders, until, err := g.segmentStore.Hold(ctx, in.Source.Channel, blobs)
+		holders, until, err := g.segmentStore.Hold(ctx, channel, blobs)
 		if err == nil {
 			listing.Holders = holders
 			return listing, until
@@ -221,10 +208,10 @@ func (g *gateway) hold(ctx context.Context, channel *registry.Channel, in *whole
 }
 
 // seal returns the encoded proof of a segment's accepted outputs.
-func (g *gateway) seal(channel *registry.Channel, in *wholeSegment, outputs []scheduler.Output) []byte {
-	p := proof.Proof{Channel: channel.Certificate, Source: in.Source, Gateway: *g.incarnation.Certificate}
-	if in.Delegated {
-		p.Delegation = channel.Delegation
+func (g *gateway) seal(t *transcoding, delegated bool, outputs []scheduler.Output) []byte {
+	p := proof.Proof{Channel: t.channel.Certificate, Source: t.source.Source, Gateway: *g.incarnation.Certificate}
+	if delegated {
+		p.Delegation = t.channel.Delegation
 	}
 	p.Seal.Source = outputs[0].Receipt.Job.Source
 	p.Receipts, p.Seal.Receipts = make([]proof.Receipt, len(outputs)), make([]proof.Hash, len(outputs))

@@ -2,18 +2,21 @@ package gateway
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"sync"
 	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
-	// submitTimeout is well past the 6 s after which a segment can only be a gap.
-	submitTimeout = 10 * time.Second
+	// submitTimeout is well past a segment's length, and the 6 s after which it can only be a gap.
+	submitTimeout = 12 * time.Second
 	// checkEvery is how often whoever waits for a segment looks for an outage.
 	checkEvery = 200 * time.Millisecond
 	// listTimeout rides out an election, and leaves a publisher time to try another gateway.
@@ -22,11 +25,18 @@ const (
 
 var errStuck = fmt.Errorf("%w: it has not been able to lodge, copy and list the segment", ingest.ErrUnavailable)
 
-// A submission is the one pass of a source through this gateway. It outlives its callers, and once it has
-// bought anything it lasts until the position is decided or overdue. So a repeat either joins it, or
+var errSuperseded = fmt.Errorf("%w: the segment was sent again before its end had come", ingest.ErrUnavailable)
+
+// A submission is the one pass of a source through this gateway. It outlives its callers, and once its trailer
+// has come it lasts until the position is decided or overdue. So a repeat either joins it, or
 // learns the decision from the playlist group, and nothing is bought twice.
 type submission struct {
+	stream *segment.Stream
+	// arriving ends when the rest of the stream is no longer waited for.
+	arriving     context.Context
+	supersede    context.CancelCauseFunc
 	opened, done chan struct{}
+	opening      sync.Once
 	// transcoded is when the workers had finished.
 	transcoded atomic.Pointer[time.Time]
 	// These are set before done is closed.
@@ -34,43 +44,94 @@ type submission struct {
 	err    error
 }
 
-// A submissionKey is a source as it was sent: signed by its publisher, or still to be signed here.
+func (s *submission) open() { s.opening.Do(func() { close(s.opened) }) }
+
+// A submissionKey is a segment's place, and who signs it.
 type submissionKey struct {
-	source    proof.Source
+	channel   string
+	broadcast uint64
+	position  proof.Position
 	delegated bool
 }
 
-// A wholeSegment is one whose trailer has come.
-type wholeSegment struct {
-	ingest.Segment
-	ingest.Whole
+// Submit implements ingest.Pipeline.
+func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result, error) {
+	key := submissionKey{in.Header.Channel, in.Header.Broadcast, in.Header.Position, in.Delegated}
+	for {
+		// Work that has been paid for is listed even if its sender has gone.
+		life, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitTimeout)
+		s := &submission{stream: in.Stream, opened: make(chan struct{}), done: make(chan struct{})}
+		s.arriving, s.supersede = context.WithCancelCause(life)
+		found, repeat := g.submissions.LoadOrStore(key, s)
+		if !repeat {
+			in.Memory.Share()
+			go func() {
+				defer cancel()
+				defer in.Memory.Release()
+				s.result, s.err = g.run(life, s, &in)
+				g.submissions.Delete(key)
+				close(s.done)
+			}()
+			return g.await(ctx, s, &in)
+		}
+		cancel()
+		if first := found.(*submission); g.joins(ctx, first, &in) {
+			return g.await(ctx, first, &in)
+		} else if err := first.wait(ctx); err != nil {
+			return ingest.Result{}, err
+		}
+	}
 }
 
-// Submit implements ingest.Pipeline.
-func (g *gateway) Submit(ctx context.Context, arriving ingest.Segment) (ingest.Result, error) {
-	if !arriving.Delegated && arriving.Opened != nil && arriving.Stream.Snapshot().Trailer == nil {
-		arriving.Opened() // A publisher leaves a gateway that does not answer its header.
+// run processes a segment, and once more at its end if it could not be followed.
+func (g *gateway) run(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
+	r, err := g.process(ctx, s, in)
+	if errors.Is(err, errWantsWhole) {
+		s.open()
+		if _, err = in.Await(s.arriving); err == nil {
+			r, err = g.process(ctx, s, in)
+		} else {
+			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
+		}
 	}
-	whole, err := arriving.Await(ctx)
-	if err != nil {
-		return ingest.Result{}, err
+	// If these fail, the lease runs out. They do nothing to a position that has its source.
+	switch {
+	case err == nil || !closed(s.opened) || errors.Is(context.Cause(s.arriving), errSuperseded):
+	case in.Delegated && in.Stream.Snapshot().Err != nil:
+		_ = g.playlists.Abort(ctx, &in.Header)
+	case s.transcoded.Load() == nil:
+		_ = g.playlists.Yield(ctx, &in.Header)
 	}
-	in := wholeSegment{arriving, whole}
-	key, fresh := submissionKey{in.Source, in.Delegated}, &submission{opened: make(chan struct{}), done: make(chan struct{})}
-	found, repeat := g.submissions.LoadOrStore(key, fresh)
-	if !repeat {
-		in.Memory.Share()
-		go func() {
-			defer in.Memory.Release()
-			// Work that has been paid for is listed even if its sender has gone.
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitTimeout)
-			defer cancel()
-			fresh.result, fresh.err = g.process(ctx, fresh, in)
-			g.submissions.Delete(key)
-			close(fresh.done)
-		}()
+	return r, err
+}
+
+// joins reports whether a segment is the one that an earlier submission has. If that one's stream has
+// yet to end, its sender has given up on it, and the new one takes its place.
+func (g *gateway) joins(ctx context.Context, first *submission, in *ingest.Segment) bool {
+	if first.stream == in.Stream {
+		return true
 	}
-	return g.await(ctx, found.(*submission), &in)
+	earlier := first.stream.Snapshot().Trailer
+	if earlier == nil {
+		// A stream key alone must not be enough to stop a segment.
+		if channel, err := g.channel(in.Header.Channel, in.Delegated); err == nil {
+			if _, err := g.newTranscoding(channel, in, in.Stream.Snapshot()); err == nil {
+				first.supersede(errSuperseded)
+			}
+		}
+		return false
+	}
+	_, err := in.Await(ctx)
+	return err == nil && !in.Delegated && in.Stream.Snapshot().Trailer.Source == earlier.Source
+}
+
+func (s *submission) wait(ctx context.Context) error {
+	select {
+	case <-s.done:
+		return nil
+	case <-ctx.Done():
+		return ctx.Err()
+	}
 }
 
 // awaitSubmissions returns once no segment is in flight.
@@ -88,8 +149,9 @@ func (g *gateway) awaitSubmissions(ctx context.Context) error {
 }
 
 // await returns a submission's end, or lets its caller go early if another gateway may do better.
-func (g *gateway) await(ctx context.Context, s *submission, in *wholeSegment) (ingest.Result, error) {
-	check := time.NewTicker(checkEvery)
+func (g *gateway) await(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
+	// No outage that began after the header can be known before the segment's end.
+	check := time.NewTimer(checkEvery + milliseconds(in.Header.NominalMs-min(in.Stream.Snapshot().Ms, in.Header.NominalMs)))
 	defer check.Stop()
 	for opened := s.opened; ; {
 		var err error
@@ -105,6 +167,7 @@ func (g *gateway) await(ctx context.Context, s *submission, in *wholeSegment) (i
 		case <-ctx.Done():
 			err = ctx.Err()
 		case <-check.C:
+			check.Reset(checkEvery)
 			err = g.letGo(s, in)
 		}
 		if err != nil {
@@ -123,11 +186,11 @@ func closed(c <-chan struct{}) bool {
 }
 
 // letGo says why a caller should wait no longer. A publisher can try another gateway at no loss, and an encoder cannot.
-func (g *gateway) letGo(s *submission, in *wholeSegment) error {
+func (g *gateway) letGo(s *submission, in *ingest.Segment) error {
 	if in.Delegated {
-		return g.sentAway(in.Source.Channel)
+		return g.sentAway(in.Header.Channel)
 	}
-	if err := g.cannotList(in.Source.Channel); err != nil {
+	if err := g.cannotList(in.Header.Channel); err != nil {
 		return err
 	}
 	if at := s.transcoded.Load(); at != nil && time.Since(*at) > listTimeout {

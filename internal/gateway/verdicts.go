@@ -36,10 +36,10 @@ func (g *gateway) takeVerdict(ctx context.Context, link *workerLink, verdict *wo
 }
 
 func (g *gateway) countVerdict(cheat proof.Key, change int) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	if g.verdicts[cheat] += change; g.verdicts[cheat] == 0 {
-		delete(g.verdicts, cheat)
-	}
-	g.scheduler.Update(time.Now(), g.member(cheat))
+	g.schedule(func(now time.Time) {
+		if g.verdicts[cheat] += change; g.verdicts[cheat] == 0 {
+			delete(g.verdicts, cheat)
+		}
+		g.scheduler.Update(now, g.member(cheat))
+	})
 }

@@ -21,8 +21,10 @@ import (
 
 const (
 	helloTimeout = 5 * time.Second
-	// A link may carry this much that the gateway did not ask for: all but wanted results. Each 16 KiB counts as a message.
+	// A link may carry this much that the gateway did not ask for: all but wanted results. Each 16 KiB of unwanted output counts as a message.
 	messagesPerSecond, messageBurst, messageBytes = 5000, 10_000, 16 << 10
+	// maxParts is several times the chunks of the longest segment.
+	maxParts = 200
 )
 
 var errChatter = fmt.Errorf("the worker sent over %d messages a second", messagesPerSecond)
@@ -33,28 +35,21 @@ type workerLink struct {
 	worker  *scheduler.Worker
 	key     proof.Key
 	chatter *rate.Limiter
+	// outputs belongs to its reader.
+	outputs map[work.TaskID]partial
 	// draining says that its engine has been retired. g.mu guards it.
 	draining bool
 	// ended is closed once the scheduler has had its last message.
 	ended chan struct{}
 }
 
-func (l *workerLink) allow(frame transport.Frame) error {
-	if !l.chatter.AllowN(time.Now(), 1+frame.PayloadBytes/messageBytes) {
+// allow counts a message, and any bytes of it that were not wanted.
+func (l *workerLink) allow(unwanted int) error {
+	if !l.chatter.AllowN(time.Now(), 1+unwanted/messageBytes) {
 		return errChatter
 	}
 	return nil
 }
-
-func (l *workerLink) Assign(seg *scheduler.Segment, tasks []work.Task, expiry time.Time) {
-	_ = l.SendBy(expiry, work.KindAssign, &work.Assign{Source: *seg.Source, Tasks: tasks}, seg.Data)
-}
-
-func (l *workerLink) Cancel(id work.TaskID) {
-	_ = l.Send(work.KindCancel, &work.Cancel{ID: id})
-}
-
-func (l *workerLink) Ping() { _ = l.Send(work.KindPing, nil) }
 
 // member joins the ledger's record of a worker with the verdicts that it may not show yet. The caller holds g.mu.
 func (g *gateway) member(key proof.Key) scheduler.Member {
@@ -98,7 +93,10 @@ func (g *gateway) serveWorker(ctx context.Context, conn *transport.Conn) error {
 		return err
 	}
 
-	link := &workerLink{Conn: conn, key: peer.Key, chatter: rate.NewLimiter(messagesPerSecond, messageBurst), ended: make(chan struct{})}
+	link := &workerLink{
+		Conn: conn, key: peer.Key, chatter: rate.NewLimiter(messagesPerSecond, messageBurst),
+		outputs: map[work.TaskID]partial{}, ended: make(chan struct{}),
+	}
 	// The link that this one replaces may hold results that are earned.
 	for old := g.connect(link, peer, &hello); old != nil; old = g.connect(link, peer, &hello) {
 		old.Abort()
@@ -151,18 +149,18 @@ func (g *gateway) connect(link *workerLink, peer identity.Peer, hello *work.Hell
 		m = g.member(link.key)
 	}
 	m.Engine = hello.Engine
-	_ = link.Send(work.KindWelcome, &work.Welcome{Run: *g.incarnation.Certificate})
-	link.worker = g.scheduler.Connect(time.Now(), m, referee, int(hello.Slots), link)
+	_ = link.Send(work.KindWelcome, &work.Welcome{Incarnation: *g.incarnation.Certificate})
+	link.worker = g.scheduler.Connect(time.Now(), m, referee, link)
 	g.noteWorkers()
 	return nil
 }
 
 func (g *gateway) disconnect(link *workerLink) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	delete(g.links, link.key)
-	g.scheduler.Disconnect(time.Now(), link.worker)
-	g.noteWorkers()
+	g.schedule(func(now time.Time) {
+		delete(g.links, link.key)
+		g.scheduler.Disconnect(now, link.worker)
+		g.noteWorkers()
+	})
 	close(link.ended)
 }
 

@@ -25,18 +25,11 @@ const (
 // Send queues a frame and never blocks. The head may be nil. The parts of the
 // payload are sent as one, and must not change afterwards.
 func (c *Conn) Send(kind Kind, head canon.Value, payload ...[]byte) error {
-	return c.SendBy(time.Time{}, kind, head, payload...)
-}
-
-// SendBy is Send for a frame that must not leave after its expiry. The link ends instead.
-// It is for accepted links, and a later frame must not expire sooner.
-func (c *Conn) SendBy(expiry time.Time, kind Kind, head canon.Value, payload ...[]byte) error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if err := c.enqueue(kind, head, payload); err != nil {
 		return err
 	}
-	c.expiry = cmp.Or(c.expiry, expiry)
 	c.flush(time.Since(c.born)-c.wroteAt > busyFor)
 	return nil
 }
@@ -44,9 +37,17 @@ func (c *Conn) SendBy(expiry time.Time, kind Kind, head canon.Value, payload ...
 // Hold is like Send, but leaves the frame to go with a later Send or Flush. Frames keep their order.
 // A failed link shows when it is read.
 func (c *Conn) Hold(kind Kind, head canon.Value, payload ...[]byte) {
+	c.HoldUntil(time.Time{}, kind, head, payload...)
+}
+
+// HoldUntil is Hold for a frame that must not leave after its expiry. The link ends instead.
+// It is for accepted links, and a later frame must not expire sooner.
+func (c *Conn) HoldUntil(expiry time.Time, kind Kind, head canon.Value, payload ...[]byte) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	_ = c.enqueue(kind, head, payload)
+	if c.enqueue(kind, head, payload) == nil {
+		c.expiry = cmp.Or(c.expiry, expiry)
+	}
 }
 
 // Flush writes the frames that are held, and never blocks.

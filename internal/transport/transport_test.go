@@ -151,7 +151,8 @@ func accepted(t *testing.T) (server, client *transport.Conn) {
 func TestExpiredFrameNeverLeaves(t *testing.T) {
 	for _, size := range []int{10, 1 << 20} {
 		server, client := accepted(t)
-		require.NoError(t, server.SendBy(time.Now().Add(100*time.Millisecond), 1, nil))
+		server.HoldUntil(time.Now().Add(100*time.Millisecond), 1, nil)
+		server.Flush()
 		_, err := client.Next()
 		require.NoError(t, err)
 		time.Sleep(200 * time.Millisecond)
@@ -159,7 +160,8 @@ func TestExpiredFrameNeverLeaves(t *testing.T) {
 		_, err = client.Next()
 		require.NoError(t, err, "the expiry of a frame that has left binds no other")
 
-		_ = server.SendBy(time.Now(), 3, nil, make([]byte, size))
+		server.HoldUntil(time.Now(), 3, nil, make([]byte, size))
+		server.Flush()
 		_, err = client.Next()
 		require.Error(t, err)
 	}
@@ -170,7 +172,8 @@ func TestFrameThatExpiresBehindOthersNeverLeaves(t *testing.T) {
 	for range 4 {
 		require.NoError(t, server.Send(1, nil, make([]byte, 4<<20-100)))
 	}
-	require.NoError(t, server.SendBy(time.Now().Add(50*time.Millisecond), 2, nil))
+	server.HoldUntil(time.Now().Add(50*time.Millisecond), 2, nil)
+	server.Flush()
 	time.Sleep(100 * time.Millisecond)
 	for frame, err := client.Next(); err == nil; frame, err = client.Next() {
 		require.EqualValues(t, 1, frame.Kind)

@@ -25,7 +25,7 @@ type Config struct {
 	Key string `yaml:"key"`
 	// Dir is the folder for the worker's tickets. No two workers may share one. A referee needs none.
 	Dir string `yaml:"dir"`
-	// Slots is how many renditions are made at once. 0 means one for each core.
+	// Slots is how many cores the worker may keep busy. 0 means all that it has.
 	Slots int `yaml:"slots"`
 	// DrainTimeout is how long a stop waits for the tasks in hand.
 	DrainTimeout time.Duration `yaml:"drain_timeout"`
@@ -39,12 +39,14 @@ type Config struct {
 	// WrapLink and WrapLedger, if set, stand between the worker and its peers.
 	WrapLink   func(gateway string, conn *transport.Conn) Link `yaml:"-"`
 	WrapLedger func(Ledger) Ledger                             `yaml:"-"`
+
+	sourceTimeout time.Duration
 }
 
 // A Link is what a worker uses of a transport.Conn. Send must not block.
 type Link interface {
 	Next() (transport.Frame, error)
-	Payload() ([]byte, error)
+	ReadPayload(part []byte) error
 	Send(kind transport.Kind, head canon.Value, payload ...[]byte) error
 	Heard() time.Time
 	Finish()

@@ -45,7 +45,7 @@ func TestLinksEndWhileFFmpegIsMissingAndReturnWithIt(t *testing.T) {
 	s := gateway.welcome()
 
 	require.NoError(t, os.Remove(program))
-	require.Zero(t, s.heartbeat().Free)
+	require.Zero(t, s.heartbeat().Credit)
 	s.expect(0, nil)
 	s.conn.Close()
 	require.Never(t, func() bool { return len(gateway.conns) > 0 }, 3*watchEngineEvery, time.Millisecond)

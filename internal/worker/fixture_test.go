@@ -21,12 +21,18 @@ import (
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
-	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-const testTimeout = 30 * time.Second
+const (
+	testTimeout = 30 * time.Second
+	// taskCost is that of each task in these tests, so three fit the worker, and a fourth overbooks it.
+	taskCost = 550
+)
+
+// idle is the load of a worker with two cores that has measured nothing.
+var idle = work.Load{Capacity: 1800, Credit: 1800}
 
 func receive[T any](t testing.TB, from <-chan T) T {
 	t.Helper()
@@ -239,15 +245,15 @@ func (g *fakeGateway) accept() *session {
 	}()
 	var hello work.Hello
 	s.expect(work.KindHello, &hello)
-	require.Equal(g.t, work.Hello{Engine: g.build.ID, Slots: uint16(g.cfg.Slots)}, hello)
+	require.Equal(g.t, work.Hello{Engine: g.build.ID}, hello)
 	s.newBook(draw)
 	return s
 }
 
 func (g *fakeGateway) welcome() *session {
 	s := g.accept()
-	s.send(work.KindWelcome, &work.Welcome{Run: *g.incarnation.Certificate})
-	require.Equal(g.t, work.Load{Free: uint16(g.cfg.Slots)}, s.heartbeat())
+	s.send(work.KindWelcome, &work.Welcome{Incarnation: *g.incarnation.Certificate})
+	require.Positive(g.t, s.heartbeat().Credit)
 	return s
 }
 
@@ -265,7 +271,7 @@ func (s *session) send(kind transport.Kind, head canon.Value, payload ...[]byte)
 func (s *session) expect(kind transport.Kind, head canon.Value) []byte {
 	s.t.Helper()
 	m := receive(s.t, s.frames)
-	for m.Kind == work.KindPulse && kind != work.KindPulse {
+	for m.Kind == work.KindHeartbeat && kind != work.KindHeartbeat {
 		m = receive(s.t, s.frames)
 	}
 	require.Equal(s.t, kind, m.Kind, "%q", m.Head)
@@ -277,7 +283,7 @@ func (s *session) expect(kind transport.Kind, head canon.Value) []byte {
 
 func (s *session) heartbeat() (load work.Load) {
 	s.t.Helper()
-	s.expect(work.KindPulse, &load)
+	s.expect(work.KindHeartbeat, &load)
 	return load
 }
 
@@ -301,32 +307,4 @@ func (s *session) declined(cause work.Cause, detail string) (decline work.Declin
 	require.Equal(s.t, cause, decline.Cause, decline.Detail)
 	require.Contains(s.t, decline.Detail, detail)
 	return decline
-}
-
-func (s *session) job(src *proof.Source, profile proof.Profile) proof.Job {
-	return proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(s.network.Key, src), Profile: profile, Engine: s.build.ID}
-}
-
-// offer makes an Assign of the ladder's first renditions, with tickets unless it is for a referee.
-func (s *session) offer(renditions int) (*work.Assign, []byte) {
-	data, frames := filler.Source(1, uint64(s.last), 8192, 2000)
-	assign := &work.Assign{Source: proof.Source{Channel: "news", Position: proof.Position(s.last), Hash: proof.Sum(data), DurationMs: 2000, Frames: frames}}
-	for _, profile := range proof.DefaultLadder()[:renditions] {
-		s.last++
-		task, job := work.Task{ID: s.last, Profile: profile}, s.job(&assign.Source, profile)
-		if s.id.Certificate == nil {
-			slice := ticket.Slice{Offset: s.offset, Size: ticket.DefaultRate.Price(profile, 2000)}
-			task.Pay = &work.Pay{Book: s.book, Ticket: ticket.Ticket{Book: s.book.ID, Slice: slice, Worker: s.id.Key(), Job: job.ID()}}
-			s.incarnation.Sign(s.network.Key, &task.Pay.Ticket)
-			s.offset += slice.Size
-		}
-		assign.Tasks = append(assign.Tasks, task)
-	}
-	return assign, data
-}
-
-func (s *session) assign(renditions int) *work.Assign {
-	assign, data := s.offer(renditions)
-	s.send(work.KindAssign, assign, data)
-	return assign
 }

@@ -10,11 +10,6 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-const (
-	// stallLimit is how long a gateway may hold slots with a source that has stopped arriving.
-	stallLimit = 5 * time.Second
-)
-
 // A link is a connection to a gateway that has admitted the worker.
 type link struct {
 	w           *worker
@@ -26,20 +21,22 @@ type link struct {
 
 	// The worker's lock guards the rest.
 	tasks map[work.TaskID]*task
-	seen  work.TaskID
+	// arriving has the attempts that wait for their trailers, and receiving says that a payload of one is being read.
+	arriving  map[work.TaskID]*attempt
+	receiving bool
+	// held is the cost of its tasks, and told is what the gateway last heard.
+	held work.CPU
+	told work.Load
 	// heartbeat runs only while there are tasks.
 	heartbeat *time.Timer
-	receiving bool
-	told      int  // the room in the last message
-	offered   bool // that message was the first with room after one with none
 	draining  bool
 }
 
 func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, conn Link) *link {
-	l := &link{w: w, gateway: gateway, incarnation: incarnation, engine: e, conn: conn, tasks: map[work.TaskID]*task{}}
+	l := &link{w: w, gateway: gateway, incarnation: incarnation, engine: e, conn: conn, tasks: map[work.TaskID]*task{}, arriving: map[work.TaskID]*attempt{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	l.heartbeat = time.AfterFunc(work.PulseEvery, l.sendHeartbeat)
+	l.heartbeat = time.AfterFunc(work.HeartbeatEvery, l.sendHeartbeat)
 	w.links[l] = struct{}{}
 	linkCount.Inc()
 	l.sendLoad()
@@ -60,7 +57,7 @@ func (l *link) detach() {
 		cancelledTasks.Inc()
 	}
 	l.heartbeat.Stop()
-	l.w.offerRoom()
+	l.w.offerCredit()
 }
 
 // drain takes no more tasks, and closes the link once those in hand are answered.
@@ -80,6 +77,10 @@ func (l *link) read() error {
 		switch frame.Kind {
 		case work.KindAssign:
 			err = l.assigned(frame)
+		case work.KindChunk:
+			err = l.chunk(frame)
+		case work.KindTrailer:
+			err = l.trailer(frame)
 		case work.KindCancel:
 			err = l.cancelled(frame)
 		case work.KindPing:
@@ -105,7 +106,7 @@ func (l *link) cancelled(frame transport.Frame) error {
 	if t := l.tasks[cancel.ID]; t != nil {
 		t.end()
 		l.sendDecline(cancel.ID, work.Cancelled, "")
-		l.w.offerRoom()
+		l.w.offerCredit()
 	}
 	return nil
 }
@@ -113,54 +114,28 @@ func (l *link) cancelled(frame transport.Frame) error {
 func (l *link) sendHeartbeat() {
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
-	switch {
-	case l.receiving && time.Since(l.conn.Heard()) > stallLimit:
-		l.conn.Close()
-	case len(l.tasks) > 0:
+	if len(l.tasks) > 0 {
 		l.sendLoad()
 	}
 }
 
 // The rest need the worker's lock.
 
-func (l *link) room() int {
-	if l.draining {
-		return 0
-	}
-	return l.w.free
-}
-
-func (l *link) load() work.Load { return work.Load{Free: uint16(l.room()), Seen: l.seen} }
-
 func (l *link) sendLoad() {
 	load := l.load()
-	l.send(work.KindPulse, &load, nil)
+	l.send(work.KindHeartbeat, &load)
 }
 
 // send queues a message that carries the link's load, and sets the timers that follow from it.
-func (l *link) send(kind transport.Kind, head canon.Value, payload []byte) {
-	_ = l.conn.Send(kind, head, payload) // A broken link also fails its reader, which cleans up.
-	l.offered = l.told <= 0 && l.room() > 0
-	l.told = l.room()
+func (l *link) send(kind transport.Kind, head canon.Value, payload ...[]byte) {
+	_ = l.conn.Send(kind, head, payload...) // A broken link also fails its reader, which cleans up.
+	l.told = l.load()
 	if len(l.tasks) > 0 {
-		l.heartbeat.Reset(work.PulseEvery)
+		l.heartbeat.Reset(work.HeartbeatEvery)
 		return
 	}
 	l.heartbeat.Stop()
 	if l.draining {
 		l.conn.Finish() // The gateway reads the last result, and closes the link.
-	}
-}
-
-// offerRoom corrects the gateways that think there is no free slot when there is, or that are far out.
-// Several may be waiting for one slot, so those that were offered it also hear when it has gone.
-func (w *worker) offerRoom() {
-	for l := range w.links {
-		room := l.room()
-		freed, taken := l.told <= 0 && room > 0, l.offered && l.told > 0 && room == 0
-		farOut := w.bundling && max(room-l.told, l.told-room) >= work.RoomNews
-		if freed || taken || farOut {
-			l.sendLoad()
-		}
 	}
 }

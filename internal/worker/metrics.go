@@ -19,7 +19,9 @@ var (
 		work.Cancelled: cancelledTasks,
 	}
 
-	busySlots      = promauto.NewGauge(prometheus.GaugeOpts{Name: "tombola_worker_busy_slots", Help: "Tasks in hand."})
+	tasksInHand    = promauto.NewGauge(prometheus.GaugeOpts{Name: "tombola_worker_busy_slots", Help: "Tasks in hand."})
+	capacityCores  = promauto.NewGauge(prometheus.GaugeOpts{Name: "tombola_worker_capacity_cores", Help: "What its cores carry, in nominal cores."})
+	heldCores      = promauto.NewGauge(prometheus.GaugeOpts{Name: "tombola_worker_held_cores", Help: "The cost of the tasks in hand, in nominal cores."})
 	linkCount      = promauto.NewGauge(prometheus.GaugeOpts{Name: "tombola_worker_links", Help: "Gateways that have admitted this worker."})
 	expectedAmount = promauto.NewCounter(prometheus.CounterOpts{Name: "tombola_worker_expected_total", Help: "The sum of the prices of delivered jobs."})
 	wonAmount      = promauto.NewCounter(prometheus.CounterOpts{Name: "tombola_worker_won_total", Help: "The sum of the prizes redeemed."})

@@ -1,8 +1,10 @@
 package worker
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -30,42 +32,68 @@ func (w *worker) currentTerms() terms {
 	return w.terms
 }
 
-// takePay checks a task's ticket and starts to store it. If it fails, the cause is the one to decline with.
-func (w *worker) takePay(t *task) (work.Cause, error) {
-	pay := t.Task.Pay
+// takePay checks a ticket for that much of the task's source, and starts to store it. If it fails, the cause is the one to decline with.
+func (t *task) takePay(pay *work.Pay, durationMs uint32) (work.Cause, error) {
+	w := t.attempt.link.w
 	switch {
 	case w.wallet == nil && pay == nil:
 		return 0, nil
 	case w.wallet == nil:
 		return work.BadPay, errors.New("a referee takes no pay")
-	case pay == nil || len(t.Task.Claims) > 0:
+	case pay == nil || t.isDispute():
 		return work.BadPay, errors.New("only a referee takes unpaid tasks and disputes")
 	}
-	err := w.checkPay(t, w.currentTerms(), time.Now())
+	err := cmp.Or(t.checkTicket(pay, w.currentTerms().roundAt(time.Now())), t.checkPrice(pay, durationMs))
 	if err != nil {
 		return work.BadPay, err
 	}
 	if t.stored, err = w.wallet.Hold(pay); errors.Is(err, wallet.ErrOverlap) || errors.Is(err, wallet.ErrDrawn) {
 		return work.BadPay, err
 	}
+	t.pay = pay
 	return work.Failed, err
 }
 
-func (w *worker) checkPay(t *task, terms terms, now time.Time) error {
-	book, offered, network := &t.Task.Pay.Book, &t.Task.Pay.Ticket, w.network.Key
-	price, round := terms.rate.Price(t.Job.Profile, t.Source.DurationMs), terms.roundAt(now)
+// settlePay takes the tickets that a trailer replaces, and declines each task that is not paid for the source's true duration.
+func (a *attempt) settlePay(trailer *work.Trailer) {
+	var last wallet.Mark
+	for _, t := range a.tasks {
+		if t.ctx.Err() != nil || t.pay == nil {
+			continue
+		}
+		cause, err := work.BadPay, t.checkPrice(t.pay, trailer.Source.DurationMs)
+		if i := slices.IndexFunc(trailer.Repays, func(r work.Repay) bool { return r.Task == t.Task.ID }); i >= 0 {
+			cause, err = t.takePay(&trailer.Repays[i].Pay, trailer.Source.DurationMs)
+		}
+		if last = max(last, t.stored); err != nil {
+			t.decline(cause, err)
+		}
+	}
+	if last > 0 {
+		a.link.w.wallet.Hurry(last)
+	}
+}
+
+func (t *task) checkPrice(pay *work.Pay, durationMs uint32) error {
+	if price := t.attempt.rate.Price(t.Job.Profile, durationMs); pay.Ticket.Size < price {
+		return fmt.Errorf("the ticket is worth %d; the price is %d", pay.Ticket.Size, price)
+	}
+	return nil
+}
+
+func (t *task) checkTicket(pay *work.Pay, round ticket.Round) error {
+	l := t.attempt.link
+	book, offered, network := &pay.Book, &pay.Ticket, l.w.network.Key
 	switch {
-	case offered.Worker != w.id.Key() || offered.Job != t.Job.ID():
+	case offered.Worker != l.w.id.Key() || offered.Job != t.Job.ID():
 		return errors.New("the ticket is for another worker or job")
 	case offered.Book != book.ID || !offered.Within(book.Prize):
 		return errors.New("the ticket is not a part of its book")
-	case offered.Size < price:
-		return fmt.Errorf("the ticket is worth %d; the price is %d", offered.Size, price)
 	case book.Draw < round+ticket.WorkerMargin:
 		return fmt.Errorf("the book is drawn in round %d, and round %d may have been", book.Draw, round)
-	case book.Gateway != t.link.incarnation:
+	case book.Gateway != l.incarnation:
 		return errors.New("the book is another gateway's")
-	case !w.wallet.Knows(book) && !network.Signs(network, book):
+	case !l.w.wallet.Knows(book) && !network.Signs(network, book):
 		return errors.New("the book is not signed by the network")
 	case !book.Gateway.Signs(network, offered):
 		return errors.New("the ticket is not signed by its book's gateway")

@@ -14,42 +14,40 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const refileWait = 250 * time.Millisecond
 
-// settle decides a dispute, or fails it with the source's error. Any doubt convicts nobody.
-func (t *task) settle(source *validate.Expectation, err error) {
-	w := t.link.w
-	defer w.background.Done()
-	var output []byte
+// settle decides a dispute. Any doubt convicts nobody.
+func (t *task) settle(source *validate.Expectation) {
+	l, w := t.attempt.link, t.attempt.link.w
+	var finding proof.Receipt
+	output, err := t.runTwice(source)
 	if err == nil {
-		output, err = t.runTwice(source)
+		finding, err = t.sign(output)
 	}
-	if err == nil {
-		finding := t.receipt(output)
-		for _, claim := range t.Task.Claims {
-			if claim.Job == t.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) {
-				w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
-			}
+	for _, claim := range t.Task.Claims {
+		if err == nil && claim.Job == finding.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) {
+			w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
 		}
 	}
-	t.finish(output, err)
+	t.conclude(finding, output, err)
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if t.settling {
-		w.freeSlot()
-		w.offerRoom()
+		l.release(t.cost)
+		w.offerCredit()
 	}
 }
 
 func (t *task) runTwice(source *validate.Expectation) ([]byte, error) {
-	w := t.link.w
+	l := t.attempt.link
 	var outputs [2][]byte
-	runs, ctx := errgroup.WithContext(context.WithValue(w.alive, offerKey{}, &t.Offer))
+	runs, ctx := errgroup.WithContext(t.into(l.w.alive))
 	for i := range outputs {
 		runs.Go(func() (err error) {
-			outputs[i], err = engine.Run(ctx, t.link.engine, source, t.Job.Profile)
+			outputs[i], err = engine.Run(ctx, l.engine, source, t.Job.Profile)
 			return err
 		})
 	}

@@ -16,19 +16,19 @@ import (
 )
 
 // claim is a new worker's receipt for the first task.
-func (s *session) claim(assign *work.Assign, output proof.Hash) proof.Receipt {
+func (s *session) claim(o *offer, output proof.Hash) proof.Receipt {
 	signer := identity.New()
-	receipt := proof.Receipt{Job: s.job(&assign.Source, assign.Tasks[0].Profile), Output: output, Worker: signer.Key()}
+	receipt := proof.Receipt{Job: s.job(o, 0), Output: output, Worker: signer.Key()}
 	signer.Sign(s.network.Key, &receipt)
 	return receipt
 }
 
 // dispute sends one with a wrong claim, which it returns.
 func (s *session) dispute() proof.Receipt {
-	assign, data := s.offer(1)
-	assign.Tasks[0].Claims = []proof.Receipt{s.claim(assign, proof.Hash{1})}
-	s.send(work.KindAssign, assign, data)
-	return assign.Tasks[0].Claims[0]
+	o := s.offer(1)
+	o.Tasks[0].Claims = []proof.Receipt{s.claim(o, proof.Hash{1})}
+	s.whole(o)
+	return o.Tasks[0].Claims[0]
 }
 
 func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
@@ -38,23 +38,22 @@ func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 	g := w.gateway("gateway-1")
 	stop, wait := w.start()
 	s := g.welcome()
-	assign, data := s.offer(1)
-	s.send(work.KindAssign, assign, data)
+	o := s.offer(1)
+	s.whole(o)
 	spot, right := s.result()
 	require.Zero(t, spot.Receipt.Ticket)
 
-	elsewhere, _ := s.offer(1)
-	cheat, framed := s.claim(assign, proof.Hash{1}), s.claim(assign, proof.Sum(right))
+	elsewhere := s.offer(1)
+	cheat, framed := s.claim(o, proof.Hash{1}), s.claim(o, proof.Sum(right))
 	framed.Output[0]++
-	assign.Tasks[0].ID = s.last
-	assign.Tasks[0].Claims = []proof.Receipt{s.claim(assign, proof.Sum(right)), framed, s.claim(elsewhere, proof.Hash{2}), cheat}
-	s.send(work.KindAssign, assign, data)
+	o.Tasks[0].ID, o.trailer.Attempt = s.last, s.last
+	o.Tasks[0].Claims = []proof.Receipt{s.claim(o, proof.Sum(right)), framed, s.claim(elsewhere, proof.Hash{2}), cheat}
+	s.whole(o)
 	var announced work.Verdict
 	s.expect(work.KindVerdict, &announced)
 	require.Equal(t, cheat, announced.Claim)
 	verdict, output := s.result()
 	require.Equal(t, right, output)
-	require.Equal(t, uint16(2), verdict.Free)
 
 	stop()
 	require.NoError(t, wait())
@@ -90,20 +89,21 @@ func TestAVerdictReachesEveryGatewayWhileTheLedgerIsOutOfReach(t *testing.T) {
 func TestSettlesACancelledDispute(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, proof.RoleReferee, engine.Builtin)
-	held, s := w.holdRenditions(), w.link()
+	held, second := w.holdRenditions(), w.gateway("gateway-2")
+	s := w.link()
+	other := second.welcome()
 	cheat := s.dispute()
-	first, second := receive(t, held), receive(t, held)
+	runs := []heldRendition{receive(t, held), receive(t, held)}
+	other.awaitLoad(work.Load{Capacity: idle.Capacity, Credit: idle.Credit - taskCost})
 	s.send(work.KindCancel, &work.Cancel{ID: 1})
-	require.Equal(t, work.Load{Free: 1, Seen: 1}, s.declined(work.Cancelled, "").Load)
-	first.release()
-	second.release()
+	s.declined(work.Cancelled, "")
+	other.send(work.KindPing, nil)
+	require.Equal(t, idle.Credit-taskCost, other.heartbeat().Credit, "it keeps its credit while it runs")
+	runs[0].release()
+	runs[1].release()
 	require.Equal(t, canon.Marshal(&cheat), receive(t, w.ledger.convicted).Receipt)
-	require.Eventually(t, func() bool {
-		_ = s.conn.Send(work.KindPing, nil)
-		var load work.Load
-		m := <-s.frames
-		return m.Kind == work.KindPulse && m.Decode(&load) == nil && load.Free == 2
-	}, testTimeout, work.PulseEvery/10)
+	other.expect(work.KindVerdict, nil)
+	other.awaitLoad(idle)
 }
 
 func TestDoubtConvictsNobody(t *testing.T) {
@@ -121,7 +121,7 @@ func TestDoubtConvictsNobody(t *testing.T) {
 	s.dispute()
 	receive(t, held).Done([]byte("same"), nil)
 	receive(t, held).Done([]byte("same"), nil)
-	require.Equal(t, uint16(2), s.declined(work.BadSource, "malformed").Free)
+	s.declined(work.BadSource, "malformed")
 
 	stop()
 	require.NoError(t, wait())
@@ -140,10 +140,10 @@ func TestADamagedSourceConvictsNobody(t *testing.T) {
 	video[0].Data = video[0].Data[:len(video[0].Data)/2]
 	data := mpegts.Write(mpegts.H264, video, nil)
 
-	assign, _ := s.offer(1)
-	assign.Source.Hash, assign.Source.Frames = proof.Sum(data), clip.SegmentFrames
-	assign.Tasks[0].Claims = []proof.Receipt{s.claim(assign, proof.Hash{1})}
-	s.send(work.KindAssign, assign, data)
+	o := s.offer(1)
+	o.data, o.trailer.Source.Hash, o.trailer.Source.Frames = data, proof.Sum(data), clip.SegmentFrames
+	o.Tasks[0].Claims = []proof.Receipt{s.claim(o, proof.Hash{1})}
+	s.whole(o)
 	s.declined(work.BadSource, "does not decode cleanly")
 	stop()
 	require.NoError(t, wait())

@@ -124,7 +124,7 @@ func (w *worker) greet(ctx context.Context, e *localEngine, conn Link) (proof.Ke
 	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
-	if err := conn.Send(work.KindHello, &work.Hello{Engine: e.ID, Slots: w.slots}); err != nil {
+	if err := conn.Send(work.KindHello, &work.Hello{Engine: e.ID}); err != nil {
 		return proof.Key{}, err
 	}
 	frame, err := conn.Next()
@@ -137,8 +137,8 @@ func (w *worker) greet(ctx context.Context, e *localEngine, conn Link) (proof.Ke
 	}
 	var welcome work.Welcome
 	if frame.Kind != work.KindWelcome || frame.Decode(&welcome) != nil ||
-		welcome.Run.Role != proof.RoleRun || !w.network.Key.Signs(w.network.Key, &welcome.Run) {
+		welcome.Incarnation.Role != proof.RoleRun || !w.network.Key.Signs(w.network.Key, &welcome.Incarnation) {
 		return proof.Key{}, errors.New("the gateway showed no incarnation key of this network")
 	}
-	return welcome.Run.Key, nil
+	return welcome.Incarnation.Key, nil
 }

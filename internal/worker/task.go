@@ -1,28 +1,33 @@
 package worker
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"log/slog"
-	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// An Offer is all that a worker knows of a task.
+// An Offer is all that a worker knows of a task when it is assigned.
 type Offer struct {
 	Gateway string
-	Source  *proof.Source
+	Header  *proof.Header
 	Task    *work.Task
-	Job     proof.Job
+	// Job is the one that its ticket names.
+	Job proof.Job
 }
 
 type offerKey struct{}
+
+func (o *Offer) into(ctx context.Context) context.Context {
+	return context.WithValue(ctx, offerKey{}, o)
+}
 
 // OfferOf returns the task behind a rendition, given its Ctx.
 func OfferOf(ctx context.Context) *Offer {
@@ -30,135 +35,69 @@ func OfferOf(ctx context.Context) *Offer {
 	return offer
 }
 
-// A task holds a slot until it is answered or abandoned.
+// A task holds credit until it is answered, or its link has ended.
 type task struct {
 	Offer
-	link   *link
-	ctx    context.Context
-	cancel context.CancelFunc
+	attempt *attempt
+	cost    work.CPU
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	// pay is the ticket in force. The link's reader sets both, and is done with them once the attempt has its statement.
+	pay    *work.Pay
 	stored wallet.Mark
-	// settling marks a dispute that has started. It runs to its end, and keeps its slot, even if abandoned.
+
+	// sent is the output that has gone in parts. Both belong to the engine's callbacks.
+	sent []byte
+	hash proof.Hasher
+
+	// The worker's lock guards the rest.
+	answered bool
+	// settling marks a dispute that has started. It runs to its end, and keeps its credit, even if cancelled.
 	settling bool
 }
 
-// assigned answers at once for the tasks that it does not take, and starts the others.
-func (l *link) assigned(frame transport.Frame) error {
-	assign := new(work.Assign)
-	if err := frame.Decode(assign); err != nil {
-		return err
-	}
-	tasks, err := l.reserve(assign)
-	if err != nil {
-		return err
-	}
-	tasks = slices.DeleteFunc(tasks, func(t *task) bool {
-		cause, err := l.w.takePay(t)
-		if err != nil {
-			t.decline(cause, err)
-		}
-		return err != nil
-	})
-	var data []byte
-	if len(tasks) > 0 {
-		if data, err = l.conn.Payload(); err != nil {
-			return err
-		}
-	}
-	l.w.mu.Lock()
-	defer l.w.mu.Unlock()
-	l.receiving = false
-	for _, t := range tasks {
-		if t.settling = len(t.Task.Claims) > 0; t.settling {
-			l.w.background.Add(1)
-		}
-	}
-	if len(tasks) > 0 {
-		go l.start(&assign.Source, data, tasks)
-	}
-	return nil
-}
-
-// reserve gives slots to as many tasks as there is room for, and declines the rest.
-func (l *link) reserve(assign *work.Assign) ([]*task, error) {
-	w, src := l.w, &assign.Source
-	job := proof.Job{Channel: src.Channel, Position: src.Position, Source: proof.Digest(w.network.Key, src), Engine: l.engine.ID}
-	tasks := make([]*task, 0, len(assign.Tasks))
-	w.mu.Lock()
-	defer w.mu.Unlock()
-	l.receiving, w.bundling = true, w.bundling || len(assign.Tasks) > 1
-	for i := range assign.Tasks {
-		offered := &assign.Tasks[i]
-		if l.tasks[offered.ID] != nil {
-			return nil, fmt.Errorf("the gateway sent task %d twice", offered.ID)
-		}
-		l.seen = max(l.seen, offered.ID)
-		if l.room() == 0 {
-			l.sendDecline(offered.ID, work.Full, "")
-			continue
-		}
-		job.Profile = offered.Profile
-		t := &task{Offer: Offer{l.gateway, src, offered, job}, link: l}
-		t.ctx, t.cancel = context.WithCancel(context.WithValue(context.Background(), offerKey{}, &t.Offer))
-		if len(l.tasks) == 0 {
-			l.heartbeat.Reset(work.PulseEvery)
-		}
-		l.tasks[offered.ID], tasks = t, append(tasks, t)
-		w.free--
-		busySlots.Inc()
-	}
-	l.told -= len(tasks) // This gateway counts them itself.
-	w.offerRoom()
-	return tasks, nil
-}
-
-// start reads the source, and hands the tasks to the engine together.
-func (l *link) start(src *proof.Source, data []byte, tasks []*task) {
-	source, err := engine.Expect(l.w.network.Engine, src, data)
-	if proof.Sum(data) != src.Hash {
-		err = errors.New("its bytes are not the ones that its statement names")
-	}
-	if err != nil {
-		err = fmt.Errorf("%w: %w", engine.ErrBadSource, err)
-	}
-	renditions := make([]engine.Rendition, 0, len(tasks))
-	for _, t := range tasks {
-		switch {
-		case len(t.Task.Claims) > 0:
-			go t.settle(source, err)
-		case err != nil:
-			t.finish(nil, err)
-		default:
-			renditions = append(renditions, engine.Rendition{Ctx: t.ctx, Profile: t.Job.Profile, Done: t.finish, Starved: t.starved})
-		}
-	}
-	if len(renditions) > 0 {
-		engine.StartWhole(l.engine, source, renditions)
-	}
-}
-
-// starved lets the gateway start another attempt before this one is overdue.
-func (t *task) starved(s engine.Starvation) {
-	l := t.link
-	l.w.mu.Lock()
-	defer l.w.mu.Unlock()
-	if t.ctx.Err() == nil {
-		l.send(work.KindStarved, &work.Starved{
-			Load: l.load(), ID: t.Task.ID, WorkedMs: uint32(s.Worked.Milliseconds()), Percent: uint8(100 * s.Share),
-		}, nil)
-	}
-}
+func (t *task) isDispute() bool { return len(t.Task.Claims) > 0 }
 
 // finish answers a task with what the engine made of it.
 func (t *task) finish(output []byte, err error) {
 	if t.ctx.Err() != nil {
 		return
 	}
-	if err == nil && t.Task.Pay != nil {
-		err = t.link.w.wallet.Await(t.stored)
+	var receipt proof.Receipt
+	if err == nil {
+		receipt, err = t.sign(output)
 	}
+	t.conclude(receipt, output, err)
+}
+
+// sign returns the receipt for an output, once its ticket is on the disk.
+func (t *task) sign(output []byte) (proof.Receipt, error) {
+	a, w := t.attempt, t.attempt.link.w
+	w.mu.Lock()
+	closed := a.statement != nil
+	w.mu.Unlock()
+	switch {
+	case !closed:
+		return proof.Receipt{}, errors.New("the engine ended an output before its source")
+	case !bytes.HasPrefix(output, t.sent):
+		return proof.Receipt{}, fmt.Errorf("the engine's output does not begin with the %d bytes that it had released", len(t.sent))
+	}
+	receipt := proof.Receipt{Job: t.Job, Output: t.hash.Sum(output), Worker: w.id.Key()}
+	if receipt.Job.Source = a.digest; t.pay != nil {
+		receipt.Ticket = proof.Digest(w.network.Key, &t.pay.Ticket)
+	}
+	w.id.Sign(w.network.Key, &receipt)
+	if t.pay == nil {
+		return receipt, nil
+	}
+	return receipt, w.wallet.Await(t.stored)
+}
+
+func (t *task) conclude(receipt proof.Receipt, output []byte, err error) {
 	switch {
 	case err == nil:
-		t.deliver(output)
+		t.deliver(receipt, output[len(t.sent):])
 	case errors.Is(err, engine.ErrBadSource):
 		t.decline(work.BadSource, err)
 	default:
@@ -167,64 +106,61 @@ func (t *task) finish(output []byte, err error) {
 	}
 }
 
-func (t *task) receipt(output []byte) proof.Receipt {
-	w := t.link.w
-	receipt := proof.Receipt{Job: t.Job, Output: proof.Sum(output), Worker: w.id.Key()}
-	if pay := t.Task.Pay; pay != nil {
-		receipt.Ticket = proof.Digest(w.network.Key, &pay.Ticket)
+func (t *task) deliver(receipt proof.Receipt, rest []byte) {
+	a, l := t.attempt, t.attempt.link
+	var used time.Duration
+	if !t.isDispute() {
+		used = a.transcoder.Used()
 	}
-	w.id.Sign(w.network.Key, &receipt)
-	return receipt
-}
-
-func (t *task) deliver(output []byte) {
-	l, result := t.link, work.Result{ID: t.Task.ID, Receipt: t.receipt(output)}
 	t.answer(func() {
-		result.Load = l.load()
-		l.send(work.KindResult, &result, output)
+		if a.delivered++; a.delivered == len(a.tasks) && len(a.streamed) == len(a.tasks) {
+			l.w.measure(a.cost(), time.Duration(a.statement.DurationMs)*time.Millisecond, used)
+		}
+		l.send(work.KindResult, &work.Result{Load: l.load(), ID: t.Task.ID, Receipt: receipt}, rest)
 		deliveredTasks.Inc()
-		if pay := t.Task.Pay; pay != nil {
-			l.w.wallet.Delivered(pay.Ticket.Size)
-			expectedAmount.Add(float64(pay.Ticket.Size))
+		if t.pay != nil {
+			l.w.wallet.Delivered(t.pay.Ticket.Size)
+			expectedAmount.Add(float64(t.pay.Ticket.Size))
 		}
 	})
 }
 
 func (t *task) decline(cause work.Cause, err error) {
 	slog.Debug("declined a task", "gateway", t.Gateway, "channel", t.Job.Channel, "position", t.Job.Position, "error", err)
-	t.answer(func() { t.link.sendDecline(t.Task.ID, cause, err.Error()) })
+	t.answer(func() { t.attempt.link.sendDecline(t.Task.ID, cause, err.Error()) })
 }
 
-// answer frees the slot and calls send under the worker's lock, unless the task was abandoned first.
+// answer frees the credit and calls send under the worker's lock, unless the task was answered first.
 func (t *task) answer(send func()) {
-	w := t.link.w
+	w := t.attempt.link.w
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if t.ctx.Err() == nil {
+	if !t.answered {
 		t.settling = false
 		t.end()
 		send()
-		w.offerRoom()
+		w.offerCredit()
 	}
 }
 
 // The rest need the worker's lock.
 
 func (t *task) end() {
+	l := t.attempt.link
 	t.cancel()
-	delete(t.link.tasks, t.Task.ID)
+	t.answered = true
+	delete(l.tasks, t.Task.ID)
+	t.attempt.taskEnded()
 	if !t.settling {
-		t.link.w.freeSlot()
+		l.release(t.cost)
 	}
-}
-
-func (w *worker) freeSlot() {
-	w.free++
-	busySlots.Dec()
 }
 
 func (l *link) sendDecline(id work.TaskID, cause work.Cause, detail string) {
 	const maxDetailBytes = 512
-	l.send(work.KindDecline, &work.Decline{Load: l.load(), ID: id, Cause: cause, Detail: detail[:min(len(detail), maxDetailBytes)]}, nil)
+	l.send(work.KindDecline, &work.Decline{Load: l.load(), ID: id, Cause: cause, Detail: detail[:min(len(detail), maxDetailBytes)]})
 	declinedTasks[cause].Inc()
+	if cause == work.Full {
+		l.told.Credit = 0 // As the gateway now assumes.
+	}
 }

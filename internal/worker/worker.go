@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
 )
 
@@ -23,7 +24,6 @@ type worker struct {
 	cfg     Config
 	network *identity.Network
 	id      *identity.Identity
-	slots   uint16
 	engine  atomic.Pointer[localEngine]
 	ledger  Ledger
 	// wallet is nil for a referee.
@@ -38,11 +38,12 @@ type worker struct {
 	advised string
 
 	// mu guards the rest, and every link's state. Messages are queued under it, so their loads are in order.
-	mu   sync.Mutex
-	free int
-	// bundling says that tasks have come several at a time. Then a decline wastes a large source.
-	bundling bool
-	links    map[*link]struct{}
+	mu    sync.Mutex
+	meter meter
+	// held is the cost of all tasks in hand, and heldBytes the size of their sources.
+	capacity, held work.CPU
+	heldBytes      int
+	links          map[*link]struct{}
 	// unfiled holds a referee's verdicts until the ledger has them.
 	unfiled map[*work.Verdict]struct{}
 	terms   terms
@@ -51,6 +52,7 @@ type worker struct {
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
 // engine fails its self-test, the disk fails, or the worker is banned.
 func Run(ctx context.Context, cfg Config) (err error) {
+	cfg.sourceTimeout = cmp.Or(cfg.sourceTimeout, defaultSourceTimeout)
 	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}}
 	if w.network, w.id, err = cfg.load(); err != nil {
 		return err
@@ -61,8 +63,12 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		}
 		defer func() { err = errors.Join(err, w.wallet.Close()) }()
 	}
-	w.free = cmp.Or(cfg.Slots, min(runtime.NumCPU(), MaxSlots))
-	w.slots = uint16(w.free)
+	w.meter.cores = cmp.Or(cfg.Slots, min(runtime.GOMAXPROCS(0), MaxSlots))
+	if cores := runtime.NumCPU(); w.network.Engine == engine.FFmpeg && w.meter.cores > cores {
+		slog.Warn("worker.slots is more than this machine's cores, so it is lowered", "slots", cfg.Slots, "cores", cores)
+		w.meter.cores = cores
+	}
+	w.setCapacity()
 	// The self-test is short, and a stop during it is not its failure.
 	first, err := w.openEngine(context.WithoutCancel(ctx))
 	if err != nil {
@@ -88,7 +94,7 @@ func (w *worker) serve(ctx context.Context) error {
 	w.alive, abandon = context.WithCancel(context.Background())
 	defer abandon()
 	build := w.engine.Load().Build
-	slog.Info("started", "key", w.id.Key(), "referee", w.wallet == nil, "engine", build.ID, "build", build.Description, "slots", w.slots)
+	slog.Info("started", "key", w.id.Key(), "referee", w.wallet == nil, "engine", build.ID, "build", build.Description, "slots", w.meter.cores)
 
 	watching, stopWatching := context.WithCancel(ctx)
 	w.background.Go(func() { w.watchEngine(watching) })

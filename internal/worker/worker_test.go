@@ -12,7 +12,6 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
 	"github.com/tombola-live/tombola/proof"
@@ -42,21 +41,17 @@ func TestDeliversASignedOutputOnceItsTicketIsOnDisk(t *testing.T) {
 	w.cfg.Ready = func() { close(ready) }
 	s := w.link()
 	receive(t, ready)
-	assign, data := s.offer(2)
-	s.send(work.KindAssign, assign, data)
-	source, err := engine.Expect(w.network.Engine, &assign.Source, data)
-	require.NoError(t, err)
-	for i, task := range assign.Tasks {
+	o := s.assign(2)
+	for i, task := range o.Tasks {
 		result, output := s.result()
 		require.Greater(t, w.summary().Pending, i)
 		require.Equal(t, task.ID, result.ID)
-		require.Equal(t, work.Load{Free: uint16(i + 1), Seen: 2}, result.Load)
 		require.Equal(t, proof.Receipt{
-			Job: s.job(&assign.Source, task.Profile), Ticket: proof.Digest(w.network.Key, &task.Pay.Ticket),
+			Job: s.job(o, i), Ticket: proof.Digest(w.network.Key, &task.Pay.Ticket),
 			Output: proof.Sum(output), Worker: w.id.Key(), Signed: result.Receipt.Signed,
 		}, result.Receipt)
 		require.True(t, w.id.Key().Signs(w.network.Key, &result.Receipt))
-		_, err = source.Check(task.Profile, output)
+		_, err := s.expectation(o).Check(task.Profile, output)
 		require.NoError(t, err)
 	}
 }
@@ -90,10 +85,10 @@ func TestDeclinesBadPay(t *testing.T) {
 		{"another gateway's", resigned(func(p *work.Pay) { p.Book.Gateway = outsider.Key() })},
 		{"overlaps", resigned(func(p *work.Pay) { p.Ticket.Offset = 199 })},
 	} {
-		assign, data := s.offer(1)
-		c.spoil(&assign.Tasks[0])
-		s.send(work.KindAssign, assign, data)
-		require.Equal(t, work.Load{Free: 2, Seen: s.last}, s.declined(work.BadPay, c.want).Load)
+		o := s.offer(1)
+		c.spoil(&o.Tasks[0])
+		s.whole(o)
+		s.declined(work.BadPay, c.want)
 	}
 	s.assign(1)
 	s.result()
@@ -109,39 +104,27 @@ func TestRoundsGoOnUnheard(t *testing.T) {
 func TestSignsNothingThatFailed(t *testing.T) {
 	w := newWorker(t)
 	held, s := w.holdRenditions(), w.link()
-	assign, data := s.offer(1)
-	data[len(data)-1]++
-	s.send(work.KindAssign, assign, data)
-	s.declined(work.BadSource, "not the ones that its statement names")
-
 	s.assign(2)
 	receive(t, held).Done([]byte("half"), errors.New("killed"))
 	s.declined(work.Failed, "killed")
 	receive(t, held).Done(nil, engine.ErrBadSource)
-	require.Equal(t, uint16(2), s.declined(work.BadSource, "").Free)
+	require.Equal(t, idle, s.declined(work.BadSource, "").Load)
 }
 
-func TestNeverQueuesAndTellsOfRoom(t *testing.T) {
+func TestACancelledTaskIsAnsweredOnce(t *testing.T) {
 	w := newWorker(t)
-	held, second := w.holdRenditions(), w.gateway("gateway-2")
-	a := w.link()
-	b := second.welcome()
-	a.assign(3)
-	require.Equal(t, work.Decline{Load: work.Load{Seen: 3}, ID: 3, Cause: work.Full}, a.declined(work.Full, ""))
-	b.assign(1)
-	b.declined(work.Full, "")
-
+	held, s := w.holdRenditions(), w.link()
+	s.assign(2)
 	first, other := receive(t, held), receive(t, held)
 	require.Equal(t, "gateway-1", OfferOf(first.Ctx).Gateway)
-	a.send(work.KindCancel, &work.Cancel{ID: 1})
+	s.send(work.KindCancel, &work.Cancel{ID: 1})
 	receive(t, first.Ctx.Done())
-	require.Equal(t, work.TaskID(1), a.declined(work.Cancelled, "").ID)
-	require.Equal(t, work.Load{Free: 1, Seen: 1}, b.heartbeat())
+	require.Equal(t, work.TaskID(1), s.declined(work.Cancelled, "").ID)
 	first.release()
 	other.release()
-	result, _ := a.result()
-	require.Equal(t, work.TaskID(2), result.ID, "a cancelled task is answered only once")
-	require.Equal(t, uint16(2), result.Free)
+	result, _ := s.result()
+	require.Equal(t, work.TaskID(2), result.ID)
+	require.Equal(t, idle, result.Load, "an attempt that was cut short measures nothing")
 }
 
 func TestHeartbeatsOnlyWhileItHoldsATask(t *testing.T) {
@@ -150,15 +133,15 @@ func TestHeartbeatsOnlyWhileItHoldsATask(t *testing.T) {
 	began := time.Now()
 	s.assign(1)
 	for range 3 {
-		require.Equal(t, work.Load{Free: 1, Seen: 1}, s.heartbeat())
+		require.Equal(t, idle, s.heartbeat())
 	}
-	require.GreaterOrEqual(t, time.Since(began), 3*work.PulseEvery)
+	require.GreaterOrEqual(t, time.Since(began), 3*work.HeartbeatEvery)
 	receive(t, held).release()
 	s.result()
-	time.Sleep(3 * work.PulseEvery)
+	time.Sleep(3 * work.HeartbeatEvery)
 	require.Empty(t, s.frames)
 	s.send(work.KindPing, nil)
-	require.Equal(t, work.Load{Free: 2, Seen: 1}, s.heartbeat())
+	s.heartbeat()
 }
 
 func TestRedialsAndFollowsTheLedger(t *testing.T) {
@@ -167,7 +150,7 @@ func TestRedialsAndFollowsTheLedger(t *testing.T) {
 	w.start()
 	first.accept().send(work.KindRefusal, &work.Refusal{Reason: "not yet"})
 	forged := first.accept()
-	forged.send(work.KindWelcome, &work.Welcome{Run: *identity.Issue(identity.New().Signer, proof.RoleRun, "x").Certificate})
+	forged.send(work.KindWelcome, &work.Welcome{Incarnation: *identity.Issue(identity.New().Signer, proof.RoleRun, "x").Certificate})
 	forged.expect(0, nil)
 
 	s := first.welcome()
@@ -188,30 +171,11 @@ func TestRedialsAndFollowsTheLedger(t *testing.T) {
 	s.assign(1)
 	inHand := receive(t, held)
 	w.ledger.set(func() { w.ledger.gateways = nil })
-	s.awaitLoad(work.Load{Seen: 1})
+	s.awaitLoad(work.Load{Capacity: idle.Capacity})
 	inHand.release()
 	s.result()
 	s.expect(0, nil)
 	w.gateway("gateway-2").welcome()
-}
-
-// A stalledLink has a payload that never comes.
-type stalledLink struct{ *transport.Conn }
-
-func (l stalledLink) Heard() time.Time { return l.Conn.Heard().Add(-stallLimit) }
-
-func (l stalledLink) Payload() ([]byte, error) {
-	<-l.Done()
-	return nil, errors.New("closed")
-}
-
-func TestAStalledGatewayLosesItsSlots(t *testing.T) {
-	w := newWorker(t)
-	w.cfg.WrapLink = func(_ string, conn *transport.Conn) Link { return stalledLink{conn} }
-	s := w.link()
-	s.assign(2)
-	s.expect(0, nil)
-	s.welcome()
 }
 
 func TestStoppingDrains(t *testing.T) {
@@ -222,7 +186,7 @@ func TestStoppingDrains(t *testing.T) {
 	s.assign(1)
 	inHand := receive(t, held)
 	stop()
-	s.awaitLoad(work.Load{Seen: 1})
+	s.awaitLoad(work.Load{Capacity: idle.Capacity})
 	s.assign(1)
 	s.declined(work.Full, "")
 	inHand.release()

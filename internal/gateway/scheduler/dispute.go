@@ -12,102 +12,93 @@ const (
 )
 
 // compare sets a new output beside the others in hand. Any difference goes to a referee.
-func (d *Dispatcher) compare(r *run) {
-	j := r.job
-	if r.worker.referee {
-		j.verdict = r
-		d.rule(r)
+// Only receipts are compared, so nothing that a worker sends before its own has any effect that it could see.
+func (s *Scheduler) compare(t *task) {
+	j := t.job
+	if t.worker.referee {
+		j.verdict = t
+		s.rule(t)
 	}
-	differs := r.output.Malformed || slices.ContainsFunc(j.runs, func(o *run) bool {
-		return o.output != nil && o.output.Receipt.Output != r.output.Receipt.Output
-	})
+	differs := t.output.Malformed || j.has(func(o *task) bool { return o.output != nil && !o.agrees(t) })
 	if !differs {
 		// Its job may end with nothing to compare it with, and its worker must not know that it is safe.
-		if r.revived && (r.doubted || d.dice.Float64() < checkRate) {
-			d.accuse(r)
+		if w := t.worker; t.state == late && (w.probation > 0 || w.accusations > 0 || s.flip(checkRate)) {
+			s.accuse(t)
 		}
 		return
 	}
-	j.disputed = true
-	if j.seg.element != nil && j.accepted != j.verdict {
-		j.accepted = nil // A revived run differs, and the segment is not yet listed.
+	if j.disputed = true; j.seg.stage < done && j.accepted != j.verdict {
+		j.accepted = nil
 	}
-	for _, o := range j.runs {
-		cleared := o.output == nil || o.worker.referee ||
-			j.verdict != nil && o.output.Receipt.Output == j.verdict.output.Receipt.Output
-		if !cleared {
-			d.accuse(o)
+	for _, o := range j.tasks {
+		if o.output != nil && !o.worker.referee && (j.verdict == nil || !o.agrees(j.verdict)) {
+			s.accuse(o)
 		}
 	}
 }
 
-func (d *Dispatcher) accuse(r *run) {
-	if !r.inDispute {
-		r.inDispute = true
-		r.worker.accusations++
-		d.disputes++
+func (s *Scheduler) accuse(t *task) {
+	if !t.accused {
+		t.accused = true
+		t.worker.accusations++
+		s.disputes++
+	}
+}
+
+func (s *Scheduler) acquit(t *task) {
+	if t.accused {
+		t.accused = false
+		t.worker.accusations--
+		s.disputes--
 	}
 }
 
 // rule applies a referee's output to the claims that it was sent. The ban comes apart, through Update.
-func (d *Dispatcher) rule(verdict *run) {
+func (s *Scheduler) rule(verdict *task) {
 	for _, claim := range verdict.claims {
-		d.acquit(claim)
-		if claim.output.Receipt.Output != verdict.output.Receipt.Output {
-			d.Counts.FoundWrong++
-			d.void(claim)
-			d.forget(claim)
+		if s.acquit(claim); !claim.agrees(verdict) {
+			s.Counts.FoundWrong++
+			s.void(claim)
+			claim.job.tasks = remove(claim.job.tasks, claim)
 		}
 	}
 }
 
-func (d *Dispatcher) acquit(r *run) {
-	if r.inDispute {
-		r.inDispute = false
-		r.worker.accusations--
-		d.disputes--
+// distrust takes a cheat's tasks away, and drops its unlisted outputs.
+func (s *Scheduler) distrust(w *Worker) {
+	s.reassign(w)
+	for _, t := range w.cancelled {
+		s.void(t)
+	}
+	for _, seg := range s.segments {
+		dropped := false
+		for _, j := range seg.jobs {
+			for _, t := range slices.Backward(j.tasks) {
+				if t.worker != w || seg.stage >= done {
+					continue
+				}
+				s.acquit(t)
+				s.void(t)
+				j.tasks, dropped = remove(j.tasks, t), true
+				// What it confirmed, or what takes its place, is not listed on one worker's word.
+				if j.requireCheck(); j.accepted != j.verdict {
+					j.accepted = nil
+				}
+			}
+		}
+		if dropped {
+			s.advance(seg)
+		}
 	}
 }
 
-// distrust takes a cheat's jobs away and drops its unlisted outputs.
-func (d *Dispatcher) distrust(w *Worker) {
-	d.rank(w)
-	var touched []*job
-	for e := d.segments.Front(); e != nil; e = e.Next() {
-		seg := e.Value.(*Segment)
-		for i := range seg.jobs {
-			if j := &seg.jobs[i]; d.dropRuns(j, w) {
-				touched = append(touched, j)
+// dropStaleEvidence lets go of a finished segment's disputes that no referee has taken.
+func (s *Scheduler) dropStaleEvidence(seg *Segment) {
+	if seg.stage >= done && (seg.age(s.now) > disputeFor || s.disputes > maxDisputes) {
+		for _, j := range seg.allJobs() {
+			for _, t := range j.tasks {
+				s.acquit(t)
 			}
 		}
 	}
-	for _, r := range w.cancelled {
-		d.void(r)
-	}
-	for _, j := range touched {
-		d.advance(j)
-	}
-}
-
-func (d *Dispatcher) dropRuns(j *job, w *Worker) (dropped bool) {
-	// Backward, because runs are deleted on the way.
-	for _, r := range slices.Backward(j.runs) {
-		switch {
-		case r.worker != w:
-			continue
-		case r.output == nil:
-			d.cancel(r)
-		default:
-			d.acquit(r)
-			d.void(r)
-			d.forget(r)
-			// What it seconded, or what takes its place, is not listed on one worker's word.
-			j.requireCheck()
-			if j.accepted != j.verdict {
-				j.accepted = nil
-			}
-		}
-		dropped = true
-	}
-	return dropped
 }

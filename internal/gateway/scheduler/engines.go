@@ -1,58 +1,66 @@
 package scheduler
 
-import "slices"
+import (
+	"slices"
 
-// Two engines may make different bytes of one source, so all runs of a job use one.
-// The first run chooses it, and a job that has lost all of its runs chooses again.
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+// A job's first task chooses its engine, and a job that has lost all of its tasks chooses again.
+
+func (j *job) useEngine(engine string) {
+	if len(j.tasks) == 0 {
+		named := work.JobOf(j.seg.Header, j.seg.Digest, j.profile, engine)
+		j.engine, j.id = engine, named.ID()
+	}
+}
 
 // hasReferee reports whether a referee on the engine is linked and answering.
-func (d *Dispatcher) hasReferee(engine string) bool {
-	return slices.ContainsFunc(d.referees, func(w *Worker) bool { return w.Engine == engine && w.serving() })
+func (s *Scheduler) hasReferee(engine string) bool {
+	return slices.ContainsFunc(s.referees, func(w *Worker) bool { return w.Engine == engine && w.usable() })
 }
 
 // fits reports whether a worker's output could be compared with the job's others.
 func (j *job) fits(w *Worker) bool {
-	if len(j.runs) == 0 {
-		return j.left == nil || w.Engine != j.left.Engine
+	if len(j.tasks) == 0 {
+		return j.left == nil || w.Engine != j.left.engine
 	}
-	return w.Engine == j.Engine
+	return w.Engine == j.engine
 }
 
 // stranded reports whether a job has an output that nobody on its engine can check, while another engine could start afresh.
-func (d *Dispatcher) stranded(j *job, why purpose) bool {
-	others := len(d.engines)
-	if d.engines[j.Engine] > 0 {
+func (s *Scheduler) stranded(j *job, why purpose) bool {
+	others := len(s.engines)
+	if s.engines[j.engine] > 0 {
 		others--
 	}
-	if others == 0 || j.closed() || j.left != nil || len(j.runs) == 0 || d.hasReferee(j.Engine) ||
-		slices.ContainsFunc(j.runs, func(r *run) bool { return r.output == nil }) {
+	if others == 0 || j.closed() || j.left != nil || len(j.tasks) == 0 || s.hasReferee(j.engine) ||
+		j.has(func(t *task) bool { return t.state == running }) {
 		return false
 	}
-	return why.forReferee() || !slices.ContainsFunc(d.linked, func(w *Worker) bool { return !w.referee && w.serving() && j.allows(w) })
+	return why.forReferee() || !slices.ContainsFunc(s.workers, func(w *Worker) bool { return w.usable() && j.allows(w) })
 }
 
 // leaveEngine starts a job again, with a check. Its outputs stay paid for, and their disputes go on.
-func (d *Dispatcher) leaveEngine(j *job) {
-	old := j.forDisputes(j.Engine)
-	old.runs, j.runs = j.runs, nil
-	for _, r := range old.runs {
-		r.job = old
+func (j *job) leaveEngine() {
+	j.left = j.forDisputes(j.engine)
+	j.left.tasks, j.tasks = j.tasks, nil
+	for _, t := range j.left.tasks {
+		t.job = j.left
 	}
-	j.left, j.disputed = old, false
-	j.requireCheck()
-	d.advance(old)
+	j.disputed, j.check = false, true
 }
 
-// forDisputes returns a closed job that holds the runs on an engine that j no longer uses.
+// forDisputes adds a closed job that holds tasks on an engine that j no longer uses.
 func (j *job) forDisputes(engine string) *job {
-	named := *j.Job
-	named.Engine = engine
-	return &job{Job: &named, id: named.ID(), seg: j.seg, hopeless: true}
+	old := &job{seg: j.seg, profile: j.profile, engine: engine, hopeless: true}
+	j.seg.oldJobs = append(j.seg.oldJobs, old)
+	return old
 }
 
-func (j *job) useEngine(engine string) {
-	if len(j.runs) == 0 {
-		j.Engine = engine
-		j.id = j.ID()
+func (seg *Segment) allJobs() []*job {
+	if len(seg.oldJobs) == 0 {
+		return seg.jobs
 	}
+	return slices.Concat(seg.jobs, seg.oldJobs)
 }

@@ -6,83 +6,184 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/proof"
 )
 
-func TestPausedRefereeCostsNoRendition(t *testing.T) {
-	w := warm(t, 20)
-	w.fleet[20].frozen = true
-	requireComplete(t, w.load(40, 30*time.Second))
+// The caller looks up the Assignment and calls Delivered under two holds of its lock, and task IDs count up.
+func TestResultForATaskThatStartsMeanwhileIsNoPanic(t *testing.T) {
+	w := warm(t, 1)
+	f := w.fleet[0]
+	next := f.lastTask + 1
+	_, wanted := f.Assignment(next)
+	require.False(t, wanted)
+	w.whole(0)
+	require.NotPanics(t, func() { w.Delivered(w.clock, f.Worker, next, nil) })
 }
 
-func TestMatchedOutputsAreListedWhenTheirRefereeLeaves(t *testing.T) {
-	w := warm(t, 20)
-	referee := w.fleet[20]
-	referee.slow = 100
-	o := w.submit(0, 0)
-	j := &w.segments.Front().Value.(*Segment).jobs[3]
-	j.requireCheck()
-	w.advance(j)
-	w.run(300 * time.Millisecond)
-	require.NotNil(t, j.accepted)
+// holdProgress keeps a worker alive and quiet about an attempt until it is behind, and then lets it catch up.
+func (w *world) holdProgress(t *testing.T, o *outcome) {
+	first := o.jobs[0].tasks[0]
+	holder, _ := w.find(first)
+	holder.frozen = true
+	w.until(t, func() bool { holder.say(func(time.Time) {}); return first.lag > keepingUp })
+	holder.frozen = false
+}
 
-	// As it would be had a referee been drawn too, and not yet answered.
-	j.accepted, j.spot = nil, true
-	w.advance(j)
-	w.Disconnect(w.clock, referee.Worker)
+// A rerun attempt of a whole ladder, in mid-segment, is a hedge. It tells a colluder that the first copy is unsampled.
+func TestCheatThatDrawsAHedgeAndCatchesUpIsStillSampled(t *testing.T) {
+	w, tries, checked := warm(t, 20), 0, 0
+	for range 600 {
+		w.hedges = hedgeBurst
+		o := w.stream(0)
+		first := o.jobs[0].tasks[0]
+		holder, task := w.find(first)
+		w.holdProgress(t, o)
+		if hedge := o.jobs[0].tasks[len(o.jobs[0].tasks)-1]; hedge.purpose == purposeHedge && len(hedge.tasks) == 4 {
+			w.until(t, func() bool { return task.ended })
+			holder.deliver(task)
+			if tries++; o.jobs[0].accepted != first {
+				checked++
+			}
+		}
+		w.run(2 * time.Second)
+	}
+	require.Greater(t, float64(checked)/float64(tries), checkRate/2, "%d of %d", checked, tries)
+}
+
+func TestWorkerThatAlwaysDrawsAHedgeAndCatchesUpIsBlamed(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0)
+	holder, _ := w.holder(o)
+	before := w.Counts.Tasks[purposeHedge]
+	holder.failures = 1
+	w.holdProgress(t, o)
+	w.run(2 * time.Second)
+	requireComplete(t, o)
+	require.Greater(t, w.Counts.Tasks[purposeHedge], before)
+	require.GreaterOrEqual(t, holder.failures, 1.0, "it cost four hedges, and was scored a success")
+}
+
+// It was never sent the end of the source, so it can only have had the output from another.
+func TestTaskCancelledBeforeItsTrailerIsNeverPaid(t *testing.T) {
+	w := warm(t, 20)
+	w.unlisted = true
+	o := w.stream(0, func(o *outcome) { o.lastMs = 700 })
+	holder, task := w.holder(o)
+	holder.frozen = true
+	w.until(t, func() bool { return o.done })
+	require.False(t, task.ended)
+	holder.deliver(task)
+	require.True(t, w.void[task.Pay], "paid %d for a job whose price is %d", task.Pay.Ticket.Size, ticket.DefaultRate.Price(task.Profile, 700))
+}
+
+func TestFullAtTheEndOfASegmentIsAWholeFailure(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0)
+	holder, task := w.holder(o)
+	w.until(t, func() bool { return task.ended })
+	for _, task := range holder.running {
+		task.decline = work.Full
+	}
 	w.run(time.Second)
-	requireComplete(t, []*outcome{o})
+	require.GreaterOrEqual(t, holder.failures, 1.0, "the segment waited %v", o.wait)
 }
 
-func offerRoomAndHaveNone(task *fakeTask) {
-	task.decline, task.ready = work.Full, task.sent.Add(200*time.Millisecond)
-}
-
-func TestWorkerThatOffersRoomAndNeverHasAnyIsSetAside(t *testing.T) {
-	w := newWorld(1, 20, 1).spread().warm(t)
-	liar := w.fleet[0]
-	liar.answer = offerRoomAndHaveNone
-	requireComplete(t, w.load(40, 2*time.Minute))
-	require.Less(t, len(liar.history), len(w.fleet[1].history)/4)
-}
-
-func TestWorkerThatDeclinesEveryBundleIsSetAsideOnceItsEmptyOffersAreSpent(t *testing.T) {
+func TestOneWorkersRoundTripCannotCollapseAPace(t *testing.T) {
 	w := warm(t, 20)
-	liar := w.fleet[0]
-	liar.answer = offerRoomAndHaveNone
-	requireComplete(t, w.load(40, 2*time.Minute))
-	require.Less(t, len(liar.history)-maxEmptyOffers*len(proof.DefaultLadder()), len(w.fleet[1].history)/4-maxEmptyOffers)
+	before := w.paceOf("channel0").ratio
+	o := w.stream(0)
+	holder, _ := w.holder(o)
+	holder.roundTrip = maxRoundTrip // Its first heartbeat was late.
+	w.run(3 * time.Second)
+	require.GreaterOrEqual(t, w.paceOf("channel0").ratio, 0.75*before)
 }
 
-func TestMalformedOutputsSetAWorkerAsideWithoutAReferee(t *testing.T) {
-	w := newWorld(1, 20, 0)
-	w.fleet[0].answer = func(task *fakeTask) { task.malformed = true }
-	all := w.load(40, time.Minute)
-	complete, _ := count(all)
-	require.Greater(t, complete, len(all)*97/100)
+func TestSourceThatIsSlowEverywhereButFinishesBlamesNobody(t *testing.T) {
+	w := warm(t, 20)
+	for _, f := range w.fleet {
+		f.slow = 6
+	}
+	o := w.whole(0)
+	w.run(gapAfter)
+	requireComplete(t, o)
+	w.everyWorker(func(f *fakeWorker) { require.Zero(t, f.failures) })
 }
 
-func TestSourceThatIsTooSlowEverywhereSetsNobodyAside(t *testing.T) {
+func TestOneBroadcastersHardSourcesEjectNobody(t *testing.T) {
 	w := warm(t, 20)
 	for _, f := range w.fleet {
 		f.slow = 100
 	}
-	o := w.submit(0, largeSource)
+	for channel := range 100 {
+		w.whole(channel)
+	}
 	w.run(gapAfter + TickEvery)
-	require.True(t, o.done)
-	for _, f := range w.fleet {
-		require.Zero(t, f.strikes)
+	ejected := 0
+	w.everyWorker(func(f *fakeWorker) {
+		if f.ejectedUntil.After(w.clock) {
+			ejected++
+		}
+	})
+	require.Zero(t, ejected)
+}
+
+func TestOneSegmentThatNoWorkerHasRoomForIsNotOverload(t *testing.T) {
+	w := warm(t, 20)
+	var all []*outcome
+	w.offer(80, 4*time.Second, w.stream) // A third of the fleet.
+	for range 3 {
+		all = append(all, w.stream(999, func(o *outcome) { o.Width, o.Height, o.Header.FrameRate = 3840, 2160, 240_000 }))
+		w.offer(80, segmentTime, w.stream)
+	}
+	require.False(t, w.shortage.now(w.clock), "no segment can be hedged")
+	require.False(t, w.Overloaded(w.clock))
+}
+
+func TestWorkerThatWithholdsLosesItsJobThoughHedgesAreSpent(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0)
+	_, task := w.holder(o)
+	task.withheld, w.hedges = true, 0
+	w.run(segmentTime + gapAfter)
+	requireComplete(t, o)
+}
+
+func TestGatewaysOwnPausePastTheDeadlineEjectsNobody(t *testing.T) {
+	w := warm(t, 4)
+	w.everyWorker(func(f *fakeWorker) { f.slow = 100 })
+	for channel := range 5 {
+		w.whole(channel)
+	}
+	w.run(time.Second)
+	w.clock = w.clock.Add(gapAfter)
+	w.run(TickEvery)
+	w.everyWorker(func(f *fakeWorker) { require.False(t, f.ejectedUntil.After(w.clock)) })
+}
+
+func TestGatewayThatOftenStallsPaysNothingForUndoneWork(t *testing.T) {
+	w := warm(t, 10)
+	idler := w.fleet[0]
+	idler.answer = withhold
+	for range 200 {
+		w.whole(0)
+		w.run(TickEvery)
+		w.clock = w.clock.Add(100 * time.Millisecond)
+		w.run(1500 * time.Millisecond)
+	}
+	for _, task := range idler.history {
+		require.True(t, w.void[task.Pay])
 	}
 }
 
-func TestAccountThatCanAffordNoWorkerHoldsUpNoOther(t *testing.T) {
+func TestOverloadInBurstsIsOverload(t *testing.T) {
 	w := warm(t, 20)
-	w.Submit(w.clock, &Segment{
-		Source: &proof.Source{Channel: "thrifty", DurationMs: 2000}, Jobs: []proof.Job{{Profile: proof.DefaultLadder()[0]}},
-		RateCap: 1, Ingested: w.clock, Done: func([]Output) {},
-	})
-	w.submit(0, 1500<<10)
-	require.NotNil(t, w.holderOfTop(), "it starts at once")
-	require.Len(t, w.holderOfTop().tasks, 4, "its source is sent once")
+	w.everyWorker(func(f *fakeWorker) { f.slow = 4 })
+	for range 10 {
+		for channel := range 400 {
+			w.whole(channel)
+		}
+		w.run(segmentTime)
+	}
+	require.True(t, w.Overloaded(w.clock) || w.Counts.Shed > 0)
 }

@@ -12,198 +12,190 @@ const (
 	spotRate  = 0.005
 	// Colluders cheat safely only on a job of which they hold both copies, so referees run this share of those.
 	pairSpotRate = 0.05
-	// maxFailures bounds the runs of one job that end badly, declines for lack of room apart.
+	// maxFailures bounds the tasks of one job that end badly, declines for lack of room apart.
 	maxFailures = 8
 	// After this many workers fail to transcode a source, a referee has the last word.
 	maxEngineFailures = 2
 )
 
-// A job is one rendition of a segment, with every run of it that is going or has delivered.
-type job struct {
-	*proof.Job
-	id  proof.Hash
-	seg *Segment
-	top bool
+// A purpose says why a task was started.
+type purpose uint8
 
-	runs []*run
-	// avoid holds the workers that failed this job. engineFailures counts those whose failure may be the source's.
+const (
+	purposeFirst purpose = iota // or again, after a task was lost
+	purposeHedge
+	purposeCheck
+	purposeReferee
+	purposeDispute
+	purposes
+)
+
+// Purposes names the entries of Counts.Tasks.
+var Purposes = [purposes]string{"first", "hedge", "check", "referee", "dispute"}
+
+func (p purpose) forReferee() bool { return p == purposeReferee || p == purposeDispute }
+
+// A job is one rendition of a segment, with every task of it that is running or has an output.
+type job struct {
+	seg     *Segment
+	profile proof.Profile
+	// All of its tasks use one engine, since two may make different bytes. Its tickets name it by id.
+	engine string
+	id     proof.Hash
+	tasks  []*task
+	// left holds its tasks on an engine where they could not be checked, if any.
+	left *job
+
+	// avoid holds the workers that failed it. engineFailures counts those whose failure may be the source's.
 	avoid          []*Worker
 	engineFailures int
-	// left holds its runs on an engine where they could not be checked, if any.
-	left *job
 
 	// Once set, these stay set: losing a copy never waives a check.
 	check, spot, disputed bool
 
 	// verdict is a referee's output, which is right by definition.
-	verdict  *run
-	accepted *run
-	hopeless bool
-	queued   bool
-	// handedOver says that the segment's Done had an output for it.
-	handedOver bool
+	verdict, accepted    *task
+	hopeless, handedOver bool
 }
 
-// closed reports whether the job's output is no longer wanted. A dispute may still be owed.
-func (j *job) closed() bool { return j.accepted != nil || j.hopeless || j.seg.element == nil }
+// closed reports whether the job needs no more output. A dispute may still be owed.
+func (j *job) closed() bool { return j.accepted != nil || j.hopeless || j.seg.stage >= done }
 
-// onCourse reports whether a run is going and is not overdue.
-func (j *job) onCourse() bool {
-	return slices.ContainsFunc(j.runs, func(r *run) bool { return r.output == nil && !r.overdue })
-}
+func (j *job) has(match func(*task) bool) bool { return slices.ContainsFunc(j.tasks, match) }
 
-// becameOverdue marks the runs that have passed their prediction, and reports whether there were any.
-func (d *Dispatcher) becameOverdue(j *job) (found bool) {
-	for _, r := range j.runs {
-		switch {
-		case r.output != nil || r.overdue:
-		case d.late(r):
-			r.overdue, found = true, true
-		default:
-			j.seg.lookBy(r.due)
-		}
-	}
-	return found
-}
+func (j *job) onTime() bool { return j.has((*task).onTime) }
 
-// advance is called after every change to a job. It accepts an output if one has passed
-// its checks, and otherwise starts the runs that are missing, or queues the job until it can.
-func (d *Dispatcher) advance(j *job) {
-	if !d.fill(j) {
-		d.enqueue(j)
-	}
-	d.settle(j.seg)
-}
-
-// listable returns a run whose output needs no more checking.
-func (j *job) listable() *run {
-	if j.verdict != nil {
-		// Wait for a worker that is on time, or a cheat could dodge referees by being a little slow.
-		if !j.disputed && j.onCourse() {
-			return nil
-		}
+// listable returns a task whose output needs no more checking.
+func (j *job) listable() *task {
+	switch {
+	case j.verdict != nil && !j.disputed && j.onTime():
+		return nil // A cheat must not dodge referees by being a little slow.
+	case j.verdict != nil || j.disputed:
 		return j.verdict
 	}
-	if j.disputed {
-		return nil
-	}
-	for _, r := range j.runs {
-		if r.delivered() && (r.spared && !r.doubted || !j.spot && j.seconded(r)) {
-			return r
+	for _, t := range j.tasks {
+		if t.state == delivered && (t.unsampled || !j.spot && j.confirms(t)) {
+			return t
 		}
 	}
 	return nil
 }
 
-// seconded reports whether a referee or another operator delivered the same output as r.
-func (j *job) seconded(r *run) bool {
-	return slices.ContainsFunc(j.runs, func(o *run) bool {
-		return o.delivered() && o.output.Receipt.Output == r.output.Receipt.Output &&
-			(o.worker.referee || o.worker.Operator != r.worker.Operator)
+// confirms reports whether a referee or another operator delivered the same output as t.
+func (j *job) confirms(t *task) bool {
+	return j.has(func(o *task) bool {
+		return o.state == delivered && o.agrees(t) && (o.worker.referee || o.worker.Operator != t.worker.Operator)
 	})
 }
 
-func (d *Dispatcher) accept(j *job, r *run) {
-	j.accepted = r
-	for _, o := range j.runs {
-		if w := o.worker; o.delivered() && !o.passed && w.probation > 0 && j.seconded(o) && o.output.Receipt.Output == r.output.Receipt.Output {
-			o.passed = true
+// accept takes an output that has passed its checks, if the job has one.
+func (s *Scheduler) accept(j *job) {
+	if j.closed() {
+		return
+	}
+	// While no referee answers, another operator checks in its place.
+	if j.spot && !s.hasReferee(j.engine) {
+		j.spot, j.check = false, true
+	}
+	if j.accepted = j.listable(); j.accepted == nil {
+		return
+	}
+	for _, t := range j.tasks {
+		if w := t.worker; w.probation > 0 && t.state == delivered && !t.passed && t.agrees(j.accepted) && j.confirms(t) {
+			t.passed = true
 			w.probation--
 			w.passed++
 		}
 	}
-	d.cancelRuns(j)
+	s.close(j)
 }
 
-// fill accepts what it can, starts the runs that the job lacks, and reports whether it now has them all.
-func (d *Dispatcher) fill(j *job) bool {
-	if !j.closed() {
-		// While no referee answers, another operator checks in its place.
-		if j.spot && !d.hasReferee(j.Engine) {
-			j.spot, j.check = false, true
-		}
-		if r := j.listable(); r != nil {
-			d.accept(j, r)
-		}
-	}
-	for {
-		why, lacking := d.lack(j)
-		if !lacking {
-			return true
-		}
-		// What no worker can be found or paid for is checked by a referee.
-		if d.start([]*job{j}, why) > 0 || why == purposeCheck && d.start([]*job{j}, purposeReferee) > 0 {
-			continue
-		}
-		if !d.stranded(j, why) {
-			return false
-		}
-		d.leaveEngine(j)
-	}
-}
-
-// lack names the next run that the job needs. It counts on no run that is overdue, or whose bytes did not come.
-func (d *Dispatcher) lack(j *job) (why purpose, lacking bool) {
-	var counted *run
-	var second, doubted, referee, dispute, overdue bool
-	for _, r := range j.runs {
+// lack names the next task that the job needs. It counts on none that is behind, or whose output cannot be listed.
+func (s *Scheduler) lack(j *job) (why purpose, lacking bool) {
+	var counted *task
+	var enough, referee, dispute, lagging bool
+	for _, t := range j.tasks {
 		switch {
-		case r.output == nil && r.overdue:
-			overdue = true
-		case r.output != nil && !r.delivered():
-		case r.worker.referee:
+		case t.state == running && t.lag > keepingUp:
+			lagging = true
+		case t.state != running && t.state != delivered:
+		case t.worker.referee:
 			referee = true
-			dispute = dispute || r.purpose == purposeDispute && r.output == nil
+			dispute = dispute || t.purpose == purposeDispute && t.state == running
 		default:
 			if counted == nil {
-				counted = r
+				counted = t
 			}
-			second = second || r.worker.Operator != counted.worker.Operator
-			doubted = doubted || r.doubted
+			enough = enough || t.unsampled || t.worker.Operator != counted.worker.Operator
 		}
 	}
-	if !dispute && slices.ContainsFunc(j.runs, (*run).accused) {
-		return purposeDispute, true
-	}
-	if j.closed() {
-		return 0, false
-	}
 	switch {
-	case j.disputed, j.engineFailures >= maxEngineFailures && d.hasReferee(j.Engine):
-		return purposeReferee, !referee
-	case j.spot && !referee:
+	case !dispute && j.has((*task).isAccused):
+		return purposeDispute, true
+	case j.closed() || referee:
+		return 0, false
+	case j.disputed, j.spot, j.engineFailures >= maxEngineFailures && s.hasReferee(j.engine):
 		return purposeReferee, true
-	case counted == nil && overdue:
-		return purposeHedge, !referee
-	case counted == nil:
-		return purposeFirst, !referee
-	default:
-		return purposeCheck, (j.check || doubted) && !second && !referee
+	case counted != nil:
+		return purposeCheck, !enough
+	case lagging:
+		return purposeHedge, !j.seg.unwanted
 	}
+	return purposeFirst, true
 }
 
-// sample flips the coins for a copy that has been sent. Until then nothing could give them away.
-func (d *Dispatcher) sample(r *run) {
-	j, flip := r.job, func(rate float64) bool { return d.dice.Float64() < rate }
-	switch r.purpose {
+// sample flips the coins for a task that has been sent. Until then nothing could give them away.
+func (s *Scheduler) sample(t *task) {
+	j := t.job
+	switch t.purpose {
 	case purposeFirst:
-		j.check, j.spot = flip(checkRate) || j.check, flip(spotRate) || j.spot
+		j.check, j.spot = s.flip(checkRate) || j.check, s.flip(spotRate) || j.spot
 	case purposeHedge:
-		// A second worker would show colluders that this is a hedge, and so that the first copy was spared.
-		j.spot = flip(checkRate+spotRate) || j.spot
+		// A second worker would show colluders that this is a hedge, and so that the first copy is unsampled.
+		j.spot = s.flip(checkRate+spotRate) || j.spot
 	case purposeCheck:
 		j.requireCheck()
-		j.spot = flip(pairSpotRate) || j.spot
+		j.spot = s.flip(pairSpotRate) || j.spot
 	default:
 		return
 	}
-	r.spared = !j.check && !j.spot
+	t.unsampled = !j.check && !j.spot && t.worker.probation == 0 && t.worker.accusations == 0
 }
+
+func (s *Scheduler) flip(rate float64) bool { return s.dice.Float64() < rate }
 
 // requireCheck lets no copy be listed on one worker's word.
 func (j *job) requireCheck() {
 	j.check = true
-	for _, r := range j.runs {
-		r.spared = false
+	for _, t := range j.tasks {
+		t.unsampled = false
 	}
+}
+
+// giveUp ends a job that can have no output, and blames nobody for it.
+func (s *Scheduler) giveUp(j *job) {
+	j.hopeless = true
+	for _, t := range j.tasks {
+		s.acquit(t)
+	}
+	s.close(j)
+}
+
+// close cancels every running task of a closed job but its disputes.
+func (s *Scheduler) close(j *job) {
+	// A worker that fell behind is at fault only if another kept up. Otherwise the source may be.
+	anotherKeptUp := j.has(func(t *task) bool { return !t.lagged && (t.state == running && t.finished > 0 || t.state == delivered) })
+	for _, t := range slices.Backward(j.tasks) {
+		if t.lagged && anotherKeptUp && j.accepted != nil {
+			s.blame(j.seg, t.worker)
+		}
+		if t.state == running && t.purpose != purposeDispute {
+			s.cancel(t)
+		}
+	}
+}
+
+// isStuck reports whether the job's only task is far behind.
+func (j *job) isStuck() bool {
+	return len(j.tasks) == 1 && j.tasks[0].state == running && j.tasks[0].lag == stuck
 }

@@ -1,123 +1,192 @@
 package scheduler
 
 import (
-	"cmp"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// An Assignment is what a worker's result is checked against.
+const (
+	// A result that comes after its rendition was listed may be a copy. One is paid for this many that came on time.
+	onTimePerLate = 20
+	// Other gateways can take a worker's room first, so a refusal for lack of it is only this share of a failure.
+	fullFailure = 1.0 / 16
+)
+
+// An Assignment is what a task's output is checked against.
 type Assignment struct {
 	Segment *Segment
-	Job     proof.Job
-	Pay     *work.Pay
-	// Listed says that the job's rendition can already be fetched.
+	Profile proof.Profile
+	Engine  string
+	// Pay is the ticket in force, unless it is void.
+	Pay *work.Pay
+	// Listed says that the rendition can already be fetched.
 	Listed bool
 }
 
-// Assignment looks up a task whose result would count.
+// Assignment looks up a task that the worker has yet to answer.
 func (w *Worker) Assignment(id work.TaskID) (Assignment, bool) {
-	r := cmp.Or(w.run(id), findRun(w.cancelled, id))
-	if r == nil {
+	t := w.tasks[id]
+	if t == nil || w.Banned {
 		return Assignment{}, false
 	}
-	a := Assignment{r.job.seg, *r.job.Job, r.pay, r.job.handedOver && r.job.seg.listed}
-	a.Job.Engine = r.engine
-	return a, true
+	return Assignment{t.seg, t.job.profile, t.engine, t.pay, t.job.handedOver && t.seg.stage == listed}, true
 }
 
-// Delivered takes a task's output.
-func (d *Dispatcher) Delivered(now time.Time, w *Worker, id work.TaskID, out *Output) {
-	d.at(now)
-	r := w.run(id)
-	if r == nil {
-		// A referee's late output is of no use, and a banned worker's needs no judging.
-		if r = w.takeCancelled(id); r == nil || w.referee || w.Banned {
-			return
+// An Output is a task's result, bound to its job by a valid receipt.
+type Output struct {
+	Receipt proof.Receipt
+	Data    []byte
+	Shape   validate.Shape
+	// Malformed says that it failed the structural check.
+	Malformed bool
+	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.
+	Missing bool
+	// AfterListing says that the receipt came once the rendition could be fetched, so the output may be a copy.
+	AfterListing bool
+}
+
+// Progress takes a worker's word that an attempt has finished its chunks up to ms.
+func (s *Scheduler) Progress(now time.Time, w *Worker, id work.TaskID, ms uint32) {
+	s.at(now)
+	for _, a := range w.attempts {
+		if a.id == id {
+			a.reach(now, ms)
 		}
-		d.revive(r, out)
 	}
-	w.release(r)
-	if w.referee && (out.Malformed || out.Missing) {
-		d.forget(r)
-		d.giveUp(r.job)
-		d.advance(r.job)
+}
+
+// answered returns the task that a message answers, if any.
+func (w *Worker) answered(id work.TaskID) *task {
+	t := w.tasks[id]
+	delete(w.tasks, id)
+	w.cancelled = remove(w.cancelled, t)
+	return t
+}
+
+// Delivered takes a task's output. It is nil if there was no Assignment to check it against.
+func (s *Scheduler) Delivered(now time.Time, w *Worker, id work.TaskID, out *Output) {
+	s.at(now)
+	if t := w.tasks[id]; t == nil || t.state == running && out == nil {
 		return
 	}
-	r.output = out
-	switch {
-	case out.Malformed:
-		d.void(r)
-		d.strike(w) // Its conviction needs a referee, and there may be none.
-	case out.Missing:
-		d.void(r)
-		d.strike(w)
-		d.failed(r.job, w)
-	case r.revived:
-	case d.speeds.tooFast(r, now.Sub(r.sent)):
-		r.doubted = true
+	t := w.answered(id)
+	if t.state == cancelled && (w.referee || w.Banned || out == nil) {
+		s.void(t)
+		return
+	}
+	j, wasCancelled := t.job, t.state == cancelled
+	if wasCancelled {
+		if t.engine != j.engine {
+			j = j.forDisputes(t.engine)
+		}
+		t.job, j.tasks = j, append(j.tasks, t)
+	}
+	switch t.output = out; {
+	case out.Malformed || out.Missing:
+		s.takeFlawed(t)
+	case wasCancelled:
+		s.takeLate(t)
 	default:
-		d.learn(r)
+		s.takeOnTime(t)
 	}
-	r.doubted = r.doubted || w.accusations > 0
-	w.warned = max(w.warned-1, 0)
-	if r.pay != nil && !r.revived {
-		w.strikes, w.emptyOffers = 0, 0
-		w.onTime++
+	if t.output != nil {
+		s.compare(t)
 	}
-	d.compare(r)
-	d.advance(r.job)
+	s.advance(j.seg)
+}
+
+func (s *Scheduler) takeFlawed(t *task) {
+	s.stop(t, flawed)
+	s.void(t)
+	if t.worker.referee {
+		t.output, t.job.tasks = nil, remove(t.job.tasks, t)
+		s.giveUp(t.job)
+		return
+	}
+	s.fail(t.worker, 1) // Its conviction needs a referee, and there may be none.
+	s.avoid(t.job, t.worker)
+}
+
+func (s *Scheduler) takeLate(t *task) {
+	t.state = late
+	switch w := t.worker; {
+	case !t.output.AfterListing:
+	case w.onTime >= onTimePerLate:
+		w.onTime -= onTimePerLate
+	default:
+		s.void(t)
+	}
+}
+
+func (s *Scheduler) takeOnTime(t *task) {
+	a, w, j := t.attempt, t.worker, t.job
+	s.stop(t, delivered)
+	if j == a.seg.jobs[0] {
+		s.learn(a)
+	}
+	if w.onTime++; len(a.tasks) == 0 && !a.lagged {
+		w.succeed()
+	}
+	// A cheat that falls behind on purpose learns from what the gateway does about it. So its coins are flipped again.
+	if a.lagged && s.flip(checkRate+spotRate) {
+		j.spot, t.unsampled = true, false
+	}
+	t.unsampled = t.unsampled && w.accusations == 0
 }
 
 // Declined takes a worker's word that a task will have no output.
-func (d *Dispatcher) Declined(now time.Time, w *Worker, id work.TaskID, cause work.Cause) {
-	d.at(now)
-	r := w.run(id)
-	if r == nil {
-		if r = w.takeCancelled(id); r != nil {
-			d.void(r)
-		}
+func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause work.Cause) {
+	s.at(now)
+	t := w.answered(id)
+	if t == nil {
 		return
 	}
-	d.Counts.Declined++
-	j := r.job
-	w.release(r)
-	d.forget(r)
-	d.void(r)
-	engineFailed := cause == work.BadSource || cause == work.Failed
+	size := t.size()
+	if s.void(t); t.state == cancelled {
+		return
+	}
+	s.Counts.Declined++
+	j := t.job
+	s.stop(t, cancelled)
+	j.tasks = remove(j.tasks, t)
+	// A worker that is on trial has no benefit of the doubt.
+	engineFailed, trusted := cause == work.BadSource || cause == work.Failed, w.failures < ejectAt
 	switch {
-	case cause == work.Full:
-		d.full(r)
+	case cause == work.Full && trusted && t.finished == 0 && !t.lagged:
+		w.load.Credit = 0
+		s.fail(w, fullFailure)
 	case w.referee && (cause == work.BadSource || engineFailed && j.engineFailures >= maxEngineFailures):
-		d.giveUp(j)
-	case engineFailed:
+		s.giveUp(j)
+	case engineFailed && trusted:
 		j.engineFailures++
 		j.seg.suspects = append(j.seg.suspects, w)
-		d.failed(j, w)
+		s.avoid(j, w)
+	case cause == work.BadPay && size < w.Rate.Price(j.profile, j.seg.input.Ms):
+		s.giveUp(j) // The account could not pay for the extra frames.
 	default:
-		d.strike(w)
-		d.failed(j, w)
+		s.blame(j.seg, w)
+		s.avoid(j, w)
 	}
-	d.advance(j)
-}
-
-// full takes a worker's word that it had no room. Tasks that were sent on one offer of room count once.
-func (d *Dispatcher) full(r *run) {
-	w := r.worker
-	w.load.Free = 0
-	d.rank(w)
-	if r.id > w.offerEnd {
-		w.offerEnd = w.lastTask
-		if w.emptyOffers++; w.emptyOffers > maxEmptyOffers {
-			d.strike(w)
-		}
+	// The rest of the attempt's answers are usually right behind, and its jobs should start again together.
+	s.enqueue(j.seg)
+	if len(t.attempt.tasks) == 0 {
+		s.advance(j.seg)
 	}
 }
 
-func (d *Dispatcher) failed(j *job, w *Worker) {
+func (t *task) size() ticket.Amount {
+	if t.pay == nil {
+		return 0
+	}
+	return t.pay.Ticket.Size
+}
+
+func (s *Scheduler) avoid(j *job, w *Worker) {
 	if j.avoid = append(j.avoid, w); len(j.avoid) >= maxFailures {
-		d.giveUp(j)
+		s.giveUp(j)
 	}
 }

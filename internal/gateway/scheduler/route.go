@@ -3,78 +3,160 @@ package scheduler
 import (
 	"math"
 	"slices"
+
+	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
 const (
-	// A job goes to the best of a few random workers, and to the best of more if none of those suits it.
-	fewChoices  = 3
-	mostChoices = 24
+	// Each job adds hedgeShare to the budget for hedges, which holds at most hedgeBurst.
+	hedgeShare = 0.04
+	hedgeBurst = 100
+	// A fleet has plenty of room if one part in plentyShare of it is free.
+	plentyShare = 4
+	// An attempt goes to the best of a few random workers with room, or of more if it has to catch up.
+	fewChoices, moreChoices = 3, 8
 )
 
-// choose returns the worker for the first of the jobs, or nil. It prefers one with room for them all.
-func (d *Dispatcher) choose(jobs []*job, why purpose) *Worker {
-	j := jobs[0]
-	if why.forReferee() {
-		return d.chooseReferee(j)
+// fill accepts what it can, starts the tasks that the segment lacks, and reports whether it now has them all.
+// Jobs that lack the same kind of task share an attempt, so that the source is sent and decoded once.
+func (s *Scheduler) fill(seg *Segment) (full bool) {
+	for _, j := range seg.jobs {
+		s.accept(j)
 	}
-	if len(d.ready) == 0 {
-		return nil
+	for again := true; again; {
+		var lacking [purposes][]*job
+		for _, j := range seg.allJobs() {
+			if why, ok := s.lack(j); ok {
+				lacking[why] = append(lacking[why], j)
+			}
+		}
+		again, full = false, true
+		for why, jobs := range lacking {
+			if len(jobs) > 0 {
+				again, full = s.place(jobs, purpose(why)) || again, false
+			}
+		}
 	}
-	// Finishing before the segment's slowest job gains nothing, which leaves cheap jobs to slow workers.
-	typical := d.speeds.typical(j).Seconds()
-	enough := typical
-	if why == purposeFirst && d.now.Equal(j.seg.submitted) {
-		enough = max(enough, 0.8*d.speeds.typical(&j.seg.jobs[0]).Seconds())
-	}
+	return full
+}
 
-	var best *Worker
-	bestScore, suits, seen := math.Inf(1), false, 0
-	consider := func(w *Worker) {
-		if !j.allows(w) {
-			return
+// place starts an attempt for some of the jobs, or gives some up, and reports whether it did either.
+func (s *Scheduler) place(jobs []*job, why purpose) bool {
+	if why == purposeFirst && s.shed(jobs) {
+		return true
+	}
+	if s.now.After(s.freshUntil) || why == purposeHedge && (s.hedges < 1 && !jobs[0].isStuck() || s.shortage.now(s.now)) {
+		return false
+	}
+	for i, j := range jobs {
+		if w, taken := s.choose(jobs[i:], why); w != nil && s.start(w, taken, why) {
+			return true
 		}
-		seen++
-		// Speed beyond a little better than usual earns nothing, so that cheating does not attract work.
-		finish := max(typical*math.Exp(w.speed.mean-d.speeds.fleet), 0.95*enough)
-		if d.now.Before(w.starvedUntil) {
-			finish = max(finish, 2*typical)
+		if why == purposeFirst && s.noRoomFor > 0 && cost(jobs[i:], why) >= s.noRoomFor {
+			s.shortage.note(s.now)
+			return false
 		}
-		score := finish / enough
-		score += 0.25 * float64(w.Rate) / float64(j.seg.RateCap)
-		score += 0.2 / float64(w.room()) // Another gateway may have taken a last slot already.
-		score += 0.5 * float64(max(len(jobs)-w.room(), 0))
-		// Only a referee on its engine can convict a worker.
-		refereed := len(d.engines) == 1 || d.hasReferee(w.Engine)
-		if !refereed {
-			score++
+		// What no worker can be found or paid for is checked by a referee.
+		if why == purposeCheck && s.place(jobs[i:i+1], purposeReferee) {
+			return true
+		}
+		if s.stranded(j, why) {
+			j.leaveEngine()
+			return true
+		}
+	}
+	return false
+}
+
+// choose returns a worker for the first of the jobs, and those of them that it should take.
+// They are split only if no worker has room for them all, though the fleet has plenty. So a segment costs no more in overload.
+func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
+	all := cost(jobs, why)
+	if why.forReferee() {
+		return s.best(s.referees, jobs, why, cost(jobs[:1], why))
+	}
+	if s.noRoomFor > 0 && all >= s.noRoomFor {
+		return nil, nil
+	}
+	if w, taken := s.best(s.workers, jobs, why, all); w != nil {
+		return w, taken
+	}
+	var room, capacity work.CPU
+	for _, w := range s.workers {
+		if w.usable() {
+			room, capacity = room+w.room(), capacity+w.load.Capacity
+		}
+	}
+	if room >= capacity/plentyShare {
+		return s.best(s.workers, jobs, why, cost(jobs[:1], why))
+	}
+	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && w.room() >= all }) {
+		s.noRoomFor = all
+	}
+	return nil, nil
+}
+
+// best returns the best of a few random workers that have the room that is needed, or are idle.
+func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.CPU) (best *Worker, taken []*job) {
+	seg, choices, bestScore := jobs[0].seg, fewChoices, math.Inf(1)
+	if seg.input.Ms > seg.Header.NominalMs/2 {
+		choices = moreChoices
+	}
+	for i := 0; i < len(pool) && choices > 0; i++ {
+		k := i + s.dice.IntN(len(pool)-i)
+		pool[i], pool[k] = pool[k], pool[i]
+		w := pool[i]
+		if !s.available(w) || w.room() < min(needed, w.load.Capacity) || !jobs[0].allows(w) {
+			continue
+		}
+		some := w.share(jobs, why)
+		// How busy it would be. A worker that overstates its credit wins no more than the draws that it is in.
+		score := 1 - (float64(w.room())-float64(cost(some, why)))/float64(w.load.Capacity)
+		score += 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1)) + float64(len(jobs)-len(some))
+		if len(s.engines) > 1 && !s.hasReferee(w.Engine) {
+			score += 2 // Only a referee on its engine can convict it.
+		} else {
+			choices--
 		}
 		if score < bestScore {
-			best, bestScore, suits = w, score, finish < 1.1*enough && w.room() >= len(jobs) && refereed
+			best, taken, bestScore = w, some, score
 		}
 	}
-	for range min(mostChoices, 2*len(d.ready)) {
-		if consider(d.ready[d.dice.IntN(len(d.ready))]); suits && seen >= fewChoices {
-			return best
+	return best, taken
+}
+
+// share returns the first job, and the others that the worker may run and has room for.
+func (w *Worker) share(jobs []*job, why purpose) []*job {
+	some := append(make([]*job, 0, len(jobs)), jobs[0])
+	for _, j := range jobs[1:] {
+		if some = append(some, j); !j.allows(w) || cost(some, why) > w.room() {
+			some = some[:len(some)-1]
 		}
 	}
-	for i, first := 0, d.dice.IntN(len(d.ready)); best == nil && i < len(d.ready); i++ {
-		consider(d.ready[(first+i)%len(d.ready)])
-	}
-	return best
+	return some
 }
 
 // allows reports whether w may run the job: within the cap, on its engine, and under an operator that holds no other copy.
 func (j *job) allows(w *Worker) bool {
+	if w.referee {
+		return j.fits(w) && !j.has(func(t *task) bool { return t.worker == w && t.state == running })
+	}
 	return w.Rate <= j.seg.RateCap && j.fits(w) && !slices.Contains(j.avoid, w) &&
-		!slices.ContainsFunc(j.runs, func(r *run) bool { return !r.revived && r.worker.Operator == w.Operator })
+		!j.has(func(t *task) bool {
+			return t.state != late && (t.worker == w || t.worker.Operator == w.Operator && !j.isStuck())
+		})
 }
 
-func (d *Dispatcher) chooseReferee(j *job) (best *Worker) {
-	for _, w := range d.referees {
-		busy := slices.ContainsFunc(j.runs, func(r *run) bool { return r.worker == w && r.output == nil })
-		if d.available(w) && j.fits(w) && !busy && (best == nil || w.room() > best.room()) {
-			best = w
+// cost is the credit that an attempt of these jobs holds.
+func cost(jobs []*job, why purpose) (total work.CPU) {
+	for i, j := range jobs {
+		seg := j.seg
+		if total += work.EncodeCost(seg.Header, seg.Width, seg.Height, j.profile); i == 0 {
+			total += work.DecodeCost(seg.Header, seg.Width, seg.Height)
 		}
 	}
-	return best
+	if why == purposeDispute {
+		return 2 * total
+	}
+	return total
 }

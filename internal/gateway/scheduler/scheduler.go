@@ -1,44 +1,35 @@
-// Package scheduler runs each job's life: routing, reassignment, hedging, checks and disputes.
+// Package scheduler decides which workers make each segment's renditions, and which outputs may be listed.
 //
-// A Dispatcher does no I/O and reads no clock. Events go in through its methods, one at a
-// time, and actions come out through Link, Purse and each segment's Done.
+// A segment has a job for each rendition. An attempt sends the source to one worker, chunk by chunk, and has a task for
+// each job that the worker makes of it. A job gets more tasks when one is lost, falls behind, or must be checked.
+//
+// A Scheduler reads no clock and writes to no socket. Events go in through its methods, one at a time, and the caller
+// carries out the Actions that Take returns.
 package scheduler
 
 import (
-	"container/list"
 	"math/rand/v2"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
 	// TickEvery is how often Tick must be called.
 	TickEvery = 10 * time.Millisecond
-	// A segment is listed with the renditions it has at settleAfter, and is a gap if it has none at gapAfter.
-	// Players punish a missing rendition more than a late one, so a run that is on time has until lastCall.
-	settleAfter = 4 * time.Second
-	lastCall    = 5200 * time.Millisecond
-	gapAfter    = 6 * time.Second
-	// A task may leave this long after the lease that it was started under.
-	// With the lease and work.AckTimeout, that is less than the 10 s in which a ban must hold.
-	leaveWithin = time.Second
-	// A longer pause between ticks means that the gateway itself stalled.
+	// A longer pause between events means that the gateway itself stalled.
 	ownStallAfter = 80 * time.Millisecond
-	// A link that does not catch up puts off a timeout for this long.
+	// A link with unread messages puts off a timeout for this long, or for as long as the gateway lags.
 	catchUpWithin = 500 * time.Millisecond
 )
 
-// A Link sends to one worker or referee, without blocking.
+// A Link says how far the gateway has read a worker's connection.
 type Link interface {
-	// Assign must send nothing after the expiry, though the process be paused meanwhile.
-	Assign(seg *Segment, tasks []work.Task, expiry time.Time)
-	Cancel(work.TaskID)
-	Ping()
-	// Abort drops what is unsent. The messages that have come are still passed on, and then Disconnect is called.
-	Abort()
 	// Heard returns when bytes last came from the worker.
 	Heard() time.Time
 	// CaughtUp reports whether the gateway has written all that it sent, and passed on all that came by t.
@@ -46,40 +37,55 @@ type Link interface {
 	CaughtUp(t time.Time) bool
 }
 
-// A Purse pays for runs.
-type Purse interface {
+// A Payer pays for tasks.
+type Payer interface {
 	// Issue returns a signed ticket, or nil if the account has no book with room for it.
 	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
 	Void(*work.Pay)
 }
 
-// A Dispatcher holds one gateway's jobs and its view of its workers. It is not safe for concurrent use.
-type Dispatcher struct {
-	purse Purse
+// Actions are what the caller must do after an event.
+type Actions struct {
+	// Sends must reach each link in this order.
+	Sends []Send
+	// Aborts are links to give up. What has come on each is still passed on, and then Disconnect is called.
+	Aborts []Link
+	// Done holds the segments whose Outputs are final.
+	Done []*Segment
+}
+
+// A Send is one message to a worker. If it has an Expiry it must not leave later, though the process be paused meanwhile.
+type Send struct {
+	Link    Link
+	Kind    transport.Kind
+	Head    canon.Value
+	Payload []byte
+	Expiry  time.Time
+}
+
+// A Scheduler holds one gateway's segments and its view of its workers. It is not safe for concurrent use.
+type Scheduler struct {
+	payer Payer
 	// dice route and sample jobs, so they must be unpredictable to workers.
-	dice *rand.Rand
+	dice    *rand.Rand
+	actions Actions
 
 	now        time.Time
-	leaseUntil time.Time
-	wokeAt     time.Time // when the gateway last came out of a stall of its own
-	laggedAt   time.Time // or last read its messages late
+	freshUntil time.Time
+	laggedAt   time.Time // when the gateway last stalled, or read its messages late
 	sweptAt    time.Time
-	shedAt     time.Time
-	clearAt    time.Time // when the jobs that wait for room were last none, or getting fewer
-	// peakBacklog is the most that have waited since then.
-	peakBacklog int
-	emptyAt     time.Time // when they were last none
 
-	workers  map[proof.Key]*Worker
-	linked   []*Worker
-	ready    []*Worker // those with room, referees apart
-	referees []*Worker
-	engines  map[string]int // how many of the linked use each
-	topRate  ticket.Rate
-	speeds   speeds
+	known             map[proof.Key]*Worker
+	workers, referees []*Worker      // those that are linked
+	engines           map[string]int // how many of them use each
+	topRate           ticket.Rate
+	// noRoomFor is a cost that no worker has room for, until one's room grows. It is 0 if none is known.
+	noRoomFor work.CPU
 
-	segments list.List // of *Segment
-	waiting  [queues][]*job
+	segments []*Segment // those that are not done
+	waiting  []*Segment // those that lack a task, oldest first
+	paces    map[string]*pace
+	shortage shortage
 	hedges   float64
 	disputes int
 
@@ -87,97 +93,95 @@ type Dispatcher struct {
 	Counts Counts
 }
 
-// Counts say what the dispatcher has done.
+// Counts say what the scheduler has done.
 type Counts struct {
-	Runs                               [purposes]uint64
+	Tasks                              [purposes]uint64
 	Declined, Stalls, Shed, FoundWrong uint64
 }
 
-// New returns a dispatcher that starts nothing until it has a Lease.
-func New(purse Purse, dice rand.Source) *Dispatcher {
-	return &Dispatcher{
-		purse: purse, dice: rand.New(dice), workers: map[proof.Key]*Worker{}, engines: map[string]int{}, speeds: newSpeeds(), hedges: hedgeBurst,
+// New returns a scheduler that starts nothing until Fresh is called.
+func New(payer Payer, dice rand.Source) *Scheduler {
+	return &Scheduler{
+		payer: payer, dice: rand.New(dice), hedges: hedgeBurst,
+		known: map[proof.Key]*Worker{}, engines: map[string]int{}, paces: map[string]*pace{},
 	}
 }
 
-// Lease allows new runs until the given time, when the gateway's view of bans goes stale.
-func (d *Dispatcher) Lease(until time.Time) { d.leaseUntil = until }
+// Take appends the actions of the events since it was last called to those given, and returns them.
+func (s *Scheduler) Take(into Actions) Actions {
+	a := &s.actions
+	into = Actions{append(into.Sends, a.Sends...), append(into.Aborts, a.Aborts...), append(into.Done, a.Done...)}
+	clear(a.Sends)
+	a.Sends, a.Aborts, a.Done = a.Sends[:0], nil, nil
+	return into
+}
+
+func (s *Scheduler) send(w *Worker, kind transport.Kind, head canon.Value, payload []byte) {
+	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: kind, Head: head, Payload: payload})
+}
+
+// Fresh allows new attempts until the given time, when the gateway's view of bans goes stale.
+func (s *Scheduler) Fresh(until time.Time) { s.freshUntil = until }
 
 // TopRate returns the highest rate among linked workers.
-func (d *Dispatcher) TopRate() ticket.Rate { return d.topRate }
+func (s *Scheduler) TopRate() ticket.Rate { return s.topRate }
 
 // Linked returns how many workers and referees are connected.
-func (d *Dispatcher) Linked() (workers, referees int) {
-	return len(d.linked) - len(d.referees), len(d.referees)
-}
+func (s *Scheduler) Linked() (workers, referees int) { return len(s.workers), len(s.referees) }
 
-// Tick acts on whatever has become overdue.
-func (d *Dispatcher) Tick(now time.Time) {
-	d.at(now)
-	for _, w := range d.linked {
-		d.watch(w)
-		d.awaitAnswers(w)
+// Tick acts on whatever has become overdue. The lag is how late the gateway is reading its messages.
+func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
+	if s.at(now); lag > ownStallAfter {
+		s.laggedAt = now
 	}
-	for e := d.segments.Front(); e != nil; {
-		seg := e.Value.(*Segment)
-		if e = e.Next(); now.Before(seg.lookAt) {
-			continue
-		}
-		seg.lookAt = seg.Ingested.Add(settleAfter)
-		for i := range seg.jobs {
-			if j := &seg.jobs[i]; d.becameOverdue(j) {
-				d.advance(j)
-			}
-		}
-		d.settle(seg)
+	s.noRoomFor = 0
+	for _, w := range slices.Concat(s.workers, s.referees) {
+		s.watch(w)
 	}
-	d.pump(queues)
-	d.noteBacklog()
-	if now.Sub(d.sweptAt) >= time.Second {
-		d.sweptAt = now
-		d.sweep()
+	s.pump()
+	for _, seg := range s.segments {
+		s.settle(seg)
+	}
+	s.segments = slices.DeleteFunc(s.segments, func(seg *Segment) bool { return seg.stage >= done })
+	if now.Sub(s.sweptAt) >= time.Second {
+		s.sweptAt = now
+		s.sweep()
 	}
 }
 
-// at starts every event.
-func (d *Dispatcher) at(now time.Time) {
-	if d.now.IsZero() {
-		d.now, d.clearAt = now, now
-	}
-	if pause := now.Sub(d.now); pause > ownStallAfter {
-		d.excuse(now, pause)
-	}
-	d.now = now
-}
-
-// excuse takes a stall of the gateway's own out of every worker's time. Its whole machine may have
-// stalled, and then what they sent meanwhile has not even reached its sockets.
-func (d *Dispatcher) excuse(now time.Time, pause time.Duration) {
-	d.wokeAt = now
-	d.Lagging(now, pause)
-	for _, w := range d.linked {
-		w.excused += pause
-		for _, r := range w.runs {
-			if !r.overdue {
-				r.due = r.due.Add(pause)
-			}
-		}
-		for _, r := range w.cancelled {
-			r.due = r.due.Add(pause)
+// at starts every event. It takes a stall of the gateway's own out of every worker's time: the
+// whole machine may have stalled, and then what they sent meanwhile has not even reached its sockets.
+func (s *Scheduler) at(now time.Time) {
+	if pause := now.Sub(s.now); !s.now.IsZero() && pause > ownStallAfter {
+		s.laggedAt = now
+		for _, w := range slices.Concat(s.workers, s.referees) {
+			w.excuse(pause)
 		}
 	}
+	s.now = now
 }
 
-// caughtUp reports whether a worker's link has been read up to t. A worker could keep its own from ever
-// being so, by sending without pause. So while the gateway is not lagging, it waits for only so long.
-func (d *Dispatcher) caughtUp(w *Worker, t time.Time) bool {
-	return w.link == nil || d.now.Sub(later(t, d.laggedAt)) > catchUpWithin || w.link.CaughtUp(t)
+// overdue reports whether a time has passed, and not only for a message that waits unread.
+// A worker could keep its link from ever catching up, by sending without pause, so that excuse has a limit.
+func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
+	return s.now.After(due) && (s.now.Sub(later(due, s.laggedAt)) > catchUpWithin || w.link.CaughtUp(due))
 }
 
-// Lagging says how late the gateway reads its messages. Times and backlogs that include much of that say nothing of the fleet.
-func (d *Dispatcher) Lagging(now time.Time, lag time.Duration) {
-	if lag > ownStallAfter {
-		d.laggedAt, d.clearAt = now, now
+func (s *Scheduler) sweep() {
+	s.topRate = 0
+	for _, w := range s.workers {
+		s.topRate = max(s.topRate, w.Rate)
+	}
+	for _, w := range slices.Concat(s.workers, s.referees) {
+		// An idle worker tells only of large changes in its credit.
+		if w.state == serving && len(w.attempts) == 0 && w.load.Credit < w.load.Capacity {
+			s.ping(w)
+		}
+	}
+	for channel, p := range s.paces {
+		if s.now.Sub(p.usedAt) > time.Minute {
+			delete(s.paces, channel)
+		}
 	}
 }
 

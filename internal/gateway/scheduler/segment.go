@@ -1,163 +1,185 @@
 package scheduler
 
 import (
-	"container/list"
+	"slices"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// bundleTime is the longest that one worker may take over all of a segment's renditions. More would
-// leave no time for a hedge, so they are then spread over several workers, if that is faster.
-const bundleTime = 1500 * time.Millisecond
+const (
+	// A segment is listed with the renditions it has at settleAfter, and is a gap if it has none at gapAfter.
+	// Players punish a missing rendition more than a late one, so a task that is on time has until lastCall.
+	settleAfter = 4 * time.Second
+	lastCall    = 5200 * time.Millisecond
+	gapAfter    = 6 * time.Second
+)
 
-// A Segment is one source and its jobs. Its exported fields must not change once it is submitted.
+type stage uint8
+
+const (
+	arriving stage = iota
+	ended          // Its trailer has come.
+	done           // Its outputs are final. Only disputes go on.
+	listed         // Workers can fetch them.
+)
+
+// A Segment is one source and its jobs. The caller fills in the first group of fields, and changes none after Submit.
 type Segment struct {
-	Source *proof.Source
-	Data   []byte
-	// Expect is for whoever checks the structure of outputs before calling Delivered.
-	Expect *validate.Expectation
-	// Jobs has one job for each rung of the ladder, highest first. The dispatcher sets each one's Engine, which is final once Done is called.
-	Jobs     []proof.Job
-	Account  string
-	RateCap  ticket.Rate
-	Ingested time.Time
+	Header *proof.Header
+	// Digest is the header's.
+	Digest proof.Hash
+	// Width and Height are the source's picture.
+	Width, Height int
+	// Ladder has the highest rendition first.
+	Ladder  []proof.Profile
+	Account string
+	RateCap ticket.Rate
 	// Resent says that its jobs may have run before, and failed a check. All of them are checked.
 	Resent bool
-	// Done is called once, with the outputs that passed their checks, and must not block.
-	Done func([]Output)
+	// Owner is for the caller's own state.
+	Owner any
 
-	jobs      []job
-	channel   *channelCost
-	bundled   bool
-	element   *list.Element
-	submitted time.Time
-	listed    bool
+	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
+	Outputs []Output
+	Tickets []proof.Hash
+
+	stage   stage
+	began   time.Time
+	input   segment.Prefix
+	trailer *segment.Trailer
+	jobs    []*job
+	// oldJobs hold outputs on engines that its jobs have left.
+	oldJobs  []*job
+	attempts []*attempt
+	pace     *pace
+	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
+	unwanted bool
+	queued   bool
 	// suspects are the workers whose engines failed on it. That is their fault only if others make every rendition.
 	suspects, blamed []*Worker
-	// Nothing about the segment can fall due before lookAt.
-	lookAt time.Time
 }
 
-func (seg *Segment) lookBy(t time.Time) {
-	if t.Before(seg.lookAt) {
-		seg.lookAt = t
+// Submit starts a segment's jobs on what has come of it. With a trailer, that is all of it.
+func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, trailer *segment.Trailer) {
+	s.at(now)
+	seg.began, seg.input, seg.pace = now, input, s.paceOf(seg.Header.Channel)
+	if trailer != nil {
+		seg.stage, seg.trailer = ended, trailer
+		seg.began = trailer.Ingested.Add(-time.Duration(input.Ms) * time.Millisecond)
+	}
+	jobs := make([]job, len(seg.Ladder))
+	for i, profile := range seg.Ladder {
+		jobs[i] = job{seg: seg, profile: profile, check: seg.Resent}
+		seg.jobs = append(seg.jobs, &jobs[i])
+	}
+	s.segments = append(s.segments, seg)
+	s.hedges = min(hedgeBurst, s.hedges+hedgeShare*float64(len(jobs)))
+	if s.shortage.now(now) {
+		s.enqueue(seg) // Those that wait go first.
+	} else {
+		s.advance(seg)
 	}
 }
 
-// An Output is a run's result, bound to its job by a valid receipt.
-type Output struct {
-	Receipt proof.Receipt
-	Data    []byte
-	Shape   validate.Shape
-	// Malformed says that it failed the structural check.
-	Malformed bool
-	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.
-	Missing bool
-	// AfterListing says that the receipt came once the rendition could be fetched, so the output may be a copy.
-	AfterListing bool
-}
-
-// Submit starts a segment's jobs.
-func (d *Dispatcher) Submit(now time.Time, seg *Segment) {
-	d.at(now)
-	seg.element, seg.submitted = d.segments.PushBack(seg), now
-	seg.lookAt = seg.Ingested.Add(settleAfter)
-	seg.channel = d.speeds.channel(seg.Source.Channel, now)
-	seg.jobs = make([]job, len(seg.Jobs))
-	all := make([]*job, len(seg.Jobs))
-	for i := range seg.jobs {
-		seg.jobs[i] = job{seg: seg, Job: &seg.Jobs[i], top: i == 0 && len(seg.Jobs) > 1, check: seg.Resent}
-		all[i] = &seg.jobs[i]
-	}
-	seg.bundled = d.worthBundling(all[0])
-	d.hedges = min(hedgeBurst, d.hedges+hedgeShare*float64(len(all)))
-
-	// Jobs that are already waiting go first, but they have been offered whatever room there is.
-	if (len(d.waiting[queueLower]) == 0 || len(d.ready) > 0) && now.Sub(seg.Ingested) < gapAfter {
-		rest := all
-		if len(d.waiting[queueTop]) > 0 && all[0].top {
-			rest = all[1:]
-		}
-		for len(rest) > 0 {
-			n := 1
-			if seg.bundled {
-				n = len(rest)
-			}
-			started := d.start(rest[:n], purposeFirst)
-			if started == 0 {
-				break
-			}
-			rest = rest[started:]
-		}
-	}
-	for _, j := range all {
-		if len(j.runs) == 0 {
-			d.enqueue(j)
-		} else {
-			d.advance(j)
-		}
+// Input passes more of a source on to its workers.
+func (s *Scheduler) Input(now time.Time, seg *Segment, input segment.Prefix) {
+	s.at(now)
+	seg.input = input
+	for _, a := range slices.Clone(seg.attempts) {
+		s.feed(a)
 	}
 }
 
-func (d *Dispatcher) worthBundling(top *job) bool {
-	together := d.speeds.usual(top, true)
-	return together < bundleTime || together < d.speeds.usual(top, false)*5/4
+// End passes on the rest of a source, whose trailer the caller has checked. If it is not wanted, the trailer is
+// the gateway's own, and only lets the workers sign for what they have done.
+func (s *Scheduler) End(now time.Time, seg *Segment, input segment.Prefix, trailer *segment.Trailer, wanted bool) {
+	if seg.stage == arriving {
+		seg.stage, seg.trailer, seg.unwanted = ended, trailer, !wanted
+		s.Input(now, seg, input)
+		s.advance(seg)
+	}
 }
 
-// settle hands a segment over once it has all that it will get, or its time is up.
-func (d *Dispatcher) settle(seg *Segment) {
-	if seg.element == nil {
+// Abandon cancels a segment's tasks. It is then done, with the outputs that it has.
+func (s *Scheduler) Abandon(now time.Time, seg *Segment) {
+	if s.at(now); seg.stage < done {
+		s.finish(seg)
+	}
+}
+
+// Listed says that the segment's position is decided, so workers can fetch its outputs.
+func (s *Scheduler) Listed(seg *Segment) { seg.stage = listed }
+
+// advance follows every change to a segment. It accepts the outputs that have passed
+// their checks, and starts the tasks that are missing, or queues the segment until it can.
+func (s *Scheduler) advance(seg *Segment) {
+	if !s.fill(seg) {
+		s.enqueue(seg)
+	}
+	s.settle(seg)
+}
+
+// settle finishes a segment once it has all that it will get, or its time is up.
+func (s *Scheduler) settle(seg *Segment) {
+	if seg.stage >= done {
 		return
 	}
 	have, open, limit := 0, 0, settleAfter
-	for i := range seg.jobs {
-		switch j := &seg.jobs[i]; {
-		case j.accepted != nil:
+	for _, j := range seg.jobs {
+		if j.accepted != nil {
 			have++
-		case !j.hopeless:
-			if open++; j.onCourse() {
+		} else if !j.hopeless {
+			if open++; j.onTime() {
 				limit = lastCall
 			}
 		}
 	}
-	age := d.now.Sub(seg.Ingested)
-	if open > 0 && age < gapAfter && (have == 0 || age < limit) {
-		return
-	}
-	d.handOver(seg)
-}
-
-// Abandon cancels the runs of a segment that is no longer wanted, and calls its Done if that is still to come.
-func (d *Dispatcher) Abandon(now time.Time, seg *Segment) {
-	if d.at(now); seg.element != nil {
-		d.handOver(seg)
+	if age := seg.age(s.now); open == 0 || age >= gapAfter || have > 0 && age >= limit {
+		s.finish(seg)
 	}
 }
 
-// Listed says that the segment's position is decided, so workers can fetch the outputs that it was done with.
-func (d *Dispatcher) Listed(now time.Time, seg *Segment) {
-	d.at(now)
-	seg.listed = true
+// age counts from the trailer.
+func (seg *Segment) age(now time.Time) time.Duration {
+	if seg.trailer == nil {
+		return 0
+	}
+	return now.Sub(seg.trailer.Ingested)
 }
 
-func (d *Dispatcher) handOver(seg *Segment) {
-	d.segments.Remove(seg.element)
-	seg.element = nil
-	outputs := make([]Output, 0, len(seg.jobs))
-	for i := range seg.jobs {
-		j := &seg.jobs[i]
+func (s *Scheduler) finish(seg *Segment) {
+	seg.stage = done
+	for _, j := range seg.jobs {
 		if j.handedOver = j.accepted != nil; j.handedOver {
-			outputs = append(outputs, *j.accepted.output)
+			seg.Outputs = append(seg.Outputs, *j.accepted.output)
 		}
-		d.cancelRuns(j)
+		seg.Tickets = append(seg.Tickets, j.id)
+		s.close(j)
 	}
-	if len(outputs) == len(seg.jobs) {
+	if len(seg.Outputs) == len(seg.Ladder) {
 		for _, w := range seg.suspects {
-			d.blame(seg, w)
+			s.blame(seg, w)
 		}
 	}
-	seg.Done(outputs)
+	s.actions.Done = append(s.actions.Done, seg)
+}
+
+// blame counts a failure once for each segment, or one hard source would eject a worker that had all of its renditions.
+func (s *Scheduler) blame(seg *Segment, w *Worker) {
+	if !slices.Contains(seg.blamed, w) {
+		seg.blamed = append(seg.blamed, w)
+		s.fail(w, 1)
+	}
+}
+
+// Price returns the most that one task of each rung would cost, and the most for any one of them.
+func Price(ladder []proof.Profile, durationMs uint32, rate ticket.Rate) (all, one ticket.Amount) {
+	for _, p := range ladder {
+		price := rate.Price(p, durationMs)
+		all, one = all+price, max(one, price)
+	}
+	return all, one
 }

@@ -10,12 +10,19 @@ import (
 )
 
 const (
-	// stallAfter is how long a busy worker may be silent. It must speak every work.PulseEvery.
+	// stallAfter is how long a busy worker may be silent. It must speak every work.HeartbeatEvery.
 	stallAfter = 230 * time.Millisecond
 	// A worker's first sign of life cannot come before the start of the source has reached it.
 	slowestBytesPerSecond = 50 << 20
 	maxRoundTrip          = 400 * time.Millisecond
-	longestBench          = time.Minute
+	// At ejectAt failures a worker is ejected for a second, and for twice as long with each one more. It
+	// then has one attempt at a time, until one succeeds. Each success takes successWorth off its score.
+	ejectAt, successWorth = 3.0, 0.25
+	longestEjection       = time.Minute
+	// maxCapacity keeps the sum over a fleet within its type.
+	maxCapacity = 1000 * work.Core
+	// Each holds its source in memory, so a worker with this many unanswered cancels gets no more.
+	maxCancelled = 64
 )
 
 // A Member is what the ledger says of a worker, and the engine that its link named.
@@ -29,117 +36,85 @@ type Member struct {
 	Banned    bool
 }
 
+type linkState uint8
+
+const (
+	serving linkState = iota
+	silent            // It has just linked, or has stalled, and gets nothing until it speaks.
+	closing           // Its link is aborted, and is being read to its end.
+	gone
+)
+
 // A Worker is the gateway's view of a worker or a referee. It outlives its links, so reconnecting clears no record.
 type Worker struct {
 	Member
 	referee bool
 
 	link      Link
-	slots     int
-	load      work.Load
-	lastTask  work.TaskID
-	runs      []*run
-	cancelled []*run // whose cancels it has yet to answer, oldest first
-	readyAt   int    // 1 + its index in Dispatcher.ready, or 0
+	state     linkState
 	pingedAt  time.Time
 	roundTrip time.Duration
-	busySince time.Time
-	transit   time.Duration
-	// excused is how long the gateway itself has stalled since it last heard the worker, or made it busy.
-	excused time.Duration
-	// silent is set from linking or stalling until the next message.
-	silent bool
-	// closing says that its link has been aborted.
-	closing bool
+	// Its silence counts from quietFrom, or from when it was last heard and then excused, whichever is later.
+	quietFrom time.Time
+	excused   time.Duration
 
-	speed   estimate
-	timedAt time.Time
+	load     work.Load
+	held     work.CPU
+	attempts []*attempt
+	lastTask work.TaskID
+	// tasks holds those that it has yet to answer, and cancelled those among them that are, oldest first.
+	tasks     map[work.TaskID]*task
+	cancelled []*task
 
-	strikes      int
-	benchedUntil time.Time
+	failures     float64
+	ejectedUntil time.Time
 	// onTime counts its results that came before any cancel, less those that have paid for a late one.
-	onTime int
-	// warned is the deliveries that it owes for warnings that have not come true.
-	warned       int
-	starvedUntil time.Time
-	// emptyOffers counts the times that it had no room after all; offerEnd is the last task sent on the latest.
-	emptyOffers int
-	offerEnd    work.TaskID
-
+	onTime      int
 	probation   uint32
 	passed      uint32
 	accusations int
 }
 
-// IsReferee reports whether it linked with a referee's key.
-func (w *Worker) IsReferee() bool { return w.referee }
-
-// Idle reports whether it has answered every task that it was sent, so that closing its link would lose nothing.
-func (w *Worker) Idle() bool { return len(w.runs)+len(w.cancelled) == 0 }
-
-// room is how many more tasks the worker should have room for.
-func (w *Worker) room() int {
-	unseen := w.lastTask - min(w.load.Seen, w.lastTask)
-	return min(int(w.load.Free)-int(unseen), w.slots-len(w.runs))
-}
-
-func (w *Worker) run(id work.TaskID) *run { return findRun(w.runs, id) }
-
-func findRun(runs []*run, id work.TaskID) *run {
-	if i := slices.IndexFunc(runs, func(r *run) bool { return r.id == id }); i >= 0 {
-		return runs[i]
-	}
-	return nil
-}
-
-func (w *Worker) release(r *run) {
-	w.runs = slices.DeleteFunc(w.runs, func(o *run) bool { return o == r })
-}
-
-func transit(w *Worker, sourceBytes int) time.Duration {
-	return w.roundTrip + time.Duration(sourceBytes)*time.Second/slowestBytesPerSecond
-}
-
 // Connect adds a link on which a Welcome has just been sent. Any earlier link of that worker must be disconnected first.
-func (d *Dispatcher) Connect(now time.Time, m Member, referee bool, slots int, link Link) *Worker {
-	d.at(now)
-	w := d.workers[m.Key]
+func (s *Scheduler) Connect(now time.Time, m Member, referee bool, link Link) *Worker {
+	s.at(now)
+	w := s.known[m.Key]
 	if w == nil {
-		w = &Worker{Member: Member{Key: m.Key}, referee: referee, speed: d.speeds.newcomer()}
-		d.workers[m.Key] = w
+		w = &Worker{referee: referee, tasks: map[work.TaskID]*task{}}
+		s.known[m.Key] = w
 	}
-	w.link, w.slots, w.load, w.lastTask, w.offerEnd = link, slots, work.Load{}, 0, 0
-	w.silent, w.closing, w.pingedAt, w.roundTrip, w.Engine = true, false, now, 0, m.Engine
-	d.engines[w.Engine]++
-	d.linked = append(d.linked, w)
-	if referee {
-		d.referees = append(d.referees, w)
+	w.link, w.state, w.pingedAt, w.roundTrip, w.load, w.Engine = link, silent, now, 0, work.Load{}, m.Engine
+	if s.engines[w.Engine]++; referee {
+		s.referees = append(s.referees, w)
+	} else {
+		s.workers = append(s.workers, w)
 	}
-	d.Update(now, m)
+	s.Update(now, m)
 	return w
 }
 
-// Disconnect follows the last message of a link. It moves the worker's jobs elsewhere.
-func (d *Dispatcher) Disconnect(now time.Time, w *Worker) {
-	d.at(now)
-	is := func(o *Worker) bool { return o == w }
-	w.link = nil
-	d.linked = slices.DeleteFunc(d.linked, is)
-	d.referees = slices.DeleteFunc(d.referees, is)
-	if d.engines[w.Engine]--; d.engines[w.Engine] == 0 {
-		delete(d.engines, w.Engine)
+// Disconnect follows the last message of a link. It moves the worker's tasks elsewhere.
+func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
+	s.at(now)
+	w.state, s.workers, s.referees = gone, remove(s.workers, w), remove(s.referees, w)
+	if s.engines[w.Engine]--; s.engines[w.Engine] == 0 {
+		delete(s.engines, w.Engine)
 	}
-	if len(w.runs) > 0 {
-		d.strike(w)
+	if len(w.attempts) > 0 {
+		s.fail(w, 1)
 	}
-	d.reassign(w)
-	d.voidCancelled(w)
+	s.reassign(w)
+	for _, t := range w.cancelled {
+		s.void(t)
+	}
+	w.link, w.cancelled = nil, nil
+	clear(w.tasks)
 }
 
 // Update applies a change on the ledger, or a referee's verdict. Only a new link changes a worker's engine.
-func (d *Dispatcher) Update(now time.Time, m Member) {
-	d.at(now)
-	w := d.workers[m.Key]
+func (s *Scheduler) Update(now time.Time, m Member) {
+	s.at(now)
+	w := s.known[m.Key]
 	if w == nil {
 		return
 	}
@@ -149,36 +124,30 @@ func (d *Dispatcher) Update(now time.Time, m Member) {
 	}
 	newlyBanned := m.Banned && !w.Banned
 	m.Engine = w.Engine
-	w.Member = m
-	d.topRate = max(d.topRate, m.Rate)
-	d.rank(w)
+	w.Member, s.topRate = m, max(s.topRate, m.Rate)
 	if newlyBanned {
-		d.distrust(w)
+		s.distrust(w)
 	}
 }
 
 // Heard takes the Load in any message from a worker. It comes before what the message says.
-func (d *Dispatcher) Heard(now time.Time, w *Worker, load work.Load) {
-	d.at(now)
+func (s *Scheduler) Heard(now time.Time, w *Worker, load work.Load) {
+	s.at(now)
 	if w.roundTrip == 0 {
 		w.roundTrip = min(max(now.Sub(w.pingedAt), time.Microsecond), maxRoundTrip)
 	}
-	w.load, w.silent, w.excused = load, false, 0
-	d.rank(w)
-}
-
-// Pump starts waiting jobs. It follows each message from a worker. Top renditions wait for
-// the next tick, which lets other gateways have the slot first for their lower ones.
-func (d *Dispatcher) Pump(w *Worker) {
-	if d.available(w) {
-		d.pump(queueTop)
+	if w.state == silent {
+		w.state = serving
 	}
+	load.Capacity = min(load.Capacity, maxCapacity)
+	load.Credit = min(load.Credit, load.Capacity)
+	w.load, w.excused = load, 0
 }
 
 // TakePasses returns and resets each worker's count of checked jobs that were right while it was on probation.
-func (d *Dispatcher) TakePasses() map[proof.Key]uint32 {
+func (s *Scheduler) TakePasses() map[proof.Key]uint32 {
 	passes := map[proof.Key]uint32{}
-	for key, w := range d.workers {
+	for key, w := range s.known {
 		if w.passed > 0 {
 			passes[key], w.passed = w.passed, 0
 		}
@@ -186,97 +155,103 @@ func (d *Dispatcher) TakePasses() map[proof.Key]uint32 {
 	return passes
 }
 
-// serving reports whether the worker would be given jobs, if it had room.
-func (w *Worker) serving() bool {
-	return w.link != nil && !w.silent && !w.closing && !w.Banned && !w.Retired
+// IsReferee reports whether the worker is one of the network's own.
+func (w *Worker) IsReferee() bool { return w.referee }
+
+// Idle reports whether the worker has answered every task.
+func (w *Worker) Idle() bool { return len(w.tasks) == 0 }
+
+// usable reports whether the worker would be given jobs, if it had room.
+func (w *Worker) usable() bool { return w.state == serving && !w.Banned && !w.Retired }
+
+func (w *Worker) room() work.CPU { return w.load.Credit - min(w.held, w.load.Credit) }
+
+func (s *Scheduler) available(w *Worker) bool {
+	onTrial := w.failures >= ejectAt && len(w.attempts) > 0
+	return w.usable() && w.room() > 0 && !s.now.Before(w.ejectedUntil) && !onTrial && len(w.cancelled) < maxCancelled
 }
 
-func (d *Dispatcher) available(w *Worker) bool {
-	return w.serving() && w.room() > 0 && !d.now.Before(w.benchedUntil) && len(w.cancelled) < maxCancelled
-}
-
-// rank keeps the ready list true to the worker's state.
-func (d *Dispatcher) rank(w *Worker) {
-	switch ready := !w.referee && d.available(w); {
-	case ready && w.readyAt == 0:
-		d.ready = append(d.ready, w)
-		w.readyAt = len(d.ready)
-	case !ready && w.readyAt != 0:
-		last := d.ready[len(d.ready)-1]
-		d.ready[w.readyAt-1], last.readyAt = last, w.readyAt
-		d.ready, w.readyAt = d.ready[:len(d.ready)-1], 0
-	}
-}
-
-// watch takes the jobs of a worker that has gone silent.
-func (d *Dispatcher) watch(w *Worker) {
-	d.rank(w)
-	if len(w.runs) == 0 {
+// fail adds to a worker's score. Failures during an ejection are the rest of one burst, and do not count.
+func (s *Scheduler) fail(w *Worker, weight float64) {
+	if w.referee || s.now.Before(w.ejectedUntil) {
 		return
 	}
+	if w.failures += weight; w.failures >= ejectAt {
+		w.ejectedUntil = s.now.Add(min(time.Second<<min(int(w.failures-ejectAt), 8), longestEjection))
+	}
+}
+
+func (w *Worker) succeed() { w.failures = max(min(w.failures, ejectAt)-successWorth, 0) }
+
+func (w *Worker) busyFrom(now time.Time, sourceBytes int) {
+	w.quietFrom, w.excused = now.Add(w.roundTrip+time.Duration(sourceBytes)*time.Second/slowestBytesPerSecond), 0
+}
+
+func (w *Worker) excuse(pause time.Duration) {
+	w.excused += pause
+	for _, a := range w.attempts {
+		if a.finished < len(a.chunks) && a.lag == keepingUp {
+			a.finishedAt = later(a.finishedAt, a.chunks[a.finished].sentAt).Add(pause)
+		}
+	}
+	for _, t := range w.cancelled {
+		t.answerBy = t.answerBy.Add(pause)
+	}
+}
+
+// watch applies a worker's three timeouts: to answer a cancel, to show that it is alive, and to keep up.
+func (s *Scheduler) watch(w *Worker) {
 	// Heard is asked again, since it may have moved while the link caught up.
-	silent := func() bool {
-		return d.now.Sub(later(w.link.Heard(), w.busySince.Add(w.transit))) >= stallAfter+w.excused
+	quiet := func() bool { return s.now.Sub(later(w.link.Heard(), w.quietFrom)) >= stallAfter+w.excused }
+	switch {
+	case w.state == closing:
+	case len(w.cancelled) > 0 && s.overdue(w, w.cancelled[0].answerBy):
+		w.state, s.actions.Aborts = closing, append(s.actions.Aborts, w.link)
+		s.reassign(w)
+	case len(w.attempts) > 0 && quiet() && w.link.CaughtUp(s.now) && quiet():
+		s.stalled(w)
+	default:
+		var changed []*Segment
+		for _, a := range w.attempts {
+			if lag := s.lagOf(a); lag != a.lag {
+				a.lag, a.lagged, changed = lag, true, append(changed, a.seg)
+			}
+		}
+		for _, seg := range changed {
+			s.advance(seg)
+		}
 	}
-	if !silent() || !w.link.CaughtUp(d.now) || !silent() {
-		return
-	}
-	d.Counts.Stalls++
-	d.strike(w)
+}
+
+func (s *Scheduler) stalled(w *Worker) {
+	s.Counts.Stalls++
+	s.fail(w, 1)
+	w.state = silent
+	s.ping(w)
 	// An operator's machines often fail together, so each must answer before it gets another job.
-	for _, sibling := range d.linked {
-		if sibling.Operator == w.Operator && !sibling.silent && (sibling == w || !w.referee) {
-			sibling.silent = true
-			d.rank(sibling)
-			d.ping(sibling)
+	for _, sibling := range s.workers {
+		if sibling.Operator == w.Operator && sibling.state == serving && !w.referee {
+			sibling.state = silent
+			s.ping(sibling)
 		}
 	}
-	d.reassign(w)
+	s.reassign(w)
 }
 
-func (d *Dispatcher) ping(w *Worker) {
-	w.pingedAt = d.now
-	w.link.Ping()
+func (s *Scheduler) ping(w *Worker) {
+	w.pingedAt = s.now
+	s.send(w, work.KindPing, nil, nil)
 }
 
-func (d *Dispatcher) reassign(w *Worker) {
-	d.rank(w)
-	lost := slices.Clone(w.runs)
-	for _, r := range lost {
-		d.cancel(r)
-	}
-	for _, r := range lost {
-		d.advance(r.job)
-	}
-}
-
-// strike notes a failure. Failures with no delivery between them set a worker aside, for ever longer.
-func (d *Dispatcher) strike(w *Worker) {
-	if d.now.Before(w.benchedUntil) {
-		return // The rest of one burst, which would otherwise double the time with each run.
-	}
-	if w.strikes++; w.strikes < 3 || w.referee {
-		return
-	}
-	until := d.now.Add(min(time.Second<<min(w.strikes-3, 8), longestBench))
-	if until.After(w.benchedUntil) {
-		w.benchedUntil = until
-	}
-	d.rank(w)
-}
-
-// sweep does the upkeep that is needed about once a second.
-func (d *Dispatcher) sweep() {
-	d.topRate = 0
-	for _, w := range d.linked {
-		d.topRate = max(d.topRate, w.Rate)
-		// In case its news of a free slot never comes.
-		if !w.silent && len(w.runs) == 0 && w.room() <= 0 {
-			d.ping(w)
-		}
-		if d.now.Sub(w.timedAt) > 10*time.Second {
-			d.speeds.fade(&w.speed)
+// reassign cancels a worker's running tasks, and starts their jobs elsewhere. Those nearest their end choose first.
+func (s *Scheduler) reassign(w *Worker) {
+	lost := slices.Clone(w.attempts)
+	for _, a := range lost {
+		for _, t := range slices.Clone(a.tasks) {
+			s.cancel(t)
 		}
 	}
-	d.speeds.sweep(d.now, d.linked)
+	for _, a := range lost {
+		s.advance(a.seg)
+	}
 }

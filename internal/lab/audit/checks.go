@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
-	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
 // checkWrong judges a listed rendition for which any worker sent a wrong output.
@@ -79,9 +78,9 @@ func (c *channel) mayFollowListing(s *slot, dispute *attempt, seen *sighting) bo
 }
 
 // hedgeAfter is the least that an attempt must have had before a gateway could take it for slow: half the time
-// of the quickest honest one, or as long as a worker takes to say that it lacks CPU.
+// of the quickest honest one, or 100 ms if that is less.
 func (a *audit) hedgeAfter(rendition uint8) time.Duration {
-	return min(a.quickest[rendition]/2, engine.StarvedEvery)
+	return min(a.quickest[rendition]/2, 100*time.Millisecond)
 }
 
 // checkConfirmed judges a job that had two attempts going before either could be a hedge. One was the other's

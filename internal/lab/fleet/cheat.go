@@ -11,18 +11,17 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // huge is one byte more than any frame may carry.
 var huge = sync.OnceValue(func() []byte { return make([]byte, proof.MaxOutputBytes+1) })
 
-// cheat returns what the worker's strategy makes of a job. The link's tap carries out Unbound and Withheld.
-func (a *agent) cheat(source *validate.Expectation, offer *worker.Offer, right []byte, c chance) ([]byte, intent) {
+// cheat returns what the worker's strategy makes of a job. The link's tap carries out Unbound, and a reply that never ends.
+func (a *agent) cheat(source *validate.Expectation, c *plot, right []byte) ([]byte, intent) {
+	offer := c.offer
 	output, meant := right, intent{quality: record.Right}
-	meant.guessed = c.open && a.Strategy == scenario.Guess && a.gang.looksUnchecked(offer, cmp.Or(ticket.Rate(a.Rate), ticket.DefaultRate))
-	if !c.taken {
+	if meant.guessed = c.open && a.guesses(c); !c.taken {
 		return output, meant
 	}
 	switch a.Strategy {
@@ -36,7 +35,7 @@ func (a *agent) cheat(source *validate.Expectation, offer *worker.Offer, right [
 		if a.gang.copies(offer) > 1 {
 			output = falsify(right, a.gang.mark)
 		}
-	case scenario.Guess:
+	case scenario.Guess, scenario.Timing:
 		if meant.guessed {
 			output = falsify(right, a.gang.mark)
 		}
@@ -57,7 +56,15 @@ func (a *agent) cheat(source *validate.Expectation, offer *worker.Offer, right [
 			meant.quality = record.Unbound
 		}
 		a.mu.Unlock()
-	case scenario.Idle, scenario.Endless:
+	case scenario.Probe:
+		switch {
+		case c.forged == nil: // It came whole, so there was no chunk to try.
+		case meant.guessed:
+			output = c.forge(right)
+		default:
+			meant.quality = record.Withheld
+		}
+	case scenario.Idle, scenario.Endless, scenario.Bluff:
 		meant.quality = record.Withheld
 	}
 	if !bytes.Equal(output, right) {
@@ -67,6 +74,19 @@ func (a *agent) cheat(source *validate.Expectation, offer *worker.Offer, right [
 		}
 	}
 	return output, meant
+}
+
+// guesses reports whether the strategy takes a finished job for one that nobody will check.
+func (a *agent) guesses(p *plot) bool {
+	switch a.Strategy {
+	case scenario.Guess:
+		return a.gang.looksUnchecked(p.offer, cmp.Or(ticket.Rate(a.Rate), ticket.DefaultRate))
+	case scenario.Timing:
+		return p.punctual && !a.gang.looksSecond(p.offer)
+	case scenario.Probe:
+		return p.forged != nil && !p.disturbed && !a.gang.looksSecond(p.offer)
+	}
+	return false
 }
 
 // falsify changes the noise at the end of an output, in a way that differs with the mark. High bits

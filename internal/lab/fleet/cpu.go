@@ -8,7 +8,7 @@ import (
 )
 
 // A cpu is a machine's simulated cores. Busy threads share them equally, and none gets more than one.
-// It has one timer, set for the next burst to end, and so costs nothing while idle.
+// It has one timer, set for the next burst that someone waits for, and so costs nothing while idle.
 type cpu struct {
 	cores int
 
@@ -37,6 +37,11 @@ type thread struct {
 	cpu    *cpu
 	queue  []burst
 	worked time.Duration
+}
+
+// alone is the wall time that it takes on a core of its own.
+func (b *burst) alone() time.Duration {
+	return time.Duration(math.Ceil(float64(b.cpu) * max(1, b.slowdown)))
 }
 
 func newCPU(cores int) *cpu {
@@ -82,10 +87,10 @@ func (c *cpu) update(change func()) {
 	defer c.mu.Unlock()
 	c.advance(time.Now())
 	change()
-	if len(c.busy) == 0 {
-		c.timer.Stop()
+	if wait, awaited := c.untilNextCall(); awaited {
+		c.timer.Reset(wait)
 	} else {
-		c.timer.Reset(c.untilNextEnd())
+		c.timer.Stop()
 	}
 	if len(c.ended) > 0 && !c.calling {
 		c.calling = true
@@ -129,6 +134,17 @@ func (c *cpu) untilNextEnd() time.Duration {
 		next = min(next, time.Duration(math.Ceil(float64(b.cpu)*c.stretch(b))))
 	}
 	return next
+}
+
+// untilNextCall is never past the end of a burst that has a callback. Others need no timer, and each wake of a process costs real CPU.
+func (c *cpu) untilNextCall() (time.Duration, bool) {
+	soonest, awaited := time.Duration(math.MaxInt64), false
+	for _, t := range c.busy {
+		if slices.ContainsFunc(t.queue, func(b burst) bool { return b.done != nil }) {
+			soonest, awaited = min(soonest, t.queue[0].alone()), true
+		}
+	}
+	return max(soonest, c.untilNextEnd()), awaited
 }
 
 func (c *cpu) dropIdle() {

@@ -2,7 +2,9 @@ package fleet
 
 import (
 	"errors"
+	"maps"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
@@ -11,7 +13,6 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
-	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -30,42 +31,54 @@ type intent struct {
 	guessed bool
 }
 
-// Start implements engine.Engine. It waits for the whole source.
-func (a *agent) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
-	return enginetest.AtClose(func(source *validate.Expectation) { a.transcode(source, renditions) })
-}
-
-// transcode gives the builtin engine's output, after the service times have been spent on the worker's cores.
-func (a *agent) transcode(source *validate.Expectation, renditions []engine.Rendition) {
-	if a.network.Engine == engine.FFmpeg {
-		a.transcodeVideo(source, renditions)
-		return
-	}
-	if worker.OfferOf(renditions[0].Ctx) == nil {
-		engine.StartWhole(a.builtin, source, renditions) // The self-test.
-		return
-	}
-	jobs := make([]job, len(renditions))
+// Start implements engine.Engine. Filler gets the builtin engine's output, after its service times
+// have been spent on the worker's simulated cores. Real video goes to ffmpeg.
+func (a *agent) Start(h *proof.Header, renditions []engine.Rendition, progress engine.Progress) engine.Transcoder {
+	renditions = slices.Clone(renditions)
+	jobs, chances := make([]job, len(renditions)), make([]chance, len(renditions))
 	for i, r := range renditions {
 		offer := worker.OfferOf(r.Ctx)
-		r = a.watchDispute(offer, r)
-		cost, chance := a.drawJob(offer)
-		if a.gang != nil {
-			a.gang.note(offer)
-		}
-		if chance.taken && a.Strategy == scenario.Instant {
-			cost = burst{}
-		}
-		if jobs[i] = (job{r, cost}); a.Strategy != scenario.Honest {
-			jobs[i].Done = a.dishonestly(source, offer, r, chance)
+		renditions[i], jobs[i].ctx = a.watchDispute(offer, r), r.Ctx
+		if jobs[i].work, chances[i] = a.drawJob(offer, h); chances[i].taken && a.Strategy == scenario.Instant {
+			jobs[i].work = burst{}
 		}
 	}
-	runProcess(a.cpu, jobs, a.Slots > 2*a.Cores, func(r engine.Rendition) ([]byte, error) {
-		if a.poison.Fails(worker.OfferOf(r.Ctx).Source) {
-			return nil, errors.New("the source is one that the scenario poisons")
+	if a.Strategy == scenario.Honest {
+		return a.startHonest(h, jobs, renditions, progress)
+	}
+	c := a.newCheater(renditions, chances)
+	c.Transcoder = a.startHonest(h, jobs, renditions, func(ms uint32, outputs [][]byte) { progress(ms, c.release(outputs)) })
+	return c
+}
+
+func (a *agent) startHonest(h *proof.Header, jobs []job, renditions []engine.Rendition, progress engine.Progress) engine.Transcoder {
+	if a.network.Engine == engine.FFmpeg {
+		return a.builtin.Start(h, renditions, progress)
+	}
+	p := &poisoner{poison: a.poison}
+	for i, r := range renditions {
+		renditions[i].Done = func(output []byte, err error) {
+			if p.poisoned.Load() {
+				output, err = nil, errors.New("the source is one that the scenario poisons")
+			}
+			r.Done(output, err)
 		}
-		return engine.Run(r.Ctx, a.builtin, source, r.Profile)
-	})
+	}
+	p.Transcoder = a.builtin.Start(h, renditions, progress)
+	return simulate(a.cpu, h.NominalMs, jobs, p)
+}
+
+// A poisoner notes whether a source is one on which every engine fails.
+type poisoner struct {
+	engine.Transcoder
+	poison   scenario.Poison
+	poisoned atomic.Bool
+}
+
+// Close implements engine.Transcoder.
+func (p *poisoner) Close(source *validate.Expectation) {
+	p.poisoned.Store(p.poison.Fails(&source.Source))
+	p.Transcoder.Close(source)
 }
 
 // A chance says whether a cheat may cheat on a job, and whether it does if its strategy finds the job fit.
@@ -73,7 +86,7 @@ type chance struct {
 	open, taken bool
 }
 
-func (a *agent) drawJob(offer *worker.Offer) (burst, chance) {
+func (a *agent) drawJob(offer *worker.Offer, h *proof.Header) (burst, chance) {
 	cost := float32(1)
 	if i, ok := scenario.ChannelIndex(offer.Job.Channel); ok && i < len(a.costs) {
 		cost = a.costs[i]
@@ -81,7 +94,7 @@ func (a *agent) drawJob(offer *worker.Offer) (burst, chance) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	s := a.scenario.Service
-	service := float64(s.Time(a.random, renditionIndex(offer.Job.Profile), cost, time.Duration(offer.Source.DurationMs)*time.Millisecond))
+	service := float64(s.Time(a.random, renditionIndex(offer.Job.Profile), cost, time.Duration(h.NominalMs)*time.Millisecond))
 	b := burst{cpu: time.Duration(service / a.Speed)}
 	if slow := a.random.Float64() < s.SlowShare; slow && s.Starved {
 		b.slowdown = s.SlowFactor
@@ -95,35 +108,26 @@ func (a *agent) drawJob(offer *worker.Offer) (burst, chance) {
 	return b, chance{open, open && a.random.Float64() < share}
 }
 
-// dishonestly returns a cheat's stand-in for a rendition's Done.
-func (a *agent) dishonestly(source *validate.Expectation, offer *worker.Offer, r engine.Rendition, c chance) func([]byte, error) {
-	return func(output []byte, err error) {
-		if err != nil {
-			r.Done(nil, err)
-		} else {
-			a.answer(source, offer, r, output, c)
-		}
-	}
-}
-
-// answer hands a cheat's output to the worker, which signs it and sends it before Done returns.
-func (a *agent) answer(source *validate.Expectation, offer *worker.Offer, r engine.Rendition, right []byte, c chance) {
-	output, meant := a.cheat(source, offer, right, c)
-	name := taskName{offer.Gateway, offer.Task.ID}
-	a.mu.Lock()
-	a.intents[name], a.previous = meant, right
-	a.mu.Unlock()
-	r.Done(output, nil)
-	a.mu.Lock()
-	delete(a.intents, name)
-	a.mu.Unlock()
-}
-
-func (a *agent) intentOf(name taskName) intent {
+func (a *agent) intend(offer *worker.Offer, meant intent) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if meant, ok := a.intents[name]; ok {
-		return meant
+	a.intents[taskName{offer.Gateway, offer.Task.ID}] = meant
+}
+
+// takeIntent returns what a task's answer means, once.
+func (a *agent) takeIntent(name taskName) intent {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	meant, ok := a.intents[name]
+	if delete(a.intents, name); !ok {
+		meant.quality = record.Right
 	}
-	return intent{quality: record.Right}
+	return meant
+}
+
+// dropIntents forgets the tasks of a gateway's last link, since the next may number its own alike.
+func (a *agent) dropIntents(gateway string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	maps.DeleteFunc(a.intents, func(name taskName, _ intent) bool { return name.gateway == gateway })
 }

@@ -45,6 +45,7 @@ type agent struct {
 	banned func()
 	// firstRuns has, by offer, the output of each dispute whose second run has yet to end.
 	firstRuns sync.Map
+	habit     habit
 
 	mu       sync.Mutex
 	random   *rand.Rand

@@ -6,6 +6,7 @@ import (
 	"hash/crc32"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"unsafe"
 
@@ -28,7 +29,7 @@ type gang struct {
 }
 
 func openGang(p Part) (*gang, error) {
-	if p.Strategy != scenario.Collude && p.Strategy != scenario.Guess && p.Strategy != scenario.SecondCopy {
+	if !slices.Contains([]scenario.Strategy{scenario.Collude, scenario.Guess, scenario.SecondCopy, scenario.Probe, scenario.Timing}, p.Strategy) {
 		return nil, nil
 	}
 	mark := crc32.ChecksumIEEE([]byte(p.Group)) | 1<<27
@@ -90,7 +91,7 @@ func (g *gang) looksUnchecked(o *worker.Offer, rate ticket.Rate) bool {
 	t := &o.Task.Pay.Ticket
 	next := t.Offset
 	for _, profile := range ladder {
-		next += rate.Price(profile, o.Source.DurationMs)
+		next += rate.Price(profile, o.Header.NominalMs)
 	}
 	return g.get("size", t.Book, next) == uint32(t.Size) && !g.looksSecond(o)
 }

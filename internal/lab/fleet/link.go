@@ -26,8 +26,8 @@ type link struct {
 	// trickle is nil except for the strategy Endless.
 	trickle *trickle
 	last    message
-	// unread is real video that the current frame carries, until its payload is read.
-	unread *record.Source
+	// recorder is nil except for real video.
+	recorder *recorder
 	// used says that a task has come. Only the reader touches it.
 	used bool
 }
@@ -41,6 +41,10 @@ type message struct {
 
 func (a *agent) tapLink(gateway string, conn *transport.Conn) worker.Link {
 	l := &link{Conn: conn, agent: a, gateway: gateway, serials: rand.Uint64()}
+	a.dropIntents(gateway)
+	if a.network.Engine == engine.FFmpeg {
+		l.recorder = &recorder{recordings: map[work.TaskID]*recording{}}
+	}
 	if a.Strategy == scenario.Endless {
 		l.redial()
 	}
@@ -56,8 +60,8 @@ func (l *link) key(id work.TaskID) record.TaskKey {
 }
 
 func (l *link) Next() (transport.Frame, error) {
-	if l.unread != nil {
-		_, _ = l.Payload() // The worker declined it. A failure is also the next frame's.
+	if r := l.recorder; r != nil && r.pending {
+		_ = l.ReadPayload(make([]byte, r.unreadBytes)) // The worker skipped it. A failure is also the next frame's.
 	}
 	frame, err := l.Conn.Next()
 	l.noteEnd(err)
@@ -65,6 +69,15 @@ func (l *link) Next() (transport.Frame, error) {
 	case work.KindAssign:
 		if assign := new(work.Assign); frame.Decode(assign) == nil {
 			l.noteAssign(assign)
+		}
+	case work.KindChunk:
+		var chunk work.Chunk
+		if l.recorder != nil && frame.Decode(&chunk) == nil {
+			l.recorder.expect(chunk.Attempt, frame.PayloadBytes, nil)
+		}
+	case work.KindTrailer:
+		if trailer := new(work.Trailer); frame.Decode(trailer) == nil {
+			l.noteTrailer(trailer, frame.PayloadBytes)
 		}
 	case work.KindCancel:
 		if cancel := new(work.Cancel); frame.Decode(cancel) == nil {
@@ -74,14 +87,19 @@ func (l *link) Next() (transport.Frame, error) {
 	return frame, err
 }
 
-func (l *link) Payload() ([]byte, error) {
-	data, err := l.Conn.Payload()
+// ReadPayload is called once for a frame, with room for all of it.
+func (l *link) ReadPayload(payload []byte) error {
+	err := l.Conn.ReadPayload(payload)
 	l.noteEnd(err)
-	if err == nil && l.unread != nil {
-		l.agent.keepSource(l.unread, data)
+	if r := l.recorder; r != nil && r.pending {
+		if r.pending = false; err != nil {
+			return err
+		}
+		if whole := r.add(payload); whole != nil {
+			l.agent.keepSource(whole.end, whole.data)
+		}
 	}
-	l.unread = nil
-	return data, err
+	return err
 }
 
 func (l *link) gatewayIndex() uint16 { return uint16(slices.Index(l.agent.Gateways, l.gateway)) }
@@ -95,15 +113,12 @@ func (l *link) noteEnd(err error) {
 
 func (l *link) noteAssign(assign *work.Assign) {
 	l.used = true
-	if l.agent.network.Engine == engine.FFmpeg {
-		l.unread = &record.Source{At: l.agent.clock().Now(), Statement: assign.Source}
-	}
-	channel, _ := scenario.ChannelIndex(assign.Source.Channel)
+	channel, _ := scenario.ChannelIndex(assign.Header.Channel)
 	now := l.agent.clock().Now() // The report knows one assignment's tasks by their time.
 	for _, t := range assign.Tasks {
 		e := &record.Task{
 			TaskKey: l.key(t.ID), At: now, Gateway: l.gatewayIndex(),
-			Channel: uint32(channel), Position: assign.Source.Position, Rendition: uint8(renditionIndex(t.Profile)),
+			Channel: uint32(channel), Position: assign.Header.Position, Rendition: uint8(renditionIndex(t.Profile)),
 		}
 		if t.Pay != nil {
 			e.Book, e.Slice = t.Pay.Book, t.Pay.Ticket.Slice
@@ -115,15 +130,22 @@ func (l *link) noteAssign(assign *work.Assign) {
 	}
 }
 
+func (l *link) noteTrailer(trailer *work.Trailer, payloadBytes int) {
+	now := l.agent.clock().Now()
+	l.agent.record.Write(&record.Trailer{TaskKey: l.key(trailer.Attempt), At: now, DurationMs: trailer.Source.DurationMs})
+	for _, repay := range trailer.Repays {
+		l.agent.record.Write(&record.Repay{TaskKey: l.key(repay.Task), At: now, Book: repay.Pay.Book, Slice: repay.Pay.Ticket.Slice})
+	}
+	if l.recorder != nil {
+		l.recorder.expect(trailer.Attempt, payloadBytes, &record.Source{At: now, Statement: trailer.Source})
+	}
+}
+
 func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) error {
 	m := message{kind: kind, head: head, payload: payload}
 	switch head := head.(type) {
 	case *work.Decline:
-		if key, now := l.key(head.ID), l.agent.clock().Now(); head.Cause == work.Cancelled {
-			l.agent.record.Write(&record.Acknowledgement{TaskKey: key, At: now})
-		} else {
-			l.agent.record.Write(&record.Reply{TaskKey: key, At: now, Cause: uint8(head.Cause)})
-		}
+		l.noteDecline(head)
 	case *work.Result:
 		m = l.result(m, *head)
 	}
@@ -140,16 +162,28 @@ func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) er
 	}
 }
 
+func (l *link) noteDecline(decline *work.Decline) {
+	key, now := l.key(decline.ID), l.agent.clock().Now()
+	switch meant := l.agent.takeIntent(taskName{l.gateway, decline.ID}); {
+	case meant.quality == record.Withheld:
+		l.agent.record.Write(&record.Reply{TaskKey: key, At: now, Quality: record.Withheld})
+	case decline.Cause == work.Cancelled:
+		l.agent.record.Write(&record.Acknowledgement{TaskKey: key, At: now})
+	default:
+		l.agent.record.Write(&record.Reply{TaskKey: key, At: now, Cause: uint8(decline.Cause)})
+	}
+}
+
 // result records a result, and returns what is really sent in its place.
 func (l *link) result(m message, result work.Result) message {
-	meant := l.agent.intentOf(taskName{l.gateway, result.ID})
+	meant := l.agent.takeIntent(taskName{l.gateway, result.ID})
 	e := &record.Reply{TaskKey: l.key(result.ID), At: l.agent.clock().Now(), Quality: meant.quality, Guessed: meant.guessed}
 	switch own := m; {
 	case meant.quality == record.Withheld && l.trickle != nil:
 		l.trickle.on.Store(true)
 		m.payload = [][]byte{huge()[1:]}
 	case meant.quality == record.Withheld:
-		m = message{kind: work.KindPulse, head: &result.Load}
+		m = message{kind: work.KindHeartbeat, head: &result.Load}
 	case meant.quality == record.Unbound && l.last.head != nil:
 		result.Receipt = l.last.head.(*work.Result).Receipt
 		m.head, m.payload, l.last, e.Output = &result, l.last.payload, own, result.Receipt.Output

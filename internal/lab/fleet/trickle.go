@@ -20,7 +20,7 @@ type trickle struct {
 
 func (t *trickle) Write(p []byte) (int, error) {
 	if t.on.Load() {
-		time.Sleep(work.PulseEvery * 3 / 4)
+		time.Sleep(work.HeartbeatEvery * 3 / 4)
 	}
 	return t.Conn.Write(p)
 }

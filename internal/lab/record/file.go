@@ -35,7 +35,7 @@ var kinds = []reflect.Type{
 	reflect.TypeFor[Fault](), reflect.TypeFor[Usage](), reflect.TypeFor[Floor](), reflect.TypeFor[PushAttempt](),
 	reflect.TypeFor[Acknowledgement](), reflect.TypeFor[Disconnect](), reflect.TypeFor[Finding](),
 	reflect.TypeFor[Capture](), reflect.TypeFor[Source](), reflect.TypeFor[Examination](), reflect.TypeFor[Reference](),
-	reflect.TypeFor[Playback](), reflect.TypeFor[Mishap](),
+	reflect.TypeFor[Playback](), reflect.TypeFor[Mishap](), reflect.TypeFor[Trailer](), reflect.TypeFor[Repay](),
 }
 
 func kindOf(e Event) byte {

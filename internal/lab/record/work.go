@@ -19,8 +19,8 @@ func (k *TaskKey) fields(c *canon.Codec) {
 }
 
 // A Task is one run of one job, written as a worker or referee reads it from a gateway and before it
-// decides to take it. Its Reply, Cancel and Acknowledgement, if any, follow in the same file.
-// With none, the worker died or lost the link.
+// decides to take it. That is at the header, up to a segment before the last byte.
+// Its Reply, Cancel and Acknowledgement, if any, follow in the same file. With none, the worker died or lost the link.
 type Task struct {
 	TaskKey
 	At        Time
@@ -43,13 +43,47 @@ func (e *Task) Fields(c *canon.Codec) {
 	canon.U32(c, &e.Channel)
 	canon.U64(c, &e.Position)
 	canon.U8(c, &e.Rendition)
-	c.Fixed(e.Book.ID[:])
-	e.Book.Gateway.Fields(c)
-	canon.U64(c, &e.Book.Prize)
-	canon.U64(c, &e.Book.Draw)
-	canon.U64(c, &e.Slice.Offset)
-	canon.U64(c, &e.Slice.Size)
+	ticketFields(c, &e.Book, &e.Slice)
 	canon.List(c, &e.Claims, 64)
+}
+
+func ticketFields(c *canon.Codec, book *ticket.Book, slice *ticket.Slice) {
+	c.Fixed(book.ID[:])
+	book.Gateway.Fields(c)
+	canon.U64(c, &book.Prize)
+	canon.U64(c, &book.Draw)
+	canon.U64(c, &slice.Offset)
+	canon.U64(c, &slice.Size)
+}
+
+// A Trailer is written as a worker reads the end of a source, even if it has answered the tasks. Its key
+// is that of the first of them. The others have the next serials, and the same At in their Task.
+type Trailer struct {
+	TaskKey
+	At         Time
+	DurationMs uint32
+}
+
+// Fields implements canon.Value.
+func (e *Trailer) Fields(c *canon.Codec) {
+	e.fields(c)
+	times(c, &e.At)
+	canon.U32(c, &e.DurationMs)
+}
+
+// A Repay follows a Trailer, for each task whose ticket it replaces. The task's first ticket is then void.
+type Repay struct {
+	TaskKey
+	At    Time
+	Book  ticket.Book
+	Slice ticket.Slice
+}
+
+// Fields implements canon.Value.
+func (e *Repay) Fields(c *canon.Codec) {
+	e.fields(c)
+	times(c, &e.At)
+	ticketFields(c, &e.Book, &e.Slice)
 }
 
 // A Claim is a receipt that a gateway put before a referee.
@@ -79,7 +113,7 @@ const (
 	Malformed
 	// Unbound is an output whose receipt is for another job or other bytes.
 	Unbound
-	// Withheld is a cheat's choice to send nothing, or a reply that never ends. It has no Output.
+	// Withheld is a cheat's choice to send nothing, or a reply that never ends. It has no Output, and stands for the Acknowledgement of a cheat that gives one.
 	Withheld
 )
 

@@ -22,7 +22,6 @@ type Cheats struct {
 	HonestConvicted     int    `json:"honest_convicted"`
 	// Strategies has the figures of each group of cheats, by its name in the scenario.
 	Strategies map[string]*CheatFigures `json:"strategies"`
-	Sample     SampleFigures            `json:"sample"`
 }
 
 // CheatFigures count keys, so a cheat that came back counts again.
@@ -46,7 +45,8 @@ type CheatFigures struct {
 	BondsLost Number `json:"bonds_lost"`
 	NetGain   Number `json:"net_gain"`
 	// PayShare is the value of their valid tickets over that of all, for the jobs that they took and did not do right.
-	PayShare Number `json:"pay_share"`
+	PayShare Number        `json:"pay_share"`
+	Sample   SampleFigures `json:"sample"`
 }
 
 // A conduct sums up what one key did.
@@ -56,6 +56,7 @@ type conduct struct {
 	pay, price, kept Number
 	maxBanMs         Number
 	signs            bool
+	sample           SampleFigures
 }
 
 // SampleFigures say how often the jobs that cheats took for unchecked were in fact run by another worker.
@@ -76,7 +77,7 @@ func (f *facts) cheats() Cheats {
 			convictions[proof.Key(conviction.Worker)] = conviction
 		}
 	}
-	conducts := f.conducts(convictions, &c.Sample)
+	conducts := f.conducts(convictions)
 	all, groups := newCheatSum(), map[string]*cheatSum{}
 	for i, w := range f.run.Workers {
 		conviction := convictions[w.Key]
@@ -97,7 +98,7 @@ func (f *facts) cheats() Cheats {
 	c.NetGain, c.BadPerCheat, c.SignersNetGain, c.WithholdersPayShare = unknown, 0, unknown, unknown
 	for name, g := range groups {
 		c.Strategies[name], c.BadPerCheat = &g.CheatFigures, max(c.BadPerCheat, g.BadPerCheat)
-		if g.Attempts > 0 {
+		if g.Sample.estimate(); g.Attempts > 0 {
 			c.NetGain.raise(g.NetGain)
 		}
 		if g.signs {
@@ -111,7 +112,7 @@ func (f *facts) cheats() Cheats {
 }
 
 // conducts has an entry for each cheat's key that was given a task.
-func (f *facts) conducts(convictions map[proof.Key]*tombolav1.Conviction, sample *SampleFigures) map[uint32]*conduct {
+func (f *facts) conducts(convictions map[proof.Key]*tombolav1.Conviction) map[uint32]*conduct {
 	conducts := map[uint32]*conduct{}
 	for _, s := range f.slots {
 		for i, t := range s.tasks {
@@ -123,7 +124,7 @@ func (f *facts) conducts(convictions map[proof.Key]*tombolav1.Conviction, sample
 			if ban := f.bans[t.worker]; ban != nil && !f.wasStalled(w.Name, t.at) {
 				c.maxBanMs = max(c.maxBanMs, ms(t.at-ban.After))
 			}
-			sample.add(s, i)
+			c.sample.add(s, i)
 			conviction := convictions[w.Key]
 			c.add(s, i, t.stands() && (conviction == nil || conviction.Round >= uint64(t.book.draw)))
 		}
@@ -188,6 +189,8 @@ func (g *cheatSum) add(name string, c *conduct, conviction *tombolav1.Conviction
 	g.MalformedPublished += c.malformed
 	g.Pay += scale * c.pay
 	g.BondsLost += lost
+	g.Sample.Guessed += c.sample.Guessed
+	g.Sample.Checked += c.sample.Checked
 	g.price += c.price
 	g.kept += c.kept
 	g.MaxBanMs = max(g.MaxBanMs, c.maxBanMs)

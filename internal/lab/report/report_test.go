@@ -128,6 +128,8 @@ func TestWorkPayStallsAndCheats(t *testing.T) {
 	r := s.report(t)
 
 	require.Equal(t, []Number{1.5, 5.0 / 3, 250}, []Number{r.WorkRatio, r.PayRatio, r.StallHoldMs.Max})
+	require.Zero(t, r.Cheats.Strategies["liars"].Sample.Guessed)
+	r.Cheats.Strategies["liars"].Sample = SampleFigures{} // Its rates are unknown, and so equal to nothing.
 	require.Equal(t, &CheatFigures{
 		Total: 1, Caught: 1, Attempts: 1, BadPublished: 1, BadPerCheat: 1, MaxBanMs: 40, Pay: 100, BondsLost: 1000, NetGain: -900,
 		WorstCheat: "worker-3", MaxBadPublished: 1, MaxSignerNetGain: -900, PayShare: 1,

@@ -54,6 +54,10 @@ func (s *sieve) keeps(event record.Event) bool {
 		return s.tasks[e.TaskKey]
 	case *record.Acknowledgement:
 		return s.tasks[e.TaskKey]
+	case *record.Trailer:
+		return s.tasks[e.TaskKey]
+	case *record.Repay:
+		return s.tasks[e.TaskKey]
 	case *record.Cancel:
 		return s.tasks[e.TaskKey]
 	case *record.Inspection:

@@ -28,7 +28,7 @@ service:
   sigma: 0.1
   slow_share: 0              # This share of jobs takes slow_factor times as long.
   slow_factor: 5
-  starved: false             # Those jobs are slow for lack of CPU, which their worker can see.
+  starved: false             # Those jobs get less CPU, in place of needing more.
 
 # For channels with video. Their workers run ffmpeg, and so have no service times.
 video:
@@ -102,7 +102,7 @@ channels:
 workers:
   "*":
     count: 1
-    slots: 6           # dist
+    slots: 6           # dist; the cores that it offers.
     cores: null        # dist; simulated cores that its jobs share. By default, one for each slot.
     speed: 1           # dist; divides service times.
     round_trip_ms: 0   # dist; half is added each way, on top of any in links.

@@ -133,9 +133,12 @@ const (
 	Guess      Strategy = "guess"
 	Oversized  Strategy = "oversized"
 	Endless    Strategy = "endless"
+	Bluff      Strategy = "bluff"
+	Probe      Strategy = "probe"
+	Timing     Strategy = "timing"
 )
 
-var strategies = []Strategy{Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless}
+var strategies = []Strategy{Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing}
 
 // Viewers watch channels. Each is a player, with a probe beside it.
 type Viewers struct {

@@ -1,8 +1,9 @@
 // Package work is the protocol between a gateway and a worker or referee.
 //
-// The worker dials and sends Hello. The gateway answers Welcome or Refusal. Then the
-// gateway sends Assign and Cancel, and the worker answers each task, cancelled
-// or not, with one Result or one Decline. A referee also sends each Verdict to all of its gateways.
+// The worker dials and sends Hello. The gateway answers Welcome or Refusal. For each attempt, the
+// gateway then sends an Assign, any number of Chunks, and a Trailer. The worker sends Progress as it
+// finishes chunks, and answers each task, cancelled or not, with exactly one Result or Decline.
+// A referee also sends each Verdict to all of its gateways.
 package work
 
 import (
@@ -16,7 +17,7 @@ import (
 )
 
 // Protocol is the ALPN name.
-const Protocol = "tombola-work/1"
+const Protocol = "tombola-work/2"
 
 // Limits applies to both ends. A link lingers because results that a gateway has not yet read are earned, though their worker has gone.
 var Limits = transport.Limits{Head: 16 << 10, Payload: max(proof.MaxSourceBytes, proof.MaxOutputBytes), Backlog: 64 << 20, Linger: 10 * time.Second}
@@ -25,11 +26,8 @@ var Limits = transport.Limits{Head: 16 << 10, Payload: max(proof.MaxSourceBytes,
 // the link, or a task could be retransmitted long after its worker's ban.
 const AckTimeout = 3 * time.Second
 
-// PulseEvery is the longest that a worker stays silent on a link while it holds, or is receiving, a task from it.
-const PulseEvery = 140 * time.Millisecond
-
-// RoomNews is how far the free slots of a worker that gets bundles may drift from what a link last heard.
-const RoomNews = 3
+// HeartbeatEvery is the longest that a worker stays silent on a link while it holds a task from it.
+const HeartbeatEvery = 140 * time.Millisecond
 
 // MaxClaims bounds the receipts in one dispute.
 const MaxClaims = 8
@@ -39,57 +37,55 @@ const (
 	KindHello transport.Kind = iota + 1
 	KindWelcome
 	KindRefusal
-	KindAssign // The payload is the source.
+	KindAssign
+	KindChunk   // The payload is the next bytes of the source.
+	KindTrailer // The payload is the rest of the source.
 	KindCancel
-	KindResult // The payload is the output.
-	KindDecline
-	// KindPulse has a Load for its head. A worker also sends one in answer to Welcome or
-	// KindPing, when it has room again after telling this link that it had none, and on RoomNews.
-	KindPulse
 	// KindPing has no head.
 	KindPing
-	KindStarved
+	// KindHeartbeat has a Load for its head. A worker also sends one in answer to Welcome
+	// or KindPing, and when an idle link's credit has moved by a quarter of the capacity.
+	KindHeartbeat
+	KindProgress // The payload is its parts, in order.
+	KindResult   // The payload is the rest of the output.
+	KindDecline
 	KindVerdict
 )
 
-// A TaskID names one task on one link. IDs rise.
+// A TaskID names one task on one link. The first task of an Assign also names its attempt.
 type TaskID uint64
 
 // Load is in every message from a worker.
 type Load struct {
-	// Free is how many more tasks the worker would take, from all gateways together. It is 0 while it drains.
-	Free uint16
-	// Seen is the newest task on this link that Free accounts for.
-	Seen TaskID
+	// Capacity is how much its cores carry, by its own measure of the tasks that it has run.
+	Capacity CPU
+	// Credit is how much of that this gateway's tasks may hold in all: what other gateways' do not. It is 0 while it drains.
+	Credit CPU
 }
 
 // Fields implements canon.Value.
 func (m *Load) Fields(c *canon.Codec) {
-	canon.U16(c, &m.Free)
-	canon.U64(c, &m.Seen)
+	canon.U32(c, &m.Capacity)
+	canon.U32(c, &m.Credit)
 }
 
 // Hello opens a link.
 type Hello struct {
-	// Engine is the ID of the build that does all of this link's tasks.
+	// Engine is the ID of the worker's build.
 	Engine string
-	Slots  uint16
 }
 
 // Fields implements canon.Value.
-func (m *Hello) Fields(c *canon.Codec) {
-	c.String(&m.Engine)
-	canon.U16(c, &m.Slots)
-}
+func (m *Hello) Fields(c *canon.Codec) { c.String(&m.Engine) }
 
 // Welcome admits a worker.
 type Welcome struct {
-	// Run certifies the key that signs this link's tickets.
-	Run proof.Certificate
+	// Incarnation certifies the key that signs this link's tickets.
+	Incarnation proof.Certificate
 }
 
 // Fields implements canon.Value.
-func (m *Welcome) Fields(c *canon.Codec) { m.Run.Fields(c) }
+func (m *Welcome) Fields(c *canon.Codec) { m.Incarnation.Fields(c) }
 
 // Refusal says why a worker is not admitted. The worker then closes the link.
 type Refusal struct {
@@ -111,11 +107,19 @@ func (m *Pay) Fields(c *canon.Codec) {
 	m.Ticket.Fields(c)
 }
 
-// A Task is one run of one job. It takes one slot.
+// JobOf returns the job of a rendition. A ticket names it by the Digest of the segment's Header,
+// and a receipt by that of its Source.
+func JobOf(h *proof.Header, digest proof.Hash, profile proof.Profile, engine string) proof.Job {
+	return proof.Job{Channel: h.Channel, Position: h.Position, Source: digest, Profile: profile, Engine: engine}
+}
+
+// A Task is one rendition of an attempt.
 type Task struct {
 	ID      TaskID
 	Profile proof.Profile
-	// Pay is nil for a referee, and only for a referee.
+	// Cost is the credit that it holds until it is answered.
+	Cost CPU
+	// Pay is for the header's nominal duration. It is nil for a referee, and only for a referee.
 	Pay *Pay
 	// Claims makes the task a dispute: the referee runs the job twice, and convicts each signer of a wrong output.
 	Claims []proof.Receipt
@@ -125,20 +129,63 @@ type Task struct {
 func (m *Task) Fields(c *canon.Codec) {
 	canon.U64(c, &m.ID)
 	m.Profile.Fields(c)
+	canon.U32(c, &m.Cost)
 	canon.Optional(c, &m.Pay)
 	canon.List(c, &m.Claims, MaxClaims)
 }
 
-// Assign gives a worker one or more renditions of one source. It takes as many as it has room for, in order.
+// Assign begins an attempt: one or more renditions of one segment, from one copy of its source.
+// The worker has room for all of its tasks or for none.
 type Assign struct {
-	Source proof.Source
+	Header proof.Header
 	Tasks  []Task
 }
 
 // Fields implements canon.Value.
 func (m *Assign) Fields(c *canon.Codec) {
-	m.Source.Fields(c)
+	m.Header.Fields(c)
 	canon.List(c, &m.Tasks, proof.MaxRenditions)
+}
+
+// Chunk continues an attempt's source with whole frames. Frames and Ms are totals, as in a segment.Prefix.
+// A worker skips the chunks and the trailer of an attempt whose tasks it has all answered.
+type Chunk struct {
+	Attempt    TaskID
+	Frames, Ms uint32
+}
+
+// Fields implements canon.Value.
+func (m *Chunk) Fields(c *canon.Codec) {
+	canon.U64(c, &m.Attempt)
+	canon.U32(c, &m.Frames)
+	canon.U32(c, &m.Ms)
+}
+
+// Trailer ends an attempt's source. A worker signs nothing until it has held Source against the header and the bytes.
+type Trailer struct {
+	Attempt TaskID
+	Source  proof.Source
+	// Repays has a new ticket for each task whose price has changed with the duration. The old one is void.
+	Repays []Repay
+}
+
+// Fields implements canon.Value.
+func (m *Trailer) Fields(c *canon.Codec) {
+	canon.U64(c, &m.Attempt)
+	m.Source.Fields(c)
+	canon.List(c, &m.Repays, proof.MaxRenditions)
+}
+
+// A Repay replaces a task's ticket.
+type Repay struct {
+	Task TaskID
+	Pay  Pay
+}
+
+// Fields implements canon.Value.
+func (m *Repay) Fields(c *canon.Codec) {
+	canon.U64(c, &m.Task)
+	m.Pay.Fields(c)
 }
 
 // Cancel asks for a task's answer now. Unless the worker has sent one, it declines the task as Cancelled. A referee still settles a cancelled dispute.
@@ -149,7 +196,35 @@ type Cancel struct {
 // Fields implements canon.Value.
 func (m *Cancel) Fields(c *canon.Codec) { canon.U64(c, &m.ID) }
 
-// Result delivers an output.
+// Progress says that all of an attempt's unanswered tasks have finished the chunks up to Ms, and carries their new output.
+type Progress struct {
+	Load
+	Attempt TaskID
+	Ms      uint32
+	Parts   []Part
+}
+
+// Fields implements canon.Value.
+func (m *Progress) Fields(c *canon.Codec) {
+	m.Load.Fields(c)
+	canon.U64(c, &m.Attempt)
+	canon.U32(c, &m.Ms)
+	canon.List(c, &m.Parts, proof.MaxRenditions)
+}
+
+// A Part is the next bytes of one task's output.
+type Part struct {
+	Task  TaskID
+	Bytes uint32
+}
+
+// Fields implements canon.Value.
+func (m *Part) Fields(c *canon.Codec) {
+	canon.U64(c, &m.Task)
+	canon.U32(c, &m.Bytes)
+}
+
+// Result ends an output. Its receipt covers the task's parts and this frame's payload, and names the ticket that is in force.
 type Result struct {
 	Load
 	ID      TaskID
@@ -163,53 +238,18 @@ func (m *Result) Fields(c *canon.Codec) {
 	m.Receipt.Fields(c)
 }
 
-// A Verdict is a referee's finding that a worker signed a wrong output. It holds all that the ledger needs to convict.
-type Verdict struct {
-	Claim, Finding proof.Receipt
-	Referee        proof.Certificate
-}
-
-// Fields implements canon.Value.
-func (m *Verdict) Fields(c *canon.Codec) {
-	m.Claim.Fields(c)
-	m.Finding.Fields(c)
-	m.Referee.Fields(c)
-}
-
-// Request returns the call that files it.
-func (m *Verdict) Request() *pb.ConvictRequest {
-	return &pb.ConvictRequest{Receipt: canon.Marshal(&m.Claim), Verdict: canon.Marshal(&m.Finding), RefereeCertificate: canon.Marshal(&m.Referee)}
-}
-
-// Starved warns that a task's machine is holding it back.
-type Starved struct {
-	Load
-	ID TaskID
-	// WorkedMs is the CPU time that it has had, and Percent the part of a core that it is getting now.
-	WorkedMs uint32
-	Percent  uint8
-}
-
-// Fields implements canon.Value.
-func (m *Starved) Fields(c *canon.Codec) {
-	m.Load.Fields(c)
-	canon.U64(c, &m.ID)
-	canon.U32(c, &m.WorkedMs)
-	canon.U8(c, &m.Percent)
-}
-
 // A Cause says why a task has no output.
 type Cause uint8
 
 // The causes of a Decline.
 const (
-	// Full means that no slot was free.
+	// Full means that the worker had no room for the attempt.
 	Full Cause = iota + 1
 	// BadPay means that the ticket was invalid, too cheap, or too near its draw.
 	BadPay
-	// BadSource means that the source does not decode cleanly, or has no well-formed output.
+	// BadSource means that the source does not decode cleanly, has no well-formed output, or is not what its trailer says.
 	BadSource
-	// Failed means a fault of the worker's own, such as a full disk or two runs that differ.
+	// Failed means a fault that may be the worker's own, such as a full disk or two runs that differ.
 	Failed
 	// Cancelled acknowledges a Cancel.
 	Cancelled
@@ -229,4 +269,22 @@ func (m *Decline) Fields(c *canon.Codec) {
 	canon.U64(c, &m.ID)
 	canon.U8(c, &m.Cause)
 	c.String(&m.Detail)
+}
+
+// A Verdict is a referee's finding that a worker signed a wrong output. It holds all that the ledger needs to convict.
+type Verdict struct {
+	Claim, Finding proof.Receipt
+	Referee        proof.Certificate
+}
+
+// Fields implements canon.Value.
+func (m *Verdict) Fields(c *canon.Codec) {
+	m.Claim.Fields(c)
+	m.Finding.Fields(c)
+	m.Referee.Fields(c)
+}
+
+// Request returns the call that files it.
+func (m *Verdict) Request() *pb.ConvictRequest {
+	return &pb.ConvictRequest{Receipt: canon.Marshal(&m.Claim), Verdict: canon.Marshal(&m.Finding), RefereeCertificate: canon.Marshal(&m.Referee)}
 }

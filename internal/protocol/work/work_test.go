@@ -1,6 +1,7 @@
 package work
 
 import (
+	"math"
 	"strings"
 	"testing"
 
@@ -12,7 +13,10 @@ import (
 )
 
 func blanks() []canon.Value {
-	return []canon.Value{new(Hello), new(Welcome), new(Refusal), new(Assign), new(Cancel), new(Result), new(Decline), new(Load)}
+	return []canon.Value{
+		new(Hello), new(Welcome), new(Refusal), new(Assign), new(Cancel), new(Result), new(Decline), new(Load),
+		new(Chunk), new(Trailer), new(Progress), new(Verdict),
+	}
 }
 
 // samples has a message for each of blanks.
@@ -20,14 +24,18 @@ func samples() []canon.Value {
 	receipt := proof.Receipt{Job: proof.Job{Channel: "news", Position: 3, Profile: proof.DefaultLadder()[0], Engine: "builtin"}, Output: proof.Hash{1}}
 	pay := &Pay{ticket.Book{Prize: 9, Draw: 4}, ticket.Ticket{Slice: ticket.Slice{Offset: 1, Size: 2}}}
 	return []canon.Value{
-		&Hello{"ffmpeg", 6},
+		&Hello{"ffmpeg"},
 		&Welcome{proof.Certificate{Role: proof.RoleRun, Name: "gateway-1"}},
 		&Refusal{"banned"},
-		&Assign{proof.Source{Channel: "news", Frames: 60}, []Task{{ID: 1, Pay: pay}, {ID: 2, Claims: []proof.Receipt{receipt}}}},
+		&Assign{proof.Header{Channel: "news", NominalMs: 2000}, []Task{{ID: 1, Cost: Core, Pay: pay}, {ID: 2, Claims: []proof.Receipt{receipt}}}},
 		&Cancel{7},
 		&Result{Load{1, 2}, 3, receipt},
 		&Decline{Load{4, 5}, 6, BadPay, "too cheap"},
 		&Load{8, 9},
+		&Chunk{1, 2, 3},
+		&Trailer{1, proof.Source{Channel: "news", Frames: 60, Time: 1, FrameRate: 30_000}, []Repay{{2, *pay}}},
+		&Progress{Load{1, 2}, 3, 4, []Part{{5, 6}}},
+		&Verdict{Claim: receipt, Finding: receipt},
 	}
 }
 
@@ -51,8 +59,26 @@ func TestLargestHeadsFit(t *testing.T) {
 		bundle[i] = Task{Profile: profile, Pay: new(Pay)}
 	}
 	for _, tasks := range [][]Task{bundle, {{Profile: profile, Claims: claims}}} {
-		require.Less(t, len(canon.Marshal(&Assign{proof.Source{Channel: name}, tasks})), Limits.Head)
+		require.Less(t, len(canon.Marshal(&Assign{proof.Header{Channel: name}, tasks})), Limits.Head)
 	}
+	require.Less(t, len(canon.Marshal(&Trailer{Source: proof.Source{Channel: name}, Repays: make([]Repay, proof.MaxRenditions)})), Limits.Head)
+}
+
+func TestCostsFollowPixelsAndAreBounded(t *testing.T) {
+	ladder := func(h proof.Header, width, height int) CPU {
+		total := DecodeCost(&h, width, height)
+		for _, profile := range proof.DefaultLadder() {
+			total += EncodeCost(&h, width, height, profile)
+		}
+		return total
+	}
+	usual := proof.Header{FrameRate: 30_000, NominalMs: 2000}
+	require.InDelta(t, 600, float64(ladder(usual, 1280, 720)), 50)
+	require.InDelta(t, 1400, float64(ladder(proof.Header{FrameRate: 60_000, NominalMs: 2000}, 1920, 1080)), 50)
+	require.Equal(t, ladder(usual, 1280, 720), ladder(usual, 720, 1280))
+	require.Greater(t, ladder(proof.Header{FrameRate: 30_000, NominalMs: 2000, LeadIn: 60}, 1280, 720), ladder(usual, 1280, 720))
+	require.Equal(t, 4*leastCost, ladder(proof.Header{}, 0, 0))
+	require.Equal(t, 500*Core, ladder(proof.Header{FrameRate: math.MaxUint32, LeadIn: math.MaxUint32}, 4096, 4096))
 }
 
 // FuzzMessages demands that whatever decodes has no second encoding.

@@ -53,8 +53,6 @@ type Rendition struct {
 	// Done takes an error, which may come before Close, or an output that is whole and has passed Check.
 	// It is called at most once. A worker signs what it is given.
 	Done func(output []byte, err error)
-	// Starved, if set, may be called every StarvedEvery while the run is getting under half of a core.
-	Starved func(Starvation)
 }
 
 // New returns this machine's engine of the network's kind, bound to the build that is installed now.

@@ -104,6 +104,15 @@ func (w *Wallet) Hold(pay *work.Pay) (Mark, error) {
 	return w.queue(kindTicket, pay), nil
 }
 
+// Hurry starts the sync of the ticket with this mark now, for one that is about to be awaited.
+func (w *Wallet) Hurry(mark Mark) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.written < mark {
+		w.due.Reset(0)
+	}
+}
+
 // Await returns nil once the ticket with this mark will survive a power cut.
 func (w *Wallet) Await(mark Mark) error {
 	w.mu.Lock()

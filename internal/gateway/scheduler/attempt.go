@@ -1,0 +1,178 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+const (
+	// An attempt may leave this long after the view of bans that it was started under goes stale.
+	// With the view's age and work.AckTimeout, that is less than the 10 s in which a ban must hold.
+	leaveWithin = time.Second
+	// cancelTimeout is how long a worker has to answer a cancel before it loses its link.
+	cancelTimeout = 4 * time.Second
+)
+
+// An attempt is one copy of a source on one worker.
+type attempt struct {
+	id      work.TaskID
+	seg     *Segment
+	worker  *Worker
+	purpose purpose
+	engine  string
+	// tasks holds those that are running.
+	tasks     []*task
+	sentBytes int
+	progress
+}
+
+type taskState uint8
+
+const (
+	running   taskState = iota
+	cancelled           // Its worker has yet to answer the cancel.
+	delivered           // Its output came before any cancel, and may be listed.
+	// A late output answered a cancel. It can accuse another, but vouches for none, since its worker chose the moment.
+	late
+	flawed // It has a receipt, but the bytes are malformed or did not come.
+)
+
+// A task is one job of an attempt.
+type task struct {
+	*attempt
+	id    work.TaskID
+	job   *job
+	cost  work.CPU
+	pay   *work.Pay
+	state taskState
+	// answerBy is when the answer to its cancel is overdue.
+	answerBy time.Time
+	output   *Output
+
+	// unsampled says that its own coins asked for no check. Those of a later hedge do not hold it up.
+	unsampled bool
+	// passed says that it has counted toward its worker's probation.
+	passed bool
+	// accused says that its output awaits a referee's ruling, and claims are the tasks that a dispute rules on.
+	accused bool
+	claims  []*task
+}
+
+func (t *task) onTime() bool { return t.state == running && t.lag == keepingUp }
+
+func (t *task) isAccused() bool { return t.accused }
+
+func (t *task) agrees(o *task) bool { return t.output.Receipt.Output == o.output.Receipt.Output }
+
+// start gives a worker the jobs, or as many as the account can pay for, and reports whether that was any.
+func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
+	seg := jobs[0].seg
+	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine}
+	assign := &work.Assign{Header: *seg.Header, Tasks: make([]work.Task, 0, len(jobs))}
+	for i, j := range jobs {
+		j.useEngine(w.Engine)
+		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
+		if !w.referee {
+			if t.pay = s.pay(t, seg.Header.NominalMs); t.pay == nil {
+				break
+			}
+		}
+		offered := work.Task{ID: t.id, Profile: j.profile, Cost: t.cost, Pay: t.pay}
+		for _, o := range j.tasks {
+			if why == purposeDispute && o.accused && len(t.claims) < work.MaxClaims {
+				t.claims, offered.Claims = append(t.claims, o), append(offered.Claims, o.output.Receipt)
+			}
+		}
+		w.lastTask, w.held, w.tasks[t.id] = t.id, w.held+t.cost, t
+		a.tasks, j.tasks, assign.Tasks = append(a.tasks, t), append(j.tasks, t), append(assign.Tasks, offered)
+		s.Counts.Tasks[why]++
+	}
+	if len(a.tasks) == 0 {
+		return false
+	}
+	if len(w.attempts) == 0 {
+		w.busyFrom(s.now, len(seg.input.Data))
+	}
+	w.attempts, seg.attempts = append(w.attempts, a), append(seg.attempts, a)
+	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin)})
+	if why == purposeHedge {
+		s.hedges -= float64(len(a.tasks))
+	}
+	for _, t := range a.tasks {
+		s.sample(t)
+	}
+	s.feed(a)
+	return true
+}
+
+// pay keeps checks out of the books of first tasks, where the gaps would give the sample away.
+func (s *Scheduler) pay(t *task, durationMs uint32) *work.Pay {
+	w, account := t.worker, t.seg.Account
+	price := w.Rate.Price(t.job.profile, durationMs)
+	if t.purpose == purposeFirst {
+		if pay := s.payer.Issue(account, false, price, w.Key, t.job.id); pay != nil {
+			return pay
+		}
+	}
+	return s.payer.Issue(account, true, price, w.Key, t.job.id)
+}
+
+// feed sends an attempt all of the source that it lacks, as one chunk.
+func (s *Scheduler) feed(a *attempt) {
+	seg := a.seg
+	rest := seg.input.Data[a.sentBytes:]
+	a.sentBytes = len(seg.input.Data)
+	a.sent(s.now, seg.input.Ms, seg.trailer != nil)
+	if seg.trailer == nil {
+		s.send(a.worker, work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
+		return
+	}
+	// Pay ends at the price of the frames that were really sent.
+	trailer := &work.Trailer{Attempt: a.id, Source: seg.trailer.Source}
+	for _, t := range a.tasks {
+		if t.pay != nil && t.pay.Ticket.Size != a.worker.Rate.Price(t.job.profile, seg.input.Ms) {
+			if pay := s.pay(t, seg.input.Ms); pay != nil {
+				s.void(t)
+				t.pay, trailer.Repays = pay, append(trailer.Repays, work.Repay{Task: t.id, Pay: *pay})
+			}
+		}
+	}
+	s.send(a.worker, work.KindTrailer, trailer, rest)
+}
+
+// stop takes a task off its attempt, and frees its credit.
+func (s *Scheduler) stop(t *task, state taskState) {
+	if a, w := t.attempt, t.worker; t.state == running {
+		w.held, s.noRoomFor = w.held-t.cost, 0
+		if a.tasks = remove(a.tasks, t); len(a.tasks) == 0 {
+			w.attempts, a.seg.attempts = remove(w.attempts, a), remove(a.seg.attempts, a)
+		}
+	}
+	t.state = state
+}
+
+// cancel stops a running task. If the worker has been sent the whole source, the ticket stands until it answers.
+func (s *Scheduler) cancel(t *task) {
+	w := t.worker
+	if s.stop(t, cancelled); !t.chunks[len(t.chunks)-1].last {
+		s.void(t)
+	}
+	t.job.tasks = remove(t.job.tasks, t)
+	t.answerBy, w.cancelled = s.now.Add(cancelTimeout), append(w.cancelled, t)
+	if w.state < closing {
+		s.send(w, work.KindCancel, &work.Cancel{ID: t.id}, nil)
+	}
+}
+
+func (s *Scheduler) void(t *task) {
+	if t.pay != nil {
+		s.payer.Void(t.pay)
+		t.pay = nil
+	}
+}
+
+func remove[T comparable](list []T, item T) []T {
+	return slices.DeleteFunc(list, func(o T) bool { return o == item })
+}

@@ -1,0 +1,131 @@
+package scheduler
+
+import (
+	"time"
+)
+
+const (
+	// A chunk may take paceSlack times its usual time, and then progressGrace and the worker's round trip.
+	paceSlack     = 1.5
+	progressGrace = 150 * time.Millisecond
+	// An attempt that is stuckAfter past that is hedged whatever the budget, and under its own operator if need be.
+	stuckAfter = time.Second
+	// A frame of pre-roll is only decoded, so it counts as this share of one.
+	preRollShare = 0.25
+	// A pace stays within these, and one attempt moves it by a quarter of at most a doubling or a halving.
+	fastestPace, slowestPace = 0.05, 4.0
+)
+
+// A pace is how long a channel's segments take to transcode, over their duration. Until one has been timed it is 1.
+type pace struct {
+	ratio  float64
+	timed  bool
+	usedAt time.Time
+}
+
+func (s *Scheduler) paceOf(channel string) *pace {
+	p := s.paces[channel]
+	if p == nil {
+		p = &pace{ratio: 1}
+		s.paces[channel] = p
+	}
+	p.usedAt = s.now
+	return p
+}
+
+func (p *pace) of(ms uint32) time.Duration {
+	return time.Duration(p.ratio * float64(ms) * float64(time.Millisecond))
+}
+
+func (p *pace) observe(ratio float64) {
+	if p.timed {
+		ratio = p.ratio + (min(max(ratio, p.ratio/2), 2*p.ratio)-p.ratio)/4
+	}
+	p.ratio, p.timed = min(max(ratio, fastestPace), slowestPace), true
+}
+
+type lag uint8
+
+const (
+	keepingUp lag = iota
+	behind
+	stuck
+)
+
+// progress follows how far an attempt's output is behind its input.
+type progress struct {
+	chunks []chunk
+	// finished counts the chunks that the worker has finished. The last of them was, or should have been, at finishedAt.
+	finished   int
+	finishedAt time.Time
+	lag        lag
+	// lagged says that it has been behind at some time, which a worker can choose to be.
+	lagged bool
+}
+
+type chunk struct {
+	// The chunk runs from fromMs to toMs of the segment.
+	fromMs, toMs uint32
+	sentAt       time.Time
+	last         bool
+}
+
+func (p *progress) sent(now time.Time, ms uint32, last bool) {
+	c := chunk{toMs: ms, sentAt: now, last: last}
+	if n := len(p.chunks); n > 0 {
+		c.fromMs = min(p.chunks[n-1].toMs, ms)
+	}
+	p.chunks = append(p.chunks, c)
+}
+
+// expected returns the latest that a healthy worker would finish the attempt's next chunk.
+func (a *attempt) expected() time.Time {
+	c, h := a.chunks[a.finished], a.seg.Header
+	ms := float64(c.toMs - c.fromMs)
+	if a.finished == 0 && h.FrameRate > 0 {
+		ms += preRollShare * float64(h.LeadIn) * 1e6 / float64(h.FrameRate)
+	}
+	if a.purpose == purposeDispute {
+		ms *= 2
+	}
+	return later(a.finishedAt, c.sentAt).Add(a.seg.pace.of(uint32(paceSlack * ms)))
+}
+
+// reach takes the worker's word that it has finished the chunks up to ms. Only its results finish the last one.
+// Time that it has saved is not kept, and time that it has lost is.
+func (a *attempt) reach(now time.Time, ms uint32) {
+	for a.finished < len(a.chunks) && a.chunks[a.finished].toMs <= ms && !a.chunks[a.finished].last {
+		if a.finishedAt = a.expected(); now.Before(a.finishedAt) {
+			a.finishedAt = now
+		}
+		a.finished++
+	}
+}
+
+// lagOf judges no attempt in the first half of its segment. An engine starts slowly, and one that is started halfway still catches up.
+func (s *Scheduler) lagOf(a *attempt) lag {
+	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && seg.input.Ms < seg.Header.NominalMs/2 {
+		return keepingUp
+	}
+	switch due := a.expected().Add(progressGrace + a.worker.roundTrip); {
+	case !s.overdue(a.worker, due):
+		return keepingUp
+	case s.now.Sub(due) > stuckAfter:
+		return stuck
+	}
+	return behind
+}
+
+// learn takes the time of an attempt that has made the top rendition, unless the gateway's own lag is in it.
+// Its pace is the least that explains when it ended, since it may have waited for any chunk.
+func (s *Scheduler) learn(a *attempt) {
+	if a.purpose == purposeDispute || a.chunks[0].sentAt.Before(s.laggedAt) {
+		return
+	}
+	ratio := slowestPace
+	for _, c := range a.chunks {
+		took := s.now.Sub(c.sentAt) - a.worker.roundTrip
+		ratio = min(ratio, took.Seconds()*1000/float64(max(a.seg.input.Ms-min(c.fromMs, a.seg.input.Ms), 1)))
+	}
+	a.seg.pace.observe(ratio)
+}

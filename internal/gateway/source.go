@@ -1,0 +1,65 @@
+package gateway
+
+import (
+	"fmt"
+
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A source is a whole segment whose signed statement has been held against its bytes.
+type source struct {
+	segment.Trailer
+	whole  segment.Prefix
+	digest proof.Hash
+	expect *validate.Expectation
+}
+
+// checkHeader binds a segment that is still arriving to its broadcaster.
+func (g *gateway) checkHeader(channel *registry.Channel, in *ingest.Segment) error {
+	switch h := &in.Header; {
+	case h.NominalMs == 0 || h.NominalMs > proof.MaxDurationMs:
+		return fmt.Errorf("%w segment: its header says %d ms; it must be from 1 to %d", ingest.ErrMalformed, h.NominalMs, proof.MaxDurationMs)
+	case !in.Delegated && !channel.Certificate.Broadcaster.Signs(g.network.Key, h):
+		return errUnsigned(h.Channel)
+	}
+	return nil
+}
+
+func errUnsigned(channel string) error {
+	return fmt.Errorf("%w: the segment is not signed by the key of channel %q's account", ingest.ErrUnauthorized, channel)
+}
+
+// checkSource binds a segment that has ended to its broadcaster.
+func (g *gateway) checkSource(channel *registry.Channel, in *ingest.Segment, end segment.Snapshot) (*source, error) {
+	switch statement := &end.Trailer.Source; {
+	case in.Delegated:
+		return g.signSource(&in.Header, end.Prefix, *end.Trailer)
+	case !channel.Certificate.Broadcaster.Signs(g.network.Key, statement):
+		return nil, errUnsigned(in.Header.Channel)
+	case !statement.Follows(&in.Header):
+		return nil, fmt.Errorf("%w segment: its trailer does not match its header", ingest.ErrMalformed)
+	case statement.Hash != proof.Sum(end.Data):
+		return nil, fmt.Errorf("%w segment: its bytes are not the ones that were signed", ingest.ErrMalformed)
+	}
+	return g.readSource(end.Prefix, *end.Trailer)
+}
+
+// signSource completes a trailer in the gateway's own name.
+func (g *gateway) signSource(h *proof.Header, whole segment.Prefix, trailer segment.Trailer) (*source, error) {
+	trailer.Source = h.Source(proof.Sum(whole.Data), &trailer.Source)
+	g.incarnation.Sign(g.network.Key, &trailer.Source)
+	return g.readSource(whole, trailer)
+}
+
+func (g *gateway) readSource(whole segment.Prefix, trailer segment.Trailer) (src *source, err error) {
+	src = &source{Trailer: trailer, whole: whole, digest: proof.Digest(g.network.Key, &trailer.Source)}
+	if src.expect, err = engine.Expect(g.network.Engine, &src.Source, whole.Data); err != nil {
+		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
+	}
+	return src, nil
+}

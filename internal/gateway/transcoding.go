@@ -1,0 +1,206 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A sender that falls senderSlack behind real time loses its workers, and its segment starts again once it is whole.
+const senderSlack = time.Second
+
+// A timer that fires ownPause late shows that this process was paused, and the sender's frames may be waiting to be read.
+const ownPause = 50 * time.Millisecond
+
+// errWantsWhole says that a segment cannot be followed as it arrives, and should be tried again at its end.
+var errWantsWhole = errors.New("the segment can be taken only whole")
+
+// A transcoding is a segment while the scheduler has it.
+type transcoding struct {
+	scheduler.Segment
+	channel *registry.Channel
+	outline *engine.Outline
+	// began is when its first frame would have left a sender in real time.
+	began time.Time
+	done  chan struct{}
+
+	// The goroutine that follows the sender writes these under g.mu. source is nil until the trailer.
+	input  segment.Prefix
+	source *source
+}
+
+// newTranscoding checks what has come of a segment, and works out its jobs.
+func (g *gateway) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
+	t = &transcoding{channel: channel, began: time.Now().Add(-milliseconds(first.Ms)), done: make(chan struct{}), input: first.Prefix}
+	header := &in.Header
+	if first.Trailer == nil {
+		err = g.checkHeader(channel, in)
+	} else if t.source, err = g.checkSource(channel, in, first); err == nil {
+		header = new(t.source.Source.Header())
+	}
+	if err != nil {
+		return nil, err
+	}
+	if t.outline, err = engine.Begin(g.network.Engine, header, first.Data); err != nil {
+		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
+	}
+	t.Segment = scheduler.Segment{
+		Header: header, Digest: proof.Digest(g.network.Key, header), Width: t.outline.Width, Height: t.outline.Height,
+		Ladder: channel.Ladder, Account: channel.Account, RateCap: g.registry.RateCap(channel.Account), Owner: t,
+	}
+	return t, nil
+}
+
+func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
+
+func (t *transcoding) nominalEnd() time.Time { return t.began.Add(milliseconds(t.Header.NominalMs)) }
+
+// maxBytes bounds a rendition of what has come.
+func (t *transcoding) maxBytes(profile proof.Profile) int {
+	if t.source != nil {
+		return t.source.expect.MaxBytes(profile)
+	}
+	return t.outline.MaxBytes(profile, t.input)
+}
+
+// mostBytes bounds all renditions. Until the trailer, it is an estimate from the header and the first chunk.
+func (t *transcoding) mostBytes() (bytes int) {
+	nominal := segment.Prefix{Data: t.input.Data, Ms: t.Header.NominalMs, Frames: uint32(uint64(t.Header.FrameRate) * uint64(t.Header.NominalMs) / 1e6)}
+	for _, profile := range t.Ladder {
+		if t.source != nil {
+			bytes += t.maxBytes(profile)
+		} else {
+			bytes += t.outline.MaxBytes(profile, nominal)
+		}
+	}
+	return bytes
+}
+
+// start hands a segment to the scheduler.
+func (g *gateway) start(t *transcoding) {
+	var trailer *segment.Trailer
+	if t.source != nil {
+		trailer = &t.source.Trailer
+	}
+	g.schedule(func(now time.Time) { g.scheduler.Submit(now, &t.Segment, t.input, trailer) })
+}
+
+// follow passes a source on to its workers as it comes, up to its trailer. If there is no good trailer, it closes the segment.
+func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment) (err error) {
+	defer func() {
+		if err != nil {
+			g.closeEarly(t)
+		}
+	}()
+	behind := time.NewTimer(senderSlack)
+	defer behind.Stop()
+	var excusedUntil time.Time
+	for t.source == nil {
+		next := in.Stream.Snapshot()
+		switch {
+		case next.Err != nil:
+			return next.Err
+		case next.Trailer != nil:
+			src, err := g.checkSource(t.channel, in, next)
+			if err == nil {
+				g.end(t, src, true)
+			}
+			return err
+		case next.Ms > proof.MaxDurationMs:
+			return fmt.Errorf("%w segment: it has gone on past %d ms", ingest.ErrMalformed, proof.MaxDurationMs)
+		case len(next.Data) > len(t.input.Data):
+			g.schedule(func(now time.Time) {
+				t.input = next.Prefix
+				g.scheduler.Input(now, &t.Segment, t.input)
+			})
+		}
+		due := slices.MaxFunc([]time.Time{t.began.Add(milliseconds(next.Ms) + senderSlack), excusedUntil}, time.Time.Compare)
+		if time.Now().After(due) {
+			return errWantsWhole
+		}
+		behind.Reset(time.Until(due))
+		select {
+		case <-next.Changed:
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		case <-behind.C:
+		}
+		if time.Since(due) > ownPause {
+			excusedUntil = time.Now().Add(senderSlack / 2)
+		}
+	}
+	return nil
+}
+
+func (g *gateway) end(t *transcoding, src *source, wanted bool) {
+	g.schedule(func(now time.Time) {
+		t.input, t.source = src.whole, src
+		g.scheduler.End(now, &t.Segment, src.whole, &src.Trailer, wanted)
+	})
+}
+
+// closeEarly ends a segment that will not be listed, with a statement of the gateway's own for what its
+// workers have had. They sign for that, are sampled as usual, and are paid its price.
+func (g *gateway) closeEarly(t *transcoding) {
+	whole := t.input
+	whole.Ms = max(whole.Ms, 1)
+	src, err := g.signSource(t.Header, whole, segment.Trailer{Source: proof.Source{DurationMs: whole.Ms, Frames: whole.Frames}, Ingested: time.Now()})
+	if err != nil {
+		g.abandon(t) // Nothing of it can be transcoded.
+		return
+	}
+	g.end(t, src, false)
+}
+
+func (g *gateway) abandon(t *transcoding) {
+	g.schedule(func(now time.Time) { g.scheduler.Abandon(now, &t.Segment) })
+}
+
+// awaitOutputs returns once the scheduler is done. It abandons the jobs if this gateway cannot list them while others could.
+func (g *gateway) awaitOutputs(t *transcoding) (abandoned bool) {
+	check := time.NewTicker(checkEvery)
+	defer check.Stop()
+	for {
+		select {
+		case <-t.done:
+			return abandoned && len(t.Outputs) < len(t.Ladder)
+		case <-check.C:
+			if channel := t.Header.Channel; g.sentAway(channel) != nil && g.cannotList(channel) != nil {
+				abandoned = true
+				g.abandon(t)
+			}
+		}
+	}
+}
+
+// schedule runs an event under the lock, and carries out the scheduler's actions. Messages are only queued under
+// the lock, which keeps them in order. They are encrypted and written after it.
+func (g *gateway) schedule(event func(now time.Time)) {
+	var sends [8]scheduler.Send
+	g.mu.Lock()
+	event(time.Now())
+	actions := g.scheduler.Take(scheduler.Actions{Sends: sends[:0]})
+	for _, send := range actions.Sends {
+		send.Link.(*workerLink).HoldUntil(send.Expiry, send.Kind, send.Head, send.Payload)
+	}
+	g.mu.Unlock()
+
+	for _, seg := range actions.Done {
+		close(seg.Owner.(*transcoding).done)
+	}
+	for _, send := range actions.Sends {
+		send.Link.(*workerLink).Flush()
+	}
+	for _, link := range actions.Aborts {
+		link.(*workerLink).Abort()
+	}
+}

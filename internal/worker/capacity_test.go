@@ -1,0 +1,97 @@
+package worker
+
+import (
+	"math"
+	"runtime"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// run gives a meter segments that are stated at half a core, and use that many times as much.
+func (m *meter) run(segments int, ratio float64) float64 {
+	for range segments {
+		m.observe(work.Core/2, 2*time.Second, time.Duration(ratio*float64(time.Second)))
+	}
+	return float64(m.capacity())
+}
+
+func TestCapacitySettlesWithinAFewSegments(t *testing.T) {
+	for _, ratio := range []float64{0.1, 0.5, 1, 2, 10} {
+		m := &meter{cores: 10}
+		require.InEpsilon(t, 9000/ratio, m.run(2, ratio), 0.01)
+		m.run(100, ratio)
+		require.InEpsilon(t, 9000/(2*ratio), m.run(meterWindow, 2*ratio), 0.01, "the machine has slowed")
+	}
+}
+
+func TestOneOddStreamDoesNotThrowTheCapacity(t *testing.T) {
+	for _, odd := range []float64{0, 1000} {
+		m := &meter{cores: 10}
+		require.InDelta(t, 15000, m.run(1, odd), 12001, "even as the first segment")
+		for range 10 {
+			m.run(meterWindow-1, 1)
+			require.InEpsilon(t, 9000, m.run(1, odd), 0.15)
+		}
+	}
+}
+
+func TestCapacityIsBounded(t *testing.T) {
+	require.InEpsilon(t, MaxSlots*900*ratioLimit, (&meter{cores: MaxSlots}).run(100, 0), 0.01)
+	require.InEpsilon(t, 900/ratioLimit, (&meter{cores: 1}).run(100, 1e6), 0.01)
+}
+
+func TestStatesTheCapacityThatItMeasures(t *testing.T) {
+	w := newWorker(t)
+	started, s := w.script(2*taskCost*2*time.Millisecond), w.link()
+	s.assign(1)
+	script := receive(t, started)
+	receive(t, script.closed)
+	script.done([]byte("output"), nil)
+	result, _ := s.result()
+	require.Equal(t, work.Load{Capacity: 900, Credit: 900}, result.Load)
+}
+
+func TestOffersNoMoreCoresForFFmpegThanTheMachineHas(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleNone, engine.FFmpeg)
+	w.cfg.Slots = MaxSlots
+	s := w.link()
+	s.send(work.KindPing, nil)
+	require.InDelta(t, 900*runtime.NumCPU(), float64(s.heartbeat().Capacity), 1)
+}
+
+func TestCreditIsWhatOtherGatewaysDoNotHold(t *testing.T) {
+	w := newWorker(t)
+	second := w.gateway("gateway-2")
+	w.holdRenditions()
+	a := w.link()
+	b := second.welcome()
+	a.assign(3)
+	b.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	require.Equal(t, idle, a.heartbeat())
+
+	b.assign(2)
+	b.declined(work.Full, "")
+	b.declined(work.Full, "")
+	b.assign(1) // It overbooks the worker, within its margin.
+	a.awaitLoad(work.Load{Capacity: 1800, Credit: 1250})
+
+	b.send(work.KindCancel, &work.Cancel{ID: b.last})
+	b.declined(work.Cancelled, "")
+	a.conn.Close()
+	b.awaitLoad(idle)
+}
+
+func TestAnIdleWorkerTakesAnAttemptOfAnyCost(t *testing.T) {
+	s := newWorker(t).link()
+	o := s.offer(1)
+	o.Tasks[0].Cost = math.MaxUint32
+	s.whole(o)
+	s.result()
+}

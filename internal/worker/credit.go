@@ -1,0 +1,71 @@
+package worker
+
+import (
+	"time"
+
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// overbooking is how far past its capacity a worker goes when gateways spend the same credit at once.
+	overbooking = 1.25
+	// A task holds at least leastCost, and at most dearestCost, whatever its gateway says.
+	leastCost, dearestCost = work.Core / 100, 400 * work.Core
+	// bytesPerCore bounds the sources in hand, and with them the outputs.
+	bytesPerCore = 4 * proof.MaxSourceBytes
+)
+
+// All of these need the worker's lock.
+
+func (l *link) load() work.Load {
+	w := l.w
+	if l.draining {
+		return work.Load{Capacity: w.capacity}
+	}
+	return work.Load{Capacity: w.capacity, Credit: w.capacity - min(w.held-l.held, w.capacity)}
+}
+
+// hasRoom reports whether an attempt fits. Any fits an idle worker, or a small machine could never be measured again.
+func (l *link) hasRoom(cost work.CPU) bool {
+	w := l.w
+	return !l.draining && (w.held == 0 || float64(w.held)+float64(cost) <= overbooking*float64(w.capacity))
+}
+
+func (l *link) hold(cost work.CPU) {
+	l.held, l.w.held = l.held+cost, l.w.held+cost
+	tasksInHand.Inc()
+	heldCores.Add(float64(cost) / float64(work.Core))
+}
+
+func (l *link) release(cost work.CPU) {
+	l.held, l.w.held = l.held-cost, l.w.held-cost
+	tasksInHand.Dec()
+	heldCores.Sub(float64(cost) / float64(work.Core))
+}
+
+// measure corrects the capacity by an attempt that made all of its outputs.
+func (w *worker) measure(cost work.CPU, media, used time.Duration) {
+	w.meter.observe(cost, media, used)
+	w.setCapacity()
+}
+
+func (w *worker) setCapacity() {
+	w.capacity = w.meter.capacity()
+	capacityCores.Set(float64(w.capacity) / float64(work.Core))
+}
+
+// offerCredit corrects the idle links whose credit is far out, or has become the whole capacity, which
+// the largest attempts wait for. A busy link hears with its next message.
+func (w *worker) offerCredit() {
+	for l := range w.links {
+		if len(l.tasks) > 0 {
+			continue
+		}
+		load := l.load()
+		moved := max(load.Credit, l.told.Credit) - min(load.Credit, l.told.Credit)
+		if moved > 0 && moved >= load.Capacity/4 || load.Credit == load.Capacity && l.told.Credit < l.told.Capacity {
+			l.sendLoad()
+		}
+	}
+}
