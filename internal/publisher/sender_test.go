@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const work = 400 * time.Millisecond
+const work, lastChunkWork = 400 * time.Millisecond, 50 * time.Millisecond
 
 // A gateway is the real push handler, on pipes, around a pipeline that takes its time.
 type gateway struct {
@@ -36,6 +37,11 @@ type gateway struct {
 	segments []ingest.Whole
 	ages     []time.Duration
 	starts   []ingest.Start
+	headers  []proof.Header
+	// followed sums the time for which segments were arriving.
+	followed time.Duration
+	// accepted counts connections, and heartbeats the interim replies.
+	accepted, heartbeats atomic.Int64
 }
 
 type behaviour struct {
@@ -62,6 +68,7 @@ func (g *gateway) get() behaviour {
 func (g *gateway) Accept() (net.Conn, error) {
 	select {
 	case conn := <-g.conns:
+		g.accepted.Add(1)
 		return &faultyConn{conn, g}, nil
 	case <-g.closed:
 		return nil, net.ErrClosed
@@ -77,7 +84,10 @@ type faultyConn struct {
 
 func (c *faultyConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p[:min(len(p), 16<<10)])
-	if b := c.gateway.get(); n > 0 {
+	if b := c.gateway.get(); b.dead {
+		c.Close()
+		return 0, net.ErrClosed
+	} else if n > 0 {
 		time.Sleep(max(time.Until(b.pausedUntil), b.perRead))
 	}
 	return n, err
@@ -86,6 +96,9 @@ func (c *faultyConn) Read(p []byte) (int, error) {
 func (c *faultyConn) Write(p []byte) (int, error) {
 	if time.Now().Before(c.gateway.get().pausedUntil) {
 		return len(p), nil
+	}
+	if bytes.HasPrefix(p, []byte("HTTP/1.1 102")) {
+		c.gateway.heartbeats.Add(1)
 	}
 	return c.Conn.Write(p)
 }
@@ -107,19 +120,33 @@ func (g *gateway) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, 
 func (g *gateway) End(context.Context, string, uint64, proof.Position) error { return g.get().refusal }
 
 func (g *gateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
-	whole, err := s.Await(ctx)
-	if err != nil {
-		return ingest.Result{}, err
-	}
+	arriving, began := s.Stream.Snapshot().Trailer == nil, time.Now()
 	g.mu.Lock()
-	g.segments, g.ages = append(g.segments, whole), append(g.ages, time.Since(whole.Ingested))
+	g.headers = append(g.headers, s.Header)
 	b := g.behaviour
 	g.mu.Unlock()
-	if b.cutOff {
+	if arriving && b.refusal != nil {
+		return b.result, b.refusal
+	} else if arriving && !b.cutOff {
+		s.Opened()
+	}
+	whole, err := s.Await(ctx)
+	g.mu.Lock()
+	if g.followed += time.Since(began); err == nil {
+		g.segments, g.ages = append(g.segments, whole), append(g.ages, time.Since(whole.Ingested))
+	}
+	b = g.behaviour
+	g.mu.Unlock()
+	switch {
+	case err != nil:
+		return ingest.Result{}, err
+	case b.cutOff:
 		<-ctx.Done()
 		return ingest.Result{}, ctx.Err()
-	}
-	if b.refusal == nil {
+	case b.refusal != nil:
+	case arriving:
+		time.Sleep(lastChunkWork + b.extraWork)
+	default:
 		s.Opened()
 		time.Sleep(work + b.extraWork)
 	}

@@ -107,11 +107,13 @@ func (b *body) readMedia(bytes uint32, likely, most int) error {
 	case end > proof.MaxSourceBytes:
 		return fmt.Errorf("%w: a segment may have %d MiB; lower the bitrate or the keyframe interval", ingest.ErrTooLarge, proof.MaxSourceBytes>>20)
 	}
+	if end > cap(b.data) {
+		if _, err := b.memory.Check(end - cap(b.data)); err != nil {
+			return err
+		}
+	}
 	for len(b.data) < end {
 		if len(b.data) == cap(b.data) {
-			if _, err := b.memory.Check(end - cap(b.data)); err != nil {
-				return err
-			}
 			size := min(max(end, likely), most)
 			if reserved, _ := b.memory.Check(size - cap(b.data)); !reserved {
 				size = min(max(2*cap(b.data), firstBytes), most)

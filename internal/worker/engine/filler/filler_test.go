@@ -40,3 +40,16 @@ func TestFillHasEverySize(t *testing.T) {
 		require.Equal(t, [2]int{side, 4098 - side}, [2]int{picture.Width, picture.Height})
 	}
 }
+
+func TestASmallSourceCanBeSentFrameByFrame(t *testing.T) {
+	for _, size := range []int{18 * mpegts.PacketBytes, 8192, 1500_000} {
+		data, frames := filler.Source(1, 7, size, 2000)
+		require.GreaterOrEqual(t, frames, uint32(16))
+		end := 0
+		for n := range int(frames) {
+			end = filler.FrameEnd(data, end)
+			require.Len(t, scan(t, data[:end]).Video.Units, n+1)
+		}
+		require.Len(t, data, end)
+	}
+}
