@@ -11,7 +11,7 @@ const (
 	// usableShare of the cores is offered. The rest is for links, hashes and the unevenness of video.
 	usableShare = 0.9
 	// meterWindow is how many of the latest attempts set the capacity.
-	meterWindow = 12
+	meterWindow = 24
 	// An attempt counts as at most outlierFactor dearer or cheaper than the median one.
 	outlierFactor = 3.0
 	// The ratio of used to stated CPU stays within this factor of 1, so even an engine that costs nothing has a capacity.

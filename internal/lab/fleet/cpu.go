@@ -12,9 +12,8 @@ import (
 type cpu struct {
 	cores int
 
-	mu     sync.Mutex
-	busy   []*thread
-	worked time.Duration
+	mu   sync.Mutex
+	busy []*thread
 	// The threads' progress is up to date as of at.
 	at    time.Time
 	timer *time.Timer
@@ -51,12 +50,6 @@ func newCPU(cores int) *cpu {
 }
 
 func (c *cpu) newThread() *thread { return &thread{cpu: c} }
-
-// used returns the CPU time that all threads have had.
-func (c *cpu) used() (worked time.Duration) {
-	c.update(func() { worked = c.worked })
-	return worked
-}
 
 // submit queues a burst behind the thread's others.
 func (t *thread) submit(b burst) {
@@ -106,7 +99,7 @@ func (c *cpu) advance(now time.Time) {
 		for _, t := range c.busy {
 			b := &t.queue[0]
 			progress := min(b.cpu, time.Duration(math.Round(float64(step)/c.stretch(b))))
-			t.worked, c.worked = t.worked+progress, c.worked+progress
+			t.worked += progress
 			if b.cpu -= progress; b.cpu == 0 {
 				if b.done != nil {
 					c.ended = append(c.ended, b.done)

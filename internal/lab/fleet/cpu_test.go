@@ -28,8 +28,9 @@ func (s *stopwatch) note(name string) func() {
 	}
 }
 
-func (s *stopwatch) after(wait time.Duration) map[string]time.Duration {
-	time.Sleep(wait)
+// read waits until all is over.
+func (s *stopwatch) read() map[string]time.Duration {
+	time.Sleep(time.Minute)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.at
@@ -41,7 +42,7 @@ func TestThreadsShareCoresAndNoneGetsMoreThanOne(t *testing.T) {
 		for name, work := range map[string]time.Duration{"a": 100 * milli, "b": 200 * milli, "c": 200 * milli, "d": 600 * milli} {
 			c.newThread().submit(burst{cpu: work, done: s.note(name)})
 		}
-		require.Equal(t, map[string]time.Duration{"a": 200 * milli, "b": 350 * milli, "c": 350 * milli, "d": 750 * milli}, s.after(time.Minute))
+		require.Equal(t, map[string]time.Duration{"a": 200 * milli, "b": 350 * milli, "c": 350 * milli, "d": 750 * milli}, s.read())
 	})
 }
 
@@ -57,7 +58,7 @@ func TestAThreadTakesWorkAsItComesAndACancelFreesItsCore(t *testing.T) {
 		other.cancel()
 		time.Sleep(200 * milli)
 		stream.submit(burst{cpu: 10 * milli, slowdown: 5, done: s.note("starved")})
-		require.Equal(t, map[string]time.Duration{"first": 200 * milli, "empty": 200 * milli, "second": 350 * milli, "starved": 550 * milli}, s.after(time.Minute))
+		require.Equal(t, map[string]time.Duration{"first": 200 * milli, "empty": 200 * milli, "second": 350 * milli, "starved": 550 * milli}, s.read())
 		require.Equal(t, []time.Duration{210 * milli, 150 * milli}, []time.Duration{stream.used(), other.used()})
 	})
 }

@@ -132,7 +132,7 @@ func (l *link) noteAssign(assign *work.Assign) {
 
 func (l *link) noteTrailer(trailer *work.Trailer, payloadBytes int) {
 	now := l.agent.clock().Now()
-	l.agent.record.Write(&record.Trailer{TaskKey: l.key(trailer.Attempt), At: now, DurationMs: trailer.Source.DurationMs})
+	l.agent.record.Write(&record.Trailer{TaskKey: l.key(trailer.Attempt), At: now, DurationMs: trailer.Source.DurationMs, Source: trailer.Source.Hash})
 	for _, repay := range trailer.Repays {
 		l.agent.record.Write(&record.Repay{TaskKey: l.key(repay.Task), At: now, Book: repay.Pay.Book, Slice: repay.Pay.Ticket.Slice})
 	}

@@ -37,7 +37,7 @@ func TestEachChunkCostsItsShareOfTheSlowestRendition(t *testing.T) {
 		time.Sleep(time.Second)
 		s.Write(segment.Prefix{Ms: 1500})
 		s.Close(lasting(2250))
-		require.Equal(t, map[string]time.Duration{"500": 100 * milli, "1500": 1200 * milli, "end": 1350 * milli}, watch.after(time.Minute))
+		require.Equal(t, map[string]time.Duration{"500": 100 * milli, "1500": 1200 * milli, "end": 1350 * milli}, watch.read())
 		require.Equal(t, 300*milli*2250/2000, s.Used())
 	})
 }
@@ -49,6 +49,6 @@ func TestWorkGoesOnUntilNoRenditionIsWanted(t *testing.T) {
 		defer cancel()
 		simulate(c, 2000, []job{{brief, burst{cpu: time.Second}}, {t.Context(), burst{cpu: 100 * milli}}}, sink{watch, "kept "}).Close(lasting(2000))
 		simulate(c, 2000, []job{{brief, burst{cpu: time.Second}}}, sink{watch, "abandoned "}).Close(lasting(2000))
-		require.Equal(t, map[string]time.Duration{"kept end": 1150 * milli}, watch.after(time.Minute))
+		require.Equal(t, map[string]time.Duration{"kept end": 1150 * milli}, watch.read())
 	})
 }

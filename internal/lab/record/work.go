@@ -62,6 +62,8 @@ type Trailer struct {
 	TaskKey
 	At         Time
 	DurationMs uint32
+	// Source is the hash that the statement names.
+	Source proof.Hash
 }
 
 // Fields implements canon.Value.
@@ -69,6 +71,7 @@ func (e *Trailer) Fields(c *canon.Codec) {
 	e.fields(c)
 	times(c, &e.At)
 	canon.U32(c, &e.DurationMs)
+	e.Source.Fields(c)
 }
 
 // A Repay follows a Trailer, for each task whose ticket it replaces. The task's first ticket is then void.

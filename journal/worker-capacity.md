@@ -1,0 +1,61 @@
+# A worker's capacity is measured CPU
+
+## The problem
+
+A slot was one rendition in hand. With whole segments that was one busy core, or so we thought: ffmpeg 5.1 ran four renditions
+on one core while they held four slots. With streaming, a rendition is in hand for two seconds at a tenth of a core,
+so a count of jobs says nothing. Gateways now state a cost from pixels. That can be wrong by a large factor for a given machine,
+and the builtin engine costs next to nothing. So the worker has to correct it.
+
+## What is measured
+
+| Option | Against it |
+|---|---|
+| The machine's load | It includes other programs, which is good, but does not say what one more segment would cost. |
+| Wall time of an attempt | A streamed attempt lasts as long as its segment, whatever it costs. |
+| The engine's CPU time over the stated cost | Chosen. It cannot see other programs, or two workers that share cores. |
+
+Because of that blind spot, `tombola dev` now divides the machine between its workers, where each had eight slots, and a worker
+with ffmpeg lowers `worker.slots` to the cores that it has. Only attempts that made all of their outputs count: a cancelled
+rendition goes on using CPU until its whole process ends.
+
+## How it is smoothed
+
+These are from a small simulation of the estimator alone. The first three columns are the segments until it is within 10%. "Odd"
+is the capacity just after one segment at 50 times its cost. "Mixed" is the stated capacity over the true one, at p5, p50 and p95,
+when costs are lognormal (sigma 0.3) and a quarter of the streams cost 2.5 times as much.
+
+| Estimator | Start, at 2.4 × | Start, at 0.1 × | Machine slows 2 × | Odd | Mixed |
+|---|---|---|---|---|---|
+| Moving average, weight 1/8 | 14 | 34 | 13 | 0.14 | 0.79, 1.02, 1.27 |
+| Weight 1/4, each sample within 2 × | 7 | 21 | 6 | 0.80 | 0.77, 1.08, 1.43 |
+| Weight 1/4, of logarithms | 8 | 12 | 7 | 0.38 | 0.83, 1.16, 1.52 |
+| Median of 12 | 2 | 2 | 6 | 1.00 | 0.84, 1.21, 1.53 |
+| Mean of 6, each within 3 × of the median | 1 | 2 | 5 | 0.75 | 0.70, 1.04, 1.49 |
+| The same, of 12 | 1 | 2 | 10 | 0.86 | 0.78, 1.03, 1.33 |
+| **The same, of 24** | 1 | 2 | 20 | 0.92 | 0.84, 1.02, 1.23 |
+
+The median looked like the obvious robust choice, but it overstates capacity by a fifth on mixed traffic: cores are filled by the mean.
+The first build had a window of 12. At 24 it is steadier and starts as fast. It follows a change of speed more slowly, but that is
+rare, and 20 segments are five seconds for a busy worker with six cores. Samples are weighted by their stated cost, so a short last
+segment, which is mostly the start of a process, counts for little.
+
+## Bounds
+
+The ratio stays within 32 times either way. A tighter bound would starve load tests, whose engine is free. At 32, one core holds about
+46 ladders of 720p30, which bounds memory only for honest sizes. So there is also a plain limit of 128 MiB of sources for each core.
+An idle worker takes any attempt. Otherwise one that had measured a very low capacity could never measure again.
+
+## A source that stops
+
+A worker used to close a link whose payload had stalled for 5 s. Now the silence is between frames, and a frozen gateway would hold its credit just when
+its channels move to gateways that need it. So each attempt has 4 s for its next chunk. It is declined as Full. Failed was the first
+thought, but a gateway counts that against the worker, so one paused gateway would have blamed its whole fleet.
+
+## The lab
+
+The simulated engine first modelled cancelled renditions as free, and answered each rendition when its own thread ended. The real engine does
+neither, and copying it made the model shorter. Busy threads get equal shares, so the same thread ends every chunk last. Only its bursts set the
+timer, which wakes a worker once for a chunk and not four times.
+
+The lab still flatters ffmpeg 5.1 a little. A whole 720p30 ladder keeps 2.25 cores busy in the lab, and kept 1.56 to 1.66 busy in four runs of the real engine.
