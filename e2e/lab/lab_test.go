@@ -31,9 +31,11 @@ func TestMain(m *testing.M) {
 type report struct {
 	Segments, Incomplete int
 	Cheats               struct {
-		Sample struct {
-			Guessed int
-			High    float64
+		Strategies map[string]struct {
+			Sample struct {
+				Guessed int
+				High    float64
+			}
 		}
 	}
 }
@@ -73,16 +75,18 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 const predictedRate = 0.031
 
 func TestTheSampleDoesNotLeak(t *testing.T) {
-	sample := run(t, "sample-leak").Cheats.Sample
-	require.Greater(t, sample.Guessed, 800)
-	require.GreaterOrEqual(t, sample.High, predictedRate)
+	groups := run(t, "sample-leak").Cheats.Strategies
+	for _, name := range []string{"guessing", "timing"} {
+		require.Greater(t, groups[name].Sample.Guessed, 800, name)
+		require.GreaterOrEqual(t, groups[name].Sample.High, predictedRate, name)
+	}
 }
 
 func TestALeakyBuildIsCaught(t *testing.T) {
 	paysChecksFromTheSameBook := mutant.Build(t, "./cmd/tombola", mutant.Edit{
 		File: "internal/gateway/payments/payments.go", Old: "pool := a.pool(rerun)", New: "pool := a.pool(false)",
 	})
-	sample := run(t, "sample-leak", "--tombola", paysChecksFromTheSameBook).Cheats.Sample
+	sample := run(t, "sample-leak", "--tombola", paysChecksFromTheSameBook).Cheats.Strategies["guessing"].Sample
 	require.Greater(t, sample.Guessed, 800)
 	require.Less(t, sample.High, predictedRate)
 }
