@@ -2,10 +2,14 @@ package ingest_test
 
 import (
 	"bytes"
+	"io"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -34,6 +38,37 @@ func TestEveryKindOfStreamIsCutWithoutLoss(t *testing.T) {
 			await(t, "the end", w.ended)
 			requireWhole(t, sample, parts, w.listed())
 			assert.Equal(t, []proof.Position{proof.Position(len(w.listed()))}, w.ends)
+		})
+	}
+}
+
+func TestEveryKindOfStreamIsCutWithoutLossInRealTime(t *testing.T) {
+	t.Parallel()
+	for _, sample := range samples.All {
+		t.Run(sample.Name, func(t *testing.T) {
+			t.Parallel()
+			path, parts := sample.Make(t)
+			stream := read(t, path)
+			if sample.RTMP() {
+				stream = samples.FFmpeg(t, "-copyts", "-i", path, "-c", "copy", "-pes_payload_size", "0", "-f", "mpegts", "-")
+			}
+			if strings.HasPrefix(sample.Name, "late-") {
+				sample.Segments++ // One that was declared without the track ends where that starts.
+			}
+			p, leads := watched()
+			synctest.Test(t, func(t *testing.T) {
+				input, feed := io.Pipe()
+				go func() {
+					defer feed.Close()
+					for packet := range slices.Chunk(stream, mpegts.PacketBytes) {
+						time.Sleep(5 * time.Second * time.Duration(sample.Segments*mpegts.PacketBytes) / time.Duration(len(stream)))
+						_, _ = feed.Write(packet)
+					}
+				}()
+				require.NoError(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, input))
+			})
+			assert.Greater(t, slices.Max(leads()), time.Second, "segments leave before they are whole")
+			requireWhole(t, sample, parts, p.listed())
 		})
 	}
 }
