@@ -14,8 +14,8 @@ the checksums of the kept pictures with those of the original. Counting frames w
 | At exactly 2 s | Not built as the rule. Between B-frames, a picture is decoded in one segment and shown in the next, which the builtin engine cannot pass through. It remains the fallback for a run of B-frames longer than a segment (1 frame a second). |
 | At the nearest point where decoding and display order agree | Chosen. With x264's 3 B-frames, the ten segments of `long-gop.flv` last 1,900 to 2,066 ms. With 16 B-frames, 1,733 to 2,267 ms. |
 
-Targets lie on a grid, so the errors do not add up: 600 frames make ten segments. A cut is made when the first frame of the next
-segment arrives. Cutting one frame sooner would save 33 ms, but a stream that ended there would leave a segment of audio alone.
+Targets lie on a grid, so the errors do not add up: 600 frames make ten segments. [The streaming segmenter](streaming-segmenter.md)
+says how soon a cut can be made.
 
 An open GOP's keyframe is followed by frames that are shown before it and need the GOP before. Cutting before the keyframe would make
 that whole GOP the lead-in. Cutting after those frames, and leaving them out of the next source, makes the lead-in 1 frame

@@ -50,7 +50,10 @@ func TestEveryKindOfStreamIsCutWithoutLossInRealTime(t *testing.T) {
 			path, parts := sample.Make(t)
 			stream := read(t, path)
 			if sample.RTMP() {
-				stream = samples.FFmpeg(t, "-copyts", "-i", path, "-c", "copy", "-pes_payload_size", "0", "-f", "mpegts", "-")
+				// ffmpeg's muxer would keep the last of an audio track that stops until the end of the file.
+				info, err := mpegts.Scan(samples.FFmpeg(t, "-copyts", "-i", path, "-c", "copy", "-f", "mpegts", "-"))
+				require.NoError(t, err)
+				stream = mpegts.Write(info.Video.Codec, info.Video.Frames(), info.Audio.Frames())
 			}
 			if strings.HasPrefix(sample.Name, "late-") {
 				sample.Segments++ // One that was declared without the track ends where that starts.

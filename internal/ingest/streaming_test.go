@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
 
 const frameTime = time.Second / 30
@@ -237,4 +238,18 @@ func TestARemainderThatHasLeftDoesNotWaitLongForTheNextUpload(t *testing.T) {
 		time.Sleep(2 * time.Second)
 		assert.Equal(u.t, []int{2000, 2000, 2000, 2000, 1000}, u.shape())
 	})
+}
+
+// ffmpeg's HLS muxer sends each file at once when it is done. Its segment muxer sends as it goes.
+func TestFFmpegUploadsAtItsCapturePace(t *testing.T) {
+	t.Parallel()
+	sample := samples.Named("b-frames.flv")
+	path, parts := sample.Make(t)
+	p, leads := watched()
+	w := newWorld(t, p)
+	base := w.http + "/live/" + key
+	samples.FFmpeg(t, "-re", "-i", path, "-c", "copy", "-f", "stream_segment", "-segment_list", base+"/index.m3u8", base+"/%d.ts")
+	await(t, "the end", w.ended)
+	requireWhole(t, sample, parts, w.listed())
+	assert.Positive(t, slices.Max(leads()))
 }
