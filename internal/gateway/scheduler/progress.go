@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 )
 
@@ -20,6 +21,7 @@ const (
 type pace struct {
 	ratio  float64
 	timed  bool
+	worker *Worker
 	usedAt time.Time
 }
 
@@ -43,6 +45,8 @@ func (p *pace) observe(ratio float64) {
 	}
 	p.ratio, p.timed = min(max(ratio, fastestPace), slowestPace), true
 }
+
+var graces = map[string]time.Duration{"grace-50": 50 * time.Millisecond, "grace-400": 400 * time.Millisecond}
 
 type lag uint8
 
@@ -107,7 +111,7 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && seg.input.Ms < seg.Header.NominalMs/2 {
 		return keepingUp
 	}
-	switch due := a.expected().Add(progressGrace + a.worker.roundTrip); {
+	switch due := a.expected().Add(cmp.Or(graces[variant], progressGrace) + a.worker.roundTrip); {
 	case !s.overdue(a.worker, due):
 		return keepingUp
 	case s.now.Sub(due) > stuckAfter:

@@ -2,6 +2,8 @@
 package segment
 
 import (
+	"cmp"
+	"os"
 	"sync"
 	"time"
 
@@ -9,10 +11,9 @@ import (
 )
 
 // Chunks get shorter toward a segment's nominal end, because only the last one is waited for.
-const (
-	longestChunkMs  = 250
-	shortestChunkMs = 60
-)
+const shortestChunkMs = 60
+
+var longestChunkMs = cmp.Or(map[string]uint32{"chunk-125": 125, "chunk-500": 500, "chunk-1000": 1000}[os.Getenv("VARIANT")], 250)
 
 // A Prefix is the start of a source. Its MPEG-TS ends between two frames, and never changes.
 type Prefix struct {
