@@ -23,8 +23,7 @@ type ffmpeg struct {
 	timeout time.Duration
 	// memoryBytes bounds a process's heap, for each of its outputs and once more for its input.
 	memoryBytes uint64
-	// threaded says that it runs each decoder and encoder on a thread of its own, as versions from 7 do.
-	threaded bool
+	layout      layout
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
 	inspect func(pid int) error
 }
@@ -34,8 +33,10 @@ func newFFmpeg() (*ffmpeg, error) {
 	if err != nil {
 		return nil, fmt.Errorf("this network's engine is ffmpeg; install version 5.1 or later, with libx264: %w", err)
 	}
-	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30}
-	f.threaded = f.hasThreads()
+	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes}
+	if f.hasThreads() {
+		f.layout = oneProcess
+	}
 	return f, nil
 }
 
@@ -159,7 +160,7 @@ func (e *ffmpegEncoder) plan(source *arrival) bool {
 		}
 		e.undecodable = validate.DisplayOrder(units[:1+leading])[:min(leading, preRoll)]
 	}
-	e.recipe = newRecipe(&source.header, &source.info, preRoll-len(e.undecodable), e.ffmpeg.threaded)
+	e.recipe = newRecipe(&source.header, &source.info, preRoll-len(e.undecodable), e.ffmpeg.layout)
 	return true
 }
 

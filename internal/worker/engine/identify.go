@@ -74,7 +74,7 @@ func (in *installation) identify(ctx context.Context) (Build, error) {
 	if err != nil {
 		return Build{}, err
 	}
-	return Build{engineID(FFmpeg, allFlags, in.threaded, plainMath, slices.Compact(contents), outputs), description}, nil
+	return Build{engineID(FFmpeg, allFlags, in.layout, plainMath, slices.Compact(contents), outputs), description}, nil
 }
 
 // hashProgram hashes a file or, if it is ELF, the sections that are loaded. That leaves out the build ID and

@@ -35,16 +35,22 @@ const (
 	allFlags = commonFlags + sourceFlags + rawInFlags + keepFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
 )
 
-// baseHeight is the picture from which all smaller renditions are scaled, whether or not it is a rendition itself.
-const baseHeight = 720
+// A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
+type layout struct {
+	// baseHeight is the picture from which all smaller renditions are scaled, whether or not it is a rendition itself.
+	baseHeight uint16
+	// The decoder's process also encodes a rendition if both it and the source are light.
+	lightSource, lightRendition int
+	// encoderLoad is what each other process is given, unless one rendition is more.
+	encoderLoad int
+}
 
-// What an ffmpeg without threads is given to do in one process, in pixels a second. Each is about half of a core.
-const (
-	// Beside a source of up to 1080p30, the decoder's process also encodes renditions of up to 480p30.
-	lightSource    = 64e6
-	lightRendition = 14e6
-	// encoderLoad fits 720p60, or all that is below it in the default ladder.
-	encoderLoad = 56e6
+var (
+	// oneProcess is for an ffmpeg that runs each decoder and encoder on a thread of its own, as versions from 7 do.
+	oneProcess = layout{720, math.MaxInt, math.MaxInt, 0}
+	// overPipes gives each process about half of a core. It takes 1080p30 as a light source, and 480p30 as a light rendition.
+	// An encoder gets 720p60, or all that is below that in the default ladder.
+	overPipes = layout{720, 64e6, 14e6, 56e6}
 )
 
 // A recipe is all that steers ffmpeg for one source. None of it depends on how the source ends.
@@ -57,15 +63,15 @@ type recipe struct {
 	// skip counts the decoded frames that are pre-roll.
 	skip int
 	// reorder is how many frames the decoder may hold back. If strict, it holds all that the level allows.
-	reorder  int
-	strict   bool
-	threaded bool
+	reorder int
+	strict  bool
+	layout
 }
 
-func newRecipe(h *proof.Header, info *mpegts.Info, skip int, threaded bool) recipe {
+func newRecipe(h *proof.Header, info *mpegts.Info, skip int, layout layout) recipe {
 	r := recipe{
 		codec: info.Video.Codec, picture: info.Picture, color: knownColor(info.Coding.Color),
-		frameRate: int(min(max(h.FrameRate, 1000), 240_000)), skip: skip, reorder: info.Coding.Reorder, threaded: threaded,
+		frameRate: int(min(max(h.FrameRate, 1000), 240_000)), skip: skip, reorder: info.Coding.Reorder, layout: layout,
 	}
 	// Left to guess how far frames are reordered, a decoder drops one whenever it has guessed too low.
 	if first := info.Video.Units[0]; info.Coding.Unstated {
@@ -127,11 +133,11 @@ type group struct {
 
 // groups decides where each rendition is encoded. Whether that is beside the decoder never depends on the other renditions.
 func (r *recipe) groups(profiles []proof.Profile) (beside, apart []group) {
-	light := r.pixelRate(size{r.picture.Width, r.picture.Height}) <= lightSource
+	light := r.pixelRate(size{r.picture.Width, r.picture.Height}) <= r.lightSource
 	for i, profile := range profiles {
-		base, load := r.size(max(profile.Height, baseHeight)), r.pixelRate(r.size(profile.Height))
-		groups, room := &apart, int(encoderLoad)
-		if r.threaded || light && load <= lightRendition {
+		base, load := r.size(max(profile.Height, r.baseHeight)), r.pixelRate(r.size(profile.Height))
+		groups, room := &apart, r.encoderLoad
+		if light && load <= r.lightRendition {
 			groups, room = &beside, math.MaxInt
 		}
 		at := slices.IndexFunc(*groups, func(g group) bool { return g.base == base && g.load+load <= room })

@@ -82,7 +82,7 @@ func (s *session) finish(source *validate.Expectation) ([][]byte, error) {
 // spread returns an ffmpeg that encodes these sources in processes of their own, if their header has a rate of 240.
 func spread(t testing.TB) *ffmpeg {
 	engine := installed(t)
-	engine.threaded = false
+	engine.layout = overPipes
 	return engine
 }
 

@@ -1,0 +1,178 @@
+package engine_test
+
+import (
+	"flag"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/lab/footage"
+	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
+	"github.com/tombola-live/tombola/proof"
+)
+
+var footageFile = flag.String("footage", "", "a video file for the benchmarks, in place of the lab's own picture")
+
+const clipSegments = 3
+
+var formats = []scenario.Clip{{Format: "720p30", Kbps: 4000}, {Format: "1080p60", Kbps: 8000}}
+
+// sources returns the segments of the lab's clip in that format.
+func sources(b *testing.B, format scenario.Clip) (sources []*validate.Expectation) {
+	format.Footage = *footageFile
+	dir := b.TempDir()
+	plan := &scenario.Scenario{Video: scenario.Video{ClipSegments: clipSegments}, Channels: map[string]scenario.Channels{"": {Encoder: scenario.Encoder{Clip: format}}}}
+	require.NoError(b, footage.Make(b.Context(), dir, plan))
+	clips, err := footage.Load(dir, plan)
+	require.NoError(b, err)
+	_, _, fps := format.Picture()
+	for i := range uint64(clipSegments) {
+		data := footage.Whole(footage.Stream{Clip: clips[format]}.Segment(i))
+		source, err := engine.Expect(engine.FFmpeg, &proof.Source{DurationMs: 2000, Frames: uint32(2 * fps)}, data)
+		require.NoError(b, err)
+		sources = append(sources, source)
+	}
+	return sources
+}
+
+// plainly has ffmpeg alone make renditions, with lookahead and a keyframe every two seconds.
+func plainly(b *testing.B, data []byte, format scenario.Clip, profiles ...proof.Profile) (first []byte, wall, cpu time.Duration) {
+	_, _, fps := format.Picture()
+	args, output := "-filter_threads 1 -threads 1 -i pipe:0", "mpegts pipe:1"
+	for _, p := range profiles {
+		args += fmt.Sprintf(` -an -vf scale=-2:%d -fps_mode passthrough -c:v libx264 -preset veryfast -threads 1 -bf 0
+			-b:v %[2]dk -maxrate %[2]dk -bufsize %[3]dk -g %[4]d -sc_threshold 0 -f %[5]s`, p.Height, p.Kbps, 2*p.Kbps, 2*fps, output)
+		output = "null -"
+	}
+	cmd, began := footage.Command(b.Context(), data, strings.Fields(args)...), time.Now()
+	first, err := cmd.Output()
+	require.NoError(b, err)
+	return first, time.Since(began), cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+}
+
+// live sends a source's frames at their capture times, in the chunks of a Stream. It returns the wait from the last.
+func live(b *testing.B, design engine.Design, source *validate.Expectation) (wait, cpu time.Duration) {
+	header, ladder, prefixes := source.Source.Header(), proof.DefaultLadder(), enginetest.Prefixes(source)
+	var done sync.WaitGroup
+	var parts []engine.Transcoder
+	for _, count := range design.Starts {
+		var renditions []engine.Rendition
+		for _, profile := range ladder[:count] {
+			done.Add(1)
+			renditions = append(renditions, engine.Rendition{Ctx: b.Context(), Profile: profile, Done: func(_ []byte, err error) {
+				assert.NoError(b, err)
+				done.Done()
+			}})
+		}
+		parts, ladder = append(parts, design.Engine.Start(&header, renditions, func(uint32, [][]byte) {})), ladder[count:]
+	}
+	stream, sent, began := segment.New(header.NominalMs, len(source.Data)), 0, time.Now()
+	var scanner mpegts.Scanner
+	awaitCapture := func(data []byte) {
+		info, err := scanner.Extend(data)
+		require.NoError(b, err)
+		time.Sleep(time.Until(began.Add(time.Duration(len(info.Video.Units)-1) * 2 * time.Second / time.Duration(len(source.Times)))))
+	}
+	for _, p := range prefixes {
+		awaitCapture(p.Data)
+		stream.Append(p.Data[sent:], p.Frames, p.Ms)
+		sent = len(p.Data)
+		for _, part := range parts {
+			part.Write(stream.Snapshot().Prefix)
+		}
+	}
+	awaitCapture(source.Data)
+	ended := time.Now()
+	for _, part := range parts {
+		part.Close(source)
+	}
+	done.Wait()
+	wait = time.Since(ended)
+	for _, part := range parts {
+		cpu += part.Used()
+	}
+	return wait, cpu
+}
+
+func median(values []time.Duration) float64 {
+	return slices.Sorted(slices.Values(values))[len(values)/2].Seconds()
+}
+
+// BenchmarkWait times the default ladder. The designs take turns with ffmpeg alone, so that a busy machine slows all alike.
+func BenchmarkWait(b *testing.B) {
+	for _, format := range formats {
+		b.Run(format.Format, func(b *testing.B) {
+			segments, designs, ladder := sources(b, format), engine.Designs(b), proof.DefaultLadder()
+			var all []byte
+			for _, source := range segments {
+				all = append(all, source.Data...)
+			}
+			var tops, ladders []time.Duration
+			waits, cpus := make([][]time.Duration, len(designs)), make([][]time.Duration, len(designs))
+			for b.Loop() {
+				source := segments[len(tops)%len(segments)]
+				_, top, _ := plainly(b, source.Data, format, ladder[0])
+				_, _, continuous := plainly(b, all, format, ladder...)
+				tops, ladders = append(tops, top), append(ladders, continuous/clipSegments)
+				for i, design := range designs {
+					wait, cpu := live(b, design, source)
+					waits[i], cpus[i] = append(waits[i], wait), append(cpus[i], cpu)
+				}
+			}
+			b.Logf("ffmpeg alone: the top rendition of a segment takes %.2f s, and a continuous ladder %.2f CPU-s for each", median(tops), median(ladders))
+			for i, design := range designs {
+				b.Logf("%-22s wait %4.0f ms (%.2f of that), %.2f CPU-s (%3.0f%% as efficient)", design.Name,
+					1000*median(waits[i]), median(waits[i])/median(tops), median(cpus[i]), 100*median(ladders)/median(cpus[i]))
+			}
+		})
+	}
+}
+
+var psnrLine = regexp.MustCompile(`PSNR y:([0-9.]+)`)
+
+// picture returns the luma PSNR of a rendition against its source, scaled once, and its video's bitrate.
+func picture(b *testing.B, source, output []byte) (psnr string, kbps int) {
+	path := filepath.Join(b.TempDir(), "source.ts")
+	require.NoError(b, os.WriteFile(path, source, 0o600))
+	info, err := mpegts.Scan(output)
+	require.NoError(b, err)
+	graph := fmt.Sprintf("[0:v]settb=1,setpts=N[a];[1:v]scale=%d:%d,settb=1,setpts=N[b];[a][b]psnr", info.Picture.Width, info.Picture.Height)
+	log, err := footage.Command(b.Context(), output, "-v", "info", "-i", "pipe:0", "-i", path, "-an", "-lavfi", graph, "-f", "null", "-").CombinedOutput()
+	require.NoError(b, err, string(log))
+	return string(psnrLine.FindSubmatch(log)[1][:5]), info.Video.Bytes * 8 / 2000
+}
+
+// BenchmarkPicture compares each rendition of one segment with one that ffmpeg makes of the whole segment, with lookahead.
+func BenchmarkPicture(b *testing.B) {
+	for _, format := range formats {
+		b.Run(format.Format, func(b *testing.B) {
+			source := sources(b, format)[1]
+			for _, profile := range proof.DefaultLadder() {
+				output, _, _ := plainly(b, source.Data, format, profile)
+				psnr, kbps := picture(b, source.Data, output)
+				line := fmt.Sprintf("%s: with lookahead %s dB at %d kbit/s", profile.Name, psnr, kbps)
+				for _, design := range engine.Designs(b)[:2] {
+					output, err := engine.Run(b.Context(), design.Engine, source, profile)
+					require.NoError(b, err)
+					psnr, kbps = picture(b, source.Data, output)
+					line += fmt.Sprintf("; %s %s at %d", design.Name, psnr, kbps)
+				}
+				b.Log(line)
+			}
+		})
+	}
+}
