@@ -36,7 +36,7 @@ func TestSelfTestNoticesADifferenceOnAwkwardSourcesAlone(t *testing.T) {
 	samples, engine := ffmpegSamples(), installed(t)
 	genuine, err := selfTest(t.Context(), FFmpeg, engine, samples)
 	require.NoError(t, err)
-	engine.path = script(t, "exec "+engine.path+` "${@//:out_range=tv/:in_range=tv:out_range=tv}"`)
+	engine.path = script(t, "exec "+engine.path+` "${@//color_trc=16/color_trc=2}"`)
 	other, err := selfTest(t.Context(), FFmpeg, engine, samples)
 	require.NoError(t, err)
 	var differing []string
@@ -46,7 +46,7 @@ func TestSelfTestNoticesADifferenceOnAwkwardSourcesAlone(t *testing.T) {
 			differing = append(differing, s.name)
 		}
 	}
-	require.Contains(t, differing, "full-range")
+	require.Contains(t, differing, "hevc-hdr10")
 	require.NotContains(t, differing, "clip")
 }
 

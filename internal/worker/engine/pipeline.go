@@ -68,7 +68,6 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 		processes = slices.Insert(processes, 0, proc)
 		if i == 1 {
 			for _, encoder := range processes {
-				widen(encoder.stdin)
 				raw = append(raw, encoder.stdin)
 			}
 		}

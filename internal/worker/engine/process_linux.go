@@ -37,8 +37,3 @@ func cpuTime(pid int) time.Duration {
 	_ = unix.ClockGettime(int32(^pid<<3|2), &total) // The clock that clock_getcpuclockid(3) names.
 	return time.Duration(total.Nano())
 }
-
-// widen lets a pipe hold most of a raw picture, if the system allows it.
-func widen(pipe *os.File) { _, _ = unix.FcntlInt(pipe.Fd(), unix.F_SETPIPE_SZ, rawPipeBytes) }
-
-var rawPipeBytes = 1 << 20

@@ -21,9 +21,6 @@ func killGroup(leader *os.Process) error { return leader.Kill() }
 // cpuTime returns 0, so a process's time counts only once it has exited.
 func cpuTime(int) time.Duration { return 0 }
 
-// widen does nothing, since only Linux can resize a pipe.
-func widen(*os.File) {}
-
 // awaitRead does not wait, since loadedFiles has nothing to wait for.
 func awaitRead(context.Context, io.Writer) bool { return true }
 

@@ -3,6 +3,7 @@ package engine
 import (
 	"fmt"
 	"math"
+	"math/bits"
 	"slices"
 	"strings"
 
@@ -28,9 +29,9 @@ const (
 	outputFlags = `-map [%s] -fps_mode passthrough -enc_time_base 1:90000 -threads 1 -flags +bitexact -fflags +bitexact -map_metadata -1
 		-protocol_whitelist pipe -flush_packets 1 %s pipe:%d`
 	rawOutFlags = `-c:v rawvideo -write_index 0 -avioflags direct -f nut`
-	// Without fps, x264 takes its level and its first bit budget from a rate that the source's headers may have wrong.
-	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -b:v %[1]dk -maxrate %[1]dk -bufsize %[2]dk -a53cc 0
-		-x264-params scenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%[3]d/1000 -f flv`
+	// Without fps, x264 takes its level and its first frame's budget from a rate that the source's headers may have wrong.
+	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -crf %d -maxrate %dk -bufsize %dk -rc_init_occupancy %d -a53cc 0
+		-x264-params scenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
 
 	allFlags = commonFlags + sourceFlags + rawInFlags + keepFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
 )
@@ -177,6 +178,25 @@ func (r *recipe) stages(profiles []proof.Profile) []stage {
 	return stages
 }
 
+// encoderFlags aim at a quality, under a cap on the bitrate. An encoder that aims at a bitrate starts each segment too low.
+// The buffer starts nine tenths full, so two seconds have at most 1.115 times the profile's bitrate.
+func (r *recipe) encoderFlags(profile proof.Profile) string {
+	kbps := int(min(profile.Kbps, maxKbps))
+	rate, buffer := max(kbps*8/10, 1), max(kbps*7/10, 1)
+	return fmt.Sprintf(x264Flags, startingQuality(kbps, r.size(profile.Height)), rate, buffer, buffer*900, r.frameRate)
+}
+
+// maxKbps is more than an output has room for, and keeps the flags within what ffmpeg parses.
+const maxKbps = 1_000_000
+
+// startingQuality returns x264's rate factor. It is 21 at the default ladder's 3 or 4 bits a second for each pixel,
+// and 5 less, which is finer, for each doubling of that.
+func startingQuality(kbps int, s size) int {
+	const sixteenthOfLeast = 2200 / 16 // In thousandths of a bit, of the range from 2.2 to 4.4.
+	sixteenths := kbps * 1_000_000 / (s.width * s.height) / sixteenthOfLeast
+	return min(max(21-5*(bits.Len(uint(sixteenths))-bits.Len(16)), 6), 36)
+}
+
 func (r *recipe) inputFlags() string {
 	decoder, strictness := "h264", "normal"
 	if r.codec == mpegts.HEVC {
@@ -199,7 +219,7 @@ func (c *commandLine) encode(r *recipe, g group, profiles []proof.Profile) (labe
 		in, out, profile := fmt.Sprint("in", i), fmt.Sprint("out", i), profiles[i]
 		to := r.size(profile.Height)
 		c.split(in, fmt.Sprintf(scaleFilter+","+colorFilter, to.width, to.height, r.color.Primaries, r.color.Transfer, r.color.Matrix), []string{out})
-		c.output(out, fmt.Sprintf(x264Flags, profile.Kbps, 2*uint64(profile.Kbps), r.frameRate))
+		c.output(out, r.encoderFlags(profile))
 		labels = append(labels, in)
 	}
 	return labels
