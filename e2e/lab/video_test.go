@@ -63,8 +63,8 @@ func TestRealVideo(t *testing.T) {
 
 // Every signature and hash holds in this build, since the gateway signs what it cut.
 func TestAGatewayThatLosesTheAudioIsCaught(t *testing.T) {
-	const cut = "o.writer.Interleave(video, audio"
-	mute := mutant.Build(t, "./cmd/tombola", mutant.Edit{File: "internal/ingest/segmenter/chunk.go", Old: cut, New: cut + "[:0]"})
+	const file, write = "internal/ingest/segmenter/chunk.go", "o.writer.Interleave(video, audio"
+	mute := mutant.Build(t, "./cmd/tombola", mutant.Edit{File: file, Old: write, New: write + "[:0]"}, mutant.Edit{File: file, Old: "audio = mpegts.AAC", New: "audio = 0"})
 	r, err := runVideo(t, "--tombola", mute, "--set", "duration_s=4", "--set", "settle_s=0", "--set", "video.reference=false")
 	require.Error(t, err)
 	require.NotEmpty(t, r.Violations)
