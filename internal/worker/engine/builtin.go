@@ -47,7 +47,7 @@ type builtinRendition struct {
 }
 
 func (b *builtinEncoder) advance(ctx context.Context, source *arrival, outputs []output) (uint32, bool, error) {
-	// The chain waits for a frame that is sure to be in every way of cutting the source.
+	// The chain starts from the first video frame, and audio may come before it.
 	if !b.begun && source.whole == nil && source.header.FrameRate > 0 && !source.hasVideo() {
 		return source.prefix.Ms, false, nil
 	}

@@ -88,6 +88,7 @@ type ffmpegEncoder struct {
 	// undecodable indexes the frames that are left out. fed counts those that have been dealt with, in decoding order.
 	undecodable []int
 	fed         int
+	writes      int
 	captions    [][]byte
 	ended       bool
 	// taken counts the frames that each output has been given.
@@ -98,10 +99,15 @@ type ffmpegEncoder struct {
 	finishedMs uint32
 }
 
-// A milestone is reached when every rendition has that many frames.
+// A milestone is reached when every rendition has that many frames. Before the first is due, as during
+// the pre-roll, the only sign of work is that the decoder has taken in that many writes.
 type milestone struct {
-	ms     uint32
-	frames int
+	ms             uint32
+	frames, writes int
+}
+
+func (m milestone) reached(p *pipeline, frames int) bool {
+	return m.frames <= frames && (m.frames > 0 || p.hasRead(m.writes))
 }
 
 func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []output) (uint32, bool, error) {
@@ -141,7 +147,7 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 			least = min(least, len(encoded[i]))
 		}
 	}
-	for len(e.milestones) > 0 && e.milestones[0].frames <= least {
+	for len(e.milestones) > 0 && e.milestones[0].reached(p, least) {
 		e.finishedMs, e.milestones = e.milestones[0].ms, e.milestones[1:]
 	}
 	return e.finishedMs, exited, nil
@@ -174,13 +180,13 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 		frame := track.Frame(e.fed)
 		e.captions = append(e.captions, h26x.Captions(h26x.Codec(track.Codec), frame.Data))
 		if !slices.Contains(e.undecodable, e.fed) {
-			p.write(inputFrame(frame.PTS.Sub(track.Units[0].PTS), frame.Data)...)
+			e.writes = p.write(inputFrame(frame.PTS.Sub(track.Units[0].PTS), frame.Data)...)
 		}
 	}
 	if len(source.shown) > 0 && slices.Max(source.shown) >= e.fed {
 		return fmt.Errorf("%w: its frames are too far out of order", ErrBadSource)
 	}
-	next := milestone{source.prefix.Ms, min(int(source.prefix.Frames), e.fed-preRoll-e.recipe.held())}
+	next := milestone{source.prefix.Ms, min(int(source.prefix.Frames), max(e.fed-preRoll-e.recipe.held(), 0)), e.writes}
 	if e.ended = source.whole != nil; e.ended {
 		next.frames = int(source.prefix.Frames)
 		p.closeInput()
@@ -188,7 +194,8 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 	if last := e.newest; next.ms > last.ms {
 		steps := max(int(next.ms-last.ms)/reportEveryMs, 1)
 		for i := 1; i <= steps; i++ {
-			e.milestones = append(e.milestones, milestone{last.ms + (next.ms-last.ms)*uint32(i)/uint32(steps), last.frames + (next.frames-last.frames)*i/steps})
+			ms, frames := last.ms+(next.ms-last.ms)*uint32(i)/uint32(steps), last.frames+(next.frames-last.frames)*i/steps
+			e.milestones = append(e.milestones, milestone{ms, frames, next.writes})
 		}
 		e.newest = next
 	}

@@ -21,16 +21,18 @@ type pipeline struct {
 	input  chan struct{}
 	exited chan struct{}
 
-	mu        sync.Mutex
-	pending   net.Buffers
-	closed    bool
-	processes []*process
-	frames    [][]mpegts.Frame
-	ended     bool
-	err       error
+	mu      sync.Mutex
+	pending net.Buffers
+	closed  bool
+	// read counts the writes that the decoder has taken in.
+	written, read int
+	processes     []*process
+	frames        [][]mpegts.Frame
+	ended         bool
+	err           error
 }
 
-// run starts a process for each stage. It calls wake at each frame that comes out, and when all have exited.
+// run starts a process for each stage. It calls wake when input has been read, at each frame that comes out, and when all have exited.
 func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake func()) *pipeline {
 	p := &pipeline{wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{}), frames: make([][]mpegts.Frame, len(limits))}
 	ctx, p.kill = context.WithCancelCause(ctx)
@@ -124,10 +126,15 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 		var pending net.Buffers
 		p.mu.Lock()
 		pending, closed, p.pending = p.pending, p.closed, nil
+		written := p.written
 		p.mu.Unlock()
-		if _, err := pending.WriteTo(decoder.stdin); err != nil {
+		if _, err := pending.WriteTo(decoder.stdin); err != nil || !closed && !awaitRead(ctx, decoder.stdin) {
 			return
 		}
+		p.mu.Lock()
+		p.read = written
+		p.mu.Unlock()
+		p.wake()
 	}
 }
 
@@ -149,7 +156,21 @@ func (p *pipeline) collect(output *os.File, rendition, limit int) {
 	}
 }
 
-func (p *pipeline) write(data ...[]byte) { p.send(func() { p.pending = append(p.pending, data...) }) }
+// write queues input, and returns how many writes there have been.
+func (p *pipeline) write(data ...[]byte) (written int) {
+	p.send(func() {
+		p.pending, p.written = append(p.pending, data...), p.written+1
+		written = p.written
+	})
+	return written
+}
+
+// hasRead reports whether the decoder has taken in that many writes.
+func (p *pipeline) hasRead(writes int) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.read >= writes
+}
 
 func (p *pipeline) closeInput() { p.send(func() { p.closed = true }) }
 

@@ -2,6 +2,7 @@ package engine
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +13,9 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/clip"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 )
 
 func TestNoOutputFromARunThatWentWrong(t *testing.T) {
@@ -95,4 +99,57 @@ func TestProcessDiesWithItsParent(t *testing.T) {
 	require.NoError(t, parent.Process.Kill())
 	require.Error(t, parent.Wait())
 	requireEnds(t, proc)
+}
+
+func TestAFaultInOneOfSeveralProcesses(t *testing.T) {
+	video := scan(t, clip.Segment(0)).Video.Frames()[:10]
+	sound := expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 10)
+	video[5].Data = video[5].Data[:len(video[5].Data)/2]
+	damaged := expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 10)
+	const decoder, encoder = `[[ "$*" == *ivf* ]]`, `[[ "$*" != *ivf* ]]`
+	for _, c := range []struct {
+		name, before string
+		source       *validate.Expectation
+		badSource    bool
+	}{
+		{"a damaged source", ":", damaged, true},
+		{"the decoder is killed", decoder + " && kill -9 $$", sound, false},
+		{"the encoder is killed", encoder + " && kill -9 $$", sound, false},
+		{"the encoder complains as a decoder would", encoder + " && echo Invalid data found >&2", sound, false},
+	} {
+		engine := layouts(t)["over a pipe"]
+		engine.path = script(t, c.before+"; exec "+engine.path+` "$@"`)
+		output, err := Run(t.Context(), engine, c.source, small)
+		require.Nil(t, output, c.name)
+		require.Error(t, err, c.name)
+		require.Equal(t, c.badSource, errors.Is(err, ErrBadSource), "%s: %v", c.name, err)
+	}
+}
+
+func TestCancelInMidSegmentLeavesNoProcessOrPipe(t *testing.T) {
+	openFiles := func() int {
+		files, err := os.ReadDir("/proc/self/fd")
+		require.NoError(t, err)
+		return len(files)
+	}
+	e, engine, folder := expect(t, FFmpeg, clip.Segment(0), 0, 60), layouts(t)["over a pipe"], t.TempDir()
+	// The wrapper waits for ffmpeg, so killing it alone would not do.
+	engine.path = script(t, "(ln -s /proc/$BASHPID "+folder+"; exec "+engine.path+` "$@"); exit`)
+	ctx, cancel := context.WithCancel(t.Context())
+	before, prefixes := openFiles(), enginetest.Prefixes(e)
+	s, half := start(ctx, engine, e.Source.Header(), small), prefixes[len(prefixes)/2]
+	s.Write(half)
+	require.NoError(t, s.await(half.Ms))
+	require.Positive(t, s.Used(), "the CPU time of processes that still run")
+	started, err := os.ReadDir(folder)
+	require.NoError(t, err)
+	require.Len(t, started, 2)
+
+	cancel()
+	s.done.Wait()
+	require.ErrorIs(t, s.err, context.Canceled)
+	for _, proc := range started {
+		requireEnds(t, "/proc/"+proc.Name())
+	}
+	require.LessOrEqual(t, openFiles(), before)
 }

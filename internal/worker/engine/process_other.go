@@ -21,7 +21,7 @@ func killGroup(leader *os.Process) error { return leader.Kill() }
 // cpuTime returns 0, so a process's time counts only once it has exited.
 func cpuTime(int) time.Duration { return 0 }
 
-// awaitRead does not wait, since loadedFiles has nothing to wait for.
+// awaitRead does not wait, so input counts as read once the pipe has it.
 func awaitRead(context.Context, io.Writer) bool { return true }
 
 // loadedFiles returns none, since only Linux lists the files of another process.

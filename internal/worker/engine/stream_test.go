@@ -79,13 +79,6 @@ func (s *session) finish(source *validate.Expectation) ([][]byte, error) {
 	return s.outputs, s.err
 }
 
-// spread returns an ffmpeg that encodes these sources in processes of their own, if their header has a rate of 240.
-func spread(t testing.TB) *ffmpeg {
-	engine := installed(t)
-	engine.layout = overPipes
-	return engine
-}
-
 func atRate(t testing.TB, e *validate.Expectation, perSecond uint32) *validate.Expectation {
 	src := e.Source
 	src.FrameRate = 1000 * perSecond
@@ -113,7 +106,7 @@ func streamCases(t *testing.T) (cases []streamCase) {
 	noise, frames := filler.Source(1, 1, 200_000, 2000)
 	return append(cases,
 		streamCase{"builtin/filler", Builtin, builtin{}, expect(t, Builtin, noise, 0, frames)},
-		streamCase{"ffmpeg/over several processes", FFmpeg, spread(t), atRate(t, expect(t, FFmpeg, clip.Segment(0), 3, 20), 240)})
+		streamCase{"ffmpeg/over several processes", FFmpeg, layouts(t)["over a pipe"], expect(t, FFmpeg, clip.Segment(0), 3, 20)})
 }
 
 func TestAnyChunkingGivesTheBytesOfAWholeReplay(t *testing.T) {
@@ -195,11 +188,16 @@ func TestEachFrameIsReleasedWithoutWaitingForMore(t *testing.T) {
 }
 
 func TestAnEngineThatHasStoppedShowsNoProgress(t *testing.T) {
-	e, stuck := expect(t, FFmpeg, clip.Segment(0), 0, 60), installed(t)
-	stuck.path, stuck.timeout = script(t, "exec sleep 600"), 300*time.Millisecond
-	s, prefixes := start(t.Context(), stuck, e.Source.Header(), small), enginetest.Prefixes(e)
-	s.Write(prefixes[len(prefixes)/2])
-	require.ErrorContains(t, s.await(1), "took more than")
+	// The one frame that the first chunk keeps is held back, but the pre-roll before it is work.
+	for frames, preRoll := range map[uint32]uint32{30: 0, 1: 24} {
+		e, stuck := expect(t, FFmpeg, clip.Segment(0), preRoll, 30), installed(t)
+		stuck.path, stuck.timeout = script(t, "exec sleep 600"), 300*time.Millisecond
+		s, prefixes := start(t.Context(), stuck, e.Source.Header(), small), enginetest.Prefixes(e)
+		p := prefixes[slices.IndexFunc(prefixes, func(p segment.Prefix) bool { return p.Frames >= frames })]
+		p.Frames, p.Ms = frames, 33*frames
+		s.Write(p)
+		require.ErrorContains(t, s.await(1), "took more than")
+	}
 }
 
 // Each of these would otherwise let a sender make an honest worker sign what no referee would make.

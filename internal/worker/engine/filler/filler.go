@@ -44,15 +44,9 @@ func FrameEnd(data []byte, offset int) int {
 func Fill(seed uint64, width, height int, times []mpegts.Time, bytes int) []byte {
 	packets := max((bytes+mpegts.PacketBytes/2)/mpegts.PacketBytes-2, len(times))
 	w := mpegts.NewWriter(mpegts.H264, 0, Descriptor, (2+packets)*mpegts.PacketBytes)
-	noise := noise(seed)
+	track := NewTrack(seed, width, height)
 	for i, t := range times {
-		head := append(make([]byte, 0, 64), "\x00\x00\x00\x01\x09\xf0\x00\x00\x00\x01"...) // A delimiter, and a start code.
-		if i == 0 {
-			head = append(appendSequence(head, width, height), 0, 0, 0, 1, 0x68, 0xce, 0x3c, 0x80, 0, 0, 0, 1, 0x65)
-		} else {
-			head = append(head, 0x41)
-		}
-		w.VideoInPlace(mpegts.Frame{PTS: t, DTS: t, Key: i == 0, Data: head}, packets*(i+1)/len(times)-packets*i/len(times), noise.fill)
+		track.Add(w, t, packets*(i+1)/len(times)-packets*i/len(times))
 	}
 	return w.Bytes()
 }
