@@ -31,8 +31,8 @@ func TestAPanicInANodesOwnStateEndsItsProcess(t *testing.T) {
 	}
 	broken := mutant.Build(t, "./cmd/tombola",
 		plant("internal/raft/core/contents.go", "func (c *Core) Backup() []Saved {", "true"),
-		plant("internal/gateway/scheduler/segment.go", "Submit(now time.Time, seg *Segment) {", `seg.Source.Channel == "submit"`),
-		plant("internal/gateway/scheduler/reply.go", "id worklink.TaskID, out *Output) {", "true"),
+		plant("internal/gateway/scheduler/segment.go", "input segment.Prefix, trailer *segment.Trailer) {", `seg.Header.Channel == "submit"`),
+		plant("internal/gateway/scheduler/reply.go", "id work.TaskID, out *Output) {", "true"),
 		plant("internal/media/mpegts/reader.go", "Write(data []byte) (int, error) {", `string(data) == "bad"`),
 	)
 	// The third gateway is for second copies, without which the survivor of the first two would dispatch nothing.
@@ -56,8 +56,8 @@ func TestAPanicInANodesOwnStateEndsItsProcess(t *testing.T) {
 		s := b.next()
 		go b.sender.Send(t.Context(), &s.Source, s.data, time.Now()) //nolint:errcheck // Its gateway dies.
 	}
-	requireCrash(n.Gateways[0], `Dispatcher\).Submit`)
-	requireCrash(n.Gateways[1], `Dispatcher\).Delivered`)
+	requireCrash(n.Gateways[0], `Scheduler\).Submit`)
+	requireCrash(n.Gateways[1], `Scheduler\).Delivered`)
 
 	background(t, exec.Command(binary, "ledger", "backup", filepath.Join(t.TempDir(), "backup"), "--dir", string(n.Folder)))
 	requireCrash(n.Ledgers[0], `Core\).Backup`)

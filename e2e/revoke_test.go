@@ -42,7 +42,7 @@ func TestRevokedGatewayIsRefusedEverywhere(t *testing.T) {
 	rules.GatewaysPerWorker = 1
 	n := startNetwork(t, cluster.Spec{Rules: rules})
 	stolen, other := n.Gateways[0], n.Gateways[1]
-	ports := map[*cluster.Node]string{other: "tombola-store/1"}
+	ports := map[*cluster.Node]string{other: "tombola-store/2"}
 	for _, node := range n.Ledgers {
 		ports[node] = "tombola-playlist/3"
 	}

@@ -38,7 +38,7 @@ func playPart() {
 	os.Exit(0)
 }
 
-// An offer is a paid task, as it reached a worker.
+// An offer is a ticket as it reached a worker: with its task, or with a trailer that changed the price.
 type offer struct {
 	At      time.Time
 	Gateway string
@@ -59,9 +59,16 @@ func tapLinks(show func(offer)) func(string, *transport.Conn) worker.Link {
 func (l tappedLink) Next() (transport.Frame, error) {
 	frame, err := l.Conn.Next()
 	var assign work.Assign
-	if err == nil && frame.Kind == work.KindAssign && frame.Decode(&assign) == nil {
+	var trailer work.Trailer
+	switch {
+	case err != nil:
+	case frame.Kind == work.KindAssign && frame.Decode(&assign) == nil:
 		for _, task := range assign.Tasks {
 			l.show(offer{time.Now(), l.gateway, *task.Pay})
+		}
+	case frame.Kind == work.KindTrailer && frame.Decode(&trailer) == nil:
+		for _, repay := range trailer.Repays {
+			l.show(offer{time.Now(), l.gateway, repay.Pay})
 		}
 	}
 	return frame, err
