@@ -47,13 +47,9 @@ type builtinRendition struct {
 }
 
 func (b *builtinEncoder) advance(ctx context.Context, source *arrival, outputs []output) (uint32, bool, error) {
-	// The chain starts from the first video frame, and audio may come before it.
-	if !b.begun && source.whole == nil && source.header.FrameRate > 0 && !source.hasVideo() {
-		return source.prefix.Ms, false, nil
-	}
 	began := time.Now()
-	if !b.begun {
-		b.begin(source, outputs)
+	if !b.begun && !b.begin(source, outputs) {
+		return source.prefix.Ms, false, nil
 	}
 	if source.form.Copied {
 		b.copyFrames(source, outputs)
@@ -73,16 +69,22 @@ func (b *builtinEncoder) advance(ctx context.Context, source *arrival, outputs [
 	return source.prefix.Ms, source.whole != nil, ctx.Err()
 }
 
-func (b *builtinEncoder) begin(source *arrival, outputs []output) {
-	var start []byte
-	if track := &source.info.Video; source.header.FrameRate > 0 && len(track.Units) > 0 {
-		start = track.Head(0, 512)
+// begin starts the chains from the first frame of video, or of audio if there is to be none. It reports whether that has come.
+func (b *builtinEncoder) begin(source *arrival, outputs []output) bool {
+	track := &source.info.Video
+	if source.header.FrameRate == 0 || source.whole != nil && len(track.Units) == 0 {
+		track = &source.info.Audio
 	}
+	if len(track.Units) == 0 {
+		return false
+	}
+	start := slices.Clip(binary.BigEndian.AppendUint64(track.Head(0, 512), uint64(track.Units[0].PTS)))
 	for i := range outputs {
-		seed := proof.Sum(canon.Append(slices.Clip(start), &outputs[i].Profile))
+		seed := proof.Sum(canon.Append(start, &outputs[i].Profile))
 		b.renditions[i].seed, b.renditions[i].mark = seed, seed
 	}
 	b.begun = true
+	return true
 }
 
 // work brings a rendition's chain up to the source's length.

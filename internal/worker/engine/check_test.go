@@ -190,3 +190,17 @@ func BenchmarkBuiltinJob(b *testing.B) {
 		}
 	}
 }
+
+// An encoder begins every keyframe with the same headers, and the clip loops.
+func TestBuiltinWorkCannotBeKeptForAnotherSegment(t *testing.T) {
+	for _, frames := range []uint32{0, 60} {
+		var marks [][]byte
+		for _, n := range []uint64{0, 4} {
+			e := expect(t, Builtin, clip.Segment(n), 0, frames)
+			e.Source.Hash = proof.Hash{} // It is only the last link of the chain.
+			output := run(t, builtin{cost: 3}, e, small)
+			marks = append(marks, output[len(output)-len(proof.Hash{}):])
+		}
+		require.NotEqual(t, marks[0], marks[1])
+	}
+}
