@@ -59,3 +59,22 @@ neither, and copying it made the model shorter. Busy threads get equal shares, s
 timer, which wakes a worker once for a chunk and not four times.
 
 The lab still flatters ffmpeg 5.1 a little. A whole 720p30 ladder keeps 2.25 cores busy in the lab, and kept 1.56 to 1.66 busy in four runs of the real engine.
+
+With 300 channels on 40 workers, the lab's workers use 0.58 real cores, where those of 19020d4 used 0.38 beside them on the same busy machine.
+
+## Cheats that use the stream
+
+`idle` used to replace its result with a heartbeat, and then never answered the cancel, which cost it its link. Now the job stays in
+the worker's hands, so it acknowledges the cancel and only the deadline on the last chunk finds it. `bluff` and `probe` send wrong chunks.
+In a `cheats` of 400 channels and 80 s, withholders were paid nothing, and all three probes were convicted after 5 wrong outputs were published.
+
+`timing` marks a job whose first chunk came sooner, and whose chunks came more evenly, than the median of its last 32. Two faults were planted by hand to see whether it can find anything:
+
+| Gateway | Checked share of the marked jobs, upper bound at 99.9% (3.1% is fair) |
+|---|---|
+| As it is | 4.7% |
+| Sleeps 3 ms in its scheduler at some chunks of checked segments | 6.4%: not found. The sleep delays other channels too, and the machine was busy. |
+| Every other chunk of a checked segment seems 20 ms late | 0.6%: found |
+
+The report first pooled all guessers. Against the build that leaks through its books, the pooled rate was 5.1%, and hid the leak that
+the ticket readers had found (under 1.8%). So each group now has its own figure.
