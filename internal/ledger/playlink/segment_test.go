@@ -113,7 +113,8 @@ func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
 		if test.opens {
 			c.until("the position is open", opened)
 		} else {
-			require.False(t, opened() || opened())
+			require.False(t, opened())
+			require.False(t, opened(), "nor after a whole commit")
 		}
 		stop()
 		require.True(t, a.list(src, time.Now()))
