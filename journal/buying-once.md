@@ -58,3 +58,5 @@ A second gateway used to sample a resent segment afresh. A cheat that was caught
 
 The cost is a needless check when an `Open` commits and its answer is lost, which takes a change of leader within that round trip.
 The gateway makes its own refusals before it opens, so that a refused segment is still a first send when it returns.
+
+[Leases](leases.md) later closed the other half: the first gateway could still list what the second one's check rejected.
