@@ -33,6 +33,8 @@ type place struct {
 type lease struct {
 	by    holder
 	until time.Time
+	// A later broadcast may be given the position, and then waits for nobody.
+	broadcast uint64
 	// opened says that the gateway has the whole segment.
 	opened bool
 }
@@ -79,12 +81,12 @@ func (ls *leases) grant(now time.Time, by holder, cmd *playlist.Command) {
 	}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	at, next := place{cmd.Channel, cmd.Position}, lease{by, now.Add(leaseTerm), cmd.Op == playlist.OpOpen}
+	at, next := place{cmd.Channel, cmd.Position}, lease{by, now.Add(leaseTerm), cmd.Broadcast, cmd.Op == playlist.OpOpen}
 	if !next.opened {
 		next.until = next.until.Add(time.Duration(cmd.DurationMs) * time.Millisecond)
 	}
 	switch old, ok := ls.held[at]; {
-	case old.holds(now) && (old.opened || !next.opened):
+	case old.holds(now) && (old.broadcast > next.broadcast || old.broadcast == next.broadcast && (old.opened || !next.opened)):
 		cmd.Waits = old.by != by // The holder's repeat does not lengthen its term.
 	case ok || len(ls.held) < maxLeases:
 		ls.held[at] = next

@@ -92,13 +92,25 @@ func TestAnOpenTakesALeaseOverAndKeepsIt(t *testing.T) {
 	require.True(t, waits(a, playlist.OpLease))
 }
 
+func TestALaterBroadcastWaitsForNoLease(t *testing.T) {
+	ls, now := newLeases(), time.Now()
+	waits := func(broadcast uint64) bool {
+		cmd := &playlist.Command{Op: playlist.OpLease, Channel: "c", Broadcast: broadcast, Position: 7}
+		ls.grant(now, &fakeLink{heard: now}, cmd)
+		return cmd.Waits
+	}
+	require.Equal(t, []bool{false, false, true, true}, []bool{waits(1), waits(2), waits(1), waits(2)})
+}
+
 // pin keeps the lease on a position from lapsing, however busy the machine is, and returns whether a gateway waits for it.
 func (c *cluster) pin(p proof.Position) (waiting func() bool) {
 	ls := c.leader("c").run.Load().server.groups[groupOf("c", c.network.PlaylistGroups)].proposer.leases
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	later := time.Now().Add(time.Hour)
-	ls.held[place{"c", p}] = lease{&fakeLink{heard: later}, later, ls.held[place{"c", p}].opened}
+	pinned := ls.held[place{"c", p}]
+	pinned.by, pinned.until = &fakeLink{heard: later}, later
+	ls.held[place{"c", p}] = pinned
 	return func() bool {
 		ls.mu.Lock()
 		defer ls.mu.Unlock()

@@ -75,6 +75,10 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		ch.nonces = ch.nonces[1:]
 	}
 	ch.nonces = append(ch.nonces, cmd.Nonce)
+	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
+	if s := ch.slot(ch.next() - 1); s != nil && !s.decided && s.leased() && s.lease.broadcast == ch.broadcast.Number && ch.phase != ended {
+		ch.release(s)
+	}
 	for i := range ch.pending {
 		if s := &ch.pending[i]; s.leased() {
 			s.lease.expires = min(s.lease.expires, now.Add(fenceGrace))

@@ -97,12 +97,17 @@ func (ch *channel) endLease(now Time, cmd *Command) Result {
 	case cmd.Op == OpAbort, s.lease.broadcast != ch.broadcast.Number, cmd.Op == OpRelease && ch.phase == ended:
 		ch.gap(now, int(cmd.Position-ch.shown.next()))
 	case cmd.Op == OpRelease:
-		s.lease, s.holder, s.ingested, s.entry.DurationMs = lease{}, 0, Reading{}, skippedDurationMs
-		for n := len(ch.pending); n > 0 && ch.pending[n-1].idle(); n-- {
-			ch.pending = ch.pending[:n-1]
-		}
+		ch.release(s)
 	}
 	return Result{}
+}
+
+// release leaves a position as if it had never been leased.
+func (ch *channel) release(s *slot) {
+	s.lease, s.holder, s.ingested, s.entry.DurationMs = lease{}, 0, Reading{}, skippedDurationMs
+	for n := len(ch.pending); n > 0 && ch.pending[n-1].idle(); n-- {
+		ch.pending = ch.pending[:n-1]
+	}
 }
 
 // idle reports whether the slot is there only because a later one is.

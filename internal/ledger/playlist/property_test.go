@@ -110,9 +110,17 @@ func (m *model) start(t *rapid.T, h *history, nonce string) {
 		require.Equal(t, h.broadcast.Number+1, r.Broadcast.Number)
 		require.GreaterOrEqual(t, r.Broadcast.Next, h.next, "positions never go back")
 		h.broadcast, h.next = r.Broadcast, r.Broadcast.Next
+		var last proof.Position
+		for p := range h.leases {
+			last = max(last, p)
+		}
 		for p, l := range h.leases {
-			require.Less(t, p, h.next, "a leased position is not given to the next broadcast")
-			l.expires = min(l.expires, m.machine.Now().Add(fenceGrace))
+			if l.expires = min(l.expires, m.machine.Now().Add(fenceGrace)); p >= h.next {
+				require.Equal(t, last, p, "only the last leased position is given to the next broadcast")
+				require.Equal(t, h.broadcast.Number-1, l.broadcast)
+				delete(h.leases, p)
+				delete(h.workers, p)
+			}
 		}
 	}
 	m.check(t, out)
