@@ -20,6 +20,8 @@ func (p *Payer) Advance(now time.Time, round ticket.Round) {
 		if idle {
 			delete(p.accounts, name)
 			delete(p.short, name)
+		} else {
+			p.short[name] = a // A trailer may need new tickets, so the next book cannot wait for the next segment.
 		}
 	}
 	for draw, books := range p.byDraw {

@@ -224,3 +224,24 @@ func TestNoTicketIsIssuedWhileTooManyAreUnlodged(t *testing.T) {
 	s.Lodged(mark)
 	require.NotNil(t, issue())
 }
+
+// A segment may need new tickets at its trailer, though its account has had no other since its header.
+func TestBookIsReplacedBeforeItsDrawThoughNothingIsIssued(t *testing.T) {
+	s := newShop(1e9)
+	s.rules.BookRounds = 16
+	s.Expect(s.now, "acme", need)
+	s.sell()
+	s.sell()
+	for range idleAfter / (2 * time.Second) {
+		s.nextRound()
+		s.sell()
+		require.NotZero(t, s.accounts["acme"].first.left())
+	}
+}
+
+func TestTicketCanBeVoidedThoughItsWorkerWithholdsToTheEnd(t *testing.T) {
+	const longestSegment, senderSlack, gapAfter, cancelTimeout = 2500 * time.Millisecond, time.Second, 6 * time.Second, 4 * time.Second
+	s := newShop(1e9)
+	round := time.Duration(s.rules.GetRoundMs()) * time.Millisecond
+	require.GreaterOrEqual(t, time.Duration(s.margin())*round, longestSegment+senderSlack+gapAfter+cancelTimeout+round)
+}
