@@ -96,6 +96,40 @@ The old audit passed the records of `referees-cut` and `one-way`. Three things c
 - **Two early runs are always a check.** A worker that is wrongly taken for stalled can lose a task at once. The other run must
   still have been going when the listed result was sent.
 
+## Tasks that start at the header
+
+A task now begins up to a segment before its last byte. Each rule's reference point moved with it, and no further.
+
+| Rule | Counted from | Now counts from |
+|---|---|---|
+| Two early runs are a run and its check | The push of the whole segment | The header |
+| A late task may have left before its worker's ban | The same | The header |
+| A task with no result is known to have none in 11 s | The task | Its trailer, which is at most 3.5 s later |
+| A gap whose sender vanished is due in 6 s | The first task | The nominal end |
+
+A worker now records the hash and the duration in each trailer. That splits a position's tasks by source, so the result of a
+source that a gateway closed is no check of the whole one, and no earlier purchase of it. Four rules are new: a listing follows the
+broadcaster's trailer, a source is closed when its sender fails, it is closed only then, and the ticket in force has the price of what was sent.
+A replaced ticket is judged as one with no result. There is one new allowance, `closed_after_fault`.
+
+Three rules had gone blind without failing, which only broken builds and small records showed.
+
+- **A push of 800 ms excused a second gateway.** Every push now lasts 2 s. The length was never the cause: a publisher leaves for
+  silence. It now reports each silence, and the audit wants one of 375 ms. A slow answer excuses nothing.
+- **A purchase was a second one only after the first result.** Two gateways can now stream one segment side by side for 2 s. Across gateways, any overlap counts.
+- **A result is surely in after 500 ms.** The build that buys everything twice was caught by its low renditions, which were in a second
+  before the top one. All now end together, and all 457 second purchases passed as checks. But a gateway cancels the rest of a job
+  once two operators agree, so a copy that it let finish is judged by when it finished.
+
+The broken build with a deadline of 9 s also passed, since jobs of 7.5 s now end 5.5 s after the last byte. That scenario's jobs take 9.5 s.
+
+The price rule found a fault in its first run: 20 of 990 tickets kept their nominal price, in a rich account. Its books had been closed
+near their draw, and the next was bought only when a segment began, so the trailer found none. The same reasoning
+showed that books closed 12 s before their draw were 3.5 s short for a worker that withholds to the end.
+
+`gateway-cut` had bounded second purchases at 5% of results. A gateway now has a segment of every channel in flight, where it had a fifth of them.
+Its six channels each lost one, with checks: 48 results, or 8%. The bound is now those 48.
+
 ## What it cannot see
 
 It does not know a channel's playlist group, so a cut from any ledger node explains a move to another gateway. It does not know

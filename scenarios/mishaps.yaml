@@ -1,10 +1,11 @@
-# Smoke, beside broadcasters that stall, vanish, resend and send what no worker can read.
+# Smoke, beside broadcasters that stall, stop, vanish, resend, sign other bytes and send what no worker can read.
 extends: smoke.yaml
 network: {gateways: 3}
 channels:
   main: {count: 60}
   stalling: {count: 10, stall_at_s: {min: 0, max: 6}, stall_for_s: {min: 1, max: 11}, stall_every_s: 14}
   vanishing: {count: 10, vanish: true, life_s: {min: 6, max: 14}, away_s: {min: 1, max: 10}}
+  stopping: {count: 10, stop_share: 0.2, missign_share: 0.2}
   resending: {count: 10, resend_share: 0.5, resend_after_s: {min: 0, max: 8}}
   poisonous: {count: 10, poison_share: 0.5}
 viewers: {count: 100, skew: 0}

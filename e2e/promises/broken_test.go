@@ -22,10 +22,15 @@ type brokenBuild struct {
 	edits          []mutant.Edit
 }
 
+// accepted is where the scheduler has just taken an output.
+const accepted = "j.accepted == nil {\n\t\treturn\n\t}\n"
+
 var brokenBuilds = []brokenBuild{{
-	"P1 a gateway serves the playlist before the last", "base",
-	[]string{"P1, no read shows less than an earlier one"},
+	"P1 a gateway serves the playlist before the last; P6 a book takes nothing from the deposit, and pays short", "base",
+	[]string{"P1, no read shows less than an earlier one", "P6, prizes are in escrow, and money is conserved", "P6, a valid win is paid in full"},
 	[]mutant.Edit{
+		{File: "internal/ledger/money/books.go", Old: "*funds -= b.Prize", New: ""},
+		{File: "internal/ledger/money/redeem.go", Old: "Amount: b.Prize,", New: "Amount: b.Prize - 1,"},
 		{File: "internal/ledger/playlink/read.go", Old: "type watch struct {", New: "type watch struct {\nstale *playlist.View"},
 		{File: "internal/ledger/playlink/read.go", Old: "w.view = view", New: "w.stale, w.view = w.view, view"},
 		{File: "internal/ledger/playlink/read.go", Old: "r.view = r.watch.view", New: "if r.view = r.watch.view; r.next == 0 && r.watch.stale != nil { r.view = r.watch.stale }"},
@@ -35,7 +40,7 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P2, nothing is listed later than 6 s after ingest", "P2, an open position is decided within 6 s"},
 	[]mutant.Edit{
 		{File: "internal/ledger/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
-		{File: "internal/gateway/scheduler/scheduler.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
+		{File: "internal/gateway/scheduler/segment.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
 		// Or the lab's own publishers would declare the gaps on time.
 		{File: "internal/gateway/pipeline.go", Old: "if in.Overdue > 0 {", New: "if false {"},
 	},
@@ -44,12 +49,12 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P3, a wrong output that met a check is not listed"},
 	[]mutant.Edit{
 		{File: "internal/gateway/scheduler/dispute.go", Old: "if !differs {", New: "if !differs || true {"},
-		{File: "internal/gateway/scheduler/job.go", Old: "return o.delivered() && o.output.Receipt.Output == r.output.Receipt.Output &&", New: "return o.delivered() &&"},
+		{File: "internal/gateway/scheduler/job.go", Old: "o.state == delivered && o.agrees(t) &&", New: "o.state == delivered &&"},
 	},
 }, {
 	"P3 the first result is listed, and its check cancelled", "cheats",
 	[]string{"P3, an output is not listed before its check"},
-	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: "if r.delivered() && (r.spared && !r.doubted || !j.spot && j.seconded(r)) {", New: "if r.delivered() {"}},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: " && (t.unsampled || !j.spot && j.confirms(t)) {", New: " {"}},
 }, {
 	"P3 the structural check is ignored", "garbage",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
@@ -74,13 +79,6 @@ var brokenBuilds = []brokenBuild{{
 		done := make(chan money.Result, 1)`,
 	}},
 }, {
-	"P6 a book takes nothing from the deposit, and pays short", "base",
-	[]string{"P6, prizes are in escrow, and money is conserved", "P6, a valid win is paid in full"},
-	[]mutant.Edit{
-		{File: "internal/ledger/money/books.go", Old: "*funds -= b.Prize", New: ""},
-		{File: "internal/ledger/money/redeem.go", Old: "Amount: b.Prize,", New: "Amount: b.Prize - 1,"},
-	},
-}, {
 	"P7 gateways ignore bans", "cheats",
 	[]string{"P7, a ban holds everywhere after 10 s, and for good"},
 	[]mutant.Edit{{File: "internal/gateway/workers.go", Old: "Banned: w.GetStanding() == v1.Worker_STANDING_BANNED ||", New: "Banned: false &&"}},
@@ -94,13 +92,18 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P8 the ticket of a listed output is voided", "base",
 	[]string{"P8, an earned ticket is not void", "P8, an earned ticket that wins is paid"},
-	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: "j.accepted = r\n", New: "j.accepted = r\nd.void(r)\n"}},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: accepted, New: accepted + "s.void(j.accepted)\n"}},
 }, {
 	"P8 a check that came in time is cancelled and voided", "slow-top",
 	[]string{"P8, an earned ticket is not void"},
 	[]mutant.Edit{{
-		File: "internal/gateway/scheduler/job.go", Old: "j.accepted = r\n",
-		New: "j.accepted = r\nfor _, o := range j.runs { if o != r && o.delivered() && o.worker.link != nil { o.worker.link.Cancel(o.id); d.void(o) } }\n",
+		File: "internal/gateway/scheduler/job.go", Old: accepted,
+		New: accepted + `for _, o := range j.tasks {
+			if o != j.accepted && o.state == delivered && o.worker.link != nil { s.send(o.worker, work.KindCancel, &work.Cancel{ID: o.id}, nil); s.void(o) }
+		}
+		`,
+	}, {
+		File: "internal/gateway/scheduler/job.go", Old: "import (", New: `import ("github.com/tombola-live/tombola/internal/protocol/work"`,
 	}},
 }, {
 	"P8 the ledger never hears of a ticket", "double-loss",
@@ -110,25 +113,40 @@ var brokenBuilds = []brokenBuild{{
 		Old:  "c.lodge.CallUnary(ctx, connect.NewRequest(req))", New: "c.lodge.CallUnary(ctx, connect.NewRequest(&v1.LodgeRequest{Run: req.Run}))",
 	}},
 }, {
-	"P9 there is no second copy", "gateway-dies",
-	[]string{"P9, a listed segment and its proof can be fetched"},
+	"P3 a gateway signs what a trailer does not; P8 it closes no source; P9 there is no second copy", "gateway-dies",
+	[]string{
+		"P3, a listing follows the broadcaster's trailer for those bytes", "P8, a source with no good trailer is closed, so that its workers can be paid",
+		"P9, a listed segment and its proof can be fetched",
+	},
 	[]mutant.Edit{
+		{File: "internal/gateway/source.go", Old: "case in.Delegated:", New: "case in.Delegated || statement.Hash != proof.Sum(end.Data):"},
+		{File: "internal/gateway/transcoding.go", Old: "g.end(t, src, false)", New: "_ = src\ng.abandon(t)"},
 		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "peers == nil || len(*peers) > 0 {", New: "peers == nil {"},
 		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "s.keepCopies(ctx)", New: ""},
+	},
+}, {
+	"P10 a gateway closes sources that keep up, pays too much for them, and voids no ticket that it replaces", "base",
+	[]string{
+		"P10, a source is closed only if its sender failed", "P10, the ticket in force has the price of the frames that were sent",
+		"P10, a ticket that was replaced, or has no result, is not paid",
+	},
+	[]mutant.Edit{
+		{File: "internal/gateway/transcoding.go", Old: "const senderSlack = time.Second", New: "const senderSlack = 100 * time.Millisecond"},
+		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, seg.input.Ms); pay != nil {\n\t\t\t\ts.void(t)", New: "s.pay(t, seg.input.Ms+100); pay != nil {"},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
-		File: "internal/gateway/pipeline.go", Old: "outputs, abandoned := g.transcode(seg, release)",
-		New: "first := *seg\ng.transcode(&first, release)\noutputs, abandoned := g.transcode(seg, func() {})",
+		File: "internal/gateway/pipeline.go", Old: "abandoned := g.awaitOutputs(t)",
+		New: "g.awaitOutputs(t)\nt, _ = g.newTranscoding(channel, in, in.Stream.Snapshot())\ng.start(t)\nabandoned := g.awaitOutputs(t)",
 	}},
 }, {
 	"P10 a gateway drops what it bought, and the next buys it again", "base",
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
 		File: "internal/gateway/pipeline.go", Old: "entry, err := g.list(",
-		New: "if !seg.Resent { return ingest.Result{}, errFull }\nentry, err := g.list(",
+		New: "if !t.Resent { return ingest.Result{}, errFull }\nentry, err := g.list(",
 	}},
 }}
 
@@ -155,7 +173,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	t.Parallel()
 	lab, tombola := mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola")
 	for scenario, promises := range map[string]string{
-		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P9", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
+		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
 		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8",
 	} {
 		t.Run(scenario, func(t *testing.T) {
@@ -163,7 +181,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 			verdict, output, err := play(t, lab, tombola, scenario)
 			require.NoError(t, err, output)
 			for _, tally := range verdict.Rules {
-				if slices.Contains(strings.Fields(promises), tally.Promise) && !triedElsewhere(tally.Rule) {
+				if slices.Contains(strings.Fields(promises), tally.Promise) && !triedElsewhere(scenario, tally.Rule) {
 					assert.Positive(t, tally.Checked, "%s, %s", tally.Promise, tally.Rule)
 				}
 			}
@@ -171,9 +189,10 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	}
 }
 
-// triedElsewhere reports whether a rule needs a listing, which the slow scenario lacks, or real video, which e2e/lab plays.
-func triedElsewhere(rule string) bool {
-	return strings.HasPrefix(rule, "nothing is listed") || strings.Contains(rule, " real ")
+// triedElsewhere reports whether a rule needs a listing, which the slow scenario lacks, real video, which e2e/lab plays,
+// or a sender that fails.
+func triedElsewhere(scenario, rule string) bool {
+	return strings.HasPrefix(rule, "nothing is listed") || strings.Contains(rule, " real ") || strings.Contains(rule, " is closed") && scenario != "gateway-dies"
 }
 
 // play runs a scenario, and returns the audit of its record and how the run ended.

@@ -49,13 +49,20 @@ func (s *Sender) attempt(ctx context.Context, g *gateway, r *request, report fun
 		err = ctx.Err()
 	}
 	if s.cfg.OnAttempt != nil {
-		a := Attempt{Gateway: g.base, Path: r.path, Sent: sent, Ended: time.Now(), Outcome: got.outcome, Err: err}
-		if r.segment != nil {
-			a.Position = r.segment.name.Position
-		}
+		a := r.attemptAt(g, sent, err)
+		a.Outcome = got.outcome
 		s.cfg.OnAttempt(a)
 	}
 	return got, err
+}
+
+// attemptAt describes a stretch of the request at one gateway, which ends now.
+func (r *request) attemptAt(g *gateway, sent time.Time, err error) Attempt {
+	a := Attempt{Gateway: g.base, Path: r.path, Sent: sent, Ended: time.Now(), Err: err}
+	if r.segment != nil {
+		a.Position = r.segment.name.Position
+	}
+	return a
 }
 
 // timedExchange sees to it that a segment carries a reading of the gateway's clock, without which it is refused.

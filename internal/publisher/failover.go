@@ -24,7 +24,10 @@ const (
 	maxQuiet = 4 * push.Quiet
 )
 
-var errNoAnswer = fmt.Errorf("%w: no gateway answered within %s", ingest.ErrUnavailable, giveUpAfter)
+var (
+	errNoAnswer = fmt.Errorf("%w: no gateway answered within %s", ingest.ErrUnavailable, giveUpAfter)
+	errSilent   = fmt.Errorf("%w: it has given no sign of life", ingest.ErrUnavailable)
+)
 
 // An event is a sign from one gateway. The last has its reply or its error.
 type event struct {
@@ -52,6 +55,8 @@ type race struct {
 	timer *time.Timer
 	// due is when the timer should fire. It is zero while nothing is owed.
 	due time.Time
+	// owedSince is when the silence began.
+	owedSince time.Time
 
 	// left is 1 + the first gateway that was left for its silence; misjudged, that it spoke after all.
 	left                    int
@@ -151,6 +156,7 @@ func (r *race) noticeEnd() error {
 	r.arriving, r.since = nil, now.Trailer.Ingested
 	r.unanswered.Sent(&r.request.segment.name, r.since)
 	if r.due.IsZero() {
+		r.owedSince = time.Now()
 		r.wait(r.quiet - push.Quiet + min(push.TrailerQuiet+r.lanes[r.latest].openedIn, push.Quiet))
 	}
 	return nil
@@ -162,6 +168,7 @@ func (r *race) hear(i int, s sign) {
 	if l.dropped {
 		return
 	}
+	r.owedSince = time.Now()
 	r.misjudged = r.misjudged || (s != connected && r.left == i+1)
 	if o := r.request.segment; s == opened && o.opened != nil {
 		o.opened()
@@ -219,6 +226,9 @@ func (r *race) timeOut(ctx context.Context) {
 	silent := r.lanes[r.latest].cancel != nil
 	if silent {
 		r.left = cmp.Or(r.left, r.latest+1)
+		if r.cfg.OnSilence != nil {
+			r.cfg.OnSilence(r.request.attemptAt(&r.gateways[r.latest], r.owedSince, errSilent))
+		}
 	}
 	if r.launchNext(ctx) && silent {
 		r.quiet = min(2*r.quiet, maxQuiet)
@@ -229,7 +239,7 @@ func (r *race) timeOut(ctx context.Context) {
 func (r *race) launch(ctx context.Context, i int) {
 	attempting, cancel := context.WithCancel(ctx)
 	r.latest, r.lanes[i] = i, lane{cancel: cancel, began: time.Now()}
-	r.running++
+	r.running, r.owedSince = r.running+1, time.Now()
 	r.wait(r.quiet)
 	post := func(e event) {
 		select {

@@ -37,6 +37,8 @@ type Config struct {
 	Ready func() `yaml:"-"`
 	// OnAttempt, if set, is told of each request to a gateway, in place of the log.
 	OnAttempt func(Attempt) `yaml:"-"`
+	// OnSilence is as in SenderConfig.
+	OnSilence func(Attempt) `yaml:"-"`
 }
 
 // Defaults returns a publisher that reads standard input.
@@ -58,7 +60,8 @@ func Run(ctx context.Context, cfg Config) error {
 	client := NewHTTPClient()
 	defer client.CloseIdleConnections()
 	sender, err := NewSender(SenderConfig{
-		Client: client, Gateways: cfg.Gateways, Network: network.Key, Signer: id.Signer, StreamKey: cfg.StreamKey, OnAttempt: cfg.OnAttempt,
+		Client: client, Gateways: cfg.Gateways, Network: network.Key, Signer: id.Signer, StreamKey: cfg.StreamKey,
+		OnAttempt: cfg.OnAttempt, OnSilence: cfg.OnSilence,
 	})
 	if err != nil {
 		return err

@@ -35,6 +35,8 @@ type SenderConfig struct {
 	StreamKey string
 	// OnAttempt, if set, is told of each request once it is over. It must be safe for concurrent use.
 	OnAttempt func(Attempt)
+	// OnSilence, if set, is told likewise of each silence for which a gateway is left. It lasted from Sent to Ended.
+	OnSilence func(Attempt)
 }
 
 // An Attempt is one request to one gateway.

@@ -3,6 +3,8 @@ extends: base.yaml
 faults:
   cut: {do: [cut], on: [gateway-1], from: [all-ledger], at_s: 2, for_s: 9}
 targets:
-  allowances.bought_elsewhere.share: {max: 0.05}
+  # The gateway's six channels each have one segment in flight, with four renditions and their checks.
+  allowances.bought_elsewhere.share: null
+  allowances.bought_elsewhere.cases: {max: 48}
   allowances.fetch_retried.share: {max: 0.3}
   allowances.work_before_notice.share: {max: 0.05}

@@ -8,6 +8,8 @@ faults:
   second: {do: [pause], on: [gateway-2], at_s: 3, for_s: 8}
   third: {do: [pause], on: [gateway-3], at_s: 3, for_s: 8}
 targets:
+  # At most the one segment that each channel had in flight.
+  allowances.closed_after_fault.cases: {max: 16}
   allowances.gap_unopened.share: {max: 0.3}
   allowances.result_lost.share: {max: 0.1}
   allowances.bought_elsewhere.share: {max: 0.2}

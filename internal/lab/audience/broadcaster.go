@@ -52,7 +52,8 @@ func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity)
 		Network:   a.Cluster.Network.Key,
 		Signer:    owner.Signer,
 		StreamKey: (&cluster.Account{Owner: owner}).StreamKey(c.Name),
-		OnAttempt: a.noteAttempts(c),
+		OnAttempt: a.noteAttempts(c, false),
+		OnSilence: a.noteAttempts(c, true),
 	}
 	b.sender, err = publisher.NewSender(b.senderConfig)
 	return b, err
@@ -136,8 +137,8 @@ func (b *broadcaster) finish(e *record.Segment, outcome push.Outcome, err error)
 	b.Record.Write(e)
 }
 
-// noteAttempts records the requests of a channel's publisher that fail.
-func (a *audience) noteAttempts(c *scenario.Channel) func(publisher.Attempt) {
+// noteAttempts records the requests of a channel's publisher that fail, or else its gateways' silences.
+func (a *audience) noteAttempts(c *scenario.Channel, silent bool) func(publisher.Attempt) {
 	return func(attempt publisher.Attempt) {
 		if attempt.Err == nil {
 			return
@@ -145,7 +146,7 @@ func (a *audience) noteAttempts(c *scenario.Channel) func(publisher.Attempt) {
 		zero := a.Clock.At(0)
 		e := &record.PushAttempt{
 			Channel: uint32(c.Index), Gateway: uint16(slices.Index(a.urls, attempt.Gateway)), Path: attempt.Path, Position: attempt.Position,
-			Sent: attempt.Sent.Sub(zero), Received: attempt.Ended.Sub(zero), Error: attempt.Err.Error(),
+			Sent: attempt.Sent.Sub(zero), Received: attempt.Ended.Sub(zero), Error: attempt.Err.Error(), Silent: silent,
 		}
 		a.Record.Write(e)
 	}

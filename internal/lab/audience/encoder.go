@@ -65,7 +65,7 @@ func (e *encoder) run(ctx context.Context) {
 }
 
 func (e *encoder) send(ctx context.Context, due record.Time) {
-	capture := &record.Capture{Channel: uint32(e.channel.Index), Index: e.index, Due: due, Sent: due}
+	capture := &record.Capture{Channel: uint32(e.channel.Index), Index: e.index, Due: due, Began: due, Sent: due}
 	frames := e.stream.Segment(e.index)
 	e.index++
 	defer e.Record.Write(capture)
@@ -76,8 +76,10 @@ func (e *encoder) send(ctx context.Context, due record.Time) {
 	if err == nil {
 		write := e.out.begin(frames, e.Clock.At(due+watchFor))
 		for i := 0; err == nil && i < len(frames); i++ {
-			e.Clock.Sleep(ctx, due-footage.Duration(frames[len(frames)-1].DTS-frames[i].DTS))
+			captured := due - footage.Duration(frames[len(frames)-1].DTS-frames[i].DTS)
+			e.Clock.Sleep(ctx, captured)
 			capture.Sent = e.Clock.Now()
+			capture.Began, capture.Lag = min(capture.Began, capture.Sent), max(capture.Lag, capture.Sent-captured)
 			err = write(i)
 		}
 	}

@@ -49,7 +49,7 @@ func (e *encoder) connect(ctx context.Context) (output, error) {
 	default:
 		return startPublisher(ctx, publisher.Config{
 			Network: e.Cluster.NetworkFile(), Key: e.Cluster.AccountKey(e.Plan.Accounts[e.channel.Account].Name),
-			StreamKey: e.key, Gateways: gateways, OnAttempt: e.noteAttempts(e.channel),
+			StreamKey: e.key, Gateways: gateways, OnAttempt: e.noteAttempts(e.channel, false), OnSilence: e.noteAttempts(e.channel, true),
 		}), nil
 	}
 }

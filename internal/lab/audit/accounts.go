@@ -23,6 +23,8 @@ type ledgerHistory struct {
 	funded map[string][]funded
 	// lastFree is the last inspection in which a worker was not banned.
 	lastFree map[proof.Key]record.Time
+	// rates is what each worker asks. None changes it during a run.
+	rates map[proof.Key]ticket.Rate
 	// convicted is the round of each conviction, by worker.
 	convicted map[string]uint64
 	// paid holds the books that the last inspection showed as paid. The sums are of all that ever were.
@@ -49,7 +51,7 @@ func (a *audit) inspect(e *record.Inspection) {
 	var lastRound ticket.Round
 	if len(h.views) == 0 {
 		h.funded, h.lastFree, h.paidBy, h.won = map[string][]funded{}, map[proof.Key]record.Time{}, map[string]uint64{}, map[string]uint64{}
-		h.convicted = map[string]uint64{}
+		h.convicted, h.rates = map[string]uint64{}, map[proof.Key]ticket.Rate{}
 	} else {
 		lastRound = h.views[len(h.views)-1].round
 	}
@@ -66,7 +68,10 @@ func (a *audit) inspect(e *record.Inspection) {
 		}
 	}
 	for _, w := range e.Ledger.Workers {
-		if w.Standing != tombolav1.Worker_STANDING_BANNED && len(w.Key) == len(proof.Key{}) {
+		if len(w.Key) != len(proof.Key{}) {
+			continue
+		}
+		if h.rates[proof.Key(w.Key)] = ticket.Rate(w.Rate); w.Standing != tombolav1.Worker_STANDING_BANNED {
 			h.lastFree[proof.Key(w.Key)] = e.Sent
 		}
 	}

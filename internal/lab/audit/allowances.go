@@ -40,6 +40,7 @@ const (
 	boughtElsewhere
 	voidNotFiled
 	voidShortBook
+	closedAfterFault
 	workInTransit
 	workBeforeNotice
 	lostInFlight
@@ -86,9 +87,10 @@ var allowances = [allowanceCount]struct {
 	fetchSlow:        {"fetch_slow", fetchable, "it timed out while healthy gateways were slow to serve playlists"},
 	boughtAsCheck:    {"bought_as_check", boughtOnce, "a second run after the first result may have been its check"},
 	boughtAfterLoss:  {"bought_after_loss", boughtOnce, "the earlier result may have been lost, or have crossed its cancel"},
-	boughtElsewhere:  {"bought_elsewhere", boughtOnce, "the push failed, and another gateway, or a restarted one, took the segment"},
+	boughtElsewhere:  {"bought_elsewhere", boughtOnce, "the gateway failed or fell silent, and another, or a restarted one, took the segment"},
 	voidNotFiled:     {"void_not_filed", unearnedVoid, "the gateway had a fault, or could not reach the ledger, before the draw"},
 	voidShortBook:    {"void_short_book", unearnedVoid, "the rules draw books so soon that the draw came before the answer"},
+	closedAfterFault: {"closed_after_fault", closedForCause, "the gateway had a fault, was slow, or could not have listed the segment"},
 	workInTransit:    {"work_in_transit", listable, "the task may have been sent in time"},
 	workBeforeNotice: {"work_before_notice", listable, "the gateway had been cut off for under 2 s"},
 	lostInFlight:     {"lost_in_flight", deathIsCheap, "the segment was in flight"},

@@ -47,7 +47,7 @@ func (c *channel) checkBan(s *slot, r *attempt) {
 
 // whyDelayed says what may have held a task that left its gateway by a deadline, until its worker read it.
 func (c *channel) whyDelayed(s *slot, r *attempt, deadline record.Time) allowance {
-	if len(s.segments) == 0 || c.before(deadline, s.firstSent()) {
+	if len(s.segments) == 0 || c.before(deadline, s.firstBegan()) {
 		return none
 	}
 	worker, gateway := c.ends(r)
@@ -57,7 +57,7 @@ func (c *channel) whyDelayed(s *slot, r *attempt, deadline record.Time) allowanc
 		return !c.before(left+transit, p.began) && !c.before(p.ended+2*transit, r.At)
 	}):
 		return taskWorkerPaused
-	case c.during(c.stalls(worker, gateway), s.firstSent(), left+transit) && !c.before(left+longestTransit, r.At):
+	case c.during(c.stalls(worker, gateway), s.firstBegan(), left+transit) && !c.before(left+longestTransit, r.At):
 		return taskInTransit
 	}
 	return none

@@ -30,14 +30,16 @@ type slot struct {
 	position proof.Position
 	segments []*record.Segment
 	attempts []*attempt
-	// failed has the pushes that failed.
-	failed []*record.PushAttempt
+	// failed has the pushes that failed, and silences those whose gateway was left for saying nothing.
+	failed, silences []*record.PushAttempt
 	// shown is by rendition.
 	shown []*sighting
 	// listed is the segment whose outputs were shown, if any.
 	listed *record.Segment
 	// examined has an entry for each segment of real video.
 	examined []*record.Examination
+	// leasedUntil is set if real video that lacks its end may have had no trailer.
+	leasedUntil *record.Time
 }
 
 // A sighting is an entry, and the first read that showed it.
@@ -48,9 +50,14 @@ type sighting struct {
 	fetched, proved record.Time
 }
 
-// An attempt is a task and what became of it.
+// An attempt is a task and what became of it. Its Task has the ticket in force.
 type attempt struct {
 	*record.Task
+	// replaced is the Task as it came, if its trailer brought another ticket.
+	replaced *record.Task
+	trailer  *record.Trailer
+	// closed says that its source was one that a gateway closed.
+	closed    bool
 	reply     *record.Reply
 	cancelled record.Time
 	// acknowledged says that the worker answered the cancel with no result.
@@ -79,9 +86,13 @@ func (a *audit) checkChannels(dir string) error {
 				s.segments = append(s.segments, e)
 			}
 		case *record.PushAttempt:
-			if e.Path == push.PathSegment {
+			if e.Path == push.PathSegment || e.Path == push.PathSegmentV1 {
 				s := of(e.Channel).slot(e.Position)
-				s.failed = append(s.failed, e)
+				if e.Silent {
+					s.silences = append(s.silences, e)
+				} else {
+					s.failed = append(s.failed, e)
+				}
 			}
 		case *record.Examination:
 			of(e.Channel).noteExamination(e)
@@ -95,6 +106,12 @@ func (a *audit) checkChannels(dir string) error {
 			s := of(e.Channel).slot(e.Position)
 			attempts[e.TaskKey] = &attempt{Task: e, cancelled: record.Never}
 			s.attempts = append(s.attempts, attempts[e.TaskKey])
+		case *record.Trailer:
+			attempts[e.TaskKey].trailer = e
+		case *record.Repay:
+			r := attempts[e.TaskKey]
+			r.replaced = new(*r.Task)
+			r.Book, r.Slice = e.Book, e.Slice
 		case *record.Reply:
 			attempts[e.TaskKey].reply = e
 		case *record.Cancel:
@@ -123,17 +140,8 @@ func (c *channel) check() error {
 	slots := slices.SortedFunc(maps.Values(c.slots), func(x, y *slot) int { return cmp.Compare(x.position, y.position) })
 	for _, s := range slots {
 		slices.SortStableFunc(s.attempts, func(x, y *attempt) int { return cmp.Compare(x.At, y.At) })
-		if err := c.checkOutputs(s); err != nil {
+		if err := c.checkSlot(s); err != nil {
 			return err
-		}
-		c.checkVideo(s)
-		c.checkAnswers(s)
-		c.checkMadeOnTime(s)
-		c.checkPurchases(s)
-		c.checkListable(s)
-		for _, r := range s.attempts {
-			c.checkBan(s, r)
-			c.passTicketOn(s, r)
 		}
 	}
 	c.checkOrder(slots)
@@ -145,11 +153,36 @@ func (c *channel) check() error {
 	return nil
 }
 
-// firstSent is the earliest that any gateway had a segment for the slot.
-func (s *slot) firstSent() record.Time {
+func (c *channel) checkSlot(s *slot) error {
+	own, closed := c.split(s)
+	if err := c.checkOutputs(own); err != nil {
+		return err
+	}
+	s.listed = own.listed
+	c.checkVideo(own)
+	c.checkAnswers(own)
+	c.checkMadeOnTime(own)
+	c.checkClosed(s)
+	for _, source := range closed {
+		c.checkCause(source)
+	}
+	for _, source := range append(closed, own) {
+		c.checkPurchases(source)
+		c.checkListable(source)
+	}
+	for _, r := range s.attempts {
+		c.checkBan(s, r)
+		c.checkPrice(s, r)
+		c.passTicketOn(s, r)
+	}
+	return nil
+}
+
+// firstBegan is the earliest that any gateway had a header for the slot.
+func (s *slot) firstBegan() record.Time {
 	first := record.Never
 	for _, segment := range s.segments {
-		first = min(first, segment.Sent)
+		first = min(first, segment.Began)
 	}
 	return first
 }

@@ -87,7 +87,7 @@ func (a *audit) hedgeAfter(rendition uint8) time.Duration {
 // check, so the listed bytes need a referee's word, or two workers'.
 func (c *channel) checkConfirmed(s *slot, seen *sighting, makers []*attempt) {
 	maker := makers[0]
-	early := func(r *attempt) bool { return c.before(r.At, s.firstSent()+c.hedgeAfter(r.Rendition)) }
+	early := func(r *attempt) bool { return c.before(r.At, s.firstBegan()+c.hedgeAfter(r.Rendition)) }
 	i := slices.IndexFunc(s.attempts, func(r *attempt) bool {
 		going := r.delivered() || r.acknowledged || r.reply == nil && r.cancelled != record.Never
 		return r != maker && r.Rendition == maker.Rendition && going && early(r) && c.sameIncarnation(r, maker)

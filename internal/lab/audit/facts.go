@@ -38,14 +38,19 @@ type audit struct {
 	// quickest is, by rendition, the least time that any right result of an honest worker took.
 	quickest map[uint8]time.Duration
 	ledger   ledgerHistory
-	// held has, by channel, the Index of each segment that waited for its broadcaster's stalled uplink.
-	held map[uint32][]uint64
+	mishaps  map[segmentKey][]*record.Mishap
+}
+
+// A segmentKey is a channel, and the Index of one of its segments.
+type segmentKey struct {
+	channel uint32
+	index   uint64
 }
 
 func newAudit(run *record.Run) *audit {
 	a := &audit{
 		run: run, workers: map[proof.Key]uint32{}, isWorker: map[string]bool{}, faults: faults{}, slow: map[moment]bool{},
-		held:     map[uint32][]uint64{},
+		mishaps:  map[segmentKey][]*record.Mishap{},
 		seeds:    map[ticket.Round]*record.Draw{},
 		fundings: map[uint32][]*record.Funding{}, bans: map[uint32]*record.Ban{},
 		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
@@ -107,6 +112,14 @@ func (a *audit) sortFile(path string) error {
 			ofTask(e.TaskKey, e)
 		case *record.Acknowledgement:
 			ofTask(e.TaskKey, e)
+		case *record.Trailer:
+			for _, key := range log.assignment(e.TaskKey) {
+				own := *e
+				own.TaskKey = key
+				ofTask(key, &own)
+			}
+		case *record.Repay:
+			ofTask(e.TaskKey, e)
 		case *record.Finding:
 			if int(e.Referee) >= len(a.run.Workers) {
 				unknown = e
@@ -144,9 +157,8 @@ func (a *audit) keep(e record.Event) {
 	case *record.Funding:
 		a.fundings[e.Account] = append(a.fundings[e.Account], e)
 	case *record.Mishap:
-		if e.Kind == record.Held {
-			a.held[e.Channel] = append(a.held[e.Channel], e.Index)
-		}
+		key := segmentKey{e.Channel, e.Index}
+		a.mishaps[key] = append(a.mishaps[key], e)
 	case *record.Ban:
 		a.bans[e.Worker] = e
 	case *record.Finding:

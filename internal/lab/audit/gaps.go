@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -63,9 +64,12 @@ func (c *channel) checkListedOnTime(s *slot, r read) {
 // checkDecided judges the reads that showed a position undecided.
 func (c *channel) checkDecided(s *slot, reads []read) {
 	last, opened := reads[len(reads)-1], s.openedBy()
-	due := opened + gapAfter
+	due := c.nominalEnd(s) + gapAfter
 	if len(s.segments) > 0 {
 		due = s.lastDue() + gapAfter
+	}
+	if s.leasedUntil != nil && s.listed == nil {
+		due = max(due, *s.leasedUntil)
 	}
 	// A refused segment was never ingested, and its channel's next one takes its place.
 	refused := !slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return !wasRefused(e) })
@@ -94,6 +98,21 @@ func (c *channel) checkDecided(s *slot, reads []read) {
 	}
 	c.report(gapOnTime, "%s position %d was open by %s and due at %s, but %s showed only [%d, %d)",
 		c.Name, s.position, at(opened), at(due), c.describe(last.Request), last.first, last.end)
+}
+
+// nominalEnd is the latest that a segment was due to end, by what its workers read. That is all that the record has of one whose sender vanished.
+func (c *channel) nominalEnd(s *slot) record.Time {
+	period := milliseconds(proof.MaxDurationMs)
+	if len(c.offered) > 0 {
+		period = milliseconds(c.offered[0].Source.DurationMs)
+	}
+	end := s.openedBy() + period
+	for _, r := range s.attempts {
+		if r.trailer != nil {
+			end = min(end, r.ended()+max(0, period-milliseconds(r.trailer.DurationMs)))
+		}
+	}
+	return end
 }
 
 // awaitedGateway reports whether a ledger node restarted between two times, when a gateway of the position had died or was away.

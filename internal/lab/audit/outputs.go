@@ -27,6 +27,7 @@ func (c *channel) checkOutputs(s *slot) error {
 	}
 	for _, seen := range s.shown {
 		if seen != nil && !seen.Gap {
+			c.checkTrailer(s, seen)
 			c.checkOutput(s, seen, right != nil && seen.Hash == right[seen.read.Rendition])
 		}
 	}

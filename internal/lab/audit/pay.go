@@ -12,9 +12,11 @@ import (
 const (
 	// redeemRounds is how long after its draw a winner may stay unpaid.
 	redeemRounds = 12
-	// taskLife is the longest that a gateway waits to learn that a task has no result: 6 s for the segment, 4 s
-	// for the answer to a cancel, and a second to spare. It uses a book for at least half of the book's life.
+	// taskLife is the longest from the end of a source until a gateway learns that a task has no result: 6 s for the
+	// segment, 4 s for the answer to a cancel, and a second to spare. It uses a book for at least half of the book's life.
 	taskLife = 11 * time.Second
+	// replacedBit makes the key under which a task's first ticket is judged, once another has replaced it.
+	replacedBit = 1 << 63
 )
 
 // passTicketOn sends an attempt's task to its book's bin, with its reply if that was an honest worker's result.
@@ -23,13 +25,18 @@ func (c *channel) passTicketOn(s *slot, r *attempt) {
 	if c.run.Workers[r.Worker].Referee {
 		return
 	}
+	if old := r.replaced; old != nil {
+		old.Serial ^= replacedBit
+		c.byBook.write(bookKey(old.Book.ID), old)
+		c.byBook.write(bookKey(old.Book.ID), &record.Acknowledgement{TaskKey: old.TaskKey, At: r.ended()})
+	}
 	key := bookKey(r.Book.ID)
 	c.byBook.write(key, r.Task)
 	switch {
 	case r.acknowledged:
 		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.cancelled})
 	case r.reply == nil || r.reply.Quality == record.Withheld:
-		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.At + taskLife})
+		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: min(r.ended(), r.At+arrival) + taskLife})
 	case r.reply.Quality == record.Declined:
 		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.reply.At})
 	case c.honest(r.Worker):
@@ -51,7 +58,7 @@ func (c *channel) doubt(s *slot, r *attempt) allowance {
 		return none
 	}
 	// Nobody may have seen a listing that was there.
-	mayBeListed := s.shown[r.Rendition] == nil || s.shows(r.Rendition)
+	mayBeListed := !r.closed && (s.shown[r.Rendition] == nil || s.shows(r.Rendition))
 	switch {
 	case c.mayBeLost(r):
 		return resultLost
@@ -127,9 +134,9 @@ func (b *book) checkUnearned() {
 			continue
 		}
 		// A task that was held up may be read even after its draw.
-		answered := min(t.At+taskLife, b.arrivedBy(&attempt{Task: t.Task, reply: &record.Reply{At: t.declined.At}}))
+		answered := min(max(t.At+taskLife, t.declined.At), t.At+arrival+taskLife, b.arrivedBy(&attempt{Task: t.Task, reply: &record.Reply{At: t.declined.At}}))
 		if !b.excuse(b.whyNotVoid(min(t.At, draw)-taskLife, answered, b.run.Gateways[t.Gateway])) {
-			b.report(unearnedVoid, "%s: the %s had no result, but was not void at the draw at %s", b, b.describe(t), at(draw))
+			b.report(unearnedVoid, "%s: the %s was replaced or had no result, but was not void at the draw at %s", b, b.describe(t), at(draw))
 		}
 	}
 }
@@ -151,7 +158,7 @@ func (b *book) whyNotVoid(from, known record.Time, gateways ...string) allowance
 	draw := b.seeds[ticket.Round(b.last.Draw)].At
 	until := min(draw, known+recovery)
 	switch {
-	case b.bookLife() < 2*taskLife && !b.before(known+transit, draw):
+	case b.bookLife() < 2*(arrival+taskLife) && !b.before(known+transit, draw):
 		return voidShortBook
 	case b.ledgerShaky(from, until), slices.ContainsFunc(gateways, func(gateway string) bool {
 		return b.faulted(gateway, from, until) || b.cutFromLedger(gateway, from, until)

@@ -17,10 +17,10 @@ func (c *channel) checkPurchases(s *slot) {
 		if !c.bought(r) {
 			continue
 		}
-		earlier := c.inHand(s.attempts[:i], r)
+		earlier := c.boughtBefore(s.attempts[:i], r)
 		if c.breaks(boughtOnce, len(earlier) > 0 && !c.hedges(s.attempts[:i], r)) && !c.excuse(c.whyBoughtAgain(s, r, earlier)) {
 			worker, gateway := c.ends(r)
-			c.report(boughtOnce, "%s bought %s from %s at %s, though it had %d right results, the first from %s at %s", gateway,
+			c.report(boughtOnce, "%s bought %s from %s at %s, though %d earlier attempts gave right results, the first from %s at %s", gateway,
 				c.job(r.Position, r.Rendition), worker, at(r.At), len(earlier), c.run.Workers[earlier[0].Worker].Name, at(earlier[0].reply.At))
 		}
 	}
@@ -31,10 +31,11 @@ func (c *channel) bought(r *attempt) bool {
 	return r.delivered() && !c.run.Workers[r.Worker].Referee && c.honest(r.Worker)
 }
 
-// inHand returns those of some attempts that had given what r was to make, before it began.
-func (c *channel) inHand(attempts []*attempt, r *attempt) []*attempt {
+// boughtBefore returns those of some earlier attempts that gave what r was to make: before it began, or at any time for
+// another gateway. Only within one gateway can two that overlap be a check or a hedge.
+func (c *channel) boughtBefore(attempts []*attempt, r *attempt) []*attempt {
 	return slices.DeleteFunc(slices.Clone(attempts), func(o *attempt) bool {
-		return o.Rendition != r.Rendition || !c.bought(o) || !c.before(o.reply.At, r.At)
+		return o.Rendition != r.Rendition || !c.bought(o) || c.sameIncarnation(o, r) && !c.before(o.reply.At, r.At)
 	})
 }
 
@@ -62,14 +63,16 @@ func (c *channel) endedAbout(r *attempt, t record.Time) bool {
 func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowance {
 	own := slices.DeleteFunc(slices.Clone(earlier), func(o *attempt) bool { return !c.sameIncarnation(o, r) })
 	if len(own) == 0 {
-		if c.mayHaveFailed(s, earlier[0], r.At) {
+		// Of two that overlap, either may be the one that was left.
+		if first := earlier[0]; c.mayHaveFailed(s, first, r.At) || !c.before(first.reply.At, r.At) && c.mayHaveFailed(s, r, r.At) {
 			return boughtElsewhere
 		}
 		return none
 	}
 	// A result that was on its way, or whose attempt had been taken away, was of no use when r was sent.
 	own = slices.DeleteFunc(own, func(o *attempt) bool { return o.cancelled != record.Never || c.mayBeLost(o) })
-	settled := slices.DeleteFunc(slices.Clone(own), func(o *attempt) bool { return !c.before(c.arrivedBy(o), r.At) || c.heldUp(r, o.reply.At, r.At) })
+	by := c.wantedAt(s, r)
+	settled := slices.DeleteFunc(slices.Clone(own), func(o *attempt) bool { return !c.before(c.arrivedBy(o), by) || c.heldUp(r, o.reply.At, by) })
 	confirmed := slices.ContainsFunc(settled, func(o *attempt) bool {
 		return c.run.Workers[o.Worker].Operator != c.run.Workers[settled[0].Worker].Operator
 	})
@@ -82,22 +85,29 @@ func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowa
 	return boughtAsCheck
 }
 
+// wantedAt is the last time at which an attempt's gateway surely wanted its result. A gateway cancels
+// the rest of a job once two operators agree, unless it waits for a referee.
+func (c *channel) wantedAt(s *slot, r *attempt) record.Time {
+	refereed := slices.ContainsFunc(s.attempts, func(o *attempt) bool { return o.Rendition == r.Rendition && c.run.Workers[o.Worker].Referee })
+	if refereed || r.cancelled != record.Never || !c.before(c.arrivedBy(r), c.linkEnd(r)) {
+		return r.At
+	}
+	return r.reply.At
+}
+
 // mayHaveFailed reports whether an attempt's gateway had cause to lose the segment to another by a time: a fault of its
-// own or of what a listing needs, or a push so slow that its publisher could take it for dead and race it with another.
+// own or of what a listing needs, or a silence for which its publisher could take it for dead. A slow answer is no cause.
 func (c *channel) mayHaveFailed(s *slot, r *attempt, by record.Time) bool {
-	gateway, from := c.run.Gateways[r.Gateway], s.firstSent()-recovery
+	gateway, from := c.run.Gateways[r.Gateway], s.firstBegan()-recovery
 	if c.faulted(gateway, from, by) || c.cutFromPeers(gateway, from, by) || c.ledgerShaky(r.At, by) {
 		return true
 	}
-	pushes := slices.DeleteFunc(slices.Clone(s.failed), func(try *record.PushAttempt) bool { return try.Gateway != r.Gateway })
-	if len(pushes) == 0 {
-		// The slow gateway answered in the end.
-		return slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return e.Answered-e.Sent >= push.Quiet })
-	}
-	return c.countFaulted(c.run.Gateways, from, by) > 0 ||
-		slices.ContainsFunc(pushes, func(try *record.PushAttempt) bool {
-			return try.Received-min(try.Sent, s.firstSent()) >= push.Quiet
-		})
+	return slices.ContainsFunc(s.silences, func(e *record.PushAttempt) bool {
+		return e.Gateway == r.Gateway && e.Received-e.Sent >= push.TrailerQuiet && !c.before(by, e.Received)
+	}) || slices.ContainsFunc(s.failed, func(try *record.PushAttempt) bool {
+		// The gateway that was to keep its second copy may be the one in trouble.
+		return try.Gateway == r.Gateway && (c.countFaulted(c.run.Gateways, from, by) > 0 || c.sluggish(try.Sent, try.Received))
+	})
 }
 
 // startedOver reports whether a gateway had every rendition when a push to it failed, and ran them all again after that.

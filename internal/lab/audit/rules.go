@@ -21,6 +21,7 @@ const (
 	listedOnTime
 	gapStays
 	signedOutput
+	trailerFirst
 	passedChecks
 	checkAwaited
 	rightBytes
@@ -41,9 +42,12 @@ const (
 	honestFree
 	earnedStands
 	earnedPaid
+	closedForPay
 	fetchable
 	boughtOnce
 	unearnedVoid
+	rightPrice
+	closedForCause
 	listable
 	deathIsCheap
 	ruleCount
@@ -58,6 +62,7 @@ var rules = [ruleCount]struct{ promise, text string }{
 	listedOnTime:   {"P2", "nothing is listed later than 6 s after ingest"},
 	gapStays:       {"P2", "a gap is never filled"},
 	signedOutput:   {"P3", "a listed output is well-formed, and signed for its source"},
+	trailerFirst:   {"P3", "a listing follows the broadcaster's trailer for those bytes"},
 	passedChecks:   {"P3", "a wrong output that met a check is not listed"},
 	checkAwaited:   {"P3", "an output is not listed before its check"},
 	rightBytes:     {"P3", "the bytes served are the ones listed"},
@@ -78,9 +83,12 @@ var rules = [ruleCount]struct{ promise, text string }{
 	honestFree:     {"P8", "no honest worker is convicted"},
 	earnedStands:   {"P8", "an earned ticket is not void"},
 	earnedPaid:     {"P8", "an earned ticket that wins is paid"},
+	closedForPay:   {"P8", "a source with no good trailer is closed, so that its workers can be paid"},
 	fetchable:      {"P9", "a listed segment and its proof can be fetched"},
 	boughtOnce:     {"P10", "a rendition is bought once, checks and hedges apart"},
-	unearnedVoid:   {"P10", "a task with no result is not paid"},
+	unearnedVoid:   {"P10", "a ticket that was replaced, or has no result, is not paid"},
+	rightPrice:     {"P10", "the ticket in force has the price of the frames that were sent"},
+	closedForCause: {"P10", "a source is closed only if its sender failed"},
 	listable:       {"P10", "a gateway starts no work that it cannot list"},
 	deathIsCheap:   {"P10", "a gateway's death costs only the segments in flight"},
 }

@@ -23,8 +23,13 @@ func (c *channel) noteExamination(e *record.Examination) {
 		}
 		// A stream that was once held up stays behind for as long as its segments are slow.
 		heldUp := len(c.run.Cuts) > 0 || c.countFaulted(c.run.Gateways, -c.run.Warmup, e.IngestedBy) > 0 || c.sluggish(segment.Sent, e.IngestedBy)
+		nominalEnd := segment.Due
 		if segment.Due = e.IngestedBy; !heldUp {
 			segment.Due = min(segment.Due, segment.Sent+cutWithin)
+		}
+		// It may be a source that the gateway closed, whose position waits for a trailer until 6 s after its nominal end.
+		if segment.Outcome == record.Short {
+			s.leasedUntil = new(nominalEnd + gapAfter)
 		}
 	}
 }

@@ -22,7 +22,7 @@ func (c *channel) checkListable(s *slot) {
 		case !c.breaks(listable, c.before(since, r.At)):
 		case grace == notice && !c.before(since+notice, r.At):
 			c.excuse(workBeforeNotice)
-		case !c.before(since+grace, r.At), !c.before(since+grace, s.firstSent()) && (c.delayed(r, since) || c.sluggish(since, r.At)):
+		case !c.before(since+grace, r.At), !c.before(since+grace, s.firstBegan()) && (c.delayed(r, since) || c.sluggish(since, r.At)):
 			c.excuse(workInTransit)
 		default:
 			c.report(listable, "%s began %s at %s, though %s", c.run.Gateways[r.Gateway], c.job(r.Position, r.Rendition), at(r.At), cause)
@@ -77,8 +77,10 @@ func (a *audit) isolatedSince(node string, peers []string, from, to record.Time)
 // checkDeaths judges each segment that was offered while a gateway was dead, or as one died.
 func (c *channel) checkDeaths() {
 	for _, e := range c.offered {
-		i := slices.IndexFunc(c.run.Gateways, func(gateway string) bool { return c.faulted(gateway, e.Due-recovery, e.Answered, deaths...) })
-		if i < 0 {
+		i := slices.IndexFunc(c.run.Gateways, func(gateway string) bool {
+			return c.faulted(gateway, min(e.Began, e.Due)-recovery, e.Answered, deaths...)
+		})
+		if i < 0 || c.unsigned(e) {
 			continue
 		}
 		s := new(slot)
@@ -96,12 +98,12 @@ func (c *channel) whyLost(s *slot, e *record.Segment, dead string) allowance {
 	others := slices.DeleteFunc(slices.Clone(c.run.Gateways), func(gateway string) bool { return gateway == dead })
 	cut := slices.ContainsFunc(others, func(gateway string) bool { return c.cutFromPeers(gateway, from, to) })
 	// It was in flight from its first frame, which an encoder that connects directly has sent by then.
-	began := e.Due - time.Duration(e.Source.DurationMs)*time.Millisecond
+	began := e.Due - milliseconds(e.Source.DurationMs)
 	switch {
 	case slices.ContainsFunc(c.spans(dead, deaths...), func(d span) bool { return c.during([]span{{d.began, d.began}}, began, e.Answered) }):
 		return lostInFlight
 	// Its own sender's stall left it too little time to get past a dead gateway.
-	case slices.Contains(c.held[e.Channel], e.Index) && e.Sent+recovery > to:
+	case c.mishap(e, record.Held) != nil && e.Sent+recovery > to:
 		return lostInFlight
 	case wasRefused(e):
 		return lostRefused
@@ -114,8 +116,11 @@ func (c *channel) whyLost(s *slot, e *record.Segment, dead string) allowance {
 
 // workersFailed reports whether a slot's tasks went out and none brought a sound result in time, or else whether all workers were down.
 func (c *channel) workersFailed(s *slot, due record.Time) bool {
-	if len(s.attempts) > 0 {
-		return !slices.ContainsFunc(s.attempts, func(r *attempt) bool { return c.bought(r) && c.before(c.arrivedBy(r), due) })
+	// A worker that was left waiting for the rest of its source has not failed.
+	if slices.ContainsFunc(s.attempts, func(r *attempt) bool {
+		return !r.closed && (r.trailer != nil || r.reply != nil || c.faulted(c.run.Workers[r.Worker].Name, r.At, due))
+	}) {
+		return !slices.ContainsFunc(s.attempts, func(r *attempt) bool { return !r.closed && c.bought(r) && c.before(c.arrivedBy(r), due) })
 	}
 	return !slices.ContainsFunc(c.run.Workers, func(w record.Worker) bool { return !w.Referee && !c.faulted(w.Name, due-gapAfter-recovery, due) })
 }

@@ -62,6 +62,14 @@ func (l *workLog) note(e record.Event) {
 	}
 }
 
+// assignment returns the tasks that came in one message, given the first.
+func (l *workLog) assignment(first record.TaskKey) (keys []record.TaskKey) {
+	for key := first; l.tasks[key] != nil && l.tasks[key].at == l.tasks[first].at; key.Serial++ {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
 // readLog finds the late results that the one in 20 surely covers. A connection is ordered, so a gateway that sent
 // this cancel after sending none for an earlier result had that one on time. A sample lacks the other late ones.
 func (a *audit) readLog(l *workLog) {

@@ -37,13 +37,14 @@ type world struct {
 	entry   *record.Entry
 	win     *record.Redemption
 	// book is in the ledger's only inspection, in round 30.
-	book   *tombolav1.Book
-	ledger *tombolav1.InspectResponse
+	book     *tombolav1.Book
+	ledger   *tombolav1.InspectResponse
+	streamed map[record.Event]bool
 }
 
 func newWorld(t *testing.T) *world {
 	t.Helper()
-	w := &world{run: record.Run{
+	w := &world{streamed: map[record.Event]bool{}, run: record.Run{
 		Ladder: proof.DefaultLadder()[:1], Gateways: []string{"gateway-1", "gateway-2", "gateway-3"}, Ledgers: []string{"ledger-1", "ledger-2", "ledger-3"},
 		Accounts: []record.Account{{Name: "acme", Deposit: deposit}}, Channels: []record.Channel{{Name: "news"}},
 		Workers: []record.Worker{
@@ -121,6 +122,10 @@ func (w *world) failPush(sent, received record.Time) {
 	add(w, &record.PushAttempt{Path: push.PathSegment, Sent: sent, Received: received})
 }
 
+func (w *world) silence(from, to record.Time) *record.PushAttempt {
+	return add(w, &record.PushAttempt{Path: push.PathSegment, Sent: from, Received: to, Silent: true})
+}
+
 // catch has the referee find the worker "other" wrong at 0.82 s.
 func (w *world) catch() {
 	_, wrong := w.work(other, 200*ms, proof.Hash{9})
@@ -192,6 +197,23 @@ func (w *world) leaveUnpaid(state tombolav1.Book_State) {
 	w.book.State, w.book.Payment = state, nil
 }
 
+// write has each segment and each task come whole, unless the test has streamed it.
+func (w *world) write(writer *record.Writer, event record.Event) {
+	if e, ok := event.(*record.Segment); ok && !w.streamed[e] {
+		e.Began = e.Sent
+	}
+	writer.Write(event)
+	if e, ok := event.(*record.Task); ok && !w.streamed[e] {
+		trailer := &record.Trailer{TaskKey: e.TaskKey, At: e.At, DurationMs: 2000}
+		for _, other := range w.events {
+			if segment, ok := other.(*record.Segment); ok && segment.Source.Position == e.Position {
+				trailer.Source = segment.Source.Hash
+			}
+		}
+		writer.Write(trailer)
+	}
+}
+
 // audit first brings the ledger's totals into line with its books, unless the test has set them.
 func (w *world) audit(t *testing.T) *Result {
 	t.Helper()
@@ -211,7 +233,7 @@ func (w *world) audit(t *testing.T) *Result {
 	writer, err := record.Create(dir, "test")
 	require.NoError(t, err)
 	for _, e := range w.events {
-		writer.Write(e)
+		w.write(writer, e)
 	}
 	require.NoError(t, writer.Close())
 	result, err := Run(dir)

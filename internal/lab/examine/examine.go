@@ -116,8 +116,8 @@ func (x *examiner) slot(channel uint32, position proof.Position) *slot {
 }
 
 func (x *examiner) read() error {
-	// A worker's file has a task, then the source of its position, and then its reply.
-	tasks, latest := map[record.TaskKey]*record.Task{}, map[place]proof.Hash{}
+	// A worker's file has a task, then the trailer of its source, and then its reply.
+	tasks, ends := map[record.TaskKey]*record.Task{}, map[record.TaskKey]proof.Hash{}
 	err := record.Read(x.Dir, func(event record.Event) {
 		switch e := event.(type) {
 		case *record.Capture:
@@ -127,15 +127,19 @@ func (x *examiner) read() error {
 			if !ok || channel >= len(x.Plan.Channels) {
 				return
 			}
-			e.Statement.Signed, latest[place{uint32(channel), e.Statement.Position}] = proof.Signed{}, e.Statement.Hash
+			e.Statement.Signed = proof.Signed{}
 			if known := x.sources[e.Statement]; known == nil || e.At < known.At {
 				x.sources[e.Statement] = &source{Source: e, channel: uint32(channel), slot: x.slot(uint32(channel), e.Statement.Position)}
 			}
 		case *record.Task:
 			tasks[e.TaskKey] = e
+		case *record.Trailer:
+			for key := e.TaskKey; tasks[key] != nil && tasks[key].At == tasks[e.TaskKey].At; key.Serial++ {
+				ends[key] = e.Source
+			}
 		case *record.Reply:
 			if t := tasks[e.TaskKey]; t != nil && e.Quality == record.Right {
-				honest, made := x.slot(t.Channel, t.Position).honest, job{latest[place{t.Channel, t.Position}], t.Rendition}
+				honest, made := x.slot(t.Channel, t.Position).honest, job{ends[e.TaskKey], t.Rendition}
 				honest[made] = cmp.Or(honest[made], e.Output)
 			}
 		case *record.Playlist:
@@ -156,8 +160,8 @@ type captureKey struct {
 	index   uint64
 }
 
-// match returns the source of each capture: the first that was listed, or else the last. Any other source has
-// no Segment, so the audit objects if it was listed.
+// match returns the source of each capture: the first that was listed, or else the last. One that lacks its end gives way
+// to a later one for its position, since a gateway closed it. Any other source has no Segment, so the audit objects if it was listed.
 func (x *examiner) match() (map[captureKey]*source, error) {
 	found := map[captureKey]*source{}
 	for _, s := range slices.SortedFunc(maps.Values(x.sources), func(a, b *source) int { return cmp.Compare(a.At, b.At) }) {
@@ -171,7 +175,8 @@ func (x *examiner) match() (map[captureKey]*source, error) {
 		if s.Match, err = stream.Match(data); err != nil {
 			continue
 		}
-		if key := (captureKey{s.channel, s.Index}); found[key] == nil || len(found[key].listed) == 0 {
+		key := captureKey{s.channel, s.Index}
+		if old := found[key]; old == nil || len(old.listed) == 0 || old.Short && old.slot == s.slot {
 			found[key] = s
 		}
 	}
@@ -179,7 +184,10 @@ func (x *examiner) match() (map[captureKey]*source, error) {
 }
 
 func segmentOf(c *record.Capture, s *source) *record.Segment {
-	e := &record.Segment{Channel: c.Channel, Index: c.Index, Due: c.Due, Began: c.Sent, Sent: c.Sent, Answered: c.Due + undecided, Outcome: record.Unknown, Error: c.Error}
+	e := &record.Segment{
+		Channel: c.Channel, Index: c.Index, Outcome: record.Unknown, Error: c.Error,
+		Due: c.Due, Began: c.Began, Sent: c.Sent, Answered: c.Due + undecided, Lag: c.Lag,
+	}
 	if s == nil {
 		e.Source.DurationMs, e.Error = uint32(scenario.VideoPeriod.Milliseconds()), cmp.Or(e.Error, "no worker was sent the segment")
 		return e

@@ -37,7 +37,8 @@
 //   - P9, listed bytes can be fetched: [Fetch] and [Proof]. After a failure a probe tries
 //     other gateways and reads the playlist again, which shows whether the entry was still listed.
 //   - P10, no pay for the network's trouble: each [Task] of a job against its earlier ones, against each
-//     [PushAttempt] that failed, and against the faults. A task with an [Acknowledgement] must be void.
+//     [PushAttempt] that failed, and against the faults. A task with an [Acknowledgement] must be void, and so must a
+//     ticket that a [Repay] replaced. A [Trailer] says which source a task was for, and so its price.
 //
 // A [Playback] is what a viewer saw, and a [Mishap] what a broadcaster did wrong on purpose.
 //
@@ -48,7 +49,7 @@
 //
 // # Format
 //
-// run.json has version 2. Version 1 had no Acknowledgement, Disconnect or Finding, so it cannot be audited.
+// run.json has version 3. Earlier versions have no Trailer, so they cannot be audited.
 // An event file is the line "tombola-lab-record/1", then frames: a kind byte, a 32-bit length and the
 // event in the canonical encoding. Kind 0 ends the file. Frames go to a shared mapping with the
 // kind last, so a process that is killed loses at most the event that it was writing.

@@ -105,6 +105,8 @@ type PushAttempt struct {
 	Position       proof.Position
 	Sent, Received Time
 	Error          string
+	// Silent says that the request went on, and that the gateway owed a sign of life and gave none from Sent to Received.
+	Silent bool
 }
 
 // Fields implements canon.Value.
@@ -115,6 +117,7 @@ func (e *PushAttempt) Fields(c *canon.Codec) {
 	canon.U64(c, &e.Position)
 	times(c, &e.Sent, &e.Received)
 	c.String(&e.Error)
+	c.Bool(&e.Silent)
 }
 
 // A Request is one HTTP GET about a channel.

@@ -12,7 +12,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const version = 2
+const version = 3
 
 // A Run says who took part. Events name them by their index in its lists.
 type Run struct {

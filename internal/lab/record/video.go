@@ -14,16 +14,18 @@ type Capture struct {
 	Channel uint32
 	// Index counts the channel's captures, and fixes their frames and timestamps.
 	Index uint64
-	// Due is when the last frame was captured, and Sent when the encoder began to write it, or gave up.
-	Due, Sent Time
-	Error     string
+	// Due is when the last frame was captured, and Sent when the encoder began to write it, or gave up. Began is when it began to write the first.
+	Due, Began, Sent Time
+	// Lag is as in Segment.
+	Lag   Time
+	Error string
 }
 
 // Fields implements canon.Value.
 func (e *Capture) Fields(c *canon.Codec) {
 	canon.U32(c, &e.Channel)
 	canon.U64(c, &e.Index)
-	times(c, &e.Due, &e.Sent)
+	times(c, &e.Due, &e.Began, &e.Sent, &e.Lag)
 	c.String(&e.Error)
 }
 
@@ -49,7 +51,7 @@ type Examination struct {
 	Channel  uint32
 	Position proof.Position
 	Source   proof.Hash
-	// IngestedBy is when a worker first had the source. The gateway cut it at some time between the Segment's Sent and then.
+	// IngestedBy is when a worker first had the end of the source. The gateway cut it at some time between the Segment's Sent and then.
 	IngestedBy Time
 	// Altered says how the source differs from the frames that the encoder sent, if it does.
 	Altered string

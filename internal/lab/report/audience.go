@@ -35,6 +35,8 @@ type Mishaps struct {
 	Held         int `json:"held"`
 	Vanished     int `json:"vanished"`
 	Poisoned     int `json:"poisoned"`
+	Stopped      int `json:"stopped"`
+	Missigned    int `json:"missigned"`
 	Resent       int `json:"resent"`
 	Contradicted int `json:"contradicted"`
 }
@@ -123,6 +125,10 @@ func (t *audienceTally) noteMishap(e *record.Mishap) {
 		t.Vanished++
 	case record.Poisoned:
 		t.Poisoned++
+	case record.Stopped:
+		t.Stopped++
+	case record.Missigned:
+		t.Missigned++
 	case record.Resent:
 		if t.Resent++; e.Again != e.First && (e.Again == record.Listed || e.Again == record.Gap) {
 			t.Contradicted++
@@ -155,7 +161,10 @@ func (t *audienceTally) merge(o *audienceTally) {
 	t.Startup.merge(o.Startup)
 	maps.Copy(t.Stalled, o.Stalled)
 	t.Silence, t.Stalls, t.Skipped, t.NoPicture = max(t.Silence, o.Silence), t.Stalls+o.Stalls, t.Skipped+o.Skipped, t.NoPicture+o.NoPicture
-	t.Mishaps = Mishaps{t.Held + o.Held, t.Vanished + o.Vanished, t.Poisoned + o.Poisoned, t.Resent + o.Resent, t.Contradicted + o.Contradicted}
+	t.Mishaps = Mishaps{
+		t.Held + o.Held, t.Vanished + o.Vanished, t.Poisoned + o.Poisoned, t.Stopped + o.Stopped, t.Missigned + o.Missigned,
+		t.Resent + o.Resent, t.Contradicted + o.Contradicted,
+	}
 }
 
 func (t *audienceTally) figures() Audience {
@@ -183,6 +192,7 @@ func (a *Audience) summarizeAudience(line func(label, format string, args ...any
 			p.StalledViewers, p.Viewers, p.Stalls, p.StallMs, p.WorstViewerMs, p.MaxSilenceMs, p.Skipped, p.NoPicture)
 	}
 	if m := a.Mishaps; m != (Mishaps{}) {
-		line("mishaps", "%d segments held, %d cut short, %d poisoned, %d resent (%d answered otherwise)", m.Held, m.Vanished, m.Poisoned, m.Resent, m.Contradicted)
+		line("mishaps", "%d segments held, %d cut short, %d poisoned, %d stopped, %d missigned, %d resent (%d answered otherwise)",
+			m.Held, m.Vanished, m.Poisoned, m.Stopped, m.Missigned, m.Resent, m.Contradicted)
 	}
 }

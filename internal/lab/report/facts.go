@@ -52,6 +52,8 @@ type slot struct {
 	seen, witnessed [renditions]sighting
 	// tasks is in order of time.
 	tasks []task
+	// replaced has the first tickets of those whose trailers brought another.
+	replaced []task
 }
 
 // A sighting is the observer's first sight of an entry.
@@ -68,16 +70,16 @@ type shortHash uint64
 func shorten(h proof.Hash) shortHash { return shortHash(binary.BigEndian.Uint64(h[:])) }
 
 type task struct {
-	at, replied, cancelled record.Time
-	book                   *book
-	slice                  ticket.Slice
-	output                 shortHash
-	worker                 uint32
-	gateway                uint16
-	rendition              uint8
-	quality                record.Quality
-	cause                  work.Cause
-	guessed, dispute       bool
+	at, ended, replied, cancelled record.Time
+	book                          *book
+	slice                         ticket.Slice
+	output                        shortHash
+	worker                        uint32
+	gateway                       uint16
+	rendition                     uint8
+	quality                       record.Quality
+	cause                         work.Cause
+	guessed, dispute              bool
 }
 
 func (t *task) declined() bool { return t.replied != record.Never && t.quality == record.Declined }
@@ -144,6 +146,8 @@ type taskRef struct {
 	index int
 }
 
+func (r taskRef) task() *task { return &r.slot.tasks[r.index] }
+
 func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 	switch e := event.(type) {
 	case *record.Segment:
@@ -161,7 +165,7 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.count(e.Request)
 	case *record.Task:
 		t := task{
-			at: e.At, replied: record.Never, cancelled: record.Never, slice: e.Slice,
+			at: e.At, ended: record.Never, replied: record.Never, cancelled: record.Never, slice: e.Slice,
 			worker: e.Worker, gateway: e.Gateway, rendition: e.Rendition, dispute: len(e.Claims) > 0,
 		}
 		if e.Slice.Size > 0 {
@@ -171,15 +175,27 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		s := f.slot(e.Channel, e.Position)
 		open[e.TaskKey] = taskRef{s, len(s.tasks)}
 		s.tasks = append(s.tasks, t)
+	case *record.Trailer:
+		first := open[e.TaskKey]
+		for key := e.TaskKey; open[key].slot != nil && open[key].task().at == first.task().at; key.Serial++ {
+			open[key].task().ended = e.At
+		}
+	case *record.Repay:
+		if ref, ok := open[e.TaskKey]; ok {
+			t := ref.task()
+			ref.slot.replaced = append(ref.slot.replaced, *t)
+			t.book, t.slice = f.book(e.Book.ID), e.Slice
+			t.book.draw = e.Book.Draw
+		}
 	case *record.Reply:
 		if ref, ok := open[e.TaskKey]; ok {
-			t := &ref.slot.tasks[ref.index]
+			t := ref.task()
 			t.replied, t.quality, t.output, t.guessed = e.At, e.Quality, shorten(e.Output), e.Guessed
 			t.cause = work.Cause(e.Cause)
 		}
 	case *record.Cancel:
 		if ref, ok := open[e.TaskKey]; ok {
-			ref.slot.tasks[ref.index].cancelled = e.At
+			ref.task().cancelled = e.At
 		}
 	case *record.Inspection:
 		f.addInspection(e)

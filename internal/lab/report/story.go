@@ -49,7 +49,7 @@ func (f *facts) slowest() (stories []Story) {
 func (f *facts) story(s *slot, wait time.Duration) Story {
 	e := s.segment
 	after := func(t record.Time) Number { return ms(t - e.Due) }
-	events := []string{fmt.Sprintf("sent %v, answered %v %s", after(e.Sent), after(e.Answered), e.Error)}
+	events := []string{fmt.Sprintf("began %v, sent %v, answered %v %s", after(e.Began), after(e.Sent), after(e.Answered), e.Error)}
 	for _, t := range s.tasks {
 		w := f.run.Workers[t.worker]
 		parts := []string{fmt.Sprintf("%s: %s to %s (%s) %v", f.run.Ladder[t.rendition].Name, f.run.Gateways[t.gateway], w.Name, w.Group, after(t.at))}
@@ -59,10 +59,11 @@ func (f *facts) story(s *slot, wait time.Duration) Story {
 			}
 		}
 		note(t.dispute, "a dispute", t.at)
+		note(t.ended != record.Never, "trailer", t.ended)
 		note(t.replied != record.Never, [...]string{"declined", "right", "wrong", "malformed", "unbound", "withheld"}[t.quality], t.replied)
 		note(t.cancelled != record.Never, "cancelled", t.cancelled)
 		for _, fault := range f.faults {
-			note(fault.Node == w.Name && fault.Began < e.Answered && fault.Ended > e.Due, "fault: "+fault.Do, fault.Began)
+			note(fault.Node == w.Name && fault.Began < e.Answered && fault.Ended > e.Began, "fault: "+fault.Do, fault.Began)
 		}
 		events = append(events, strings.Join(parts, ", "))
 	}

@@ -21,7 +21,7 @@ type Work struct {
 	SourceCopies Number    `json:"source_copies"`
 	StallHoldMs  Quantiles `json:"stall_hold_ms"`
 	StalledJobs  int       `json:"stalled_jobs"`
-	// DispatchMs is from a segment's last byte to its first task, and ListingMs from its last needed reply to its listing.
+	// DispatchMs is from when a segment's header left to its first task, and ListingMs from its last needed reply to its listing.
 	DispatchMs Quantiles `json:"dispatch_ms"`
 	ListingMs  Quantiles `json:"listing_ms"`
 }
@@ -33,6 +33,11 @@ func (f *facts) work(scope scenario.Scope) Work {
 	dispatch, listing := histogram{}, histogram{}
 	for s := range f.worked(scope) {
 		jobs += renditions
+		for _, t := range s.replaced {
+			if t.stands() {
+				valid += t.slice.Size
+			}
+		}
 		for i := range s.tasks {
 			t, n := &s.tasks[i], 1
 			if t.stands() {
@@ -60,7 +65,7 @@ func (f *facts) work(scope scenario.Scope) Work {
 			continue
 		}
 		if wait, _ := f.waitOf(s.segment); wait != record.Never {
-			dispatch.add(s.tasks[0].at - s.segment.Due)
+			dispatch.add(s.tasks[0].at - s.segment.Began)
 			listing.add(s.segment.Due + wait - s.lastReply(s.segment.Due+wait))
 		}
 	}
@@ -98,7 +103,7 @@ func (s *slot) listedValue() (value ticket.Amount) {
 }
 
 // stallHolds measures, for each job of a paused worker, the time until another worker had it. That runs
-// from the pause, or from the segment's sending if that was later. A job that already had another copy is left out.
+// from the pause, or from the segment's header if that was later. A job that already had another copy is left out.
 func (f *facts) stallHolds(scope scenario.Scope) histogram {
 	// A paused worker reads what it was sent just after it wakes.
 	const waking = 200 * time.Millisecond
@@ -115,9 +120,9 @@ func (f *facts) stallHolds(scope scenario.Scope) histogram {
 		for i, t := range s.tasks {
 			for _, p := range pauses[f.run.Workers[t.worker].Name] {
 				held := t.at < p.Began+time.Millisecond && min(t.replied, t.cancelled) > p.Ended-waking && s.segment.Answered > p.Began
-				sent := t.at > p.Ended-waking && t.at < p.Ended+waking && s.segment.Sent < p.Ended-waking && s.segment.Answered > p.Began
-				if hold, ok := s.handover(i, max(p.Began, s.segment.Sent)); (held || sent) && ok {
-					holds.add(min(hold, p.Ended-max(p.Began, s.segment.Sent)))
+				sent := t.at > p.Ended-waking && t.at < p.Ended+waking && s.segment.Began < p.Ended-waking && s.segment.Answered > p.Began
+				if hold, ok := s.handover(i, max(p.Began, s.segment.Began)); (held || sent) && ok {
+					holds.add(min(hold, p.Ended-max(p.Began, s.segment.Began)))
 				}
 			}
 		}
