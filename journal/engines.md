@@ -4,6 +4,8 @@ Outputs are compared by hash, and a wrong one costs a bond. So the engine must g
 everywhere, and the structural check must never refuse an honest output. Figures are from ffmpeg 5.1.9 on a
 32-core AMD EPYC that other builds were using (load about 10).
 
+[The streaming engine](streaming-engine.md) has since replaced the even clock, the single process and the rate control.
+
 ## Who writes the container
 
 Considered: let ffmpeg read the source and write the rendition, with `-copyts` and `-c:a copy`. The check
