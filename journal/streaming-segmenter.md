@@ -78,6 +78,11 @@ It is still read whole and judged as before. The lock is taken for each piece, s
 If it breaks off, aborting the segment would make a gap, and lose the remainder of the upload before, which was answered 200. So what came is listed,
 and a retry that begins with the same frames adds only the rest. The price: a sender that takes such an upload to another gateway has its first part listed twice.
 
+## The cost
+
+`BenchmarkRTMP` in real time, run beside the released build twice on a loaded machine: 239 and 244 channels a core, against 301 and 320. Each frame is
+muxed into a chunk, and copied again into the stream. The first version listed all of a segment's audio anew for each frame, which was 12% of the profile.
+
 ## What the tests found
 
 - Fuzzing: after a forced cut among B-frames, frames that had been shown followed the first kept one in decoding order. The header left them out of

@@ -138,9 +138,9 @@ func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
 			return err
 		}
 	}
-	// A buffer that is outgrown is replaced by one of at most twice what it must hold.
+	// A buffer that is outgrown is replaced by one up to a quarter larger than it must be.
 	if b.written += len(c.Data); b.written > f.stream.Memory() {
-		if err := f.memory.Resize(2*b.written + PieceBytes); err != nil {
+		if err := f.memory.Resize(b.written*5/4 + PieceBytes); err != nil {
 			return err
 		}
 	}

@@ -131,13 +131,18 @@ func audioLength(data []byte) (total ticks) {
 	return total
 }
 
-// before returns the frames that start before end. Those of another format wait for the next segment.
-func (a *audioTrack) before(end ticks) (source []mpegts.Frame, format audioFormat) {
-	for _, f := range a.frames {
-		if f.pts >= end || f.format != a.frames[0].format {
-			break
-		}
-		source, format = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.pts.stamp(), Data: f.data}), f.format
+// before counts the frames that start before end. Those of another format wait for the next segment.
+func (a *audioTrack) before(end ticks) (n int) {
+	for n < len(a.frames) && a.frames[n].pts < end && a.frames[n].format == a.frames[0].format {
+		n++
 	}
-	return source, format
+	return n
+}
+
+// source returns the frames in [from, to).
+func (a *audioTrack) source(from, to int) (source []mpegts.Frame) {
+	for _, f := range a.frames[min(from, to):to] {
+		source = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.pts.stamp(), Data: f.data})
+	}
+	return source
 }

@@ -25,7 +25,7 @@ type openSegment struct {
 	header             *proof.Header
 	writer             *mpegts.Writer
 	hasVideo, hasAudio bool
-	// videoSent and audioSent count frames of the source.
+	// videoSent and audioSent index the tracks' frames.
 	videoSent, audioSent, bytes int
 	// keyTime is when the source's first video frame is shown. The cut may not come before floor.
 	keyTime, floor ticks
@@ -83,8 +83,7 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 	// No frame is shown before it is decoded, so none can still come between those that are shown by now.
 	sure := v.plan(min(limit, v.last+1))
 	s.open.floor = max(s.open.floor, sure.shown+1)
-	audio, _ := s.audio.before(s.audioEnd(s.open.floor))
-	return s.send(v.source(p), audio, Chunk{Frames: sure.kept, Ms: s.msUntil(sure.shown)})
+	return s.send(p, s.audio.before(s.audioEnd(s.open.floor)), Chunk{Frames: sure.kept, Ms: s.msUntil(sure.shown)})
 }
 
 // earlyEnd returns where the segment ends, if the next frame could only confirm it. With audio it must be known that
@@ -104,16 +103,16 @@ func (s *Segmenter) advanceAudio() error {
 	if s.audio.next >= s.target {
 		return s.cut(s.target, s.target)
 	}
-	audio, _ := s.audio.before(s.target)
-	if len(audio) == 0 || !s.tracksKnown() {
+	audio := s.audio.before(s.target)
+	if audio == 0 || !s.tracksKnown() {
 		return nil
 	}
 	if s.open == nil {
 		s.openSegment(0, false, true, s.target)
 	}
-	last := s.audio.frames[len(audio)-1].pts
+	last := s.audio.frames[audio-1].pts
 	s.open.floor = last + 1
-	return s.send(nil, audio, Chunk{Ms: s.msUntil(last)})
+	return s.send(plan{}, audio, Chunk{Ms: s.msUntil(last)})
 }
 
 // msUntil returns how long the segment has lasted at t.
@@ -144,10 +143,10 @@ func (s *Segmenter) discontinuous(now tracks) bool {
 	return s.broken || s.tracks != tracks{} && s.tracks != now
 }
 
-// send emits those of the source's frames that have not been sent, if there are any or the chunk is the last.
-func (s *Segmenter) send(video, audio []mpegts.Frame, c Chunk) error {
+// send emits what has not been sent of a plan and of so many audio frames, if there is any or the chunk is the last.
+func (s *Segmenter) send(p plan, audioFrames int, c Chunk) error {
 	o := s.open
-	video, audio = video[min(o.videoSent, len(video)):], audio[min(o.audioSent, len(audio)):]
+	video, audio := s.video.source(p, o.videoSent), s.audio.source(o.audioSent, audioFrames)
 	if len(video)+len(audio) == 0 && !c.Last {
 		return nil
 	}
@@ -156,7 +155,7 @@ func (s *Segmenter) send(video, audio []mpegts.Frame, c Chunk) error {
 	}
 	o.writer.Interleave(video, audio)
 	c.Header, c.Data, o.header = o.header, o.writer.Take(), nil
-	o.videoSent, o.audioSent = o.videoSent+len(video), o.audioSent+len(audio)
+	o.videoSent, o.audioSent = max(o.videoSent, p.to), max(o.audioSent, audioFrames)
 	if o.bytes += len(c.Data); o.bytes > proof.MaxSourceBytes {
 		return errTooLarge
 	}

@@ -128,7 +128,7 @@ func TestAStreamThatEndsAtACutKeepsItsAudioInThatSegment(t *testing.T) {
 	v := cutLive(t, inputs, always)
 	assert.Len(t, v.segments, 2)
 	assert.Equal(t, upTo(120), v.pictures)
-	assert.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
+	assert.Equal(t, upTo(sounds(inputs)), v.sounds)
 }
 
 func TestATrackIsDeclaredOnlyWhileItFlows(t *testing.T) {
@@ -147,7 +147,7 @@ func TestATrackIsDeclaredOnlyWhileItFlows(t *testing.T) {
 	}
 	assert.Equal(t, []int{2, 3, 4}, silent)
 	assert.Equal(t, []int{0, 1, 2, 5}, declared[:4], "only the first silent segment cannot know")
-	assert.Len(t, v.sounds, count(inputs, mpegts.AAC))
+	assert.Len(t, v.sounds, sounds(inputs))
 	assert.Equal(t, 2, v.discontinuities)
 }
 

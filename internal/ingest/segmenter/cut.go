@@ -94,22 +94,24 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	if p.kept > 0 {
 		now.codec, now.picture = s.video.codec, s.video.picture
 	}
-	audio, format := s.audio.before(s.audioEnd(max(end, audioEnd)))
-	if now.audio = format; len(audio) == 0 && end-s.start < slack {
+	audio := s.audio.before(s.audioEnd(max(end, audioEnd)))
+	if audio > 0 {
+		now.audio = s.audio.frames[0].format
+	} else if end-s.start < slack {
 		now.audio = s.tracks.audio // Too short to show that the audio has stopped.
 	}
 	var err error
-	if p.kept == 0 && len(audio) == 0 {
+	if p.kept == 0 && audio == 0 {
 		s.broken = true
 	} else {
 		if s.open == nil {
-			s.openSegment(p.preRoll, p.kept > 0, len(audio) > 0, end)
+			s.openSegment(p.preRoll, p.kept > 0, audio > 0, end)
 		}
-		err = s.send(s.video.source(p), audio, Chunk{Frames: p.kept, Ms: max(1, s.msUntil(end)), Last: true, Discontinuity: s.discontinuous(now)})
+		err = s.send(p, audio, Chunk{Frames: p.kept, Ms: max(1, s.msUntil(end)), Last: true, Discontinuity: s.discontinuous(now)})
 		s.broken, s.tracks = false, now
 	}
 	s.video.drop(p)
-	s.audio.frames = slices.Delete(s.audio.frames, 0, len(audio))
+	s.audio.frames = slices.Delete(s.audio.frames, 0, audio)
 
 	// Targets keep to a grid, so that errors do not add up.
 	if s.target += length; s.target < end+minLocked || s.target > end+maxLocked {

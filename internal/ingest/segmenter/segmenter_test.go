@@ -150,8 +150,8 @@ func upTo(n int) (numbers []int) {
 	return numbers
 }
 
-func count(inputs []input, codec mpegts.Codec) int {
-	return len(slices.DeleteFunc(slices.Clone(inputs), func(in input) bool { return in.codec != codec }))
+func sounds(inputs []input) int {
+	return len(slices.DeleteFunc(slices.Clone(inputs), func(in input) bool { return in.codec != mpegts.AAC }))
 }
 
 func drawEncoder(t *rapid.T) encoder {
@@ -179,7 +179,7 @@ func TestAnyEncoderIsCutWithoutLossOrDrift(t *testing.T) {
 		inputs := e.inputs()
 		v := cutLive(t, inputs, drawPace(t))
 		require.Equal(t, upTo(e.frames), v.pictures)
-		require.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
+		require.Equal(t, upTo(sounds(inputs)), v.sounds)
 		require.InDelta(t, int64(e.frames)*e.step/90, v.durationMs, 1)
 		require.Zero(t, v.discontinuities)
 		for _, seg := range v.segments[:len(v.segments)-1] {
@@ -208,7 +208,7 @@ func TestAClockJumpIsOneDiscontinuity(t *testing.T) {
 		}
 		v := cutLive(t, inputs, drawPace(t))
 		require.Equal(t, upTo(e.frames), v.pictures)
-		require.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
+		require.Equal(t, upTo(sounds(inputs)), v.sounds)
 		require.Equal(t, 1, v.discontinuities)
 	})
 }
@@ -248,7 +248,7 @@ func TestAudioOnAnotherClockIsMovedToTheVideos(t *testing.T) {
 		}
 	}
 	v := cut(t, inputs)
-	assert.Equal(t, upTo(count(inputs, mpegts.AAC)), v.sounds)
+	assert.Equal(t, upTo(sounds(inputs)), v.sounds)
 	assert.Zero(t, v.discontinuities)
 	info, _ := mpegts.Scan(v.segments[3].Data)
 	assert.InDelta(t, 6*second, int64(info.Audio.Units[0].PTS), second/10)

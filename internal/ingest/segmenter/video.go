@@ -156,9 +156,9 @@ func (v *videoTrack) plan(end ticks) plan {
 	return p
 }
 
-func (v *videoTrack) source(p plan) []mpegts.Frame {
-	source := make([]mpegts.Frame, 0, p.to-p.from)
-	for _, f := range v.frames[p.from:p.to] {
+// source returns a plan's frames, without those before an index.
+func (v *videoTrack) source(p plan, from int) (source []mpegts.Frame) {
+	for _, f := range v.frames[min(max(from, p.from), p.to):p.to] {
 		// One that leads the keyframe needs the GOP before.
 		if f.pts >= v.frames[p.from].pts {
 			source = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.dts.stamp(), Key: f.key, Data: f.data})
