@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"bufio"
+	"net/http"
 	"slices"
 	"time"
 
@@ -50,7 +52,15 @@ type payroll struct {
 }
 
 func (n *network) payroll() *payroll {
-	p := &payroll{tap: n.tapWorkers(), voids: map[ticket.BookID][]*tombolav1.Slice{}}
+	tap := n.tapWorkers()
+	p := n.watchVoids()
+	p.tap = tap
+	return p
+}
+
+// watchVoids returns a payroll whose offers the caller fills in.
+func (n *network) watchVoids() *payroll {
+	p := &payroll{tap: &tap{n: n, diary: bufio.NewReader(http.NoBody)}, voids: map[ticket.BookID][]*tombolav1.Slice{}}
 	p.stop = repeat(n.t, 500*time.Millisecond, func() {
 		state, _ := n.Admin.Inspect(n.t.Context(), &tombolav1.InspectRequest{Books: true})
 		for _, b := range state.GetBooks() {

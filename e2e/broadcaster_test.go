@@ -76,8 +76,14 @@ func (n *network) broadcasterOf(account *cluster.Account, gateways ...*cluster.N
 
 // via returns another way in for the same channel.
 func (b *broadcaster) via(gateways ...*cluster.Node) *publisher.Sender {
+	return b.viaReporting(nil, gateways...)
+}
+
+// viaReporting is via, and reports each request once it is over.
+func (b *broadcaster) viaReporting(report func(publisher.Attempt), gateways ...*cluster.Node) *publisher.Sender {
 	cfg := publisher.SenderConfig{
-		Client: publisher.NewHTTPClient(), Network: b.n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(b.channel),
+		OnAttempt: report,
+		Client:    publisher.NewHTTPClient(), Network: b.n.Network.Key, Signer: b.account.Owner.Signer, StreamKey: b.account.StreamKey(b.channel),
 	}
 	b.n.t.Cleanup(cfg.Client.CloseIdleConnections)
 	for _, g := range gateways {

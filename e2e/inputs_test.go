@@ -76,17 +76,22 @@ func byPublisher(n *network, c channel, path string) {
 }
 
 func byPublishersRTMP(n *network, c channel, path string) {
+	_, c.RTMPURL = n.listeningPublisher(c)
+	byRTMP(n, c, path)
+}
+
+// listeningPublisher starts a publisher that takes RTMP.
+func (n *network) listeningPublisher(c channel) (process *cluster.Process, rtmpURL string) {
 	free, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(n.t, err)
 	address := free.Addr().String()
 	require.NoError(n.t, free.Close())
-	background(n.t, n.publisher(c, "--listen", address))
+	process = background(n.t, n.publisher(c, "--listen", address))
 	eventually(n.t, "the publisher to listen", func() bool {
 		conn, err := net.Dial("tcp", address)
 		return err == nil && conn.Close() == nil
 	})
-	c.RTMPURL = "rtmp://" + address + "/live/" + c.StreamKey
-	byRTMP(n, c, path)
+	return process, "rtmp://" + address + "/live/" + c.StreamKey
 }
 
 func contents(t *testing.T, path string) []byte {

@@ -10,9 +10,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"slices"
-	"strconv"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -46,14 +44,6 @@ func startWithCuttableGateway(t *testing.T, protocol string) (*network, *relay) 
 			node.Env = []string{"GODEBUG=tlsmlkem=0"}
 		}
 	}}), r
-}
-
-// attempts returns how many tasks a gateway has sent for a purpose.
-func (n *network) attempts(g *cluster.Node, purpose string) int {
-	_, metrics := httpGet(n.t, g.OpsURL()+"/metrics")
-	count, err := strconv.Atoi(string(regexp.MustCompile(`tombola_gateway_runs_total\{purpose="` + purpose + `"\} (\d+)`).FindSubmatch(metrics)[1]))
-	require.NoError(n.t, err)
-	return count
 }
 
 // uploadClip uploads one segment of the clip, and returns the refusal, if any.

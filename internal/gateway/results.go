@@ -79,19 +79,24 @@ func (g *gateway) receiveProgress(link *workerLink, frame transport.Frame) error
 		return errors.New("the payload is not the sum of its parts")
 	}
 	var limits [proof.MaxRenditions]int
-	wanted := true
+	held, banned := true, false
 	g.hear(link, m.Load, func(now time.Time) {
 		g.scheduler.Progress(now, link.worker, m.Attempt, m.Ms)
+		banned = link.worker.Banned
 		for i, part := range m.Parts {
 			if task, ok := link.worker.Assignment(part.Task); ok {
 				limits[i] = task.Segment.Owner.(*transcoding).maxBytes(task.Profile)
 			} else {
-				wanted = false
+				held = false
 			}
 		}
 	})
-	if !wanted {
+	if banned {
 		return link.allow(frame.PayloadBytes)
+	}
+	if !held {
+		// Even a cancelled task is held until the worker has answered it.
+		return errors.New("it sent output for a task that it does not hold")
 	}
 	for i, part := range m.Parts {
 		if err := link.readPart(part.Task, int(part.Bytes), limits[i]); err != nil {

@@ -1,0 +1,265 @@
+package e2e
+
+import (
+	"errors"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// startLogged starts a network that does every job twice, so that receipts which differ would convict.
+func startLogged(t *testing.T, gateways int) (*network, *workLog) {
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: gateways, Rules: checkingAll()})
+	return n, n.logWork()
+}
+
+// beginArrival sends the first half second of a broadcast's next segment, and waits for output.
+func (log *workLog) beginArrival(b *broadcaster) (*arrival, <-chan *segment) {
+	a := b.arriving(streamedBytes)
+	answer := a.sendBy(b.sender)
+	a.writeUntil(625)
+	log.awaitOutput(b.channel, a.Position, 625)
+	return a, answer
+}
+
+func (n *network) requireBoughtOnce(g *cluster.Node) {
+	n.t.Helper()
+	require.Equal(n.t, len(proof.DefaultLadder()), n.attempts(g, "first"))
+}
+
+func TestOutputFlowsBeforeTheLastByteAndARepeatBuysNothing(t *testing.T) {
+	t.Parallel()
+	n, log := startLogged(t, 2)
+	b := n.broadcaster("live", n.Gateways[0])
+	a, answer := log.beginArrival(b)
+	a.finish()
+	listed := n.requireListed(<-answer)
+	early := log.of(b.channel, a.Position)
+	for _, receipt := range listed.Receipts {
+		require.True(t, slices.ContainsFunc(early, func(a loggedAttempt) bool { return a.outputBytes > 0 && slices.Contains(a.receipts, receipt) }) ||
+			receipt.Ticket == proof.Hash{}, "%s was not made while the segment arrived", receipt.Job.Profile.Name)
+	}
+
+	for _, g := range n.Gateways {
+		require.Equal(t, push.Listed, a.pushTo(t, b.via(g)).outcome, "a whole repeat")
+	}
+	repeats := together(n.Gateways, func(g *cluster.Node) *segment {
+		again := a.again()
+		answer := again.sendBy(b.via(g))
+		again.finish()
+		return <-answer
+	})
+	for _, repeat := range repeats {
+		require.Equal(t, push.Listed, repeat.outcome, "a streamed repeat: %s", repeat)
+	}
+	n.requireBoughtOnce(n.Gateways[0])
+	require.Zero(t, n.metric(n.Gateways[1], "issued_total"))
+}
+
+// The sender is stopped once output has come, which shows that the output did not wait for the last byte.
+func TestSenderThatFallsBehindIsTranscodedEarlyAndListedWhole(t *testing.T) {
+	t.Parallel()
+	for name, start := range map[string]func(*network, channel) *cluster.Process{
+		"rtmp": func(n *network, c channel) *cluster.Process { return encodeClip(n.t, c.RTMPURL) },
+		"publisher": func(n *network, c channel) *cluster.Process {
+			publisher, url := n.listeningPublisher(c)
+			encodeClip(n.t, url)
+			return publisher
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, log := startLogged(t, 2)
+			c := n.createChannel("behind")
+			sender := start(n, c)
+			const position = 1
+			log.awaitOutput(c.Name, position, 250)
+			sender.Signal(syscall.SIGSTOP)
+			closed := log.awaitAnswers(c.Name, position)
+			had := closed[0].trailer.DurationMs
+			log.requirePaidFor(closed, had)
+			sender.Signal(syscall.SIGCONT)
+
+			listed := n.viewer(c.Name).review(position + 2)
+			for p := range proof.Position(position + 2) {
+				require.Contains(t, listed, p)
+				require.Len(t, listed[p].Receipts, len(proof.DefaultLadder()))
+				require.EqualValues(t, 2000, listed[p].Source.DurationMs)
+			}
+			require.Less(t, had, uint32(2000))
+			n.requireNobodyConvicted()
+		})
+	}
+}
+
+func TestPublisherThatStopsPaysForWhatItSentAndLeavesAGap(t *testing.T) {
+	t.Parallel()
+	for name, stop := range map[string]func(*arrival){
+		"silent":   func(*arrival) {},
+		"hangs up": func(a *arrival) { a.stream.Abort(errors.New("the test has stopped it")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, log := startLogged(t, 2)
+			payroll, b := n.watchVoids(), n.broadcaster("stops", n.Gateways[0])
+			a, _ := log.beginArrival(b)
+			stop(a)
+			receipts := log.requirePaidFor(log.awaitAnswers(b.channel, a.Position), a.ms())
+			log.requireOwesOnly(n.Gateways[0], receipts)
+
+			v, due := n.viewer(b.channel), a.began.Add(2*time.Second+deadline)
+			require.True(t, v.await(n.Gateways[1], "240p", a.Position+1)[0].gap)
+			// The first frame covers 125 ms, which the gateway counts as having passed.
+			require.WithinRange(t, time.Now(), due.Add(-125*time.Millisecond), due.Add(time.Second))
+			require.Empty(t, v.review(a.Position+1))
+			n.requireBoughtOnce(n.Gateways[0])
+			payroll.all = log.offered()
+			payroll.requirePaid(map[proof.Position]*proof.Proof{a.Position: {Receipts: receipts}})
+			n.requireNobodyConvicted()
+		})
+	}
+}
+
+func TestEncoderThatStopsPaysForWhatItSent(t *testing.T) {
+	t.Parallel()
+	n, log := startLogged(t, 2)
+	const position = 1
+
+	// Its last frames make a short segment.
+	killed := n.createChannel("killed")
+	encoder := encodeClip(t, killed.RTMPURL)
+	log.awaitOutput(killed.Name, position, 250)
+	encoder.Kill()
+	short := n.viewer(killed.Name).review(position + 1)[position]
+	require.NotNil(t, short)
+	require.Less(t, short.Source.DurationMs, uint32(2000))
+	log.requirePaidFor(log.awaitAnswers(killed.Name, position), short.Source.DurationMs)
+
+	// This one's segment cannot be ended, and nobody can send it again.
+	revoked := n.createChannel("revoked")
+	encoder = encodeClip(t, revoked.RTMPURL)
+	log.awaitOutput(revoked.Name, position, 0)
+	began := time.Now()
+	n.tombola("channel", "rotate-key", revoked.Name).ok()
+	v := n.viewer(revoked.Name)
+	require.True(t, v.await(n.Gateways[1], "240p", position+1)[position].gap)
+	require.Less(t, time.Since(began), deadline, "the gap waited for the lease to run out")
+	require.NotContains(t, v.review(position+1), proof.Position(position))
+	closed := log.awaitAnswers(revoked.Name, position)
+	require.Less(t, closed[0].trailer.DurationMs, uint32(2000))
+	log.requirePaidFor(closed, closed[0].trailer.DurationMs)
+	n.requireNobodyConvicted()
+}
+
+func TestPublisherThatSignsOtherBytesIsRefusedAndPays(t *testing.T) {
+	t.Parallel()
+	n, log := startLogged(t, 2)
+	b := n.broadcaster("forged", n.Gateways[0])
+	a, answer := log.beginArrival(b)
+	b.sender.Sign(&a.Source, a.data[:len(a.data)-1])
+	a.finish()
+	refused := <-answer
+	require.ErrorIs(t, refused.err, ingest.ErrMalformed)
+	require.ErrorContains(t, refused.err, "not the ones that were signed")
+
+	closed := log.awaitAnswers(b.channel, a.Position)
+	require.LessOrEqual(t, closed[0].trailer.DurationMs, a.ms())
+	log.requireOwesOnly(n.Gateways[0], log.requirePaidFor(closed, closed[0].ms))
+	n.requireBoughtOnce(n.Gateways[0])
+	require.NotContains(t, n.viewer(b.channel).confirm(b.push(b.next())), a.Position)
+	n.requireNobodyConvicted()
+}
+
+func TestGatewayThatDiesInMidSegmentLosesNothingOfAPublisher(t *testing.T) {
+	t.Parallel()
+	n, log := startLogged(t, 3)
+	b, dead := n.broadcaster("moves", n.Gateways...), n.Gateways[0]
+	a, answer := log.beginArrival(b)
+	dead.Kill()
+	a.finish()
+	n.Gateways = n.Gateways[1:]
+	require.NotEqual(t, dead.Name, n.requireListed(<-answer).Gateway.Name)
+	require.True(t, slices.ContainsFunc(log.of(b.channel, a.Position), func(a loggedAttempt) bool { return a.link.gateway != dead.Name && a.outputBytes > 0 }),
+		"the next gateway waited for the last byte")
+	n.requireNobodyConvicted()
+}
+
+// The gateway may or may not have noticed that the first connection is gone.
+func TestPublisherThatReconnectsInMidSegmentPaysForOneWholeCopy(t *testing.T) {
+	t.Parallel()
+	for name, drop := range map[string]func(*arrival){
+		"half open": func(*arrival) {},
+		"closed":    func(a *arrival) { a.stream.Abort(errors.New("the test has stopped it")) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			n, log := startLogged(t, 2)
+			g := n.Gateways[0]
+			b := n.broadcaster("back", g)
+			first := b.arriving(streamedBytes)
+			// Its request is not tried again, as that of a lost connection would not be.
+			first.sendBy(b.viaReporting(func(a publisher.Attempt) {
+				if a.Path == push.PathSegment {
+					first.stream.Abort(a.Err)
+				}
+			}, g))
+			first.writeUntil(625)
+			log.awaitOutput(b.channel, first.Position, 625)
+			drop(first)
+			second := first.again()
+			second.began = first.began
+			second.writeUntil(first.ms())
+			answer := second.sendBy(b.via(g))
+			second.finish()
+			n.requireListed(<-answer)
+
+			var dropped, whole []loggedAttempt
+			for _, a := range log.awaitAnswers(b.channel, first.Position) {
+				if a.trailer.Hash == first.Hash {
+					whole = append(whole, a)
+				} else {
+					dropped = append(dropped, a)
+				}
+			}
+			require.Positive(t, whole[0].outputBytes, "the second request waited for the last byte")
+			log.requireOwesOnly(g, append(log.requirePaidFor(dropped, first.ms()), log.requirePaidFor(whole, first.DurationMs)...))
+			require.Equal(t, 2*len(proof.DefaultLadder()), n.attempts(g, "first"))
+			n.requireNobodyConvicted()
+		})
+	}
+}
+
+func TestGatewayThatIsPausedInMidSegmentBlamesNoSender(t *testing.T) {
+	t.Parallel()
+	n, log := startLogged(t, 2)
+	g, c := n.Gateways[0], n.createChannel("encoder")
+	b := n.broadcaster("publisher", g)
+	encodeClip(t, c.RTMPURL)
+	const position = 1
+	log.awaitOutput(c.Name, position, 0)
+	a := b.arriving(streamedBytes)
+	answer := a.sendBy(b.sender)
+	log.awaitOutput(b.channel, a.Position, 0)
+
+	g.Pause()
+	time.AfterFunc(1500*time.Millisecond, g.Resume)
+	a.finish()
+	for _, listed := range []*proof.Proof{n.requireListed(<-answer), n.viewer(c.Name).review(position + 1)[position]} {
+		require.NotNil(t, listed)
+		source, tasks := listed.Source, 0
+		for _, a := range log.awaitAnswers(source.Channel, source.Position) {
+			require.Equal(t, &source, a.trailer, "%s was closed early, or a worker was dropped", source.Channel)
+			tasks += len(a.Tasks)
+		}
+		require.LessOrEqual(t, tasks, 2*len(proof.DefaultLadder()), "%s needs one copy and its check", source.Channel)
+	}
+}
