@@ -74,3 +74,16 @@ Gateways detect nothing themselves: they follow the highest term that any node c
 - The 6 s run from the first open that commits. If a gateway dies before that, they run from the ingest time that the resend states.
 - A machine that is suspended stops its monotonic clock. A position that is already open is still timed by the
   leader, but one that was not yet opened will look younger than it is.
+
+## A takeover and the last lease
+
+A live channel nearly always has a leased position, whose segment is still arriving. At first a fence gave that lease 1 s and then made a gap of it.
+So a second encoder left a gap where the release had left none: 2 of 7 positions in the test of encoders that replace each other.
+
+| Option | Verdict |
+|---|---|
+| Let the fenced broadcast finish the segment | A frozen encoder never does, and would hold the new broadcast up for 8 s |
+| Give back every lease | The one before the last is whole and about to be listed |
+| Give back the last lease, and keep 1 s for any before it | Chosen. Its position was never shown, so the new broadcast starts there |
+
+The cost: a last segment that has ended, with none after it, is refused if the fence comes before its Open or Decide. That is at most 300 ms.

@@ -77,5 +77,16 @@ In the smaller scenario more segments are whole, but twice as many are gaps. Sto
 
 **A wrong guess: that peers could share half.** With three stores that all reserve at once, two can fill each other and leave the third no taker. A test found it.
 
+**A segment that is still arriving** has no known size. Its first estimate came from the first frame, and the builtin engine's outputs follow the source's bytes.
+Sources of 2 MiB then reserved a small part of their need: the 35th was transcoded, paid for, and could not be copied. The test missed it, because it sent whole segments.
+
+| Estimate | Verdict |
+|---|---|
+| The first frame, times the frames to come | A keyframe of real video is many times the mean, so most of the room would be idle |
+| Grow the reservation with each chunk | A steady channel would be refused halfway, after paying for half. A chunk's bound on audio is also twice the whole source |
+| The channel's last segment, and admit it again at the trailer if it is over a quarter larger | Chosen. A steady channel is refused before it pays. One that jumps pays for that segment, and no copy fails |
+
+Only the last was built. Room is now held for a segment's 2 s as well as for its wait.
+
 Not solved: broadcasts that start together while memory is empty are all let in, and then share the gaps. A peer of the first version
 is taken to have room, and a silent one to have what it last said.

@@ -53,6 +53,8 @@ type gateway struct {
 	hasWorkers atomic.Bool
 	// ladders holds a broadcastLadder for each channel of the registry that has sent a segment here.
 	ladders sync.Map
+	// lastBytes holds, for the same channels, the bound on the renditions of the last source that was whole.
+	lastBytes sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
 	submissions sync.Map
 	// These count the ticks since the money group, and any other gateway, last answered.

@@ -51,15 +51,10 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	}
 
 	// Room, funds and the position come before any work.
-	size := t.mostBytes()
-	if !g.segmentStore.Admits(t.Header.Channel, size, milliseconds(t.Header.NominalMs)) {
-		return ingest.Result{}, errFull
+	if err := g.reserve(t); err != nil {
+		return ingest.Result{}, err
 	}
-	reserved, ok := g.segmentStore.Reserve(size)
-	if !ok {
-		return ingest.Result{}, errFull
-	}
-	defer g.segmentStore.Release(reserved)
+	defer g.releaseRoom(t)
 	release, err := g.admit(ctx, channel, t.Header.NominalMs)
 	if err != nil {
 		return ingest.Result{}, err

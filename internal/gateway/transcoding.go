@@ -29,6 +29,7 @@ type transcoding struct {
 	scheduler.Segment
 	channel *registry.Channel
 	outline *engine.Outline
+	room    room
 	// began is when its first frame would have left a sender in real time.
 	began time.Time
 	done  chan struct{}
@@ -72,12 +73,12 @@ func (t *transcoding) maxBytes(profile proof.Profile) int {
 	return t.outline.MaxBytes(profile, t.input)
 }
 
-// mostBytes bounds all renditions. Until the trailer, it is an estimate from the header and the first chunk.
-func (t *transcoding) mostBytes() (bytes int) {
+// mostBytes bounds all renditions. Without a source, it is an estimate from the header and the first chunk.
+func (t *transcoding) mostBytes(src *source) (bytes int) {
 	nominal := segment.Prefix{Data: t.input.Data, Ms: t.Header.NominalMs, Frames: uint32(uint64(t.Header.FrameRate) * uint64(t.Header.NominalMs) / 1e6)}
 	for _, profile := range t.Ladder {
-		if t.source != nil {
-			bytes += t.maxBytes(profile)
+		if src != nil {
+			bytes += src.expect.MaxBytes(profile)
 		} else {
 			bytes += t.outline.MaxBytes(profile, nominal)
 		}
@@ -111,6 +112,9 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 			return next.Err
 		case next.Trailer != nil:
 			src, err := g.checkSource(t.channel, in, next)
+			if err == nil {
+				err = g.reserveRest(t, src)
+			}
 			if err == nil {
 				g.end(t, src, true)
 			}
