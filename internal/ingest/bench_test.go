@@ -15,6 +15,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
@@ -85,7 +86,8 @@ func BenchmarkRTMP(b *testing.B) {
 	s := &sink{done: make(chan struct{}, connections)}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
-	go rtmp.Serve(b.Context(), ingest.NewServer(s), listener) //nolint:errcheck // It ends with the benchmark.
+	// Each connection is a new channel, whose reservation outlives it.
+	go rtmp.Serve(b.Context(), ingest.NewServerWithin(s, budget.New(16<<30)), listener) //nolint:errcheck // It ends with the benchmark.
 	sent := record(b, samples.Encode(b, "in.flv", "-f lavfi -i testsrc2=s=1280x720:r=30,noise=alls=20:allf=t -f lavfi -i sine=r=48000 -t 10 "+
 		"-c:v libx264 -preset ultrafast -bf 2 -g 60 -b:v 6M -maxrate 6M -bufsize 3M -c:a aac"), listener.Addr().String())
 	<-s.done
