@@ -146,7 +146,7 @@ func TestEncoderThatStopsPaysForWhatItSent(t *testing.T) {
 
 	// This one's segment cannot be ended, and nobody can send it again.
 	revoked := n.createChannel("revoked")
-	encoder = encodeClip(t, revoked.RTMPURL)
+	encodeClip(t, revoked.RTMPURL)
 	log.awaitOutput(revoked.Name, position, 0)
 	began := time.Now()
 	n.tombola("channel", "rotate-key", revoked.Name).ok()

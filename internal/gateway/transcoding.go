@@ -128,15 +128,15 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 			})
 		}
 		due := slices.MaxFunc([]time.Time{t.began.Add(milliseconds(next.Ms) + senderSlack), excusedUntil}, time.Time.Compare)
-		if time.Now().After(due) {
-			return errWantsWhole
-		}
 		behind.Reset(time.Until(due))
 		select {
 		case <-next.Changed:
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		case <-behind.C:
+			if time.Since(due) <= ownPause {
+				return errWantsWhole
+			}
 		}
 		if time.Since(due) > ownPause {
 			excusedUntil = time.Now().Add(senderSlack / 2)
