@@ -58,7 +58,7 @@ type race struct {
 	// owedSince is when the silence began.
 	owedSince time.Time
 
-	// left is 1 + the first gateway that was left for its silence; misjudged, that it spoke after all.
+	// left is 1 + the first gateway that was left for its silence; misjudged, that it spoke after all, or that the next was as slow.
 	left                    int
 	misjudged, askedAnother bool
 	failure                 error
@@ -70,6 +70,7 @@ type lane struct {
 	cancel  context.CancelFunc
 	dropped bool
 	began   time.Time
+	spoke   bool
 	// openedIn is how long the gateway took to answer the header, which is more than its round trip.
 	openedIn  time.Duration
 	restUntil time.Time
@@ -168,8 +169,11 @@ func (r *race) hear(i int, s sign) {
 	if l.dropped {
 		return
 	}
+	if s != connected {
+		r.misjudged = r.misjudged || r.left == i+1 || (r.left != 0 && !l.spoke && time.Since(l.began) >= push.Quiet)
+		l.spoke = true
+	}
 	r.owedSince = time.Now()
-	r.misjudged = r.misjudged || (s != connected && r.left == i+1)
 	if o := r.request.segment; s == opened && o.opened != nil {
 		o.opened()
 		o.opened = nil
