@@ -12,9 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/publisher"
-	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 const (
@@ -34,7 +32,7 @@ type mishaps struct {
 }
 
 func (b *broadcaster) noteMishap(e *record.Segment, m record.Mishap) {
-	m.Channel, m.Index, m.Due = e.Channel, e.Index, e.Due
+	m.Channel, m.Index, m.Due, m.Position = e.Channel, e.Index, e.Due, e.Source.Position
 	b.Record.Write(&m)
 }
 
@@ -83,38 +81,34 @@ func (b *broadcaster) drawResend(ctx context.Context) func(*take) {
 	}
 }
 
-// vanish sends the start of one more segment, and then nothing. Its connection stays open until the run is over.
+// vanish sends the first half of one more segment, and then nothing. Its connection stays open until the run is over.
 func (b *broadcaster) vanish(ctx context.Context, due record.Time) {
 	e := b.next(due)
-	t := b.capture(e)
-	if !b.Clock.Sleep(ctx, t.captured((t.steps+1)/2)) {
-		return
-	}
 	e.Source.Broadcast, e.Source.Position = b.broadcast.Number, b.broadcast.Next
-	b.sender.Sign(&e.Source, t.data)
 	var budget atomic.Int64
-	budget.Store(int64(len(t.data) / 2))
-	transport := &http.Transport{DialContext: func(dialing context.Context, network, address string) (net.Conn, error) {
+	t := b.capture(e)
+	t.fault, t.sender = record.Vanished, b.spareSender(&http.Transport{DialContext: func(dialing context.Context, network, address string) (net.Conn, error) {
 		conn, err := b.gateways[0].dialer.dial(dialing, network, address)
 		if err != nil {
 			return nil, err
 		}
 		context.AfterFunc(ctx, func() { conn.Close() })
 		return &fadingConn{conn, &budget}, nil
-	}}
-	sending, cancel := context.WithTimeout(ctx, lastGasp)
+	}}, b.channel.Gateway)
+	silent := b.Clock.At(t.captured(t.half()) + lastGasp)
+	sending, cancel := context.WithCancel(ctx)
 	defer cancel()
-	b.noteMishap(e, record.Mishap{Kind: record.Vanished, At: b.Clock.Now()})
-	sender := b.spareSender(transport, b.channel.Gateway)
-	if t.steps == 1 {
-		_, _ = t.sendWhole(sending, sender) // No answer can come.
-		return
+	// Not even the end of the request's body gets out.
+	defer time.AfterFunc(time.Until(silent), func() { budget.Store(0); cancel() }).Stop()
+	if t.steps > 1 {
+		budget.Store(math.MaxInt64)
+		_, _ = t.play(sending) // No answer can come.
+	} else if b.Clock.Sleep(ctx, due) {
+		budget.Store(int64(len(t.data) / 2))
+		t.sender.Sign(&e.Source, t.data)
+		b.noteMishap(e, record.Mishap{Kind: record.Vanished, At: b.Clock.Now()})
+		_, _ = t.sendWhole(sending, t.sender)
 	}
-	budget.Store(math.MaxInt64)
-	stream := segment.New(e.Source.DurationMs, 0)
-	stream.Append(t.data[:filler.FrameEnd(t.data, 0)], 1, e.Source.DurationMs/t.steps)
-	// Once the gateway has answered the header, not even the end of the request's body reaches it.
-	_, _ = sender.Stream(sending, e.Source.Header(), stream, func() { budget.Store(0) })
 }
 
 // spareSender does not record its failures, which the audit would take as a reason to buy a segment again.

@@ -29,17 +29,18 @@ func (b *broadcaster) next(due record.Time) *record.Segment {
 // A take is one segment on its way from the camera to the publisher.
 type take struct {
 	*broadcaster
-	event *record.Segment
-	data  []byte
+	sender *publisher.Sender
+	event  *record.Segment
+	data   []byte
 	// steps is how many parts it is handed over in: its frames, or one.
 	steps uint32
-	// fault is Stopped, Missigned or zero.
+	// fault is Stopped, Vanished, Missigned or zero.
 	fault record.MishapKind
 }
 
 // capture makes a segment's bytes.
 func (b *broadcaster) capture(e *record.Segment) *take {
-	t, src := &take{broadcaster: b, event: e, steps: 1}, &e.Source
+	t, src := &take{broadcaster: b, sender: b.sender, event: e, steps: 1}, &e.Source
 	t.data, src.Frames = filler.Source(e.Seed, e.Index, int(e.Bytes), src.DurationMs)
 	if b.sending != scenario.SendV1 {
 		src.Time, src.FrameRate = uint64(b.Clock.At(e.Due-b.channel.Period).UnixMilli()), src.Header().FrameRate
@@ -55,12 +56,16 @@ func (t *take) captured(steps uint32) record.Time {
 	return t.event.Due - t.channel.Period*time.Duration(t.steps-steps)/time.Duration(t.steps)
 }
 
+// half is how many steps are sent of a segment that stops.
+func (t *take) half() uint32 { return (t.steps + 1) / 2 }
+
 // play hands each frame to the publisher once it is captured and the uplink carries it, and the trailer with the last.
 // However late that is, the segment was ingested when it was due. It returns the publisher's answer.
 func (t *take) play(ctx context.Context) (outcome push.Outcome, err error) {
 	e, last := t.event, t.steps
-	if t.fault == record.Stopped {
-		last = (t.steps + 1) / 2
+	stops := t.fault == record.Stopped || t.fault == record.Vanished
+	if stops {
+		last = t.half()
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithDeadline(ctx, t.Clock.At(e.Due+stoppedFor))
 		defer cancel()
@@ -70,7 +75,7 @@ func (t *take) play(ctx context.Context) (outcome push.Outcome, err error) {
 	for step, end, began := uint32(1), 0, false; step <= last; step++ {
 		t.Clock.Sleep(ctx, t.release(t.captured(step)))
 		e.Lag = max(e.Lag, t.Clock.Now()-t.captured(step))
-		if step == t.steps && t.fault != record.Stopped {
+		if step == t.steps && !stops {
 			t.end(stream)
 		} else {
 			end = filler.FrameEnd(t.data, end)
@@ -85,9 +90,9 @@ func (t *take) play(ctx context.Context) (outcome push.Outcome, err error) {
 			sending.Go(func() { outcome, err = t.publish(ctx, header, stream) })
 		}
 	}
-	if t.fault == record.Stopped {
+	if stops {
 		t.sender.Sign(&e.Source, t.data) // For the record alone.
-		t.noteMishap(e, record.Mishap{Kind: record.Stopped, At: t.Clock.Now()})
+		t.noteMishap(e, record.Mishap{Kind: t.fault, At: t.Clock.Now()})
 		t.Clock.Sleep(ctx, e.Due)
 		e.Sent = e.Due
 	}

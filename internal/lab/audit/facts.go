@@ -39,6 +39,8 @@ type audit struct {
 	quickest map[uint8]time.Duration
 	ledger   ledgerHistory
 	mishaps  map[segmentKey][]*record.Mishap
+	// vanished is by channel. These mishaps have no Segment.
+	vanished map[uint32][]*record.Mishap
 }
 
 // A segmentKey is a channel, and the Index of one of its segments.
@@ -51,6 +53,7 @@ func newAudit(run *record.Run) *audit {
 	a := &audit{
 		run: run, workers: map[proof.Key]uint32{}, isWorker: map[string]bool{}, faults: faults{}, slow: map[moment]bool{},
 		mishaps:  map[segmentKey][]*record.Mishap{},
+		vanished: map[uint32][]*record.Mishap{},
 		seeds:    map[ticket.Round]*record.Draw{},
 		fundings: map[uint32][]*record.Funding{}, bans: map[uint32]*record.Ban{},
 		cheated: map[uint32]record.Time{}, findings: map[uint32][]*record.Finding{},
@@ -159,6 +162,9 @@ func (a *audit) keep(e record.Event) {
 	case *record.Mishap:
 		key := segmentKey{e.Channel, e.Index}
 		a.mishaps[key] = append(a.mishaps[key], e)
+		if e.Kind == record.Vanished {
+			a.vanished[e.Channel] = append(a.vanished[e.Channel], e)
+		}
 	case *record.Ban:
 		a.bans[e.Worker] = e
 	case *record.Finding:

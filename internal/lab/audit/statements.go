@@ -103,11 +103,24 @@ func (c *channel) checkPrice(s *slot, r *attempt) {
 		}
 		return !c.before(c.sentBy(e, r.ended())+longestFrame, milliseconds(length))
 	})
+	if m := c.vanishedIn(s, r); m != nil && len(s.segments) > 0 {
+		sent = !c.before(m.At-m.Due+milliseconds(s.segments[0].Source.DurationMs)+longestFrame, milliseconds(length))
+	}
 	if c.breaks(rightPrice, r.Slice.Size != price || !sent) {
 		worker, gateway := c.ends(r)
 		c.report(rightPrice, "%s gave %s a ticket of %d for %s, with a trailer of %d ms, whose price is %d (that much was sent: %t)",
 			gateway, worker, r.Slice.Size, c.job(r.Position, r.Rendition), length, price, sent)
 	}
+}
+
+// vanishedIn returns the mishap of a sender that vanished in the segment that an attempt was for. A later broadcast may have the same position.
+func (c *channel) vanishedIn(s *slot, r *attempt) *record.Mishap {
+	for _, m := range c.vanished[r.Channel] {
+		if m.Position == s.position && r.At < m.Due {
+			return m
+		}
+	}
+	return nil
 }
 
 // sentBy is the most of a segment that can have left its sender by a time.
@@ -124,7 +137,7 @@ func (c *channel) checkCause(s *slot) {
 	bySender := slices.ContainsFunc(s.segments, func(e *record.Segment) bool {
 		return c.unsigned(e) || e.Lag+transit > senderSlack
 	})
-	if !c.breaks(closedForCause, !bySender) {
+	if !c.breaks(closedForCause, !bySender && c.vanishedIn(s, r) == nil) {
 		return
 	}
 	gateway := c.run.Gateways[r.Gateway]

@@ -166,6 +166,12 @@ func TestOnlyItsSenderCanCostASegmentTwice(t *testing.T) {
 			w.segment.Lag = 400 * ms
 			return func() { w.segment.Lag = 600 * ms }
 		}},
+		{"a source is closed, and its sender had vanished at another position", []rule{closedForCause}, func(w *world) mend {
+			w.stream()
+			w.closeEarly()
+			m := add(w, &record.Mishap{Kind: record.Vanished, Index: 9, Position: 1, At: -sec})
+			return func() { m.Position = 0 }
+		}},
 		{"a source that was closed is bought whole when it is over 6 s old", []rule{listable}, func(w *world) mend {
 			w.stop()
 			w.closeEarly()

@@ -1,6 +1,9 @@
 package record
 
-import "github.com/tombola-live/tombola/proof/canon"
+import (
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
 
 // Readers that are neither the observer nor a probe have these bits in Request.Viewer.
 const (
@@ -48,10 +51,11 @@ func (e *Playback) Fields(c *canon.Codec) {
 // A Mishap is what a broadcaster did wrong with one segment, as its scenario asked.
 type Mishap struct {
 	Channel uint32
-	// Index and Due are as in Segment.
-	Index uint64
-	Due   Time
-	Kind  MishapKind
+	// Index, Due and Position are those of its segment.
+	Index    uint64
+	Due      Time
+	Position proof.Position
+	Kind     MishapKind
 	// At is when the bytes were sent.
 	At Time
 	// First and Again are the two answers to a segment that was Resent.
@@ -81,6 +85,7 @@ const (
 func (e *Mishap) Fields(c *canon.Codec) {
 	canon.U32(c, &e.Channel)
 	canon.U64(c, &e.Index)
+	canon.U64(c, &e.Position)
 	canon.U8(c, &e.Kind)
 	times(c, &e.Due, &e.At)
 	canon.U8(c, &e.First)
