@@ -3,6 +3,8 @@
 **Problem.** A paused or cut-off gateway closes no connection, and must cost about a second. A healthy one may take 4 s over a
 segment, and an upload may be slow. No timeout on the reply tells these apart.
 
+This page is about a segment that is sent whole. [One that is still arriving](streaming-push.md) adds two rules.
+
 ## Options
 
 | Sign of life | Why, or why not |
