@@ -17,3 +17,5 @@ So the tail was there on the first day, when the machine had room. What the base
 
 Its `kestrel` is not quite today's. That has since put workers' disks in memory, and set two gateways
 for each worker and four playlist groups. The offered load, the service times and the faults are the same.
+
+The streaming design is measured against [a second baseline](baseline-whole-segments.md), with real video and sweeps.
