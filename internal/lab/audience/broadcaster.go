@@ -122,7 +122,7 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 		if errors.Is(err, playlist.ErrTooFarAhead) || errors.Is(err, playlist.ErrFenced) {
 			b.lost.Store(e.Source.Broadcast)
 		}
-		if b.finish(e, outcome, err); e.Outcome == record.NoFunds || e.Outcome == record.Overloaded {
+		if b.finish(e, outcome, err); !t.opened && (e.Outcome == record.NoFunds || e.Outcome == record.Overloaded) {
 			b.refused.Store(&e.Source)
 		}
 		resend(t)

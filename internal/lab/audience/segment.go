@@ -36,6 +36,8 @@ type take struct {
 	steps uint32
 	// fault is Stopped, Vanished, Missigned or zero.
 	fault record.MishapKind
+	// opened says that some gateway has taken its position.
+	opened bool
 }
 
 // capture makes a segment's bytes.
@@ -122,7 +124,7 @@ func (t *take) end(stream *segment.Stream) {
 func (t *take) publish(ctx context.Context, header proof.Header, stream *segment.Stream) (push.Outcome, error) {
 	for {
 		arriving := stream.Snapshot().Trailer == nil
-		outcome, err := t.sender.Stream(ctx, header, stream, nil)
+		outcome, err := t.sender.Stream(ctx, header, stream, func() { t.opened = true })
 		if !arriving || !ingest.Curable(err) {
 			return outcome, err
 		}
