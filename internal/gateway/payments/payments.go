@@ -129,6 +129,14 @@ func (p *Payer) Void(pay *work.Pay) {
 	}
 }
 
+// Trim voids all of a ticket but a lower price, which takes no room in a book. The ticket may still be voided whole.
+func (p *Payer) Trim(pay *work.Pay, price ticket.Amount) {
+	if b, slice := p.books[pay.Book.ID], pay.Ticket.Slice; b != nil && price < slice.Size {
+		p.unsaid[b] = append(p.unsaid[b], ticket.Slice{Offset: slice.Offset + price, Size: slice.Size - price})
+		p.Voided += slice.Size - price
+	}
+}
+
 // close voids what is left of a book.
 func (p *Payer) close(pool *pool, b *book) {
 	pool.books = slices.DeleteFunc(pool.books, func(o *book) bool { return o == b })

@@ -245,3 +245,14 @@ func TestTicketCanBeVoidedThoughItsWorkerWithholdsToTheEnd(t *testing.T) {
 	round := time.Duration(s.rules.GetRoundMs()) * time.Millisecond
 	require.GreaterOrEqual(t, time.Duration(s.margin())*round, longestSegment+senderSlack+gapAfter+cancelTimeout+round)
 }
+
+func TestTrimVoidsOnlyWhatIsBeyondThePrice(t *testing.T) {
+	s := newShop(1e9)
+	s.Expect(s.now, "acme", need)
+	s.sell()
+	pay := s.Issue("acme", false, 200, proof.Key{2}, proof.Hash{3})
+	s.Trim(pay, 200)
+	s.Trim(pay, 30)
+	s.nextRound()
+	require.Equal(t, []ticket.Slice{{Offset: pay.Ticket.Offset + 30, Size: 170}}, s.voids[pay.Book.ID])
+}

@@ -216,6 +216,16 @@ func (b *book) point() (point ticket.Amount, drawn bool) {
 	return (&ticket.Book{ID: b.id, Prize: ticket.Amount(b.last.Prize)}).Point(draw.Seed), true
 }
 
+// offsetOf is where a ticket began as it was signed, which is earlier for the part of one beyond its price.
+func (b *book) offsetOf(t *issued) ticket.Amount {
+	for _, head := range b.tickets {
+		if t.declined != nil && head.Worker == t.Worker && head.Serial^t.Serial == replacedBit && head.Slice.Offset+head.Slice.Size == t.Slice.Offset {
+			return head.Slice.Offset
+		}
+	}
+	return t.Slice.Offset
+}
+
 func (b *book) checkWinner() {
 	point, drawn := b.point()
 	if !drawn {
@@ -230,7 +240,7 @@ func (b *book) checkWinner() {
 		if winner != nil {
 			var to proof.Key
 			copy(to[:], p.GetWorker())
-			wrong = wrong || to != b.run.Workers[winner.Worker].Key || ticket.Amount(p.GetOffset()) != winner.Slice.Offset
+			wrong = wrong || to != b.run.Workers[winner.Worker].Key || ticket.Amount(p.GetOffset()) != b.offsetOf(winner)
 		}
 		if b.breaks(paidToWinner, wrong) {
 			b.report(paidToWinner, "%s drew %d in round %d, and paid offset %d to %.4x in round %d", b, point, b.last.Draw, p.GetOffset(), p.GetWorker(), p.GetRound())

@@ -53,7 +53,7 @@ type sighting struct {
 // An attempt is a task and what became of it. Its Task has the ticket in force.
 type attempt struct {
 	*record.Task
-	// replaced is the Task as it came, if its trailer brought another ticket.
+	// replaced is the Task as it came, if its trailer brought another ticket, or else any part of the ticket beyond its price.
 	replaced *record.Task
 	trailer  *record.Trailer
 	// closed says that its source was one that a gateway closed.

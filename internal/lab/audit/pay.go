@@ -68,15 +68,19 @@ func (c *channel) doubt(s *slot, r *attempt) allowance {
 	return none
 }
 
-// isVoid reports whether an inspection caught any of a ticket as void.
-func (b *book) isVoid(t *issued) bool {
+// voided reports whether an inspection caught some of a ticket as void, and all of it. The ledger joins voids that touch.
+func (b *book) voided(t *issued) (some, all bool) {
 	i, _ := slices.BinarySearchFunc(b.voids, t.Slice.Offset, func(v *tombolav1.Slice, offset ticket.Amount) int {
 		if ticket.Amount(v.Offset+v.Size) <= offset {
 			return -1
 		}
 		return 1
 	})
-	return i < len(b.voids) && ticket.Amount(b.voids[i].Offset) < t.Slice.Offset+t.Slice.Size
+	if i == len(b.voids) {
+		return false, false
+	}
+	from, to, end := ticket.Amount(b.voids[i].Offset), ticket.Amount(b.voids[i].Offset+b.voids[i].Size), t.Slice.Offset+t.Slice.Size
+	return from < end, from <= t.Slice.Offset && end <= to
 }
 
 // checkVoids uses the voids that an inspection caught before the draw, and their total, which outlasts them.
@@ -87,9 +91,10 @@ func (b *book) checkVoids() {
 	var earned, uncertain ticket.Amount
 	var unsure []*issued
 	for _, t := range b.tickets {
+		void, _ := b.voided(t)
 		switch doubt := b.doubts[t.TaskKey]; {
 		case !t.delivered:
-		case b.breaks(earnedStands, b.isVoid(t)):
+		case b.breaks(earnedStands, void):
 			if !b.excuse(doubt) {
 				b.report(earnedStands, "%s: the %s was earned, but is void", b, b.describe(t))
 			}
@@ -129,7 +134,8 @@ func (b *book) checkUnearned() {
 		if t.declined == nil || caught != b.last.VoidTotal && !won {
 			continue
 		}
-		stands := caught == b.last.VoidTotal && !b.isVoid(t) || won && b.last.State == tombolav1.Book_STATE_PAID
+		_, void := b.voided(t)
+		stands := caught == b.last.VoidTotal && !void || won && b.last.State == tombolav1.Book_STATE_PAID
 		if !b.breaks(unearnedVoid, stands) {
 			continue
 		}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -97,6 +98,11 @@ func (c *channel) checkPrice(s *slot, r *attempt) {
 	}
 	length := r.trailer.DurationMs
 	price := rate.Price(c.run.Ladder[r.Rendition], length)
+	// A gateway that has no book for a cheaper ticket must void the rest of the first.
+	if r.replaced == nil && r.Slice.Size > price {
+		r.replaced = new(*r.Task)
+		r.replaced.Slice, r.Slice.Size = ticket.Slice{Offset: r.Slice.Offset + price, Size: r.Slice.Size - price}, price
+	}
 	sent := len(s.segments) == 0 || slices.ContainsFunc(s.segments, func(e *record.Segment) bool {
 		if e.Source.Hash == r.trailer.Source {
 			return e.Source.DurationMs == length

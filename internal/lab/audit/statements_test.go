@@ -113,10 +113,25 @@ func TestPayEndsAtTheFramesThatWereSent(t *testing.T) {
 			task.Slice.Size = 99
 			return func() { task.Slice.Size = 100 }
 		}},
-		{"a closed source keeps its first ticket", []rule{rightPrice}, func(w *world) mend {
-			_, _, repay := closed(w)
+		{"a closed source keeps too much of its first ticket", []rule{unearnedVoid}, func(w *world) mend {
+			task, _, repay := closed(w)
 			w.drop(repay)
-			return func() { add(w, repay) }
+			b := w.ledger.Books[1]
+			task.Slice.Size, task.Book.Draw, b.Draw, b.State = 100, 6, 6, tombolav1.Book_STATE_RETURNED
+			b.Voids, b.VoidTotal = []*tombolav1.Slice{{Offset: 26, Size: 74}}, 74
+			return func() { b.Voids, b.VoidTotal = []*tombolav1.Slice{{Offset: 25, Size: 75}}, 75 }
+		}},
+		{"too much of the first ticket is void", []rule{earnedStands}, func(w *world) mend {
+			task, _, repay := closed(w)
+			w.drop(repay)
+			void := &tombolav1.Slice{Offset: 24, Size: 76}
+			task.Slice.Size, w.ledger.Books[1].Voids = 100, []*tombolav1.Slice{void}
+			return func() { void.Offset, void.Size = 25, 75 }
+		}},
+		{"the new ticket is too dear", []rule{rightPrice}, func(w *world) mend {
+			_, _, repay := closed(w)
+			repay.Slice.Size = 26
+			return func() { repay.Slice.Size = 25 }
 		}},
 		{"a statement names more than was sent", []rule{rightPrice}, func(w *world) mend {
 			_, trailer, repay := closed(w)
