@@ -59,7 +59,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	opened, err := g.takePosition(ctx, s, t, in.Delegated)
+	opened, err := g.takePosition(ctx, s, t, in)
 	if err == nil && opened.Entry == nil {
 		t.Resent = opened.Reopened
 		g.start(t)
@@ -132,19 +132,17 @@ func (g *gateway) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
 
 // takePosition opens the position of a whole source, and leases that of one that is arriving.
 // A lease waits for any other gateway that has the position, but no longer than the segment takes to end.
-func (g *gateway) takePosition(ctx context.Context, s *submission, t *transcoding, delegated bool) (playlink.Opened, error) {
+func (g *gateway) takePosition(ctx context.Context, s *submission, t *transcoding, in *ingest.Segment) (playlink.Opened, error) {
 	if t.source != nil {
 		return g.playlists.Open(ctx, &t.source.Source, t.source.Ingested)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(checkEvery, func() {
-		if !delegated {
+		if !in.Delegated {
 			s.open() // Its publisher would otherwise take the wait for silence.
 		}
-		for now := s.stream.Snapshot(); now.Changed != nil && ctx.Err() == nil; now = s.stream.Snapshot() {
-			<-now.Changed
-		}
+		_, _ = in.Await(ctx) // Whatever ends the stream ends the wait.
 		cancel()
 	}).Stop()
 	leased, err := g.playlists.Lease(ctx, t.Header, t.nominalEnd())

@@ -79,6 +79,9 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 				break
 			}
 		}
+		if s.hedging(j) {
+			s.hedges--
+		}
 		offered := work.Task{ID: t.id, Profile: j.profile, Cost: t.cost, Pay: t.pay}
 		for _, o := range j.tasks {
 			if why == purposeDispute && o.accused && len(t.claims) < work.MaxClaims {
@@ -99,9 +102,6 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin)})
 	if why == purposeFirst {
 		seg.pace.worker = w
-	}
-	if why == purposeHedge {
-		s.hedges -= float64(len(a.tasks))
 	}
 	for _, t := range a.tasks {
 		s.sample(t)

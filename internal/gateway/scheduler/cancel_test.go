@@ -75,7 +75,7 @@ func TestUnansweredCancelAbortsTheLinkAndWhatHadComeStillCounts(t *testing.T) {
 	}
 }
 
-func TestWorkerWithManyUnansweredCancelsGetsNoMore(t *testing.T) {
+func TestWorkerThatOwesAnAnswerGetsNoMore(t *testing.T) {
 	w := warm(t, 3)
 	idler := w.fleet[0]
 	idler.flooding, idler.deaf, idler.answer, w.lag = true, true, withhold, time.Second
@@ -84,7 +84,8 @@ func TestWorkerWithManyUnansweredCancelsGetsNoMore(t *testing.T) {
 		w.whole(0)
 		w.run(gapAfter + TickEvery)
 	}
-	require.InDelta(t, maxCancelled+2, len(idler.cancelled), 2)
+	require.NotEmpty(t, idler.cancelled)
+	require.LessOrEqual(t, len(idler.cancelled), 8, "one may start before the last is cancelled")
 }
 
 func TestAbandonedSegmentCostsNothingMore(t *testing.T) {

@@ -22,7 +22,8 @@ func (s *Scheduler) compare(t *task) {
 	differs := t.output.Malformed || j.has(func(o *task) bool { return o.output != nil && !o.agrees(t) })
 	if !differs {
 		// Its job may end with nothing to compare it with, and its worker must not know that it is safe.
-		if w := t.worker; t.state == late && (w.probation > 0 || w.accusations > 0 || s.flip(checkRate)) {
+		suspect := t.worker.probation > 0 || t.worker.accusations > 0
+		if t.state == late && (suspect && !j.confirms(t) || s.flip(checkRate)) {
 			s.accuse(t)
 		}
 		return

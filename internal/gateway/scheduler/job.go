@@ -110,13 +110,13 @@ func (s *Scheduler) accept(j *job) {
 	s.close(j)
 }
 
-// lack names the next task that the job needs. It counts on none that is behind, or whose output cannot be listed.
-func (s *Scheduler) lack(j *job) (why purpose, lacking bool) {
+// lack names the next task that the job needs. It counts on none that lags by more than is borne, or whose output cannot be listed.
+func (s *Scheduler) lack(j *job, borne lag) (why purpose, lacking bool) {
 	var counted *task
 	var enough, referee, dispute, lagging bool
 	for _, t := range j.tasks {
 		switch {
-		case t.state == running && t.lag > keepingUp:
+		case t.state == running && t.lag > borne:
 			lagging = true
 		case t.state != running && t.state != delivered:
 		case t.worker.referee:
@@ -142,6 +142,12 @@ func (s *Scheduler) lack(j *job) (why purpose, lacking bool) {
 		return purposeHedge, !j.seg.unwanted
 	}
 	return purposeFirst, true
+}
+
+// hedging reports whether the job needs another task only because one lags. Whatever its purpose, that comes out of the budget for hedges.
+func (s *Scheduler) hedging(j *job) bool {
+	_, lacking := s.lack(j, stuck)
+	return !lacking
 }
 
 // sample flips the coins for a task that has been sent. Until then nothing could give them away.
@@ -199,7 +205,8 @@ func (s *Scheduler) close(j *job) {
 	}
 }
 
-// isStuck reports whether the job's only task is far behind.
+// isStuck reports whether a task of the job is far behind, and no other is running.
 func (j *job) isStuck() bool {
-	return len(j.tasks) == 1 && j.tasks[0].state == running && j.tasks[0].lag == stuck
+	i := slices.IndexFunc(j.tasks, func(t *task) bool { return t.state == running })
+	return i >= 0 && j.tasks[i].lag == stuck && !j.has(func(t *task) bool { return t.state == running && t != j.tasks[i] })
 }

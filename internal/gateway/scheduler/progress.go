@@ -9,7 +9,7 @@ const (
 	// A chunk may take paceSlack times its usual time, and then progressGrace and the worker's round trip.
 	paceSlack     = 1.5
 	progressGrace = 150 * time.Millisecond
-	// An attempt that is stuckAfter past that is hedged whatever the budget, and under its own operator if need be.
+	// An attempt that is stuckAfter past that is hedged before others, and under its own operator if need be.
 	stuckAfter = time.Second
 	// A frame of pre-roll is only decoded, so it counts as this share of one.
 	preRollShare = 0.25

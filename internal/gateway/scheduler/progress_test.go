@@ -46,6 +46,50 @@ func TestWorkerThatFreezesEarlyCostsNoWait(t *testing.T) {
 	require.Greater(t, len(stalled.history), had)
 }
 
+func TestLinkThatKeepsFallingBrieflySilentLosesItsSegmentsOnce(t *testing.T) {
+	w := warm(t, 4)
+	lossy := w.fleet[0]
+	for range 6 {
+		w.offer(16, segmentTime, w.stream)
+		lossy.frozen = true
+		w.run(400 * time.Millisecond)
+		lossy.frozen = false
+	}
+	require.EqualValues(t, 1, w.Counts.Stalls)
+
+	w.offer(16, 2*time.Minute, w.stream)
+	lossy.frozen = true
+	w.run(300 * time.Millisecond)
+	require.EqualValues(t, 2, w.Counts.Stalls, "the allowance wears off")
+}
+
+func TestWorkerThatLagsOnTwoChannelsGetsNoMoreUntilItCatchesUp(t *testing.T) {
+	for channels, congested := range map[int]bool{1: false, 2: true} {
+		w := warm(t, 1)
+		w.fleet[0].slow = 6
+		first := w.whole(0)
+		w.whole(channels - 1)
+		w.run(1500 * time.Millisecond)
+		w.fleet[0].slow = 1
+		next := w.whole(1)
+		require.Equal(t, congested, len(next.jobs[0].tasks) == 0)
+		w.run(2 * time.Second)
+		requireComplete(t, first, next)
+	}
+}
+
+func TestCongestedFleetIsSentNoCopies(t *testing.T) {
+	w := warm(t, 6)
+	w.everyWorker(func(f *fakeWorker) { f.slow = 20 })
+	w.offer(24, 2*segmentTime, w.stream)
+	require.True(t, w.congested())
+	before, lossy := w.Counts, w.fleet[0]
+	lossy.frozen, w.hedges = true, leastBurst
+	w.run(time.Second)
+	require.Equal(t, before.Stalls, w.Counts.Stalls)
+	require.Equal(t, before.Tasks[purposeHedge], w.Counts.Tasks[purposeHedge])
+}
+
 func TestSegmentsOfAStalledOperatorGoToAnother(t *testing.T) {
 	w := warm(t, 3)
 	var fleet []*fakeWorker
@@ -136,6 +180,22 @@ func TestHedgesStayInBudgetWhenEverythingSlowsDown(t *testing.T) {
 	hedges := float64(w.Counts.Tasks[purposeHedge] - before)
 	require.Positive(t, hedges)
 	require.LessOrEqual(t, hedges, hedgeBurst+hedgeShare*4*float64(len(all)))
+}
+
+func TestHedgesStayInBudgetWhenEverythingIsStuck(t *testing.T) {
+	for copies, resent := range map[float64]bool{1: false, 2: true} {
+		w := warm(t, 8)
+		for _, f := range w.fleet {
+			f.slow, f.capacity = 12, 10*f.capacity
+		}
+		all, tasks := w.offer(16, 20*time.Second, func(channel int, _ ...func(*outcome)) *outcome {
+			return w.stream(channel, func(o *outcome) { o.Resent = resent })
+		}), 0
+		for _, f := range w.fleet {
+			tasks += len(f.history)
+		}
+		require.Less(t, float64(tasks)/float64(4*len(all)), copies+0.25)
+	}
 }
 
 func TestPayEndsAtThePriceOfTheFramesThatWereSent(t *testing.T) {

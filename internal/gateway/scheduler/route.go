@@ -8,9 +8,10 @@ import (
 )
 
 const (
-	// Each job adds hedgeShare to the budget for hedges, which holds at most hedgeBurst.
-	hedgeShare = 0.04
-	hedgeBurst = 100
+	// Each job adds hedgeShare to the budget for hedges. The budget holds one for each segment in flight, within these
+	// bounds. An attempt that is stuck may overdraw it by as much.
+	hedgeShare             = 0.04
+	leastBurst, hedgeBurst = 8, 100
 	// A fleet has plenty of room if one part in plentyShare of it is free.
 	plentyShare = 4
 	// An attempt goes to the best of a few random workers with room, or of more if it has to catch up.
@@ -25,12 +26,17 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 	}
 	for again := true; again; {
 		var lacking [purposes][]*job
+		waits := false
 		for _, j := range seg.allJobs() {
-			if why, ok := s.lack(j); ok {
+			if why, ok := s.lack(j, keepingUp); ok {
+				if s.hedging(j) && !s.mayHedge(j) {
+					waits = true
+					continue
+				}
 				lacking[why] = append(lacking[why], j)
 			}
 		}
-		again, full = false, true
+		again, full = false, !waits
 		for why, jobs := range lacking {
 			if len(jobs) > 0 {
 				again, full = s.place(jobs, purpose(why)) || again, false
@@ -45,7 +51,7 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if why == purposeFirst && s.shed(jobs) {
 		return true
 	}
-	if s.now.After(s.freshUntil) || why == purposeHedge && (s.hedges < 1 && !jobs[0].isStuck() || s.shortage.now(s.now)) {
+	if s.now.After(s.freshUntil) {
 		return false
 	}
 	for i, j := range jobs {
@@ -66,6 +72,15 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 		}
 	}
 	return false
+}
+
+func (s *Scheduler) burst() float64 {
+	return float64(min(max(len(s.segments), leastBurst), hedgeBurst))
+}
+
+// mayHedge reports whether the fleet has room to spare, and the budget a hedge.
+func (s *Scheduler) mayHedge(j *job) bool {
+	return !s.shortage.now(s.now) && !s.congested() && (s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst())
 }
 
 // choose returns a worker for the first of the jobs, and those of them that it should take.
@@ -115,8 +130,8 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			continue
 		}
 		some := w.share(jobs, why)
-		// How busy it would be. A worker that overstates its credit wins no more than the draws that it is in.
-		score := 1 - (float64(w.room())-float64(cost(some, why)))/float64(w.load.Capacity)
+		// How busy it is, so idle workers tie. A worker that overstates its credit wins no more than the draws that it is in.
+		score := 1 - float64(w.room())/float64(w.load.Capacity)
 		score += 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1)) + float64(len(jobs)-len(some))
 		if len(s.engines) > 1 && !s.hasReferee(w.Engine) {
 			score += 2 // Only a referee on its engine can convict it.
@@ -151,7 +166,7 @@ func (j *job) allows(w *Worker) bool {
 	}
 	return w.Rate <= j.seg.RateCap && j.fits(w) && !slices.Contains(j.avoid, w) &&
 		!j.has(func(t *task) bool {
-			return t.state != late && (t.worker == w || t.worker.Operator == w.Operator && !j.isStuck())
+			return t.state != late && (t.worker == w || t.worker.Operator == w.Operator && (t.state != running || !j.isStuck()))
 		})
 }
 

@@ -137,3 +137,13 @@ func TestStaleViewOfBansStopsDispatch(t *testing.T) {
 	w.run(time.Second)
 	requireComplete(t, o)
 }
+
+// A worker's capacity is measured by its own tasks, so one that is never chosen would stay the smallest for good.
+func TestEveryIdleWorkerGetsWork(t *testing.T) {
+	w := newWorld(4, 1)
+	smallest := w.join(Member{Operator: "smallest"}, false)
+	smallest.capacity -= 100
+	w.run(TickEvery)
+	requireComplete(t, w.load(1, 5*time.Minute)...)
+	require.Greater(t, smallest.assigns, 15, "a fifth of 150 segments is 30")
+}

@@ -86,8 +86,10 @@ type Scheduler struct {
 	waiting  []*Segment // those that lack a task, oldest first
 	paces    map[string]*pace
 	shortage shortage
-	hedges   float64
-	disputes int
+	// congestedAt is when much of the fleet was last congested.
+	congestedAt time.Time
+	hedges      float64
+	disputes    int
 
 	// Counts only ever rise.
 	Counts Counts
@@ -102,7 +104,7 @@ type Counts struct {
 // New returns a scheduler that starts nothing until Fresh is called.
 func New(payer Payer, dice rand.Source) *Scheduler {
 	return &Scheduler{
-		payer: payer, dice: rand.New(dice), hedges: hedgeBurst,
+		payer: payer, dice: rand.New(dice), hedges: leastBurst,
 		known: map[proof.Key]*Worker{}, engines: map[string]int{}, paces: map[string]*pace{},
 	}
 }
@@ -135,6 +137,7 @@ func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
 		s.laggedAt = now
 	}
 	s.noRoomFor = 0
+	s.noteCongestion()
 	for _, w := range slices.Concat(s.workers, s.referees) {
 		s.watch(w)
 	}
@@ -173,6 +176,7 @@ func (s *Scheduler) sweep() {
 		s.topRate = max(s.topRate, w.Rate)
 	}
 	for _, w := range slices.Concat(s.workers, s.referees) {
+		w.extraSilence -= w.extraSilence / 20
 		// An idle worker tells only of large changes in its credit.
 		if w.state == serving && len(w.attempts) == 0 && w.load.Credit < w.load.Capacity {
 			s.ping(w)

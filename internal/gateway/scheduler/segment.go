@@ -76,7 +76,7 @@ func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, tr
 		seg.jobs = append(seg.jobs, &jobs[i])
 	}
 	s.segments = append(s.segments, seg)
-	s.hedges = min(hedgeBurst, s.hedges+hedgeShare*float64(len(jobs)))
+	s.hedges = min(s.burst(), s.hedges+hedgeShare*float64(len(jobs)))
 	if s.shortage.now(now) {
 		s.enqueue(seg) // Those that wait go first.
 	} else {

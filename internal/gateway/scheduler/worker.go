@@ -12,6 +12,9 @@ import (
 const (
 	// stallAfter is how long a busy worker may be silent. It must speak every work.HeartbeatEvery.
 	stallAfter = 230 * time.Millisecond
+	// A full link loses packets, and is silent until they are sent again. Moving its segments would only fill others.
+	// So a worker that speaks again within briefSilence is allowed twice that silence from then on, less a twentieth each second.
+	briefSilence = 2 * time.Second
 	// A worker's first sign of life cannot come before the start of the source has reached it.
 	slowestBytesPerSecond = 50 << 20
 	maxRoundTrip          = 400 * time.Millisecond
@@ -21,8 +24,6 @@ const (
 	longestEjection       = time.Minute
 	// maxCapacity keeps the sum over a fleet within its type.
 	maxCapacity = 1000 * work.Core
-	// Each holds its source in memory, so a worker with this many unanswered cancels gets no more.
-	maxCancelled = 64
 )
 
 // A Member is what the ledger says of a worker, and the engine that its link named.
@@ -57,11 +58,16 @@ type Worker struct {
 	// Its silence counts from quietFrom, or from when it was last heard and then excused, whichever is later.
 	quietFrom time.Time
 	excused   time.Duration
+	// silentSince is the start of the silence that it has stalled for, and extraSilence what it is allowed past stallAfter.
+	silentSince  time.Time
+	extraSilence time.Duration
 
 	load     work.Load
 	held     work.CPU
 	attempts []*attempt
-	lastTask work.TaskID
+	// congested says that it lags on more than one channel, or in answering a cancel. Its link or its machine has less room than its credit shows.
+	congested bool
+	lastTask  work.TaskID
 	// tasks holds those that it has yet to answer, and cancelled those among them that are, oldest first.
 	tasks     map[work.TaskID]*task
 	cancelled []*task
@@ -107,7 +113,7 @@ func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
 	for _, t := range w.cancelled {
 		s.void(t)
 	}
-	w.link, w.cancelled = nil, nil
+	w.link, w.cancelled, w.congested = nil, nil, false
 	clear(w.tasks)
 }
 
@@ -137,7 +143,10 @@ func (s *Scheduler) Heard(now time.Time, w *Worker, load work.Load) {
 		w.roundTrip = min(max(now.Sub(w.pingedAt), time.Microsecond), maxRoundTrip)
 	}
 	if w.state == silent {
-		w.state = serving
+		if silence := now.Sub(w.silentSince); silence < briefSilence {
+			w.extraSilence = max(w.extraSilence, 2*silence-stallAfter)
+		}
+		w.state, w.silentSince = serving, time.Time{}
 	}
 	load.Capacity = min(load.Capacity, maxCapacity)
 	load.Credit = min(load.Credit, load.Capacity)
@@ -164,11 +173,16 @@ func (w *Worker) Idle() bool { return len(w.tasks) == 0 }
 // usable reports whether the worker would be given jobs, if it had room.
 func (w *Worker) usable() bool { return w.state == serving && !w.Banned && !w.Retired }
 
-func (w *Worker) room() work.CPU { return w.load.Credit - min(w.held, w.load.Credit) }
+func (w *Worker) room() work.CPU {
+	if w.congested {
+		return 0
+	}
+	return w.load.Credit - min(w.held, w.load.Credit)
+}
 
 func (s *Scheduler) available(w *Worker) bool {
 	onTrial := w.failures >= ejectAt && len(w.attempts) > 0
-	return w.usable() && w.room() > 0 && !s.now.Before(w.ejectedUntil) && !onTrial && len(w.cancelled) < maxCancelled
+	return w.usable() && w.room() > 0 && !s.now.Before(w.ejectedUntil) && !onTrial
 }
 
 // fail adds to a worker's score. Failures during an ejection are the rest of one burst, and do not count.
@@ -202,19 +216,26 @@ func (w *Worker) excuse(pause time.Duration) {
 // watch applies a worker's three timeouts: to answer a cancel, to show that it is alive, and to keep up.
 func (s *Scheduler) watch(w *Worker) {
 	// Heard is asked again, since it may have moved while the link caught up.
-	quiet := func() bool { return s.now.Sub(later(w.link.Heard(), w.quietFrom)) >= stallAfter+w.excused }
+	quiet := func() bool {
+		return s.now.Sub(later(w.link.Heard(), w.quietFrom)) >= stallAfter+w.extraSilence+w.excused
+	}
 	switch {
 	case w.state == closing:
 	case len(w.cancelled) > 0 && s.overdue(w, w.cancelled[0].answerBy):
 		w.state, s.actions.Aborts = closing, append(s.actions.Aborts, w.link)
 		s.reassign(w)
-	case len(w.attempts) > 0 && quiet() && w.link.CaughtUp(s.now) && quiet():
+	case len(w.attempts) > 0 && !s.congested() && quiet() && w.link.CaughtUp(s.now) && quiet():
 		s.stalled(w)
 	default:
 		var changed []*Segment
+		var lagging *pace
+		w.congested = len(w.cancelled) > 0 && w.cancelled[0].answerBy.Sub(s.now) < cancelTimeout-progressGrace-w.roundTrip
 		for _, a := range w.attempts {
 			if lag := s.lagOf(a); lag != a.lag {
 				a.lag, a.lagged, changed = lag, true, append(changed, a.seg)
+			}
+			if a.lag > keepingUp {
+				w.congested, lagging = w.congested || lagging != nil && lagging != a.seg.pace, a.seg.pace
 			}
 		}
 		for _, seg := range changed {
@@ -226,7 +247,7 @@ func (s *Scheduler) watch(w *Worker) {
 func (s *Scheduler) stalled(w *Worker) {
 	s.Counts.Stalls++
 	s.fail(w, 1)
-	w.state = silent
+	w.state, w.silentSince = silent, later(w.link.Heard(), w.quietFrom)
 	s.ping(w)
 	// An operator's machines often fail together, so each must answer before it gets another job.
 	for _, sibling := range s.workers {
