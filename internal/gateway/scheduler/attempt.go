@@ -135,10 +135,12 @@ func (s *Scheduler) feed(a *attempt) {
 	// Pay ends at the price of the frames that were really sent.
 	trailer := &work.Trailer{Attempt: a.id, Source: seg.trailer.Source}
 	for _, t := range a.tasks {
-		if t.pay != nil && t.pay.Ticket.Size != a.worker.Rate.Price(t.job.profile, seg.input.Ms) {
+		if price := a.worker.Rate.Price(t.job.profile, seg.input.Ms); t.pay != nil && t.pay.Ticket.Size != price {
 			if pay := s.pay(t, seg.input.Ms); pay != nil {
 				s.void(t)
 				t.pay, trailer.Repays = pay, append(trailer.Repays, work.Repay{Task: t.id, Pay: *pay})
+			} else {
+				s.payer.Trim(t.pay, price)
 			}
 		}
 	}

@@ -34,6 +34,7 @@ type world struct {
 	noReruns    bool
 	tickets     []*work.Pay
 	rerun, void map[*work.Pay]bool
+	trimmed     map[*work.Pay]ticket.Amount
 }
 
 // An outcome is a segment, and what became of it.
@@ -50,6 +51,7 @@ func newWorld(workers, referees int) *world { return seeded(1, workers, referees
 
 func seeded(seed uint64, workers, referees int) *world {
 	w := &world{clock: time.Unix(1e9, 0), noise: rand.New(rand.NewPCG(seed, 1)), rerun: map[*work.Pay]bool{}, void: map[*work.Pay]bool{}}
+	w.trimmed = map[*work.Pay]ticket.Amount{}
 	w.Scheduler = New(w, rand.NewPCG(seed, 2))
 	for i := range workers {
 		w.join(Member{Operator: fmt.Sprint("operator", i)}, false)
@@ -87,6 +89,8 @@ func (w *world) Void(pay *work.Pay) {
 	}
 	w.void[pay] = true
 }
+
+func (w *world) Trim(pay *work.Pay, price ticket.Amount) { w.trimmed[pay] = price }
 
 // act carries out the scheduler's actions.
 func (w *world) act() {

@@ -187,3 +187,14 @@ func TestOverloadInBurstsIsOverload(t *testing.T) {
 	}
 	require.True(t, w.Overloaded(w.clock) || w.Counts.Shed > 0)
 }
+
+func TestShortSegmentIsNotPaidItsNominalPriceWhenBooksAreSpent(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0, func(o *outcome) { o.lastMs, o.Resent = 300, true })
+	_, check := w.find(o.jobs[0].tasks[1])
+	w.noReruns = true
+	w.run(2 * time.Second)
+	requireComplete(t, o)
+	require.False(t, w.void[check.Pay])
+	require.Equal(t, ticket.DefaultRate.Price(check.Profile, 300), w.trimmed[check.Pay])
+}

@@ -42,6 +42,8 @@ type Payer interface {
 	// Issue returns a signed ticket, or nil if the account has no book with room for it.
 	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
 	Void(*work.Pay)
+	// Trim voids what a ticket has beyond a price.
+	Trim(pay *work.Pay, price ticket.Amount)
 }
 
 // Actions are what the caller must do after an event.
