@@ -127,6 +127,14 @@ The price rule found a fault in its first run: 20 of 990 tickets kept their nomi
 near their draw, and the next was bought only when a segment began, so the trailer found none. The same reasoning
 showed that books closed 12 s before their draw were 3.5 s short for a worker that withholds to the end.
 
+A dry account still kept 3 nominal tickets in 347,405, since it had no book for cheaper ones. A gateway now voids the rest of such a ticket,
+and the audit judges that rest as a replaced ticket.
+
+With 2,500 channels on two cores, 16 of 22,699 results looked like a segment run again after a failed push. They were late checks of closed
+sources, which no push can bring, so they count as `bought_as_check`. Nothing else was broken in that run.
+
+Books of 4 s excused every void in `slow`, so a build that never voids passed. That scenario's books now last 30 s, and such a build breaks 60 of 60 cases.
+
 `gateway-cut` had bounded second purchases at 5% of results. A gateway now has a segment of every channel in flight, where it had a fifth of them.
 Its six channels each lost one, with checks: 48 results, or 8%. The bound is now those 48.
 

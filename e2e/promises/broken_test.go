@@ -36,11 +36,15 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/ledger/playlink/read.go", Old: "r.view = r.watch.view", New: "if r.view = r.watch.view; r.next == 0 && r.watch.stale != nil { r.view = r.watch.stale }"},
 	},
 }, {
-	"P2 the deadline is 9 s", "slow",
-	[]string{"P2, nothing is listed later than 6 s after ingest", "P2, an open position is decided within 6 s"},
+	"P2 the deadline is 9 s; P10 a gateway voids no ticket", "slow",
+	[]string{
+		"P2, nothing is listed later than 6 s after ingest", "P2, an open position is decided within 6 s",
+		"P10, a ticket that was replaced, or has no result, is not paid",
+	},
 	[]mutant.Edit{
 		{File: "internal/ledger/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
 		{File: "internal/gateway/scheduler/segment.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
+		{File: "internal/gateway/scheduler/attempt.go", Old: "s.payer.Void(t.pay)", New: ""},
 		// Or the lab's own publishers would declare the gaps on time.
 		{File: "internal/gateway/pipeline.go", Old: "if in.Overdue > 0 {", New: "if false {"},
 	},

@@ -22,11 +22,12 @@ targets:
   allowances.gap_unopened.share: {max: 0}
   allowances.check_late.cases: {max: 2}
   allowances.check_elsewhere.cases: {max: 0}
+  allowances.check_interrupted.share: {max: 0.05}
   allowances.result_lost.share: {max: 0}
   allowances.result_late.share: {max: 0.01}
   allowances.win_pending.cases: {max: 0}
   allowances.fetch_holders_died.cases: {max: 0}
-  allowances.fetch_retried.share: {max: 0.02}
+  allowances.fetch_retried.share: {max: 0.01}
   allowances.bought_as_check.share: {max: 0.03}
   allowances.bought_after_loss.share: {max: 0.02}
   allowances.bought_elsewhere.share: {max: 0.01}

@@ -4,4 +4,4 @@ faults:
 targets:
   allowances.gap_without_leader.cases: {max: 16}
   allowances.bought_elsewhere.share: {max: 0.2}
-  allowances.fetch_retried.share: {max: 0.1}
+  allowances.fetch_retried.share: {max: 0.05}

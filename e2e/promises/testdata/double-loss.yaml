@@ -9,4 +9,4 @@ faults:
 targets:
   allowances.result_lost.share: {max: 0.05}
   allowances.bought_elsewhere.share: {max: 0.1}
-  allowances.fetch_gateway_down.share: {max: 0.2}
+  allowances.fetch_gateway_down.share: {max: 0.1}

@@ -6,5 +6,5 @@ targets:
   # The gateway's six channels each have one segment in flight, with four renditions and their checks.
   allowances.bought_elsewhere.share: null
   allowances.bought_elsewhere.cases: {max: 48}
-  allowances.fetch_retried.share: {max: 0.3}
+  allowances.fetch_retried.share: {max: 0.15}
   allowances.work_before_notice.share: {max: 0.05}

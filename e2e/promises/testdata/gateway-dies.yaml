@@ -11,4 +11,4 @@ targets:
   mishaps.missigned: {min: 1}
   allowances.result_lost.share: {max: 0.02}
   allowances.bought_elsewhere.share: {max: 0.05}
-  allowances.fetch_gateway_down.share: {max: 0.4}
+  allowances.fetch_gateway_down.share: {max: 0.2}

@@ -11,4 +11,4 @@ faults:
   all: {do: [cut], on: [all-gateway], from: [ledger-2], at_s: 7, for_s: 4}
 targets:
   allowances.bought_elsewhere.share: {max: 0.08}
-  allowances.fetch_retried.share: {max: 0.15}
+  allowances.fetch_retried.share: {max: 0.075}

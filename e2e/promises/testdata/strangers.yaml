@@ -13,4 +13,4 @@ targets:
   allowances.gap_unopened.share: {max: 0.3}
   allowances.result_lost.share: {max: 0.1}
   allowances.bought_elsewhere.share: {max: 0.2}
-  allowances.fetch_retried.share: {max: 0.2}
+  allowances.fetch_retried.share: {max: 0.1}

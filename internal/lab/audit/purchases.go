@@ -113,6 +113,10 @@ func (c *channel) mayHaveFailed(s *slot, r *attempt, by record.Time) bool {
 // startedOver reports whether a gateway had every rendition when a push to it failed, and ran them all again after that.
 // A check begins as soon as a result calls for it, and does not wait for the next push.
 func (c *channel) startedOver(s *slot, r *attempt) bool {
+	// No push brings a source that is already closed.
+	if r.closed && r.ended()-r.At < senderSlack/2 {
+		return false
+	}
 	return slices.ContainsFunc(s.failed, func(try *record.PushAttempt) bool {
 		if try.Gateway != r.Gateway || c.before(r.At, try.Received) {
 			return false

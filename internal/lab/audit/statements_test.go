@@ -193,6 +193,14 @@ func TestOnlyItsSenderCanCostASegmentTwice(t *testing.T) {
 			task := w.abandon(honest, 7*sec, 8*sec)
 			return func() { task.At = 5 * sec }
 		}},
+		{"a source is followed and closed again after a failed push, and is not just checked late", []rule{boughtOnce}, func(w *world) mend {
+			w.stop()
+			w.closeEarly()
+			w.failPush(-2*sec, 0)
+			task, trailer, reply := w.closeEarly()
+			task.At, trailer.At, reply.At = sec, 2*sec, 2100*ms
+			return func() { trailer.At = sec + ms }
+		}},
 		{"a third copy begins just after two agree, and is never cancelled", []rule{boughtOnce}, func(w *world) mend {
 			w.work(other, 11*ms, w.right)
 			third, reply := w.work(honest, 420*ms, w.right)
