@@ -130,10 +130,9 @@ func TestOneBroadcastersHardSourcesEjectNobody(t *testing.T) {
 
 func TestOneSegmentThatNoWorkerHasRoomForIsNotOverload(t *testing.T) {
 	w := warm(t, 20)
-	var all []*outcome
 	w.offer(80, 4*time.Second, w.stream) // A third of the fleet.
 	for range 3 {
-		all = append(all, w.stream(999, func(o *outcome) { o.Width, o.Height, o.Header.FrameRate = 3840, 2160, 240_000 }))
+		w.stream(999, func(o *outcome) { o.Width, o.Height, o.Header.FrameRate = 3840, 2160, 240_000 })
 		w.offer(80, segmentTime, w.stream)
 	}
 	require.False(t, w.shortage.now(w.clock), "no segment can be hedged")

@@ -173,7 +173,7 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	}
 	// The rest of the attempt's answers are usually right behind, and its jobs should start again together.
 	s.enqueue(j.seg)
-	if len(t.attempt.tasks) == 0 {
+	if len(t.tasks) == 0 {
 		s.advance(j.seg)
 	}
 }
