@@ -59,6 +59,9 @@ type Conn struct {
 	wroteAt            time.Duration
 	expiry             time.Time // of the oldest frame that has one, and that no writer has taken
 	done               chan struct{}
+	// socketFull says that the writer waits for the kernel, though the backlog may be 0.
+	socketFull bool
+	wake       func()
 }
 
 // newConn starts a link on a socket whose handshake is done.
@@ -121,13 +124,8 @@ func (c *Conn) abort(err error) {
 // DropUnacknowledged keeps what is sent from arriving much later. The link fails if the peer
 // acknowledges nothing for the timeout, and the kernel stops retransmitting once it is closed.
 func (c *Conn) DropUnacknowledged(timeout time.Duration) error {
-	raw, err := c.socket.direct.SyscallConn()
-	if err != nil {
-		return err
-	}
-	var refused error
-	err = raw.Control(func(fd uintptr) { refused = setAckTimeout(int(fd), timeout) })
-	return errors.Join(err, refused, c.socket.direct.SetLinger(0))
+	err := c.setOption(func(fd int) error { return setAckTimeout(fd, timeout) })
+	return errors.Join(err, c.socket.direct.SetLinger(0))
 }
 
 func (c *Conn) fail(err error) {

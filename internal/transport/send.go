@@ -74,6 +74,7 @@ func (c *Conn) flush(inline bool) {
 			c.wroteAt, c.expiry = time.Since(c.born), time.Time{}
 			return
 		}
+		c.socketFull = true
 	}
 	c.writing = true
 	go c.write()
@@ -132,7 +133,11 @@ func (c *Conn) write() {
 			c.abort(err)
 		}
 	}
-	c.writing, c.wroteAt = false, time.Since(c.born)
+	c.writing, c.socketFull, c.wroteAt = false, false, time.Since(c.born)
+	if c.wake != nil {
+		go c.wake()
+		c.wake = nil
+	}
 	if c.finishing && c.aborted == nil {
 		c.halfClose()
 	}

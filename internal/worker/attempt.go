@@ -29,6 +29,9 @@ type attempt struct {
 
 	// The worker's lock guards the rest.
 	unanswered, delivered int
+	// The engine has finished the chunks up to madeMs, and their output has gone up to sentMs. progressed says that the gateway is yet to be told.
+	madeMs, sentMs uint32
+	progressed     bool
 	// heldBytes is its share of the worker's.
 	heldBytes int
 	// timeout runs until the trailer has come. The source last grew at fedAt.
@@ -105,6 +108,7 @@ func (l *link) reserve(a *attempt) (taken bool, _ error) {
 		l.tasks[t.Task.ID] = t
 		l.hold(t.cost)
 	}
+	l.window.unit = max(l.window.unit, a.cost())
 	now := time.Now()
 	a.rate, a.unanswered, a.beganAt, a.fedAt = w.terms.rate, len(a.tasks), now, now
 	l.arriving[a.id], a.timeout = a, time.AfterFunc(w.cfg.sourceTimeout, a.checkSource)
@@ -118,24 +122,20 @@ func (a *attempt) cost() (total work.CPU) {
 	return total
 }
 
-// progress sends the new output of the tasks that are not yet answered, and then hashes it.
+// progress posts the new output of the tasks that are not yet finished, and then hashes it.
 func (a *attempt) progress(ms uint32, outputs [][]byte) {
 	l := a.link
-	message, payload := &work.Progress{Attempt: a.id, Ms: ms}, make([][]byte, 0, len(outputs))
 	l.w.mu.Lock()
 	for i, t := range a.streamed {
-		if output := outputs[i]; !t.answered && len(output) > len(t.sent) && len(output) <= proof.MaxOutputBytes {
-			message.Parts = append(message.Parts, work.Part{Task: t.Task.ID, Bytes: uint32(len(output) - len(t.sent))})
-			payload, t.sent = append(payload, output[len(t.sent):]), output
+		if output := outputs[i]; !t.answered && t.receipt == nil && len(output) > len(t.released) && len(output) <= proof.MaxOutputBytes {
+			t.released, t.output = output, output
 		}
 	}
-	if a.unanswered > 0 {
-		message.Load = l.load()
-		l.send(work.KindProgress, message, payload...)
-	}
+	a.madeMs, a.progressed = ms, true
+	l.post(a)
 	l.w.mu.Unlock()
 	for _, t := range a.streamed {
-		t.hash.Follow(t.sent)
+		t.hash.Follow(t.released)
 	}
 }
 

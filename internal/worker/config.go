@@ -48,6 +48,7 @@ type Link interface {
 	Next() (transport.Frame, error)
 	ReadPayload(part []byte) error
 	Send(kind transport.Kind, head canon.Value, payload ...[]byte) error
+	Ready(wake func()) bool
 	Heard() time.Time
 	Finish()
 	Close()

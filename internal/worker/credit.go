@@ -23,7 +23,7 @@ func (l *link) load() work.Load {
 	if l.draining {
 		return work.Load{Capacity: w.capacity}
 	}
-	return work.Load{Capacity: w.capacity, Credit: w.capacity - min(w.held-l.held, w.capacity)}
+	return l.window.narrow(work.Load{Capacity: w.capacity, Credit: w.capacity - min(w.held-l.held, w.capacity)}, l.held)
 }
 
 // hasRoom reports whether an attempt fits. Any fits an idle worker, or a small machine could never be measured again.

@@ -30,6 +30,10 @@ type link struct {
 	// heartbeat runs only while there are tasks.
 	heartbeat *time.Timer
 	draining  bool
+	// outbox has the attempts with something to send, oldest first, and wake goes on with them.
+	outbox []*attempt
+	wake   func()
+	window window
 }
 
 func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, conn Link) *link {
@@ -37,6 +41,11 @@ func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, c
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	l.heartbeat = time.AfterFunc(work.HeartbeatEvery, l.sendHeartbeat)
+	l.wake = func() {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		l.flush()
+	}
 	w.links[l] = struct{}{}
 	linkCount.Inc()
 	l.sendLoad()
@@ -106,6 +115,7 @@ func (l *link) cancelled(frame transport.Frame) error {
 	if t := l.tasks[cancel.ID]; t != nil {
 		t.end()
 		l.sendDecline(cancel.ID, work.Cancelled, "")
+		l.flush()
 		l.w.offerCredit()
 	}
 	return nil
@@ -114,7 +124,7 @@ func (l *link) cancelled(frame transport.Frame) error {
 func (l *link) sendHeartbeat() {
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
-	if len(l.tasks) > 0 {
+	if l.flush(); len(l.tasks) > 0 {
 		l.sendLoad()
 	}
 }

@@ -96,6 +96,10 @@ func (w *worker) keepLinked(ctx context.Context, r *route) {
 
 // use runs a link until it fails, or until it has drained because ctx has ended or the engine was replaced.
 func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *transport.Conn) error {
+	if err := raw.LimitUnsent(); err != nil {
+		raw.Close()
+		return err
+	}
 	var conn Link = raw
 	if w.cfg.WrapLink != nil {
 		conn = w.cfg.WrapLink(gateway, raw)

@@ -47,12 +47,16 @@ type task struct {
 	pay    *work.Pay
 	stored wallet.Mark
 
-	// sent is the output that has gone in parts. Both belong to the engine's callbacks.
-	sent []byte
-	hash proof.Hasher
+	// released is the output that the engine has shown so far. Both belong to its callbacks.
+	released []byte
+	hash     proof.Hasher
 
 	// The worker's lock guards the rest.
 	answered bool
+	// output is whole once there is a receipt. The link has had sentBytes of it.
+	output    []byte
+	sentBytes int
+	receipt   *proof.Receipt
 	// settling marks a dispute that has started. It runs to its end, and keeps its credit, even if cancelled.
 	settling bool
 }
@@ -80,8 +84,8 @@ func (t *task) sign(output []byte) (proof.Receipt, error) {
 	switch {
 	case !closed:
 		return proof.Receipt{}, errors.New("the engine ended an output before its source")
-	case !bytes.HasPrefix(output, t.sent):
-		return proof.Receipt{}, fmt.Errorf("the engine's output does not begin with the %d bytes that it had released", len(t.sent))
+	case !bytes.HasPrefix(output, t.released):
+		return proof.Receipt{}, fmt.Errorf("the engine's output does not begin with the %d bytes that it had released", len(t.released))
 	}
 	receipt := proof.Receipt{Job: t.Job, Output: t.hash.Sum(output), Worker: w.id.Key()}
 	if receipt.Job.Source = a.digest; t.pay != nil {
@@ -97,7 +101,7 @@ func (t *task) sign(output []byte) (proof.Receipt, error) {
 func (t *task) conclude(receipt proof.Receipt, output []byte, err error) {
 	switch {
 	case err == nil:
-		t.deliver(receipt, output[len(t.sent):])
+		t.deliver(receipt, output)
 	case errors.Is(err, engine.ErrBadSource):
 		t.decline(work.BadSource, err)
 	default:
@@ -106,7 +110,7 @@ func (t *task) conclude(receipt proof.Receipt, output []byte, err error) {
 	}
 }
 
-func (t *task) deliver(receipt proof.Receipt, rest []byte) {
+func (t *task) deliver(receipt proof.Receipt, output []byte) {
 	a, l := t.attempt, t.attempt.link
 	var used time.Duration
 	if !t.isDispute() {
@@ -116,30 +120,29 @@ func (t *task) deliver(receipt proof.Receipt, rest []byte) {
 		if a.delivered++; a.delivered == len(a.tasks) && len(a.streamed) == len(a.tasks) {
 			l.w.measure(a.cost(), time.Duration(a.statement.DurationMs)*time.Millisecond, used)
 		}
-		l.send(work.KindResult, &work.Result{Load: l.load(), ID: t.Task.ID, Receipt: receipt}, rest)
-		deliveredTasks.Inc()
-		if t.pay != nil {
-			l.w.wallet.Delivered(t.pay.Ticket.Size)
-			expectedAmount.Add(float64(t.pay.Ticket.Size))
-		}
+		t.output, t.receipt = output, &receipt
+		l.post(a)
 	})
 }
 
 func (t *task) decline(cause work.Cause, err error) {
 	slog.Debug("declined a task", "gateway", t.Gateway, "channel", t.Job.Channel, "position", t.Job.Position, "error", err)
-	t.answer(func() { t.attempt.link.sendDecline(t.Task.ID, cause, err.Error()) })
+	l := t.attempt.link
+	t.answer(func() {
+		t.end()
+		l.sendDecline(t.Task.ID, cause, err.Error())
+		l.w.offerCredit()
+	})
 }
 
-// answer frees the credit and calls send under the worker's lock, unless the task was answered first.
+// answer calls send under the worker's lock, unless the task was answered first.
 func (t *task) answer(send func()) {
 	w := t.attempt.link.w
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !t.answered {
 		t.settling = false
-		t.end()
 		send()
-		w.offerCredit()
 	}
 }
 

@@ -196,7 +196,7 @@ func (s *Scheduler) close(j *job) {
 	// A worker that fell behind is at fault only if another kept up. Otherwise the source may be.
 	anotherKeptUp := j.has(func(t *task) bool { return !t.lagged && (t.state == running && t.finished > 0 || t.state == delivered) })
 	for _, t := range slices.Backward(j.tasks) {
-		if t.lagged && anotherKeptUp && j.accepted != nil {
+		if t.lagged && anotherKeptUp && j.accepted != nil && !s.congested() {
 			s.blame(j.seg, t.worker)
 		}
 		if t.state == running && t.purpose != purposeDispute {

@@ -54,18 +54,25 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if s.now.After(s.freshUntil) {
 		return false
 	}
-	for i, j := range jobs {
+	for i := range jobs {
 		if w, taken := s.choose(jobs[i:], why); w != nil && s.start(w, taken, why) {
 			return true
 		}
 		if why == purposeFirst && s.noRoomFor > 0 && cost(jobs[i:], why) >= s.noRoomFor {
 			s.shortage.note(s.now)
-			return false
+			return s.leaveStranded(jobs[:i], why)
 		}
-		// What no worker can be found or paid for is checked by a referee.
-		if why == purposeCheck && s.place(jobs[i:i+1], purposeReferee) {
-			return true
-		}
+	}
+	// What no worker can be found or paid for is checked by a referee.
+	if why == purposeCheck && s.place(jobs, purposeReferee) {
+		return true
+	}
+	return s.leaveStranded(jobs, why)
+}
+
+// leaveStranded moves the first job that cannot go on with its engine to another, and reports whether there was one.
+func (s *Scheduler) leaveStranded(jobs []*job, why purpose) bool {
+	for _, j := range jobs {
 		if s.stranded(j, why) {
 			j.leaveEngine()
 			return true

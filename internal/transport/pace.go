@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"errors"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// unsentBytes is how much the kernel may hold that it has yet to send once. What is in flight is not limited.
+	unsentBytes = 16 << 10
+	// Up to readyBytes may wait for the writer, so that small frames still share a system call.
+	readyBytes = 8 << 10
+)
+
+// LimitUnsent keeps the kernel's queue short, so that Ready follows the network. Otherwise it may hold megabytes.
+func (c *Conn) LimitUnsent() error {
+	return c.setOption(func(fd int) error {
+		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
+	})
+}
+
+// Ready reports whether little waits to be written. If not, wake is called once the writer has caught up or failed.
+// It replaces the wake of any earlier call, and runs on a goroutine of its own.
+func (c *Conn) Ready(wake func()) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	switch {
+	case c.err != nil || c.aborted != nil || c.finishing:
+		return true // Send fails at once.
+	case c.writing && !c.socketFull && c.backlog < readyBytes, !c.writing && c.socket.hasRoom(false):
+		return true
+	case !c.writing:
+		c.writing, c.socketFull = true, true
+		go func() {
+			c.socket.hasRoom(true)
+			c.write()
+		}()
+	}
+	c.wake = wake
+	return false
+}
+
+// hasRoom reports whether the kernel wants more, and may wait until it does. A write is no test of that: it still fills the last packet, to 64 KiB.
+// A socket that has failed has room, and its next write says why.
+func (s *socket) hasRoom(wait bool) bool {
+	if s.direct == nil {
+		return true
+	}
+	room := true
+	if raw, err := s.direct.SyscallConn(); err == nil {
+		_ = raw.Write(func(fd uintptr) bool {
+			n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+			room = n > 0 || err != nil
+			return room || !wait
+		})
+	}
+	return room
+}
+
+func (c *Conn) setOption(set func(fd int) error) error {
+	raw, err := c.socket.direct.SyscallConn()
+	if err != nil {
+		return err
+	}
+	var refused error
+	err = raw.Control(func(fd uintptr) { refused = set(int(fd)) })
+	return errors.Join(err, refused)
+}
