@@ -61,8 +61,12 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	}
 	opened, err := g.takePosition(ctx, s, t, in)
 	if err == nil && opened.Entry == nil {
-		t.Resent = opened.Reopened
-		g.start(t)
+		// The sender may have left during the waits above. The position is this gateway's to yield all the same.
+		if t.Resent, err = opened.Reopened, in.Stream.Snapshot().Err; err == nil {
+			g.start(t)
+		} else {
+			s.open()
+		}
 	}
 	if release(); err != nil {
 		return ingest.Result{}, passing(err)
