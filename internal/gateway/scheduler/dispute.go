@@ -39,10 +39,18 @@ func (s *Scheduler) compare(t *task) {
 }
 
 func (s *Scheduler) accuse(t *task) {
-	if !t.accused {
-		t.accused = true
-		t.worker.accusations++
-		s.disputes++
+	if t.accused {
+		return
+	}
+	t.accused = true
+	t.worker.accusations++
+	s.disputes++
+	// The worker's other outputs now need checks, which should not wait for them.
+	for _, a := range t.worker.attempts {
+		for _, o := range a.tasks {
+			o.unsampled = false
+		}
+		s.enqueue(a.seg)
 	}
 }
 
