@@ -135,6 +135,10 @@ sources, which no push can bring, so they count as `bought_as_check`. Nothing el
 
 Books of 4 s excused every void in `slow`, so a build that never voids passed. That scenario's books now last 30 s, and such a build breaks 60 of 60 cases.
 
+In `narrow`, a few runs had a ticket standing at a draw 2 s after its worker's link stopped being full. One connection seems to have been
+backing off still; there was no packet capture. With short books only, an answer on such a link now gets the 4 s that a gateway waits for it.
+Books of real length need no such excuse, and show what the short ones hide: 43 to 50% of honest results go unpaid there, and 30 to 34% before streaming.
+
 `gateway-cut` had bounded second purchases at 5% of results. A gateway now has a segment of every channel in flight, where it had a fifth of them.
 Its six channels each lost one, with checks: 48 results, or 8%. The bound is now those 48.
 

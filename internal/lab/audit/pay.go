@@ -15,6 +15,8 @@ const (
 	// taskLife is the longest from the end of a source until a gateway learns that a task has no result: 6 s for the
 	// segment, 4 s for the answer to a cancel, and a second to spare. It uses a book for at least half of the book's life.
 	taskLife = 11 * time.Second
+	// cancelTimeout is how long a gateway waits for the answer to a cancel.
+	cancelTimeout = 4 * time.Second
 	// replacedBit makes the key under which a task's first ticket is judged, once another has replaced it.
 	replacedBit = 1 << 63
 )
@@ -141,6 +143,10 @@ func (b *book) checkUnearned() {
 		}
 		// A task that was held up may be read even after its draw.
 		answered := min(max(t.At+taskLife, t.declined.At), t.At+arrival+taskLife, b.arrivedBy(&attempt{Task: t.Task, reply: &record.Reply{At: t.declined.At}}))
+		// A full link drops packets, so one of its connections may still be backing off when the link has room again.
+		if b.shortBooks() && b.during(cuts(b.run.Narrow, b.run.Workers[t.Worker].Name, b.run.Gateways[t.Gateway]), t.At, t.declined.At) {
+			answered = max(answered, t.declined.At+cancelTimeout)
+		}
 		if !b.excuse(b.whyNotVoid(min(t.At, draw)-taskLife, answered, b.run.Gateways[t.Gateway])) {
 			b.report(unearnedVoid, "%s: the %s was replaced or had no result, but was not void at the draw at %s", b, b.describe(t), at(draw))
 		}
@@ -164,7 +170,7 @@ func (b *book) whyNotVoid(from, known record.Time, gateways ...string) allowance
 	draw := b.seeds[ticket.Round(b.last.Draw)].At
 	until := min(draw, known+recovery)
 	switch {
-	case b.bookLife() < 2*(arrival+taskLife) && !b.before(known+transit, draw):
+	case b.shortBooks() && !b.before(known+transit, draw):
 		return voidShortBook
 	case b.ledgerShaky(from, until), slices.ContainsFunc(gateways, func(gateway string) bool {
 		return b.faulted(gateway, from, until) || b.cutFromLedger(gateway, from, until)
@@ -173,6 +179,9 @@ func (b *book) whyNotVoid(from, known record.Time, gateways ...string) allowance
 	}
 	return none
 }
+
+// shortBooks reports whether the ledger's rules can draw a book before its gateway knows which tickets are void.
+func (a *audit) shortBooks() bool { return a.bookLife() < 2*(arrival+taskLife) }
 
 // bookLife is the longest that the ledger's rules let a book wait for its draw.
 func (a *audit) bookLife() time.Duration {
