@@ -14,8 +14,10 @@ const (
 )
 
 // LimitUnsent keeps the kernel's queue short, so that Ready follows the network. Otherwise it may hold megabytes.
+// It also has lost packets sent again promptly, where the kernel can, since all that is queued waits for them.
 func (c *Conn) LimitUnsent() error {
 	return c.setOption(func(fd int) error {
+		limitBackOff(fd)
 		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 	})
 }

@@ -1,5 +1,8 @@
 # Workers have about two thirds of the uplink that their outputs need, so results queue behind each other.
 extends: base.yaml
+settle_s: 35
+# Books last long enough for every void to come before its draw.
+network: {rules: {book_rounds: 120}}
 channels:
   main: {bytes: 300000}
 viewers: {count: 4}

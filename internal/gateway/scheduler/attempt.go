@@ -62,6 +62,12 @@ type task struct {
 
 func (t *task) onTime() bool { return t.state == running && t.lag == keepingUp }
 
+// awaited reports whether a referee's output waits for the task's. On a link that loses packets, one that
+// is behind has probably been sent, and would go unpaid if it came after the listing.
+func (t *task) awaited() bool {
+	return t.onTime() || t.state == running && t.lag == behind && t.worker.extraSilence > progressGrace
+}
+
 func (t *task) isAccused() bool { return t.accused }
 
 func (t *task) agrees(o *task) bool { return t.output.Receipt.Output == o.output.Receipt.Output }

@@ -68,7 +68,7 @@ func (j *job) onTime() bool { return j.has((*task).onTime) }
 // listable returns a task whose output needs no more checking.
 func (j *job) listable() *task {
 	switch {
-	case j.verdict != nil && !j.disputed && j.onTime():
+	case j.verdict != nil && !j.disputed && j.has((*task).awaited):
 		return nil // A cheat must not dodge referees by being a little slow.
 	case j.verdict != nil || j.disputed:
 		return j.verdict
@@ -193,10 +193,12 @@ func (s *Scheduler) giveUp(j *job) {
 
 // close cancels every running task of a closed job but its disputes.
 func (s *Scheduler) close(j *job) {
-	// A worker that fell behind is at fault only if another kept up. Otherwise the source may be.
-	anotherKeptUp := j.has(func(t *task) bool { return !t.lagged && (t.state == running && t.finished > 0 || t.state == delivered) })
+	// A worker that fell behind is at fault only if another kept up. Otherwise the source may be, or the whole fleet's links.
+	anotherKeptUp := j.has(func(t *task) bool {
+		return !t.lagged && !t.worker.referee && (t.state == running && t.finished > 0 || t.state == delivered)
+	})
 	for _, t := range slices.Backward(j.tasks) {
-		if t.lagged && anotherKeptUp && j.accepted != nil && !s.congested() {
+		if t.lagged && anotherKeptUp && j.accepted != nil {
 			s.blame(j.seg, t.worker)
 		}
 		if t.state == running && t.purpose != purposeDispute {

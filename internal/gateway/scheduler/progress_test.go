@@ -78,18 +78,6 @@ func TestWorkerThatLagsOnTwoChannelsGetsNoMoreUntilItCatchesUp(t *testing.T) {
 	}
 }
 
-func TestCongestedFleetIsSentNoCopies(t *testing.T) {
-	w := warm(t, 6)
-	w.everyWorker(func(f *fakeWorker) { f.slow = 20 })
-	w.offer(24, 2*segmentTime, w.stream)
-	require.True(t, w.congested())
-	before, lossy := w.Counts, w.fleet[0]
-	lossy.frozen, w.hedges = true, leastBurst
-	w.run(time.Second)
-	require.Equal(t, before.Stalls, w.Counts.Stalls)
-	require.Equal(t, before.Tasks[purposeHedge], w.Counts.Tasks[purposeHedge])
-}
-
 func TestSegmentsOfAStalledOperatorGoToAnother(t *testing.T) {
 	w := warm(t, 3)
 	var fleet []*fakeWorker

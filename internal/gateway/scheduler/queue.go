@@ -11,8 +11,6 @@ const (
 	overloadAfter = 2 * time.Second
 	// A shortage is over when no first attempt has lacked room for this long.
 	calmAfter = time.Second
-	// The fleet is congested if one worker in congestedShare is.
-	congestedShare = 3
 	// In overload, a segment that still waits this long after its trailer starts without its top rendition.
 	topWait = 200 * time.Millisecond
 )
@@ -75,18 +73,3 @@ func (s *Scheduler) shed(jobs []*job) bool {
 	}
 	return true
 }
-
-// noteCongestion looks for trouble that is no one worker's, such as full links. Copying segments to other workers would add to it.
-func (s *Scheduler) noteCongestion() {
-	congested := 0
-	for _, w := range s.workers {
-		if w.congested && w.state == serving {
-			congested++
-		}
-	}
-	if congested >= max(2, len(s.workers)/congestedShare) {
-		s.congestedAt = s.now
-	}
-}
-
-func (s *Scheduler) congested() bool { return s.now.Sub(s.congestedAt) < calmAfter }

@@ -88,10 +88,8 @@ type Scheduler struct {
 	waiting  []*Segment // those that lack a task, oldest first
 	paces    map[string]*pace
 	shortage shortage
-	// congestedAt is when much of the fleet was last congested.
-	congestedAt time.Time
-	hedges      float64
-	disputes    int
+	hedges   float64
+	disputes int
 
 	// Counts only ever rise.
 	Counts Counts
@@ -139,7 +137,6 @@ func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
 		s.laggedAt = now
 	}
 	s.noRoomFor = 0
-	s.noteCongestion()
 	for _, w := range slices.Concat(s.workers, s.referees) {
 		s.watch(w)
 	}

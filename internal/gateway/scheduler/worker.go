@@ -224,7 +224,7 @@ func (s *Scheduler) watch(w *Worker) {
 	case len(w.cancelled) > 0 && s.overdue(w, w.cancelled[0].answerBy):
 		w.state, s.actions.Aborts = closing, append(s.actions.Aborts, w.link)
 		s.reassign(w)
-	case len(w.attempts) > 0 && !s.congested() && quiet() && w.link.CaughtUp(s.now) && quiet():
+	case len(w.attempts) > 0 && quiet() && w.link.CaughtUp(s.now) && quiet():
 		s.stalled(w)
 	default:
 		var changed []*Segment
