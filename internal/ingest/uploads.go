@@ -42,3 +42,10 @@ func (b *Broadcast) EndSegment() {
 		b.Feed(func() error { return Malformed(b.cutter.Flush()) })
 	}
 }
+
+// InterruptSegment is EndSegment in the middle of an upload, whose rest may yet come.
+func (b *Broadcast) InterruptSegment() {
+	if b.InSegment() {
+		b.Feed(func() error { return Malformed(b.cutter.Interrupt()) })
+	}
+}

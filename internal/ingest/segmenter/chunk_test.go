@@ -159,3 +159,21 @@ func TestASilentSegmentEndsAtItsOwnLastFrame(t *testing.T) {
 		require.Len(t, v.segments, (i+1)/60)
 	}
 }
+
+func TestAStreamThatIsInterruptedAmongBFramesLosesNoneOfThem(t *testing.T) {
+	inputs := encoder{step: 3000, frames: 180, gop: 60, bFrames: 3, audio: true}.inputs()
+	for at := 160; at < 320; at++ {
+		v := &viewer{t: t}
+		s := segmenter.New(joined(t, v.take))
+		for i, in := range inputs {
+			require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance(i+1 < len(inputs) && inputs[i+1].codec != mpegts.AAC)))
+			if i == at {
+				require.NoError(t, s.Interrupt())
+			}
+		}
+		require.NoError(t, s.Flush())
+		require.Equal(t, upTo(180), v.pictures, "after input %d", at)
+		require.Equal(t, upTo(sounds(inputs)), v.sounds, "after input %d", at)
+		require.Zero(t, v.discontinuities, "after input %d", at)
+	}
+}

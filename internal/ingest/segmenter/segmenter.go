@@ -83,6 +83,21 @@ func (s *Segmenter) Flush() error {
 	return s.drain()
 }
 
+// Interrupt is Flush for a stream that broke off and may go on from the same frame. It keeps back
+// the frames that could still have B-frames come before them.
+func (s *Segmenter) Interrupt() error {
+	v := &s.video
+	sure := v.plan(v.last + 1)
+	if sure.shown >= v.top {
+		return s.Flush()
+	}
+	end := max(sure.shown+v.step(), s.start+ms)
+	if err := s.cutUpTo(end); err != nil {
+		return err
+	}
+	return s.cut(end, end)
+}
+
 // takeTail removes the moment of audio that was left for the segment after an early cut. If that one's first picture
 // breaks off, or is on another clock, it gets no segment of its own, which would tell players that the video has gone.
 func (s *Segmenter) takeTail() (tail []audioFrame) {

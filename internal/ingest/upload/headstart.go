@@ -77,7 +77,7 @@ func (in *incoming) brokeOff() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.head == in.given && in.broadcast == in.given.broadcast {
-		in.broadcast.EndSegment()
+		in.broadcast.InterruptSegment()
 	}
 }
 
