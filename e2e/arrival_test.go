@@ -19,6 +19,8 @@ type arrival struct {
 	b      *broadcaster
 	stream *media.Stream
 	began  time.Time
+	// nominalMs is the length that its header gives.
+	nominalMs uint32
 	// frames and bytes are how much has been written.
 	frames uint32
 	bytes  int
@@ -31,7 +33,7 @@ func (b *broadcaster) arriving(bytes int) *arrival {
 
 // again begins the same segment afresh.
 func (a *arrival) again() *arrival {
-	a = &arrival{segment: a.segment, b: a.b, stream: media.New(a.DurationMs, 0), began: time.Now()}
+	a = &arrival{segment: a.segment, b: a.b, stream: media.New(a.DurationMs, 0), began: time.Now(), nominalMs: a.DurationMs}
 	a.writeFrame()
 	return a
 }
@@ -61,9 +63,11 @@ func (a *arrival) finish() {
 // sendBy begins to push the segment, and returns where its answer will come.
 func (a *arrival) sendBy(sender *publisher.Sender) <-chan *segment {
 	answer, s := make(chan *segment, 1), *a.segment
+	header := s.Header()
+	header.NominalMs = a.nominalMs
 	go func() {
 		s.ingested = time.Now()
-		s.outcome, s.err = sender.Stream(a.b.n.t.Context(), s.Header(), a.stream, nil)
+		s.outcome, s.err = sender.Stream(a.b.n.t.Context(), header, a.stream, nil)
 		answer <- &s
 	}()
 	return answer

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
@@ -261,5 +262,25 @@ func TestGatewayThatIsPausedInMidSegmentBlamesNoSender(t *testing.T) {
 			tasks += len(a.Tasks)
 		}
 		require.LessOrEqual(t, tasks, 2*len(proof.DefaultLadder()), "%s needs one copy and its check", source.Channel)
+	}
+}
+
+// A small account's books hold about one segment, so the price of the extra frames has to be bought at the trailer.
+func TestSegmentLongerThanItsHeaderSaidIsListedWholeOnASmallAccount(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1})
+	ladder := []*v1.Profile{{Name: "720p", Height: 720, Kbps: 3000}}
+	account := &cluster.Account{Name: "modest", Deposit: 60_000, Channels: []cluster.Channel{{Name: "modest", Ladder: ladder}}}
+	require.NoError(t, n.AddAccounts(bounded(t), account))
+	b := n.broadcasterOf(account, n.Gateways...)
+	for range 3 {
+		a := b.arriving(streamedBytes)
+		a.DurationMs = 2100
+		b.sender.Sign(&a.Source, a.data)
+		a = a.again()
+		a.nominalMs = 2000
+		answer := a.sendBy(b.sender)
+		a.finish()
+		require.Len(t, n.requireListed(<-answer).Receipts, 1)
 	}
 }

@@ -116,6 +116,7 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 				err = g.reserveRest(t, src)
 			}
 			if err == nil {
+				defer g.admitExtra(ctx, t, src)()
 				g.end(t, src, true)
 			}
 			return err
@@ -143,6 +144,17 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 		}
 	}
 	return nil
+}
+
+// admitExtra sets funds aside for the dearer tickets of a segment that is longer than its header said.
+// Without funds the segment goes on, since the books may still pay for some of its jobs.
+func (g *gateway) admitExtra(ctx context.Context, t *transcoding, src *source) (release func()) {
+	if ms := src.Source.DurationMs; ms > t.Header.NominalMs {
+		if release, err := g.admit(ctx, t.channel, ms); err == nil {
+			return release
+		}
+	}
+	return func() {}
 }
 
 func (g *gateway) end(t *transcoding, src *source, wanted bool) {

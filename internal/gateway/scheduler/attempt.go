@@ -81,7 +81,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		j.useEngine(w.Engine)
 		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
 		if !w.referee {
-			if t.pay = s.pay(t, seg.Header.NominalMs); t.pay == nil {
+			if t.pay = s.pay(t, max(seg.Header.NominalMs, seg.input.Ms)); t.pay == nil {
 				break
 			}
 		}
@@ -133,24 +133,35 @@ func (s *Scheduler) feed(a *attempt) {
 	seg := a.seg
 	rest := seg.input.Data[a.sentBytes:]
 	a.sentBytes = len(seg.input.Data)
-	a.sent(s.now, seg.input.Ms, seg.trailer != nil)
 	if seg.trailer == nil {
+		a.sent(s.now, seg.input.Ms, false)
 		s.send(a.worker, work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
-		return
+	} else if repays := s.repay(a); len(a.tasks) > 0 {
+		a.sent(s.now, seg.input.Ms, true)
+		s.send(a.worker, work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
 	}
-	// Pay ends at the price of the frames that were really sent.
-	trailer := &work.Trailer{Attempt: a.id, Source: seg.trailer.Source}
-	for _, t := range a.tasks {
-		if price := a.worker.Rate.Price(t.job.profile, seg.input.Ms); t.pay != nil && t.pay.Ticket.Size != price {
-			if pay := s.pay(t, seg.input.Ms); pay != nil {
-				s.void(t)
-				t.pay, trailer.Repays = pay, append(trailer.Repays, work.Repay{Task: t.id, Pay: *pay})
-			} else {
-				s.payer.Trim(t.pay, price)
-			}
+}
+
+// repay brings an attempt's pay to the price of the frames that were really sent. A task whose
+// extra frames no book can pay for is cancelled, and its job starts again when one can.
+func (s *Scheduler) repay(a *attempt) (repays []work.Repay) {
+	ms := a.seg.input.Ms
+	for _, t := range slices.Clone(a.tasks) {
+		price := a.worker.Rate.Price(t.job.profile, ms)
+		if t.pay == nil || t.pay.Ticket.Size == price {
+			continue
+		}
+		switch pay := s.pay(t, ms); {
+		case pay != nil:
+			s.void(t)
+			t.pay, repays = pay, append(repays, work.Repay{Task: t.id, Pay: *pay})
+		case price < t.pay.Ticket.Size:
+			s.payer.Trim(t.pay, price)
+		default:
+			s.cancel(t)
 		}
 	}
-	s.send(a.worker, work.KindTrailer, trailer, rest)
+	return repays
 }
 
 // stop takes a task off its attempt, and frees its credit.

@@ -317,3 +317,21 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 		}
 	})
 }
+
+func TestDisputeThatARefereeNeverRulesOnIsLetGo(t *testing.T) {
+	w := warm(t, 2)
+	for _, f := range w.fleet {
+		f.answer = lie
+		if f.referee {
+			f.answer = withhold
+		}
+	}
+	w.whole(0, func(o *outcome) { o.Resent = true })
+	w.fleet[0].answer = nil
+	w.run(time.Second)
+	w.whole(0, func(o *outcome) { o.Resent = true })
+	w.run(disputeFor + gapAfter)
+	require.Positive(t, w.Counts.Tasks[purposeDispute])
+	require.Zero(t, w.disputes)
+	require.Empty(t, w.referees[0].tasks)
+}

@@ -31,10 +31,10 @@ type world struct {
 	// expiry is that of the last attempt sent.
 	expiry time.Time
 
-	noReruns    bool
-	tickets     []*work.Pay
-	rerun, void map[*work.Pay]bool
-	trimmed     map[*work.Pay]ticket.Amount
+	noReruns, noBooks bool
+	tickets           []*work.Pay
+	rerun, void       map[*work.Pay]bool
+	trimmed           map[*work.Pay]ticket.Amount
 }
 
 // An outcome is a segment, and what became of it.
@@ -75,7 +75,7 @@ func warm(t *testing.T, workers int) *world {
 }
 
 func (w *world) Issue(_ string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
-	if rerun && w.noReruns {
+	if w.noBooks || rerun && w.noReruns {
 		return nil
 	}
 	pay := &work.Pay{Ticket: ticket.Ticket{Slice: ticket.Slice{Offset: ticket.Amount(len(w.tickets)), Size: price}, Worker: worker, Job: job}}

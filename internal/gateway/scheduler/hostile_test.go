@@ -197,3 +197,15 @@ func TestShortSegmentIsNotPaidItsNominalPriceWhenBooksAreSpent(t *testing.T) {
 	require.False(t, w.void[check.Pay])
 	require.Equal(t, ticket.DefaultRate.Price(check.Profile, 300), w.trimmed[check.Pay])
 }
+
+func TestLongSegmentIsMadeAgainWhenItsExtraFramesCouldNotBePaidAtFirst(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0, func(o *outcome) { o.lastMs = 2400 })
+	_, first := w.find(o.jobs[0].tasks[0])
+	w.noBooks = true
+	w.run(2500 * time.Millisecond)
+	require.True(t, w.void[first.Pay], "a ticket for too little stands")
+	w.noBooks = false
+	w.run(3 * time.Second)
+	requireComplete(t, o)
+}

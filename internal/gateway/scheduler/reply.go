@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/validate"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -145,7 +144,6 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	if t == nil {
 		return
 	}
-	size := t.size()
 	if s.void(t); t.state == cancelled {
 		return
 	}
@@ -165,8 +163,6 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 		j.engineFailures++
 		j.seg.suspects = append(j.seg.suspects, w)
 		s.avoid(j, w)
-	case cause == work.BadPay && size < w.Rate.Price(j.profile, j.seg.input.Ms):
-		s.giveUp(j) // The account could not pay for the extra frames.
 	default:
 		s.blame(j.seg, w)
 		s.avoid(j, w)
@@ -176,13 +172,6 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	if len(t.tasks) == 0 {
 		s.advance(j.seg)
 	}
-}
-
-func (t *task) size() ticket.Amount {
-	if t.pay == nil {
-		return 0
-	}
-	return t.pay.Ticket.Size
 }
 
 func (s *Scheduler) avoid(j *job, w *Worker) {

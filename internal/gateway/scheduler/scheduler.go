@@ -181,6 +181,9 @@ func (s *Scheduler) sweep() {
 			s.ping(w)
 		}
 	}
+	for _, w := range s.referees {
+		s.dropStuckDisputes(w)
+	}
 	for channel, p := range s.paces {
 		if s.now.Sub(p.usedAt) > time.Minute {
 			delete(s.paces, channel)
