@@ -106,9 +106,6 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	}
 	w.attempts, seg.attempts = append(w.attempts, a), append(seg.attempts, a)
 	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin)})
-	if why == purposeFirst {
-		seg.pace.worker = w
-	}
 	for _, t := range a.tasks {
 		s.sample(t)
 	}

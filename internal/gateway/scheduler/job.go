@@ -155,10 +155,6 @@ func (s *Scheduler) sample(t *task) {
 	j := t.job
 	switch t.purpose {
 	case purposeFirst:
-		if first := t.tasks[0].job; variant == "ladders" && first != j {
-			j.check, j.spot = first.check || j.check, first.spot || j.spot
-			break
-		}
 		j.check, j.spot = s.flip(checkRate) || j.check, s.flip(spotRate) || j.spot
 	case purposeHedge:
 		// A second worker would show colluders that this is a hedge, and so that the first copy is unsampled.

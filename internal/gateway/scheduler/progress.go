@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"time"
 )
 
@@ -21,7 +20,6 @@ const (
 type pace struct {
 	ratio  float64
 	timed  bool
-	worker *Worker
 	usedAt time.Time
 }
 
@@ -45,8 +43,6 @@ func (p *pace) observe(ratio float64) {
 	}
 	p.ratio, p.timed = min(max(ratio, fastestPace), slowestPace), true
 }
-
-var graces = map[string]time.Duration{"grace-50": 50 * time.Millisecond, "grace-400": 400 * time.Millisecond}
 
 type lag uint8
 
@@ -111,7 +107,7 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && seg.input.Ms < seg.Header.NominalMs/2 {
 		return keepingUp
 	}
-	switch due := a.expected().Add(cmp.Or(graces[variant], progressGrace) + a.worker.roundTrip); {
+	switch due := a.expected().Add(progressGrace + a.worker.roundTrip); {
 	case !s.overdue(a.worker, due):
 		return keepingUp
 	case s.now.Sub(due) > stuckAfter:

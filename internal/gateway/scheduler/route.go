@@ -100,11 +100,6 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if s.noRoomFor > 0 && all >= s.noRoomFor {
 		return nil, nil
 	}
-	if last := jobs[0].seg.pace.worker; variant == "steady" && why == purposeFirst && last != nil && last.state == serving {
-		if w, taken := s.best([]*Worker{last}, jobs, why, all); w != nil {
-			return w, taken
-		}
-	}
 	if w, taken := s.best(s.workers, jobs, why, all); w != nil {
 		return w, taken
 	}
@@ -155,9 +150,6 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 // share returns the first job, and the others that the worker may run and has room for.
 func (w *Worker) share(jobs []*job, why purpose) []*job {
 	some := append(make([]*job, 0, len(jobs)), jobs[0])
-	if variant == "apart" {
-		return some
-	}
 	for _, j := range jobs[1:] {
 		if some = append(some, j); !j.allows(w) || cost(some, why) > w.room() {
 			some = some[:len(some)-1]

@@ -2,8 +2,6 @@
 package segment
 
 import (
-	"cmp"
-	"os"
 	"sync"
 	"time"
 
@@ -11,9 +9,10 @@ import (
 )
 
 // Chunks get shorter toward a segment's nominal end, because only the last one is waited for.
-const shortestChunkMs = 60
-
-var longestChunkMs = cmp.Or(map[string]uint32{"chunk-125": 125, "chunk-500": 500, "chunk-1000": 1000}[os.Getenv("VARIANT")], 250)
+const (
+	longestChunkMs  = 250
+	shortestChunkMs = 60
+)
 
 // A Prefix is the start of a source. Its MPEG-TS ends between two frames, and never changes.
 type Prefix struct {

@@ -1,6 +1,0 @@
-package scheduler
-
-import "os"
-
-// variant picks a rival policy, to be measured against the default.
-var variant = os.Getenv("VARIANT")
