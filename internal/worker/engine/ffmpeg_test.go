@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"testing"
@@ -122,6 +123,22 @@ func TestOpenGroups(t *testing.T) {
 				e := expect(t, FFmpeg, mpegts.Write(track.Codec, frames, nil), uint32(len(frames)-len(decodable)), 60)
 				requireFrames(t, run(t, installed(t), e, small), 30, 60)
 			}
+		})
+	}
+}
+
+// A stream may end at any frame, and so while the decoder still holds some from just after an open group's keyframe.
+func TestAnOpenGroupThatEndsSoonAfterItsKeyframe(t *testing.T) {
+	track := scan(t, generate(t, "-t 2 -an -c:v libx264 -preset veryfast -crf 10 -x264-params open-gop=1:keyint=37:bframes=5:b-adapt=0:scenecut=0:ref=1")).Video
+	video := track.Frames()
+	video = video[1+slices.IndexFunc(video[1:], func(f mpegts.Frame) bool { return f.Key }):]
+	video = slices.DeleteFunc(slices.Clone(video), func(f mpegts.Frame) bool { return f.PTS < video[0].PTS })
+	for n := 1; n <= 10; n++ {
+		t.Run(strconv.Itoa(n), func(t *testing.T) {
+			t.Parallel()
+			last := slices.MaxFunc(video[:n], func(a, b mpegts.Frame) int { return int(a.PTS.Sub(b.PTS)) })
+			e := expect(t, FFmpeg, mpegts.Write(track.Codec, video[:n], nil), uint32(n-1), 1)
+			requireFrames(t, run(t, installed(t), e, small), 37+int(last.PTS.Sub(video[0].PTS)/3000), 1)
 		})
 	}
 }

@@ -20,6 +20,8 @@ const (
 		-nofind_stream_info -fflags +noparse+nofillin -reinit_filter 0 -max_pixels 17000000 -noautorotate`
 	sourceFlags = `-codec_whitelist h264,hevc -c:v %s -strict %s -f ivf -i pipe:0`
 	rawInFlags  = `-codec_whitelist rawvideo -f nut -i pipe:0`
+	// Without h264Flags, a decoder that began at an open group's keyframe may withhold the frames that it still has at the end.
+	h264Flags = `-flags2 +showall `
 
 	// keepFilter drops the pre-roll, and makes the timestamps rise by at least 1 ms. Rate control follows them.
 	keepFilter  = `trim=start_frame=%d,setpts='if(N,max(PTS-STARTPTS,PREV_OUTPTS+90),0)'`
@@ -33,7 +35,7 @@ const (
 	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -crf %d -maxrate %dk -bufsize %dk -rc_init_occupancy %d -a53cc 0
 		-x264-params scenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
 
-	allFlags = commonFlags + sourceFlags + rawInFlags + keepFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
+	allFlags = commonFlags + sourceFlags + h264Flags + rawInFlags + keepFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
 )
 
 // A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
@@ -198,14 +200,14 @@ func startingQuality(kbps int, s size) int {
 }
 
 func (r *recipe) inputFlags() string {
-	decoder, strictness := "h264", "normal"
+	flags, decoder, strictness := h264Flags, "h264", "normal"
 	if r.codec == mpegts.HEVC {
-		decoder = "hevc"
+		flags, decoder = "", "hevc"
 	}
 	if r.strict {
 		strictness = "strict"
 	}
-	return fmt.Sprintf(sourceFlags, decoder, strictness)
+	return flags + fmt.Sprintf(sourceFlags, decoder, strictness)
 }
 
 // A commandLine collects one process's filters and outputs.
