@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -206,6 +207,7 @@ func Malformed(err error) error {
 func (b *Broadcast) Finish() error {
 	cause := context.Cause(b.ctx)
 	b.Feed(b.cutter.Flush)
+	undecodable := Malformed(b.cutter.Undecodable())
 	b.abandon(errAbandoned)
 	b.cutter = b.newCutter() // This drops the frames of the last.
 	b.held.Release()
@@ -224,6 +226,7 @@ func (b *Broadcast) Finish() error {
 		cause = Persist(context.WithoutCancel(b.ctx), func(ctx context.Context) error {
 			return s.Pipeline.End(ctx, b.channel, b.current.Number, b.current.Next)
 		})
+		cause = cmp.Or(cause, undecodable)
 	}
 	if cause == nil {
 		b.log.Info("broadcast ended")

@@ -164,3 +164,38 @@ func TestWhatIsNotMPEGTSIsRefused(t *testing.T) {
 		assert.ErrorContains(t, err, "not MPEG-TS", fmt.Sprint(size))
 	}
 }
+
+func TestVideoThatCannotBeDecodedIsRefusedWithItsCause(t *testing.T) {
+	const keyframe, other = "\x00\x00\x01\x65\x88\x84", "\x00\x00\x01\x41\x9a\x84"
+	for name, c := range map[string]struct {
+		first, cause string
+		seconds      int
+		ends         bool
+	}{
+		"no parameter sets":            {keyframe, "SPS and PPS", 4, true},
+		"no parameter sets, and going": {keyframe, "SPS and PPS", 12, false},
+		"no keyframe":                  {other, "before its first keyframe", 4, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var video, audio []mpegts.Frame
+			for i := range c.seconds * 30 {
+				at, data := mpegts.Time(i*3000), other
+				if i%60 == 0 {
+					data = c.first
+				}
+				video = append(video, mpegts.Frame{PTS: at, DTS: at, Data: []byte(data)})
+				audio = append(audio, mpegts.Frame{PTS: at, DTS: at, Data: []byte("\xff\xf1\x54\x80\x01\x1f\xfc\x00")})
+			}
+			var stream io.Reader = bytes.NewReader(mpegts.Write(mpegts.H264, video, audio))
+			if !c.ends {
+				silence, feed := io.Pipe()
+				defer feed.Close()
+				defer time.AfterFunc(10*time.Second, func() { feed.CloseWithError(io.ErrNoProgress) }).Stop()
+				stream = io.MultiReader(stream, silence)
+			}
+			err := publisher.ServePipe(t.Context(), ingest.NewServer(&pipeline{}), key, stream)
+			require.ErrorIs(t, err, ingest.ErrMalformed)
+			assert.ErrorContains(t, err, c.cause)
+		})
+	}
+}

@@ -129,4 +129,8 @@ var (
 		proof.MaxSourceBytes>>20)
 	errNoKeyframe = fmt.Errorf("%d frames came without a keyframe; send one at least every 10 s, and turn intra refresh off", maxFrames)
 	errStuck      = errors.New("the timestamps do not advance")
+
+	errNoParameters = errors.New("the video's keyframes have no parameter sets (SPS and PPS), so it cannot be decoded; " +
+		"have the encoder repeat them at each keyframe, or send the stream from its start")
+	errNeverBegan = errors.New("the video ended before its first keyframe, so none of it can be decoded")
 )

@@ -83,6 +83,17 @@ func (s *Segmenter) Flush() error {
 	return s.drain()
 }
 
+// Undecodable says why, if video has come and all of it was dropped. At the end of a stream, no keyframe can mend that.
+func (s *Segmenter) Undecodable() error {
+	switch v := &s.video; {
+	case v.begun() || v.skipped == 0:
+		return nil
+	case v.sequence.LacksParameters():
+		return errNoParameters
+	}
+	return errNeverBegan
+}
+
 // Interrupt is Flush for a stream that broke off and may go on from the same frame. It keeps back
 // the frames that could still have B-frames come before them.
 func (s *Segmenter) Interrupt() error {

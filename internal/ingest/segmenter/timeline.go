@@ -20,6 +20,8 @@ const (
 	videoTimeout = 2 * second
 	// strayTimeout is how much audio waits for the video to jump with it.
 	strayTimeout = second
+	// parametersTimeout is how long keyframes may come without parameter sets, which some encoders repeat only now and then.
+	parametersTimeout = 10 * second
 )
 
 // now returns the latest time that any track has reached.
@@ -52,7 +54,7 @@ func (s *Segmenter) addVideo(codec mpegts.Codec, in mpegts.Frame) error {
 
 	changed := !v.begun() || codec != v.codec || v.sequence.Picture() != v.picture
 	if changed && !key {
-		return s.skipVideo()
+		return s.skipVideo(f.dts)
 	}
 	jumped := s.videoJumped(&f)
 	switch {
@@ -89,8 +91,18 @@ func (s *Segmenter) addVideo(codec mpegts.Codec, in mpegts.Frame) error {
 
 // skipVideo drops a frame that cannot be decoded. Before the first segment, its audio goes too:
 // players that start without video never add it.
-func (s *Segmenter) skipVideo() error {
-	if s.video.skipped++; s.video.skipped > maxFrames {
+func (s *Segmenter) skipVideo(at ticks) error {
+	v := &s.video
+	v.skipped++
+	if !v.sequence.LacksParameters() {
+		v.bareSince = nil
+	} else if v.bareSince == nil {
+		v.bareSince = new(at)
+	}
+	switch {
+	case v.bareSince != nil && (at.near(v.bareSince.stamp()) < at-parametersTimeout || v.skipped > maxFrames):
+		return errNoParameters
+	case v.skipped > maxFrames:
 		return errNoKeyframe
 	}
 	if a := &s.audio; s.fresh && s.open == nil && s.tracks == (tracks{}) {

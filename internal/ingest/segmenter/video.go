@@ -39,6 +39,8 @@ type videoTrack struct {
 	unsteady bool
 	// skipped counts the frames that came while there was no keyframe to decode them from.
 	skipped int
+	// bareSince, if set, is when the first keyframe came that had no parameter sets.
+	bareSince *ticks
 }
 
 func (v *videoTrack) begun() bool { return len(v.frames) > 0 }

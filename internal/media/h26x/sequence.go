@@ -20,7 +20,12 @@ type Sequence struct {
 	// sets has the newest parameter set of each type and id. Its keys sort in the order that a decoder needs.
 	sets map[uint32]nal
 	held []byte
+	// sawKey says that a keyframe has come, with or without the parameter sets to decode it.
+	sawKey bool
 }
+
+// LacksParameters reports whether a keyframe has come, but no sequence parameter set.
+func (s *Sequence) LacksParameters() bool { return s.sawKey && s.picture.Width == 0 }
 
 // Picture returns the shape that the newest sequence parameter set gives.
 func (s *Sequence) Picture() Picture { return s.picture }
@@ -36,7 +41,8 @@ func (s *Sequence) Complete(codec Codec, data []byte) (frame []byte, key bool, e
 	for more && len(rest) > 0 {
 		// Only the units before the first slice are scanned to their end.
 		if role := nal(rest).role(codec); role == roleSlice || role == roleRefresh {
-			key = s.picture.Width > 0 && (role == roleRefresh || recovers && intra(rest))
+			key = role == roleRefresh || recovers && intra(rest)
+			s.sawKey, key = s.sawKey || key, key && s.picture.Width > 0
 			return s.assemble(rest, key), key, nil
 		}
 		var unit []byte
