@@ -13,7 +13,7 @@ life, because those were designed in from the start. It had no audit.
 
 So the tail was there on the first day, when the machine had room. What the baseline lacked was any margin: it used about 24 of
 32 cores, and once behind it never caught up. The work that followed was mostly [CPU](gateway-cpu.md) and
-[recovery](falling-behind.md). [The figures](../docs/performance.md) have it timed alternately with a later commit.
+[recovery](falling-behind.md). [The figures](whole-segment-figures.md) have it timed alternately with a later commit.
 
 Its `kestrel` is not quite today's. That has since put workers' disks in memory, and set two gateways
 for each worker and four playlist groups. The offered load, the service times and the faults are the same.

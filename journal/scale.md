@@ -8,7 +8,7 @@ dial a bounded share of the workers, so I expected them to stay flat, and the le
 ## The run
 
 `tenfold` for 60 s at commit `38600db`, on 105 virtual machines of 8 cores: one for each ledger node, and 100 with a gateway and 80 workers each.
-[The figures](../docs/performance.md#more-machines) have it beside the reference. All 1.8 million segments were listed whole, and the tail missed.
+[The figures](whole-segment-figures.md#more-machines) have it beside the reference. All 1.8 million segments were listed whole, and the tail missed.
 
 The disks were not the limit: 98% of syncs took under 4 ms. **The ledger nodes' memory and single loop were.** Every node holds every group,
 so more groups spread the leaders but not the state. Each node had a heap of 3 to 5 GB, most of it playlist entries held three times: in the log,
