@@ -64,9 +64,40 @@ I had flipped the second coin for a result that was late when it came. The attac
 Two faults showed only on running processes. Scoring a worker by its load after placing made the largest idle worker always win, and a new one never got measured. And full links turned every
 cure into more load, which has [its own page](full-links.md).
 
+A third reader had only the manual and a running network, and checked frame numbers burnt into the picture. That found four losses with no fault at all, which no scenario had shown:
+
+| Loss | Why the lab missed it | Fix |
+|---|---|---|
+| On a small account, a segment longer than its header said lost its dearest renditions. No book covered the new price, and the job was given up | Its accounts are rich, or its segments exactly 2 s | The trailer is admitted like a header. A task that cannot be repaid is cancelled and starts again |
+| An upload that broke off between a P-frame and its B-frames, and was retried, lost one frame and showed another twice | Its uploads that break have no B-frames | The segment ends at the last frame with none missing before it |
+| A stream that ended soon after an open GOP's keyframe lost its last segment, since the decoder kept frames back | Its streams end at a cut | The decoder shows all frames |
+| Video without parameter sets was dropped, with its audio, and nobody was told | Its streams are valid | An error names the cause |
+
 A broadcaster can still have workers work unpaid, by following good frames with bytes that do not parse. That is so for any damaged source.
 
 ## Size
 
-The scheduler is no smaller than the one it replaced: about 1,800 lines against 1,690. Prediction and overload shrank. Chunks, repricing, engines and acknowledged cancels are new.
+The scheduler is no smaller than the one it replaced: about 1,830 lines against 1,690. Prediction and overload shrank. Chunks, repricing, engines and acknowledged cancels are new.
 It writes to no socket, but it still asks each link how far it has been read, and tickets are still signed under its lock.
+
+## Results
+
+`real-video` ran alternately with [the baseline](baseline-whole-segments.md), three times each, on a machine with other work. [The manual](../docs/performance.md#real-video) has
+the figures of streaming, at `e166cb4`. These are the baseline's:
+
+| Median wait, ms | 720p30 | 1080p60 | Streaming is |
+|---|---|---|---|
+| RTMP | 1,090; 1,210; 1,230 | 2,270; 2,510; 2,530 | 6 to 15 times as fast |
+| Publisher | 1,230; 1,250; 1,150 | 2,440; 2,360; 2,460 | 7 to 12 times |
+| SRT | 1,490; 1,560; 1,470 | 2,790; 2,890; 2,740 | 5 to 9 times |
+| Uploads of finished files | 1,080; 1,050; 1,100 | 2,330; 2,290; 2,250 | **7 to 40% slower at 720p30**, and 5 to 29% faster at 1080p60 |
+
+The baseline kept 25%, 43% and 44% of what fits whole, and sent a source about 7 times. Why a finished 720p30 file got slower was not traced.
+
+KESTREL
+
+The manual's other single runs were at `6d092b2`, and its `uneven-*` figures at `be26ab0`.
+
+One run of a rival [broke P3](streaming-tradeoffs.md#what-the-audit-found) and left no record. To find it again, 180 cheating keys ran among far workers for 100 s, half of them
+slow enough to be hedged. The audit judged 1,276 listings that had a wrong output, and found nothing. One guess is that an overloaded gateway read a hedge's
+receipt after a later result from another link, which the audit does not allow for. That is not shown, so the finding stands open.
