@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"flag"
 	"os"
 	"runtime"
@@ -24,6 +25,7 @@ func TestSeeds(t *testing.T) {
 	}
 	var mu sync.Mutex
 	counts := map[string]int{}
+	failures := make([]error, *seeds+1)
 	runs, ctx := errgroup.WithContext(t.Context())
 	runs.SetLimit(runtime.GOMAXPROCS(0))
 	for seed := uint64(1); seed <= *seeds && ctx.Err() == nil; seed++ {
@@ -34,11 +36,13 @@ func TestSeeds(t *testing.T) {
 			for what, n := range report.Counts {
 				counts[what] += n
 			}
+			failures[seed] = err
 			return err
 		})
 	}
-	if err := runs.Wait(); err != nil {
-		t.Fatalf("%v\nreplay it with: go test ./internal/raft/sim -run TestSeeds -v -seed N", err)
+	if runs.Wait() != nil {
+		// Which seed fails first depends on the machine. The lowest that fails does not.
+		t.Fatalf("%v\nreplay it with: go test ./internal/raft/sim -run TestSeeds -v -seed N", cmp.Or(failures...))
 	}
 	t.Log(counts)
 	for _, what := range []string{
