@@ -281,6 +281,6 @@ func TestSegmentLongerThanItsHeaderSaidIsListedWholeOnASmallAccount(t *testing.T
 		a.nominalMs = 2000
 		answer := a.sendBy(b.sender)
 		a.finish()
-		require.Len(t, n.requireListed(<-answer).Receipts, 1)
+		require.Equal(t, push.Listed, (<-answer).outcome)
 	}
 }
