@@ -136,7 +136,7 @@ var brokenBuilds = []brokenBuild{{
 	},
 	[]mutant.Edit{
 		{File: "internal/gateway/transcoding.go", Old: "const senderSlack = time.Second", New: "const senderSlack = 100 * time.Millisecond"},
-		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, seg.input.Ms); pay != nil {\n\t\t\t\ts.void(t)", New: "s.pay(t, seg.input.Ms+100); pay != nil {"},
+		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, ms); {\n\t\tcase pay != nil:\n\t\t\ts.void(t)", New: "s.pay(t, ms+100); {\ncase pay != nil:"},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",
