@@ -94,7 +94,22 @@ the figures of streaming, at `e166cb4`. These are the baseline's:
 
 The baseline kept 25%, 43% and 44% of what fits whole, and sent a source about 7 times. Why a finished 720p30 file got slower was not traced.
 
-KESTREL
+`kestrel` is a miss. All runs had `settle_s=0`.
+
+| Commit | The machine | Incomplete | p50, p99 and p99.9, ms | Audit |
+|---|---|---|---|---|
+| `a91fbe3`, two runs | Had other work, but was fast | 0 | 102, 757, 1,460; and 132, 615, 892 | Clean |
+| `0bdbbfd`, two runs | Had no other work, an hour later | 53%; 58% | ∞ | P10, and P2 once |
+| The baseline, next | The same | 27% | 1,070, ∞, ∞ | Clean |
+| `e166cb4`, next | The same | 44% | 2,910, ∞, ∞ | P10, 870 times |
+
+The baseline had listed 98% or more that morning, so the machine had probably slowed. A second machine of the same size collapsed under both designs.
+But streaming falls further than the baseline does, and only streaming bought renditions again. Whether the commits after `e166cb4` made it worse is not known from one run each.
+
+A segment now crosses each link in nine messages where it took one, and costs a gateway 1.5 to 1.75 times the CPU. The good runs made about 500,000 context switches a second.
+In them, 100 to 160 threads were waiting to run while a fifth of the CPU was idle. The machine's kernel packs threads onto few cores, which would explain a long tail beside idle cores, in the released
+build too. That is inferred, not tested. With a third of the channels and no freezes, `cheats` has a p99.9 of 0.42 times the floor. So the next steps are to run `kestrel` on several machines,
+and to find why an overloaded gateway's renditions are bought again.
 
 The manual's other single runs were at `6d092b2`, and its `uneven-*` figures at `be26ab0`.
 
