@@ -21,6 +21,7 @@ type channelCommands struct {
 	List      channelList   `cmd:"" help:"List an account's channels."`
 	RotateKey channelRotate `cmd:"" help:"Replace a channel's stream key."`
 	Ladder    channelLadder `cmd:"" help:"Set a channel's renditions, from its next broadcast."`
+	Set       channelSet    `cmd:"" help:"Change a channel's settings. Those that are not named stay as they are."`
 }
 
 // A rung is a rendition as it is typed: NAME:HEIGHT:KBPS.
@@ -63,18 +64,21 @@ type channelResult struct {
 	Playlist      string   `json:"playlist_url,omitempty"`
 	Watch         string   `json:"watch_url,omitempty"`
 	Gateways      []string `json:"gateways,omitempty"`
+	settingsResult
 }
 
 func (r channelResult) Print(w io.Writer) {
-	lines(w, "Channel", r.Name, "Account", r.Account, "Ladder", strings.Join(r.Ladder, ","), "Stream key", r.StreamKey,
-		"RTMP", r.RTMP, "SRT", r.SRT, "HTTP push", r.Push, "Playlist", r.Playlist, "Watch", r.Watch, "Gateways", strings.Join(r.Gateways, ","))
+	lines(w, "Channel", r.Name, "Account", r.Account, "Ladder", strings.Join(r.Ladder, ","))
+	r.settingsResult.Print(w)
+	lines(w, "Stream key", r.StreamKey, "RTMP", r.RTMP, "SRT", r.SRT, "HTTP push", r.Push,
+		"Playlist", r.Playlist, "Watch", r.Watch, "Gateways", strings.Join(r.Gateways, ","))
 	if r.StreamKey != "" {
 		fmt.Fprintln(w, "\nThe stream key is secret, and cannot be shown again.")
 	}
 }
 
 func describeChannel(c *tombolav1.Channel, gateways []*tombolav1.Gateway) channelResult {
-	r := channelResult{Name: c.Name, Account: c.Account, PublisherOnly: len(c.Delegation) == 0}
+	r := channelResult{Name: c.Name, Account: c.Account, PublisherOnly: len(c.Delegation) == 0, settingsResult: describeSettings(c.Settings)}
 	for _, p := range c.Ladder {
 		r.Ladder = append(r.Ladder, fmt.Sprintf("%s:%d:%d", p.Name, p.Height, p.Kbps))
 	}
@@ -131,13 +135,16 @@ type channelCreate struct {
 	Name          name   `arg:"" help:"The channel."`
 	Ladder        []rung `help:"Renditions, highest first. The default is 720p, 480p, 360p and 240p." placeholder:"NAME:HEIGHT:KBPS"`
 	PublisherOnly bool   `help:"Take only what 'publish' signed with the owner's key; gateways may not sign for the channel."`
+	Settings
 	Owned
 }
 
 func (c channelCreate) Run(ctx context.Context, w io.Writer) error {
 	return c.asOwner(ctx, c.Account, func(ctx context.Context, ledger caller) error {
 		return c.issue(ctx, w, ledger, c.Name, func(keyHash []byte) (*tombolav1.Channel, error) {
-			request := &tombolav1.CreateChannelRequest{Name: string(c.Name), Account: string(c.Account), StreamKeyHash: keyHash, Ladder: profiles(c.Ladder)}
+			request := &tombolav1.CreateChannelRequest{
+				Name: string(c.Name), Account: string(c.Account), StreamKeyHash: keyHash, Ladder: profiles(c.Ladder), Settings: c.record(),
+			}
 			if !c.PublisherOnly {
 				delegation := &proof.Delegation{Channel: string(c.Name)}
 				ledger.id.Sign(ledger.network.Key, delegation)
@@ -168,12 +175,17 @@ type channelLadder struct {
 }
 
 func (c channelLadder) Run(ctx context.Context, w io.Writer) error {
-	return c.asAdminOrOwner(ctx, c.Account, func(ctx context.Context, ledger caller) error {
-		channel, err := ledger.UpdateChannel(ctx, &tombolav1.UpdateChannelRequest{Name: string(c.Name), Ladder: profiles(c.Ladder)})
+	return c.update(ctx, w, &tombolav1.UpdateChannelRequest{Name: string(c.Name), Ladder: profiles(c.Ladder)})
+}
+
+// update changes a channel, and prints it.
+func (o Owned) update(ctx context.Context, w io.Writer, request *tombolav1.UpdateChannelRequest) error {
+	return o.asAdminOrOwner(ctx, o.Account, func(ctx context.Context, ledger caller) error {
+		channel, err := ledger.UpdateChannel(ctx, request)
 		if err != nil {
 			return err
 		}
-		return c.print(w, describeChannel(channel, nil))
+		return o.print(w, describeChannel(channel, nil))
 	})
 }
 

@@ -41,7 +41,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 	// The certificate leaves the ledger only in the record of a channel that the machine accepted.
 	channel := &pb.Channel{
 		Name: r.Name, Account: r.Account, Delegation: r.Delegation, StreamKeyHash: r.StreamKeyHash, Ladder: r.Ladder,
-		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}),
+		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}), Settings: r.Settings,
 	}
 	return change[*pb.Channel](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
 }

@@ -329,7 +329,8 @@ type CreateChannelRequest struct {
 	Delegation    []byte                 `protobuf:"bytes,3,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	StreamKeyHash []byte                 `protobuf:"bytes,4,opt,name=stream_key_hash,json=streamKeyHash,proto3" json:"stream_key_hash,omitempty"`
 	// Empty means the default ladder.
-	Ladder        []*Profile `protobuf:"bytes,5,rep,name=ladder,proto3" json:"ladder,omitempty"`
+	Ladder        []*Profile       `protobuf:"bytes,5,rep,name=ladder,proto3" json:"ladder,omitempty"`
+	Settings      *ChannelSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -399,6 +400,13 @@ func (x *CreateChannelRequest) GetLadder() []*Profile {
 	return nil
 }
 
+func (x *CreateChannelRequest) GetSettings() *ChannelSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
 // Empty fields stay as they are.
 type UpdateChannelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -406,6 +414,8 @@ type UpdateChannelRequest struct {
 	Name          string                 `protobuf:"bytes,2,opt,name=name,proto3" json:"name,omitempty"`
 	StreamKeyHash []byte                 `protobuf:"bytes,3,opt,name=stream_key_hash,json=streamKeyHash,proto3" json:"stream_key_hash,omitempty"`
 	Ladder        []*Profile             `protobuf:"bytes,4,rep,name=ladder,proto3" json:"ladder,omitempty"`
+	// Only the settings that are present change.
+	Settings      *ChannelSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -464,6 +474,13 @@ func (x *UpdateChannelRequest) GetStreamKeyHash() []byte {
 func (x *UpdateChannelRequest) GetLadder() []*Profile {
 	if x != nil {
 		return x.Ladder
+	}
+	return nil
+}
+
+func (x *UpdateChannelRequest) GetSettings() *ChannelSettings {
+	if x != nil {
+		return x.Settings
 	}
 	return nil
 }
@@ -2971,7 +2988,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\adeposit\x18\x03 \x01(\x04R\adeposit\x12\x18\n" +
-	"\areserve\x18\x04 \x01(\x04R\areserve\"\xb9\x01\n" +
+	"\areserve\x18\x04 \x01(\x04R\areserve\"\xf2\x01\n" +
 	"\x14CreateChannelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1e\n" +
@@ -2979,13 +2996,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"delegation\x18\x03 \x01(\fR\n" +
 	"delegation\x12&\n" +
 	"\x0fstream_key_hash\x18\x04 \x01(\fR\rstreamKeyHash\x12+\n" +
-	"\x06ladder\x18\x05 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\"\x9e\x01\n" +
+	"\x06ladder\x18\x05 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
+	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\xd7\x01\n" +
 	"\x14UpdateChannelRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
 	"\x0fstream_key_hash\x18\x03 \x01(\fR\rstreamKeyHash\x12+\n" +
-	"\x06ladder\x18\x04 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\"/\n" +
+	"\x06ladder\x18\x04 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"/\n" +
 	"\x13ListChannelsRequest\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\"x\n" +
 	"\x14ListChannelsResponse\x12/\n" +
@@ -3251,131 +3270,134 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ReportRequest_Passed)(nil),    // 47: tombola.v1.ReportRequest.Passed
 	(*GetNodeResponse_Group)(nil),   // 48: tombola.v1.GetNodeResponse.Group
 	(*Profile)(nil),                 // 49: tombola.v1.Profile
-	(*Channel)(nil),                 // 50: tombola.v1.Channel
-	(*Gateway)(nil),                 // 51: tombola.v1.Gateway
-	(*Operator)(nil),                // 52: tombola.v1.Operator
-	(*Worker)(nil),                  // 53: tombola.v1.Worker
-	(*Engine)(nil),                  // 54: tombola.v1.Engine
-	(*Rules)(nil),                   // 55: tombola.v1.Rules
-	(*Draw)(nil),                    // 56: tombola.v1.Draw
-	(*Account)(nil),                 // 57: tombola.v1.Account
-	(*Holder)(nil),                  // 58: tombola.v1.Holder
-	(*Conviction)(nil),              // 59: tombola.v1.Conviction
-	(*Book)(nil),                    // 60: tombola.v1.Book
-	(*Slice)(nil),                   // 61: tombola.v1.Slice
-	(*Payment)(nil),                 // 62: tombola.v1.Payment
+	(*ChannelSettings)(nil),         // 50: tombola.v1.ChannelSettings
+	(*Channel)(nil),                 // 51: tombola.v1.Channel
+	(*Gateway)(nil),                 // 52: tombola.v1.Gateway
+	(*Operator)(nil),                // 53: tombola.v1.Operator
+	(*Worker)(nil),                  // 54: tombola.v1.Worker
+	(*Engine)(nil),                  // 55: tombola.v1.Engine
+	(*Rules)(nil),                   // 56: tombola.v1.Rules
+	(*Draw)(nil),                    // 57: tombola.v1.Draw
+	(*Account)(nil),                 // 58: tombola.v1.Account
+	(*Holder)(nil),                  // 59: tombola.v1.Holder
+	(*Conviction)(nil),              // 60: tombola.v1.Conviction
+	(*Book)(nil),                    // 61: tombola.v1.Book
+	(*Slice)(nil),                   // 62: tombola.v1.Slice
+	(*Payment)(nil),                 // 63: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	49, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	49, // 1: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	50, // 2: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	51, // 3: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	52, // 4: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	53, // 5: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	54, // 6: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	55, // 7: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	56, // 8: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	53, // 9: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	51, // 10: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	54, // 11: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	55, // 12: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	56, // 13: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	57, // 14: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	50, // 15: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	53, // 16: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	51, // 17: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	54, // 18: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	58, // 19: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	44, // 20: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	45, // 21: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	27, // 22: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	46, // 23: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	47, // 24: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	55, // 25: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	57, // 26: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	52, // 27: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	53, // 28: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	51, // 29: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	59, // 30: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	50, // 31: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	60, // 32: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	56, // 33: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	54, // 34: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	58, // 35: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	36, // 36: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	48, // 37: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	58, // 38: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	61, // 39: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	36, // 40: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,  // 41: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,  // 42: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,  // 43: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,  // 44: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,  // 45: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,  // 46: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	6,  // 47: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	7,  // 48: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	9,  // 49: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	10, // 50: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	11, // 51: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	13, // 52: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	14, // 53: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	15, // 54: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	16, // 55: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	18, // 56: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	19, // 57: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	20, // 58: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	21, // 59: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	23, // 60: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	25, // 61: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	28, // 62: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	30, // 63: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	32, // 64: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	34, // 65: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	35, // 66: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	58, // 67: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	42, // 68: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	38, // 69: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	36, // 70: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	39, // 71: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	40, // 72: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	57, // 73: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	57, // 74: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	57, // 75: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	57, // 76: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	57, // 77: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	50, // 78: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	50, // 79: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	8,  // 80: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	52, // 81: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	52, // 82: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	12, // 83: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	52, // 84: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	53, // 85: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	53, // 86: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	17, // 87: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	62, // 88: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	59, // 89: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	59, // 90: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	22, // 91: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	24, // 92: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	26, // 93: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	29, // 94: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	31, // 95: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	33, // 96: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	54, // 97: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	54, // 98: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	58, // 99: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	43, // 100: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	37, // 101: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	37, // 102: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	37, // 103: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	41, // 104: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	73, // [73:105] is the sub-list for method output_type
-	41, // [41:73] is the sub-list for method input_type
-	41, // [41:41] is the sub-list for extension type_name
-	41, // [41:41] is the sub-list for extension extendee
-	0,  // [0:41] is the sub-list for field type_name
+	50, // 1: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	49, // 2: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	50, // 3: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	51, // 4: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	52, // 5: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	53, // 6: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	54, // 7: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	55, // 8: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	56, // 9: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	57, // 10: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	54, // 11: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	52, // 12: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	55, // 13: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	56, // 14: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	57, // 15: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	58, // 16: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	51, // 17: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	54, // 18: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	52, // 19: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	55, // 20: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	59, // 21: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	44, // 22: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	45, // 23: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	27, // 24: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	46, // 25: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	47, // 26: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	56, // 27: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	58, // 28: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	53, // 29: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	54, // 30: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	52, // 31: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	60, // 32: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	51, // 33: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	61, // 34: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	57, // 35: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	55, // 36: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	59, // 37: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	36, // 38: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	48, // 39: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	59, // 40: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	62, // 41: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	36, // 42: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,  // 43: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,  // 44: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,  // 45: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,  // 46: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,  // 47: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,  // 48: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	6,  // 49: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	7,  // 50: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	9,  // 51: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	10, // 52: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	11, // 53: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	13, // 54: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	14, // 55: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	15, // 56: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	16, // 57: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	18, // 58: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	19, // 59: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	20, // 60: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	21, // 61: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	23, // 62: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	25, // 63: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	28, // 64: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	30, // 65: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	32, // 66: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	34, // 67: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	35, // 68: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	59, // 69: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	42, // 70: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	38, // 71: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	36, // 72: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	39, // 73: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	40, // 74: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	58, // 75: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	58, // 76: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	58, // 77: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	58, // 78: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	58, // 79: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	51, // 80: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	51, // 81: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	8,  // 82: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	53, // 83: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	53, // 84: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	12, // 85: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	53, // 86: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	54, // 87: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	54, // 88: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	17, // 89: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	63, // 90: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	60, // 91: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	60, // 92: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	22, // 93: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	24, // 94: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	26, // 95: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	29, // 96: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	31, // 97: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	33, // 98: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	55, // 99: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	55, // 100: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	59, // 101: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	43, // 102: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	37, // 103: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	37, // 104: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	37, // 105: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	41, // 106: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	75, // [75:107] is the sub-list for method output_type
+	43, // [43:75] is the sub-list for method input_type
+	43, // [43:43] is the sub-list for extension type_name
+	43, // [43:43] is the sub-list for extension extendee
+	0,  // [0:43] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

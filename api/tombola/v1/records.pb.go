@@ -73,7 +73,7 @@ func (x Worker_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worker_Standing.Descriptor instead.
 func (Worker_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6, 0}
 }
 
 type Book_State int32
@@ -127,7 +127,7 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -384,10 +384,12 @@ func (x *Account) GetWithdrawn() uint64 {
 }
 
 type Profile struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
-	Height        uint32                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
-	Kbps          uint32                 `protobuf:"varint,3,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
+	Height uint32                 `protobuf:"varint,2,opt,name=height,proto3" json:"height,omitempty"`
+	Kbps   uint32                 `protobuf:"varint,3,opt,name=kbps,proto3" json:"kbps,omitempty"`
+	// In frames a second, and 0 for no cap. If absent, it is 30 up to a height of 480, and above that there is none.
+	MaxFrameRate  *uint32 `protobuf:"varint,4,opt,name=max_frame_rate,json=maxFrameRate,proto3,oneof" json:"max_frame_rate,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -443,6 +445,13 @@ func (x *Profile) GetKbps() uint32 {
 	return 0
 }
 
+func (x *Profile) GetMaxFrameRate() uint32 {
+	if x != nil && x.MaxFrameRate != nil {
+		return *x.MaxFrameRate
+	}
+	return 0
+}
+
 type Channel struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Name    string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -454,7 +463,8 @@ type Channel struct {
 	// BLAKE3 of the whole stream key.
 	StreamKeyHash []byte `protobuf:"bytes,5,opt,name=stream_key_hash,json=streamKeyHash,proto3" json:"stream_key_hash,omitempty"`
 	// Highest first.
-	Ladder        []*Profile `protobuf:"bytes,6,rep,name=ladder,proto3" json:"ladder,omitempty"`
+	Ladder        []*Profile       `protobuf:"bytes,6,rep,name=ladder,proto3" json:"ladder,omitempty"`
+	Settings      *ChannelSettings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -531,6 +541,77 @@ func (x *Channel) GetLadder() []*Profile {
 	return nil
 }
 
+func (x *Channel) GetSettings() *ChannelSettings {
+	if x != nil {
+		return x.Settings
+	}
+	return nil
+}
+
+// Every field is optional, so that an update can name only what it changes. Zero means the default.
+type ChannelSettings struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The share of jobs that run again under another operator, from 5, which is the default, to 100.
+	CheckPercent *uint32 `protobuf:"varint,1,opt,name=check_percent,json=checkPercent,proto3,oneof" json:"check_percent,omitempty"`
+	// Also list the source's own bytes, as the rendition "source", from the next broadcast.
+	SourceRendition *bool `protobuf:"varint,2,opt,name=source_rendition,json=sourceRendition,proto3,oneof" json:"source_rendition,omitempty"`
+	// Also list the source's sound alone, as the rendition "audio", from the next broadcast.
+	AudioRendition *bool `protobuf:"varint,3,opt,name=audio_rendition,json=audioRendition,proto3,oneof" json:"audio_rendition,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
+}
+
+func (x *ChannelSettings) Reset() {
+	*x = ChannelSettings{}
+	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ChannelSettings) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ChannelSettings) ProtoMessage() {}
+
+func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ChannelSettings.ProtoReflect.Descriptor instead.
+func (*ChannelSettings) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *ChannelSettings) GetCheckPercent() uint32 {
+	if x != nil && x.CheckPercent != nil {
+		return *x.CheckPercent
+	}
+	return 0
+}
+
+func (x *ChannelSettings) GetSourceRendition() bool {
+	if x != nil && x.SourceRendition != nil {
+		return *x.SourceRendition
+	}
+	return false
+}
+
+func (x *ChannelSettings) GetAudioRendition() bool {
+	if x != nil && x.AudioRendition != nil {
+		return *x.AudioRendition
+	}
+	return false
+}
+
 type Operator struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -547,7 +628,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -559,7 +640,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -572,7 +653,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Operator) GetName() string {
@@ -642,7 +723,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -654,7 +735,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -667,7 +748,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Worker) GetKey() []byte {
@@ -767,7 +848,7 @@ type Gateway struct {
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -779,7 +860,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -792,7 +873,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Gateway) GetName() string {
@@ -859,7 +940,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -871,7 +952,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -884,7 +965,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Engine) GetId() string {
@@ -920,7 +1001,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -932,7 +1013,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -945,7 +1026,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Holder) GetRole() string {
@@ -973,7 +1054,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -985,7 +1066,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -998,7 +1079,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -1040,7 +1121,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1052,7 +1133,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1065,7 +1146,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Book) GetId() []byte {
@@ -1168,7 +1249,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1180,7 +1261,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1193,7 +1274,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -1241,7 +1322,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1253,7 +1334,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1266,7 +1347,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -1309,7 +1390,7 @@ type Conviction struct {
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1321,7 +1402,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1334,7 +1415,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -1453,11 +1534,13 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04paid\x18\t \x01(\x04R\x04paid\x12\x1a\n" +
 	"\brefunded\x18\n" +
 	" \x01(\x04R\brefunded\x12\x1c\n" +
-	"\twithdrawn\x18\v \x01(\x04R\twithdrawn\"I\n" +
+	"\twithdrawn\x18\v \x01(\x04R\twithdrawn\"\x87\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
-	"\x04kbps\x18\x03 \x01(\rR\x04kbps\"\xce\x01\n" +
+	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
+	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
+	"\x0f_max_frame_rate\"\x87\x02\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -1466,7 +1549,15 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"delegation\x18\x04 \x01(\fR\n" +
 	"delegation\x12&\n" +
 	"\x0fstream_key_hash\x18\x05 \x01(\fR\rstreamKeyHash\x12+\n" +
-	"\x06ladder\x18\x06 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\"\x9e\x01\n" +
+	"\x06ladder\x18\x06 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
+	"\bsettings\x18\a \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\xd4\x01\n" +
+	"\x0fChannelSettings\x12(\n" +
+	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
+	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
+	"\x0faudio_rendition\x18\x03 \x01(\bH\x02R\x0eaudioRendition\x88\x01\x01B\x10\n" +
+	"\x0e_check_percentB\x13\n" +
+	"\x11_source_renditionB\x12\n" +
+	"\x10_audio_rendition\"\x9e\x01\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
@@ -1575,36 +1666,38 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 }
 
 var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 14)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
 var file_tombola_v1_records_proto_goTypes = []any{
-	(Worker_Standing)(0), // 0: tombola.v1.Worker.Standing
-	(Book_State)(0),      // 1: tombola.v1.Book.State
-	(*Rules)(nil),        // 2: tombola.v1.Rules
-	(*Account)(nil),      // 3: tombola.v1.Account
-	(*Profile)(nil),      // 4: tombola.v1.Profile
-	(*Channel)(nil),      // 5: tombola.v1.Channel
-	(*Operator)(nil),     // 6: tombola.v1.Operator
-	(*Worker)(nil),       // 7: tombola.v1.Worker
-	(*Gateway)(nil),      // 8: tombola.v1.Gateway
-	(*Engine)(nil),       // 9: tombola.v1.Engine
-	(*Holder)(nil),       // 10: tombola.v1.Holder
-	(*Slice)(nil),        // 11: tombola.v1.Slice
-	(*Book)(nil),         // 12: tombola.v1.Book
-	(*Payment)(nil),      // 13: tombola.v1.Payment
-	(*Draw)(nil),         // 14: tombola.v1.Draw
-	(*Conviction)(nil),   // 15: tombola.v1.Conviction
+	(Worker_Standing)(0),    // 0: tombola.v1.Worker.Standing
+	(Book_State)(0),         // 1: tombola.v1.Book.State
+	(*Rules)(nil),           // 2: tombola.v1.Rules
+	(*Account)(nil),         // 3: tombola.v1.Account
+	(*Profile)(nil),         // 4: tombola.v1.Profile
+	(*Channel)(nil),         // 5: tombola.v1.Channel
+	(*ChannelSettings)(nil), // 6: tombola.v1.ChannelSettings
+	(*Operator)(nil),        // 7: tombola.v1.Operator
+	(*Worker)(nil),          // 8: tombola.v1.Worker
+	(*Gateway)(nil),         // 9: tombola.v1.Gateway
+	(*Engine)(nil),          // 10: tombola.v1.Engine
+	(*Holder)(nil),          // 11: tombola.v1.Holder
+	(*Slice)(nil),           // 12: tombola.v1.Slice
+	(*Book)(nil),            // 13: tombola.v1.Book
+	(*Payment)(nil),         // 14: tombola.v1.Payment
+	(*Draw)(nil),            // 15: tombola.v1.Draw
+	(*Conviction)(nil),      // 16: tombola.v1.Conviction
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
 	4,  // 0: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	0,  // 1: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	11, // 2: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 3: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	13, // 4: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	5,  // [5:5] is the sub-list for method output_type
-	5,  // [5:5] is the sub-list for method input_type
-	5,  // [5:5] is the sub-list for extension type_name
-	5,  // [5:5] is the sub-list for extension extendee
-	0,  // [0:5] is the sub-list for field type_name
+	6,  // 1: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	0,  // 2: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	12, // 3: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	1,  // 4: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	14, // 5: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	6,  // [6:6] is the sub-list for method output_type
+	6,  // [6:6] is the sub-list for method input_type
+	6,  // [6:6] is the sub-list for extension type_name
+	6,  // [6:6] is the sub-list for extension extendee
+	0,  // [0:6] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -1612,13 +1705,15 @@ func file_tombola_v1_records_proto_init() {
 	if File_tombola_v1_records_proto != nil {
 		return
 	}
+	file_tombola_v1_records_proto_msgTypes[2].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[4].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
 			NumEnums:      2,
-			NumMessages:   14,
+			NumMessages:   15,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

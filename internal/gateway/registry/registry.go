@@ -42,6 +42,8 @@ type Channel struct {
 	StreamKeyHash proof.Hash
 	// Ladder is for the next broadcast. One that is on air keeps the ladder that it began with.
 	Ladder []proof.Profile
+	// Settings may be nil, which its getters allow.
+	Settings *v1.ChannelSettings
 }
 
 // A Registry is safe for concurrent use.
@@ -118,7 +120,7 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
 	channels := make(map[string]*Channel, len(records))
 	for _, record := range records {
-		c := &Channel{Account: record.GetAccount(), Ladder: money.Ladder(record.GetLadder())}
+		c := &Channel{Account: record.GetAccount(), Ladder: money.Ladder(record.GetLadder()), Settings: record.GetSettings()}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
 		err := canon.Unmarshal(record.GetCertificate(), &c.Certificate)
 		if err == nil && len(record.GetDelegation()) > 0 {

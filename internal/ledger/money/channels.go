@@ -24,8 +24,13 @@ func checkStreamKeyHash(hash []byte) error {
 	return nil
 }
 
+// checkChannel judges all that an update can change.
+func checkChannel(c *pb.Channel) error {
+	return cmp.Or(checkStreamKeyHash(c.StreamKeyHash), checkLadder(c.Ladder), checkSettings(c.Settings))
+}
+
 func (s *state) createChannel(c *pb.Channel) (*pb.Channel, error) {
-	if err := cmp.Or(CheckName("channel", c.Name), checkStreamKeyHash(c.StreamKeyHash), checkLadder(c.Ladder)); err != nil {
+	if err := cmp.Or(CheckName("channel", c.Name), checkChannel(c)); err != nil {
 		return nil, err
 	}
 	switch old := s.channels[c.Name]; {
@@ -53,18 +58,14 @@ func (s *state) addChannel(c *pb.Channel) {
 func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
 	c := s.channels[r.Name]
 	err := s.once(caller, s.accounts[c.Account].scope(), r, func() error {
-		hash, ladder := c.StreamKeyHash, c.Ladder
-		if len(r.StreamKeyHash) > 0 {
-			hash = r.StreamKeyHash
-		}
+		changed := proto.CloneOf(c)
 		if len(r.Ladder) > 0 {
-			ladder = r.Ladder
+			changed.Ladder = nil
 		}
-		if err := cmp.Or(checkStreamKeyHash(hash), checkLadder(ladder)); err != nil {
+		proto.Merge(changed, &pb.Channel{StreamKeyHash: r.StreamKeyHash, Ladder: r.Ladder, Settings: r.Settings})
+		if err := checkChannel(changed); err != nil {
 			return err
 		}
-		changed := proto.CloneOf(c)
-		changed.StreamKeyHash, changed.Ladder = hash, ladder
 		siblings := s.accounts[c.Account].channels
 		s.channels[c.Name], siblings[slices.Index(siblings, c)] = changed, changed
 		s.feed.drop(c)
