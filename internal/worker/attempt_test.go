@@ -154,7 +154,6 @@ func TestGivesUpASourceThatStopsComing(t *testing.T) {
 
 func TestHoldsOnlySoManyBytes(t *testing.T) {
 	w := newWorker(t)
-	w.cfg.sourceTimeout = testTimeout
 	started, s := w.script(0), w.link()
 	largest := segment.Prefix{Data: make([]byte, proof.MaxSourceBytes)}
 	for range w.cfg.Slots*bytesPerCore/proof.MaxSourceBytes + 1 {

@@ -67,6 +67,8 @@ func newWorld(t testing.TB, role proof.Role, kind string) *world {
 	w.cfg = Config{
 		Network: filepath.Join(dir, "network.json"), Key: filepath.Join(dir, "key"), Dir: filepath.Join(dir, "data"),
 		Slots: 2, DrainTimeout: testTimeout, WrapLedger: func(Ledger) Ledger { return w.ledger },
+		WrapLink:      func(_ string, conn *transport.Conn) Link { return wideLink{conn} },
+		sourceTimeout: testTimeout,
 	}
 	require.NoError(t, w.network.Save(w.cfg.Network))
 	require.NoError(t, w.id.Save(w.cfg.Key))
@@ -76,6 +78,12 @@ func newWorld(t testing.TB, role proof.Role, kind string) *world {
 	w.ledger.engines = []*pb.Engine{{Id: w.build.ID}}
 	return w
 }
+
+// A wideLink is always ready for output. A real one backs up when a busy machine keeps the test
+// from reading, and the worker then rightly sends smaller pieces and offers less credit.
+type wideLink struct{ *transport.Conn }
+
+func (wideLink) Ready(func()) bool { return true }
 
 // start runs the worker. It returns what stops it, and what waits for its end.
 func (w *world) start() (stop func(), wait func() error) {
@@ -101,7 +109,7 @@ type gatedEngine struct {
 
 type heldRendition struct {
 	engine.Rendition
-	// release finishes it honestly.
+	// release finishes it honestly, and returns once the worker has taken the output.
 	release func()
 }
 
@@ -111,7 +119,7 @@ func (g gatedEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ eng
 
 func (g gatedEngine) transcode(source *validate.Expectation, renditions []engine.Rendition) {
 	for _, r := range renditions {
-		g.held <- heldRendition{r, func() { engine.StartWhole(g.honest, source, []engine.Rendition{r}) }}
+		g.held <- heldRendition{r, func() { r.Done(engine.Run(r.Ctx, g.honest, source, r.Profile)) }}
 	}
 }
 

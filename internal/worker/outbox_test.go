@@ -23,7 +23,7 @@ func (l *fullLink) Ready(wake func()) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	l.wake = wake
-	return l.opened && l.Conn.Ready(wake)
+	return l.opened
 }
 
 func (l *fullLink) open() {
@@ -38,7 +38,7 @@ func TestAFullLinkAnswersCancelsFirstAndGivesOnlyItsOwnGatewayNoRoom(t *testing.
 	held := w.holdRenditions()
 	w.cfg.WrapLink = func(gateway string, conn *transport.Conn) Link {
 		if gateway != "narrow" {
-			return conn
+			return wideLink{conn}
 		}
 		full.Conn = conn
 		return full
