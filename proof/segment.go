@@ -101,18 +101,50 @@ type Profile struct {
 	Height uint16 `json:"height" yaml:"height"`
 	// Kbps is the video's bitrate.
 	Kbps uint32 `json:"kbps" yaml:"kbps"`
+	// MaxFrameRate caps the frames in a second, or is 0. A faster source has every second frame kept, or every third, and so on.
+	MaxFrameRate uint16 `json:"max_frame_rate,omitempty" yaml:"max_frame_rate,omitempty"`
 }
+
+// flagCapped is the top bit of a profile's bitrate. It says that a cap on the frame rate follows.
+const flagCapped = 1 << 31
 
 // Fields implements canon.Value.
 func (p *Profile) Fields(c *canon.Codec) {
 	c.String(&p.Name)
 	canon.U16(c, &p.Height)
-	canon.U32(c, &p.Kbps)
+	kbps := p.Kbps &^ flagCapped
+	if p.MaxFrameRate != 0 {
+		kbps |= flagCapped
+	}
+	canon.U32(c, &kbps)
+	if c.Decoding() {
+		p.Kbps, p.MaxFrameRate = kbps&^flagCapped, 0
+	}
+	if kbps&flagCapped != 0 {
+		canon.U16(c, &p.MaxFrameRate)
+		c.Require(p.MaxFrameRate != 0)
+	}
 }
+
+// CapTolerance is the shortest steady interval between frames that a cap allows, in hundredths of the cap's own.
+// So a source that is measured at 31 or 32 frames a second is not halved by a cap of 30.
+const CapTolerance = 92
+
+// FrameStep says that one frame in so many is kept, of a steady source with that many frames in 1,000 s.
+func (p *Profile) FrameStep(sourceRate uint32) uint32 {
+	if p.MaxFrameRate == 0 {
+		return 1
+	}
+	most := 100 * 1000 * uint64(p.MaxFrameRate)
+	return uint32(max((CapTolerance*uint64(sourceRate)+most-1)/most, 1))
+}
+
+// FrameRate returns the rendition's frames in 1,000 s, from the source's. A cap of 30 makes 25 of 50, and 29.97 of 59.94.
+func (p *Profile) FrameRate(sourceRate uint32) uint32 { return sourceRate / p.FrameStep(sourceRate) }
 
 // DefaultLadder returns the renditions of a channel that sets none, highest first.
 func DefaultLadder() []Profile {
-	return []Profile{{"720p", 720, 3000}, {"480p", 480, 1400}, {"360p", 360, 700}, {"240p", 240, 400}}
+	return []Profile{{"720p", 720, 3000, 0}, {"480p", 480, 1400, 0}, {"360p", 360, 700, 0}, {"240p", 240, 400, 0}}
 }
 
 // A Job is one rendition of one segment. It has exactly one right output.

@@ -50,6 +50,16 @@ function readSource(r) {
   return { ...fields, discontinuity: (flags & flagDiscontinuity) !== 0, time, frameRate, version: timed ? 2 : 1 };
 }
 
+/** @param {Reader} r */
+function readProfile(r) {
+  const flagCapped = 2 ** 31;
+  const [name, height, kbps] = [r.string(), r.uint(2), r.uint(4)];
+  const capped = kbps >= flagCapped;
+  const maxFrameRate = capped ? r.uint(2) : 0;
+  r.require(capped === (maxFrameRate !== 0));
+  return { name, height, kbps: kbps % flagCapped, maxFrameRate };
+}
+
 /**
  * @param {Uint8Array} data
  * @param {string} network
@@ -81,7 +91,7 @@ function parse(data, network) {
         channel: r.string(),
         position: r.u64(),
         source: r.id(),
-        profile: { name: r.string(), height: r.uint(2), kbps: r.uint(4) },
+        profile: readProfile(r),
         engine: r.string(),
         ticket: r.id(),
         output: r.id(),

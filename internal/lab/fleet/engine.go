@@ -18,7 +18,9 @@ import (
 
 var ladder = proof.DefaultLadder()
 
-func renditionIndex(profile proof.Profile) int { return max(0, slices.Index(ladder, profile)) }
+func renditionIndex(profile proof.Profile) int {
+	return max(0, slices.IndexFunc(ladder, func(p proof.Profile) bool { return p.Name == profile.Name }))
+}
 
 type taskName struct {
 	gateway string

@@ -25,7 +25,7 @@ func DecodeCost(h *proof.Header, width, height int) CPU {
 // EncodeCost is what one rendition adds.
 func EncodeCost(h *proof.Header, width, height int, profile proof.Profile) CPU {
 	scale := min(1, float64(profile.Height)/float64(max(min(width, height), 1)))
-	return max(leastCost, cost(encodeCost, float64(width*height)*scale*scale*float64(h.FrameRate)/1000))
+	return max(leastCost, cost(encodeCost, float64(width*height)*scale*scale*float64(profile.FrameRate(h.FrameRate))/1000))
 }
 
 func cost(each, pixelsPerSecond float64) CPU {

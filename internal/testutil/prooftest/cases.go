@@ -38,6 +38,13 @@ func casesOf(version uint8) (cases []Case) {
 
 	add("signed by the broadcaster", "", false, func(*Case, *proof.Proof) {})
 	add("signed under a delegation", "", true, func(*Case, *proof.Proof) {})
+	add("a rendition with a cap on its frame rate", "", false, func(_ *Case, p *proof.Proof) {
+		p.Receipts[0].Job.Profile.MaxFrameRate = 30
+		resign(p)
+	})
+	add("a cap that the worker did not sign", "not signed by its worker", false, func(_ *Case, p *proof.Proof) {
+		p.Receipts[0].Job.Profile.MaxFrameRate = 15
+	})
 	add("other bytes", "bytes are not the ones", false, func(c *Case, _ *proof.Proof) { c.Data = forged })
 	add("another rendition's bytes", "bytes are not the ones", false, func(c *Case, _ *proof.Proof) { c.Rendition = "480p" })
 	add("a rendition without a receipt", "no receipt", false, func(c *Case, _ *proof.Proof) { c.Rendition = "240p" })
