@@ -83,38 +83,56 @@ func (p *Proof) verifySource(network Key) error {
 	return nil
 }
 
-func (p *Proof) verifyOutput(network Key, seg Segment) error {
-	i := slices.IndexFunc(p.Receipts, func(r Receipt) bool { return r.Job.Profile.Name == seg.Rendition })
-	if i < 0 && seg.Rendition == SourceRendition {
-		return p.verifyPassthrough(network, seg)
+// An Origin says what a proof has for a rendition.
+type Origin struct {
+	// Hash is that of its bytes.
+	Hash Hash
+	// Receipt is set if a worker made them, for this rendition or another.
+	Receipt *Receipt
+}
+
+// Origin looks a rendition up, and checks nothing. A receipt of that name comes first, then the seal, then the source.
+func (p *Proof) Origin(rendition string) (o Origin, ok bool) {
+	if i := slices.IndexFunc(p.Receipts, func(r Receipt) bool { return r.Job.Profile.Name == rendition }); i >= 0 {
+		return Origin{p.Receipts[i].Output, &p.Receipts[i]}, true
 	}
+	i := slices.IndexFunc(p.Seal.Derived, func(d Derived) bool { return d.Name == rendition })
 	if i < 0 {
+		return Origin{Hash: p.Source.Hash}, rendition == SourceRendition
+	}
+	o.Hash = p.Seal.Derived[i].Hash
+	if i = slices.IndexFunc(p.Receipts, func(r Receipt) bool { return r.Output == o.Hash }); i >= 0 {
+		o.Receipt = &p.Receipts[i]
+	}
+	return o, o.Receipt != nil || rendition == AudioRendition
+}
+
+func (p *Proof) verifyOutput(network Key, seg Segment) error {
+	origin, ok := p.Origin(seg.Rendition)
+	if !ok {
 		return fmt.Errorf("the proof has no receipt for rendition %q", seg.Rendition)
 	}
-	receipt, source := &p.Receipts[i], Digest(network, &p.Source)
+	receipt, source := origin.Receipt, Digest(network, &p.Source)
 	switch {
+	case receipt == nil:
 	case receipt.Job.Source != source || receipt.Job.Channel != seg.Channel || receipt.Job.Position != seg.Position:
 		return errors.New("the receipt is for another source")
 	case !receipt.Worker.Signs(network, receipt):
 		return errors.New("the receipt is not signed by its worker")
-	case p.Seal.Source != source || !slices.Contains(p.Seal.Receipts, Digest(network, receipt)):
+	case !slices.Contains(p.Seal.Receipts, Digest(network, receipt)):
 		return errors.New("the gateway's seal does not cover the receipt")
-	case !p.Gateway.Key.Signs(network, &p.Seal):
-		return errors.New("the seal is not signed by the gateway")
-	case receipt.Output != seg.Hash:
-		return errors.New("the bytes are not the ones that the worker signed")
 	}
-	return nil
-}
-
-func (p *Proof) verifyPassthrough(network Key, seg Segment) error {
 	switch {
-	case p.Seal.Source != Digest(network, &p.Source):
+	case p.Seal.Source != source:
 		return errors.New("the gateway's seal does not cover the source")
 	case !p.Gateway.Key.Signs(network, &p.Seal):
 		return errors.New("the seal is not signed by the gateway")
-	case p.Source.Hash != seg.Hash:
-		return errors.New("the bytes are not the source that was signed")
+	case origin.Hash == seg.Hash:
+		return nil
+	case receipt != nil:
+		return errors.New("the bytes are not the ones that the worker signed")
+	case seg.Rendition == AudioRendition:
+		return errors.New("the bytes are not the audio that the gateway sealed")
 	}
-	return nil
+	return errors.New("the bytes are not the source that was signed")
 }

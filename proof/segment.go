@@ -40,8 +40,11 @@ type Source struct {
 	Signed
 }
 
-// SourceRendition names the source's own bytes as a rendition. It needs no receipt.
-const SourceRendition = "source"
+// The renditions that a channel can add, and that need no worker: the source's own bytes, and its audio alone.
+const (
+	SourceRendition = "source"
+	AudioRendition  = "audio"
+)
 
 // A source's flags take the byte in which version 1 has only its discontinuity.
 const (
@@ -104,6 +107,9 @@ type Profile struct {
 	// MaxFrameRate caps the frames in a second, or is 0. A faster source has every second frame kept, or every third, and so on.
 	MaxFrameRate uint16 `json:"max_frame_rate,omitempty" yaml:"max_frame_rate,omitempty"`
 }
+
+// Transcoded reports whether the rung is a worker's job. In a broadcast's ladder, the source and the audio have only a name.
+func (p *Profile) Transcoded() bool { return p.Height > 0 }
 
 // flagCapped is the top bit of a profile's bitrate. It says that a cap on the frame rate follows.
 const flagCapped = 1 << 31
@@ -188,24 +194,5 @@ func (s *Receipt) Fields(c *canon.Codec) {
 	s.Ticket.Fields(c)
 	s.Output.Fields(c)
 	s.Worker.Fields(c)
-	c.Fixed(s.Signature[:])
-}
-
-// A Seal is a gateway's word that these receipts passed all of their checks. Its run key signs it.
-type Seal struct {
-	// Source is the Digest of the Source statement.
-	Source Hash
-	// Receipts holds the Digest of each accepted receipt.
-	Receipts []Hash
-	Signed
-}
-
-// Tag implements Statement.
-func (*Seal) Tag() string { return "tombola/seal/1" }
-
-// Fields implements canon.Value.
-func (s *Seal) Fields(c *canon.Codec) {
-	s.Source.Fields(c)
-	canon.List(c, &s.Receipts, MaxRenditions)
 	c.Fixed(s.Signature[:])
 }

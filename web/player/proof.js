@@ -9,15 +9,17 @@ const roleRun = 4;
 const flagDiscontinuity = 1;
 const flagTimed = 2;
 const sourceRendition = "source";
+export const audioRendition = "audio";
 
 /**
  * What a viewer asked for. None of it comes from the proof.
  * @typedef {{network: string, channel: string, position: number, rendition: string}} Wanted
  *
- * Who vouched for a segment. Keys and the hash are hex. The source as a rendition has an empty worker and engine.
+ * Who vouched for a segment. Keys and the hash are hex. The source and the audio have an empty worker and engine.
+ * `madeAs` is the rendition that the bytes were made for, which may be listed under other names too.
  * The time is when the first frame reached the source's signer, in Unix ms. It is 0 in a proof of version 1.
  * @typedef {Wanted & {broadcaster: string, delegated: boolean, worker: string, engine: string,
- *   gateway: string, gatewayKey: string, hash: string, bytes: number, time: number}} Verdict
+ *   gateway: string, gatewayKey: string, hash: string, bytes: number, time: number, madeAs: string}} Verdict
  *
  * @typedef {{message: Uint8Array, signature: Uint8Array}} Signed
  */
@@ -60,6 +62,18 @@ function readProfile(r) {
   return { name, height, kbps: kbps % flagCapped, maxFrameRate };
 }
 
+/** @param {Reader} r */
+function readSeal(r) {
+  const [source, derived, receipts] = [r.id(), r.uint(2), r.uint(2)];
+  r.require(Math.max(derived, receipts) <= maxRenditions);
+  return {
+    source,
+    receipts: Array.from({ length: receipts }, () => r.id()),
+    derived: Array.from({ length: derived }, () => ({ name: r.string(), hash: r.id() })),
+    version: derived > 0 ? 2 : 1,
+  };
+}
+
 /**
  * @param {Uint8Array} data
  * @param {string} network
@@ -67,15 +81,15 @@ function readProfile(r) {
 function parse(data, network) {
   const r = new Reader(data);
   /**
-   * @template T
+   * @template {object} T
    * @param {string} type
-   * @param {() => T} read
-   * @param {number} version
+   * @param {() => T} read gives the statement's version too, unless that is 1
    * @returns {T & Signed}
    */
-  const statement = (type, read, version = 1) => {
+  const statement = (type, read) => {
     const start = r.offset;
     const fields = read();
+    const version = "version" in fields ? fields.version : 1;
     const tag = new TextEncoder().encode(`tombola/${type}/${version}\0`);
     const message = etc.concatBytes(tag, etc.hexToBytes(network), data.subarray(start, r.offset));
     return { ...fields, message, signature: r.fixed(64) };
@@ -85,7 +99,7 @@ function parse(data, network) {
   const proof = {
     channel: statement("channel", () => ({ name: r.string(), broadcaster: r.id() })),
     delegation: r.bool() ? statement("delegation", () => ({ channel: r.string() })) : null,
-    source: statement("source", () => readSource(r), version),
+    source: statement("source", () => readSource(r)),
     receipts: r.list(maxRenditions, () =>
       statement("receipt", () => ({
         channel: r.string(),
@@ -99,7 +113,7 @@ function parse(data, network) {
       })),
     ),
     gateway: statement("certificate", () => ({ role: r.uint(1), key: r.id(), name: r.string() })),
-    seal: statement("seal", () => ({ source: r.id(), receipts: r.list(maxRenditions, () => r.id()) })),
+    seal: statement("seal", () => readSeal(r)),
   };
   r.require(r.offset === data.length && proof.source.version === version);
   return proof;
@@ -145,27 +159,28 @@ export function verifySegment(wanted, proof, segment) {
     "the source is not signed by the broadcaster or its delegate",
   );
 
-  const receipt = receipts.find((r) => r.profile.name === wanted.rendition);
+  const own = receipts.find((r) => r.profile.name === wanted.rendition);
+  const derived = seal.derived.find((d) => d.name === wanted.rendition);
+  const receipt = own ?? receipts.find((r) => r.output === derived?.hash);
   const sourceDigest = sum(source.message);
   const hash = sum(segment);
-  if (!receipt && wanted.rendition === sourceRendition) {
-    check(seal.source === sourceDigest, "the gateway's seal does not cover the source");
-    check(signs(gateway.key, seal), "the seal is not signed by the gateway");
-    check(source.hash === hash, "the bytes are not the source that was signed");
-  } else {
-    check(receipt, `the proof has no receipt for rendition "${wanted.rendition}"`);
+  check(
+    receipt || wanted.rendition === (derived ? audioRendition : sourceRendition),
+    `the proof has no receipt for rendition "${wanted.rendition}"`,
+  );
+  if (receipt) {
     check(
       receipt.source === sourceDigest && receipt.channel === wanted.channel && receipt.position === position,
       "the receipt is for another source",
     );
     check(signs(receipt.worker, receipt), "the receipt is not signed by its worker");
-    check(
-      seal.source === sourceDigest && seal.receipts.includes(sum(receipt.message)),
-      "the gateway's seal does not cover the receipt",
-    );
-    check(signs(gateway.key, seal), "the seal is not signed by the gateway");
-    check(receipt.output === hash, "the bytes are not the ones that the worker signed");
+    check(seal.receipts.includes(sum(receipt.message)), "the gateway's seal does not cover the receipt");
   }
+  check(seal.source === sourceDigest, "the gateway's seal does not cover the source");
+  check(signs(gateway.key, seal), "the seal is not signed by the gateway");
+  if (receipt) check(receipt.output === hash, "the bytes are not the ones that the worker signed");
+  else if (derived) check(derived.hash === hash, "the bytes are not the audio that the gateway sealed");
+  else check(source.hash === hash, "the bytes are not the source that was signed");
 
   return {
     ...wanted,
@@ -178,5 +193,6 @@ export function verifySegment(wanted, proof, segment) {
     hash,
     bytes: segment.length,
     time: Number(source.time),
+    madeAs: receipt?.profile.name ?? wanted.rendition,
   };
 }

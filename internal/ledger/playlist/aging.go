@@ -130,7 +130,9 @@ func (ch *channel) advance(now Time) bool {
 func (ch *channel) show() {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
-		ch.shown.add(&ch.pending[n].entry, ch.pending[n].source)
+		s := &ch.pending[n]
+		s.entry.Time = ch.shown.date(&s.entry)
+		ch.shown.add(&s.entry, s.source)
 	}
 	ch.pending = slices.Delete(ch.pending, 0, n)
 }

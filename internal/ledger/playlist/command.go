@@ -28,9 +28,9 @@ const (
 	// MaxNameBytes bounds the name of a channel, a rendition or a holder, and a list of codecs.
 	MaxNameBytes = 255
 
-	// snapshotVersion 2 added leases and holders.
+	// snapshotVersion 2 added leases, holders and the details of a listing.
 	snapshotVersion = 2
-	// logVersion 2 added OpSkip, and 3 leases and holders. An older entry means what it always did.
+	// logVersion 2 added OpSkip, and 3 the same as snapshot 2. An older entry means what it always did.
 	logVersion = 3
 )
 
@@ -111,6 +111,9 @@ func (cmd *Command) Fields(c *canon.Codec) {
 	cmd.fieldsV2(c)
 	c.Bool(&cmd.Waits)
 	c.Bool(&cmd.Checked)
+	if cmd.Op == OpDecide {
+		cmd.Listing.details(c)
+	}
 }
 
 func (cmd *Command) fieldsV2(c *canon.Codec) {
@@ -132,7 +135,7 @@ func (cmd *Command) fieldsV2(c *canon.Codec) {
 	cmd.Ingested.Fields(c)
 	canon.U32(c, &cmd.AgeMs)
 	if cmd.Op == OpDecide {
-		cmd.Listing.Fields(c)
+		cmd.Listing.fieldsV1(c)
 		canon.U64(c, &cmd.Until)
 	}
 }

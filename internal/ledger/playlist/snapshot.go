@@ -93,10 +93,11 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	canon.U8(c, &ch.phase)
 	canon.U64(c, &ch.heard)
 	canon.U64(c, &ch.lifetime)
-	ch.shown.Fields(c)
 	if version == 1 {
+		ch.shown.restore(c, decodeChangeV1(c))
 		ch.pending = decodeSlotsV1(c)
 	} else {
+		ch.shown.Fields(c)
 		canon.List(c, &ch.pending, MaxAhead)
 	}
 	c.Require(ch.phase <= ended)
@@ -106,6 +107,7 @@ func (n *nonce) Fields(c *canon.Codec) { c.Fixed(n[:]) }
 
 func (s *slot) Fields(c *canon.Codec) {
 	s.fieldsV1(c)
+	s.entry.details(c)
 	canon.U64(c, &s.holder)
 	c.Bool(&s.contested)
 	s.lease.header.Fields(c)
@@ -114,7 +116,7 @@ func (s *slot) Fields(c *canon.Codec) {
 }
 
 func (s *slot) fieldsV1(c *canon.Codec) {
-	s.entry.Fields(c)
+	s.entry.fieldsV1(c)
 	c.Bool(&s.decided)
 	s.source.Fields(c)
 	canon.U64(c, &s.deadline)

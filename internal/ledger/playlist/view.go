@@ -17,47 +17,6 @@ type Time uint64
 // Add returns the time d after t, where d is not negative.
 func (t Time) Add(d time.Duration) Time { return t + Time(d.Milliseconds()) }
 
-// A Rendition is one output of a listed segment.
-type Rendition struct {
-	Name          string
-	Hash          proof.Hash
-	Bytes         uint32
-	Width, Height uint16
-	// Codecs is an RFC 6381 list.
-	Codecs string
-}
-
-// Fields implements canon.Value.
-func (r *Rendition) Fields(c *canon.Codec) {
-	c.String(&r.Name)
-	r.Hash.Fields(c)
-	canon.U32(c, &r.Bytes)
-	canon.U16(c, &r.Width)
-	canon.U16(c, &r.Height)
-	c.String(&r.Codecs)
-}
-
-// A Listing says what a segment became, and where its bytes are.
-type Listing struct {
-	// Renditions holds those that exist. With none, the segment is a gap.
-	Renditions []Rendition
-	// Proof is the hash of the segment's proof.
-	Proof proof.Hash
-	// Holders names the gateways that first held the bytes.
-	Holders [2]string
-}
-
-// Gap reports whether there is nothing to play.
-func (l *Listing) Gap() bool { return len(l.Renditions) == 0 }
-
-// Fields implements canon.Value.
-func (l *Listing) Fields(c *canon.Codec) {
-	canon.List(c, &l.Renditions, proof.MaxRenditions)
-	l.Proof.Fields(c)
-	c.String(&l.Holders[0])
-	c.String(&l.Holders[1])
-}
-
 // An Entry is the final decision about one position.
 type Entry struct {
 	Position      proof.Position
@@ -70,10 +29,15 @@ type Entry struct {
 
 // Fields implements canon.Value.
 func (e *Entry) Fields(c *canon.Codec) {
+	e.fieldsV1(c)
+	e.details(c)
+}
+
+func (e *Entry) fieldsV1(c *canon.Codec) {
 	canon.U64(c, &e.Position)
 	canon.U32(c, &e.DurationMs)
 	c.Bool(&e.Discontinuity)
-	e.Listing.Fields(c)
+	e.Listing.fieldsV1(c)
 	canon.U64(c, &e.Until)
 }
 

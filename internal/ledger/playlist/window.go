@@ -19,6 +19,8 @@ type window struct {
 	start   int
 	// frozen says that a snapshot may be reading encoded, so it must not be moved in place.
 	frozen bool
+	// nextDate is when the last entry ends, or 0 if it has no date.
+	nextDate uint64
 }
 
 // An entryInfo is what the machine needs to know of an entry.
@@ -43,6 +45,9 @@ func (s *window) add(e *Entry, source proof.Hash) {
 	before := len(s.encoded)
 	s.encoded = canon.Append(s.encoded, e)
 	s.infos = append(s.infos, entryInfo{e.Until, e.DurationMs, uint32(len(s.encoded) - before), e.Discontinuity, e.Gap(), source})
+	if s.nextDate = 0; e.Time != 0 {
+		s.nextDate = e.Time + uint64(e.DurationMs)
+	}
 }
 
 func (s *window) makeRoom(bytes int) {
@@ -112,8 +117,13 @@ func (s *window) Fields(c *canon.Codec) {
 		return
 	}
 	var whole Change
-	var sources []proof.Hash
 	whole.Fields(c)
+	s.restore(c, &whole)
+}
+
+// restore decodes the sources that follow a whole Change.
+func (s *window) restore(c *canon.Codec, whole *Change) {
+	var sources []proof.Hash
 	canon.List(c, &sources, MaxEntries)
 	v, ok := whole.Merge(nil)
 	ok = ok && len(sources) == len(v.Entries)

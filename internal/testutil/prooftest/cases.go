@@ -121,5 +121,39 @@ func casesOf(version uint8) (cases []Case) {
 		s.Broadcaster.Sign(network, &p.Source)
 	})
 	addSource("a source that its broadcaster sealed", "seal is not signed", func(_ *Case, p *proof.Proof) { s.Broadcaster.Sign(network, &p.Seal) })
+
+	// The 720p output is listed as "1080p" and "source" too.
+	sound := []byte("the audio")
+	addDerived := func(name, want, rendition string, data []byte, change func(*proof.Proof)) {
+		add(name, want, false, func(c *Case, p *proof.Proof) {
+			c.Rendition, c.Data = rendition, data
+			p.Seal.Derived = []proof.Derived{
+				{Name: "1080p", Hash: proof.Sum(good)}, {Name: proof.SourceRendition, Hash: proof.Sum(good)},
+				{Name: proof.AudioRendition, Hash: proof.Sum(sound)}, {Name: "made-up", Hash: proof.Sum(forged)},
+			}
+			s.Gateway.Sign(network, &p.Seal)
+			change(p)
+		})
+	}
+	asItIs := func(*proof.Proof) {}
+	addDerived("a rendition beside derived ones", "", "720p", good, asItIs)
+	addDerived("a substitute", "", "1080p", good, asItIs)
+	addDerived("a substitute for the source", "", proof.SourceRendition, good, asItIs)
+	addDerived("another rendition than the substitute", "bytes are not the ones", "1080p", []byte("the 480p output"), asItIs)
+	addDerived("a substitute that no worker made", "no receipt", "made-up", forged, asItIs)
+	addDerived("a substitute that its worker did not sign", "not signed by its worker", "1080p", good, func(p *proof.Proof) { p.Receipts[0].Ticket[0]++ })
+	addDerived("a substitute that the gateway did not choose", "seal is not signed", "1080p", []byte("the 480p output"), func(p *proof.Proof) {
+		p.Seal.Derived[0].Hash = p.Receipts[1].Output
+	})
+	addDerived("the audio", "", proof.AudioRendition, sound, asItIs)
+	addDerived("other bytes as the audio", "not the audio", proof.AudioRendition, forged, asItIs)
+	addDerived("audio that the gateway did not seal", "seal is not signed", proof.AudioRendition, forged, func(p *proof.Proof) {
+		p.Seal.Derived[2].Hash = proof.Sum(forged)
+	})
+	addDerived("the audio of another source", "seal does not cover the source", proof.AudioRendition, sound, func(p *proof.Proof) {
+		p.Source.Frames++
+		s.Broadcaster.Sign(network, &p.Source)
+	})
+	add("audio that the seal does not have", "no receipt", false, func(c *Case, _ *proof.Proof) { c.Rendition = proof.AudioRendition })
 	return cases
 }

@@ -1,0 +1,83 @@
+package playlist
+
+import (
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// A Rendition is one output of a listed segment.
+type Rendition struct {
+	Name          string
+	Hash          proof.Hash
+	Bytes         uint32
+	Width, Height uint16
+	// Codecs is an RFC 6381 list.
+	Codecs string
+	// FrameRate is nominal, in frames for 100 s. It is 0 without video.
+	FrameRate uint16
+	Flags     Flags
+}
+
+// Flags are the rest of what playlists say of a rendition.
+type Flags uint8
+
+// The flags.
+const (
+	// Substitute marks another rendition's segment, which is listed under this name too.
+	Substitute Flags = 1 << iota
+	// Dependent marks video that does not begin with a keyframe.
+	Dependent
+	// PQ and HLG mark high dynamic range.
+	PQ
+	HLG
+)
+
+// A Listing says what a segment became, and where its bytes are.
+type Listing struct {
+	// Renditions holds those that exist. With none, the segment is a gap.
+	Renditions []Rendition
+	// Proof is the hash of the segment's proof.
+	Proof proof.Hash
+	// Holders names the gateways that first held the bytes.
+	Holders [2]string
+	// Time is the source's signed time, in Unix ms. In a View it is the entry's date, which follows that. It is 0 if unknown.
+	Time uint64
+	// Captions has a bit for each CEA-608 channel in the video, from CC1.
+	Captions uint8
+}
+
+// Gap reports whether there is nothing to play.
+func (l *Listing) Gap() bool { return len(l.Renditions) == 0 }
+
+// Fields implements canon.Value.
+func (l *Listing) Fields(c *canon.Codec) {
+	l.fieldsV1(c)
+	l.details(c)
+}
+
+// details are the fields that log 3 and snapshot 2 added.
+func (l *Listing) details(c *canon.Codec) {
+	canon.U64(c, &l.Time)
+	canon.U8(c, &l.Captions)
+	for i := range l.Renditions {
+		canon.U16(c, &l.Renditions[i].FrameRate)
+		canon.U8(c, &l.Renditions[i].Flags)
+	}
+}
+
+func (l *Listing) fieldsV1(c *canon.Codec) {
+	canon.List(c, &l.Renditions, proof.MaxRenditions)
+	l.Proof.Fields(c)
+	c.String(&l.Holders[0])
+	c.String(&l.Holders[1])
+}
+
+// Fields implements canon.Value. The listing encodes the rest.
+func (r *Rendition) Fields(c *canon.Codec) {
+	c.String(&r.Name)
+	r.Hash.Fields(c)
+	canon.U32(c, &r.Bytes)
+	canon.U16(c, &r.Width)
+	canon.U16(c, &r.Height)
+	c.String(&r.Codecs)
+}
