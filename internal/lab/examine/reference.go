@@ -16,11 +16,11 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// The yardstick is ffmpeg as anyone would run it, with the engine's preset and one thread for each stream.
+// The yardstick is ffmpeg as anyone would run it, with the engine's preset and frame rates, and one thread for each stream.
 // It does not go through the engine, so that it stays put when the engine changes.
 const (
 	referenceInput  = `-filter_threads 1 -threads 1 -f mpegts -i pipe:0`
-	referenceOutput = `-map 0 -vf scale=-2:min(ih\,%d) -fps_mode passthrough -c:a copy -c:v libx264 -preset veryfast -threads 1 -bf 0
+	referenceOutput = `-map 0 -vf framestep=%[5]d,scale=-2:min(ih\,%[1]d) -fps_mode passthrough -c:a copy -c:v libx264 -preset veryfast -threads 1 -bf 0
 		-b:v %[2]dk -maxrate %[2]dk -bufsize %[3]dk -g %[4]d -sc_threshold 0 -f null -`
 	// wholeRuns is how many segments each median is taken over.
 	wholeRuns = 5
@@ -42,7 +42,8 @@ func Measure(ctx context.Context, cores Cores, name scenario.Clip, clip *footage
 	each := func(runs, atOnce int, profiles []proof.Profile, input func(i int) []byte) (wall, cpu time.Duration, err error) {
 		args := strings.Fields(referenceInput)
 		for _, p := range profiles {
-			args = append(args, strings.Fields(fmt.Sprintf(referenceOutput, p.Height, p.Kbps, 2*p.Kbps, fps*int(scenario.VideoPeriod.Seconds())))...)
+			step := int(p.FrameStep(uint32(1000 * fps)))
+			args = append(args, strings.Fields(fmt.Sprintf(referenceOutput, p.Height, p.Kbps, 2*p.Kbps, fps*int(scenario.VideoPeriod.Seconds())/step, step))...)
 		}
 		walls, cpus := make([]time.Duration, runs), make([]time.Duration, runs)
 		group, ctx := errgroup.WithContext(ctx)

@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"math"
 	"os"
+	"slices"
 	"strings"
 
 	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -40,7 +42,7 @@ func (x *examiner) remake(ctx context.Context, statement *proof.Source) ([]recor
 				return nil, fmt.Errorf("make %s position %d again: %w", statement.Channel, statement.Position, err)
 			}
 			if defect = err; err == nil {
-				outputs[i].Hash, defect = proof.Sum(output), plays(ctx, output, pictures)
+				outputs[i].Hash, defect = proof.Sum(output), plays(ctx, output, thumbnailsOf(source, profile, pictures))
 			}
 		}
 		if defect != nil {
@@ -48,6 +50,16 @@ func (x *examiner) remake(ctx context.Context, statement *proof.Source) ([]recor
 		}
 	}
 	return outputs, ctx.Err()
+}
+
+// thumbnailsOf returns those of a source's thumbnails that a rendition must show.
+func thumbnailsOf(source *validate.Expectation, profile proof.Profile, all []byte) (own []byte) {
+	for _, unit := range source.Frames(profile) {
+		if at := slices.Index(source.Shown, unit) * thumbnailBytes; at < len(all) {
+			own = append(own, all[at:at+thumbnailBytes]...)
+		}
+	}
+	return own
 }
 
 // plays decodes an output, and holds each of its pictures against the source's thumbnails.

@@ -43,9 +43,9 @@ func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error)
 }
 
 func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error {
-	units := got.Video.Units
-	if len(units) != len(e.Times) {
-		return fmt.Errorf("the output has %d video frames, not %d", len(units), len(e.Times))
+	units, frames := got.Video.Units, e.Frames(profile)
+	if len(units) != len(frames) {
+		return fmt.Errorf("the output has %d video frames, not %d", len(units), len(frames))
 	}
 	if len(units) == 0 {
 		return nil
@@ -72,8 +72,8 @@ func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error 
 		return errors.New("the output does not begin with a keyframe of square pixels")
 	}
 	for i, unit := range units {
-		if unit.PTS != e.Times[i] || unit.DTS != unit.PTS {
-			return wrongTime(i, unit, e.Times[i])
+		if want := e.Info.Video.Units[frames[i]].PTS; unit.PTS != want || unit.DTS != want {
+			return wrongTime(i, unit, want)
 		}
 	}
 	return nil

@@ -39,6 +39,18 @@ func (a *arrival) hasVideo() bool {
 // kept indexes the frames that are sure to be kept, in display order.
 func (a *arrival) kept() []int { return a.shown[len(a.shown)-int(a.prefix.Frames):] }
 
+func (a *arrival) decimator(profile proof.Profile) validate.Decimator {
+	return a.form.Decimator(&a.info, a.header.FrameRate, profile)
+}
+
+// picked indexes the frames that a rendition is sure to have, in display order.
+func (a *arrival) picked(profile proof.Profile) []int {
+	if a.prefix.Frames == 0 {
+		return nil
+	}
+	return a.decimator(profile).Pick(a.info.Video.Units, a.kept())
+}
+
 func (a *arrival) extend(p segment.Prefix) (err error) {
 	if len(p.Data) > proof.MaxSourceBytes {
 		return fmt.Errorf("the source has %d bytes; the limit is %d", len(p.Data), proof.MaxSourceBytes)

@@ -30,7 +30,7 @@ func (b builtin) Start(h *proof.Header, renditions []Rendition, progress Progres
 type builtinEncoder struct {
 	cost       uint32
 	renditions []builtinRendition
-	// passed counts the frames that have been dealt with: in decoding order for real video, and in display order for filler.
+	// passed counts the frames of real video that have been dealt with, in decoding order.
 	passed int
 	begun  bool
 	spent  atomic.Int64
@@ -42,8 +42,10 @@ type builtinRendition struct {
 	rounds uint64
 
 	filler *filler.Track
-	// read counts the packets of filler that have been scaled, and packets those that were made of them.
-	read, packets int
+	// passed counts the frames of filler that have been scaled, read their packets, and packets those that were made of them.
+	passed, read, packets int
+	// written counts its own frames.
+	written int
 }
 
 func (b *builtinEncoder) advance(ctx context.Context, source *arrival, outputs []output) (uint32, bool, error) {
@@ -124,7 +126,7 @@ func (b *builtinEncoder) copyFrames(source *arrival, outputs []output) {
 	}
 }
 
-// scaleFiller writes a frame for each that is kept, with the rendition's share of its bytes.
+// scaleFiller writes a frame for each that the rendition has, with the rendition's share of its bytes.
 func (b *builtinEncoder) scaleFiller(source *arrival, outputs []output) {
 	const payloadBytes, otherPackets = mpegts.PacketBytes - 4, 3 // The tables and the stamp.
 	for i := range outputs {
@@ -136,17 +138,19 @@ func (b *builtinEncoder) scaleFiller(source *arrival, outputs []output) {
 			width, height := source.form.Size(source.info.Picture, o.Profile)
 			r.filler = filler.NewTrack(binary.BigEndian.Uint64(r.seed[:]), width, height)
 		}
-		for _, kept := range source.kept()[b.passed:] {
+		picked := source.picked(o.Profile)
+		for _, kept := range source.kept()[r.passed:] {
 			unit := source.info.Video.Units[kept]
 			r.read += (unit.Bytes() + payloadBytes - 1) / payloadBytes
+			if r.passed++; r.written == len(picked) || picked[r.written] != kept {
+				continue
+			}
+			r.written++
 			due := fillerBytes(o.Profile, validate.Extent{Bytes: r.read * mpegts.PacketBytes}) / mpegts.PacketBytes
 			packets := max(due-otherPackets-r.packets, 1)
 			r.filler.Add(o.writer, unit.PTS, packets)
 			r.packets += packets
 		}
-	}
-	if !slices.ContainsFunc(outputs, func(o output) bool { return o.writer == nil && o.Ctx.Err() == nil }) {
-		b.passed = len(source.kept())
 	}
 }
 

@@ -99,15 +99,15 @@ type ffmpegEncoder struct {
 	finishedMs uint32
 }
 
-// A milestone is reached when every rendition has that many frames. Before the first is due, as during
-// the pre-roll, the only sign of work is that the decoder has taken in that many writes.
+// A milestone is reached when every rendition has finished that many of the source's frames. While no output is due,
+// as during the pre-roll, the only sign of work is that the decoder has taken in that many writes.
 type milestone struct {
 	ms             uint32
 	frames, writes int
 }
 
-func (m milestone) reached(p *pipeline, frames int) bool {
-	return m.frames <= frames && (m.frames > 0 || p.hasRead(m.writes))
+func (m milestone) reached(p *pipeline, frames int, anyMade bool) bool {
+	return m.frames <= frames && (anyMade && m.frames > 0 || p.hasRead(m.writes))
 }
 
 func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []output) (uint32, bool, error) {
@@ -137,20 +137,38 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	if err != nil {
 		return 0, false, err
 	}
-	least, due := maxEncoded, e.fed-int(source.header.LeadIn)
+	least := maxEncoded
 	for i := range outputs {
-		if exited && (!e.ended || len(encoded[i]) != due) {
-			return 0, false, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(encoded[i]), due)
+		o := &outputs[i]
+		if exited {
+			if due := e.due(source, o.Profile); !e.ended || len(encoded[i]) != due {
+				return 0, false, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(encoded[i]), due)
+			}
 		}
-		if outputs[i].Ctx.Err() == nil {
-			e.take(encoded[i], i, source, &outputs[i])
-			least = min(least, len(encoded[i]))
+		if o.Ctx.Err() == nil {
+			picked := source.picked(o.Profile)
+			e.take(encoded[i], picked, i, source, o)
+			least = min(least, finished(source.kept(), picked, len(encoded[i])))
 		}
 	}
-	for len(e.milestones) > 0 && e.milestones[0].reached(p, least) {
+	for len(e.milestones) > 0 && e.milestones[0].reached(p, least, len(encoded[0]) > 0) {
 		e.finishedMs, e.milestones = e.milestones[0].ms, e.milestones[1:]
 	}
 	return e.finishedMs, exited, nil
+}
+
+// due counts a rendition's frames among all that ffmpeg has been given, kept or not.
+func (e *ffmpegEncoder) due(source *arrival, profile proof.Profile) int {
+	units := source.info.Video.Units[:e.fed]
+	return len(source.decimator(profile).Pick(units, validate.DisplayOrder(units)[min(int(source.header.LeadIn), e.fed):]))
+}
+
+// finished counts the kept frames for which a rendition that has made so many owes nothing, but what its encoder holds.
+func finished(kept, picked []int, made int) int {
+	if owed := made + encoderHolds; owed < len(picked) {
+		return slices.Index(kept, picked[owed])
+	}
+	return len(kept)
 }
 
 // plan writes the recipe. It reports false if that takes more of the source.
@@ -166,7 +184,7 @@ func (e *ffmpegEncoder) plan(source *arrival) bool {
 		}
 		e.undecodable = validate.DisplayOrder(units[:1+leading])[:min(leading, preRoll)]
 	}
-	e.recipe = newRecipe(&source.header, &source.info, preRoll-len(e.undecodable), e.ffmpeg.layout)
+	e.recipe = newRecipe(source, preRoll-len(e.undecodable), e.ffmpeg.layout)
 	return true
 }
 
@@ -203,13 +221,25 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 }
 
 // take gives an output those of its frames that are sure to be kept.
-func (e *ffmpegEncoder) take(encoded []mpegts.Frame, i int, source *arrival, o *output) {
-	for kept := source.kept(); e.taken[i] < min(len(encoded), len(kept)); e.taken[i]++ {
-		frame, unit := encoded[e.taken[i]], kept[e.taken[i]]
+// Each carries the captions of the frames that are dropped after it, so it waits until those are known.
+func (e *ffmpegEncoder) take(encoded []mpegts.Frame, picked []int, i int, source *arrival, o *output) {
+	kept, ready := source.kept(), len(picked)
+	if o.Profile.MaxFrameRate > 0 && source.whole == nil {
+		ready--
+	}
+	for ; e.taken[i] < min(len(encoded), ready); e.taken[i]++ {
+		frame, unit := encoded[e.taken[i]], picked[e.taken[i]]
 		if e.taken[i] == 0 {
 			frame.Data = h26x.WithoutUserData(frame.Data)
 		}
-		frame.Data = h26x.WithCaptions(frame.Data, e.captions[unit])
+		var captions []byte
+		for _, covered := range kept[slices.Index(kept, unit):] {
+			if next := e.taken[i] + 1; next < len(picked) && covered == picked[next] {
+				break
+			}
+			captions = append(captions, e.captions[covered]...)
+		}
+		frame.Data = h26x.WithCaptions(frame.Data, captions)
 		frame.PTS, frame.DTS = source.info.Video.Units[unit].PTS, source.info.Video.Units[unit].PTS
 		o.video = append(o.video, frame)
 	}

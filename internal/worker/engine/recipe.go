@@ -5,7 +5,6 @@ import (
 	"math"
 	"math/bits"
 	"slices"
-	"strings"
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
@@ -24,9 +23,11 @@ const (
 	h264Flags = `-flags2 +showall `
 
 	// keepFilter drops the pre-roll, and makes the timestamps rise by at least 1 ms. Rate control follows them.
-	keepFilter  = `trim=start_frame=%d,setpts='if(N,max(PTS-STARTPTS,PREV_OUTPTS+90),0)'`
-	scaleFilter = `scale=%d:%d:out_range=tv:flags=bicubic+accurate_rnd+bitexact,format=yuv420p,setsar=1`
-	colorFilter = `setparams=range=tv:color_primaries=%d:color_trc=%d:colorspace=%d`
+	keepFilter = `trim=start_frame=%d,setpts='if(N,max(PTS-STARTPTS,PREV_OUTPTS+%d),0)'`
+	// decimateFilter is validate.Decimator. Variable 0 is the earliest time for the next frame, and 1 is its turn.
+	decimateFilter = `select='if(gte(%[1]s,ld(0)),1+0*st(0,max(%[1]s+%[3]d,st(1,max(ld(1),%[1]s)+%[2]d)-%[4]d)))'`
+	scaleFilter    = `scale=%d:%d:out_range=tv:flags=bicubic+accurate_rnd+bitexact,format=yuv420p,setsar=1`
+	colorFilter    = `setparams=range=tv:color_primaries=%d:color_trc=%d:colorspace=%d`
 
 	outputFlags = `-map [%s] -fps_mode passthrough -enc_time_base 1:90000 -threads 1 -flags +bitexact -fflags +bitexact -map_metadata -1
 		-protocol_whitelist pipe -flush_packets 1 %s pipe:%d`
@@ -35,7 +36,7 @@ const (
 	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -crf %d -maxrate %dk -bufsize %dk -rc_init_occupancy %d -a53cc 0
 		-x264-params scenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
 
-	allFlags = commonFlags + sourceFlags + h264Flags + rawInFlags + keepFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
+	allFlags = commonFlags + sourceFlags + h264Flags + rawInFlags + keepFilter + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
 )
 
 // A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
@@ -63,6 +64,7 @@ type recipe struct {
 	color   h26x.Color
 	// frameRate is nominal, in frames for 1,000 s.
 	frameRate int
+	decimator func(proof.Profile) validate.Decimator
 	// skip counts the decoded frames that are pre-roll.
 	skip int
 	// reorder is how many frames the decoder may hold back. If strict, it holds all that the level allows.
@@ -71,10 +73,12 @@ type recipe struct {
 	layout
 }
 
-func newRecipe(h *proof.Header, info *mpegts.Info, skip int, layout layout) recipe {
+func newRecipe(source *arrival, skip int, layout layout) recipe {
+	h, info := &source.header, &source.info
 	r := recipe{
 		codec: info.Video.Codec, picture: info.Picture, color: knownColor(info.Coding.Color),
 		frameRate: int(min(max(h.FrameRate, 1000), 240_000)), skip: skip, reorder: info.Coding.Reorder, layout: layout,
+		decimator: source.decimator,
 	}
 	// Left to guess how far frames are reordered, a decoder drops one whenever it has guessed too low.
 	if first := info.Video.Units[0]; info.Coding.Unstated {
@@ -99,8 +103,11 @@ func knownColor(c h26x.Color) h26x.Color {
 	return h26x.Color{Primaries: upTo(c.Primaries, 12), Transfer: upTo(c.Transfer, 18), Matrix: upTo(c.Matrix, 9)}
 }
 
-// held is how many frames go in before the first comes out. x264 holds one, until the next shows how long it lasts.
-func (r *recipe) held() int { return r.reorder + 1 }
+// held is how many frames go in before the first reaches the encoders.
+func (r *recipe) held() int { return r.reorder }
+
+// encoderHolds counts the frames that x264 keeps back: one, until the next shows how long it lasts.
+const encoderHolds = 1
 
 type size struct{ width, height int }
 
@@ -109,7 +116,10 @@ func (r *recipe) size(height uint16) (s size) {
 	return s
 }
 
-func (r *recipe) pixelRate(s size) int { return s.width * s.height * r.frameRate / 1000 }
+func (s size) pixelRate(frameRate int) int { return s.width * s.height * frameRate / 1000 }
+
+// rate returns a rendition's nominal frames in 1,000 s.
+func (r *recipe) rate(profile proof.Profile) int { return int(profile.FrameRate(uint32(r.frameRate))) }
 
 // limits bounds what ffmpeg may write for each profile, with the frames that will not be kept.
 func (r *recipe) limits(profiles []proof.Profile) []int {
@@ -127,55 +137,57 @@ type stage struct {
 	renditions []int
 }
 
-// A group is renditions that are scaled from one base picture in one process.
+// A route is the filters that make a rendition's pictures. The first of them always run beside the decoder.
+// It depends only on the source and the profile, so that a rendition is the same whatever is made with it.
+type route struct{ shared, own []string }
+
+func (r *recipe) route(profile proof.Profile) route {
+	scale := func(s size) string { return fmt.Sprintf(scaleFilter, s.width, s.height) }
+	to := route{shared: []string{fmt.Sprintf(keepFilter, r.skip, validate.MinInterval), scale(r.size(max(profile.Height, r.baseHeight)))}}
+	if d := r.decimator(profile); d.Period > 0 {
+		now := "pts"
+		if d.Interval > 0 {
+			now = fmt.Sprint("n*", d.Interval)
+		}
+		to.shared = append(to.shared, fmt.Sprintf(decimateFilter, now, d.Period, d.Gap, d.Burst))
+	}
+	to.own = []string{scale(r.size(profile.Height)), fmt.Sprintf(colorFilter, r.color.Primaries, r.color.Transfer, r.color.Matrix)}
+	return to
+}
+
+// A group is renditions that one process makes from the same raw pictures.
 type group struct {
-	base       size
+	shared     []string
 	renditions []int
 	load       int
 }
 
-// groups decides where each rendition is encoded. Whether that is beside the decoder never depends on the other renditions.
-func (r *recipe) groups(profiles []proof.Profile) (beside, apart []group) {
-	light := r.pixelRate(size{r.picture.Width, r.picture.Height}) <= r.lightSource
-	for i, profile := range profiles {
-		base, load := r.size(max(profile.Height, r.baseHeight)), r.pixelRate(r.size(profile.Height))
-		groups, room := &apart, r.encoderLoad
-		if light && load <= r.lightRendition {
-			groups, room = &beside, math.MaxInt
-		}
-		at := slices.IndexFunc(*groups, func(g group) bool { return g.base == base && g.load+load <= room })
-		if at < 0 {
-			at, *groups = len(*groups), append(*groups, group{base: base})
-		}
-		g := &(*groups)[at]
-		g.renditions, g.load = append(g.renditions, i), g.load+load
-	}
-	return beside, apart
-}
-
+// stages decides where each rendition is encoded. Whether that is beside the decoder never depends on the other renditions.
 func (r *recipe) stages(profiles []proof.Profile) []stage {
-	beside, apart := r.groups(profiles)
-	decoder, stages := commandLine{}, make([]stage, 1+len(apart))
-	// Each base picture is scaled once, however many take it.
-	takers := map[size][]string{}
-	for _, g := range beside {
-		takers[g.base] = append(takers[g.base], decoder.encode(r, g, profiles)...)
-		stages[0].renditions = append(stages[0].renditions, g.renditions...)
+	light := size{r.picture.Width, r.picture.Height}.pixelRate(r.frameRate) <= r.lightSource
+	decoder, stages := commandLine{}, make([]stage, 1)
+	var groups []group
+	for i, profile := range profiles {
+		to, load := r.route(profile), r.size(profile.Height).pixelRate(r.rate(profile))
+		if light && load <= r.lightRendition {
+			decoder.output(slices.Concat(to.shared, to.own), r.encoderFlags(profile))
+			stages[0].renditions = append(stages[0].renditions, i)
+			continue
+		}
+		at := slices.IndexFunc(groups, func(g group) bool { return slices.Equal(g.shared, to.shared) && g.load+load <= r.encoderLoad })
+		if at < 0 {
+			at, groups = len(groups), append(groups, group{shared: to.shared})
+		}
+		groups[at].renditions, groups[at].load = append(groups[at].renditions, i), groups[at].load+load
 	}
-	for i, g := range apart {
-		label := fmt.Sprint("raw", i)
-		takers[g.base] = append(takers[g.base], label)
-		decoder.output(label, rawOutFlags)
+	for _, g := range groups {
+		decoder.output(g.shared, rawOutFlags)
 		encoder := commandLine{}
-		encoder.split("0:v", "null", encoder.encode(r, g, profiles))
-		stages[1+i] = stage{encoder.args(rawInFlags), g.renditions}
+		for _, i := range g.renditions {
+			encoder.output(r.route(profiles[i]).own, r.encoderFlags(profiles[i]))
+		}
+		stages = append(stages, stage{encoder.args(rawInFlags), g.renditions})
 	}
-	var bases []string
-	for base, labels := range takers {
-		bases = append(bases, fmt.Sprintf("base%dx%d", base.width, base.height))
-		decoder.split(bases[len(bases)-1], fmt.Sprintf(scaleFilter, base.width, base.height), labels)
-	}
-	decoder.split("0:v", fmt.Sprintf(keepFilter, r.skip), bases)
 	stages[0].args = decoder.args(r.inputFlags())
 	return stages
 }
@@ -185,7 +197,7 @@ func (r *recipe) stages(profiles []proof.Profile) []stage {
 func (r *recipe) encoderFlags(profile proof.Profile) string {
 	kbps := int(min(profile.Kbps, maxKbps))
 	rate, buffer := max(kbps*8/10, 1), max(kbps*7/10, 1)
-	return fmt.Sprintf(x264Flags, startingQuality(kbps, r.size(profile.Height)), rate, buffer, buffer*900, r.frameRate)
+	return fmt.Sprintf(x264Flags, startingQuality(kbps, r.size(profile.Height)), rate, buffer, buffer*900, r.rate(profile))
 }
 
 // maxKbps is more than an output has room for, and keeps the flags within what ffmpeg parses.
@@ -208,34 +220,4 @@ func (r *recipe) inputFlags() string {
 		strictness = "strict"
 	}
 	return flags + fmt.Sprintf(sourceFlags, decoder, strictness)
-}
-
-// A commandLine collects one process's filters and outputs.
-type commandLine struct {
-	chains, outputs []string
-}
-
-// encode adds a group's renditions, and returns the labels at which they take the base picture.
-func (c *commandLine) encode(r *recipe, g group, profiles []proof.Profile) (labels []string) {
-	for _, i := range g.renditions {
-		in, out, profile := fmt.Sprint("in", i), fmt.Sprint("out", i), profiles[i]
-		to := r.size(profile.Height)
-		c.split(in, fmt.Sprintf(scaleFilter+","+colorFilter, to.width, to.height, r.color.Primaries, r.color.Transfer, r.color.Matrix), []string{out})
-		c.output(out, r.encoderFlags(profile))
-		labels = append(labels, in)
-	}
-	return labels
-}
-
-// split adds filters that take their pictures from one label, and give them to others. A chain goes before those that it feeds.
-func (c *commandLine) split(from, filters string, to []string) {
-	c.chains = slices.Insert(c.chains, 0, fmt.Sprintf("[%s]%s,split=%d[%s]", from, filters, len(to), strings.Join(to, "][")))
-}
-
-func (c *commandLine) output(label, flags string) {
-	c.outputs = append(c.outputs, fmt.Sprintf(outputFlags, label, flags, firstOutputFD+len(c.outputs)))
-}
-
-func (c *commandLine) args(input string) []string {
-	return strings.Fields(strings.Join([]string{commonFlags, input, "-filter_complex", strings.Join(c.chains, ";"), strings.Join(c.outputs, " ")}, " "))
 }

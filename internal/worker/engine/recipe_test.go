@@ -11,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -120,6 +121,7 @@ func TestHeavySourcesAreDecodedOnceAndSpread(t *testing.T) {
 		{1920, 1080, 60, [][]int{nil, {0}, {1, 2, 3}}},
 	} {
 		r := recipe{picture: h26x.Picture{Width: c.width, Height: c.height, PixelWidth: 1, PixelHeight: 1}, frameRate: 1000 * c.rate, layout: overPipes}
+		r.decimator = func(proof.Profile) (all validate.Decimator) { return all }
 		var got [][]int
 		for _, s := range r.stages(proof.DefaultLadder()) {
 			got = append(got, s.renditions)

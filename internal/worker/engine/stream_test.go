@@ -110,7 +110,7 @@ func streamCases(t *testing.T) (cases []streamCase) {
 }
 
 func TestAnyChunkingGivesTheBytesOfAWholeReplay(t *testing.T) {
-	ladder := []proof.Profile{{Name: "large", Height: 360, Kbps: 700}, small}
+	ladder := []proof.Profile{{Name: "large", Height: 360, Kbps: 700}, {Name: "slow", Height: 120, Kbps: 200, MaxFrameRate: 12}}
 	for _, c := range streamCases(t) {
 		t.Run(c.name, func(t *testing.T) {
 			t.Parallel()
