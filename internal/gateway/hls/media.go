@@ -5,6 +5,7 @@ import (
 	"encoding/hex"
 	"net/url"
 	"strconv"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
@@ -20,7 +21,7 @@ const (
 // discontinuities, so that a player can switch at any of them; one that lacks a segment has a gap there.
 func renderMedia(view *playlist.View, rendition string) []byte {
 	folder := url.PathEscape(rendition)
-	b := make([]byte, 0, 192+len(view.Entries)*(96+len(folder)))
+	b := make([]byte, 0, 192+len(view.Entries)*(146+len(folder)))
 	b = append(b, mediaHead+"#EXT-X-MEDIA-SEQUENCE:"...)
 	b = strconv.AppendUint(b, uint64(view.First), 10)
 	b = append(b, "\n#EXT-X-DISCONTINUITY-SEQUENCE:"...)
@@ -39,6 +40,9 @@ func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string) []
 	listed := find(entry, rendition)
 	if entry.Discontinuity {
 		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
+	}
+	if entry.Time != 0 {
+		b = time.UnixMilli(int64(entry.Time)).UTC().AppendFormat(append(b, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 	}
 	if listed == nil {
 		b = append(b, "#EXT-X-GAP\n"...)

@@ -58,21 +58,22 @@ func TestRenditionsLineUp(t *testing.T) {
 func TestMultivariantIsMeasured(t *testing.T) {
 	o := newOrigin()
 	entries := o.entries(0, 4)
-	for i, size := range []uint32{250_000, 500_000, 50_000, 250_000} {
+	for i, size := range []uint32{750_000, 1_500_000, 150_000, 750_000} {
 		entries[i].Renditions[0].Bytes = size
 		entries[i].Renditions = entries[i].Renditions[:3]
 	}
 	entries[2].DurationMs = 100 // Too short to be a peak by itself.
 	entries[0].Renditions[0].Codecs = "hvc1.1.6.L93.B0"
 	entries[3].Renditions[0].Codecs = "avc1.640028,mp4a.40.2,x\"\n#EXT-X-ENDLIST"
-	entries[3].Renditions[0].Width = 405
+	entries[3].Renditions[0].Width = 1680
 	o.show(playlist.View{First: 1, Removed: entries[:1], Entries: entries[1:]})
 
 	variants := parse[m3u8.Multivariant](t, o, "index.m3u8").Variants
 	require.Len(t, variants, 3, "a rendition with nothing to measure is left out")
 	require.Equal(t, &m3u8.MultivariantVariant{
-		URI: "720p.m3u8", Resolution: "405x720", Codecs: []string{"avc1.640028", "mp4a.40.2", "avc1.64001f"},
-		Bandwidth: 550_000*8000/2100 + 1, AverageBandwidth: new(1_050_000*8000/6100 + 1),
+		URI: "720p.m3u8", Resolution: "1680x720", Codecs: []string{"avc1.640028", "mp4a.40.2"},
+		// The peak of 6.29 Mbit/s is over the rung's 3.76, and is rounded up to a step.
+		Bandwidth: 3_760_000 * 5 / 4 * 5 / 4 * 5 / 4, AverageBandwidth: new(3_150_000*8000/6100 + 1),
 	}, variants[0])
 }
 
@@ -81,6 +82,6 @@ func TestMultivariantWithoutVideo(t *testing.T) {
 	entries := o.entries(0, 1)
 	entries[0].Renditions = []playlist.Rendition{{Name: "240p", Bytes: 32_000, Codecs: "mp4a.40.2"}}
 	o.show(playlist.View{Entries: entries})
-	require.Equal(t, []*m3u8.MultivariantVariant{{URI: "240p.m3u8", Codecs: []string{"mp4a.40.2"}, Bandwidth: 128_000, AverageBandwidth: new(128_000)}},
+	require.Equal(t, []*m3u8.MultivariantVariant{{URI: "240p.m3u8", Codecs: []string{"mp4a.40.2"}, Bandwidth: 152_587, AverageBandwidth: new(128_000)}},
 		parse[m3u8.Multivariant](t, o, "index.m3u8").Variants)
 }
