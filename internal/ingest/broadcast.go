@@ -76,7 +76,7 @@ type Broadcast struct {
 	uploaded time.Time
 	// onFlight, if set, is told of each segment as it ends.
 	onFlight func(*Flight)
-	// trouble is the newest refusal that the encoder has not been told of.
+	// trouble is the newest cause that the encoder has not been told of.
 	trouble atomic.Pointer[error]
 
 	unanswered Unanswered
@@ -88,7 +88,7 @@ type Broadcast struct {
 	placed int
 	// broken says that a segment with a discontinuity was lost, or that its position is used again.
 	broken  bool
-	refused string
+	refused bool
 }
 
 // Begin authorizes an encoder and starts its broadcast, in place of any other on the channel.
@@ -158,7 +158,7 @@ func (b *Broadcast) Context() context.Context { return b.ctx }
 // Stop ends the input. Only the first cause counts.
 func (b *Broadcast) Stop(cause error) { b.stop(cause) }
 
-// TakeTrouble returns the newest refusal that the encoder has not been told of, if any.
+// TakeTrouble returns the newest cause of a gap or refusal that the encoder has not been told of, if any.
 func (b *Broadcast) TakeTrouble() error {
 	if trouble := b.trouble.Swap(nil); trouble != nil {
 		return *trouble
@@ -235,7 +235,11 @@ func (b *Broadcast) Finish() error {
 	if errors.Is(cause, ErrMalformed) || OutOfMemory(cause) {
 		countRefusal(cause)
 	}
-	b.log.Warn("broadcast broke off", "cause", cause)
+	if errors.Is(cause, playlist.ErrFenced) {
+		b.log.Warn("broadcast broke off", "cause", cause) // The status is now its successor's.
+	} else {
+		s.Troubles.note(b.channel, cause, "broadcast broke off", "protocol", b.request.Protocol, "remote", b.request.Remote)
+	}
 	return cause
 }
 

@@ -91,7 +91,11 @@ func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 		b.unanswered.Answered(f.name(), f.ingested)
 		b.server.Reserve(b.channel, len(f.stream.Snapshot().Data), StreamBytes)
 	}
-	b.settle(f, f.Err)
+	if b.settle(f, f.Err) {
+		b.server.Report(b.channel, f.Err)
+	} else if f.Err == nil && f.Result.Gap {
+		b.server.Report(b.channel, Gap(f.Result.Cause))
+	}
 }
 
 // offer submits a segment, again and again while the pipeline is unavailable. The last try comes when the segment is overdue:
@@ -167,25 +171,25 @@ func (b *Broadcast) restart(ctx context.Context, number uint64, cause error) err
 	return errMoved
 }
 
-// settle acts on a segment's end. A broadcast outlives every refusal that time can cure.
-func (b *Broadcast) settle(f *Flight, err error) {
+// settle acts on a segment's end. A broadcast outlives every refusal that time can cure, and settle reports whether this is one.
+func (b *Broadcast) settle(f *Flight, err error) (goesOn bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	src, was := &f.header, b.refused
-	if err == nil {
-		if b.refused = ""; was != "" {
+	if b.refused = err != nil; err == nil {
+		if was {
 			b.log.Info("segments are accepted again")
 		}
-		return
+		return false
 	}
-	b.refused = countRefusal(err).code
+	countRefusal(err)
 	switch {
 	case src.Broadcast != b.current.Number:
-		return
+		return false
 	case fatal(err):
-		b.trouble.Store(&err)
+		b.tell(err)
 		b.stop(err)
-		return
+		return false
 	case f.Opened:
 	case src.Position+1 == b.current.Next && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded)):
 		// Players get over one discontinuity far better than over a run of gaps.
@@ -193,8 +197,5 @@ func (b *Broadcast) settle(f *Flight, err error) {
 	default:
 		b.broken = b.broken || src.Discontinuity || f.discontinuity
 	}
-	if b.refused != was {
-		b.log.Warn("segments are being refused; the broadcast goes on", "cause", err)
-		b.trouble.Store(&err)
-	}
+	return true
 }

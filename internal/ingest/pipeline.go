@@ -40,6 +40,8 @@ type Request struct {
 	StreamKey string
 	Protocol  string
 	Remote    string
+	// Channel is set by Server.Admit, once the key is known to be good.
+	Channel string
 	// Admitted says that an Admitter has just passed this request, and need not judge it again.
 	Admitted bool
 }
@@ -108,6 +110,8 @@ type Output struct {
 // A Result is what the playlist says of a segment.
 type Result struct {
 	Gap bool
+	// Cause says why it is a gap.
+	Cause string
 	// Partial says that some of the ladder's renditions are missing.
 	Partial    bool
 	Renditions []Output

@@ -2,14 +2,10 @@ package ingest
 
 import (
 	"errors"
-	"log/slog"
-	"net"
 	"net/http"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/time/rate"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/push"
@@ -63,9 +59,6 @@ func countRefusal(err error) refusalKind {
 	return kind
 }
 
-// refusalLog keeps unauthenticated peers from filling the log.
-var refusalLog = rate.Sometimes{First: 20, Interval: time.Second}
-
 // RefusalFrom rebuilds a gateway's error from its code and its text. An unknown code is ErrUnavailable.
 func RefusalFrom(code, text string) error {
 	for _, kind := range refusalKinds {
@@ -95,12 +88,4 @@ func Refuse(w http.ResponseWriter, err error) {
 	kind := countRefusal(err)
 	w.Header().Set(push.HeaderRefusal, kind.code)
 	http.Error(w, err.Error(), kind.status)
-}
-
-// TurnAway counts and logs a connection that is refused.
-func TurnAway(protocol string, remote net.Addr, cause error) {
-	countRefusal(cause)
-	refusalLog.Do(func() {
-		slog.Warn("broadcast refused", "protocol", protocol, "remote", remote.String(), "cause", cause)
-	})
 }

@@ -17,6 +17,8 @@ type Server struct {
 	// Memory counts all that broadcasters make the process hold.
 	Memory *budget.Budget
 	Limits Limits
+	// Troubles has what Report was told. It may be replaced before the server is used.
+	Troubles *Troubles
 
 	mu sync.Mutex
 	// onAir has each channel's newest broadcast that is cut here.
@@ -28,7 +30,7 @@ func NewServer(p Pipeline) *Server { return NewServerWithin(p, budget.New(defaul
 
 // NewServerWithin returns a server that feeds p, and counts all that it holds against memory.
 func NewServerWithin(p Pipeline, memory *budget.Budget) *Server {
-	s := &Server{Pipeline: p, Memory: memory, onAir: map[string]*Broadcast{}}
+	s := &Server{Pipeline: p, Memory: memory, Troubles: new(Troubles), onAir: map[string]*Broadcast{}}
 	s.Limits.setAsideUnauthenticated(memory)
 	return s
 }

@@ -43,6 +43,8 @@ type pipeline struct {
 	// header and submit, if set, run at a segment's first frame and at its trailer, and may refuse.
 	header func(ingest.Segment) error
 	submit func(submitted) error
+	// gap, if set, is why every segment becomes one.
+	gap string
 	// startTakes delays the start of a broadcast.
 	startTakes time.Duration
 
@@ -96,6 +98,9 @@ func (p *pipeline) Submit(ctx context.Context, arriving ingest.Segment) (ingest.
 		return ingest.Result{}, playlist.ErrFenced
 	}
 	p.current.Next = max(p.current.Next, s.Source.Position+1)
+	if p.gap != "" {
+		return ingest.Result{Gap: true, Cause: p.gap}, nil
+	}
 	p.segments = append(p.segments, s)
 	name := fmt.Appendf(nil, "[%d]", s.Source.Position)
 	return ingest.Result{Renditions: []ingest.Output{{Name: "source", Data: s.Data}, {Name: "name", Data: name}}}, nil

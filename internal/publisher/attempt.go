@@ -28,6 +28,7 @@ type request struct {
 
 type reply struct {
 	outcome   push.Outcome
+	cause     string
 	broadcast push.Broadcast
 }
 
@@ -165,7 +166,7 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 }
 
 func readReply(g *gateway, r *request, resp *http.Response) (got reply, err error) {
-	got.outcome = push.Outcome(resp.Header.Get(push.HeaderOutcome))
+	got.outcome, got.cause = push.Outcome(resp.Header.Get(push.HeaderOutcome)), resp.Header.Get(push.HeaderCause)
 	switch {
 	case r.path == push.PathSegment && got.outcome != "", (r.path == push.PathEnd || r.path == push.PathClock) && resp.StatusCode == http.StatusNoContent:
 		return got, nil

@@ -134,12 +134,17 @@ func (s *Sender) Sign(src *proof.Source, data []byte) {
 // Stream pushes a segment while it arrives, and returns once it is decided. The stream must have its first frame.
 // It signs the header, and the trailer's source unless that is signed. opened, if set, is called once a gateway has the position.
 func (s *Sender) Stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func()) (push.Outcome, error) {
+	got, err := s.stream(ctx, header, stream, opened)
+	return got.outcome, err
+}
+
+func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func()) (reply, error) {
 	out, began := s.newOutgoing(header, stream, opened), time.Now()
 	got, err := s.call(ctx, &request{path: push.PathSegment, segment: out})
 	if err == nil {
 		s.unanswered.Answered(&out.name, began)
 	}
-	return got.outcome, err
+	return got, err
 }
 
 // Send is Stream for a whole, signed segment whose last byte was in hand at ingested.

@@ -42,6 +42,13 @@ function watch(r, o) {
 }
 
 /** @param {Row} r */
+function trouble(r) {
+  if (!r.trouble) return "";
+  const ago = `${duration(r.trouble.age_ms / 1000)} ago`;
+  return html("span", { class: "pill bad", title: r.trouble.cause }, `${r.trouble.kind}, ${ago}`);
+}
+
+/** @param {Row} r */
 function lasts(r) {
   if (r.lasts_seconds === null) return html("span", { class: "dim" }, "not spending");
   const seconds = Number(r.lasts_seconds);
@@ -80,6 +87,7 @@ export const tables = {
       number("Next position", "next_position"),
       number("In playlist", "listed"),
       number("Gaps", "gaps", "bad"),
+      { title: "Last trouble", cell: trouble },
       { title: "Player", numeric: true, cell: watch },
     ],
   },

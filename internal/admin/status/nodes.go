@@ -67,6 +67,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		g.Problem, g.Workers, g.Referees, g.HeldBytes = cmp.Or(r.Problem, g.Problem), r.Workers, r.Referees, r.HeldBytes
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)
+		s.addTroubles(r.Troubles)
 		for _, key := range r.Linked {
 			links[key]++
 		}
@@ -84,5 +85,15 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	}
 	for i := range s.Operators {
 		s.Operators[i].Connected = connected[s.Operators[i].Name]
+	}
+}
+
+// addTroubles keeps each channel's newest.
+func (s *Summary) addTroubles(troubles map[string]vitals.Trouble) {
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		if t, ok := troubles[c.Name]; ok && (c.Trouble == nil || t.AgeMs < c.Trouble.AgeMs) {
+			c.Trouble = &t
+		}
 	}
 }

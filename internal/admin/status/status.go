@@ -44,6 +44,8 @@ type Channel struct {
 	// Listed counts the positions in the playlist, and Gaps those of them with nothing to play.
 	Listed uint64 `json:"listed"`
 	Gaps   uint32 `json:"gaps"`
+	// Trouble is nil unless a gateway had a gap or a refusal for it in the last 10 minutes.
+	Trouble *vitals.Trouble `json:"trouble"`
 }
 
 // An Account is a broadcaster's balances, and how fast they fall.

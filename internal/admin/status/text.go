@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
@@ -33,6 +34,10 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 	})
 	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
 		return []any{c.Name, c.Account, either(c.Live, "live", "off"), c.Next, c.Listed, c.Gaps}
+	})
+	troubled := slices.DeleteFunc(slices.Clone(s.Channels), func(c Channel) bool { return c.Trouble == nil })
+	table(w, rows, "TROUBLE ON\tAGO\tTIMES\tCAUSE", troubled, func(c Channel) []any {
+		return []any{c.Name, span(new(uint64(c.Trouble.AgeMs / 1000))), c.Trouble.Count, c.Trouble.Cause}
 	})
 	table(w, rows, "ACCOUNT\tLIVE\tDEPOSIT\tRESERVE\tESCROW\tPAID\tPER HOUR\tLASTS", s.Accounts, func(a Account) []any {
 		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, a.PerHour, span(a.LastsSeconds)}

@@ -32,6 +32,18 @@ type Report struct {
 	Total     Traffic     `json:"total"`
 	// Recent covers about the last minute.
 	Recent Traffic `json:"recent"`
+	// Troubles has the channels that had a gap or a refusal here in the last 10 minutes.
+	Troubles map[string]Trouble `json:"troubles,omitempty"`
+}
+
+// A Trouble is the newest cause of a channel's gaps or refusals.
+type Trouble struct {
+	// Kind is "gap", or the code of a refusal.
+	Kind  string `json:"kind"`
+	Cause string `json:"cause"`
+	// Count is how often it has happened since the cause was another.
+	Count int   `json:"count"`
+	AgeMs int64 `json:"age_ms"`
 }
 
 // Handler serves reports to admins. Its server must use Identity.ServerTLS.

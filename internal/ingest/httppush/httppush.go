@@ -82,6 +82,9 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request) (push.Broad
 		return push.Broadcast{}, err
 	}
 	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: [16]byte(body.Nonce)})
+	if err != nil {
+		s.Report(channel, err)
+	}
 	return push.Broadcast{Number: b.Number, Next: b.Next}, err
 }
 

@@ -30,14 +30,24 @@ func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header()[push.HeaderOutcome] = []string{string(result.Outcome())}
+	if result.Gap {
+		w.Header().Set(push.HeaderCause, result.Cause)
+	}
 	w.WriteHeader(http.StatusNoContent)
 }
 
-func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *progress) (ingest.Result, error) {
+func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *progress) (result ingest.Result, err error) {
 	_, channel, err := s.authorizePush(w, r)
 	if err != nil {
 		return ingest.Result{}, err
 	}
+	defer func() {
+		if err != nil && r.Context().Err() == nil { // A publisher that hung up has gone to another gateway.
+			s.Report(channel, err)
+		} else if result.Gap {
+			s.Report(channel, ingest.Gap(result.Cause))
+		}
+	}()
 	b := &body{server: s, records: push.Reader{Body: progress}}
 	trailer, mediaBytes, err := b.begin(r)
 	if err != nil {
@@ -66,7 +76,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	result, err := b.submit(r.Context(), progress, ingest.Segment{
+	result, err = b.submit(r.Context(), progress, ingest.Segment{
 		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), Opened: progress.open,
 	})
 	if err == nil && b.whole {

@@ -45,16 +45,16 @@ func Serve(ctx context.Context, s *ingest.Server, listener net.Listener) error {
 
 func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	defer conn.Close()
+	r := ingest.Request{Protocol: ingest.ProtocolRTMP, Remote: conn.RemoteAddr().String()}
 	peer, err := s.Limits.Enter(conn.RemoteAddr(), func() { conn.Close() })
 	if err != nil {
-		ingest.TurnAway(ingest.ProtocolRTMP, conn.RemoteAddr(), err)
+		s.TurnAway(r, err)
 		return
 	}
 	defer peer.Leave()
 
 	_ = conn.SetDeadline(time.Now().Add(handshakeTimeout))
 	release := context.AfterFunc(ctx, func() { conn.Close() })
-	r := ingest.Request{Protocol: ingest.ProtocolRTMP, Remote: conn.RemoteAddr().String()}
 	var encoder *Conn
 	err = ingest.Parse(func() (err error) { encoder, r.StreamKey, err = Open(conn); return err })
 	if release(); err != nil {
@@ -79,7 +79,7 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 		b, err = s.Begin(ctx, r)
 	}
 	if err != nil {
-		ingest.TurnAway(ingest.ProtocolRTMP, conn.RemoteAddr(), err)
+		s.TurnAway(r, err)
 		dismiss(conn, encoder, err)
 		return
 	}

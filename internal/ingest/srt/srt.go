@@ -115,8 +115,9 @@ func keyIn(id string) (key string, err error) {
 }
 
 func serve(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest) {
+	r := ingest.Request{Protocol: ingest.ProtocolSRT, Remote: request.RemoteAddr().String()}
 	reject := func(err error) {
-		ingest.TurnAway(ingest.ProtocolSRT, request.RemoteAddr(), err)
+		s.TurnAway(r, err)
 		// SRT's access control codes are 1000 plus an HTTP status. The wire adds 1000, which gosrt leaves to us.
 		request.Reject(gosrt.RejectionReason(2000 + ingest.Status(err)))
 	}
@@ -132,7 +133,6 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 		reject(fmt.Errorf("%w request: SRT with a passphrase is not supported", ingest.ErrMalformed))
 		return
 	}
-	r := ingest.Request{Protocol: ingest.ProtocolSRT, Remote: request.RemoteAddr().String()}
 	if r.StreamKey, err = keyIn(request.StreamId()); err == nil {
 		err = s.Admit(ctx, &r)
 	}
@@ -148,7 +148,7 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 	peer.Trust()
 	b, err := read(ctx, s, listener, request, r)
 	if err != nil {
-		ingest.TurnAway(ingest.ProtocolSRT, request.RemoteAddr(), err)
+		s.TurnAway(r, err)
 		return
 	}
 	_ = b.Finish()

@@ -13,8 +13,6 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-var errGap = fmt.Errorf("%w: no worker made a rendition in time, so the playlist has a gap", ingest.ErrUnavailable)
-
 // An answer gathers what became of one upload's segments, for its sender and for any retry.
 type answer struct {
 	channel string
@@ -91,7 +89,7 @@ func (a *answer) record(index int, f *ingest.Flight) {
 	case err != nil:
 		a.err = cmp.Or(a.err, err)
 	case r.Gap:
-		a.placed, a.err = true, cmp.Or(a.err, errGap)
+		a.placed, a.err = true, cmp.Or(a.err, ingest.Gap(r.Cause))
 	default:
 		a.placed, a.partial = true, a.partial || r.Partial
 		a.keep(index, r.Renditions)

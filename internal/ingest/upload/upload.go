@@ -45,13 +45,18 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) error {
+func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
 	request := ingest.Request{StreamKey: r.PathValue("key"), Protocol: ingest.ProtocolHTTP, Remote: r.RemoteAddr}
 	channel, err := s.Pipeline.Authorize(r.Context(), request)
 	if err != nil || r.Method == http.MethodDelete { // ffmpeg deletes old segments, which were never stored.
 		return err
 	}
+	defer func() {
+		if err != nil && !errors.Is(err, ingest.ErrGap) { // The broadcast has reported its gaps.
+			s.Report(channel, err)
+		}
+	}()
 	if err := s.Limits.Acquire(channel); err != nil {
 		return err
 	}

@@ -35,6 +35,8 @@ const (
 	HeaderProgress = "Tombola-Progress"
 	// HeaderOutcome is an Outcome.
 	HeaderOutcome = "Tombola-Outcome"
+	// HeaderCause says in words why the outcome is a gap.
+	HeaderCause = "Tombola-Cause"
 	// HeaderRefusal names the cause of a refusal. The body says it in words.
 	HeaderRefusal = "Tombola-Refusal"
 )

@@ -1,0 +1,127 @@
+package ingest
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+)
+
+// This file is the one way by which the cause of a gap or a refusal reaches the encoder, the log and the channel's status.
+
+const (
+	// A cause that lasts is told again every repeatEvery, and stays in the status for troubleAge after it was last seen.
+	repeatEvery = 10 * time.Second
+	troubleAge  = 10 * time.Minute
+	// maxCauseBytes bounds a cause's text, since it may quote a peer.
+	maxCauseBytes = 400
+)
+
+// ErrGap marks the cause of a segment that was taken, and is listed as a gap.
+var ErrGap = errors.New("a segment became a gap")
+
+// Gap returns the error of a gap with this cause. Its HTTP status is that of ErrUnavailable.
+func Gap(cause string) error { return fmt.Errorf("%w: %s", ErrGap, cause) }
+
+// troubleLog keeps an overload of many channels from filling the log.
+var troubleLog = rate.NewLimiter(20, 200)
+
+// A Trouble is the newest cause of a channel's gaps or refusals.
+type Trouble struct {
+	// Kind is "gap", or the code of a refusal.
+	Kind, Cause string
+	// Count is how often it has happened since the cause was another, and At when it last did.
+	Count int
+	At    time.Time
+
+	told time.Time
+}
+
+// Troubles keeps each channel's newest Trouble. Its zero value is ready.
+type Troubles struct {
+	mu       sync.Mutex
+	channels map[string]Trouble
+	pruned   time.Time
+}
+
+// Report gives the cause of a gap or a refusal to the log, to the channel's status, and to the encoder that is on air, if its
+// protocol can carry one. The channel must be one that Authorize returned. Whatever a Pipeline refuses is reported for it.
+func (s *Server) Report(channel string, cause error) {
+	if !s.Troubles.note(channel, cause, "a channel is losing segments") {
+		return
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if b := s.onAir[channel]; b != nil {
+		b.tell(cause)
+	}
+}
+
+// TurnAway counts and reports a connection that is refused. A broadcast that is on air is not told, since it is another's.
+func (s *Server) TurnAway(r Request, cause error) {
+	const message = "broadcast refused"
+	countRefusal(cause)
+	if r.Channel != "" {
+		s.Troubles.note(r.Channel, cause, message, "protocol", r.Protocol, "remote", r.Remote)
+		return
+	}
+	refusalLog.Do(func() { slog.Warn(message, "protocol", r.Protocol, "remote", r.Remote, "cause", cause) })
+}
+
+// refusalLog keeps unauthenticated peers from filling the log.
+var refusalLog = rate.Sometimes{First: 20, Interval: time.Second}
+
+// note keeps a cause, and logs it if it is news, which it reports.
+func (t *Troubles) note(channel string, cause error, message string, details ...any) (news bool) {
+	now, text, kind := time.Now(), fmt.Sprintf("%.*s", maxCauseBytes, cause), kindOf(cause).code
+	if errors.Is(cause, ErrGap) {
+		kind = "gap"
+	}
+	t.mu.Lock()
+	if t.channels == nil {
+		t.channels = map[string]Trouble{}
+	}
+	t.prune(now)
+	last := t.channels[channel]
+	if last.Cause != text {
+		last = Trouble{Kind: kind, Cause: text}
+	}
+	if news = now.Sub(last.told) >= repeatEvery; news {
+		last.told = now
+	}
+	last.Count, last.At = last.Count+1, now
+	t.channels[channel] = last
+	t.mu.Unlock()
+	if news && troubleLog.Allow() {
+		slog.Warn(message, append([]any{"channel", channel, "kind", kind, "cause", text, "count", last.Count}, details...)...)
+	}
+	return news
+}
+
+func (t *Troubles) prune(now time.Time) {
+	if now.Sub(t.pruned) >= repeatEvery {
+		maps.DeleteFunc(t.channels, func(_ string, old Trouble) bool { return now.Sub(old.At) > troubleAge })
+		t.pruned = now
+	}
+}
+
+// Recent returns the troubles of the last 10 minutes, by channel.
+func (t *Troubles) Recent() map[string]Trouble {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.prune(time.Now())
+	return maps.Clone(t.channels)
+}
+
+// tell leaves a cause for TakeTrouble. A gap does not take the place of a refusal.
+func (b *Broadcast) tell(cause error) {
+	if errors.Is(cause, ErrGap) {
+		b.trouble.CompareAndSwap(nil, &cause)
+	} else {
+		b.trouble.Store(&cause)
+	}
+}
