@@ -29,8 +29,13 @@ gateway:
   network: network.json
   # This gateway's key, from `tombola network issue gateway NAME`.
   key: gateway.key
-  # For viewers, publishers and HTTP uploads.
+  # For viewers, publishers and HTTP uploads, over HTTP/1.1 or HTTP/2.
   http: 127.0.0.1:8080
+  # The same over TLS. "" turns it off.
+  https: ""
+  # Its certificate chain and private key, in PEM. A renewal needs no restart.
+  tls_cert: ""
+  tls_key: ""
   # For encoders. SRT is UDP. "" turns either off.
   rtmp: 127.0.0.1:1935
   srt: 127.0.0.1:8890
@@ -41,7 +46,7 @@ gateway:
   # The base URL at which others reach http. "" means http:// and that address.
   url: ""
   # Bounds the process. Half holds listed segments, and 5/16 media on its way in or out. Past either, ingest is refused.
-  # http takes 8 connections for each MB past the first 48.
+  # http and https together take 8 connections for each MB past the first 48.
   memory_mb: 4096
   # How long a segment stays listed.
   window: 12s

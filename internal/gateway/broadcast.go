@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -55,6 +56,7 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 	case !opens():
 		return "", fmt.Errorf("%w: no channel has this stream key", ingest.ErrUnauthorized)
 	}
+	connlimit.Trust(ctx, name)
 	return name, nil
 }
 

@@ -17,6 +17,11 @@ type Config struct {
 	Key string `yaml:"key"`
 	// HTTP is the address for viewers, publishers and HTTP uploads.
 	HTTP string `yaml:"http"`
+	// HTTPS is an address that serves the same over TLS. Empty turns it off.
+	HTTPS string `yaml:"https"`
+	// TLSCert and TLSKey are the paths of its certificate chain and private key, in PEM.
+	TLSCert string `yaml:"tls_cert"`
+	TLSKey  string `yaml:"tls_key"`
 	// RTMP is the address for encoders that speak RTMP. Empty turns it off.
 	RTMP string `yaml:"rtmp"`
 	// SRT is the UDP address for encoders that speak SRT. Empty turns it off.
@@ -58,6 +63,9 @@ func (c *Config) complete() error {
 	}
 	if c.Window < 8*time.Second || c.Window > 10*time.Minute {
 		return errors.New("gateway.window must be between 8s and 10m")
+	}
+	if c.HTTPS == "" && c.TLSCert+c.TLSKey != "" {
+		return errors.New("gateway.tls_cert and gateway.tls_key are for gateway.https, which is not set; give it an address such as 0.0.0.0:443")
 	}
 	if c.AdvertiseLink == "" {
 		c.AdvertiseLink = c.Link

@@ -16,6 +16,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
+	"github.com/tombola-live/tombola/internal/gateway/readers"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
@@ -44,6 +45,7 @@ type gateway struct {
 	playlists    *playlink.Client
 	segmentStore *segmentstore.Store
 	events       *webhook.Events
+	readers      *readers.Queue
 	cores        cores.Governor
 	valve        cores.Valve
 	draining     atomic.Bool
@@ -92,6 +94,7 @@ func open(config Config) (*gateway, error) {
 		ledger:    client.New(network, id),
 		playlists: playlink.NewClient(network, id),
 		events:    webhook.NewEvents(config.EventWebhook, id.Certificate.Name),
+		readers:   readers.New(),
 		buyNow:    make(chan struct{}, 1),
 		lodgeNow:  make(chan struct{}, 1),
 		lodging:   make(chan struct{}),

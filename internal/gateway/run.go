@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,16 +20,12 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
-	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
-	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/web"
 )
 
 const (
-	// An HTTP connection takes about 25 KB, so these take what media and the program itself leave of memory_mb.
-	connectionsPerMB, programMB = 8, 48
 	// drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
 	drainTimeout = 12 * time.Second
 	// The heap is mostly media bytes, which cost the collector nothing to mark, so it need not be left to double.
@@ -70,6 +67,7 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error { return g.playlists.Run(life) })
 	core.Go(func() error { return g.cores.Run(life) })
 	core.Go(func() error { return g.segmentStore.Run(life) })
+	core.Go(func() error { return g.readers.Run(life) })
 	core.Go(func() error {
 		work := transport.Protocol{Name: work.Protocol, Limits: work.Limits, Serve: g.serveWorker}
 		return transport.NewServer(g.trust).Serve(life, ports.link, g.id.ServerTLS(g.network.Key), g.vitals(life), work, g.segmentStore.Protocol())
@@ -89,17 +87,8 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	defer unexport()
 	intake := ingest.NewServerWithin(g, memory)
 	uploads := upload.New(intake)
-	server := &http.Server{
-		Handler:           g.routes(uploads, httppush.New(intake), memory),
-		ReadHeaderTimeout: 10 * time.Second,
-		IdleTimeout:       time.Minute,
-		MaxHeaderBytes:    16 << 10,
-		ErrorLog:          crash.ServerLog(),
-	}
-	connlimit.BoundRequests(server)
-	defer server.Close()
+	defer g.serveHTTP(ports, g.routes(uploads, httppush.New(intake), memory))()
 	encoders, ctx := errgroup.WithContext(ctx)
-	go server.Serve(lineUp(ports.http)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
 	go g.failOver(ctx, intake)
 	if ports.rtmp != nil {
 		encoders.Go(func() error { return rtmp.Serve(ctx, intake, ports.rtmp) })
@@ -141,13 +130,13 @@ func (g *gateway) routes(uploads, pushes http.Handler, memory *budget.Budget) ht
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", pushes)
-	mux.Handle("/hls/", hls.NewHandler(g.playlists, g.segmentStore, g.mayExist, memory))
-	mux.Handle("/watch/", web.Player(g.network.Key, func() (urls []string) {
+	mux.Handle("/hls/", g.readers.Handler(hls.NewHandler(g.playlists, g.segmentStore, g.mayExist, memory)))
+	mux.Handle("/watch/", g.readers.Handler(web.Player(g.network.Key, func() (urls []string) {
 		for _, gw := range g.registry.Gateways() {
 			urls = append(urls, gw.GetUrl())
 		}
 		return urls
-	}))
+	})))
 	return mux
 }
 
@@ -162,8 +151,9 @@ func (g *gateway) mayExist(ctx context.Context, channel string) bool {
 }
 
 type ports struct {
-	http, link, rtmp net.Listener
-	srt              *srt.Listener
+	http, https, link, rtmp net.Listener
+	tls                     *tls.Config
+	srt                     *srt.Listener
 }
 
 // listen binds before joining, so that a second gateway of one name does not displace the first.
@@ -177,8 +167,9 @@ func listen(config Config) (p ports, err error) {
 		return l
 	}
 	p.http, p.link = bind("http", config.HTTP), bind("link", config.Link)
-	if err == nil {
-		p.http = connlimit.New("http", (config.MemoryMB-programMB)*connectionsPerMB).Listener(p.http)
+	if config.HTTPS != "" && err == nil {
+		p.tls, err = loadTLS(config)
+		p.https = bind("https", config.HTTPS)
 	}
 	if config.RTMP != "" {
 		p.rtmp = bind("rtmp", config.RTMP)
@@ -195,7 +186,7 @@ func (p ports) close() {
 	if p.srt != nil {
 		p.srt.Close()
 	}
-	for _, l := range []net.Listener{p.http, p.link, p.rtmp} {
+	for _, l := range []net.Listener{p.http, p.https, p.link, p.rtmp} {
 		if l != nil {
 			_ = l.Close()
 		}

@@ -21,6 +21,8 @@ const (
 	blockLimit = 3 * targetSeconds * time.Second
 	// readLimit is enough to ride out an election in a playlist group.
 	readLimit = 3 * time.Second
+	// After a blocking reload in vain, a read that is done in recheckLimit shows that the channel is late, and not the gateway.
+	recheckLimit = 100 * time.Millisecond
 )
 
 // Playlists reads a channel's current view. With wait, it blocks until that position is in it, or the broadcast has ended.
@@ -77,9 +79,12 @@ func (h *handler) read(ctx context.Context, channel string, wait *proof.Position
 	if wait != nil {
 		limit = blockLimit
 	}
-	ctx, cancel := context.WithTimeout(ctx, limit)
-	defer cancel()
-	view, err := h.playlists.Read(ctx, channel, wait)
+	view, err := h.readWithin(ctx, limit, channel, wait)
+	if wait != nil && errors.Is(err, context.DeadlineExceeded) {
+		if view, err = h.readWithin(ctx, recheckLimit, channel, nil); err == nil && !view.Ended && view.Next() <= *wait {
+			return nil, errLate
+		}
+	}
 	switch {
 	case err == nil:
 		return h.pages.of(channel, view), nil
@@ -87,6 +92,12 @@ func (h *handler) read(ctx context.Context, channel string, wait *proof.Position
 		return nil, errOffAir
 	}
 	return nil, errNotCurrent
+}
+
+func (h *handler) readWithin(ctx context.Context, limit time.Duration, channel string, wait *proof.Position) (*playlist.View, error) {
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	return h.playlists.Read(ctx, channel, wait)
 }
 
 func (h *handler) serveMultivariant(w http.ResponseWriter, r *http.Request, channel string) error {

@@ -21,19 +21,24 @@ func requireRefused(t *testing.T, status int, w *httptest.ResponseRecorder, what
 	require.Equal(t, "*", w.Header().Get("Access-Control-Allow-Origin"), what...)
 }
 
-func TestRefusalsAreNotCacheable(t *testing.T) {
+func requireCacheable(t *testing.T, status int, w *httptest.ResponseRecorder, what ...any) {
+	t.Helper()
+	require.Equal(t, status, w.Code, what...)
+	require.Equal(t, "public, max-age=1", w.Header().Get("Cache-Control"), what...)
+	require.Equal(t, "*", w.Header().Get("Access-Control-Allow-Origin"), what...)
+}
+
+func TestOnlyRefusalsOfAWholeChannelOrOfNoFileAreCacheable(t *testing.T) {
 	o := newOrigin()
-	requireRefused(t, 404, o.get("index.m3u8"), "before the first broadcast")
+	requireCacheable(t, 404, o.get("index.m3u8"), "before the first broadcast")
 	o.show(playlist.View{First: 10, Entries: o.entries(10, 3)})
+	for _, file := range []string{"", "1080p.m3u8", "1080p.m3u8?_HLS_msn=13", "-1.proof", "720p/10-00.ts", "720p/10-gap.ts"} {
+		requireCacheable(t, 404, o.get(file), file)
+	}
 	for file, status := range map[string]int{
-		"":                                      404,
-		"1080p.m3u8":                            404,
-		"1080p.m3u8?_HLS_msn=13":                404,
 		"9.proof":                               404,
 		"13.proof":                              404,
-		"-1.proof":                              404,
 		segmentPath(13, "720p"):                 404,
-		"720p/10-00.ts":                         404,
 		"720p.m3u8?_HLS_msn=15":                 400,
 		"720p.m3u8?_HLS_msn=soon":               400,
 		"720p.m3u8?_HLS_part=1":                 400,
@@ -46,7 +51,7 @@ func TestRefusalsAreNotCacheable(t *testing.T) {
 
 	w, reads := httptest.NewRecorder(), o.reads
 	o.handler.ServeHTTP(w, httptest.NewRequest(http.MethodGet, "/hls/made-up/index.m3u8", nil))
-	requireRefused(t, 404, w)
+	requireCacheable(t, 404, w)
 	require.Equal(t, reads, o.reads)
 }
 
@@ -82,8 +87,13 @@ func TestBlockingReload(t *testing.T) {
 		require.Equal(t, "public, max-age=6", w.Header().Get("Cache-Control"))
 		require.Equal(t, reads+1, o.reads)
 
-		requireRefused(t, 503, after(6*time.Second, playlist.View{Entries: entries[:3]}, "720p.m3u8?_HLS_msn=4"))
+		requireCacheable(t, 503, after(6*time.Second, playlist.View{Entries: entries[:3]}, "720p.m3u8?_HLS_msn=4"), "the channel is late")
 		synctest.Wait()
+
+		fail := func(err error) { o.mu.Lock(); o.err = err; o.mu.Unlock() }
+		time.AfterFunc(time.Second, func() { fail(errors.New("no leader")) })
+		requireRefused(t, 503, o.get("720p.m3u8?_HLS_msn=4"), "the gateway is out of touch")
+		fail(nil)
 
 		// The handler last saw three entries, by which 6 would be too far ahead.
 		o.show(playlist.View{Entries: entries})

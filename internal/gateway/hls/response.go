@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"net/http"
+	"slices"
 	"strconv"
 	"time"
 
@@ -64,6 +65,7 @@ var (
 	errNoRendition  = &refusal{http.StatusNotFound, "the channel has no such rendition; see index.m3u8"}
 	errNoFile       = &refusal{http.StatusNotFound, "there is no such file; start from index.m3u8"}
 	errNoSegment    = &refusal{http.StatusNotFound, "the playlist lists no such segment"}
+	errLate         = &refusal{http.StatusServiceUnavailable, "the channel's next segment is late; reload without _HLS_msn"}
 	errNotCurrent   = &refusal{http.StatusServiceUnavailable, "no current playlist came in time; try again, or try another gateway"}
 	errNoMemory     = &refusal{http.StatusServiceUnavailable, "this gateway has no memory for so large a segment now; try again, or try another gateway"}
 	errNoHolder     = &refusal{http.StatusServiceUnavailable, "the gateways that hold the segment did not answer; try again, or try another gateway"}
@@ -89,14 +91,19 @@ func admit(w http.ResponseWriter, r *http.Request) bool {
 	return false
 }
 
-// refuse forbids caching: what is missing now may be listed in a moment.
+// everywhere lists the refusals that every gateway would give, and that all of a channel's viewers get at once.
+// A cache may keep them as long as a playlist. The others are one gateway's trouble, or would make a player skip a segment.
+var everywhere = []*refusal{errNoChannel, errOffAir, errNoRendition, errNoFile, errLate}
+
 func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	cause := errNotCurrent
 	errors.As(err, &cause)
 	if r.Context().Err() == nil {
 		refused.WithLabelValues(strconv.Itoa(cause.status)).Inc()
 	}
-	w.Header().Set("Cache-Control", "no-store")
+	if w.Header().Set("Cache-Control", "no-store"); slices.Contains(everywhere, cause) {
+		w.Header()["Cache-Control"] = livePlaylist.cacheControl
+	}
 	if cause.status == http.StatusServiceUnavailable {
 		w.Header().Set("Retry-After", "1")
 	}

@@ -24,8 +24,8 @@ func TestTheLargestOriginLosesItsOldestSlot(t *testing.T) {
 		slot.Release()
 		slot.Release()
 	}
-	require.Zero(t, limiter.taken)
-	require.Empty(t, limiter.origins)
+	require.Zero(t, limiter.unauthenticated.taken)
+	require.Empty(t, limiter.unauthenticated.origins)
 }
 
 func TestOneIPv6UserIsOneOrigin(t *testing.T) {
@@ -60,7 +60,7 @@ func TestListenerClosesTheConnectionSilentLongest(t *testing.T) {
 		client, err := net.Dial("tcp", bound.Addr().String())
 		require.NoError(t, err)
 		t.Cleanup(func() { client.Close() })
-		server, err = limiter.Listener(bound).Accept()
+		server, err = limiter.Listener(bound, nil).Accept()
 		require.NoError(t, err)
 		return client, server
 	}
@@ -78,5 +78,5 @@ func TestListenerClosesTheConnectionSilentLongest(t *testing.T) {
 	require.ErrorIs(t, err, io.EOF)
 	speak()
 	require.NoError(t, served.Close())
-	require.Equal(t, 1, limiter.taken)
+	require.Equal(t, 1, limiter.unauthenticated.taken)
 }

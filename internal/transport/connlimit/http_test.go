@@ -22,7 +22,7 @@ func serve(t *testing.T, slots int, handler http.HandlerFunc) (dial func(text st
 	require.NoError(t, err)
 	server := &http.Server{Handler: handler, ReadHeaderTimeout: time.Minute, ErrorLog: crash.ServerLog()}
 	connlimit.BoundRequests(server)
-	go server.Serve(connlimit.New("test", slots).Listener(listener)) //nolint:errcheck // It ends with the test.
+	go server.Serve(connlimit.New("test", slots).Listener(listener, nil)) //nolint:errcheck // It ends with the test.
 	t.Cleanup(func() { server.Close() })
 	return func(text string) net.Conn {
 		conn, err := net.Dial("tcp", listener.Addr().String())

@@ -29,25 +29,35 @@ func Origin(remote net.Addr) string {
 
 // A Limiter has a fixed number of slots. A newcomer always gets one: when all are taken, the origin with
 // the most loses its oldest. Refusing newcomers instead would let whoever came first keep everyone else out.
+// Slots that are trusted are spared, as long as they are no more than half.
 type Limiter struct {
 	slots   int
 	evicted prometheus.Counter
 
-	mu       sync.Mutex
-	taken    int
-	arrivals uint64
-	origins  map[string]*originSlots
-	largest  originHeap
+	mu                       sync.Mutex
+	arrivals                 uint64
+	unauthenticated, trusted pool
+}
+
+// A pool is the slots of one kind that are taken.
+type pool struct {
+	taken   int
+	origins map[string]*originSlots
+	largest originHeap
 }
 
 // New returns a limiter with all slots free. The name labels its metric.
 func New(name string, slots int) *Limiter {
-	return &Limiter{slots: slots, evicted: turnedAway.WithLabelValues(name), origins: map[string]*originSlots{}}
+	return &Limiter{
+		slots: slots, evicted: turnedAway.WithLabelValues(name),
+		unauthenticated: pool{origins: map[string]*originSlots{}}, trusted: pool{origins: map[string]*originSlots{}},
+	}
 }
 
 // A Slot is held until it is released or lost.
 type Slot struct {
 	limiter *Limiter
+	pool    *pool
 	owner   *originSlots
 	place   *list.Element // nil once the slot is free
 	evict   func()
@@ -66,22 +76,40 @@ func (r *Limiter) Acquire(origin string, evict func()) *Slot {
 func (r *Limiter) acquire(origin string, evict func()) (slot, loser *Slot) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	if r.taken == r.slots {
-		loser = r.largest[0].slots.Front().Value.(*Slot)
+	if from := &r.unauthenticated; from.taken+r.trusted.taken == r.slots {
+		if r.trusted.taken > from.taken {
+			from = &r.trusted
+		}
+		loser = from.largest[0].slots.Front().Value.(*Slot)
 		loser.free()
 	}
-	p := r.origins[origin]
-	if p == nil {
-		r.arrivals++
-		p = &originSlots{origin: origin, since: r.arrivals}
-		r.origins[origin] = p
-		heap.Push(&r.largest, p)
-	}
-	slot = &Slot{limiter: r, owner: p, evict: evict}
-	slot.place = p.slots.PushBack(slot)
-	r.taken++
-	heap.Fix(&r.largest, p.index)
+	slot = &Slot{limiter: r, evict: evict}
+	slot.take(&r.unauthenticated, origin)
 	return slot, loser
+}
+
+func (s *Slot) take(from *pool, origin string) {
+	p := from.origins[origin]
+	if p == nil {
+		s.limiter.arrivals++
+		p = &originSlots{origin: origin, since: s.limiter.arrivals}
+		from.origins[origin] = p
+		heap.Push(&from.largest, p)
+	}
+	s.pool, s.owner, s.place = from, p, p.slots.PushBack(s)
+	from.taken++
+	heap.Fix(&from.largest, p.index)
+}
+
+// trust counts the slot under a name that its holder has proved, in place of its origin.
+func (s *Slot) trust(name string) {
+	r := s.limiter
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if s.place != nil && s.pool != &r.trusted {
+		s.free()
+		s.take(&r.trusted, name)
+	}
 }
 
 // renew makes the slot its origin's newest.
@@ -103,7 +131,7 @@ func (s *Slot) Release() {
 }
 
 func (s *Slot) free() {
-	r, p := s.limiter, s.owner
+	r, p := s.pool, s.owner
 	p.slots.Remove(s.place)
 	s.place = nil
 	r.taken--

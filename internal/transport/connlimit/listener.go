@@ -2,6 +2,8 @@ package connlimit
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
 	"net"
 	"sync/atomic"
 
@@ -10,11 +12,17 @@ import (
 
 // Listener gives a slot to each connection of a TCP listener. Bytes that arrive renew the slot,
 // so the connection that an origin loses is the one that has been silent longest.
-func (r *Limiter) Listener(l net.Listener) net.Listener { return listener{l.(*net.TCPListener), r} }
+//
+// With a config, the connections speak TLS. net/http does not see that, so that heads can be counted
+// after they are decrypted. It finds HTTP/2 by its preface, as it does without TLS.
+func (r *Limiter) Listener(l net.Listener, config *tls.Config) net.Listener {
+	return listener{l.(*net.TCPListener), r, config}
+}
 
 type listener struct {
 	*net.TCPListener
 	limiter *Limiter
+	config  *tls.Config
 }
 
 func (l listener) Accept() (net.Conn, error) {
@@ -22,15 +30,24 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &limitedConn{Conn: tcp.Direct(conn)}
-	c.slot = l.limiter.Acquire(Origin(conn.RemoteAddr()), func() { _ = conn.Close(); c.endRequests() })
+	c := &limitedConn{halfCloser: tcp.Direct(conn), origin: Origin(conn.RemoteAddr())}
+	if l.config != nil {
+		c.halfCloser = tls.Server(c.halfCloser, l.config)
+	}
+	c.slot = l.limiter.Acquire(c.origin, func() { _ = conn.Close(); c.endRequests() })
 	return c, nil
 }
 
-// limitedConn embeds the concrete type, which keeps vectored writes and half-closing.
+// A halfCloser lets net/http deliver a refusal to a client that is still sending.
+type halfCloser interface {
+	net.Conn
+	CloseWrite() error
+}
+
 type limitedConn struct {
-	*tcp.Conn
-	slot *Slot
+	halfCloser
+	origin string
+	slot   *Slot
 	// These are used only under BoundRequests.
 	head   headCounter
 	cancel atomic.Pointer[context.CancelFunc]
@@ -43,9 +60,11 @@ func (c *limitedConn) endRequests() {
 }
 
 func (c *limitedConn) Read(p []byte) (int, error) {
-	n, err := c.Conn.Read(p)
+	n, err := c.halfCloser.Read(p)
 	if n > 0 {
 		c.slot.renew()
+	} else if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
+		_, _ = plain.Conn.Write([]byte("HTTP/1.0 400 Bad Request\r\n\r\nthis port speaks HTTPS; use an https:// URL\n"))
 	}
 	if err := c.head.count(p[:n]); err != nil {
 		return 0, err
@@ -53,8 +72,9 @@ func (c *limitedConn) Read(p []byte) (int, error) {
 	return n, err
 }
 
+// Close keeps the slot while TLS says goodbye, which may take seconds.
 func (c *limitedConn) Close() error {
-	c.slot.Release()
+	defer c.slot.Release()
 	c.endRequests()
-	return c.Conn.Close()
+	return c.halfCloser.Close()
 }

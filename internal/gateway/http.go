@@ -1,0 +1,91 @@
+package gateway
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
+)
+
+const (
+	// An HTTP connection or stream takes about 25 KB, so these take what media and the program itself leave of memory_mb.
+	connectionsPerMB, programMB = 8, 48
+	// A renewed certificate is in use within certificateCheck.
+	certificateCheck = 10 * time.Second
+)
+
+// serveHTTP serves HTTP/1.1 and HTTP/2 on the http and https ports, until stop is called.
+func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
+	limiter := connlimit.New("http", (g.config.MemoryMB-programMB)*connectionsPerMB)
+	serve := func(l net.Listener, config *tls.Config) *http.Server {
+		server := &http.Server{
+			Handler:           handler,
+			ReadHeaderTimeout: 10 * time.Second,
+			IdleTimeout:       time.Minute,
+			MaxHeaderBytes:    16 << 10,
+			ErrorLog:          crash.ServerLog(),
+			ConnContext:       func(ctx context.Context, _ net.Conn) context.Context { return g.readers.Connected(ctx, config != nil) },
+			Protocols:         new(http.Protocols),
+			HTTP2: &http.HTTP2Config{
+				// Each blocking reload holds a stream.
+				MaxConcurrentStreams: 1000,
+				// The budget does not count these bytes. A stream's window carries 20 Mbit/s over 100 ms.
+				MaxReadFrameSize: 16 << 10, MaxReceiveBufferPerStream: 256 << 10, MaxReceiveBufferPerConnection: 1 << 20,
+				// A download that is cut off lets go of its bytes only once its connection moves or ends.
+				WriteByteTimeout: 10 * time.Second,
+			},
+		}
+		server.Protocols.SetHTTP1(true)
+		server.Protocols.SetUnencryptedHTTP2(true) // The listener takes TLS off.
+		connlimit.BoundRequests(server)
+		go server.Serve(g.readers.Listener(limiter.Listener(l, config), config != nil)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+		return server
+	}
+	servers := []*http.Server{serve(ports.http, nil)}
+	if ports.https != nil {
+		servers = append(servers, serve(ports.https, ports.tls))
+	}
+	return func() {
+		for _, server := range servers {
+			_ = server.Close()
+		}
+	}
+}
+
+// loadTLS reads the certificate of the https port, and reads it again now and then, so that a renewal needs no restart.
+func loadTLS(config Config) (*tls.Config, error) {
+	if config.TLSCert == "" || config.TLSKey == "" {
+		return nil, errors.New("gateway.https needs a certificate; set gateway.tls_cert and gateway.tls_key to its PEM files")
+	}
+	var current atomic.Pointer[tls.Certificate]
+	load := func() error {
+		certificate, err := tls.LoadX509KeyPair(config.TLSCert, config.TLSKey)
+		if err != nil {
+			return fmt.Errorf("gateway.tls_cert and gateway.tls_key must be a certificate and its key, in PEM: %w", err)
+		}
+		current.Store(&certificate)
+		return nil
+	}
+	reload := rate.Sometimes{Interval: certificateCheck}
+	return &tls.Config{
+		NextProtos: []string{"h2", "http/1.1"},
+		GetCertificate: func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+			reload.Do(func() {
+				if err := load(); err != nil {
+					slog.Warn("kept the last certificate", "error", err)
+				}
+			})
+			return current.Load(), nil
+		},
+	}, load()
+}

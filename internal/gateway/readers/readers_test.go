@@ -1,0 +1,133 @@
+package readers
+
+import (
+	"context"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// spentQueue has no credit, and gets rounds only from the test.
+func spentQueue() *Queue {
+	q := New()
+	q.credit = 0
+	return q
+}
+
+func TestTurnsGoToTheOldestConnectionsAndTheEarliestRequestsAlike(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, served := spentQueue(), make(chan uint64, 1)
+		for _, connection := range []uint64{9, 8, 7, 1, 1, 2} {
+			go func() { _ = q.wait(t.Context(), connection, requestCost); served <- connection }()
+			synctest.Wait()
+		}
+		for _, want := range []uint64{1, 9, 1, 8, 2, 7} {
+			q.round(time.Now(), requestCost)
+			require.Equal(t, want, <-served)
+		}
+		require.Equal(t, 6*requestCost, q.Used())
+	})
+}
+
+func TestAViewerWhoLeavesTakesNoTurn(t *testing.T) {
+	q := spentQueue()
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	require.ErrorIs(t, q.wait(ctx, 1, time.Second), context.Canceled)
+	q.round(time.Now(), requestCost)
+	require.NoError(t, q.wait(ctx, 2, requestCost))
+}
+
+func TestOnlyALargeAnswerToANewcomerIsRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := spentQueue()
+		get := func(bytes int) *httptest.ResponseRecorder {
+			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(q.Connected(t.Context(), false), http.MethodGet, "/", nil)
+			go q.Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+				w.Header().Set("Content-Length", strconv.Itoa(bytes))
+				w.Header().Set("Cache-Control", "immutable")
+				w.Header().Set("Etag", `"x"`)
+				_, _ = w.Write(make([]byte, bytes))
+			})).ServeHTTP(w, r)
+			synctest.Wait()
+			return w
+		}
+		old, segment, playlist := get(1<<20), get(1<<20), get(500)
+		require.Zero(t, old.Body.Len()+segment.Body.Len()+playlist.Body.Len())
+		time.Sleep(2 * holdFor)
+		q.round(time.Now(), time.Second)
+		synctest.Wait()
+
+		require.Equal(t, 1<<20, old.Body.Len())
+		require.Equal(t, 500, playlist.Body.Len())
+		require.Equal(t, http.StatusServiceUnavailable, segment.Code)
+		require.Equal(t, errBusy.Error()+"\n", segment.Body.String())
+		require.Equal(t, "no-store", segment.Header().Get("Cache-Control"))
+		require.Empty(t, segment.Header().Get("Etag")+segment.Header().Get("Content-Length"))
+	})
+}
+
+type endlessListener struct{ net.Listener }
+
+func (endlessListener) Accept() (net.Conn, error) { return &net.TCPConn{}, nil }
+
+func TestConnectionsAreAcceptedABatchAtATimeWhateverAnswersWait(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q := spentQueue()
+		q.acceptCredit = 3 * connectionCost
+		l := q.Listener(endlessListener{}, false).(*listener)
+		var accepted atomic.Int32
+		go func() {
+			for range 10 {
+				_, _ = l.Accept()
+				accepted.Add(1)
+			}
+		}()
+		synctest.Wait()
+		require.EqualValues(t, 3, accepted.Load())
+		q.round(time.Now(), 2*connectionCost)
+		synctest.Wait()
+		require.EqualValues(t, 5, accepted.Load())
+		l.stop()
+	})
+}
+
+// A message through a pipe stands for a segment's step. It is timed in answers, which a busy machine does not change.
+func TestOtherWorkWaitsForFewOfManyReaders(t *testing.T) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(1))
+	const viewers, steps = 2000, 50
+	ctx, cancel := context.WithCancel(t.Context())
+	var all sync.WaitGroup
+	defer all.Wait()
+	defer cancel()
+	q := New()
+	all.Go(func() { _ = q.Run(ctx) })
+	var answers, began atomic.Int64
+	for i := range uint64(viewers) {
+		all.Go(func() {
+			for began.Add(1); ctx.Err() == nil && q.wait(ctx, i, 10*requestCost) == nil; runtime.Gosched() {
+				answers.Add(1)
+			}
+		})
+	}
+	step, err := newYielder()
+	require.NoError(t, err)
+	defer step.close()
+	for began.Load() < viewers || answers.Load() < viewers {
+		step.yield()
+	}
+	before := answers.Load()
+	for range steps {
+		step.yield()
+	}
+	require.Less(t, (answers.Load()-before)/steps, int64(viewers/20))
+}
