@@ -171,7 +171,7 @@ func (g *gateway) closeEarly(t *transcoding) {
 	whole.Ms = max(whole.Ms, 1)
 	src, err := g.signSource(t.Header, whole, segment.Trailer{Source: proof.Source{DurationMs: whole.Ms, Frames: whole.Frames}, Ingested: time.Now()})
 	if err != nil {
-		g.abandon(t) // Nothing of it can be transcoded.
+		g.schedule(func(now time.Time) { g.scheduler.Damaged(now, &t.Segment) })
 		return
 	}
 	g.end(t, src, false)

@@ -53,6 +53,8 @@ type task struct {
 
 	// unsampled says that its own coins asked for no check. Those of a later hedge do not hold it up.
 	unsampled bool
+	// owed says that its ticket stands with no output, because the source was damaged.
+	owed bool
 	// passed says that it has counted toward its worker's probation.
 	passed bool
 	// accused says that its output awaits a referee's ruling, and claims are the tasks that a dispute rules on.
@@ -185,8 +187,19 @@ func (s *Scheduler) cancel(t *task) {
 	}
 }
 
+// payForDamage lets a job's tickets stand, for as much of the source as each task was sent. No receipt can
+// come of a damaged source, and its sender would otherwise have the workers' time for nothing.
+func (s *Scheduler) payForDamage(j *job) {
+	for _, t := range slices.Concat(j.tasks, j.failed) {
+		if t.pay != nil && t.output == nil {
+			t.owed = true
+			s.payer.Trim(t.pay, t.worker.Rate.Price(j.profile, t.chunks[len(t.chunks)-1].toMs))
+		}
+	}
+}
+
 func (s *Scheduler) void(t *task) {
-	if t.pay != nil {
+	if t.pay != nil && !t.owed {
 		s.payer.Void(t.pay)
 		t.pay = nil
 	}

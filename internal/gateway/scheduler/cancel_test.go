@@ -105,7 +105,7 @@ func TestAbandonedSegmentCostsNothingMore(t *testing.T) {
 	}
 }
 
-func TestLateResultThatIsWrongIsDisputedAndUnpaid(t *testing.T) {
+func TestLateResultThatIsWrongIsDisputed(t *testing.T) {
 	w := warm(t, 20)
 	o, holder, task := w.silenced()
 	w.run(time.Second)
@@ -113,7 +113,6 @@ func TestLateResultThatIsWrongIsDisputedAndUnpaid(t *testing.T) {
 	task.wrong = true
 	holder.deliver(task)
 	w.run(2 * time.Second)
-	require.True(t, w.void[task.Pay])
 	require.True(t, holder.Banned)
 }
 

@@ -79,8 +79,9 @@ func TestCheatOnProbationPublishesNothing(t *testing.T) {
 	cheat.answer = lie
 	requireComplete(t, w.load(20, 20*time.Second)...)
 	require.NotZero(t, w.Counts.FoundWrong)
+	require.True(t, cheat.Banned, "the ledger pays a convict nothing")
 	for _, task := range cheat.history {
-		require.True(t, w.void[task.Pay])
+		require.Equal(t, !task.signed, w.void[task.Pay])
 	}
 	require.Empty(t, w.TakePasses())
 }
@@ -224,7 +225,7 @@ func TestBanDropsUnlistedOutputsAndWhatReplacesThemIsChecked(t *testing.T) {
 	require.NotZero(t, w.Counts.FoundWrong)
 	require.Len(t, first.history, 4)
 	for _, task := range first.history {
-		require.True(t, w.void[task.Pay])
+		require.Equal(t, !task.signed, w.void[task.Pay])
 	}
 	for _, out := range o.Outputs {
 		require.NotEqual(t, first.Key, out.Receipt.Worker)
@@ -309,7 +310,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 			require.Zero(t, f.held)
 			require.Zero(t, f.accusations)
 			for _, task := range f.history {
-				if task.Pay != nil && !w.void[task.Pay] {
+				if task.Pay != nil && !w.void[task.Pay] && !w.foundDamaged(task.job) {
 					require.True(t, task.signed && task.ended, "a ticket stands without a receipt for the whole source")
 					require.Equal(t, f.Rate.Price(task.Profile, uint32(task.bytes)), task.Pay.Ticket.Size)
 				}

@@ -28,6 +28,9 @@ func (s *Scheduler) compare(t *task) {
 		}
 		return
 	}
+	if !j.disputed && !j.seg.unwanted && j.seg.stage < listed {
+		s.actions.Disputed = append(s.actions.Disputed, j.seg)
+	}
 	if j.disputed = true; j.seg.stage < done && j.accepted != j.verdict {
 		j.accepted = nil
 	}
@@ -63,11 +66,11 @@ func (s *Scheduler) acquit(t *task) {
 }
 
 // rule applies a referee's output to the claims that it was sent. The ban comes apart, through Update.
+// A wrong output keeps its ticket: the ledger holds a convict's wins, and pays them only if the conviction is overturned.
 func (s *Scheduler) rule(verdict *task) {
 	for _, claim := range verdict.claims {
 		if s.acquit(claim); !claim.agrees(verdict) {
 			s.Counts.FoundWrong++
-			s.void(claim)
 			claim.job.tasks = remove(claim.job.tasks, claim)
 		}
 	}
@@ -76,9 +79,6 @@ func (s *Scheduler) rule(verdict *task) {
 // distrust takes a cheat's tasks away, and drops its unlisted outputs.
 func (s *Scheduler) distrust(w *Worker) {
 	s.reassign(w)
-	for _, t := range w.cancelled {
-		s.void(t)
-	}
 	for _, seg := range s.segments {
 		dropped := false
 		for _, j := range seg.jobs {
@@ -87,7 +87,6 @@ func (s *Scheduler) distrust(w *Worker) {
 					continue
 				}
 				s.acquit(t)
-				s.void(t)
 				j.tasks, dropped = remove(j.tasks, t), true
 				// What it confirmed, or what takes its place, is not listed on one worker's word.
 				if j.requireCheck(); j.accepted != j.verdict {

@@ -49,6 +49,8 @@ type job struct {
 	// avoid holds the workers that failed it. engineFailures counts those whose failure may be the source's.
 	avoid          []*Worker
 	engineFailures int
+	// failed holds the tasks of those failures until it closes. Their tickets stand if the source is found damaged.
+	failed []*task
 
 	// Once set, these stay set: losing a copy never waives a check.
 	check, spot, disputed bool
@@ -189,6 +191,10 @@ func (s *Scheduler) giveUp(j *job) {
 
 // close cancels every running task of a closed job but its disputes.
 func (s *Scheduler) close(j *job) {
+	for _, t := range j.failed {
+		s.void(t)
+	}
+	j.failed = nil
 	// A worker that fell behind is at fault only if another kept up. Otherwise the source may be, or the whole fleet's links.
 	anotherKeptUp := j.has(func(t *task) bool {
 		return !t.lagged && !t.worker.referee && (t.state == running && t.finished > 0 || t.state == delivered)

@@ -73,9 +73,8 @@ func (s *Scheduler) Delivered(now time.Time, w *Worker, id work.TaskID, out *Out
 		return
 	}
 	t := w.answered(id)
-	if t.state == cancelled && (w.referee || w.Banned || out == nil) {
-		s.void(t)
-		return
+	if t.state == cancelled && (w.Banned || out == nil) {
+		return // Its ticket is held with the convict's others.
 	}
 	j, wasCancelled := t.job, t.state == cancelled
 	if wasCancelled {
@@ -87,6 +86,8 @@ func (s *Scheduler) Delivered(now time.Time, w *Worker, id work.TaskID, out *Out
 	switch t.output = out; {
 	case out.Malformed || out.Missing:
 		s.takeFlawed(t)
+	case wasCancelled && w.referee:
+		t.state = delivered // A referee gains nothing by choosing its moment.
 	case wasCancelled:
 		s.takeLate(t)
 	default:
@@ -144,20 +145,28 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	if t == nil {
 		return
 	}
-	if s.void(t); t.state == cancelled {
+	// A worker that is on trial has no benefit of the doubt.
+	engineFailed, trusted := cause == work.BadSource || cause == work.Failed, w.failures < ejectAt
+	j := t.job
+	if t.state == running && engineFailed && trusted && t.pay != nil {
+		j.failed = append(j.failed, t)
+	} else {
+		s.void(t)
+	}
+	if t.state == cancelled {
 		return
 	}
 	s.Counts.Declined++
-	j := t.job
 	s.stop(t, cancelled)
 	j.tasks = remove(j.tasks, t)
-	// A worker that is on trial has no benefit of the doubt.
-	engineFailed, trusted := cause == work.BadSource || cause == work.Failed, w.failures < ejectAt
 	switch {
 	case cause == work.Full && trusted && t.finished == 0 && !t.lagged:
 		w.load.Credit = 0
 		s.fail(w, fullFailure)
-	case w.referee && (cause == work.BadSource || engineFailed && j.engineFailures >= maxEngineFailures):
+	case w.referee && cause == work.BadSource:
+		s.payForDamage(j)
+		s.giveUp(j)
+	case w.referee && engineFailed && j.engineFailures >= maxEngineFailures:
 		s.giveUp(j)
 	case engineFailed && trusted:
 		j.engineFailures++

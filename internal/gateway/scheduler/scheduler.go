@@ -52,8 +52,10 @@ type Actions struct {
 	Sends []Send
 	// Aborts are links to give up. What has come on each is still passed on, and then Disconnect is called.
 	Aborts []Link
-	// Done holds the segments whose Outputs are final.
+	// Done holds the segments whose Outputs are ready.
 	Done []*Segment
+	// Disputed holds those that have just had an output fail a check, which no other gateway knows yet.
+	Disputed []*Segment
 }
 
 // A Send is one message to a worker. If it has an Expiry it must not leave later, though the process be paused meanwhile.
@@ -112,9 +114,9 @@ func New(payer Payer, dice rand.Source) *Scheduler {
 // Take appends the actions of the events since it was last called to those given, and returns them.
 func (s *Scheduler) Take(into Actions) Actions {
 	a := &s.actions
-	into = Actions{append(into.Sends, a.Sends...), append(into.Aborts, a.Aborts...), append(into.Done, a.Done...)}
+	into = Actions{append(into.Sends, a.Sends...), append(into.Aborts, a.Aborts...), append(into.Done, a.Done...), append(into.Disputed, a.Disputed...)}
 	clear(a.Sends)
-	a.Sends, a.Aborts, a.Done = a.Sends[:0], nil, nil
+	*a = Actions{Sends: a.Sends[:0]}
 	return into
 }
 

@@ -22,7 +22,7 @@ type stage uint8
 const (
 	arriving stage = iota
 	ended          // Its trailer has come.
-	done           // Its outputs are final. Only disputes go on.
+	done           // Its outputs are handed over. Only disputes go on, unless Review takes it back.
 	listed         // Workers can fetch them.
 )
 
@@ -108,6 +108,14 @@ func (s *Scheduler) Abandon(now time.Time, seg *Segment) {
 	if s.at(now); seg.stage < done {
 		s.finish(seg)
 	}
+}
+
+// Damaged abandons a segment whose source the gateway itself cannot read, and pays for what its workers have had of it.
+func (s *Scheduler) Damaged(now time.Time, seg *Segment) {
+	for _, j := range seg.jobs {
+		s.payForDamage(j)
+	}
+	s.Abandon(now, seg)
 }
 
 // Listed says that the segment's position is decided, so workers can fetch its outputs.

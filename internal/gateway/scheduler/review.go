@@ -1,0 +1,53 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// A Standard is what every output of a segment must have been through.
+type Standard uint8
+
+// The standards, from the lowest.
+const (
+	Sampled Standard = iota
+	// Checked outputs were each made by two operators, or by a referee.
+	Checked
+	Refereed
+)
+
+// Review comes before each try to list a segment that is done. If an output is below the standard, or has since
+// been disputed or had its maker convicted, it takes the segment back and reports true. The outputs in hand are then
+// checked, not bought again, and the segment is done once more.
+func (s *Scheduler) Review(now time.Time, seg *Segment, standard Standard) (takenBack bool) {
+	s.at(now)
+	var convicts []*Worker
+	for _, j := range seg.jobs {
+		if j.accepted == nil {
+			j.hopeless = true
+			continue
+		}
+		if standard >= Checked {
+			j.requireCheck()
+		}
+		j.disputed = j.disputed || standard == Refereed
+		t := j.accepted
+		if t.worker.Banned {
+			convicts = append(convicts, t.worker)
+		}
+		if !t.worker.referee && (j.disputed || t.worker.Banned || standard >= Checked && !j.confirms(t)) {
+			j.accepted, j.handedOver, takenBack = nil, false, true
+		}
+	}
+	if takenBack {
+		seg.stage, seg.Outputs, seg.Tickets = ended, nil, nil
+		if !slices.Contains(s.segments, seg) {
+			s.segments = append(s.segments, seg)
+		}
+		for _, w := range convicts {
+			s.distrust(w)
+		}
+		s.advance(seg)
+	}
+	return takenBack
+}
