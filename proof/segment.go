@@ -150,7 +150,7 @@ func (p *Profile) FrameRate(sourceRate uint32) uint32 { return sourceRate / p.Fr
 
 // DefaultLadder returns the renditions of a channel that sets none, highest first.
 func DefaultLadder() []Profile {
-	return []Profile{{"720p", 720, 3000, 0}, {"480p", 480, 1400, 0}, {"360p", 360, 700, 0}, {"240p", 240, 400, 0}}
+	return []Profile{{"720p", 720, 3000, 0}, {"480p", 480, 1400, 30}, {"360p", 360, 700, 30}, {"240p", 240, 400, 30}}
 }
 
 // A Job is one rendition of one segment. It has exactly one right output.

@@ -6,6 +6,7 @@ import (
 	"io"
 	"net"
 	"net/url"
+	"regexp"
 	"strconv"
 	"strings"
 
@@ -24,19 +25,33 @@ type channelCommands struct {
 	Set       channelSet    `cmd:"" help:"Change a channel's settings. Those that are not named stay as they are."`
 }
 
-// A rung is a rendition as it is typed: NAME:HEIGHT:KBPS.
+// A rung is a rendition as it is typed: NAME:HEIGHT:KBPS, and then :FPS if it sets its own cap on the frame rate.
 type rung struct{ profile *tombolav1.Profile }
 
+var rungSyntax = regexp.MustCompile(`^([^:]*):(\d{1,5}):(\d{1,9})(?::(\d{1,5}))?$`)
+
 func (r *rung) UnmarshalText(text []byte) error {
-	if parts := strings.Split(strings.TrimSpace(string(text)), ":"); len(parts) == 3 {
-		height, badHeight := strconv.ParseUint(parts[1], 10, 16)
-		kbps, badKbps := strconv.ParseUint(parts[2], 10, 32)
-		if badHeight == nil && badKbps == nil {
-			r.profile = &tombolav1.Profile{Name: parts[0], Height: uint32(height), Kbps: uint32(kbps)}
-			return nil
-		}
+	parts := rungSyntax.FindStringSubmatch(strings.TrimSpace(string(text)))
+	if parts == nil {
+		return fmt.Errorf("%q is not NAME:HEIGHT:KBPS or NAME:HEIGHT:KBPS:FPS, such as 720p:720:3000", text)
 	}
-	return fmt.Errorf("%q is not NAME:HEIGHT:KBPS, such as 720p:720:3000", text)
+	number := func(digits string) uint32 {
+		n, _ := strconv.ParseUint(digits, 10, 32) // Nine digits fit.
+		return uint32(n)
+	}
+	r.profile = &tombolav1.Profile{Name: parts[1], Height: number(parts[2]), Kbps: number(parts[3])}
+	if parts[4] != "" {
+		r.profile.MaxFrameRate = new(number(parts[4]))
+	}
+	return nil
+}
+
+func (r rung) String() string {
+	text := fmt.Sprintf("%s:%d:%d", r.profile.Name, r.profile.Height, r.profile.Kbps)
+	if fps := r.profile.MaxFrameRate; fps != nil {
+		text += fmt.Sprint(":", *fps)
+	}
+	return text
 }
 
 func profiles(rungs []rung) (ladder []*tombolav1.Profile) {
@@ -80,7 +95,7 @@ func (r channelResult) Print(w io.Writer) {
 func describeChannel(c *tombolav1.Channel, gateways []*tombolav1.Gateway) channelResult {
 	r := channelResult{Name: c.Name, Account: c.Account, PublisherOnly: len(c.Delegation) == 0, settingsResult: describeSettings(c.Settings)}
 	for _, p := range c.Ladder {
-		r.Ladder = append(r.Ladder, fmt.Sprintf("%s:%d:%d", p.Name, p.Height, p.Kbps))
+		r.Ladder = append(r.Ladder, rung{p}.String())
 	}
 	for _, g := range gateways {
 		if !g.Absent {
@@ -133,7 +148,7 @@ func encoderAddress(gateways []*tombolav1.Gateway, port func(*tombolav1.Gateway)
 
 type channelCreate struct {
 	Name          name   `arg:"" help:"The channel."`
-	Ladder        []rung `help:"Renditions, highest first. The default is 720p, 480p, 360p and 240p." placeholder:"NAME:HEIGHT:KBPS"`
+	Ladder        []rung `help:"Renditions, highest first. The default is 720p, 480p, 360p and 240p." placeholder:"NAME:HEIGHT:KBPS[:FPS]"`
 	PublisherOnly bool   `help:"Take only what 'publish' signed with the owner's key; gateways may not sign for the channel."`
 	Settings
 	Owned
@@ -170,7 +185,7 @@ func (c channelRotate) Run(ctx context.Context, w io.Writer) error {
 
 type channelLadder struct {
 	Name   name   `arg:"" help:"The channel."`
-	Ladder []rung `arg:"" help:"Renditions as NAME:HEIGHT:KBPS, highest first."`
+	Ladder []rung `arg:"" help:"Renditions as NAME:HEIGHT:KBPS[:FPS], highest first. FPS caps the frame rate: 0 is no cap, and the default is 30 up to a height of 480."`
 	Owned
 }
 

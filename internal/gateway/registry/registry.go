@@ -40,10 +40,27 @@ type Channel struct {
 	Delegation    *proof.Delegation
 	Account       string
 	StreamKeyHash proof.Hash
-	// Ladder is for the next broadcast. One that is on air keeps the ladder that it began with.
-	Ladder []proof.Profile
+	// Renditions are for the next broadcast. One that is on air keeps those that it began with.
+	// Ladder has those of them that workers make.
+	Renditions, Ladder []proof.Profile
 	// Settings may be nil, which its getters allow.
 	Settings *v1.ChannelSettings
+}
+
+// Adds reports whether the channel has the rendition of that name that needs no worker.
+func (c *Channel) Adds(name string) bool {
+	return slices.Contains(c.Renditions, proof.Profile{Name: name})
+}
+
+// With returns the channel as a broadcast has it that began with these renditions.
+func (c *Channel) With(renditions []proof.Profile) *Channel {
+	if slices.Equal(renditions, c.Renditions) {
+		return c
+	}
+	began := *c
+	began.Renditions = renditions
+	began.Ladder = slices.DeleteFunc(slices.Clone(renditions), func(p proof.Profile) bool { return !p.Transcoded() })
+	return &began
 }
 
 // A Registry is safe for concurrent use.
@@ -120,7 +137,7 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
 	channels := make(map[string]*Channel, len(records))
 	for _, record := range records {
-		c := &Channel{Account: record.GetAccount(), Ladder: money.Ladder(record.GetLadder()), Settings: record.GetSettings()}
+		c := &Channel{Account: record.GetAccount(), Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()), Settings: record.GetSettings()}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
 		err := canon.Unmarshal(record.GetCertificate(), &c.Certificate)
 		if err == nil && len(record.GetDelegation()) > 0 {

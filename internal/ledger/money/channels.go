@@ -26,7 +26,10 @@ func checkStreamKeyHash(hash []byte) error {
 
 // checkChannel judges all that an update can change.
 func checkChannel(c *pb.Channel) error {
-	return cmp.Or(checkStreamKeyHash(c.StreamKeyHash), checkLadder(c.Ladder), checkSettings(c.Settings))
+	if err := cmp.Or(checkStreamKeyHash(c.StreamKeyHash), checkLadder(c.Ladder), checkSettings(c.Settings)); err != nil {
+		return err
+	}
+	return checkAddedRenditions(c)
 }
 
 func (s *state) createChannel(c *pb.Channel) (*pb.Channel, error) {

@@ -13,6 +13,9 @@ const (
 	minHeight = 16
 	maxHeight = 2160
 	maxKbps   = 50_000
+	// A rung of up to smallHeight has a cap of smallFrameRate, unless it sets another.
+	smallHeight, smallFrameRate = 480, 30
+	maxFrameRate                = 240
 )
 
 // CheckName refuses a name that could not stand as it is in a path, a playlist or a stream key.
@@ -42,6 +45,8 @@ func checkLadder(ladder []*pb.Profile) error {
 			return Refuse(Invalid, "rendition %q has height %d; it must be even, from %d to %d", p.Name, p.Height, minHeight, maxHeight)
 		case p.Kbps == 0 || p.Kbps > maxKbps:
 			return Refuse(Invalid, "rendition %q has %d kbit/s; it must have 1 to %d", p.Name, p.Kbps, maxKbps)
+		case p.GetMaxFrameRate() > maxFrameRate:
+			return Refuse(Invalid, "rendition %q has a cap of %d frames a second; it must be from 1 to %d, or 0 for none", p.Name, p.GetMaxFrameRate(), maxFrameRate)
 		case i > 0 && p.Height > ladder[i-1].Height:
 			return Refuse(Invalid, "rendition %q is higher than the one before it; list the highest first", p.Name)
 		}
@@ -49,20 +54,33 @@ func checkLadder(ladder []*pb.Profile) error {
 	return nil
 }
 
+func defaultFrameRate(height uint32) uint16 {
+	if height <= smallHeight {
+		return smallFrameRate
+	}
+	return 0
+}
+
 // Ladder converts the ladder of a channel's record.
 func Ladder(profiles []*pb.Profile) []proof.Profile {
 	ladder := make([]proof.Profile, len(profiles))
 	for i, p := range profiles {
-		ladder[i] = proof.Profile{Name: p.Name, Height: uint16(p.Height), Kbps: p.Kbps}
+		ladder[i] = proof.Profile{Name: p.Name, Height: uint16(p.Height), Kbps: p.Kbps, MaxFrameRate: defaultFrameRate(p.Height)}
+		if p.MaxFrameRate != nil {
+			ladder[i].MaxFrameRate = uint16(*p.MaxFrameRate)
+		}
 	}
 	return ladder
 }
 
-// Profiles converts a ladder for a request.
+// Profiles converts a ladder for a request. It leaves out default caps, so the default ladder's record is the same in a log of any age.
 func Profiles(ladder []proof.Profile) []*pb.Profile {
 	profiles := make([]*pb.Profile, len(ladder))
 	for i, p := range ladder {
 		profiles[i] = &pb.Profile{Name: p.Name, Height: uint32(p.Height), Kbps: p.Kbps}
+		if p.MaxFrameRate != defaultFrameRate(uint32(p.Height)) {
+			profiles[i].MaxFrameRate = new(uint32(p.MaxFrameRate))
+		}
 	}
 	return profiles
 }

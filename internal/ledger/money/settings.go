@@ -1,7 +1,10 @@
 package money
 
 import (
+	"slices"
+
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // LeastCheckPercent is the share of jobs that every channel has checked. The size of a bond rests on it.
@@ -10,6 +13,31 @@ const LeastCheckPercent = 5
 func checkSettings(s *pb.ChannelSettings) error {
 	if p := s.GetCheckPercent(); p != 0 && (p < LeastCheckPercent || p > 100) {
 		return Refuse(Invalid, "the check rate is %d%%; it must be from %d to 100", p, LeastCheckPercent)
+	}
+	return nil
+}
+
+// Renditions returns all that a channel's next broadcast lists, highest first: its ladder, and those that its settings add.
+func Renditions(c *pb.Channel) []proof.Profile {
+	all := Ladder(c.Ladder)
+	if c.Settings.GetSourceRendition() {
+		all = slices.Insert(all, 0, proof.Profile{Name: proof.SourceRendition})
+	}
+	if c.Settings.GetAudioRendition() {
+		all = append(all, proof.Profile{Name: proof.AudioRendition})
+	}
+	return all
+}
+
+func checkAddedRenditions(c *pb.Channel) error {
+	all := Renditions(c)
+	if len(all) > proof.MaxRenditions {
+		return Refuse(Invalid, "with the source and audio renditions the channel has %d; the most is %d, so shorten its ladder", len(all), proof.MaxRenditions)
+	}
+	for _, added := range all {
+		if !added.Transcoded() && slices.ContainsFunc(c.Ladder, func(p *pb.Profile) bool { return p.Name == added.Name }) {
+			return Refuse(Invalid, "the ladder has a rendition named %q, which is the name of the %[1]s rendition; rename it", added.Name)
+		}
 	}
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func (w *world) settingsUpdate(settings *pb.ChannelSettings) *pb.UpdateChannelRequest {
@@ -32,4 +33,30 @@ func TestAnUpdateChangesOnlyTheSettingsThatItNames(t *testing.T) {
 		w.refused(money.Invalid, as("acme"), w.settingsUpdate(&pb.ChannelSettings{CheckPercent: &percent}))
 	}
 	require.EqualValues(t, 100, set(nil).GetCheckPercent())
+}
+
+func TestAddedRenditionsNeedRoomAndTheirNames(t *testing.T) {
+	w := newWorld(t, shortRules())
+	w.must(as("acme"), &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key("k")})
+	update := func(names ...string) *pb.UpdateChannelRequest {
+		r := w.settingsUpdate(&pb.ChannelSettings{SourceRendition: new(true), AudioRendition: new(true)})
+		for _, name := range names {
+			r.Ladder = append(r.Ladder, &pb.Profile{Name: name, Height: 720, Kbps: 1})
+		}
+		return r
+	}
+	w.refused(money.Invalid, as("acme"), update("source"))
+	w.refused(money.Invalid, as("acme"), update("a", "audio"))
+	w.refused(money.Invalid, as("acme"), update("a", "b", "c", "d", "e", "f", "g"))
+	require.Equal(t, []proof.Profile{{Name: "source"}, {Name: "a", Height: 720, Kbps: 1}, {Name: "audio"}},
+		money.Renditions(w.must(as("acme"), update("a")).(*pb.Channel)))
+}
+
+func TestSmallRungsAreCappedUnlessTheySayOtherwise(t *testing.T) {
+	var caps []uint16
+	record := []*pb.Profile{{Height: 482}, {Height: 720, MaxFrameRate: new(uint32(30))}, {Height: 480}, {Height: 480, MaxFrameRate: new(uint32(0))}}
+	for _, p := range money.Ladder(money.Profiles(money.Ladder(record))) {
+		caps = append(caps, p.MaxFrameRate)
+	}
+	require.Equal(t, []uint16{0, 30, 30, 0}, caps)
 }

@@ -9,13 +9,6 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A Shape is what a playlist says of a rendition. Without video, it has no size.
-type Shape struct {
-	Width, Height uint16
-	// Codecs is in the form of RFC 6381.
-	Codecs string
-}
-
 // MaxBytes bounds a rendition, with room to spare for any honest one.
 func (e *Expectation) MaxBytes(profile proof.Profile) int {
 	audio := e.Info.Audio.Bytes + 2*len(e.Info.Audio.Units)*mpegts.PacketBytes
@@ -39,7 +32,11 @@ func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error)
 	if err := mpegts.Match(output, &got, &e.Info.Audio, e.Form.Descriptors); err != nil {
 		return Shape{}, fmt.Errorf("the output's audio is not the source's, or its packets are not as an engine writes them: %w", err)
 	}
-	return Shape{uint16(got.Picture.Width), uint16(got.Picture.Height), got.Codecs()}, nil
+	frameRate := e.Source.Header().FrameRate
+	if !e.Form.Copied {
+		frameRate = profile.FrameRate(frameRate)
+	}
+	return shapeOf(&got, frameRate), nil
 }
 
 func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error {
