@@ -157,10 +157,10 @@ func (s *Scheduler) sample(t *task) {
 	j := t.job
 	switch t.purpose {
 	case purposeFirst:
-		j.check, j.spot = s.flip(checkRate) || j.check, s.flip(spotRate) || j.spot
+		j.check, j.spot = s.flip(j.seg.checkRate()) || j.check, s.flip(spotRate) || j.spot
 	case purposeHedge:
 		// A second worker would show colluders that this is a hedge, and so that the first copy is unsampled.
-		j.spot = s.flip(checkRate+spotRate) || j.spot
+		j.spot = s.flip(j.hedgeRate()) || j.spot
 	case purposeCheck:
 		j.requireCheck()
 		j.spot = s.flip(pairSpotRate) || j.spot
@@ -168,6 +168,17 @@ func (s *Scheduler) sample(t *task) {
 		return
 	}
 	t.unsampled = !j.check && !j.spot && t.worker.probation == 0 && t.worker.accusations == 0
+}
+
+func (seg *Segment) checkRate() float64 { return max(checkRate, float64(seg.CheckPercent)/100) }
+
+// hedgeRate is the chance that a referee runs a job whose hedge, or late result, could be listed.
+// One that is checked already has met its channel's rate.
+func (j *job) hedgeRate() float64 {
+	if j.check {
+		return checkRate + spotRate
+	}
+	return j.seg.checkRate() + spotRate
 }
 
 func (s *Scheduler) flip(rate float64) bool { return s.dice.Float64() < rate }

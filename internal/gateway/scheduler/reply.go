@@ -132,7 +132,7 @@ func (s *Scheduler) takeOnTime(t *task) {
 		w.succeed()
 	}
 	// A cheat that falls behind on purpose learns from what the gateway does about it. So its coins are flipped again.
-	if a.lagged && s.flip(checkRate+spotRate) {
+	if a.lagged && s.flip(j.hedgeRate()) {
 		j.spot, t.unsampled = true, false
 	}
 	t.unsampled = t.unsampled && w.accusations == 0

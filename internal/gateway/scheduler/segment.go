@@ -39,6 +39,10 @@ type Segment struct {
 	RateCap ticket.Rate
 	// Resent says that its jobs may have run before, and failed a check. All of them are checked.
 	Resent bool
+	// CheckPercent, if it is above the usual, is the share of its jobs that are checked.
+	CheckPercent uint32
+	// StandsAlone says that it can be listed with no output at all. The caller may also set it just before End.
+	StandsAlone bool
 	// Owner is for the caller's own state.
 	Owner any
 
@@ -145,7 +149,7 @@ func (s *Scheduler) settle(seg *Segment) {
 			}
 		}
 	}
-	if age := seg.age(s.now); open == 0 || age >= gapAfter || have > 0 && age >= limit {
+	if age := seg.age(s.now); open == 0 || age >= gapAfter || (have > 0 || seg.StandsAlone) && age >= limit {
 		s.finish(seg)
 	}
 }
