@@ -19,7 +19,7 @@ const (
 	// leastBatch is the work that each core is given for a round, and so what readers add to each of a segment's steps.
 	leastBatch = 500 * time.Microsecond
 	// A batch is at least this share of the last round, so that a backlog of segments does not shut readers out.
-	leastShare = 4
+	leastShare = 3
 	// A longer round is a pause of the whole process.
 	longestRound = 100 * time.Millisecond
 	// A large answer that has waited for holdFor is refused, before its player would give up and dial again.
@@ -32,7 +32,6 @@ var errBusy = errors.New("this gateway has more viewers than CPU for them; try a
 // Half go in order of arrival, so that everybody gets an answer, and no old connection can take all.
 type Queue struct {
 	spent       chan struct{}
-	used        atomic.Int64
 	connections atomic.Uint64
 
 	mu sync.Mutex
@@ -60,9 +59,6 @@ type turn struct {
 func New() *Queue {
 	return &Queue{spent: make(chan struct{}, 1), nextRound: make(chan struct{}), batch: leastBatch, credit: leastBatch, acceptCredit: leastBatch}
 }
-
-// Used returns the CPU that readers have taken so far. It is estimated from their connections, requests and bytes.
-func (q *Queue) Used() time.Duration { return time.Duration(q.used.Load()) }
 
 // Run begins a round whenever the last batch is running out, until ctx ends.
 func (q *Queue) Run(ctx context.Context) error {
@@ -108,7 +104,6 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 }
 
 func (q *Queue) spend(credit *time.Duration, cost time.Duration) {
-	q.used.Add(int64(cost))
 	if *credit -= cost; *credit < q.batch/2 {
 		select {
 		case q.spent <- struct{}{}:
@@ -140,7 +135,6 @@ func (q *Queue) wait(ctx context.Context, connection uint64, cost time.Duration)
 		defer q.mu.Unlock()
 		if t.place != nil {
 			q.remove(t)
-			q.used.Add(int64(requestCost))
 		}
 		return ctx.Err()
 	}

@@ -34,7 +34,6 @@ func TestTurnsGoToTheOldestConnectionsAndTheEarliestRequestsAlike(t *testing.T) 
 			q.round(time.Now(), requestCost)
 			require.Equal(t, want, <-served)
 		}
-		require.Equal(t, 6*requestCost, q.Used())
 	})
 }
 

@@ -42,7 +42,7 @@ func Shards(plan *scenario.Plan) int {
 			bytesPerSecond += c.Bytes.Median() / c.Period.Seconds()
 		}
 	}
-	return 1 + max((len(plan.Channels)-1)/750, len(plan.Viewers)/2000, int(bytesPerSecond/50e6))
+	return 1 + max((len(plan.Channels)-1)/750, len(plan.Viewers)/2000, plan.Scenario.Viewers.Crowd/4000, int(bytesPerSecond/50e6))
 }
 
 type audience struct {
@@ -53,6 +53,8 @@ type audience struct {
 	push      *http.Client
 	poison    scenario.Poison
 	witnesses sync.WaitGroup
+	// inCrowd says that this is the audience of one player of the crowd.
+	inCrowd bool
 }
 
 // urlsFrom lists all gateways, with the given one first.
@@ -105,6 +107,9 @@ func Run(ctx context.Context, cfg Config) error {
 		if i < cfg.Plan.Scenario.Viewers.Count {
 			actors.Go(func() { a.watch(ctx, i) })
 		}
+	}
+	for i := cfg.Shard; i < cfg.Plan.Scenario.Viewers.Crowd; i += cfg.Shards {
+		actors.Go(func() { a.joinCrowd(ctx, i) })
 	}
 	actors.Wait()
 	a.witnesses.Wait()

@@ -106,7 +106,7 @@ func (p *player) left(ctx context.Context) record.Time {
 
 func (p *player) note(kind record.PlaybackKind, from, to record.Time) {
 	r := p.media.request
-	p.media.Record.Write(&record.Playback{Viewer: r.Viewer, Channel: r.Channel, Kind: kind, From: from, To: to})
+	p.media.write(&record.Playback{Viewer: r.Viewer, Channel: r.Channel, Kind: kind, From: from, To: to})
 }
 
 // failover makes a request at the gateway in use, and at the next ones while it gets no answer or a 5xx.
@@ -233,7 +233,7 @@ func (p *player) load(ctx context.Context, e record.Entry, offset time.Duration,
 			// The audit must see a failure, and the success that follows one.
 			got := r.fetchProof(e, requestSilence)
 			if status = int(got.Status); status != http.StatusOK || retried || p.keepProof() {
-				r.Record.Write(got)
+				r.write(got)
 			}
 		}
 		retried = true
@@ -245,6 +245,9 @@ func (p *player) load(ctx context.Context, e record.Entry, offset time.Duration,
 	case status != http.StatusOK:
 		p.skip()
 	default:
+		if r.inCrowd {
+			r.Record.Write(&record.Playback{Kind: record.CrowdLoad, From: now, To: now})
+		}
 		if !p.buffer.playing {
 			p.note(record.Startup, p.opened, now)
 		}

@@ -71,15 +71,19 @@ func (r *reader) playlist(wait *proof.Position, deadline record.Time) (status in
 		r.entries, r.spare, r.end = entries, r.entries, e.First+proof.Position(len(entries))
 		r.ended = e.Ended
 	})
-	r.Record.Write(e)
+	r.write(e)
 	return int(e.Status)
 }
 
 func (r *reader) fetch(entry record.Entry, within time.Duration) (status int) {
 	e := &record.Fetch{Position: entry.Position, Listed: entry.Hash}
 	path := fmt.Sprintf("%s/%d-%s.ts", r.path, entry.Named, entry.Hash)
-	e.Request = r.get(path, r.Clock.Now()+within, func(body []byte) { e.Got = proof.Sum(body) })
-	r.Record.Write(e)
+	e.Request = r.get(path, r.Clock.Now()+within, func(body []byte) {
+		if !r.inCrowd {
+			e.Got = proof.Sum(body)
+		}
+	})
+	r.write(e)
 	return int(e.Status)
 }
 

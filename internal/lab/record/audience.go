@@ -38,6 +38,8 @@ const (
 	Silence
 	// Skip is one segment that was left out: a gap, or one that could not be had in time. From and To are equal.
 	Skip
+	// CrowdLoad is one segment that a player of the crowd loaded. Nothing else of the crowd is recorded.
+	CrowdLoad
 )
 
 // Fields implements canon.Value.

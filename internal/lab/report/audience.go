@@ -15,6 +15,14 @@ type Audience struct {
 	ListedMs Quantiles `json:"listed_ms"`
 	Players  Players   `json:"players"`
 	Mishaps  Mishaps   `json:"mishaps"`
+	Crowd    Crowd     `json:"crowd"`
+}
+
+// Crowd counts the segments that the crowd wanted, and those that it loaded.
+type Crowd struct {
+	Wanted           int    `json:"wanted"`
+	Loaded           int    `json:"loaded"`
+	WantedOverLoaded Number `json:"wanted_over_loaded"`
 }
 
 // Players sums up what viewers saw. Without any viewer in it, a target on its stalls is missed.
@@ -48,6 +56,7 @@ type audienceTally struct {
 	Stalled                    map[uint32]time.Duration
 	Silence                    time.Duration
 	Stalls, Skipped, NoPicture int
+	CrowdWanted, CrowdLoaded   int
 	Mishaps
 }
 
@@ -94,6 +103,9 @@ func (f *facts) audience(scope scenario.Scope) *audienceTally {
 	for _, e := range f.segments {
 		if scope.Covers(f.plan.Channels[e.Channel].Group, e.Due) {
 			t.Listed.add(f.untilListed(e))
+			if v := f.plan.Scenario.Viewers; e.Channel == 0 && e.Due >= scenario.Seconds(v.CrowdFromS) {
+				t.CrowdWanted += v.Crowd
+			}
 		}
 	}
 	for _, e := range f.mishaps {
@@ -139,6 +151,9 @@ func (t *audienceTally) noteMishap(e *record.Mishap) {
 func (t *audienceTally) notePlayback(e *record.Playback, within time.Duration) {
 	var stalled time.Duration
 	switch e.Kind {
+	case record.CrowdLoad:
+		t.CrowdLoaded++
+		return
 	case record.Stall:
 		t.Stalls++
 		stalled = within
@@ -161,6 +176,7 @@ func (t *audienceTally) merge(o *audienceTally) {
 	t.Startup.merge(o.Startup)
 	maps.Copy(t.Stalled, o.Stalled)
 	t.Silence, t.Stalls, t.Skipped, t.NoPicture = max(t.Silence, o.Silence), t.Stalls+o.Stalls, t.Skipped+o.Skipped, t.NoPicture+o.NoPicture
+	t.CrowdWanted, t.CrowdLoaded = t.CrowdWanted+o.CrowdWanted, t.CrowdLoaded+o.CrowdLoaded
 	t.Mishaps = Mishaps{
 		t.Held + o.Held, t.Vanished + o.Vanished, t.Poisoned + o.Poisoned, t.Stopped + o.Stopped, t.Missigned + o.Missigned,
 		t.Resent + o.Resent, t.Contradicted + o.Contradicted,
@@ -182,7 +198,11 @@ func (t *audienceTally) figures() Audience {
 		p.Stalls, p.StallMs, p.MaxSilenceMs = Number(t.Stalls), ms(total), ms(t.Silence)
 		p.WorstViewerMs = ms(slices.Max(slices.Collect(maps.Values(t.Stalled))))
 	}
-	return Audience{t.Listed.quantiles(), p, t.Mishaps}
+	crowd := Crowd{t.CrowdWanted, t.CrowdLoaded, unknown}
+	if crowd.Loaded > 0 {
+		crowd.WantedOverLoaded = Number(crowd.Wanted*100/crowd.Loaded) / 100
+	}
+	return Audience{t.Listed.quantiles(), p, t.Mishaps, crowd}
 }
 
 func (a *Audience) summarizeAudience(line func(label, format string, args ...any)) {
@@ -190,6 +210,9 @@ func (a *Audience) summarizeAudience(line func(label, format string, args ...any
 	if p := a.Players; p.Viewers > 0 {
 		line("players", "%d of %d stalled: %v stalls, %v ms in all, %v ms for the worst; longest silence %v ms; %d segments skipped, %d visits with no picture",
 			p.StalledViewers, p.Viewers, p.Stalls, p.StallMs, p.WorstViewerMs, p.MaxSilenceMs, p.Skipped, p.NoPicture)
+	}
+	if c := a.Crowd; c.Wanted > 0 {
+		line("crowd", "wanted %d segments, and loaded %d", c.Wanted, c.Loaded)
 	}
 	if m := a.Mishaps; m != (Mishaps{}) {
 		line("mishaps", "%d segments held, %d cut short, %d poisoned, %d stopped, %d missigned, %d resent (%d answered otherwise)",

@@ -148,6 +148,9 @@ type Viewers struct {
 	ProofShare  float64 `yaml:"proof_share"`
 	OldestShare float64 `yaml:"oldest_share"`
 	FetchAll    bool    `yaml:"fetch_all"`
+	// Crowd is how many more players come at CrowdFromS, with no probes, to watch the top rendition of the first channel.
+	Crowd      int     `yaml:"crowd"`
+	CrowdFromS float64 `yaml:"crowd_from_s"`
 }
 
 // Observer is how the lab follows playlists.
