@@ -15,6 +15,7 @@ type Settings struct {
 	CheckPercent    *uint32 `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
 	SourceRendition *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition  *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
+	Priority        *int32  `help:"When capacity is short, channels of a lower priority step down first. The default is 0." placeholder:"N"`
 }
 
 func (s Settings) record() *tombolav1.ChannelSettings {
@@ -22,6 +23,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		CheckPercent:    s.CheckPercent,
 		SourceRendition: s.SourceRendition,
 		AudioRendition:  s.AudioRendition,
+		Priority:        s.Priority,
 	}
 }
 
@@ -30,6 +32,7 @@ type settingsResult struct {
 	CheckPercent    uint32 `json:"check_percent"`
 	SourceRendition bool   `json:"source_rendition"`
 	AudioRendition  bool   `json:"audio_rendition"`
+	Priority        int32  `json:"priority"`
 }
 
 func describeSettings(s *tombolav1.ChannelSettings) settingsResult {
@@ -37,6 +40,7 @@ func describeSettings(s *tombolav1.ChannelSettings) settingsResult {
 		CheckPercent:    cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent),
 		SourceRendition: s.GetSourceRendition(),
 		AudioRendition:  s.GetAudioRendition(),
+		Priority:        s.GetPriority(),
 	}
 }
 
@@ -45,6 +49,7 @@ func (r settingsResult) Print(w io.Writer) {
 		"Checked", fmt.Sprintf("%d%% of jobs", r.CheckPercent),
 		"Source rendition", r.SourceRendition,
 		"Audio rendition", r.AudioRendition,
+		"Priority", r.Priority,
 	)
 }
 

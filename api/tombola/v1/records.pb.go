@@ -557,8 +557,10 @@ type ChannelSettings struct {
 	SourceRendition *bool `protobuf:"varint,2,opt,name=source_rendition,json=sourceRendition,proto3,oneof" json:"source_rendition,omitempty"`
 	// Also list the source's sound alone, as the rendition "audio", from the next broadcast.
 	AudioRendition *bool `protobuf:"varint,3,opt,name=audio_rendition,json=audioRendition,proto3,oneof" json:"audio_rendition,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// When capacity is short, channels of a lower priority step down first.
+	Priority      *int32 `protobuf:"zigzag32,10,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ChannelSettings) Reset() {
@@ -610,6 +612,13 @@ func (x *ChannelSettings) GetAudioRendition() bool {
 		return *x.AudioRendition
 	}
 	return false
+}
+
+func (x *ChannelSettings) GetPriority() int32 {
+	if x != nil && x.Priority != nil {
+		return *x.Priority
+	}
+	return 0
 }
 
 type Operator struct {
@@ -1550,14 +1559,17 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"delegation\x12&\n" +
 	"\x0fstream_key_hash\x18\x05 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x06 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
-	"\bsettings\x18\a \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\xd4\x01\n" +
+	"\bsettings\x18\a \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\x82\x02\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
-	"\x0faudio_rendition\x18\x03 \x01(\bH\x02R\x0eaudioRendition\x88\x01\x01B\x10\n" +
+	"\x0faudio_rendition\x18\x03 \x01(\bH\x02R\x0eaudioRendition\x88\x01\x01\x12\x1f\n" +
+	"\bpriority\x18\n" +
+	" \x01(\x11H\x03R\bpriority\x88\x01\x01B\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
-	"\x10_audio_rendition\"\x9e\x01\n" +
+	"\x10_audio_renditionB\v\n" +
+	"\t_priority\"\x9e\x01\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +

@@ -2,8 +2,10 @@ package money
 
 import (
 	"bytes"
+	"cmp"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -46,12 +48,14 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		_, err = s.accountFor(caller, c.WithdrawFunds.Account, ownerOnly)
 	case *moneyv1.Command_CreateChannel:
 		_, err = s.accountFor(caller, c.CreateChannel.Account, ownerOnly)
+		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings))
 	case *moneyv1.Command_UpdateChannel:
 		channel := s.channels[c.UpdateChannel.Name]
 		if channel == nil {
 			return Refuse(Unknown, "there is no channel %.80q", c.UpdateChannel.Name)
 		}
 		_, err = s.accountFor(caller, channel.Account, ownerOrAdmin)
+		err = cmp.Or(err, permitPriority(caller, channel.Settings, c.UpdateChannel.Settings))
 	case *moneyv1.Command_FundOperator:
 		_, err = s.operatorFor(caller, c.FundOperator.Operator, ownerOrAdmin)
 	case *moneyv1.Command_WithdrawEarnings:
@@ -118,4 +122,12 @@ func (s *state) book(id []byte) *book {
 		return nil
 	}
 	return s.books[ticket.BookID(id)]
+}
+
+// permitPriority keeps an owner from putting its channel ahead of other accounts'.
+func permitPriority(caller *moneyv1.Caller, old, asked *pb.ChannelSettings) error {
+	if asked.GetPriority() > max(old.GetPriority(), 0) && !caller.GetAdmin() {
+		return Refuse(Denied, "only the admin may raise a channel's priority above 0; ask them to run `tombola channel set`")
+	}
+	return nil
 }
