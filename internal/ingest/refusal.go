@@ -84,8 +84,11 @@ func (e *remoteError) Unwrap() error { return e.kind }
 func Status(err error) int { return kindOf(err).status }
 
 // Refuse answers an HTTP request with an error, and counts it.
-func Refuse(w http.ResponseWriter, err error) {
+func Refuse(w http.ResponseWriter, err error) { RefuseOrRedirect(w, err, "") }
+
+// RefuseOrRedirect is Refuse, but sends the client to that path on another gateway if the error names one.
+func RefuseOrRedirect(w http.ResponseWriter, err error, path string) {
 	kind := countRefusal(err)
 	w.Header().Set(push.HeaderRefusal, kind.code)
-	http.Error(w, err.Error(), kind.status)
+	http.Error(w, err.Error(), refer(w.Header(), err, kind.status, path))
 }

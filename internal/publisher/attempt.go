@@ -168,7 +168,7 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 func readReply(g *gateway, r *request, resp *http.Response) (got reply, err error) {
 	got.outcome, got.cause = push.Outcome(resp.Header.Get(push.HeaderOutcome)), resp.Header.Get(push.HeaderCause)
 	switch {
-	case r.path == push.PathSegment && got.outcome != "", (r.path == push.PathEnd || r.path == push.PathClock) && resp.StatusCode == http.StatusNoContent:
+	case r.path == push.PathSegment && got.outcome != "", (r.path == push.PathEnd || r.path == push.PathClock || r.path == push.PathRoom) && resp.StatusCode == http.StatusNoContent:
 		return got, nil
 	case r.path == push.PathStart && resp.StatusCode == http.StatusOK:
 		body, _ := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
@@ -177,7 +177,7 @@ func readReply(g *gateway, r *request, resp *http.Response) (got reply, err erro
 		}
 	case resp.Header.Get(push.HeaderRefusal) != "":
 		text, _ := io.ReadAll(io.LimitReader(resp.Body, maxReplyBytes))
-		return reply{}, ingest.RefusalFrom(resp.Header.Get(push.HeaderRefusal), strings.TrimSpace(string(text)))
+		return reply{}, ingest.ReferralFrom(resp.Header, ingest.RefusalFrom(resp.Header.Get(push.HeaderRefusal), strings.TrimSpace(string(text))))
 	}
 	return reply{}, fmt.Errorf("%w: %s answered %q, but not as a gateway does", ingest.ErrUnavailable, g.base, resp.Status)
 }

@@ -204,9 +204,8 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 	switch {
 	case dropped:
 		return nil
-	case errors.Is(err, ingest.ErrOverloaded) && !r.askedAnother && len(r.lanes) > 1:
-		// One gateway may be full while the network is not. Asking them all would add to a real overload.
-		r.askedAnother = true
+	case errors.Is(err, ingest.ErrOverloaded) && r.askAnother(ctx, err):
+		return nil
 	case errors.Is(err, ingest.ErrOverloaded) && r.running > 0:
 		r.wait(r.quiet) // A slow gateway may still list it.
 		return nil

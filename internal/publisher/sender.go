@@ -42,7 +42,7 @@ type SenderConfig struct {
 // An Attempt is one request to one gateway.
 type Attempt struct {
 	Gateway string
-	// Path is push.PathStart, PathSegment or PathEnd. Only a segment has a Position.
+	// Path is push.PathStart, PathSegment, PathRoom or PathEnd. Only a segment has a Position.
 	Path        string
 	Position    proof.Position
 	Sent, Ended time.Time
@@ -62,6 +62,8 @@ type Sender struct {
 	unanswered ingest.Unanswered
 	// lastBytes is the size of the last segment.
 	lastBytes atomic.Uint32
+	// overload is set while the network has no room for the channel.
+	overload atomic.Pointer[overload]
 
 	mu      sync.Mutex
 	current int
@@ -140,7 +142,7 @@ func (s *Sender) Stream(ctx context.Context, header proof.Header, stream *segmen
 
 func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func()) (reply, error) {
 	out, began := s.newOutgoing(header, stream, opened), time.Now()
-	got, err := s.call(ctx, &request{path: push.PathSegment, segment: out})
+	got, err := s.callIfRoom(ctx, &request{path: push.PathSegment, segment: out})
 	if err == nil {
 		s.unanswered.Answered(&out.name, began)
 	}

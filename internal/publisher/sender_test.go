@@ -49,7 +49,7 @@ type behaviour struct {
 	pausedUntil  time.Time
 	// perRead slows an upload down.
 	perRead, extraWork time.Duration
-	refusal            error
+	refusal, noRoom    error
 	result             ingest.Result
 }
 

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A body that takes longer than this to arrive is a gap anyway.
@@ -30,6 +31,7 @@ func New(intake *ingest.Server) http.Handler {
 	mux := http.NewServeMux()
 	for path, handler := range map[string]http.HandlerFunc{
 		push.PathStart: s.pushStart, push.PathClock: s.pushClock, push.PathSegment: s.pushSegment, push.PathEnd: s.pushEnd,
+		push.PathRoom: s.pushRoom,
 	} {
 		mux.HandleFunc("POST "+path, handler)
 		mux.HandleFunc("POST "+strings.Replace(path, "/v2/", "/v1/", 1), handler)
@@ -115,6 +117,18 @@ func (s *server) endSigned(w http.ResponseWriter, r *http.Request) error {
 func (s *server) pushClock(w http.ResponseWriter, _ *http.Request) {
 	s.showClock(w)
 	w.WriteHeader(http.StatusNoContent)
+}
+
+func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
+	_, channel, err := s.authorizePush(w, r)
+	if err == nil {
+		err = s.CheckRoom(&proof.Header{Channel: channel}, false)
+	}
+	if err != nil {
+		ingest.Refuse(w, err)
+		return
+	}
+	s.pushClock(w, r)
 }
 
 func (s *server) showClock(w http.ResponseWriter) {

@@ -60,6 +60,9 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 	case b.header.Channel != channel:
 		return ingest.Result{}, fmt.Errorf("%w: the stream key is not for channel %q", ingest.ErrUnauthorized, b.header.Channel)
 	}
+	if err := s.CheckRoom(&b.header.Header, false); err != nil {
+		return ingest.Result{}, err
+	}
 	if err := s.Limits.Acquire(channel); err != nil {
 		return ingest.Result{}, err
 	}

@@ -41,7 +41,7 @@ var (
 
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 	if err := s.serveUpload(w, r); err != nil {
-		ingest.Refuse(w, err)
+		ingest.RefuseOrRedirect(w, err, r.URL.RequestURI())
 	}
 }
 
@@ -57,6 +57,9 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) (err error)
 			s.Report(channel, err)
 		}
 	}()
+	if err := s.CheckRoom(&proof.Header{Channel: channel}, true); err != nil {
+		return err
+	}
 	if err := s.Limits.Acquire(channel); err != nil {
 		return err
 	}

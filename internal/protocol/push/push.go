@@ -1,4 +1,4 @@
-// Package push is the wire format between a publisher and a gateway: four POST
+// Package push is the wire format between a publisher and a gateway: five POST
 // requests, each with the stream key as its bearer token.
 package push
 
@@ -11,11 +11,13 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// Start and End have JSON bodies. A segment's body is a series of records. Clock only asks for HeaderClock.
+// Start and End have JSON bodies. A segment's body is a series of records. Clock only asks for HeaderClock,
+// and Room whether a segment would be refused for want of room.
 const (
 	PathStart   = "/push/v2/start"
 	PathSegment = "/push/v2/segment"
 	PathClock   = "/push/v2/clock"
+	PathRoom    = "/push/v2/room"
 	PathEnd     = "/push/v2/end"
 	// PathSegmentV1 takes a whole segment's MPEG-TS, with its Trailer in HeaderSource, HeaderAge and HeaderClock.
 	// Version 1 of the other requests is the same as version 2.

@@ -1,0 +1,60 @@
+package ingest
+
+import (
+	"errors"
+	"net/http"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A RoomChecker is a Pipeline that can tell, before any media is read, that it has no room for a channel.
+type RoomChecker interface {
+	// CheckRoom needs only the header's Channel. With its place too, it passes a repeat of a segment that it has.
+	// starting says that the media would begin a broadcast, unless the channel is on air here.
+	CheckRoom(h *proof.Header, starting bool) error
+}
+
+// CheckRoom returns the refusal that a channel's media is sure to get for want of room, if any.
+func (s *Server) CheckRoom(h *proof.Header, starting bool) error {
+	if checker, ok := s.Pipeline.(RoomChecker); ok {
+		return checker.CheckRoom(h, starting)
+	}
+	return nil
+}
+
+// A Referral is a refusal by a gateway that knows whether another would do better.
+type Referral struct {
+	Err error
+	// URL is the base URL of such a gateway. It is empty if there is none.
+	URL string
+}
+
+func (r *Referral) Error() string { return r.Err.Error() }
+func (r *Referral) Unwrap() error { return r.Err }
+
+// retryAfter is how many seconds a client is asked to wait when no gateway has room.
+const retryAfter = "1"
+
+// refer adds a Referral to a refusal's headers, and returns its status. A publisher chooses among its own gateways, so
+// it only gets a hint. Any other client gets a redirect, to the path that it asked for.
+func refer(header http.Header, err error, status int, redirectPath string) int {
+	referral, ok := errors.AsType[*Referral](err)
+	switch {
+	case !ok:
+	case referral.URL == "":
+		header.Set("Retry-After", retryAfter)
+	default:
+		if header.Set("Location", referral.URL+redirectPath); redirectPath != "" {
+			return http.StatusTemporaryRedirect
+		}
+	}
+	return status
+}
+
+// ReferralFrom rebuilds a Referral from the headers of a publisher's refusal, if they have one.
+func ReferralFrom(header http.Header, refusal error) error {
+	if url := header.Get("Location"); url != "" || header.Get("Retry-After") != "" {
+		return &Referral{refusal, url}
+	}
+	return refusal
+}

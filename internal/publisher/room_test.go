@@ -1,0 +1,71 @@
+package publisher_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func (g *gateway) CheckRoom(*proof.Header, bool) error { return g.get().noRoom }
+
+func referTo(url string) behaviour {
+	return behaviour{noRoom: &ingest.Referral{Err: ingest.ErrOverloaded, URL: url}}
+}
+
+func TestAPublisherGoesWhereItIsReferredAndStays(t *testing.T) {
+	for roomy := 1; roomy < 5; roomy++ {
+		withFleet(t, 5, func(f *fleet) {
+			for i, g := range f.gateways {
+				if i != roomy {
+					g.set(referTo(f.urls[roomy]))
+				}
+			}
+			s := f.sender("show.secret")
+			f.listed(s, 100)
+			f.gateways[0].set(behaviour{})
+			f.listed(s, 100)
+			assert.Equal(f.t, 2, f.counts()[roomy])
+		})
+	}
+}
+
+func TestAPublisherSendsItsKeyToNoGatewayThatItWasNotGiven(t *testing.T) {
+	withFleet(t, 3, func(f *fleet) {
+		f.gateways[0].set(referTo(f.urls[2]))
+		f.urls = f.urls[:2]
+		f.listed(f.sender("show.secret"), 100)
+		assert.Equal(f.t, []int{0, 1, 0}, f.counts())
+	})
+}
+
+func TestARefusedPublisherSendsNoMediaUntilThereIsRoom(t *testing.T) {
+	withFleet(t, 3, func(f *fleet) {
+		f.gateways[0].set(referTo(""))
+		paths := make(chan string, 100)
+		s, err := publisher.NewSender(publisher.SenderConfig{
+			Client: f.client, Gateways: f.urls, Signer: f.signer, StreamKey: "show.secret",
+			OnAttempt: func(a publisher.Attempt) { paths <- a.Path },
+		})
+		require.NoError(f.t, err)
+		for range 10 {
+			_, _, err := f.send(s, 100)
+			require.ErrorIs(f.t, err, ingest.ErrOverloaded)
+			time.Sleep(ingest.RefusalPause)
+		}
+		require.Len(f.t, paths, 5)
+		assert.Equal(f.t, push.PathSegment, <-paths)
+		for len(paths) > 0 {
+			assert.Equal(f.t, push.PathRoom, <-paths)
+		}
+		f.gateways[0].set(behaviour{})
+		f.listed(s, 100)
+		assert.Equal(f.t, []int{1, 0, 0}, f.counts())
+	})
+}
