@@ -27,4 +27,5 @@ targets:
   allowances.bought_after_loss.share: {max: 0.001}
   allowances.bought_elsewhere.cases: {max: 0}
   allowances.void_short_book.cases: {max: 0}
+  allowances.closed_after_fault.cases: {max: 0}
   allowances.work_in_transit.cases: {max: 0}

@@ -41,6 +41,7 @@ const (
 	voidNotFiled
 	voidShortBook
 	closedAfterFault
+	closedInTransit
 	workInTransit
 	workBeforeNotice
 	lostInFlight
@@ -91,6 +92,7 @@ var allowances = [allowanceCount]struct {
 	voidNotFiled:     {"void_not_filed", unearnedVoid, "the gateway had a fault, or could not reach the ledger, before the draw"},
 	voidShortBook:    {"void_short_book", unearnedVoid, "the rules draw books so soon that the draw came before the answer"},
 	closedAfterFault: {"closed_after_fault", closedForCause, "the gateway had a fault, was slow, or could not have listed the segment"},
+	closedInTransit:  {"closed_in_transit", closedForCause, "the sender came within 500 ms of falling a second behind"},
 	workInTransit:    {"work_in_transit", listable, "the task may have been sent in time"},
 	workBeforeNotice: {"work_before_notice", listable, "the gateway had been cut off for under 2 s"},
 	lostInFlight:     {"lost_in_flight", deathIsCheap, "the segment was in flight"},

@@ -103,6 +103,7 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			w.ledger.Rules.BookRounds = 5
 		},
 		closedAfterFault: func(w *world) { w.stream(); w.closeEarly(); w.fault("pause", "gateway-1", -1900*ms, -700*ms) },
+		closedInTransit:  func(w *world) { w.stream(); w.closeEarly(); w.segment.Lag = 600 * ms },
 		workInTransit:    func(w *world) { w.feed(t, 2*sec, 9*sec); w.fault("pause", "other", 2*sec, 9*sec) },
 		workBeforeNotice: func(w *world) { w.feed(t, 3*sec, 3*sec); w.cut(2*sec, 20*sec, "gateway-1", w.run.Ledgers...) },
 		lostInFlight:     func(w *world) { w.lose(t, 3*sec); w.fault("kill", "gateway-2", 3500*ms, 20*sec) },

@@ -141,18 +141,20 @@ func (c *channel) sentBy(e *record.Segment, t record.Time) time.Duration {
 func (c *channel) checkCause(s *slot) {
 	r := slices.MinFunc(s.attempts, func(x, y *attempt) int { return int(x.ended() - y.ended()) })
 	bySender := slices.ContainsFunc(s.segments, func(e *record.Segment) bool {
-		return c.unsigned(e) || e.Lag+transit > senderSlack
+		return c.unsigned(e) || e.Lag >= senderSlack
 	})
 	if !c.breaks(closedForCause, !bySender && c.vanishedIn(s, r) == nil) {
 		return
 	}
-	gateway := c.run.Gateways[r.Gateway]
-	if c.mayHaveFailed(s, r, r.ended()) || c.parted(gateway, s.firstBegan()-recovery, r.ended(), record.Audience) || c.sluggish(s.firstBegan(), r.ended()) {
+	switch {
+	case slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return e.Lag+transit > senderSlack }):
+		c.excuse(closedInTransit)
+	case c.mayHaveFailed(s, r, r.ended()) || c.sluggish(s.firstBegan(), r.ended()):
 		c.excuse(closedAfterFault)
-		return
+	default:
+		c.report(closedForCause, "%s closed %s position %d at %s, after %d ms, though its sender had kept up",
+			c.run.Gateways[r.Gateway], c.Name, s.position, at(r.ended()), r.trailer.DurationMs)
 	}
-	c.report(closedForCause, "%s closed %s position %d at %s, after %d ms, though its sender had kept up",
-		gateway, c.Name, s.position, at(r.ended()), r.trailer.DurationMs)
 }
 
 // checkClosed judges a segment that had no good trailer. Its workers can only be paid if the gateway closes it.
