@@ -38,6 +38,8 @@ type greed struct {
 	gateway  *cluster.Node
 	ordinary *broadcaster
 	keys     []string
+	// publishers has a broadcast of its own for each key.
+	publishers map[string]*broadcaster
 	// body is 60 MiB of MPEG-TS.
 	body []byte
 }
@@ -54,6 +56,7 @@ var greedyWays = []struct {
 	}},
 	{"pushes that stall", 64, func(g *greed, ctx context.Context, key string) { g.push(ctx, key, 20<<20, 20<<20-1) }},
 	{"pushes that only claim a length", 512, func(g *greed, ctx context.Context, key string) { g.push(ctx, key, 8<<20, 1) }},
+	{"streams that stall", 32, (*greed).stream},
 	{"RTMP", 32, (*greed).rtmp},
 	{"SRT", 16, (*greed).srt},
 	{"abandoned reloads", 500, (*greed).reload},
@@ -77,6 +80,10 @@ func TestGreedyClientsLeaveMemoryBoundedAndOthersOnAir(t *testing.T) {
 		g.keys = append(g.keys, account.StreamKey(c.Name))
 	}
 	g.body, _ = filler.Source(1, 0, 60<<20, 2000)
+	g.publishers = map[string]*broadcaster{}
+	for i, key := range g.keys {
+		g.publishers[key] = n.broadcaster(fmt.Sprint("streaming-", i), g.gateway)
+	}
 	idle := n.broadcaster("idle", g.gateway)
 	idle.push(idle.next())
 	g.pushOrdinary()
@@ -159,6 +166,17 @@ func (g *greed) push(ctx context.Context, key string, length, sent int) {
 	channel, _, _ := strings.Cut(key, ".")
 	g.send(ctx, fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\n%s: %s\r\n%s: 0\r\nContent-Length: %d\r\n\r\n",
 		push.PathSegmentV1, key, push.HeaderSource, push.FormatSource(&proof.Source{Channel: channel}), push.HeaderAge, length), g.body[:sent])
+}
+
+// stream sends a signed header and about 18 MiB of frames at once, and no trailer.
+func (g *greed) stream(ctx context.Context, key string) {
+	b := g.publishers[key]
+	a := &arrival{segment: b.next(), b: b}
+	a.data = g.body
+	a = a.again()
+	a.began = a.began.Add(-2 * time.Second)
+	a.writeUntil(600)
+	_, _ = b.sender.Stream(ctx, a.Header(), a.stream, nil)
 }
 
 // hoard uploads 6 MiB segments flat out, and asks for their renditions without reading them.
