@@ -119,15 +119,15 @@ func TestEveryKindOfInputKeepsItsFrames(t *testing.T) {
 	// Every job is done twice and compared, so a stream that honest workers disagree on would show.
 	rules := money.DefaultRules()
 	rules.ProbationJobs = 10_000
-	whole := startNetwork(t, cluster.Spec{Engine: engine.FFmpeg, Rules: rules})
-	// One subtest at a time: they share the network, and a small machine.
 	try := func(name, by string, send way) {
 		t.Run(name+" by "+by, func(t *testing.T) {
-			n, sample := &network{whole.Cluster, t}, samples.Named(name)
+			t.Parallel()
+			n, sample := startNetwork(t, cluster.Spec{Engine: engine.FFmpeg, Rules: rules}), samples.Named(name)
 			path, parts := sample.Make(t)
 			c := n.createChannel(strings.ReplaceAll(name, ".", "-") + "-" + by)
 			send(n, c, path)
 			requireRenditions(t, c, sample, parts)
+			requireNoBlame(n)
 		})
 	}
 	for i, sample := range samples.All {
@@ -145,7 +145,6 @@ func TestEveryKindOfInputKeepsItsFrames(t *testing.T) {
 	try("open-gop.flv", "publisher", byPublishersRTMP)
 	try("long-gop.flv", "hls", byHLS)
 	try("b-frames.flv", "hls", byHLS)
-	requireNoBlame(whole)
 }
 
 func requireRenditions(t *testing.T, c channel, sample samples.Sample, parts []string) {

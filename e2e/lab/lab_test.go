@@ -3,10 +3,13 @@ package lab_test
 
 import (
 	"encoding/json"
+	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
+	"strconv"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -17,6 +20,8 @@ import (
 var bin string
 
 func TestMain(m *testing.M) {
+	// A scenario fits two cores, and gets twice that. The -parallel flag still overrides this.
+	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/4)))
 	var err error
 	if bin, err = os.MkdirTemp("", "tombola-lab-bin-"); err != nil {
 		panic(err)
@@ -54,12 +59,14 @@ func run(t *testing.T, scenario string, flags ...string) (r report) {
 }
 
 func TestSmoke(t *testing.T) {
+	t.Parallel()
 	r := run(t, "smoke")
 	require.Equal(t, 1500, r.Segments)
 	require.Zero(t, r.Incomplete)
 }
 
 func TestRandomFaultsBreakNoPromise(t *testing.T) {
+	t.Parallel()
 	var flags []string
 	if os.Geteuid() != 0 {
 		t.Log("no node is cut off, since that needs root")
@@ -75,6 +82,7 @@ func TestRandomFaultsBreakNoPromise(t *testing.T) {
 const predictedRate = 0.031
 
 func TestTheSampleDoesNotLeak(t *testing.T) {
+	t.Parallel()
 	groups := run(t, "sample-leak").Cheats.Strategies
 	for _, name := range []string{"guessing", "timing"} {
 		require.Greater(t, groups[name].Sample.Guessed, 800, name)
@@ -83,6 +91,7 @@ func TestTheSampleDoesNotLeak(t *testing.T) {
 }
 
 func TestALeakyBuildIsCaught(t *testing.T) {
+	t.Parallel()
 	paysChecksFromTheSameBook := mutant.Build(t, "./cmd/tombola", mutant.Edit{
 		File: "internal/gateway/payments/payments.go", Old: "pool := a.pool(rerun)", New: "pool := a.pool(false)",
 	})

@@ -42,6 +42,7 @@ func runVideo(t *testing.T, flags ...string) (r videoReport, failure error) {
 }
 
 func TestRealVideo(t *testing.T) {
+	t.Parallel()
 	r, err := runVideo(t)
 	require.NoError(t, err)
 	require.Len(t, r.Video.Groups, 4)
@@ -63,6 +64,7 @@ func TestRealVideo(t *testing.T) {
 
 // Every signature and hash holds in this build, since the gateway signs what it cut.
 func TestAGatewayThatLosesTheAudioIsCaught(t *testing.T) {
+	t.Parallel()
 	const file, write = "internal/ingest/segmenter/chunk.go", "o.writer.Interleave(video, audio"
 	mute := mutant.Build(t, "./cmd/tombola", mutant.Edit{File: file, Old: write, New: write + "[:0]"}, mutant.Edit{File: file, Old: "audio = mpegts.AAC", New: "audio = 0"})
 	r, err := runVideo(t, "--tombola", mute, "--set", "duration_s=4", "--set", "settle_s=0", "--set", "video.reference=false")

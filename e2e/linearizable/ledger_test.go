@@ -38,6 +38,7 @@ const (
 )
 
 func TestMoneyUnderFaults(t *testing.T) {
+	t.Parallel()
 	tombola := mutant.Build(t, "./cmd/tombola")
 	for _, nodes := range []int{3, 5} {
 		t.Run(fmt.Sprint(nodes, " nodes"), func(t *testing.T) {
@@ -61,6 +62,7 @@ func TestMoneyUnderFaults(t *testing.T) {
 }
 
 func TestBrokenLedgersAreCaught(t *testing.T) {
+	t.Parallel()
 	for name, edit := range map[string]mutant.Edit{
 		"any node answers a read": {
 			File: "internal/ledger/service.go", Old: "(none T, err error) {",

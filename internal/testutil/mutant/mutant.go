@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strconv"
 	"strings"
 	"testing"
@@ -54,7 +55,8 @@ func compile(t testing.TB, pkg string, edits []Edit, verb ...string) string {
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(overlay, description, 0o600))
 
-	cmd := exec.CommandContext(t.Context(), "go", append(verb, "-overlay", overlay, "-o", program, pkg)...)
+	// Other tests are running against real deadlines meanwhile.
+	cmd := exec.CommandContext(t.Context(), "nice", slices.Concat([]string{"-n", "19", "go"}, verb, []string{"-overlay", overlay, "-o", program, pkg})...)
 	cmd.Dir = module
 	output, err := cmd.CombinedOutput()
 	require.NoError(t, err, "the faulty build does not compile:\n%s", output)
