@@ -15,12 +15,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	// Tickets are lodged while their segment arrives.
-	lodgeEvery = 100 * time.Millisecond
-	// A faster segment has them sent at once, but calls are at least lodgeGap apart.
-	lodgeGap = 10 * time.Millisecond
-)
+// Tickets are lodged while their segment arrives. A faster segment has them sent as soon as the last call has returned.
+const lodgeEvery = 100 * time.Millisecond
 
 var lodgeWaits = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "tombola_gateway_lodge_waits_total", Help: "Segments that were ready before the ledger had their tickets.",
@@ -37,12 +33,10 @@ func (g *gateway) lodge(ctx context.Context) {
 		case <-ticker.C:
 		case <-g.lodgeNow:
 		}
-		next := time.Now().Add(lodgeGap)
 		if err := g.lodgeOnce(ctx); err != nil && ctx.Err() == nil {
 			slog.Error("the ledger refused to take tickets, so nothing can be listed", "error", err)
-			next = next.Add(time.Second)
+			pace.Sleep(ctx, time.Second)
 		}
-		pace.Sleep(ctx, time.Until(next))
 	}
 }
 

@@ -14,9 +14,6 @@ var (
 	recovering = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_replica_recovering", Help: "1 until this node has caught up with its peers after a start.",
 	})
-	wary = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "tombola_replica_wary", Help: "1 while this node is slow to start elections, because a live peer has lately seemed dead.",
-	})
 	syncSeconds = promauto.NewHistogram(prometheus.HistogramOpts{
 		Name: "tombola_replica_sync_seconds", Help: "Time to make one write of all groups durable.",
 		Buckets: prometheus.ExponentialBuckets(0.00025, 4, 8),

@@ -11,7 +11,6 @@ import (
 	"os"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -57,7 +56,6 @@ type Node struct {
 	links    *links
 	appliers []*applier
 	inbox    inbox
-	spacing  atomic.Int64
 	writes   chan *core.Write
 	failed   chan error
 	// saving counts the snapshots on their way to the disk.
@@ -222,7 +220,6 @@ func (n *Node) contact(ctx context.Context) {
 			addresses[m.Address] = true
 		}
 		recovering.Set(gauge(!c.Recovered()))
-		wary.Set(gauge(c.Wary()))
 		if !c.Recovered() {
 			for _, address := range n.cfg.Network.Ledgers {
 				addresses[address] = true

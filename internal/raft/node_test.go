@@ -101,18 +101,18 @@ func TestEveryCallerGetsItsOwnResultWhileLeadersChange(t *testing.T) {
 	}
 }
 
-func TestPlaylistLeadersSpreadOverTheNodes(t *testing.T) {
+func TestTheFirstMemberLeadsEveryGroup(t *testing.T) {
 	t.Parallel()
 	c := newCluster(t, 3, 4)
 	var leading atomic.Int64
 	c.adjust = func(cfg *raft.Config) {
 		cfg.OnLeader = func(_ raft.GroupID, now bool) { leading.Add(map[bool]int64{true: 1, false: -1}[now]) }
 	}
-	c.start().hosts[1].stop()
+	c.start().hosts[0].stop()
 	c.commit(1, "without its preferred leader")
-	c.hosts[1].start()
-	c.until("each node leads a playlist group", func() bool {
-		return len(map[*host]bool{c.leader(1): true, c.leader(2): true, c.leader(3): true}) == 3 && leading.Load() == 4
+	c.hosts[0].start()
+	c.until("it has them all back", func() bool {
+		return len(map[*host]bool{c.hosts[0]: true, c.leader(0): true, c.leader(1): true, c.leader(2): true, c.leader(3): true}) == 1 && leading.Load() == 4
 	})
 	c.stop()
 	require.Zero(t, leading.Load())

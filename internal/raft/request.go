@@ -9,11 +9,15 @@ import (
 	"github.com/tombola-live/tombola/internal/raft/core"
 )
 
+// PacketTime is how long a batch holds up the next for each packet that it costs. So a node spends about the same
+// on packets whatever its load: a busy one makes larger batches, and an idle one adds no wait.
+const PacketTime = 50 * time.Microsecond
+
 const (
-	// batchInterval is the least time between two batches. A batch costs every node a sync and
-	// a round of packets, so this caps that cost whatever the load. An idle node adds no wait.
-	batchInterval = 4 * time.Millisecond
-	maxQueued     = 1 << 16
+	// followerPackets is what a batch costs for each follower, in packets. Most of it is the sync.
+	followerPackets = 16
+	maxRest         = 25 * time.Millisecond
+	maxQueued       = 1 << 16
 )
 
 // An inbox gathers the next batch of requests.
@@ -21,7 +25,7 @@ type inbox struct {
 	mu       sync.Mutex
 	requests []core.Request
 	// gatherers run just before the next batch is taken.
-	gatherers []func()
+	gatherers []func() int
 	closed    bool
 	wake      chan struct{}
 }
@@ -44,26 +48,23 @@ func (n *Node) ReadIndex(g GroupID, done func(err error)) {
 
 // BeforeBatch calls gather once, just in time for its proposals to join the next batch. A caller that
 // merges its own commands then needs no timer, whose wait would add to the node's. It must not block,
-// and a caller may have only one waiting.
-func (n *Node) BeforeBatch(gather func()) {
+// and a caller may have only one waiting. It returns how many packets its answers will take.
+func (n *Node) BeforeBatch(gather func() (packets int)) {
 	n.inbox.mu.Lock()
 	n.inbox.gatherers = append(n.inbox.gatherers, gather)
 	n.inbox.mu.Unlock()
 	signal(n.inbox.wake)
 }
 
-// SpaceBatches sets the least time between two batches, for a caller to whom each has a cost of its own.
-// It never makes them more frequent than usual.
-func (n *Node) SpaceBatches(least time.Duration) { n.spacing.Store(int64(least)) }
-
-func (b *inbox) gather() {
+func (b *inbox) gather() (packets int) {
 	b.mu.Lock()
 	gatherers := b.gatherers
 	b.gatherers = nil
 	b.mu.Unlock()
 	for _, gather := range gatherers {
-		gather()
+		packets += gather()
 	}
+	return packets
 }
 
 func (b *inbox) add(r core.Request) {
@@ -107,16 +108,19 @@ func (n *Node) pace(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		n.inbox.gather()
+		packets := n.inbox.gather()
 		if batch = n.inbox.swap(batch[:0]); len(batch) == 0 {
 			continue
 		}
 		batchRequests.Observe(float64(len(batch)))
-		if !n.event(func(c *core.Core) { c.Submit(batch) }) {
+		if !n.event(func(c *core.Core) {
+			c.Submit(batch)
+			packets += followerPackets * max(len(c.Members())-1, 1)
+		}) {
 			refuse(batch)
 		}
 		clear(batch)
-		time.Sleep(max(batchInterval, time.Duration(n.spacing.Load())))
+		time.Sleep(min(time.Duration(packets)*PacketTime, maxRest))
 	}
 }
 

@@ -34,8 +34,7 @@ type cluster struct {
 	signer  *proof.Signer
 	network *identity.Network
 	hosts   []*host
-	// extraGateways is how many more gateways the nodes think that they have.
-	extraGateways atomic.Int64
+	load    atomic.Int64
 
 	mu       sync.Mutex
 	isolated *host
@@ -122,7 +121,7 @@ func (h *host) start() {
 	})
 	require.NoError(t, err)
 	server.Attach(node)
-	server.spacing = func(gateways int) time.Duration { return spacingFor(gateways + int(h.cluster.extraGateways.Load())) }
+	server.rounds.extra.Store(h.cluster.load.Load())
 	ctx, cancel := context.WithCancel(context.Background())
 	ended := make(chan error, 2)
 	go func() { ended <- node.Run(ctx) }()
@@ -167,6 +166,14 @@ func (c *cluster) isolate(h *host) {
 			conn.Close()
 			delete(c.raft, conn)
 		}
+	}
+}
+
+// addLoad makes the nodes count more gateways in each round than ask.
+func (c *cluster) addLoad(gateways int64) {
+	c.load.Store(gateways)
+	for _, h := range c.hosts {
+		h.run.Load().server.rounds.extra.Store(gateways)
 	}
 }
 

@@ -99,7 +99,7 @@ func TestReadersWhoAlternateNeverSeeLessOrDiffer(t *testing.T) {
 
 func alternate(t *testing.T, extraGateways int64) {
 	c, a, b := twoGateways(t)
-	c.extraGateways.Store(extraGateways)
+	c.addLoad(extraGateways)
 	gateways := []*gateway{a, b, c.gateway("c")}
 	ctx, cancel := context.WithCancel(t.Context())
 	defer cancel()

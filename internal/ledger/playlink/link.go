@@ -164,7 +164,9 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	if len(b.Groups) != len(r.client.groups) {
 		return fmt.Errorf("the node has %d playlist groups and the network file %d; use the network's own file", len(b.Groups), len(r.client.groups))
 	}
-	r.client.writeBatcher.spacing.Store(int64(min(b.Spacing, maxSpacing)))
+	if slices.ContainsFunc(b.Groups, func(s groupStatus) bool { return s.Term != 0 }) {
+		r.client.writeBatcher.spacing.Store(int64(min(b.Spacing, maxSpacing)))
+	}
 	// The first echo goes before any command, so the node can always tell a command's age.
 	// The rest keep this gateway's leases alive.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})

@@ -33,7 +33,7 @@ type proposer struct {
 	commands    []playlist.Command
 	callers     []caller
 	readIndexes []caller
-	// due says that the node will call flush. flushed is when that last had an entry to propose.
+	// due says that the next round will call flush. flushed is when that last had an entry to propose.
 	due     bool
 	flushed time.Duration
 
@@ -90,14 +90,18 @@ func (p *proposer) tickDue() bool { return p.server.now()-p.flushed > tickInterv
 func (p *proposer) schedule() {
 	if !p.due {
 		p.due = true
-		p.server.node.BeforeBatch(p.flush)
+		p.server.scheduleRound()
 	}
 }
 
 // flush proposes all that is queued, or a tick. An entry that commits proves as much as a read index request
 // does, so read index requests need a round of their own only when there is no entry.
-func (p *proposer) flush() {
+func (p *proposer) flush(r *round) {
 	p.mu.Lock()
+	if !p.due {
+		p.mu.Unlock()
+		return
+	}
 	commands, callers, readIndexes := p.commands, p.callers, p.readIndexes
 	entry := len(commands) > 0 || p.tickDue()
 	p.commands, p.callers = make([]playlist.Command, 0, len(commands)), make([]caller, 0, len(callers))
@@ -106,14 +110,15 @@ func (p *proposer) flush() {
 	}
 	p.mu.Unlock()
 
+	p.server.rounds.count(callers, readIndexes)
 	if !entry {
-		p.confirm(readIndexes)
+		p.confirm(r, readIndexes)
 		return
 	}
 	term := leadingTerm(p.server.node.Status(p.id))
 	for term != 0 && p.inFlight.Load() < maxInFlight {
 		n := min(len(commands), playlist.MaxCommands)
-		p.propose(term, commands[:n], slices.Clip(callers[:n]), readIndexes)
+		p.propose(r, term, commands[:n], slices.Clip(callers[:n]), readIndexes)
 		if commands, callers, readIndexes = commands[n:], callers[n:], nil; len(commands) == 0 {
 			break
 		}
@@ -121,14 +126,15 @@ func (p *proposer) flush() {
 	p.retry(append(callers, readIndexes...))
 }
 
-func (p *proposer) confirm(readIndexes []caller) {
+func (p *proposer) confirm(r *round, readIndexes []caller) {
+	r.add()
 	p.server.node.ReadIndex(p.id, func(err error) {
+		defer r.done()
 		if err != nil {
 			p.retry(readIndexes)
 			return
 		}
 		tellAll(readIndexes, kindCurrent)
-		p.server.writeBatcher.deliver()
 	})
 }
 
@@ -145,7 +151,7 @@ func tellAll(callers []caller, kind transport.Kind) {
 	}
 }
 
-func (p *proposer) propose(term uint64, commands []playlist.Command, callers, readIndexes []caller) {
+func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, callers, readIndexes []caller) {
 	learned, now := p.server.clocks.count(), p.server.now()
 	e := &p.epoch
 	begins := e.term != term || e.clocks != learned || now-e.last > stallLimit || p.broken.Load() == e.id
@@ -162,7 +168,9 @@ func (p *proposer) propose(term uint64, commands []playlist.Command, callers, re
 
 	id := e.id
 	p.inFlight.Add(1)
+	r.add()
 	p.server.node.Propose(p.id, canon.Append(make([]byte, 0, 32+300*len(commands)), &batch), func(result any, err error) {
+		defer r.done()
 		p.inFlight.Add(-1)
 		outcome, _ := result.(*playlist.Outcome)
 		if err != nil || outcome.Void {
@@ -174,7 +182,6 @@ func (p *proposer) propose(term uint64, commands []playlist.Command, callers, re
 		commandsApplied.Add(float64(len(callers)))
 		p.answer(commands, callers, outcome.Results)
 		tellAll(readIndexes, kindCurrent)
-		p.server.writeBatcher.deliver()
 	})
 }
 

@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// readIndexSpacing is the least time between a gateway's read index requests to one group.
-	readIndexSpacing = 4 * time.Millisecond
 	// lazyTicks is how long a blocked read goes unproven before it gets a read index request of its own.
 	lazyTicks = int(250 * time.Millisecond / clientTick)
 	// A playlist that nobody has read for idleTicks is dropped, by a sweep every sweepTicks.
@@ -31,11 +29,9 @@ type copies struct {
 	readers   int
 	unproven  []*reader // oldest first; may hold some that have given up
 
-	firstID     uint64 // of the requests to this leader
-	wanted      uint64 // an answer after this id is all that some read still waits for; 0 if none
-	readIndex   uint64 // the one in flight, or 0
-	readIndexAt time.Time
-	pacing      bool // a timer will call requestReadIndex
+	firstID   uint64 // of the requests to this leader
+	wanted    uint64 // an answer after this id is all that some read still waits for; 0 if none
+	readIndex uint64 // the one in flight, or 0
 }
 
 // A watch is this gateway's copy of one playlist.
@@ -154,24 +150,13 @@ func (g *remote) prove(id uint64) {
 	g.requestReadIndex()
 }
 
-// requestReadIndex sends a read index request if one is wanted, as soon as the last is answered and its spacing has passed.
+// requestReadIndex sends a read index request if one is wanted, as soon as the last is answered.
 func (g *remote) requestReadIndex() {
-	if g.wanted == 0 || g.readIndex != 0 || g.pacing || g.leader == nil {
-		return
-	}
-	now := time.Now()
-	if early := readIndexSpacing - now.Sub(g.readIndexAt); early > 0 {
-		g.pacing = true
-		time.AfterFunc(early, func() {
-			g.mu.Lock()
-			defer g.mu.Unlock()
-			g.pacing = false
-			g.requestReadIndex()
-		})
+	if g.wanted == 0 || g.readIndex != 0 || g.leader == nil {
 		return
 	}
 	r := g.nextRef()
-	g.readIndex, g.readIndexAt = r.ID, now
+	g.readIndex = r.ID
 	g.send(kindReadIndex, &r)
 	readIndexesSent.Inc()
 }

@@ -26,8 +26,7 @@ const (
 // A Node is what the server uses of a raft.Node.
 type Node interface {
 	Propose(g raft.GroupID, cmd []byte, done func(result any, err error))
-	BeforeBatch(gather func())
-	SpaceBatches(least time.Duration)
+	BeforeBatch(gather func() (packets int))
 	ReadIndex(g raft.GroupID, done func(err error))
 	Status(g raft.GroupID) raft.Status
 }
@@ -39,8 +38,7 @@ type Server struct {
 	clocks       clocks
 	groups       []*hosted
 	writeBatcher *writeBatcher
-	// spacing is spacingFor, except in tests.
-	spacing func(gateways int) time.Duration
+	rounds       rounds
 
 	mu    sync.Mutex
 	links map[*transport.Conn]struct{}
@@ -49,8 +47,8 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		born: time.Now(), clocks: clocks{known: map[uint64]echo{}}, writeBatcher: newWriteBatcher(), spacing: spacingFor,
-		links: map[*transport.Conn]struct{}{},
+		born: time.Now(), clocks: clocks{known: map[uint64]echo{}}, writeBatcher: newWriteBatcher(),
+		links: map[*transport.Conn]struct{}{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	for i := range network.PlaylistGroups {
 		s.groups = append(s.groups, newHosted(s, i))
@@ -94,6 +92,7 @@ func (s *Server) Run(ctx context.Context) error {
 		for i, g := range s.groups {
 			g.proposer.poll(b.Groups[i].Term != 0)
 		}
+		s.writeBatcher.deliver() // A group that cannot commit must not keep the others' answers waiting.
 		sameTerms := slices.EqualFunc(b.Groups, last.Groups, func(a, b groupStatus) bool { return a.Term == b.Term })
 		if !sameTerms || b.Sent-last.Sent > heartbeatInterval-pollInterval/2 {
 			last = b
@@ -126,8 +125,7 @@ func leadingTerm(status raft.Status) uint64 {
 func (s *Server) broadcast(b *heartbeat) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	b.Spacing = s.spacing(len(s.links))
-	s.node.SpaceBatches(b.Spacing)
+	b.Spacing = s.rounds.spacing()
 	for conn := range s.links {
 		if time.Since(conn.Heard()) > gatewaySilence {
 			conn.Close()

@@ -11,19 +11,6 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-const (
-	// Up to this many gateways, a frame is worth a packet of its own.
-	fewGateways = 10
-	// Each further gateway adds this to the spacing, which holds a node to about 10,000 packets a second each way.
-	spacingPerGateway = 100 * time.Microsecond
-	maxSpacing        = 25 * time.Millisecond
-)
-
-// spacingFor returns the least time between a node's batches, and between each gateway's writes.
-func spacingFor(gateways int) time.Duration {
-	return min(time.Duration(max(gateways-fewGateways, 0))*spacingPerGateway, maxSpacing)
-}
-
 // A writeBatcher writes to one side's links in rounds. The frames are spread over so many links
 // that few would share a packet by chance, and a packet costs far more than a frame.
 // A link keeps the order of its frames, and one that fails ends its own reader.

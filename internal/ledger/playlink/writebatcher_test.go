@@ -5,28 +5,37 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/transport"
 )
 
-func TestSpacingGrowsWithTheGateways(t *testing.T) {
-	require.Zero(t, spacingFor(10))
-	require.Equal(t, 9*time.Millisecond, spacingFor(100))
-	require.Equal(t, maxSpacing, spacingFor(1000))
+func TestSpacingFollowsTheGatewaysThatAsk(t *testing.T) {
+	rs := rounds{asking: map[*transport.Conn]struct{}{}}
+	settle := func(gateways int) time.Duration {
+		callers := make([]caller, gateways)
+		for i := range callers {
+			callers[i].conn = new(transport.Conn)
+		}
+		for range 100 {
+			rs.count(callers, callers)
+			require.Equal(t, gateways, rs.finish())
+		}
+		return rs.spacing()
+	}
+	require.Zero(t, settle(10))
+	require.Equal(t, 5*time.Millisecond, settle(110))
+	require.Equal(t, maxSpacing, settle(1000))
+	require.Zero(t, settle(0))
 }
 
-func TestGatewaysTakeTheirSpacingFromTheNodes(t *testing.T) {
+func TestGatewaysTakeTheirSpacingFromTheLeader(t *testing.T) {
 	t.Parallel()
-	c := newCluster(t, 1, 1)
+	c := newCluster(t, 3, 1)
 	a := c.gateway("a")
-	var stops []func()
-	for range fewGateways + 2 {
-		_, stop := c.client(c.network.Ledgers...)
-		stops = append(stops, stop)
-	}
-	c.until("it spaces its writes", func() bool { return a.writeBatcher.spacing.Load() == int64(3*spacingPerGateway) })
+	c.addLoad(100)
+	c.until("it spaces its writes", func() bool { return a.writeBatcher.spacing.Load() >= int64(4*time.Millisecond) })
 	a.start("c", 1)
-	for _, stop := range stops {
-		stop()
-	}
+	c.addLoad(0)
 	c.until("it writes at once again", func() bool { return a.writeBatcher.spacing.Load() == 0 })
 	require.True(t, a.list(source("c", 1, 0), time.Now()))
 }

@@ -16,10 +16,11 @@ const TickInterval = 25 * time.Millisecond
 
 const (
 	heartbeatTicks = 2
-	// A follower backs its leader for leaseTicks of silence, and stands for election after
-	// electionTicks plus up to electionSpreadTicks.
+	// A follower backs its leader for leaseTicks of silence. The heir stands for election after
+	// electionTicks, and the others heirTicks to electionSpreadTicks later.
 	leaseTicks          = 14
 	electionTicks       = 16
+	heirTicks           = 3
 	electionSpreadTicks = 7
 	askTicks            = 2
 	helloTicks          = 10
@@ -58,8 +59,6 @@ type Core struct {
 	groups        []*group
 	ticks         int
 	retiring      bool
-	// groupTicks counts the ticks that the groups were given.
-	groupTicks, waryUntil int
 
 	// incarnation is this start's number, and known holds the highest seen for each node.
 	incarnation uint64
@@ -82,8 +81,6 @@ type peer struct {
 	heard, fitSince int
 	informed, fit   bool
 	followed        uint64
-	// spoke is the tick of the last packet.
-	spoke int
 }
 
 // A batch is one write, and what may happen only once it is durable.
@@ -135,7 +132,9 @@ func (c *Core) Tick() {
 	if c.ticks%helloTicks == 0 {
 		c.packetTo("").Hello = &Hello{Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed}
 	}
-	c.tickGroups()
+	for _, g := range c.groups {
+		g.tick()
+	}
 	c.settle()
 }
 
@@ -144,7 +143,6 @@ func (c *Core) Receive(from string, p *Packet) {
 	id := idOf(from)
 	sender := c.meet(from)
 	c.learn(p.Known)
-	c.hear(sender)
 	if p.Ask {
 		c.answer(from)
 	}
@@ -243,7 +241,7 @@ func (c *Core) packetTo(name string) *Packet {
 func (c *Core) meet(name string) *peer {
 	id := idOf(name)
 	if c.peers[id] == nil {
-		c.peers[id] = &peer{name: name, heard: -aliveTicks, spoke: never}
+		c.peers[id] = &peer{name: name, heard: -aliveTicks}
 	}
 	return c.peers[id]
 }

@@ -12,7 +12,7 @@ const (
 	maxMessageBytes     = 1 << 20
 	maxInflightBytes    = 8 << 20
 	maxUncommittedBytes = 32 << 20
-	// The node that should lead a group stands this soon when it knows no leader.
+	// The first member stands this soon when it knows no leader.
 	eagerTicks = 3
 )
 
@@ -37,6 +37,8 @@ type group struct {
 	lead *leadership
 	// quiet counts the ticks without a leader's word, up to timeout.
 	quiet, timeout int
+	// passedTo is the last term that a leader asked this node to take over.
+	passedTo uint64
 	// offered is the snapshot in the message that Raft is handling.
 	offered *Snapshot
 
@@ -97,7 +99,11 @@ func (g *group) tick() {
 
 func (g *group) mayStand() bool { return g.recovery == nil && g.core.willing() }
 
-func (g *group) wait() { g.quiet, g.timeout = 0, electionTicks+g.core.rand.IntN(electionSpreadTicks) }
+func (g *group) wait() {
+	if g.quiet, g.timeout = 0, electionTicks; g.leader == 0 || !g.isHeir() {
+		g.timeout += heirTicks + g.core.rand.IntN(electionSpreadTicks-heirTicks)
+	}
+}
 
 func (g *group) receive(m Message) {
 	if !g.admits(m.raft) {
@@ -111,6 +117,8 @@ func (g *group) receive(m Message) {
 		if kind == pb.MsgApp && g.swamped() {
 			return
 		}
+	case pb.MsgTimeoutNow:
+		g.passedTo = m.raft.GetTerm() + 1
 	}
 	g.offered = m.snapshot
 	g.step(m.raft)
@@ -156,7 +164,7 @@ func (g *group) drain() {
 			g.wait()
 		}
 		if g.role == raft.StateLeader && g.lead == nil {
-			g.lead = &leadership{probed: map[uint64]bool{}}
+			g.lead = &leadership{probed: map[uint64]bool{}, passedTo: g.passedTo == g.state.Term}
 		}
 		g.save(rd, voted)
 		g.confirmReads(rd.ReadStates)

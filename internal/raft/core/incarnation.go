@@ -74,7 +74,7 @@ func (c *Core) reincarnate(used uint64) {
 // forget drops what an earlier start of a node promised, and all that was meant for it.
 func (c *Core) forget(node uint64) {
 	if p := c.peers[node]; p != nil {
-		p.informed, p.fit, p.spoke = false, false, never
+		p.informed, p.fit = false, false
 		c.out.Packets = slices.DeleteFunc(c.out.Packets, func(packet *Packet) bool { return packet.To == p.name })
 	}
 	for _, b := range []*batch{c.writing, c.next} {

@@ -58,6 +58,9 @@ type leadership struct {
 	membershipAt uint64
 	// probed holds the followers that got an empty append in this tick.
 	probed map[uint64]bool
+	load   load
+	// passedTo says that the last leader chose this one.
+	passedTo bool
 	transfer
 }
 
@@ -119,6 +122,7 @@ func (g *group) propose() {
 	}
 	requests, data := l.commands[:n:n], make([]byte, 0, size)
 	l.commands = l.commands[n:]
+	l.load.bytes += size
 	for _, r := range requests {
 		data = appendCommand(data, r.Command)
 	}

@@ -153,7 +153,7 @@ func (g *group) checkCaughtUp() {
 			return
 		}
 		g.recovery = nil
-		if g.leader == 0 && g.preferredLeader() == g.core.id {
+		if g.leader == 0 && len(g.membership.Members) > 0 && g.membership.Members[0].Name == g.core.name {
 			g.quiet, g.timeout = 0, eagerTicks
 		}
 	})

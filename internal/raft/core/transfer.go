@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// A node gets its group back once it has been fit for settleTicks.
+	// A node gets groups back once it has been fit for settleTicks.
 	settleTicks = 40
 	// A transfer waits drainTicks for open proposals, and one that failed is not tried again for retryTicks.
 	drainTicks = 4
@@ -20,16 +20,9 @@ type transfer struct {
 	passed          bool
 }
 
-// preferredLeader is the member that should lead, so that the groups are spread evenly.
-func (g *group) preferredLeader() uint64 {
-	if len(g.membership.Members) == 0 {
-		return 0
-	}
-	return idOf(g.membership.Members[int(g.id)%len(g.membership.Members)].Name)
-}
-
 func (g *group) tickLeader() {
-	l, now := g.lead, g.core.groupTicks
+	l, now := g.lead, g.core.ticks
+	l.load.tick()
 	clear(l.probed)
 	if g.drain(); g.lead != l {
 		return
@@ -47,24 +40,41 @@ func (g *group) tickLeader() {
 	}
 }
 
+// chooseTransferee returns the first candidate that is ready to lead, or 0 if that is this node.
+// A leader that must go takes any follower in the end.
 func (g *group) chooseTransferee() (transferee uint64) {
 	c := g.core
 	leaving := !c.willing() || !c.wanted.has(c.id)
-	if !leaving && g.preferredLeader() == c.id {
-		return 0
-	}
 	var best uint64
-	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
-		p := c.peers[id]
-		if id == c.id || !p.fit || !c.alive(p) || !c.wanted.has(id) || pr.State != tracker.StateReplicate {
-			return
+	for _, m := range g.candidates() {
+		id := idOf(m.Name)
+		if id == c.id {
+			if !leaving {
+				return 0
+			}
+			continue
 		}
-		due := id == g.preferredLeader() && c.ticks-p.fitSince >= settleTicks && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit
-		if (leaving || due) && pr.Match > best {
+		p, pr := c.peers[id], g.progressOf(id)
+		if p == nil || !p.fit || !c.alive(p) || !c.wanted.has(id) || pr.State != tracker.StateReplicate {
+			continue
+		}
+		if c.ticks-p.fitSince >= settleTicks && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
+			return id
+		}
+		if leaving && pr.Match > best {
 			transferee, best = id, pr.Match
 		}
-	})
+	}
 	return transferee
+}
+
+func (g *group) progressOf(member uint64) (progress tracker.Progress) {
+	g.raft.WithProgress(func(id uint64, _ raft.ProgressType, pr tracker.Progress) {
+		if id == member {
+			progress = pr
+		}
+	})
+	return progress
 }
 
 // closeEntries is how far behind a follower may be and still catch up within a transfer.

@@ -47,7 +47,7 @@ func TestDeliberateFaultsAreCaught(t *testing.T) {
 		"paying a book twice": {"TestSeeds", "paid twice|overspent", []mutant.Edit{{
 			File: "internal/ledger/money/redeem.go", Old: "if b.State == pb.Book_STATE_PAID {", New: "if false {",
 		}}},
-		"leaving lodged winners out of a snapshot": {"TestSeeds", "different money|lodged win was not paid|win of book .* is gone|wrong holder of its winner", []mutant.Edit{{
+		"leaving lodged winners out of a snapshot": {"TestSeeds", "different money|lodged win was not paid|win of book .* is gone|wrong holder of its winner|paid a convict's win", []mutant.Edit{{
 			File: "internal/ledger/money/snapshot.go", Old: "s.book(winner.Book).winner = winner", New: "_ = winner",
 		}}},
 		"dropping stubs before their seed is sealed": {"TestSeeds", "lodged win was not paid", []mutant.Edit{{

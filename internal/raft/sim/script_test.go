@@ -20,7 +20,6 @@ func script(t *testing.T, size int, play func(w *world, hosts []*host)) {
 			w.found(size)
 			w.runFor(3 * time.Second)
 			hosts := slices.Clone(w.hosts)
-			hosts[0], hosts[1] = hosts[1], hosts[0]
 			require(hosts[0].status[1].Leading, "group 1 is not led by its preferred leader")
 			play(w, hosts)
 			w.mendAll()

@@ -1,0 +1,70 @@
+package playlink
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/transport"
+)
+
+const maxSpacing = 25 * time.Millisecond
+
+// A round is all groups' part in one of the node's batches. Its answers leave together, in one packet to each gateway.
+type round struct {
+	open         atomic.Int32
+	writeBatcher *writeBatcher
+}
+
+func (r *round) add() { r.open.Add(1) }
+
+func (r *round) done() {
+	if r.open.Add(-1) == 0 {
+		r.writeBatcher.deliver()
+	}
+}
+
+// rounds measures the load on a node: how many gateways ask for something in a round.
+type rounds struct {
+	due    atomic.Bool
+	asking map[*transport.Conn]struct{} // gather's alone
+	// usual is a moving average of the time that a round's packets are worth.
+	usual atomic.Int64
+	// extra is added to the gateways of each round, by tests.
+	extra atomic.Int64
+}
+
+func (rs *rounds) count(lists ...[]caller) {
+	for _, callers := range lists {
+		for i := range callers {
+			rs.asking[callers[i].conn] = struct{}{}
+		}
+	}
+}
+
+func (rs *rounds) finish() (packets int) {
+	packets = len(rs.asking) + int(rs.extra.Load())
+	clear(rs.asking)
+	rs.usual.Add((int64(packets)*int64(raft.PacketTime) - rs.usual.Load()) / 8)
+	return packets
+}
+
+// spacing is the time between a gateway's writes that holds them to the rate of the node's own. Less than 1 ms is not worth a timer.
+func (rs *rounds) spacing() time.Duration {
+	return min(time.Duration(rs.usual.Load()).Truncate(time.Millisecond), maxSpacing)
+}
+
+func (s *Server) scheduleRound() {
+	if !s.rounds.due.Swap(true) {
+		s.node.BeforeBatch(s.gather)
+	}
+}
+
+func (s *Server) gather() (packets int) {
+	s.rounds.due.Store(false)
+	r := &round{writeBatcher: s.writeBatcher}
+	for _, g := range s.groups {
+		g.proposer.flush(r)
+	}
+	return s.rounds.finish()
+}

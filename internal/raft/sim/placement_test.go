@@ -1,0 +1,67 @@
+package sim
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/raft/core"
+)
+
+func (h *host) stall(d time.Duration) {
+	h.paused = true
+	h.world.runFor(d)
+	h.resume()
+}
+
+func (h *host) leadsAll() bool {
+	return h.up() && !slices.ContainsFunc(h.status[:], func(s core.Status) bool { return !s.Leading })
+}
+
+func TestScriptTheNextMemberTakesEveryGroupAndGivesThemBack(t *testing.T) {
+	script(t, 5, func(w *world, hosts []*host) {
+		require(hosts[0].leadsAll(), "the first member does not lead every group")
+		hosts[0].crash()
+		w.runFor(500 * time.Millisecond)
+		require(hosts[1].leadsAll(), "the second member has not taken every group")
+		w.runFor(time.Second)
+		hosts[1].crash()
+		w.runFor(500 * time.Millisecond)
+		require(hosts[2].leadsAll(), "the third member has not taken every group")
+		hosts[0].start()
+		w.runFor(3 * time.Second)
+		require(hosts[0].leadsAll(), "the groups did not go back")
+	})
+}
+
+func TestScriptAStallDoesNotSlowTheNextElection(t *testing.T) {
+	script(t, 5, func(w *world, hosts []*host) {
+		hosts[2].stall(time.Second)
+		w.runFor(2 * time.Second)
+		hosts[0].crash()
+		w.runFor(500 * time.Millisecond)
+		require(hosts[1].leadsAll(), "there is no leader")
+	})
+}
+
+func TestScriptOnlyABusyGroupHasItsOwnLeader(t *testing.T) {
+	script(t, 3, func(w *world, hosts []*host) {
+		write := func(bytesPerSecond int, d time.Duration) {
+			for range d / (50 * time.Millisecond) {
+				for _, h := range hosts {
+					if h.status[1].Leading {
+						w.propose(h, 1, make([]byte, bytesPerSecond/20), ignore)
+					}
+				}
+				w.runFor(50 * time.Millisecond)
+			}
+		}
+		write(3<<20, 8*time.Second)
+		require(hosts[1].status[1].Leading && hosts[0].status[0].Leading, "the busy group did not move, or the quiet one did")
+		term := hosts[1].status[1].Term
+		write(3<<19, 11*time.Second)
+		require(hosts[1].status[1].Term == term, "a group that was nearly busy moved again")
+		w.runFor(11 * time.Second)
+		require(hosts[0].leadsAll(), "the quiet group did not go back")
+	})
+}
