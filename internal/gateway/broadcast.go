@@ -5,7 +5,7 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
-	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
@@ -76,27 +76,24 @@ func (g *gateway) channel(name string, delegated bool) (*registry.Channel, error
 type broadcastLadder struct {
 	broadcast uint64
 	ladder    []proof.Profile
+	// obstructed says that the log has been told why its source is not listed.
+	obstructed atomic.Bool
 }
 
 // asBroadcast returns the channel with the ladder of a segment's broadcast. Only the playlist
 // knows that ladder, and is asked once for each broadcast.
 func (g *gateway) asBroadcast(ctx context.Context, h *proof.Header, c *registry.Channel) (*registry.Channel, error) {
 	stored, _ := g.ladders.Load(h.Channel)
-	known, ok := stored.(broadcastLadder)
+	known, ok := stored.(*broadcastLadder)
 	if !ok || known.broadcast != h.Broadcast {
 		view, err := g.playlists.Read(ctx, h.Channel, nil)
 		if err != nil {
 			return nil, passing(err)
 		}
-		known = broadcastLadder{h.Broadcast, view.Ladder}
+		known = &broadcastLadder{broadcast: h.Broadcast, ladder: view.Ladder}
 		g.ladders.Store(h.Channel, known)
 	}
-	if slices.Equal(known.ladder, c.Ladder) {
-		return c, nil
-	}
-	began := *c
-	began.Ladder = known.ladder
-	return &began, nil
+	return c.With(known.ladder), nil
 }
 
 // awaitWorkers refuses an encoder whose segments could only become gaps. Unlike a publisher, it cannot take them elsewhere.
@@ -133,7 +130,7 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 	if err != nil {
 		return err
 	}
-	if s.Delegated {
+	if s.Delegated && !c.Adds(proof.SourceRendition) {
 		if err := g.awaitWorkers(ctx); err != nil {
 			return err
 		}
@@ -169,7 +166,7 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast
 		return playlist.Broadcast{}, err
 	}
 	g.buyAhead(c)
-	broadcast, err := g.playlists.Start(ctx, s.Channel, s.Nonce, c.Ladder)
+	broadcast, err := g.playlists.Start(ctx, s.Channel, s.Nonce, c.Renditions)
 	if err == nil {
 		g.events.Started(s.Channel, broadcast.Number)
 	}

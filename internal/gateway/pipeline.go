@@ -9,7 +9,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
-	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -17,7 +16,6 @@ import (
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
@@ -49,6 +47,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	if err != nil {
 		return ingest.Result{}, err
 	}
+	t.planJobs()
 
 	// Room, funds and the position come before any work.
 	if err := g.reserve(t); err != nil {
@@ -89,20 +88,20 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	defer func() { g.valve.Ended(whole) }()
 	abandoned := g.awaitOutputs(t)
 	s.transcoded.Store(new(time.Now()))
-	outputs := t.Outputs
+	renditions := g.renditions(t)
 	if abandoned && !in.Delegated {
 		// Its publisher has gone to a gateway that can list all of it.
-		outputs = nil
+		renditions = nil
 		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
 	}
-	entry, err := g.list(ctx, t, in.Delegated, outputs)
+	entry, err := g.list(ctx, t, in.Delegated, renditions)
 	if err != nil {
 		return ingest.Result{}, err
 	}
 	if !entry.Gap() {
 		g.schedule(func(time.Time) { g.scheduler.Listed(&t.Segment) })
 	}
-	r := result(&entry, channel, outputs)
+	r := result(&entry, channel, renditions)
 	g.count(t.source, r)
 	whole = !r.Gap && !r.Partial
 	return r, nil
@@ -157,13 +156,13 @@ func (g *gateway) takePosition(ctx context.Context, s *submission, t *transcodin
 }
 
 // list decides the position. It keeps trying with the outputs in hand until the segment is overdue, and then offers a gap.
-func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, outputs []scheduler.Output) (playlist.Entry, error) {
+func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) (playlist.Entry, error) {
 	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
 	defer cancel()
 	var listing playlist.Listing
 	var until playlist.Time
-	if len(outputs) > 0 && g.awaitLodged(timely, t.Tickets) == nil {
-		listing, until = g.hold(timely, t.Header.Channel, outputs, g.seal(t, delegated, outputs))
+	if len(renditions) > 0 && g.awaitLodged(timely, t.Tickets) == nil {
+		listing, until = g.hold(timely, t.source, renditions, g.seal(t, delegated, renditions))
 	}
 	for {
 		entry, err := g.playlists.Decide(ctx, &t.source.Source, t.source.Ingested, listing, until, t.Resent)
@@ -180,20 +179,16 @@ func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, outp
 }
 
 // hold has a second gateway hold the outputs and their proof. It returns a gap if none has when ctx ends.
-func (g *gateway) hold(ctx context.Context, channel string, outputs []scheduler.Output, sealed []byte) (playlist.Listing, playlist.Time) {
-	listing := playlist.Listing{Renditions: make([]playlist.Rendition, len(outputs))}
-	blobs := make([]segmentstore.Blob, len(outputs), len(outputs)+1)
-	for i, out := range outputs {
-		blobs[i] = segmentstore.Blob{Hash: out.Receipt.Output, Data: out.Data}
-		listing.Renditions[i] = playlist.Rendition{
-			Name: out.Receipt.Job.Profile.Name, Hash: out.Receipt.Output, Bytes: uint32(len(out.Data)),
-			Width: out.Shape.Width, Height: out.Shape.Height, Codecs: out.Shape.Codecs,
-		}
+func (g *gateway) hold(ctx context.Context, src *source, renditions []rendition, sealed []byte) (playlist.Listing, playlist.Time) {
+	listing := playlist.Listing{Renditions: make([]playlist.Rendition, len(renditions)), Time: src.Source.Time, Captions: src.expect.CaptionChannels()}
+	blobs := make([]segmentstore.Blob, len(renditions), len(renditions)+1)
+	for i, r := range renditions {
+		listing.Renditions[i], blobs[i] = r.Rendition, segmentstore.Blob{Hash: r.Hash, Data: r.data}
 	}
 	listing.Proof = proof.Sum(sealed)
 	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for {
-		holders, until, err := g.segmentStore.Hold(ctx, channel, blobs)
+		holders, until, err := g.segmentStore.Hold(ctx, src.Source.Channel, blobs)
 		if err == nil {
 			listing.Holders = holders
 			return listing, until
@@ -204,30 +199,14 @@ func (g *gateway) hold(ctx context.Context, channel string, outputs []scheduler.
 	}
 }
 
-// seal returns the encoded proof of a segment's accepted outputs.
-func (g *gateway) seal(t *transcoding, delegated bool, outputs []scheduler.Output) []byte {
-	p := proof.Proof{Channel: t.channel.Certificate, Source: t.source.Source, Gateway: *g.incarnation.Certificate}
-	if delegated {
-		p.Delegation = t.channel.Delegation
-	}
-	p.Seal.Source = outputs[0].Receipt.Job.Source
-	p.Receipts, p.Seal.Receipts = make([]proof.Receipt, len(outputs)), make([]proof.Hash, len(outputs))
-	for i := range outputs {
-		p.Receipts[i] = outputs[i].Receipt
-		p.Seal.Receipts[i] = proof.Digest(g.network.Key, &p.Receipts[i])
-	}
-	g.incarnation.Sign(g.network.Key, &p.Seal)
-	return canon.Append(make([]byte, 0, 512+256*len(outputs)), &p)
-}
-
 // result reports the entry that stands, which another gateway may have decided.
-func result(entry *playlist.Entry, channel *registry.Channel, outputs []scheduler.Output) ingest.Result {
-	r := ingest.Result{Gap: entry.Gap(), Partial: !entry.Gap() && len(entry.Renditions) < len(channel.Ladder)}
+func result(entry *playlist.Entry, channel *registry.Channel, renditions []rendition) ingest.Result {
+	r := ingest.Result{Gap: entry.Gap(), Partial: !entry.Gap() && entry.Lacks(channel.Ladder)}
 	r.Renditions = make([]ingest.Output, len(entry.Renditions))
 	for i, listed := range entry.Renditions {
 		r.Renditions[i].Name = listed.Name
-		if k := slices.IndexFunc(outputs, func(o scheduler.Output) bool { return o.Receipt.Output == listed.Hash }); k >= 0 {
-			r.Renditions[i].Data = outputs[k].Data
+		if k := slices.IndexFunc(renditions, func(r rendition) bool { return r.Hash == listed.Hash }); k >= 0 {
+			r.Renditions[i].Data = renditions[k].data
 		}
 	}
 	return r

@@ -12,7 +12,7 @@ type room struct {
 // reserve sets room aside before any work. A first frame says little of a segment's size, so one that is arriving
 // is taken to be as large as its channel's last.
 func (g *gateway) reserve(t *transcoding) error {
-	bytes := t.mostBytes(t.source)
+	bytes := t.mostBytes(t.source) + t.addedBytes(t.source)
 	if t.source != nil {
 		g.lastBytes.Store(t.Header.Channel, bytes)
 	} else if last, ok := g.lastBytes.Load(t.Header.Channel); ok {
@@ -23,7 +23,7 @@ func (g *gateway) reserve(t *transcoding) error {
 
 // reserveRest admits a segment again if it has turned out much larger. The bound is loose enough for one that is a little so.
 func (g *gateway) reserveRest(t *transcoding, src *source) error {
-	bytes := t.mostBytes(src)
+	bytes := t.mostBytes(src) + t.addedBytes(src)
 	g.lastBytes.Store(t.Header.Channel, bytes)
 	if bytes <= t.room.bytes*5/4 {
 		return nil

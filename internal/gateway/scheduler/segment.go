@@ -41,7 +41,7 @@ type Segment struct {
 	Resent bool
 	// CheckPercent, if it is above the usual, is the share of its jobs that are checked.
 	CheckPercent uint32
-	// StandsAlone says that it can be listed with no output at all. The caller may also set it just before End.
+	// StandsAlone says that its channel has a rendition that needs no worker, so it is listed in time with no output at all.
 	StandsAlone bool
 	// Owner is for the caller's own state.
 	Owner any

@@ -167,7 +167,7 @@ func (a *answer) settle(view *playlist.View) error {
 		case entries[i].Gap():
 			a.err = cmp.Or(a.err, d.err)
 		default:
-			a.placed, a.partial = true, a.partial || len(entries[i].Renditions) < len(view.Ladder)
+			a.placed, a.partial = true, a.partial || entries[i].Lacks(view.Ladder)
 		}
 	}
 	a.unlisted, a.doubts = nil, nil

@@ -1,6 +1,8 @@
 package playlist
 
 import (
+	"slices"
+
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -48,6 +50,13 @@ type Listing struct {
 
 // Gap reports whether there is nothing to play.
 func (l *Listing) Gap() bool { return len(l.Renditions) == 0 }
+
+// Lacks reports whether a rung is missing. The source and the audio do not count, since not every segment has them to give.
+func (l *Listing) Lacks(ladder []proof.Profile) bool {
+	return slices.ContainsFunc(ladder, func(rung proof.Profile) bool {
+		return rung.Transcoded() && !slices.ContainsFunc(l.Renditions, func(r Rendition) bool { return r.Name == rung.Name })
+	})
+}
 
 // Fields implements canon.Value.
 func (l *Listing) Fields(c *canon.Codec) {

@@ -1,0 +1,39 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// planJobs leaves the rungs that are worth making of the source. The others are listed with a substitute.
+func (t *transcoding) planJobs() {
+	t.CheckPercent = t.channel.Settings.GetCheckPercent()
+	t.StandsAlone = len(t.channel.Renditions) > len(t.channel.Ladder)
+	needless := func(rung proof.Profile) bool { return t.madeAs(rung) != rung }
+	if t.Ladder = t.channel.Ladder; slices.ContainsFunc(t.Ladder, needless) {
+		t.Ladder = slices.DeleteFunc(slices.Clone(t.Ladder), needless)
+	}
+}
+
+// madeAs returns the rung whose job makes this one's segment.
+func (t *transcoding) madeAs(rung proof.Profile) proof.Profile {
+	ladder, frameRate := t.channel.Ladder, t.Header.FrameRate
+	if frameRate == 0 {
+		return ladder[len(ladder)-1]
+	}
+	return rung
+}
+
+// addedBytes bounds the renditions that need no worker. Without a source, it knows of none.
+func (t *transcoding) addedBytes(src *source) (bytes int) {
+	if src != nil && t.channel.Adds(proof.SourceRendition) {
+		bytes += len(src.whole.Data)
+	}
+	if src != nil && t.channel.Adds(proof.AudioRendition) {
+		audio := &src.expect.Info.Audio
+		bytes += audio.Bytes + 2*(1+len(audio.Units))*mpegts.PacketBytes
+	}
+	return bytes
+}

@@ -1,0 +1,106 @@
+package gateway
+
+import (
+	"bytes"
+	"log/slog"
+	"math"
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// A rendition is one that is ready to be listed.
+type rendition struct {
+	playlist.Rendition
+	data []byte
+	// receipt is set if it had a job of its own. derived says that the seal must name it instead.
+	receipt *proof.Receipt
+	derived bool
+}
+
+// transferFlags marks the code points of high dynamic range.
+var transferFlags = map[uint8]playlist.Flags{16: playlist.PQ, 18: playlist.HLG}
+
+func newRendition(name string, hash proof.Hash, data []byte, shape validate.Shape) rendition {
+	r := rendition{data: data, Rendition: playlist.Rendition{
+		Name: name, Hash: hash, Bytes: uint32(len(data)), Width: shape.Width, Height: shape.Height, Codecs: shape.Codecs,
+		FrameRate: uint16(min(shape.FrameRate/10, math.MaxUint16)), Flags: transferFlags[shape.Transfer],
+	}}
+	if shape.Dependent {
+		r.Flags |= playlist.Dependent
+	}
+	return r
+}
+
+// renditionOf lists a worker's output under a name, which need not be its job's.
+func renditionOf(name string, out *scheduler.Output) rendition {
+	r := newRendition(name, out.Receipt.Output, out.Data, out.Shape)
+	if name == out.Receipt.Job.Profile.Name {
+		r.receipt = &out.Receipt
+	} else {
+		r.Flags, r.derived = r.Flags|playlist.Substitute, true
+	}
+	return r
+}
+
+// renditions returns all that can be listed of a segment that the scheduler is done with, in the order of its channel's.
+func (g *gateway) renditions(t *transcoding) []rendition {
+	all, source := make([]rendition, 0, len(t.channel.Renditions)), t.source.expect
+	for _, rung := range t.channel.Renditions {
+		switch {
+		case rung.Transcoded():
+			job := t.madeAs(rung)
+			if i := slices.IndexFunc(t.Outputs, func(o scheduler.Output) bool { return o.Receipt.Job.Profile == job }); i >= 0 {
+				all = append(all, renditionOf(rung.Name, &t.Outputs[i]))
+			}
+		case rung.Name == proof.SourceRendition:
+			shape, obstacle := source.Passthrough()
+			if obstacle == "" {
+				// The sender's buffer has room to spare, which the store would keep and not count.
+				all = append(all, newRendition(rung.Name, source.Source.Hash, bytes.Clone(source.Data), shape))
+				continue
+			}
+			if g.firstObstacle(t.Header) {
+				slog.Warn("the top rendition is listed in place of the source", "channel", t.Header.Channel, "cause", obstacle)
+			}
+			if len(t.Outputs) > 0 {
+				all = append(all, renditionOf(rung.Name, &t.Outputs[0]))
+			}
+		case source.Info.Audio.Codec != 0:
+			data := source.Audio()
+			audio := newRendition(rung.Name, proof.Sum(data), data, validate.Shape{Codecs: source.Info.Audio.Name})
+			audio.derived = true
+			all = append(all, audio)
+		}
+	}
+	return all
+}
+
+// firstObstacle reports whether this is the first segment of its broadcast whose source could not be listed.
+func (g *gateway) firstObstacle(h *proof.Header) bool {
+	known, ok := g.ladders.Load(h.Channel)
+	return ok && !known.(*broadcastLadder).obstructed.Swap(true)
+}
+
+// seal returns the encoded proof of a segment's renditions.
+func (g *gateway) seal(t *transcoding, delegated bool, renditions []rendition) []byte {
+	p := proof.Proof{Channel: t.channel.Certificate, Source: t.source.Source, Gateway: *g.incarnation.Certificate}
+	if delegated {
+		p.Delegation = t.channel.Delegation
+	}
+	p.Receipts = make([]proof.Receipt, 0, len(renditions))
+	p.Seal = proof.Seal{Source: t.source.digest, Receipts: make([]proof.Hash, 0, len(renditions))}
+	for i := range renditions {
+		if r := &renditions[i]; r.receipt != nil {
+			p.Receipts, p.Seal.Receipts = append(p.Receipts, *r.receipt), append(p.Seal.Receipts, proof.Digest(g.network.Key, r.receipt))
+		} else if r.derived {
+			p.Seal.Derived = append(p.Seal.Derived, proof.Derived{Name: r.Name, Hash: r.Hash})
+		}
+	}
+	g.incarnation.Sign(g.network.Key, &p.Seal)
+	return canon.Append(make([]byte, 0, 512+256*len(renditions)), &p)
+}
