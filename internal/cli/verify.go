@@ -11,6 +11,7 @@ import (
 type verifyCommand struct {
 	URL      string `arg:"" help:"A channel's playlist, or one rendition's."`
 	Segments uint32 `help:"How many segments to check of each rendition." default:"3"`
+	Live     bool   `help:"Fail unless the newest segments were captured within 30 s of this machine's clock."`
 	Location
 	Output
 }
@@ -24,6 +25,7 @@ type verifyResult struct {
 func (r verifyResult) Print(w io.Writer) {
 	fmt.Fprint(w, r.Report)
 	if r.OK {
+		fmt.Fprintln(w, r.Verdict())
 		fmt.Fprintf(w, "Verified %d renditions of %s.\n", len(r.Renditions), r.Channel)
 	}
 }
@@ -34,6 +36,9 @@ func (c verifyCommand) Run(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	report, failure := verify.Run(ctx, verify.Options{URL: c.URL, Network: network.Key, Segments: int(c.Segments)})
+	if failure == nil && c.Live && report.Liveness != verify.Live {
+		failure = fmt.Errorf("every proof holds, but --live does not. %s", report.Verdict())
+	}
 	result := verifyResult{OK: failure == nil, Report: report}
 	if failure != nil {
 		result.Error = failure.Error()

@@ -16,6 +16,9 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
+// lastTime is early in the year 9999. JSON has no later times.
+const lastTime = 253_370_764_800_000
+
 // A follower checks one rendition.
 type follower struct {
 	Options
@@ -130,25 +133,27 @@ func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.
 		return err
 	}
 	got := proof.Segment{Channel: f.channel, Position: position, Rendition: f.result.Name, Hash: proof.Sum(data)}
-	var receipt proof.Receipt
-	if i := slices.IndexFunc(p.Receipts, func(r proof.Receipt) bool { return r.Job.Profile.Name == got.Rendition }); i >= 0 {
-		receipt = p.Receipts[i]
-	}
+	origin, _ := p.Origin(got.Rendition)
 	if err := p.Verify(f.Network, got); err != nil {
 		signed := got
-		if signed.Hash = receipt.Output; p.Verify(f.Network, signed) == nil {
+		if signed.Hash = origin.Hash; p.Verify(f.Network, signed) == nil {
 			return fmt.Errorf("%w: %s", err, identify(got.Hash, p, media))
 		}
 		return err
 	}
-	var captured time.Time
-	if p.Source.Time != 0 {
-		captured = time.UnixMilli(int64(p.Source.Time)).UTC()
-	}
-	f.result.Segments = append(f.result.Segments, Segment{
+	s := Segment{
 		Position: position, Bytes: len(data), Broadcaster: p.Channel.Broadcaster,
-		Delegated: p.Delegation != nil, Worker: receipt.Worker, Gateway: p.Gateway.Name, Time: captured,
-	})
+		Delegated: p.Delegation != nil, Gateway: p.Gateway.Name, checked: f.Now(),
+	}
+	if p.Source.Time != 0 {
+		s.Time = time.UnixMilli(int64(min(p.Source.Time, lastTime))).UTC()
+	}
+	if r := origin.Receipt; r != nil {
+		if s.Worker = r.Worker; r.Job.Profile.Name != got.Rendition {
+			s.MadeAs = r.Job.Profile.Name
+		}
+	}
+	f.result.Segments = append(f.result.Segments, s)
 	return nil
 }
 

@@ -25,12 +25,17 @@ type Options struct {
 	Network proof.Key
 	// Segments is how many to check of each rendition. Gaps do not count.
 	Segments int
+	// Now stands in for this machine's clock, if set.
+	Now func() time.Time
 }
 
 // A Report says what passed. After an error, it covers what passed before it.
 type Report struct {
 	Channel    string      `json:"channel"`
 	Renditions []Rendition `json:"renditions"`
+	// Liveness and AgeSeconds judge the newest segments, once all have passed.
+	Liveness   Liveness `json:"liveness,omitempty"`
+	AgeSeconds *float64 `json:"age_seconds,omitempty"`
 }
 
 // A Rendition is the part of a Report for one media playlist.
@@ -46,11 +51,25 @@ type Segment struct {
 	Bytes       int            `json:"bytes"`
 	Broadcaster proof.Key      `json:"broadcaster"`
 	// Delegated says that the gateway signed the source, with the broadcaster's leave.
-	Delegated bool      `json:"delegated"`
-	Worker    proof.Key `json:"worker"`
-	Gateway   string    `json:"gateway"`
+	Delegated bool `json:"delegated"`
+	// Worker is zero for the source and the audio. MadeAs names the rendition that a substitute was made for.
+	Worker  proof.Key `json:"worker"`
+	MadeAs  string    `json:"made_as,omitempty"`
+	Gateway string    `json:"gateway"`
 	// Time is when the first frame reached the source's signer, by its clock. A proof of version 1 has none.
 	Time time.Time `json:"time,omitzero"`
+
+	checked time.Time
+}
+
+func (s Segment) maker() string {
+	switch {
+	case s.Worker == proof.Key{}:
+		return "no worker"
+	case s.MadeAs != "":
+		return fmt.Sprintf("worker %.8s, as %s", s.Worker, s.MadeAs)
+	}
+	return fmt.Sprintf("worker %.8s", s.Worker)
 }
 
 // String gives a line for each segment.
@@ -62,8 +81,8 @@ func (r Report) String() string {
 			if s.Delegated {
 				how = "delegated by"
 			}
-			fmt.Fprintf(&b, "ok  %s %s #%d  %d bytes  %s %.8s  worker %.8s  sealed by %s",
-				r.Channel, rendition.Name, s.Position, s.Bytes, how, s.Broadcaster, s.Worker, s.Gateway)
+			fmt.Fprintf(&b, "ok  %s %s #%d  %d bytes  %s %.8s  %s  sealed by %s",
+				r.Channel, rendition.Name, s.Position, s.Bytes, how, s.Broadcaster, s.maker(), s.Gateway)
 			if !s.Time.IsZero() {
 				b.WriteString(s.Time.Format("  captured 2006-01-02T15:04:05.000Z"))
 			}
@@ -82,6 +101,9 @@ func Run(ctx context.Context, opts Options) (Report, error) {
 	if opts.Segments < 1 {
 		return Report{}, fmt.Errorf("cannot check %d segments; ask for at least one", opts.Segments)
 	}
+	if opts.Now == nil {
+		opts.Now = time.Now
+	}
 	start, err := url.Parse(opts.URL)
 	if err != nil || start.Host == "" || path.Ext(start.Path) != ".m3u8" {
 		return Report{}, fmt.Errorf("%q is not a playlist's URL, such as http://HOST/hls/CHANNEL/index.m3u8", opts.URL)
@@ -98,7 +120,9 @@ func Run(ctx context.Context, opts Options) (Report, error) {
 		f := follower{Options: opts, channel: report.Channel, playlist: u, result: &report.Renditions[i]}
 		group.Go(func() error { return f.follow(ctx) })
 	}
-	err = group.Wait()
+	if err = group.Wait(); err == nil {
+		report.judge()
+	}
 	return report, err
 }
 

@@ -42,7 +42,10 @@ func newBroadcast() *broadcast {
 		e := playlist.Entry{Position: position, DurationMs: 2000}
 		if high, low := output(position, "720p"), output(position, "480p"); position != 14 {
 			e.Proof = keep(canon.Marshal(signers.Prove("news", position, false, high, low)))
-			e.Renditions = []playlist.Rendition{{Name: "720p", Hash: keep(high), Codecs: "avc1.64001f"}, {Name: "480p", Hash: keep(low), Codecs: "avc1.64001e"}}
+			e.Renditions = []playlist.Rendition{
+				{Name: "720p", Hash: keep(high), Width: 1280, Height: 720, Codecs: "avc1.64001f"},
+				{Name: "480p", Hash: keep(low), Width: 854, Height: 480, Codecs: "avc1.64001e"},
+			}
 		}
 		b.entries = append(b.entries, e)
 	}

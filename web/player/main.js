@@ -3,9 +3,11 @@
 import Hls, { Events } from "hls.js";
 import { download, Gateways } from "./gateways.js";
 import { renditionOf, verifyingLoader } from "./loader.js";
+import { audioRendition } from "./proof.js";
 import * as view from "./view.js";
 
 const retryMs = 2000;
+const switched = "";
 
 const { channel = "", network: offered = "", gateways: others = "" } = document.body.dataset;
 const pinned = new URLSearchParams(location.hash.slice(1)).get("key");
@@ -37,28 +39,52 @@ const loader = verifyingLoader({
 
 const pause = () => new Promise((resolve) => setTimeout(resolve, retryMs));
 
+/** Set while the viewer has chosen the audio rendition, which is played from its own playlist. */
+let soundOnly = false;
+/** The rendition that the viewer chose on leaving it. */
+let chosen = "";
+
 /**
- * Plays until hls.js gives up, or to the end of the broadcast, in which case it returns the playlist that ended.
+ * Plays until hls.js gives up, or the viewer turns the picture off or on, or to the end of the broadcast.
+ * It returns null, `switched`, or the playlist that ended.
  * @param {Hls} hls
  * @returns {Promise<string | null>}
  */
 function play(hls) {
-  hls.on(Events.MANIFEST_PARSED, (_, { levels }) => view.showQualities(levels.map((level) => renditionOf(level.uri))));
+  let sound = false;
+  hls.on(Events.MANIFEST_LOADED, (_, { levels }) => {
+    sound = levels.some((level) => !level.width && renditionOf(level.url) === audioRendition);
+  });
+  hls.on(Events.MANIFEST_PARSED, (_, { levels }) => {
+    if (soundOnly) return;
+    const renditions = levels.map((level) => renditionOf(level.uri));
+    view.showQualities(renditions, sound && !renditions.includes(audioRendition));
+    hls.loadLevel = renditions.indexOf(chosen);
+    quality.value = String(renditions.indexOf(chosen));
+    chosen = "";
+  });
   hls.on(Events.FRAG_CHANGED, (_, { frag }) => {
     const verdict = verdicts.get(frag);
     if (verdict) view.showPlaying(verdict);
   });
-  quality.onchange = () => {
-    hls.nextLevel = Number(quality.value);
-  };
-  hls.loadSource(`${base}index.m3u8`);
+  hls.loadSource(`${base}${soundOnly ? audioRendition : "index"}.m3u8`);
   hls.attachMedia(video);
 
   return new Promise((resolve) => {
+    quality.onchange = () => {
+      if (!soundOnly && quality.value !== audioRendition) {
+        hls.nextLevel = Number(quality.value);
+        return;
+      }
+      soundOnly = !soundOnly;
+      chosen = soundOnly ? "" : (quality.selectedOptions[0]?.text ?? "");
+      resolve(switched);
+    };
     hls.on(Events.MEDIA_ENDED, () => resolve(hls.loadLevelObj?.uri.slice(base.length) ?? null));
     hls.on(Events.ERROR, (_, { details, frag, fatal, response }) => {
       if (details === Hls.ErrorDetails.FRAG_GAP && frag) view.showGap(Number(frag.sn));
       if (!fatal) return;
+      soundOnly = false; // The next broadcast may have no such rendition.
       const offAir = details === Hls.ErrorDetails.MANIFEST_LOAD_ERROR && response?.code === 404;
       view.showState(offAir ? "waiting" : "failed", `Waiting: ${response?.text ?? details}`);
       resolve(null);
@@ -97,8 +123,8 @@ async function watch() {
     });
     const ended = await play(hls);
     if (ended) view.showState("waiting", "The broadcast has ended");
-    do await pause();
-    while (ended && (await hasEnded(ended)));
+    if (ended !== switched) await pause();
+    while (ended && (await hasEnded(ended))) await pause();
     hls.destroy();
   }
 }

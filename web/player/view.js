@@ -1,5 +1,7 @@
 // All that the page shows. Names and errors come from the network, so they are only ever set as text.
 /** @import { Verdict, Wanted } from "./proof.js" */
+import { liveness } from "./liveness.js";
+import { audioRendition } from "./proof.js";
 
 const tiles = 24;
 const alertMs = 15_000;
@@ -29,6 +31,7 @@ function count(id) {
 export function showState(state, text) {
   element("state").dataset.state = state;
   setText("state", text);
+  if (state !== "playing" && state !== "loading") element("liveness").hidden = true;
 }
 
 /** @param {string} base */
@@ -62,6 +65,24 @@ function showLink(id, hex, note) {
   setText(`${id}-note`, note);
 }
 
+/** @param {Verdict} v */
+function workerNote(v) {
+  if (v.worker === "") {
+    const audio = v.rendition === audioRendition;
+    return audio ? "The gateway copied the sound out of that source." : "These are the source's own bytes.";
+  }
+  const what = v.madeAs === v.rendition ? "this rendition" : `${v.madeAs}, which stands in for this rendition`;
+  return `Signed ${what} of that source, made with ${v.engine}.`;
+}
+
+/** @param {number} time */
+function showTime(time) {
+  const { state, text, detail } = liveness(time, Date.now());
+  Object.assign(element("liveness"), { textContent: text, title: detail, hidden: false });
+  element("liveness").dataset.state = state;
+  showLink("time", time === 0 ? "none" : new Date(time).toLocaleString(), detail);
+}
+
 /**
  * Shows the chain behind the segment that is on screen.
  * @param {Verdict} v
@@ -70,8 +91,10 @@ export function showPlaying(v) {
   element("chain").dataset.position = String(v.position);
   setText("subject", `segment ${v.position}, ${v.rendition}`);
   showLink("broadcaster", v.broadcaster, v.delegated ? "Let the gateway sign the source." : "Signed the source.");
-  showLink("worker", v.worker, `Signed this rendition of that source, made with ${v.engine}.`);
-  showLink("sealer", v.gatewayKey, `${v.gateway} accepted the worker's receipt and sealed it.`);
+  showTime(v.time);
+  showLink("worker", v.worker || "none", workerNote(v));
+  const accepted = v.worker ? "the worker's receipt" : "the source";
+  showLink("sealer", v.gatewayKey, `${v.gateway} accepted ${accepted} and sealed it.`);
   showLink("hash", v.hash, `${v.bytes.toLocaleString("en")} bytes, hashed in this browser before playing.`);
   for (const item of element("segments").children) {
     item.ariaCurrent = item.textContent === String(v.position) ? "true" : null;
@@ -122,8 +145,12 @@ export function showRefused(wanted, reason) {
   }, alertMs);
 }
 
-/** @param {string[]} renditions in the order of hls.js's levels */
-export function showQualities(renditions) {
-  const options = renditions.map((name, level) => new Option(name, String(level)));
-  element("quality").replaceChildren(new Option("Auto", "-1"), ...options.reverse());
+/**
+ * @param {string[]} renditions in the order of hls.js's levels
+ * @param {boolean} sound whether to offer the audio rendition, which hls.js does not count among levels with video
+ */
+export function showQualities(renditions, sound) {
+  const options = renditions.map((name, level) => new Option(name, String(level))).reverse();
+  if (sound) options.push(new Option("Sound only", audioRendition));
+  element("quality").replaceChildren(new Option("Auto", "-1"), ...options);
 }

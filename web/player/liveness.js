@@ -1,0 +1,32 @@
+// Tells live from a replay, by a segment's signed time. The Go package verify has the same limit.
+
+const liveWithinMs = 30_000;
+
+/** @param {number} ms */
+function span(ms) {
+  const seconds = Math.round(ms / 1000);
+  if (seconds < 120) return `${seconds} s`;
+  if (seconds < 7200) return `${Math.round(seconds / 60)} min`;
+  if (seconds < 172_800) return `${Math.round(seconds / 3600)} h`;
+  return `${Math.round(seconds / 86_400)} days`;
+}
+
+/**
+ * A wrong clock changes only what this says. It never stops the video.
+ * @param {number} time the signed time of the segment that has just come on screen, or 0
+ * @param {number} now
+ * @returns {{state: "playing" | "waiting" | "failed", text: string, detail: string}}
+ */
+export function liveness(time, now) {
+  const age = now - time;
+  if (time === 0) return { state: "waiting", text: "Not known to be live", detail: "Its sender signs no time." };
+  if (age < -liveWithinMs) {
+    const detail = `It is dated ${span(-age)} from now, so its signer's clock or yours is wrong.`;
+    return { state: "waiting", text: "Not known to be live", detail };
+  }
+  if (age > liveWithinMs) {
+    const detail = "It is a replay or is delayed, or its signer's clock or yours is wrong.";
+    return { state: "failed", text: `Not live: captured ${span(age)} ago`, detail };
+  }
+  return { state: "playing", text: `Live, ${span(Math.max(age, 0))} behind`, detail: "That is close to your clock." };
+}
