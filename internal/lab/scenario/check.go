@@ -51,7 +51,7 @@ func (s *Scenario) check() error {
 	for name, g := range s.Faults {
 		need(len(g.Do) > 0 && len(g.On) > 0, "faults.%s needs do and on", name)
 		need(!g.EveryS.set || !g.GapS.set, "faults.%s has both every_s and gap_s", name)
-		need(g.ForS.low >= 0 && (!g.EveryS.set || g.EveryS.low > 0) && (!g.GapS.set || g.GapS.low > 0), "faults.%s needs times above 0", name)
+		need(g.ForS.low >= 0 && g.InTurnS >= 0 && (!g.EveryS.set || g.EveryS.low > 0) && (!g.GapS.set || g.GapS.low > 0), "faults.%s needs times above 0", name)
 		need(slices.Contains(g.Do, Cut) == (len(g.From) > 0), "faults.%s: cut needs from, and no other fault takes it", name)
 		need(g.Direction == "" || slices.Contains(directions, g.Direction), "faults.%s.direction: %q is not one of %v", name, g.Direction, directions)
 		need(slices.Contains(g.Do, Cut) || g.Direction != In && g.Direction != Out, "faults.%s: only cut takes a direction", name)

@@ -123,13 +123,14 @@ faults:
   "*":
     do: [kill]      # One is drawn: kill, stop, pause, cut-off, cut, wipe, old-disk, wrong-clock.
     on: [gateway]   # One is drawn: a node's name; a role, for any one of its nodes; all-ROLE;
-                    # operator-N, for all of its workers; workers.GROUP; money-leader.
+                    # operator-N, for all of its workers; workers.GROUP; sites.NAME; money-leader.
     from: []        # The other side of a cut: all of these. Written like on, and may name the audience.
     direction: both # Of a cut. With out, only what on sends is lost; with in, only what it is sent.
     at_s: 0
     for_s: 5        # dist
     every_s: null   # dist; repeats, from start to start.
     gap_s: null     # dist; repeats, from the end of one to the start of the next.
+    in_turn_s: 0    # Above 0, the nodes are hit one after another, this far apart.
     until_s: null   # No fault of the series ends later. By default, the end of the load.
     skew_s: {min: -86400, max: 86400}   # dist; the error of a wrong clock.
 
@@ -146,7 +147,8 @@ links:
 sites:
   "*":
     on: []            # As in links.
-    round_trip_ms: 0  # To anywhere outside the site. Between two sites, the larger counts.
+    share: 0          # The site also has this share of the gateways, workers and referees.
+    round_trip_ms: 0  # To anywhere outside the site. Between two sites, the larger counts. With 0 it is only for faults.
 
 # Pins nodes to cores. Everything else, the lab included, runs on the cores that are left.
 cpus:

@@ -47,7 +47,7 @@ func (p *Plan) planFaults() error {
 				candidates[entry] = []string{entry}
 			}
 			if len(candidates[entry]) == 0 {
-				return fmt.Errorf("scenario %s: faults.%s: %q is no node, role, all-ROLE, operator, workers.GROUP or %s of this scenario", p.Name, name, entry, MoneyLeader)
+				return fmt.Errorf("scenario %s: faults.%s: %q is no node, role, all-ROLE, operator, workers.GROUP, sites.NAME or %s of this scenario", p.Name, name, entry, MoneyLeader)
 			}
 		}
 		until := min(p.Duration, g.UntilS.drawTime(r, p.Duration))
@@ -63,14 +63,26 @@ func (p *Plan) planFaults() error {
 					return fmt.Errorf("scenario %s: faults.%s.from names no node besides %v, which the cut is on", p.Name, name, f.Nodes)
 				}
 			}
-			if len(f.Nodes) > 0 {
-				p.Faults = append(p.Faults, f)
-			}
+			p.addFault(f, Seconds(g.InTurnS), until)
 			at += g.EveryS.drawTime(r, f.For+g.GapS.drawTime(r, until-at))
 		}
 	}
 	slices.SortStableFunc(p.Faults, func(a, b Fault) int { return cmp.Compare(a.At, b.At) })
 	return nil
+}
+
+// addFault hits all of a fault's nodes at once, or one after another.
+func (p *Plan) addFault(f Fault, inTurn, until time.Duration) {
+	if inTurn == 0 && len(f.Nodes) > 0 {
+		p.Faults = append(p.Faults, f)
+		return
+	}
+	for i, node := range f.Nodes {
+		one := f
+		if one.At, one.Nodes = f.At+time.Duration(i)*inTurn, []string{node}; one.At+one.For <= until {
+			p.Faults = append(p.Faults, one)
+		}
+	}
 }
 
 // drawOtherSide joins the entries of a cut's from, less the nodes that it is on. A role stands for one of its nodes.
@@ -105,6 +117,9 @@ func (p *Plan) drawVictim(r *rand.Rand, f Fault) []string {
 }
 
 func (p *Plan) candidates(on string) []string {
+	if site, ok := strings.CutPrefix(on, sitePrefix); ok {
+		return p.siteNodes[site]
+	}
 	role, _, _ := strings.Cut(on, "-")
 	if on == MoneyLeader || slices.Contains(p.Nodes(role), on) {
 		return []string{on}

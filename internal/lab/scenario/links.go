@@ -2,6 +2,7 @@ package scenario
 
 import (
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -14,9 +15,13 @@ type Links struct {
 	QueueMs     float64  `yaml:"queue_ms"`
 }
 
+// sitePrefix and a site's name stand for all of its nodes.
+const sitePrefix = "sites."
+
 // A Site is a place away from the audience and from all nodes that are in no site.
 type Site struct {
 	On          []string `yaml:"on"`
+	Share       float64  `yaml:"share"`
 	RoundTripMs float64  `yaml:"round_trip_ms"`
 }
 
@@ -58,31 +63,67 @@ func (p *Plan) planLinks() error {
 			}
 		}
 	}
-	return p.planSites()
-}
-
-func (p *Plan) planSites() error {
-	taken := map[string]string{}
-	for _, name := range names(p.Sites) {
-		site := p.Sites[name]
-		if site.RoundTripMs <= 0 {
-			return fmt.Errorf("scenario %s: sites.%s.round_trip_ms must be above 0; null removes a site", p.Name, name)
-		}
-		nodes, err := p.members("sites."+name, site.On, taken)
-		if err != nil {
-			return err
-		}
-		for _, node := range nodes {
-			link := p.Links[node]
-			link.Site, link.SiteRoundTrip = name, Seconds(site.RoundTripMs/1000)
-			p.Links[node] = link
+	for name, nodes := range p.siteNodes {
+		if roundTrip := Seconds(p.Sites[name].RoundTripMs / 1000); roundTrip > 0 {
+			for _, node := range nodes {
+				link := p.Links[node]
+				link.Site, link.SiteRoundTrip = name, roundTrip
+				p.Links[node] = link
+			}
 		}
 	}
 	return nil
 }
 
+func (p *Plan) planSites() error {
+	p.siteNodes = map[string][]string{}
+	taken := map[string]string{}
+	for _, name := range names(p.Sites) {
+		site := p.Sites[name]
+		if site.Share < 0 || site.Share > 1 {
+			return fmt.Errorf("scenario %s: sites.%s.share must be from 0 to 1", p.Name, name)
+		}
+		if site.RoundTripMs < 0 || site.RoundTripMs == 0 && !p.strikes(sitePrefix+name) {
+			return fmt.Errorf("scenario %s: sites.%s.round_trip_ms must be above 0, unless a fault is on the site; null removes a site", p.Name, name)
+		}
+		if len(site.On) > 0 || site.Share == 0 {
+			nodes, err := p.members(sitePrefix+name, site.On, taken)
+			if err != nil {
+				return err
+			}
+			p.siteNodes[name] = nodes
+		}
+	}
+	for _, name := range names(p.Sites) {
+		for _, role := range []string{RoleGateway, RoleWorker, RoleReferee} {
+			all := p.Nodes(role)
+			free := slices.DeleteFunc(slices.Clone(all), func(node string) bool { return taken[node] != "" })
+			// Evenly spaced, so that the site has some of each group of workers.
+			for i, n := 0, min(int(p.Sites[name].Share*float64(len(all))+0.5), len(free)); i < n; i++ {
+				node := free[i*len(free)/n]
+				taken[node], p.siteNodes[name] = name, append(p.siteNodes[name], node)
+			}
+		}
+	}
+	return nil
+}
+
+func (p *Plan) strikes(on string) bool {
+	for _, f := range p.Scenario.Faults {
+		if slices.Contains(f.On, on) {
+			return true
+		}
+	}
+	return false
+}
+
 // NeedsPackets reports whether the plan can be played only by a lab that handles each packet.
 // Workers' round_trip_ms is not such a need: a worker can delay its own replies.
 func (p *Plan) NeedsPackets() bool {
-	return p.Has(CutOff) || p.Has(Cut) || len(p.Scenario.Links)+len(p.Sites) > 0
+	for _, site := range p.Sites {
+		if site.RoundTripMs > 0 {
+			return true
+		}
+	}
+	return p.Has(CutOff) || p.Has(Cut) || len(p.Scenario.Links) > 0
 }

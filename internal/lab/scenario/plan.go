@@ -24,6 +24,8 @@ type Plan struct {
 	Budgets []Budget
 	// Links has the nodes whose connection is not perfect.
 	Links map[string]Link
+	// siteNodes has the nodes of each site.
+	siteNodes map[string][]string
 }
 
 // A Worker is the plan of one worker's or referee's process.
@@ -61,7 +63,7 @@ func (s *Scenario) Plan() (*Plan, error) {
 	p.planChannels()
 	p.planViewers()
 	p.planWorkers()
-	return p, errors.Join(p.planFaults(), p.planLinks(), p.planBudgets())
+	return p, errors.Join(p.planSites(), p.planFaults(), p.planLinks(), p.planBudgets())
 }
 
 // Nodes lists the names of a role's nodes.

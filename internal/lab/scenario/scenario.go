@@ -160,14 +160,15 @@ type Observer struct {
 
 // Faults is one fault, or a series of them.
 type Faults struct {
-	Do     []Action `yaml:"do"`
-	On     []string `yaml:"on"`
-	AtS    float64  `yaml:"at_s"`
-	ForS   Dist     `yaml:"for_s"`
-	EveryS Dist     `yaml:"every_s"`
-	GapS   Dist     `yaml:"gap_s"`
-	UntilS Dist     `yaml:"until_s"`
-	SkewS  Dist     `yaml:"skew_s"`
+	Do      []Action `yaml:"do"`
+	On      []string `yaml:"on"`
+	AtS     float64  `yaml:"at_s"`
+	ForS    Dist     `yaml:"for_s"`
+	EveryS  Dist     `yaml:"every_s"`
+	GapS    Dist     `yaml:"gap_s"`
+	UntilS  Dist     `yaml:"until_s"`
+	InTurnS float64  `yaml:"in_turn_s"`
+	SkewS   Dist     `yaml:"skew_s"`
 
 	From      []string  `yaml:"from"`
 	Direction Direction `yaml:"direction"`
