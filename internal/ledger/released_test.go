@@ -107,7 +107,12 @@ func (n *network) requireReleasedPlaylists() {
 	n.until(playlists.Ready)
 	for _, channel := range []string{"news", "sport", "music", "film"} {
 		view := must(playlists.Read(ctx, channel, nil))
-		require.Equal(n, proof.DefaultLadder(), view.Ladder)
+		// A broadcast keeps the ladder that it began with, which had no caps on frame rates.
+		began := proof.DefaultLadder()
+		for i := range began {
+			began[i].MaxFrameRate = 0
+		}
+		require.Equal(n, began, view.Ladder)
 		require.Equal(n, channel == "film", view.Ended)
 		require.Len(n, view.Entries, 4)
 		for i, got := range view.Entries {
