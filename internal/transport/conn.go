@@ -80,18 +80,6 @@ func (c *Conn) Peer() identity.Peer { return identity.PeerOf(c.tls.ConnectionSta
 // Heard returns when bytes last arrived, even in the middle of a frame.
 func (c *Conn) Heard() time.Time { return c.born.Add(time.Duration(c.heard.Load())) }
 
-// CaughtUp reports whether this process owes the link nothing as of t: what was sent has been written, or
-// waits for the peer, and whatever came by then has been read and dealt with. It is for accepted links.
-func (c *Conn) CaughtUp(t time.Time) bool {
-	c.mu.Lock()
-	writing, wroteAt := c.writing, c.born.Add(c.wroteAt)
-	c.mu.Unlock()
-	if wroteAt.After(t) {
-		t = wroteAt
-	}
-	return (!writing || c.socket.direct.Blocked()) && c.socket.direct.Drained(t)
-}
-
 // Done is closed when the link is.
 func (c *Conn) Done() <-chan struct{} { return c.done }
 

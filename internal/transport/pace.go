@@ -43,8 +43,7 @@ func (c *Conn) Ready(wake func()) bool {
 	return false
 }
 
-// hasRoom reports whether the kernel wants more, and may wait until it does. A write is no test of that: it still fills the last packet, to 64 KiB.
-// A socket that has failed has room, and its next write says why.
+// hasRoom reports whether the kernel wants more, and may wait until it does.
 func (s *socket) hasRoom(wait bool) bool {
 	if s.direct == nil {
 		return true
@@ -52,8 +51,7 @@ func (s *socket) hasRoom(wait bool) bool {
 	room := true
 	if raw, err := s.direct.SyscallConn(); err == nil {
 		_ = raw.Write(func(fd uintptr) bool {
-			n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
-			room = n > 0 || err != nil
+			room = writable(int(fd))
 			return room || !wait
 		})
 	}

@@ -23,6 +23,7 @@ func release(buffer *[]byte) {
 type socket struct {
 	net.Conn
 	direct *tcp.Conn
+	mark   readMark
 
 	mu     sync.Mutex // TLS may also write while it reads.
 	corked bool

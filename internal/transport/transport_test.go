@@ -216,6 +216,26 @@ func TestWhatHadComeIsReadAfterTheLinkIsGivenUp(t *testing.T) {
 	}
 }
 
+func TestPeerThatSendsWithoutPauseCannotKeepALinkFromCatchingUp(t *testing.T) {
+	server, client := accepted(t)
+	const ahead = 200
+	send := func() { require.NoError(t, client.Send(1, nil, make([]byte, 1000))) }
+	for range ahead {
+		send()
+	}
+	_, err := server.Next()
+	require.NoError(t, err)
+	// The socket is never empty, since each frame that is read is replaced.
+	asOf, read := time.Now(), 0
+	for ; !server.CaughtUp(asOf); read++ {
+		require.Less(t, read, 2*ahead)
+		send()
+		_, err := server.Next()
+		require.NoError(t, err)
+	}
+	require.Positive(t, read)
+}
+
 func TestLinkIsCaughtUpOnlyWhenItsReaderHasAskedForMore(t *testing.T) {
 	server, client := accepted(t)
 	caughtUp := func() bool { return server.CaughtUp(time.Now()) }

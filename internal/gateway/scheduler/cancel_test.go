@@ -64,7 +64,7 @@ func TestUnansweredCancelAbortsTheLinkAndWhatHadComeStillCounts(t *testing.T) {
 		_, holder, task := w.silenced()
 		w.run(cancelTimeout)
 		require.False(t, holder.aborted)
-		holder.unread = true // Which keeps the link from ending.
+		holder.lingers = true
 		w.run(time.Second)
 		require.True(t, holder.aborted)
 		if came {
@@ -79,13 +79,15 @@ func TestWorkerThatOwesAnAnswerGetsNoMore(t *testing.T) {
 	w := warm(t, 3)
 	idler := w.fleet[0]
 	idler.flooding, idler.deaf, idler.answer, w.lag = true, true, withhold, time.Second
-	for range 300 {
+	owed := 0
+	for range 1800 {
 		idler.failures, idler.ejectedUntil = 0, time.Time{}
 		w.whole(0)
-		w.run(gapAfter + TickEvery)
+		w.run(time.Second)
+		owed = max(owed, len(idler.cancelled))
 	}
-	require.NotEmpty(t, idler.cancelled)
-	require.LessOrEqual(t, len(idler.cancelled), 8, "one may start before the last is cancelled")
+	require.Positive(t, owed)
+	require.LessOrEqual(t, owed, 8, "one may start before the last is cancelled")
 }
 
 func TestAbandonedSegmentCostsNothingMore(t *testing.T) {

@@ -17,11 +17,13 @@ type fakeWorker struct {
 	slow     float64
 	// frozen says that it does nothing, and unread that the gateway reads nothing that it sends.
 	frozen, unread bool
-	// flooding says that it sends without pause. Otherwise its link was last found empty at drained.
+	// flooding says that it sends without pause, which keeps the gateway half a second behind. All that it sent by drained has been read.
 	flooding bool
 	drained  time.Time
 	// deaf says that it never answers a cancel.
 	deaf, aborted bool
+	// lingers says that its link does not end once it is aborted.
+	lingers bool
 	// answer says what it makes of a task; nil means the right output.
 	answer func(*fakeTask)
 
@@ -170,8 +172,8 @@ func (f *fakeWorker) step() {
 	if f.pinged || len(f.running) > 0 && w.clock.Sub(f.heard) >= work.HeartbeatEvery {
 		f.say(func(time.Time) {})
 	}
-	if !f.flooding {
-		f.drained = w.clock
+	if f.drained = w.clock; f.flooding {
+		f.drained = w.clock.Add(-500 * time.Millisecond)
 	}
 }
 

@@ -195,7 +195,7 @@ func (w *world) run(length time.Duration) {
 			if !f.frozen && !f.unread && f.state != gone {
 				f.step()
 			}
-			if f.aborted && !f.unread {
+			if f.aborted && !f.unread && !f.lingers {
 				f.reconnect(f.Engine)
 			}
 		}

@@ -55,12 +55,17 @@ func (s *Scheduler) pump() {
 	}
 }
 
+// tooLate reports whether an attempt that began now would end after the segment had become a gap.
+func (seg *Segment) tooLate(now time.Time) bool {
+	return seg.age(now)+min(seg.pace.of(seg.input.Ms), gapAfter/2) > gapAfter
+}
+
 // shed gives up on jobs that are not worth starting, and reports whether there were any.
 func (s *Scheduler) shed(jobs []*job) bool {
 	seg := jobs[0].seg
 	switch age := seg.age(s.now); {
 	case seg.unwanted:
-	case age+min(seg.pace.of(seg.input.Ms), gapAfter/2) > gapAfter:
+	case seg.tooLate(s.now):
 		s.Counts.Shed += uint64(len(jobs))
 	case age > topWait && jobs[0] == seg.jobs[0] && len(jobs) > 1 && s.Overloaded(s.now):
 		jobs = jobs[:1]

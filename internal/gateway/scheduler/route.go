@@ -51,7 +51,7 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if why == purposeFirst && s.shed(jobs) {
 		return true
 	}
-	if s.now.After(s.freshUntil) {
+	if s.now.After(s.freshUntil) || why != purposeDispute && jobs[0].seg.tooLate(s.now) {
 		return false
 	}
 	for i := range jobs {

@@ -24,8 +24,6 @@ const (
 	TickEvery = 10 * time.Millisecond
 	// A longer pause between events means that the gateway itself stalled.
 	ownStallAfter = 80 * time.Millisecond
-	// A link with unread messages puts off a timeout for this long, or for as long as the gateway lags.
-	catchUpWithin = 500 * time.Millisecond
 )
 
 // A Link says how far the gateway has read a worker's connection.
@@ -33,7 +31,7 @@ type Link interface {
 	// Heard returns when bytes last came from the worker.
 	Heard() time.Time
 	// CaughtUp reports whether the gateway has written all that it sent, and passed on all that came by t.
-	// Until then, silence and lateness may be its own.
+	// Until then, silence and lateness may be its own. What comes after t does not put that off.
 	CaughtUp(t time.Time) bool
 }
 
@@ -144,7 +142,9 @@ func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
 	}
 	s.pump()
 	for _, seg := range s.segments {
-		s.settle(seg)
+		if seg.stage == ended {
+			s.settle(seg)
+		}
 	}
 	s.segments = slices.DeleteFunc(s.segments, func(seg *Segment) bool { return seg.stage >= done })
 	if now.Sub(s.sweptAt) >= time.Second {
@@ -166,9 +166,8 @@ func (s *Scheduler) at(now time.Time) {
 }
 
 // overdue reports whether a time has passed, and not only for a message that waits unread.
-// A worker could keep its link from ever catching up, by sending without pause, so that excuse has a limit.
 func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
-	return s.now.After(due) && (s.now.Sub(later(due, s.laggedAt)) > catchUpWithin || w.link.CaughtUp(due))
+	return s.now.After(due) && w.link.CaughtUp(due)
 }
 
 func (s *Scheduler) sweep() {

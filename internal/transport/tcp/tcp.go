@@ -13,7 +13,6 @@ import (
 	"net"
 	"os"
 	"sync"
-	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -35,8 +34,6 @@ type transfer struct {
 	wait  bool
 	// expiry, if set, is when writes begin to fail.
 	expiry time.Time
-	// dryAt is when the last call that would have blocked began. It is negative once another has begun.
-	dryAt atomic.Int64
 }
 
 // Direct wraps a connection.
@@ -87,14 +84,12 @@ func (c *Conn) run(op string, t *transfer, poll func(func(uintptr) bool) error, 
 
 func (t *transfer) read(fd uintptr) bool {
 	for {
-		began := t.begin()
 		switch n, errno := read(fd, t.data); errno {
 		case 0:
 			t.n = n
 			return true
 		case syscall.EINTR:
 		case syscall.EAGAIN:
-			t.dryAt.Store(int64(began))
 			return false
 		default:
 			t.errno = errno
@@ -105,8 +100,7 @@ func (t *transfer) read(fd uintptr) bool {
 
 func (t *transfer) write(fd uintptr) bool {
 	for t.n < len(t.data) {
-		began := t.begin()
-		if !t.expiry.IsZero() && began >= t.expiry.Sub(epoch) {
+		if !t.expiry.IsZero() && time.Until(t.expiry) <= 0 {
 			t.errno = syscall.ETIMEDOUT
 			return true
 		}
@@ -115,7 +109,6 @@ func (t *transfer) write(fd uintptr) bool {
 			t.n += n
 		case syscall.EINTR:
 		case syscall.EAGAIN:
-			t.dryAt.Store(int64(began))
 			return !t.wait
 		default:
 			t.errno = errno

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -15,4 +16,13 @@ func setAckTimeout(fd int, timeout time.Duration) error {
 func limitBackOff(fd int) {
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_THIN_LINEAR_TIMEOUTS, 1)
 	_ = unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_RTO_MAX_MS, 1000)
+}
+
+// arrived returns how many bytes have come on an accepted socket, read or not.
+func arrived(fd int, _ *atomic.Uint64) uint64 {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0 // Its reader fails too.
+	}
+	return info.Bytes_received
 }

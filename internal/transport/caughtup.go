@@ -1,0 +1,69 @@
+package transport
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+// A readMark follows how far a socket's reader has got. It counts bytes, so a peer that
+// sends without pause cannot hold it back, and a reader that gets no core cannot move it.
+type readMark struct {
+	// The reader has had taken bytes. It had dealt with done of them when it last asked for more.
+	taken, done atomic.Uint64
+
+	mu sync.Mutex
+	// All that came by passed is done. By probedAt, probed bytes had come.
+	passed, probedAt time.Time
+	probed           uint64
+}
+
+func (s *socket) Read(p []byte) (int, error) {
+	s.mark.done.Store(s.mark.taken.Load())
+	n, err := s.Conn.Read(p)
+	s.mark.taken.Add(uint64(n))
+	return n, err
+}
+
+// CaughtUp reports whether this process owes the link nothing as of t: what was sent has been written, or
+// waits for the peer, and whatever came by then has been read and dealt with. It is for accepted links.
+// While bytes keep coming, only a later call can find that, and t must stay the same.
+func (c *Conn) CaughtUp(t time.Time) bool {
+	c.mu.Lock()
+	unsent := c.writing || c.tail != nil
+	c.mu.Unlock()
+	caughtUp := true
+	_ = c.setOption(func(fd int) error { // A closed socket is owed nothing.
+		caughtUp = (!unsent || !writable(fd)) && c.socket.mark.reached(fd, t)
+		return nil
+	})
+	return caughtUp
+}
+
+func (m *readMark) reached(fd int, t time.Time) bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.pass() && m.passed.Before(t) {
+		m.probedAt, m.probed = time.Now(), arrived(fd, &m.taken)
+		m.pass()
+	}
+	return !m.passed.Before(t)
+}
+
+// pass reports whether the reader has got as far as the last probe.
+func (m *readMark) pass() bool {
+	if m.done.Load() < m.probed {
+		return false
+	}
+	m.passed = m.probedAt
+	return true
+}
+
+// writable reports whether the kernel wants more. A write is no test of that: it still fills the last packet, to 64 KiB.
+// A socket that has failed is writable, and its next write says why.
+func writable(fd int) bool {
+	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
+	return n > 0 || err != nil
+}
