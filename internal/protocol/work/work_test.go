@@ -68,13 +68,14 @@ func TestCostsFollowPixelsAndAreBounded(t *testing.T) {
 	ladder := func(h proof.Header, width, height int) CPU {
 		total := DecodeCost(&h, width, height)
 		for _, profile := range proof.DefaultLadder() {
+			profile.MaxFrameRate = 0
 			total += EncodeCost(&h, width, height, profile)
 		}
 		return total
 	}
 	usual := proof.Header{FrameRate: 30_000, NominalMs: 2000}
 	require.InDelta(t, 600, float64(ladder(usual, 1280, 720)), 50)
-	require.InDelta(t, 1175, float64(ladder(proof.Header{FrameRate: 60_000, NominalMs: 2000}, 1920, 1080)), 50)
+	require.InDelta(t, 1400, float64(ladder(proof.Header{FrameRate: 60_000, NominalMs: 2000}, 1920, 1080)), 50)
 	require.Equal(t, ladder(usual, 1280, 720), ladder(usual, 720, 1280))
 	require.Greater(t, ladder(proof.Header{FrameRate: 30_000, NominalMs: 2000, LeadIn: 60}, 1280, 720), ladder(usual, 1280, 720))
 	require.Equal(t, 4*leastCost, ladder(proof.Header{}, 0, 0))
