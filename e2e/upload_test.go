@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"net/http"
 	"slices"
 	"testing"
@@ -34,4 +35,31 @@ func TestAnUploadIsNotAnsweredWhileItWaitsBehindAnother(t *testing.T) {
 	entries, err := n.viewer("news").read(second, "720p")
 	require.NoError(t, err)
 	require.Len(t, slices.DeleteFunc(entries, func(e entry) bool { return e.gap }), 2, "200 came before the listing")
+}
+
+func TestAnUploadThatIsRetriedAtAnotherGatewayIsListedOnce(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 1})
+	key := n.addAccount("news", plenty).StreamKey("news")
+	for _, step := range []struct{ gateway, upload, status, listed int }{
+		{0, 0, http.StatusOK, 1},
+		{0, 1, http.StatusOK, 2},
+		{1, 1, http.StatusOK, 2},
+		{0, 3, http.StatusOK, 3}, // The retry fenced nothing.
+		{1, 2, http.StatusGone, 3},
+		{1, 4, http.StatusOK, 4},
+		{2, 3, http.StatusOK, 4},
+		{2, 4, http.StatusOK, 4},
+		{2, 5, http.StatusOK, 5},
+	} {
+		g := n.Gateways[step.gateway]
+		piece, _ := filler.Source(1, uint64(step.upload), 20<<10, 2000)
+		response, err := http.Post(fmt.Sprintf("%s/live/%s/%d.ts", g.URL(), key, step.upload), "video/mp2t", bytes.NewReader(piece))
+		require.NoError(t, err)
+		response.Body.Close()
+		entries, err := n.viewer("news").read(g, "720p")
+		require.NoError(t, err)
+		require.Len(t, entries, step.listed, "%+v", step)
+		require.Equal(t, step.status, response.StatusCode, "%+v", step)
+	}
 }

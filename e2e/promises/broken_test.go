@@ -149,8 +149,8 @@ var brokenBuilds = []brokenBuild{{
 	"P10 a gateway drops what it bought, and the next buys it again", "base",
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
-		File: "internal/gateway/pipeline.go", Old: "entry, err := g.list(",
-		New: "if !t.Resent { return ingest.Result{}, errFull }\nentry, err := g.list(",
+		File: "internal/gateway/pipeline.go", Old: "entry, renditions, err := g.list(",
+		New: "if !t.Resent { return ingest.Result{}, errFull }\nentry, renditions, err := g.list(",
 	}},
 }}
 

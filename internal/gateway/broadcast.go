@@ -166,7 +166,7 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast
 		return playlist.Broadcast{}, err
 	}
 	g.buyAhead(c)
-	broadcast, err := g.playlists.Start(ctx, s.Channel, s.Nonce, c.Renditions)
+	broadcast, err := g.playlists.Start(ctx, s.Channel, s.Nonce, c.Renditions, playlist.Upload(s.Upload))
 	if err == nil {
 		g.events.Started(s.Channel, broadcast.Number)
 	}

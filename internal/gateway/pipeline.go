@@ -82,7 +82,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 		return ingest.Result{}, err
 	}
 	if first.Trailer == nil {
-		defer g.playlists.OpenIfSlow(ctx, &t.source.Source, t.source.Ingested, t.nominalEnd())()
+		defer g.playlists.OpenIfSlow(ctx, &t.source.Source, t.source.Ingested, t.nominalEnd(), in.SentMs)()
 	}
 	whole := false
 	defer func() { g.valve.Ended(whole) }()
@@ -94,7 +94,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 		renditions = nil
 		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
 	}
-	entry, err := g.list(ctx, t, in.Delegated, renditions)
+	entry, renditions, err := g.list(ctx, t, in.Delegated, renditions)
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -137,7 +137,7 @@ func (g *gateway) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
 // A lease waits for any other gateway that has the position, but no longer than the segment takes to end.
 func (g *gateway) takePosition(ctx context.Context, s *submission, t *transcoding, in *ingest.Segment) (playlink.Opened, error) {
 	if t.source != nil {
-		return g.playlists.Open(ctx, &t.source.Source, t.source.Ingested)
+		return g.playlists.Open(ctx, &t.source.Source, t.source.Ingested, in.SentMs)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -148,34 +148,11 @@ func (g *gateway) takePosition(ctx context.Context, s *submission, t *transcodin
 		_, _ = in.Await(ctx) // Whatever ends the stream ends the wait.
 		cancel()
 	}).Stop()
-	leased, err := g.playlists.Lease(ctx, t.Header, t.nominalEnd())
+	leased, err := g.playlists.Lease(ctx, t.Header, t.nominalEnd(), in.SentMs)
 	if leased.Entry != nil || errors.Is(ctx.Err(), context.Canceled) && err != nil {
 		return leased, errWantsWhole
 	}
 	return leased, err
-}
-
-// list decides the position. It keeps trying with the outputs in hand until the segment is overdue, and then offers a gap.
-func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) (playlist.Entry, error) {
-	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
-	defer cancel()
-	var listing playlist.Listing
-	var until playlist.Time
-	if len(renditions) > 0 && g.awaitLodged(timely, t.Tickets) == nil {
-		listing, until = g.hold(timely, t.source, renditions, g.seal(t, delegated, renditions))
-	}
-	for {
-		entry, err := g.playlists.Decide(ctx, &t.source.Source, t.source.Ingested, listing, until, t.Resent)
-		if errors.Is(err, playlist.ErrTakenOver) {
-			// The gateway that took the position over has failed, and its check may have rejected these outputs.
-			<-timely.Done()
-			listing = playlist.Listing{}
-			entry, err = g.playlists.Decide(ctx, &t.source.Source, t.source.Ingested, listing, until, true)
-		}
-		if !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery) {
-			return entry, passing(err)
-		}
-	}
 }
 
 // hold has a second gateway hold the outputs and their proof. It returns a gap if none has when ctx ends.

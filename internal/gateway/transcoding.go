@@ -216,6 +216,9 @@ func (g *gateway) schedule(event func(now time.Time)) {
 	for _, send := range actions.Sends {
 		send.Link.(*workerLink).Flush()
 	}
+	for _, seg := range actions.Disputed {
+		go g.recordDispute(seg)
+	}
 	for _, link := range actions.Aborts {
 		link.(*workerLink).Abort()
 	}

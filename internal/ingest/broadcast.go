@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
@@ -74,6 +75,8 @@ type Broadcast struct {
 	lastCut  time.Time
 	// uploaded is when the last byte came of the upload that is being cut, if any.
 	uploaded time.Time
+	// upload is the newest that has been added, if any.
+	upload segment.Upload
 	// onFlight, if set, is told of each segment as it ends.
 	onFlight func(*Flight)
 	// trouble is the newest cause that the encoder has not been told of.
@@ -110,7 +113,7 @@ func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 		b.held.Release()
 		return nil, err
 	}
-	b.request.Admitted = false // A restart is judged afresh.
+	b.request.Admitted, b.request.Upload = false, segment.Upload{} // A restart is judged afresh.
 	b.ctx, b.stop = context.WithCancelCause(ctx)
 	b.idle = time.AfterFunc(IdleTimeout, func() {
 		// Nobody reconnects a pipe, and nothing is gained by closing one.

@@ -44,6 +44,8 @@ type Request struct {
 	Channel string
 	// Admitted says that an Admitter has just passed this request, and need not judge it again.
 	Admitted bool
+	// Upload is the file that an HTTP broadcast begins with. It is refused if another gateway has listed it.
+	Upload segment.Upload
 }
 
 // A Start asks for a new broadcast, which fences the channel's last one.
@@ -69,6 +71,8 @@ type Segment struct {
 	Delegated bool
 	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
 	Overdue proof.Position
+	// SentMs is when a publisher made this request, counted from the segment's start. It is 0 if the segment is Delegated.
+	SentMs uint32
 	// Opened, if set, is called on Submit's goroutine once the position is leased or open.
 	Opened func()
 }

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 // This file feeds a broadcast whose stream comes in files.
@@ -13,7 +14,8 @@ import (
 func (b *Broadcast) Follow(onFlight func(*Flight)) { b.onFlight = onFlight }
 
 // AddUploadSoFar adds the frames of an unfinished upload, from an index on, and advances.
-func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, from int, pictureBegun bool) {
+func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, name segment.Upload, from int, pictureBegun bool) {
+	b.upload = name
 	b.Feed(func() error {
 		if err := b.cutter.AddUploadSoFar(u, from); err != nil {
 			return Malformed(err)
@@ -23,8 +25,8 @@ func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, from int, pictureBegun b
 }
 
 // AddUpload adds the frames, from an index on, of an upload whose last byte came at that time.
-func (b *Broadcast) AddUpload(u *segmenter.Upload, from int, whole bool, uploaded time.Time) (remainderMs int, err error) {
-	b.uploaded = uploaded
+func (b *Broadcast) AddUpload(u *segmenter.Upload, name segment.Upload, from int, whole bool, uploaded time.Time) (remainderMs int, err error) {
+	b.upload, b.uploaded = name, uploaded
 	cut := false
 	b.Feed(func() error { err := b.cutter.AddUpload(u, from, whole); cut = err == nil; return Malformed(err) })
 	if b.uploaded, b.onFlight = (time.Time{}), nil; !cut {

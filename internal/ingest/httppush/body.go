@@ -1,6 +1,7 @@
 package httppush
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
@@ -32,6 +33,8 @@ type body struct {
 	chunks uint32
 	last   push.Chunk
 	whole  bool
+	// sentMs dates the request by its first media, which is all that the publisher had when it made it.
+	sentMs uint32
 }
 
 func malformed(format string, args ...any) error {
@@ -74,7 +77,7 @@ func (b *body) addChunk(c push.Chunk, mediaBytes uint32) error {
 	if err := b.readMedia(mediaBytes, max(int(min(b.header.ExpectedBytes, proof.MaxSourceBytes)), 2*cap(b.data)), proof.MaxSourceBytes); err != nil {
 		return err
 	}
-	b.last = c
+	b.last, b.sentMs = c, cmp.Or(b.sentMs, c.Ms, 1)
 	b.stream.Append(nil, c.Frames, c.Ms)
 	return nil
 }
@@ -92,7 +95,7 @@ func (b *body) addTrailer(t *push.Trailer, mediaBytes uint32) error {
 	if t.Ingested.Run != b.incarnation {
 		return fmt.Errorf("%w: it cannot tell how long the request waited; date the segment by this reply's %s", ingest.ErrUnavailable, push.HeaderClock)
 	}
-	b.whole = true
+	b.whole, b.sentMs = true, cmp.Or(b.sentMs, t.Source.DurationMs+t.AgeMs)
 	b.stream.End(nil, segment.Trailer{Source: t.Source, Ingested: ingested})
 	return nil
 }

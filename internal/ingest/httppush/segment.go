@@ -80,7 +80,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 		return ingest.Result{}, err
 	}
 	result, err = b.submit(r.Context(), progress, ingest.Segment{
-		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), Opened: progress.open,
+		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), SentMs: b.sentMs, Opened: progress.open,
 	})
 	if err == nil && b.whole {
 		s.Reserve(channel, len(b.data), 0)

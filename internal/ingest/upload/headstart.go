@@ -36,7 +36,9 @@ type incoming struct {
 	unsized    bool
 	upload     segmenter.Upload
 	firstFrame time.Time
-	given      *headStart
+	// opening is the checksum in its name, once that is settled.
+	opening uint32
+	given   *headStart
 }
 
 // stream gives the broadcast the frames so far, if the upload is the next in order and comes at its capture pace.
@@ -53,7 +55,7 @@ func (in *incoming) stream(pictureBegun bool) {
 		in.broadcast.Follow(a.follow)
 	}
 	if h := in.given; h != nil && h == in.head && h.broadcast.Context().Err() == nil {
-		h.broadcast.AddUploadSoFar(&in.upload, h.frames, pictureBegun)
+		h.broadcast.AddUploadSoFar(&in.upload, in.name(), h.frames, pictureBegun)
 		h.frames, h.sum = in.upload.Len(), in.upload.Sum(h.sum, h.frames, in.upload.Len())
 	}
 }
@@ -96,7 +98,7 @@ func (u *uploader) finishHead(in *incoming, uploaded time.Time) *answer {
 		}
 		h.answer.seal(0, cause)
 	} else {
-		h.answer.seal(h.broadcast.AddUpload(&in.upload, h.frames, in.whole, uploaded))
+		h.answer.seal(h.broadcast.AddUpload(&in.upload, in.name(), h.frames, in.whole, uploaded))
 	}
 	return h.answer
 }

@@ -3,6 +3,7 @@ package upload
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -11,8 +12,7 @@ const (
 	rememberedUploads = 256
 	// The last repliedUploads keep their renditions for the reply.
 	repliedUploads = 3
-	// An encoder's first upload, sent again after replayUploads more, is no retry. It is the same file from its start.
-	replayUploads = 8
+	replayUploads  = playlist.ReplayUploads
 )
 
 // An uploadID tells a retry from another upload under the same number.

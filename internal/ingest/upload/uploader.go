@@ -111,14 +111,15 @@ func (u *uploader) add(request ingest.Request, in *incoming, uploaded time.Time)
 		return u.finishHead(in, uploaded), nil
 	}
 	u.dropHead()
+	request.Upload = in.name()
 	b, err := u.onAir(request)
 	if err != nil {
-		return nil, err
+		return in.cannotBegin(err)
 	}
 	channel := ingest.ChannelOf(u.key)
 	a := newAnswer(channel, in.whole, u.server.Memory.Hold(channel))
 	b.Follow(a.follow)
-	a.seal(b.AddUpload(&in.upload, 0, in.whole, uploaded))
+	a.seal(b.AddUpload(&in.upload, in.name(), 0, in.whole, uploaded))
 	return a, nil
 }
 

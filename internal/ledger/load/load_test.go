@@ -101,7 +101,7 @@ func (t *traffic) channel(i int) {
 	due := func(p proof.Position) time.Time { return first.Add(time.Duration(p+1) * *period) }
 	time.Sleep(time.Until(first))
 	for t.ctx.Err() == nil {
-		if _, err := home.Start(t.ctx, name, [16]byte{}, proof.DefaultLadder()); t.ok(err) {
+		if _, err := home.Start(t.ctx, name, [16]byte{}, proof.DefaultLadder(), playlist.Upload{}); t.ok(err) {
 			break
 		}
 		time.Sleep(*work)
@@ -125,7 +125,7 @@ func (t *traffic) channel(i int) {
 			// The segment before it is still to be decided.
 			go func() {
 				began := time.Now()
-				if _, err := home.Lease(t.ctx, new(src.Header()), due(p)); t.ok(err) {
+				if _, err := home.Lease(t.ctx, new(src.Header()), due(p), 0); t.ok(err) {
 					t.opens.since(began)
 				}
 			}()
@@ -139,15 +139,15 @@ func (t *traffic) channel(i int) {
 // finish decides a segment that has just ended.
 func (t *traffic) finish(home *playlink.Client, src *proof.Source, ended time.Time, l playlist.Listing) {
 	if *whole {
-		if _, err := home.Open(t.ctx, src, ended); !t.ok(err) {
+		if _, err := home.Open(t.ctx, src, ended, 0); !t.ok(err) {
 			return
 		}
 		t.opens.since(ended)
 	} else {
-		defer home.OpenIfSlow(t.ctx, src, ended, ended)()
+		defer home.OpenIfSlow(t.ctx, src, ended, ended, 0)()
 	}
 	time.Sleep(*work)
-	_, err := home.Decide(t.ctx, src, ended, l, home.Clock(src.Channel).Add(kept**period-playlist.Afterlife), false)
+	_, err := home.Decide(t.ctx, src, ended, playlink.Offer{Listing: l, Until: home.Clock(src.Channel).Add(kept**period - playlist.Afterlife)})
 	t.ok(err)
 }
 

@@ -108,11 +108,11 @@ func listingBy(holder string) playlist.Listing {
 }
 
 func (g *gateway) decide(ctx context.Context, src *proof.Source, ingested time.Time) (playlist.Entry, error) {
-	return g.Decide(ctx, src, ingested, listingBy(g.name), g.Clock(src.Channel).Add(testWindow), true)
+	return g.Decide(ctx, src, ingested, Offer{Listing: listingBy(g.name), Until: g.Clock(src.Channel).Add(testWindow), Checked: true})
 }
 
 func (g *gateway) decideUnchecked(src *proof.Source, ingested time.Time) (playlist.Entry, error) {
-	return g.Decide(g.ctx(), src, ingested, listingBy(g.name), g.Clock(src.Channel).Add(testWindow), false)
+	return g.Decide(g.ctx(), src, ingested, Offer{Listing: listingBy(g.name), Until: g.Clock(src.Channel).Add(testWindow)})
 }
 
 // The rest must succeed.
@@ -120,7 +120,7 @@ func (g *gateway) decideUnchecked(src *proof.Source, ingested time.Time) (playli
 // lease reports whether the position was reopened.
 func (g *gateway) lease(src *proof.Source, nominalEnd time.Time) bool {
 	g.cluster.t.Helper()
-	opened, err := g.Lease(g.ctx(), new(src.Header()), nominalEnd)
+	opened, err := g.Lease(g.ctx(), new(src.Header()), nominalEnd, 0)
 	require.NoError(g.cluster.t, err)
 	require.Nil(g.cluster.t, opened.Entry)
 	return opened.Reopened
@@ -128,14 +128,14 @@ func (g *gateway) lease(src *proof.Source, nominalEnd time.Time) bool {
 
 func (g *gateway) start(channel string, nonce byte) playlist.Broadcast {
 	g.cluster.t.Helper()
-	b, err := g.Start(g.ctx(), channel, [16]byte{nonce}, proof.DefaultLadder())
+	b, err := g.Start(g.ctx(), channel, [16]byte{nonce}, proof.DefaultLadder(), playlist.Upload{})
 	require.NoError(g.cluster.t, err)
 	return b
 }
 
 func (g *gateway) open(src *proof.Source, ingested time.Time) {
 	g.cluster.t.Helper()
-	decided, err := g.Open(g.ctx(), src, ingested)
+	decided, err := g.Open(g.ctx(), src, ingested, 0)
 	require.NoError(g.cluster.t, err)
 	require.Nil(g.cluster.t, decided.Entry)
 }

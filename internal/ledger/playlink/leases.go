@@ -112,7 +112,7 @@ func (ls *leases) note(now time.Time, by holder, c caller, cmd *playlist.Command
 		ls.waiting[at] = queue{append(q.callers, c), q.since}
 		return true, nil
 	case old.by != by:
-	case asksToHold(cmd) && r.Refusal != 0, cmd.Op.EndsLease() && !old.opened:
+	case asksToHold(cmd) && r.Refusal != 0, cmd.Op.EndsLease() && !old.opened, cmd.Op == playlist.OpDecide && cmd.Listing.Gap():
 		return false, ls.end(at)
 	}
 	return false, nil

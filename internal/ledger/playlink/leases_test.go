@@ -54,7 +54,7 @@ func TestALeaseEnds(t *testing.T) {
 			},
 		}
 		if op == playlist.OpLease {
-			ends["when it is released"], ends["when it is yielded"] = with(playlist.OpRelease), with(playlist.OpYield)
+			ends["when it is yielded"] = with(playlist.OpYield)
 		}
 		for name, end := range ends {
 			t.Run(fmt.Sprint(op, " ", name), func(t *testing.T) {
@@ -129,7 +129,7 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	opened := make(chan error)
 	go func() {
 		var err error
-		second, err = b.Open(b.ctx(), src, ingested)
+		second, err = b.Open(b.ctx(), src, ingested, 0)
 		opened <- err
 	}()
 	c.until("the second open is held", waiting)

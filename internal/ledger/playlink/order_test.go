@@ -32,7 +32,7 @@ func TestOneSegmentAtTwoGatewaysIsListedOnce(t *testing.T) {
 		for i, g := range []*gateway{a, b} {
 			both.Go(func() {
 				now := time.Now()
-				_, errs[i] = g.Open(g.ctx(), source("c", 1, p), now)
+				_, errs[i] = g.Open(g.ctx(), source("c", 1, p), now, 0)
 				entries[i], errs[2+i] = g.decide(g.ctx(), source("c", 1, p), now)
 			})
 		}
@@ -47,7 +47,7 @@ func TestOneSegmentAtTwoGatewaysIsListedOnce(t *testing.T) {
 	}
 	other := source("c", 1, 19)
 	other.Hash[0]++
-	_, err := b.Open(b.ctx(), other, time.Now())
+	_, err := b.Open(b.ctx(), other, time.Now(), 0)
 	require.ErrorIs(t, err, playlist.ErrConflict)
 }
 
@@ -57,12 +57,14 @@ func TestTwoBroadcastsClaimOneChannel(t *testing.T) {
 	var errs [2]error
 	var both sync.WaitGroup
 	for i, g := range []*gateway{a, b} {
-		both.Go(func() { leases[i], errs[i] = g.Start(g.ctx(), "c", [16]byte{byte(i)}, proof.DefaultLadder()) })
+		both.Go(func() {
+			leases[i], errs[i] = g.Start(g.ctx(), "c", [16]byte{byte(i)}, proof.DefaultLadder(), playlist.Upload{})
+		})
 	}
 	both.Wait()
 	require.NoError(t, errors.Join(errs[:]...))
 	require.ElementsMatch(t, []playlist.Broadcast{{Number: 1}, {Number: 2}}, leases[:])
-	_, err := a.Open(a.ctx(), source("c", 1, 0), time.Now())
+	_, err := a.Open(a.ctx(), source("c", 1, 0), time.Now(), 0)
 	require.ErrorIs(t, err, playlist.ErrFenced)
 	require.True(t, b.list(source("c", 2, 0), time.Now()))
 }
@@ -78,10 +80,10 @@ func TestAnOldBroadcastCannotBeReplayed(t *testing.T) {
 	require.True(t, a.list(source("c", 1, 1), began), "what was open is still settled")
 
 	for p := range proof.Position(5) {
-		_, err := b.Open(b.ctx(), source("c", 1, p), time.Now())
+		_, err := b.Open(b.ctx(), source("c", 1, p), time.Now(), 0)
 		require.ErrorIs(t, err, playlist.ErrFenced)
 	}
-	_, err := b.Start(b.ctx(), "c", [16]byte{1}, proof.DefaultLadder())
+	_, err := b.Start(b.ctx(), "c", [16]byte{1}, proof.DefaultLadder(), playlist.Upload{})
 	require.ErrorIs(t, err, playlist.ErrFenced)
 	require.ErrorIs(t, a.End(a.ctx(), "c", 1, 9), playlist.ErrFenced)
 	require.NoError(t, b.End(b.ctx(), "c", 2, 3))
@@ -104,7 +106,7 @@ func TestAResultJustBeforeAndJustAfterSixSeconds(t *testing.T) {
 	require.False(t, b.list(source("c", 1, 2), time.Now()), "a resend does not start the time again")
 	require.Equal(t, "0 1g 2g", b.playlist(new(proof.Position(2))), "the group needs no gateway to declare a gap")
 
-	decided, err := a.Open(a.ctx(), source("c", 1, 3), time.Now().Add(-playlist.Deadline))
+	decided, err := a.Open(a.ctx(), source("c", 1, 3), time.Now().Add(-playlist.Deadline), 0)
 	require.NoError(t, err)
 	require.True(t, decided.Entry.Gap())
 	require.EqualValues(t, 1900, decided.Entry.DurationMs)
@@ -134,7 +136,7 @@ func TestReadBlocksAndKeepsItsViewUntilAChange(t *testing.T) {
 func TestAnEntryIsGoneEverywhereOnceAnyClockPassesItsTime(t *testing.T) {
 	c, a, b := twoGateways(t)
 	a.start("c", 1)
-	entry, err := a.Decide(a.ctx(), source("c", 1, 0), time.Now(), listingBy("a"), a.Clock("c").Add(3*time.Second), false)
+	entry, err := a.Decide(a.ctx(), source("c", 1, 0), time.Now(), Offer{Listing: listingBy("a"), Until: a.Clock("c").Add(3 * time.Second)})
 	require.NoError(t, err)
 	require.Equal(t, "0", b.playlist(nil))
 	c.until("the holder may drop the bytes", func() bool { return a.Clock("c") >= entry.Until })
@@ -184,11 +186,11 @@ func TestRolesAndBadInput(t *testing.T) {
 	})
 
 	long := strings.Repeat("x", 100_000)
-	_, err = a.Start(a.ctx(), long, [16]byte{}, proof.DefaultLadder())
+	_, err = a.Start(a.ctx(), long, [16]byte{}, proof.DefaultLadder(), playlist.Upload{})
 	require.ErrorIs(t, err, playlist.ErrInvalid)
 	_, err = a.Read(a.ctx(), long, nil)
 	require.ErrorIs(t, err, playlist.ErrUnknownChannel)
-	_, err = a.Open(a.ctx(), source("c", 1, 1<<63), time.Now())
+	_, err = a.Open(a.ctx(), source("c", 1, 1<<63), time.Now(), 0)
 	require.ErrorIs(t, err, playlist.ErrTooFarAhead)
 
 	a.stop()

@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -30,20 +31,21 @@ type Opened struct {
 
 // Lease takes a position at its segment's first frame, and binds no source. The position becomes a gap if it is
 // neither opened nor decided 6 s after nominalEnd. While another gateway works on it, Lease waits for that one to
-// decide it or to fail. If the segment ends meanwhile, cancel ctx and call Open.
+// decide it or to fail. If the segment ends meanwhile, cancel ctx and call Open. Either returns playlist.ErrTakenOver if the other's sentMs is later.
 //
-// Follow it with OpenIfSlow and Decide, or with one of Release, Yield and Abort. All times must come from time.Now in this process.
-func (c *Client) Lease(ctx context.Context, h *proof.Header, nominalEnd time.Time) (Opened, error) {
+// Follow it with OpenIfSlow and Decide, or with Yield or Abort. All times must come from time.Now in this process.
+func (c *Client) Lease(ctx context.Context, h *proof.Header, nominalEnd time.Time, sentMs uint32) (Opened, error) {
 	cmd := c.aboutHeader(playlist.OpLease, h)
+	cmd.SentMs = sentMs
 	cmd.DurationMs = min(max(h.NominalMs, 1), proof.MaxDurationMs)
 	cmd.Ingested = c.reading(nominalEnd.Add(-time.Duration(cmd.DurationMs) * time.Millisecond))
 	result, err := c.call(ctx, cmd)
 	return Opened{result.Entry, result.Reopened}, err
 }
 
-// Release gives back the lease of a segment that this gateway refused. The position is as if it had never been leased.
-func (c *Client) Release(ctx context.Context, h *proof.Header) error {
-	_, err := c.call(ctx, c.aboutHeader(playlist.OpRelease, h))
+// Dispute records that an output has failed a check here. Any other gateway may then list the position only as referees made it.
+func (c *Client) Dispute(ctx context.Context, h *proof.Header) error {
+	_, err := c.call(ctx, c.aboutHeader(playlist.OpDispute, h))
 	return err
 }
 
@@ -62,14 +64,16 @@ func (c *Client) Abort(ctx context.Context, h *proof.Header) error {
 // Open binds a source to its position, and starts the 6 s from ingested. It takes over any lease at once. While another
 // gateway that has opened the position works on it, Open waits for that one to decide it or to fail.
 // Every Open but the first is Reopened, even after a try of this call whose answer was lost. So is the first, after another gateway's Lease.
-func (c *Client) Open(ctx context.Context, src *proof.Source, ingested time.Time) (Opened, error) {
-	result, err := c.call(ctx, c.about(playlist.OpOpen, src, ingested))
+func (c *Client) Open(ctx context.Context, src *proof.Source, ingested time.Time, sentMs uint32) (Opened, error) {
+	cmd := c.about(playlist.OpOpen, src, ingested)
+	cmd.SentMs = sentMs
+	result, err := c.call(ctx, cmd)
 	return Opened{result.Entry, result.Reopened}, err
 }
 
 // OpenIfSlow is for the end of a leased segment. It opens the position in the background, unless stop
 // is called soon, and the lease's expiry is close enough to the true deadline. Call stop when Decide has returned.
-func (c *Client) OpenIfSlow(ctx context.Context, src *proof.Source, ingested, nominalEnd time.Time) (stop func()) {
+func (c *Client) OpenIfSlow(ctx context.Context, src *proof.Source, ingested, nominalEnd time.Time, sentMs uint32) (stop func()) {
 	wait := time.Until(ingested.Add(openAfter))
 	if late := ingested.Sub(nominalEnd); late < -earlyLimit || late > lateLimit {
 		wait = 0
@@ -79,7 +83,7 @@ func (c *Client) OpenIfSlow(ctx context.Context, src *proof.Source, ingested, no
 		slowOpens.Inc()
 		for {
 			// Decide gets any refusal too.
-			if _, err := c.Open(ctx, src, ingested); !errors.Is(err, ErrUnavailable) || !pace.Sleep(ctx, clientTick) {
+			if _, err := c.Open(ctx, src, ingested, sentMs); !errors.Is(err, ErrUnavailable) || !pace.Sleep(ctx, clientTick) {
 				return
 			}
 		}
@@ -90,29 +94,33 @@ func (c *Client) OpenIfSlow(ctx context.Context, src *proof.Source, ingested, no
 	}
 }
 
-// Decide offers a listing, or a gap if it has no renditions, and returns the decision that stands. It needs no Open before it.
+// An Offer is a listing, or a gap if it has no renditions. Its fields are those of a playlist.Command.
+type Offer struct {
+	Listing           playlist.Listing
+	Until             playlist.Time
+	Checked, Refereed bool
+	Upload            playlist.Upload
+}
+
+// Decide makes an offer, and returns the decision that stands. It needs no Open before it.
 //
 // Once a second gateway has taken the position over, a listing stands only if checked: every output was compared with another
 // worker's. Otherwise Decide waits for the other's decision. If that gateway fails, it takes the position back and
-// returns playlist.ErrTakenOver. The caller may then check its outputs, and offer them again.
-func (c *Client) Decide(ctx context.Context, src *proof.Source, ingested time.Time, l playlist.Listing, until playlist.Time, checked bool) (playlist.Entry, error) {
+// returns playlist.ErrTakenOver. The caller may then check its outputs, and offer them again. After playlist.ErrDisputed, referees must.
+// A gap gets playlist.ErrTakenOver at once, until it is overdue.
+func (c *Client) Decide(ctx context.Context, src *proof.Source, ingested time.Time, offer Offer) (playlist.Entry, error) {
 	cmd := c.about(playlist.OpDecide, src, ingested)
-	cmd.Listing, cmd.Until, cmd.Checked = l, until, checked
-	for {
-		result, err := c.call(ctx, cmd)
-		if errors.Is(err, playlist.ErrTakenOver) {
-			decisionsRefused.Inc()
+	cmd.Listing, cmd.Until, cmd.Checked, cmd.Refereed, cmd.Upload = offer.Listing, offer.Until, offer.Checked, offer.Refereed, offer.Upload
+	result, err := c.call(ctx, cmd)
+	if errors.Is(err, playlist.ErrTakenOver) {
+		if decisionsRefused.Inc(); !offer.Listing.Gap() {
 			result, err = c.call(ctx, c.about(playlist.OpOpen, src, ingested))
 		}
-		switch {
-		case err != nil:
-			return playlist.Entry{}, err
-		case result.Entry != nil:
-			return *result.Entry, nil
-		case !l.Gap():
-			return playlist.Entry{}, playlist.ErrTakenOver
-		}
 	}
+	if result.Entry == nil {
+		return playlist.Entry{}, cmp.Or[error](err, playlist.ErrTakenOver)
+	}
+	return *result.Entry, nil
 }
 
 func (c *Client) aboutHeader(op playlist.Op, h *proof.Header) playlist.Command {

@@ -33,7 +33,7 @@ func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
 	waiting := c.pin(0)
 	second := make(chan Opened)
 	go func() {
-		opened, _ := b.Lease(b.ctx(), new(src.Header()), end)
+		opened, _ := b.Lease(b.ctx(), new(src.Header()), end, 0)
 		second <- opened
 	}()
 	c.until("the second lease is held", waiting)
@@ -43,8 +43,8 @@ func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
 
 	src, end = source("c", 1, 1), time.Now().Add(2*time.Second)
 	a.lease(src, end)
-	require.NoError(t, a.Release(a.ctx(), new(src.Header())))
-	require.False(t, b.lease(src, end), "no worker saw a segment that was refused")
+	require.NoError(t, a.Yield(a.ctx(), new(src.Header())))
+	require.True(t, b.lease(src, end))
 	require.NoError(t, b.Yield(b.ctx(), new(src.Header())))
 	require.True(t, a.lease(src, end))
 	require.True(t, a.list(src, time.Now()))
@@ -66,7 +66,7 @@ func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
 		src, ended := source("c", 1, p), time.Now()
 		a.lease(src, ended)
 		c.pin(p)
-		opened, err := b.Open(b.ctx(), src, ended)
+		opened, err := b.Open(b.ctx(), src, ended, 0)
 		require.NoError(t, err, "the whole segment takes a lease over at once")
 		require.True(t, opened.Reopened)
 		return src, ended
@@ -107,7 +107,7 @@ func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
 	} {
 		src, ended := source("c", 1, proof.Position(p)), time.Now().Add(test.endsIn)
 		a.lease(src, time.Now())
-		stop := a.OpenIfSlow(a.ctx(), src, ended, ended.Add(-test.late))
+		stop := a.OpenIfSlow(a.ctx(), src, ended, ended.Add(-test.late), 0)
 		// A repeated lease is a resend only once the position is open.
 		opened := func() bool { return a.lease(src, time.Now()) }
 		if test.opens {

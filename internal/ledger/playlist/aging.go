@@ -122,6 +122,9 @@ func (ch *channel) advance(now Time) bool {
 	if len(s.listed()) == 0 && len(ch.pending) == 0 {
 		ch.pending = nil
 	}
+	if len(s.infos) == 0 && len(ch.pending) == 0 {
+		ch.uploads = nil
+	}
 	s.revision++
 	return true
 }

@@ -35,7 +35,8 @@ type channel struct {
 	lifetime  Time // how long the last listing was given; a gap gets the same
 
 	shown   window
-	pending []slot // the positions from shown.next() on
+	pending []slot         // the positions from shown.next() on
+	uploads []ListedUpload // the last few, oldest first
 
 	due   Time
 	place int // in the timer heap, from 1; 0 if not on it
@@ -57,6 +58,12 @@ type slot struct {
 	// holder is the clock of the gateway that works on the position, or zero. contested says that it is not the first.
 	holder    uint64
 	contested bool
+	// sentMs is the latest SentMs of a holder.
+	sentMs uint32
+	// disputer is the clock of the gateway at which an output failed a check, or zero.
+	disputer uint64
+	// retried is the lowest upload that a later broadcast began with.
+	retried Upload
 }
 
 func (s *slot) opened() bool { return s.source != proof.Hash{} }
@@ -70,6 +77,9 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 			return Result{Refusal: ErrFenced}
 		}
 		return Result{Broadcast: ch.broadcast}
+	}
+	if refusal, taken := ch.takeUpload(now, cmd.Upload); !taken {
+		return refusal
 	}
 	if len(ch.nonces) == rememberedNonces {
 		ch.nonces = ch.nonces[1:]
@@ -152,19 +162,24 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 	i := ch.open(now, cmd)
 	s := &ch.pending[i]
 	switch {
-	case s.deadline <= now, s.ageUnknown:
+	case s.deadline <= now, s.ageUnknown, cmd.Broadcast != ch.broadcast.Number && s.superseded(cmd.Upload):
 		ch.gap(now, i)
+	case s.outdates(cmd):
+		return Result{Refusal: ErrTakenOver}
 	case cmd.Op == OpOpen:
 		return Result{Reopened: known || s.contested}
 	case !s.accepts(cmd):
 		return Result{Refusal: ErrTakenOver}
 	case cmd.Listing.Gap():
 		ch.gap(now, i)
+	case s.needsReferees(cmd):
+		return Result{Refusal: ErrDisputed}
 	case cmd.Until <= now:
 		return Result{Refusal: ErrExpired}
 	default:
 		ch.lifetime = min(cmd.Until-now, maxLifetime)
 		s.entry.Listing, s.entry.Until, s.decided = cmd.Listing, now+ch.lifetime, true
+		ch.noteListed(cmd.Upload, &s.entry)
 	}
 	entry := s.entry
 	return Result{Entry: &entry}

@@ -28,7 +28,7 @@ const (
 	// MaxNameBytes bounds the name of a channel, a rendition or a holder, and a list of codecs.
 	MaxNameBytes = 255
 
-	// snapshotVersion 2 added leases, holders and the details of a listing.
+	// snapshotVersion 2 added leases, holders, uploads and the details of a listing.
 	snapshotVersion = 2
 	// logVersion 2 added OpSkip, and 3 the same as snapshot 2. An older entry means what it always did.
 	logVersion = 3
@@ -51,8 +51,8 @@ const (
 	OpSkip
 	// OpLease says that a position's segment has begun to arrive. It binds no source, and starts a deadline from the nominal end.
 	OpLease
-	// OpRelease takes back the lease of a segment that was refused, and leaves the position as it was before.
-	OpRelease
+	// OpDispute says that an output of the position has failed a check at this gateway.
+	OpDispute
 	// OpYield says that a leased segment broke off, and may come to another gateway. Its deadline stands.
 	OpYield
 	// OpAbort says that a leased segment broke off for good. It becomes a gap.
@@ -60,7 +60,7 @@ const (
 )
 
 // EndsLease reports whether the operation says that a leased segment will not be decided by its gateway.
-func (op Op) EndsLease() bool { return op == OpRelease || op == OpYield || op == OpAbort }
+func (op Op) EndsLease() bool { return op == OpYield || op == OpAbort }
 
 // A Reading is a moment on one gateway's monotonic clock.
 type Reading struct {
@@ -84,6 +84,9 @@ type Command struct {
 	Nonce  [16]byte
 	Ladder []proof.Profile
 
+	// Start and Decide. The upload that the broadcast begins with, or that the segment ends in.
+	Upload Upload
+
 	// All but Start.
 	Broadcast uint64
 	Position  proof.Position
@@ -98,12 +101,14 @@ type Command struct {
 	AgeMs uint32
 	// Waits is the leader's word that another gateway is still at work, so this Lease or Open does not take over.
 	Waits bool
+	// SentMs is when a publisher made the request behind a Lease or an Open, counted from the segment's start, or else 0.
+	SentMs uint32
 
 	// Decide only. A gap needs no Until.
 	Listing Listing
 	Until   Time
-	// Checked says that every output was compared with another worker's.
-	Checked bool
+	// Checked says that every output was compared with another worker's, and Refereed that referees made them all.
+	Checked, Refereed bool
 }
 
 // Fields implements canon.Value.
@@ -111,8 +116,15 @@ func (cmd *Command) Fields(c *canon.Codec) {
 	cmd.fieldsV2(c)
 	c.Bool(&cmd.Waits)
 	c.Bool(&cmd.Checked)
+	if cmd.Op == OpLease || cmd.Op == OpOpen {
+		canon.U32(c, &cmd.SentMs)
+	}
 	if cmd.Op == OpDecide {
+		c.Bool(&cmd.Refereed)
 		cmd.Listing.details(c)
+	}
+	if cmd.Op == OpDecide || cmd.Op == OpStart {
+		cmd.Upload.Fields(c)
 	}
 }
 
@@ -156,7 +168,7 @@ func (cmd *Command) Valid() bool {
 	switch cmd.Op {
 	case OpStart:
 		return len(cmd.Ladder) > 0
-	case OpRelease, OpYield, OpAbort:
+	case OpDispute, OpYield, OpAbort:
 		return cmd.Source != proof.Hash{}
 	case OpLease, OpOpen, OpDecide:
 		return cmd.Source != proof.Hash{} && cmd.DurationMs > 0 && cmd.DurationMs <= proof.MaxDurationMs
@@ -202,6 +214,8 @@ type Result struct {
 	Refusal Refusal
 	// Broadcast answers Start.
 	Broadcast Broadcast
+	// Listed answers a Start in its place, if its upload is listed.
+	Listed *ListedUpload
 	// Entry answers Lease, Open and Decide, once the position is decided.
 	Entry *Entry
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
@@ -212,6 +226,7 @@ type Result struct {
 func (r *Result) Fields(c *canon.Codec) {
 	canon.U8(c, &r.Refusal)
 	r.Broadcast.Fields(c)
+	canon.Optional(c, &r.Listed)
 	canon.Optional(c, &r.Entry)
 	c.Bool(&r.Reopened)
 }

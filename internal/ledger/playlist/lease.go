@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"math"
 	"time"
 
 	"github.com/tombola-live/tombola/proof"
@@ -33,17 +34,49 @@ func (s *slot) nominal() time.Duration { return time.Duration(s.entry.DurationMs
 // hold makes a command's gateway the holder, if there is none or the command takes over.
 func (s *slot) hold(cmd *Command) {
 	switch gateway := cmd.Ingested.Clock; {
+	case s.outdates(cmd):
 	case s.holder == 0:
 		s.holder = gateway
 	case s.holder != gateway && cmd.Op != OpDecide && !cmd.Waits:
 		s.holder, s.contested = gateway, true
 	}
+	if s.holder == cmd.Ingested.Clock {
+		s.sentMs = max(s.sentMs, cmd.SentMs)
+	}
+}
+
+// outdates reports whether a command would take over for a request that its publisher made before the holder's.
+// It lay in a slow gateway while the publisher went elsewhere, and would buy the segment again.
+func (s *slot) outdates(cmd *Command) bool {
+	return s.holder != cmd.Ingested.Clock && !cmd.Waits && cmd.SentMs != 0 && cmd.SentMs < s.sentMs
 }
 
 // accepts reports whether a Decide may stand. Once two gateways have worked on a position,
-// the check of one may have rejected the very bytes that the other did not sample.
+// the check of one may have rejected the very bytes that the other did not sample. And while one has nothing, the other may have outputs.
 func (s *slot) accepts(cmd *Command) bool {
-	return cmd.Checked || s.holder == cmd.Ingested.Clock && (!s.contested || cmd.Listing.Gap())
+	if s.contested {
+		return cmd.Checked && !cmd.Listing.Gap()
+	}
+	return cmd.Checked || s.holder == cmd.Ingested.Clock
+}
+
+// severalGateways stands in for the clock of a disputer, once there are two.
+const severalGateways = math.MaxUint64
+
+func (ch *channel) dispute(cmd *Command) Result {
+	switch s, gateway := ch.slot(cmd.Position), cmd.Ingested.Clock; {
+	case s == nil, s.disputer == gateway:
+	case s.disputer == 0:
+		s.disputer = gateway
+	default:
+		s.disputer = severalGateways
+	}
+	return Result{}
+}
+
+// needsReferees reports whether a listing may have bytes that failed a check elsewhere. Two colluders could have passed them here.
+func (s *slot) needsReferees(cmd *Command) bool {
+	return s.disputer != 0 && s.disputer != cmd.Ingested.Clock && !cmd.Refereed
 }
 
 func (ch *channel) lease(now Time, cmd *Command) Result {
@@ -58,6 +91,9 @@ func (ch *channel) lease(now Time, cmd *Command) Result {
 	}
 	i := ch.reach(cmd.Position)
 	s := &ch.pending[i]
+	if s.outdates(cmd) {
+		return Result{Refusal: ErrTakenOver}
+	}
 	s.hold(cmd)
 	if !s.opened() {
 		// A resend can bring the expiry forward, but never put it back. Another segment starts afresh.
@@ -89,22 +125,21 @@ func (ch *channel) expireLeases(now Time) {
 	}
 }
 
-// endLease runs Release, Yield and Abort. They leave alone a position that another gateway has worked on.
+// endLease runs Yield and Abort. They leave alone a position that another gateway has worked on.
 func (ch *channel) endLease(now Time, cmd *Command) Result {
 	s := ch.slot(cmd.Position)
 	switch {
 	case s == nil, s.decided, s.lease.header != cmd.Source, s.holder != cmd.Ingested.Clock, s.contested:
-	case cmd.Op == OpAbort, s.lease.broadcast != ch.broadcast.Number, cmd.Op == OpRelease && ch.phase == ended:
+	case cmd.Op == OpAbort, s.lease.broadcast != ch.broadcast.Number:
 		ch.gap(now, int(cmd.Position-ch.shown.next()))
-	case cmd.Op == OpRelease:
-		ch.release(s)
 	}
 	return Result{}
 }
 
 // release leaves a position as if it had never been leased.
 func (ch *channel) release(s *slot) {
-	s.lease, s.holder, s.ingested, s.entry.DurationMs = lease{}, 0, Reading{}, skippedDurationMs
+	s.lease, s.ingested, s.entry.DurationMs = lease{}, Reading{}, skippedDurationMs
+	s.holder, s.sentMs, s.disputer = 0, 0, 0
 	for n := len(ch.pending); n > 0 && ch.pending[n-1].idle(); n-- {
 		ch.pending = ch.pending[:n-1]
 	}

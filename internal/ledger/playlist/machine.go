@@ -102,7 +102,9 @@ func (m *Machine) run(cmd *Command, out *Outcome) Result {
 		return ch.skip(m.now, cmd)
 	case OpLease:
 		return ch.lease(m.now, cmd)
-	case OpRelease, OpYield, OpAbort:
+	case OpDispute:
+		return ch.dispute(cmd)
+	case OpYield, OpAbort:
 		return ch.endLease(m.now, cmd)
 	default:
 		return ch.segment(m.now, cmd)

@@ -124,7 +124,7 @@ func FuzzRestoreAndApply(f *testing.F) {
 	l.list("c", 30_000)
 	l.apply(l.openOf("c", 1, 3, "source", 1, 0))
 	l.play(f, strings.Fields("lease 1 5 header"))
-	l.play(f, strings.Fields("release 1 5 other"))
+	l.play(f, strings.Fields("dispute 1 5 other"))
 	snapshot := l.machine.Snapshot()
 	for _, entry := range l.log {
 		f.Add(snapshot, entry)

@@ -179,17 +179,11 @@ func (m *model) endLease(t *rapid.T, h *history) {
 		cmd.Position = rapid.SampledFrom(slices.Sorted(maps.Keys(h.leases))).Draw(t, "leased")
 		cmd.Source = h.leases[cmd.Position].header
 	}
-	cmd.Op = rapid.SampledFrom([]Op{OpRelease, OpYield, OpAbort}).Draw(t, "op")
+	cmd.Op = rapid.SampledFrom([]Op{OpYield, OpAbort}).Draw(t, "op")
 	out, p := m.apply(cmd), cmd.Position
 	if l := h.leases[p]; l != nil && len(h.workers[p]) == 1 && h.workers[p][cmd.Ingested.Clock] {
 		_, decided := m.machine.channels[h.name].lookUp(p)
-		switch {
-		case cmd.Op == OpAbort:
-			require.True(t, decided != nil && decided.Gap(), "an aborted segment is a gap at once")
-		case cmd.Op == OpRelease && decided == nil:
-			delete(h.leases, p)
-			delete(h.workers, p)
-		}
+		require.True(t, cmd.Op != OpAbort || decided != nil && decided.Gap(), "an aborted segment is a gap at once")
 	}
 	m.check(t, out)
 }

@@ -15,6 +15,7 @@ const (
 	ErrExpired
 	ErrInvalid
 	ErrTakenOver
+	ErrDisputed
 )
 
 func (r Refusal) Error() string {
@@ -34,7 +35,9 @@ func (r Refusal) Error() string {
 	case ErrInvalid:
 		return "the playlist command is malformed or over a limit"
 	case ErrTakenOver:
-		return "another gateway has worked on the segment, so all of its outputs must be checked; send it again"
+		return "another gateway has taken the segment over; send it again if that one does not answer"
+	case ErrDisputed:
+		return "an output of the segment failed a check at another gateway, so referees must make them all; send it again"
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

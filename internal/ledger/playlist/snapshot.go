@@ -18,7 +18,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	for _, ch := range m.channels {
 		ch.shown.frozen = true
 		frozen := *ch
-		frozen.pending = slices.Clone(ch.pending)
+		frozen.pending, frozen.uploads = slices.Clone(ch.pending), slices.Clone(ch.uploads)
 		channels = append(channels, frozen)
 	}
 	return func(w io.Writer) error {
@@ -99,6 +99,7 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	} else {
 		ch.shown.Fields(c)
 		canon.List(c, &ch.pending, MaxAhead)
+		canon.List(c, &ch.uploads, rememberedUploads)
 	}
 	c.Require(ch.phase <= ended)
 }
@@ -110,6 +111,9 @@ func (s *slot) Fields(c *canon.Codec) {
 	s.entry.details(c)
 	canon.U64(c, &s.holder)
 	c.Bool(&s.contested)
+	canon.U32(c, &s.sentMs)
+	canon.U64(c, &s.disputer)
+	s.retried.Fields(c)
 	s.lease.header.Fields(c)
 	canon.U64(c, &s.lease.broadcast)
 	canon.U64(c, &s.lease.expires)

@@ -20,10 +20,10 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
-//	skip BROADCAST NEXT            lease, release, yield or abort BROADCAST POSITION HEADER
+//	skip BROADCAST NEXT            lease, dispute, yield or abort BROADCAST POSITION HEADER
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
-// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1, checked=1, and for elect, lost=GATEWAY.
+// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, sent=MS, waits=1, checked=1 (or 2, by referees), upload=NUMBER, sum=N, and for elect, lost=GATEWAY.
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -60,7 +60,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		require.NoError(t, err)
 		return n
 	}
-	option := map[string]int64{"ms": 2000, "hold": 30_000, "via": 1}
+	option := map[string]int64{"ms": 2000, "hold": 30_000, "via": 1, "sum": 1}
 	for _, word := range words {
 		if name, value, ok := strings.Cut(word, "="); ok {
 			option[name] = number(value)
@@ -83,18 +83,23 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		cmd = Command{Op: op, Channel: "c", Broadcast: uint64(number(words[1])), Position: proof.Position(number(words[2]))}
 	default:
 		cmd = l.openOf("c", uint64(number(words[1])), proof.Position(number(words[2])), words[3], uint64(option["via"]), option["age"])
-		cmd.DurationMs, cmd.Discontinuity = uint32(option["ms"]), option["break"] == 1
-		cmd.Waits, cmd.Checked = option["waits"] == 1, option["checked"] == 1
+		cmd.DurationMs, cmd.SentMs, cmd.Discontinuity = uint32(option["ms"]), uint32(option["sent"]), option["break"] == 1
+		cmd.Waits, cmd.Checked, cmd.Refereed = option["waits"] == 1, option["checked"] >= 1, option["checked"] == 2
 		cmd.Op = map[string]Op{
-			"open": OpOpen, "list": OpDecide, "gap": OpDecide, "lease": OpLease, "release": OpRelease, "yield": OpYield, "abort": OpAbort,
+			"open": OpOpen, "list": OpDecide, "gap": OpDecide, "lease": OpLease, "dispute": OpDispute, "yield": OpYield, "abort": OpAbort,
 		}[words[0]]
 		if words[0] == "list" {
 			cmd.Listing, cmd.Until = listingBy(fmt.Sprint("gw", option["via"])), l.machine.Now()+Time(option["hold"])
 		}
 	}
+	if number, ok := option["upload"]; ok {
+		cmd.Upload = Upload{uint64(number), uint32(option["sum"])}
+	}
 	switch r := l.apply(cmd).Results[0]; {
 	case r.Refusal != 0:
-		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER"}[r.Refusal]
+		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED"}[r.Refusal]
+	case r.Listed != nil:
+		return fmt.Sprintf("%d ms to %d", r.Listed.Ms, r.Listed.Position)
 	case cmd.Op == OpStart:
 		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
 	case r.Reopened:

@@ -29,6 +29,14 @@ type Trailer struct {
 	Source proof.Source
 	// Ingested is when the last byte was in hand, on this machine's monotonic clock. The 6 s count from it.
 	Ingested time.Time
+	// Upload is the file that it ends in, if its stream comes in files.
+	Upload Upload
+}
+
+// An Upload names a file by its number and a checksum that is never 0.
+type Upload struct {
+	Number uint64
+	Sum    uint32
 }
 
 // A Snapshot is what a Stream's readers may see at one moment.

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
+)
+
+var disputesRecorded = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "tombola_gateway_disputes_recorded_total", Help: "Failed checks that this gateway has told a playlist group of.",
+})
+
+// list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
+// and has them checked further if need be, until the segment is overdue. Then it offers a gap.
+func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) (playlist.Entry, []rendition, error) {
+	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
+	defer cancel()
+	standard := scheduler.Sampled
+	if t.Resent {
+		standard = scheduler.Checked
+	}
+	for offer := g.offer(timely, t, delegated, renditions); ; {
+		if timely.Err() != nil {
+			offer = playlink.Offer{}
+		} else if !offer.Listing.Gap() && g.review(t, standard) {
+			g.awaitOutputs(t)
+			renditions = g.renditions(t)
+			offer = g.offer(timely, t, delegated, renditions)
+			continue
+		}
+		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
+		entry, err := g.playlists.Decide(ctx, &t.source.Source, t.source.Ingested, offer)
+		switch {
+		case errors.Is(err, playlist.ErrDisputed):
+			standard = scheduler.Refereed
+		case errors.Is(err, playlist.ErrTakenOver) && !offer.Listing.Gap():
+			// The gateway that took the position over has failed, and its check may have rejected these outputs.
+			standard = max(standard, scheduler.Checked)
+		case errors.Is(err, playlist.ErrTakenOver) && ctx.Err() == nil:
+			<-timely.Done() // The other gateway may have outputs.
+		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery):
+			return entry, renditions, passing(err)
+		}
+	}
+}
+
+// offer makes a listing of renditions once their tickets are lodged and their bytes copied. It is a gap if ctx ends first.
+func (g *gateway) offer(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) playlink.Offer {
+	offer := playlink.Offer{Upload: playlist.Upload(t.source.Upload)}
+	if len(renditions) > 0 && g.awaitLodged(ctx, t.Tickets) == nil {
+		offer.Listing, offer.Until = g.hold(ctx, t.source, renditions, g.seal(t, delegated, renditions))
+	}
+	return offer
+}
+
+// review reports whether the scheduler has taken the segment back, to check some of its outputs.
+func (g *gateway) review(t *transcoding, standard scheduler.Standard) (takenBack bool) {
+	g.schedule(func(now time.Time) {
+		if takenBack = g.scheduler.Review(now, &t.Segment, standard); takenBack {
+			t.done = make(chan struct{})
+		}
+	})
+	return takenBack
+}
+
+// recordDispute keeps any other gateway from listing, on workers' word, bytes that have failed a check here.
+func (g *gateway) recordDispute(seg *scheduler.Segment) {
+	ctx, cancel := context.WithTimeout(context.Background(), playlist.Deadline)
+	defer cancel()
+	for g.playlists.Dispute(ctx, seg.Header) != nil {
+		if !pace.Sleep(ctx, retryEvery) {
+			return
+		}
+	}
+	disputesRecorded.Inc()
+}
