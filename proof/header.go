@@ -8,10 +8,11 @@ type Header struct {
 	Channel   string
 	Broadcast uint64
 	Position  Position
-	// Time, LeadIn and FrameRate are those of the Source.
-	Time      uint64
-	LeadIn    uint32
-	FrameRate uint32
+	// Time, LeadIn, FrameRate and KeyframeShare are those of the Source.
+	Time          uint64
+	LeadIn        uint32
+	FrameRate     uint32
+	KeyframeShare uint8
 	// NominalMs is how long the segment is expected to last, which sets its first price.
 	NominalMs uint32
 	// Discontinuity says that the Source will have one. It may have one all the same.
@@ -30,6 +31,7 @@ func (h *Header) Fields(c *canon.Codec) {
 	canon.U64(c, &h.Time)
 	canon.U32(c, &h.LeadIn)
 	canon.U32(c, &h.FrameRate)
+	canon.U8(c, &h.KeyframeShare)
 	canon.U32(c, &h.NominalMs)
 	c.Bool(&h.Discontinuity)
 	c.Fixed(h.Signature[:])
@@ -39,7 +41,7 @@ func (h *Header) Fields(c *canon.Codec) {
 func (h *Header) Source(hash Hash, end *Source) Source {
 	return Source{
 		Channel: h.Channel, Broadcast: h.Broadcast, Position: h.Position, Time: h.Time, LeadIn: h.LeadIn, FrameRate: h.FrameRate,
-		Hash: hash, DurationMs: end.DurationMs, Frames: end.Frames, Discontinuity: h.Discontinuity || end.Discontinuity,
+		KeyframeShare: h.KeyframeShare, Hash: hash, DurationMs: end.DurationMs, Frames: end.Frames, Discontinuity: h.Discontinuity || end.Discontinuity,
 	}
 }
 
@@ -47,7 +49,7 @@ func (h *Header) Source(hash Hash, end *Source) Source {
 func (s *Source) Header() Header {
 	h := Header{
 		Channel: s.Channel, Broadcast: s.Broadcast, Position: s.Position, Time: s.Time, LeadIn: s.LeadIn, FrameRate: s.FrameRate,
-		NominalMs: s.DurationMs, Discontinuity: s.Discontinuity,
+		KeyframeShare: s.KeyframeShare, NominalMs: s.DurationMs, Discontinuity: s.Discontinuity,
 	}
 	if h.FrameRate == 0 {
 		h.FrameRate = uint32(uint64(s.Frames) * 1_000_000 / uint64(max(s.DurationMs, 1)))

@@ -54,7 +54,7 @@ func TestFormatIsFrozen(t *testing.T) {
 	s := signers
 	for version, want := range map[uint8]string{
 		1: "775909001ddf0a3546aec6a0fbef0673ee25fcb6e72444059bbd5a991fadaa83",
-		2: "4a822070421e33968a9a882b46c290e142a10405a93d8923ed8ba23bd12e2d87",
+		2: "5c3343a404218614160c1e19fd072ee25f45b3fc3c0e136419dd6e4c597f0fa6",
 	} {
 		s.Version = version
 		whole := canon.Marshal(s.Prove("news", 7, true, output))
@@ -71,7 +71,7 @@ func TestASourceHasOneEncoding(t *testing.T) {
 		require.Equal(t, want, got, "nothing is left of the source before")
 	}
 	noTime := canon.Marshal(&timed)
-	noTime[len(noTime)-ed25519.SignatureSize-5] = 0
+	noTime[len(noTime)-ed25519.SignatureSize-6] = 0
 	require.ErrorIs(t, canon.Unmarshal(noTime, &got), canon.ErrMalformed)
 }
 

@@ -37,6 +37,9 @@ type Source struct {
 	// in frames for 1,000 s, and 0 without video. A source of version 1 has neither.
 	Time      uint64
 	FrameRate uint32
+	// KeyframeShare tells a fresh encoder how still the picture is. It is the percentage of two seconds' bytes that one keyframe
+	// took, just before this segment, or 0 if that is not known. A source of version 1 has none.
+	KeyframeShare uint8
 	Signed
 }
 
@@ -87,11 +90,12 @@ func (s *Source) Fields(c *canon.Codec) {
 	canon.U8(c, &flags)
 	c.Require(flags <= flagDiscontinuity|flagTimed)
 	if c.Decoding() {
-		s.Discontinuity, s.Time, s.FrameRate = flags&flagDiscontinuity != 0, 0, 0
+		s.Discontinuity, s.Time, s.FrameRate, s.KeyframeShare = flags&flagDiscontinuity != 0, 0, 0, 0
 	}
 	if flags&flagTimed != 0 {
 		canon.U64(c, &s.Time)
 		canon.U32(c, &s.FrameRate)
+		canon.U8(c, &s.KeyframeShare)
 		c.Require(s.Time != 0)
 	}
 	c.Fixed(s.Signature[:])

@@ -48,6 +48,7 @@ function readSource(r) {
   const timed = (flags & flagTimed) !== 0;
   const time = timed ? r.u64() : 0n;
   const frameRate = timed ? r.uint(4) : 0;
+  if (timed) r.uint(1); // The keyframe share, which only an engine uses.
   r.require(flags <= (flagDiscontinuity | flagTimed) && timed === (time !== 0n));
   return { ...fields, discontinuity: (flags & flagDiscontinuity) !== 0, time, frameRate, version: timed ? 2 : 1 };
 }

@@ -64,6 +64,7 @@ func (e *Segment) Fields(c *canon.Codec) {
 	c.Bool(&e.Source.Discontinuity)
 	canon.U64(c, &e.Source.Time)
 	canon.U32(c, &e.Source.FrameRate)
+	canon.U8(c, &e.Source.KeyframeShare)
 	canon.U64(c, &e.Seed)
 	canon.U64(c, &e.Index)
 	canon.U32(c, &e.Bytes)

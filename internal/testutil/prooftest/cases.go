@@ -100,6 +100,7 @@ func casesOf(version uint8) (cases []Case) {
 	})
 	add("another time", "source is not signed", false, func(_ *Case, p *proof.Proof) { p.Source.Time++ })
 	if version == 2 {
+		add("another keyframe share", "source is not signed", false, func(_ *Case, p *proof.Proof) { p.Source.KeyframeShare++ })
 		add("another frame rate", "source is not signed", false, func(_ *Case, p *proof.Proof) { p.Source.FrameRate++ })
 		add("a source without its time", "source is not signed", false, func(_ *Case, p *proof.Proof) { p.Source.Time = 0 })
 	}
