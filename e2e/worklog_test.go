@@ -98,7 +98,7 @@ func (log *workLog) requirePaidFor(attempts []loggedAttempt, ms uint32) (receipt
 	for _, a := range attempts {
 		for _, receipt := range a.receipts {
 			require.Equal(t, ms, a.trailer.DurationMs)
-			require.Equal(t, rate.Price(receipt.Job.Profile, ms), log.ticketOf(receipt).Size)
+			require.Equal(t, work.Final(a.trailer, int(a.Width), int(a.Height), len(proof.DefaultLadder())).Price(rate, receipt.Job.Profile), log.ticketOf(receipt).Size)
 			receipts, renditions[receipt.Job.Profile.Name] = append(receipts, receipt), true
 		}
 	}

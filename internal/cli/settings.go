@@ -5,9 +5,13 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"math"
+	"strconv"
+	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
 // Settings holds the flags that `channel create` and `channel set` share. One that was not given is nil.
@@ -16,6 +20,9 @@ type Settings struct {
 	SourceRendition *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition  *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
 	Priority        *int32  `help:"When capacity is short, channels of a lower priority step down first. The default is 0." placeholder:"N"`
+	MaxPixels       *pixels `help:"Refuse a source with more pixels, such as 1920x1080. 0, the default, is no cap." placeholder:"WxH"`
+	MaxFrameRate    *uint32 `help:"Refuse a source with more frames a second. 0, the default, is no cap." placeholder:"N"`
+	MaxKbps         *uint32 `help:"Refuse a source with more kbit/s of video and sound. 0, the default, is no cap." placeholder:"N"`
 }
 
 func (s Settings) record() *tombolav1.ChannelSettings {
@@ -24,6 +31,9 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 		SourceRendition: s.SourceRendition,
 		AudioRendition:  s.AudioRendition,
 		Priority:        s.Priority,
+		MaxPixels:       (*uint32)(s.MaxPixels),
+		MaxFrameRate:    s.MaxFrameRate,
+		MaxKbps:         s.MaxKbps,
 	}
 }
 
@@ -33,6 +43,9 @@ type settingsResult struct {
 	SourceRendition bool   `json:"source_rendition"`
 	AudioRendition  bool   `json:"audio_rendition"`
 	Priority        int32  `json:"priority"`
+	MaxPixels       uint32 `json:"max_pixels"`
+	MaxFrameRate    uint32 `json:"max_frame_rate"`
+	MaxKbps         uint32 `json:"max_kbps"`
 }
 
 func describeSettings(s *tombolav1.ChannelSettings) settingsResult {
@@ -41,6 +54,9 @@ func describeSettings(s *tombolav1.ChannelSettings) settingsResult {
 		SourceRendition: s.GetSourceRendition(),
 		AudioRendition:  s.GetAudioRendition(),
 		Priority:        s.GetPriority(),
+		MaxPixels:       s.GetMaxPixels(),
+		MaxFrameRate:    s.GetMaxFrameRate(),
+		MaxKbps:         s.GetMaxKbps(),
 	}
 }
 
@@ -50,7 +66,38 @@ func (r settingsResult) Print(w io.Writer) {
 		"Source rendition", r.SourceRendition,
 		"Audio rendition", r.AudioRendition,
 		"Priority", r.Priority,
+		"Most pixels", orNoCap(r.MaxPixels),
+		"Most frames a second", orNoCap(r.MaxFrameRate),
+		"Most kbit/s", orNoCap(r.MaxKbps),
 	)
+}
+
+func orNoCap(most uint32) any {
+	if most == 0 {
+		return "no cap"
+	}
+	return most
+}
+
+// pixels is a number, or a width and a height.
+type pixels uint32
+
+func (p *pixels) UnmarshalText(text []byte) error {
+	first, second, two := strings.Cut(string(text), "x")
+	if !two {
+		second = "1"
+	}
+	width, errWidth := strconv.ParseUint(first, 10, 32)
+	height, errHeight := strconv.ParseUint(second, 10, 32)
+	switch count := width * height; {
+	case errWidth != nil || errHeight != nil || count > math.MaxUint32:
+		return fmt.Errorf("%q is no size; write one such as 1920x1080, a number of pixels, or 0 for no cap", text)
+	case !two && count > 0 && count <= validate.MaxSide:
+		return fmt.Errorf("%d looks like one side; write both, such as 1920x1080", count)
+	default:
+		*p = pixels(count)
+		return nil
+	}
 }
 
 type channelSet struct {

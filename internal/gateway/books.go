@@ -10,9 +10,10 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
-	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -24,28 +25,30 @@ const (
 )
 
 // need prices a segment at the dearest worker that the account would use. The caller holds g.mu.
-func (g *gateway) need(channel *registry.Channel, durationMs uint32) payments.Need {
-	rate := g.registry.RateCap(channel.Account)
+func (g *gateway) need(account string, ladder []proof.Profile, basis work.Basis) payments.Need {
+	rate := g.registry.RateCap(account)
 	if top := g.scheduler.TopRate(); top > 0 {
 		rate = min(rate, top)
 	}
-	all, one := scheduler.Price(channel.Ladder, durationMs, rate)
-	return payments.Need{All: all, One: one, Jobs: len(channel.Ladder)}
+	all, one := basis.Prices(rate, ladder)
+	return payments.Need{All: all, One: one, Jobs: len(ladder)}
 }
 
+// buyAhead expects an ordinary source, since none has come yet.
 func (g *gateway) buyAhead(channel *registry.Channel) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
-	g.payer.Expect(time.Now(), channel.Account, g.need(channel, 2000))
+	g.payer.Expect(time.Now(), channel.Account, g.need(channel.Account, channel.Ladder, work.Reference))
 }
 
 // admit sets funds aside for a segment, and waits for a book if one is being bought.
-func (g *gateway) admit(ctx context.Context, channel *registry.Channel, durationMs uint32) (release func(), err error) {
+func (g *gateway) admit(ctx context.Context, t *transcoding, basis work.Basis) (release func(), err error) {
+	channel := t.channel
 	var timeout <-chan time.Time
 	for {
 		g.mu.Lock()
 		// A last short segment must not shrink the books that the account's other channels use.
-		need := g.need(channel, max(durationMs, 2000))
+		need := g.need(channel.Account, t.Ladder, basis.Lasting(max(basis.Ms, 2000)))
 		answer, purchase := g.payer.Admit(time.Now(), channel.Account, need), g.purchase
 		g.mu.Unlock()
 

@@ -57,6 +57,8 @@ type gateway struct {
 	ladders sync.Map
 	// lastBytes holds, for the same channels, the bound on the renditions of the last source that was whole.
 	lastBytes sync.Map
+	// inputs holds an *input for each of them.
+	inputs sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
 	submissions sync.Map
 	// These count the ticks since the money group, and any other gateway, last answered.

@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -51,7 +52,7 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 		go server.Serve(g.readers.Listener(limiter.Listener(l, config), config != nil)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
 		return server
 	}
-	servers := []*http.Server{serve(ports.http, nil)}
+	servers := []io.Closer{serve(ports.http, nil)}
 	if ports.https != nil {
 		servers = append(servers, serve(ports.https, ports.tls))
 	}

@@ -48,13 +48,16 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 		return ingest.Result{}, err
 	}
 	t.planJobs()
+	if err := g.checkInput(t, t.source); err != nil {
+		return ingest.Result{}, err
+	}
 
 	// Room, funds and the position come before any work.
 	if err := g.reserve(t); err != nil {
 		return ingest.Result{}, err
 	}
 	defer g.releaseRoom(t)
-	release, err := g.admit(ctx, channel, t.Header.NominalMs)
+	release, err := g.admit(ctx, t, t.basis(t.source))
 	if err != nil {
 		return ingest.Result{}, err
 	}

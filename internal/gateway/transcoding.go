@@ -113,6 +113,9 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 		case next.Trailer != nil:
 			src, err := g.checkSource(t.channel, in, next)
 			if err == nil {
+				err = g.checkInput(t, src)
+			}
+			if err == nil {
 				err = g.reserveRest(t, src)
 			}
 			if err == nil {
@@ -146,11 +149,11 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 	return nil
 }
 
-// admitExtra sets funds aside for the dearer tickets of a segment that is longer than its header said.
+// admitExtra sets funds aside for the dearer tickets of a segment that has more than its header said.
 // Without funds the segment goes on, since the books may still pay for some of its jobs.
 func (g *gateway) admitExtra(ctx context.Context, t *transcoding, src *source) (release func()) {
-	if ms := src.Source.DurationMs; ms > t.Header.NominalMs {
-		if release, err := g.admit(ctx, t.channel, ms); err == nil {
+	if final := t.basis(src); final.Exceeds(t.Nominal()) {
+		if release, err := g.admit(ctx, t, final); err == nil {
 			return release
 		}
 	}
@@ -159,7 +162,8 @@ func (g *gateway) admitExtra(ctx context.Context, t *transcoding, src *source) (
 
 func (g *gateway) end(t *transcoding, src *source, wanted bool) {
 	g.schedule(func(now time.Time) {
-		t.input, t.source = src.whole, src
+		// If sound came first, the picture was not known until now.
+		t.input, t.source, t.Width, t.Height = src.whole, src, src.expect.Info.Picture.Width, src.expect.Info.Picture.Height
 		g.scheduler.End(now, &t.Segment, src.whole, &src.Trailer, wanted)
 	})
 }

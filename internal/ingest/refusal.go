@@ -11,10 +11,12 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
-// Refusals that this package makes itself.
+// Refusals of what is too large, too much or too fast.
 var (
 	ErrTooLarge = errors.New("too large")
-	ErrTooFast  = errors.New("too many requests for this channel")
+	// ErrOverLimit is for a source that is over its channel's caps, or too much for any worker. It stops a broadcast as ErrMalformed does.
+	ErrOverLimit = Reword(ErrMalformed, "the stream is refused")
+	ErrTooFast   = errors.New("too many requests for this channel")
 )
 
 type refusalKind struct {
@@ -26,6 +28,7 @@ type refusalKind struct {
 // The last kind also stands for every error that is not listed.
 var refusalKinds = []refusalKind{
 	{"unauthorized", http.StatusUnauthorized, ErrUnauthorized},
+	{"over-limit", http.StatusBadRequest, ErrOverLimit},
 	{"malformed", http.StatusBadRequest, ErrMalformed},
 	{"too-large", http.StatusRequestEntityTooLarge, ErrTooLarge},
 	{"too-fast", http.StatusTooManyRequests, ErrTooFast},

@@ -146,7 +146,8 @@ func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*rec
 		run.Accounts = append(run.Accounts, record.Account{Name: a.Name, Owner: newKey(c.AccountKey(a.Name)), Deposit: a.Deposit, Reserve: a.Reserve})
 	}
 	for _, channel := range plan.Channels {
-		run.Channels = append(run.Channels, record.Channel{Name: channel.Name, Account: channel.Account})
+		usual := channel.Basis()
+		run.Channels = append(run.Channels, record.Channel{Name: channel.Name, Account: channel.Account, Width: usual.Width, Height: usual.Height})
 	}
 	for _, name := range plan.Operators {
 		newKey(c.OperatorKey(name))
@@ -161,8 +162,7 @@ func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*rec
 			run.Workers = append(run.Workers, entry)
 		}
 		if !w.Referee {
-			price := cmp.Or(ticket.Rate(w.Rate), ticket.DefaultRate).Price(run.Ladder[0], 2000)
-			run.Operators[w.Operator].Funded += uint64(price) * uint64(rules.BondJobs) * uint64(1+w.NewKeys)
+			run.Operators[w.Operator].Funded += money.Bond(rules, cmp.Or(ticket.Rate(w.Rate), ticket.DefaultRate)) * uint64(1+w.NewKeys)
 		}
 	}
 	return run, errors.Join(errs...)

@@ -54,7 +54,7 @@ func (l *link) assigned(frame transport.Frame) error {
 	}
 	renditions := make([]engine.Rendition, 0, len(a.tasks))
 	for _, t := range a.tasks {
-		if cause, err := t.takePay(t.Task.Pay, a.header.NominalMs); err != nil {
+		if cause, err := t.takePay(t.Task.Pay, t.Basis); err != nil {
 			t.decline(cause, err)
 		} else if !t.isDispute() {
 			a.streamed = append(a.streamed, t)
@@ -73,7 +73,7 @@ func (l *link) newAttempt(assign *work.Assign) *attempt {
 	for i := range assign.Tasks {
 		offered := &assign.Tasks[i]
 		t := &task{
-			Offer:   Offer{l.gateway, a.header, offered, work.JobOf(a.header, digest, offered.Profile, l.engine.ID)},
+			Offer:   Offer{l.gateway, a.header, offered, work.JobOf(a.header, digest, offered.Profile, l.engine.ID), assign.Basis()},
 			attempt: a, cost: min(max(offered.Cost, leastCost), dearestCost),
 		}
 		t.ctx, t.cancel = context.WithCancel(t.into(context.Background()))

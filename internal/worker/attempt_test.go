@@ -85,14 +85,27 @@ func TestPayEndsAtThePriceOfTheTrueDuration(t *testing.T) {
 	repaid, cheap := s.pay(o, o.Tasks[0].Profile, 2000), s.pay(o, o.Tasks[1].Profile, 1500)
 	o.trailer.Repays = []work.Repay{{Task: 1, Pay: *repaid}, {Task: 2, Pay: *cheap}}
 	s.whole(o)
-	s.declined(work.BadPay, "worth 100; the price is 133")
-	s.declined(work.BadPay, "worth 50; the price is 100")
+	s.declined(work.BadPay, underpaid(cheap, o.price(o.Tasks[1].Profile, 2000)))
+	s.declined(work.BadPay, underpaid(o.Tasks[2].Pay, o.price(o.Tasks[2].Profile, 2000)))
 	result, _ := s.result()
 	require.Equal(t, proof.Digest(w.network.Key, &repaid.Ticket), result.Receipt.Ticket)
 	require.Equal(t, 4, w.summary().Pending, "the new ticket is on the disk")
 	stop()
 	require.NoError(t, wait())
-	require.Equal(t, wallet.Totals{Jobs: 1, Expected: 200}, w.summary().Totals)
+	require.Equal(t, wallet.Totals{Jobs: 1, Expected: repaid.Ticket.Size}, w.summary().Totals)
+}
+
+func TestPayEndsAtThePriceOfTheTruePicture(t *testing.T) {
+	w := newWorker(t)
+	g := w.gateway("gateway-1")
+	w.start()
+	s := g.welcome()
+	o := s.offer(1)
+	price := o.Tasks[0].Pay.Ticket.Size
+	o.Width, o.Height = 1280, 720
+	o.Tasks[0].Pay = s.pay(o, o.Tasks[0].Profile, 2000)
+	s.whole(o)
+	s.declined(work.BadPay, underpaid(o.Tasks[0].Pay, price))
 }
 
 // A scriptedEngine hands its callbacks to the test, and says that it has used so much.

@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"fmt"
+
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -26,7 +28,7 @@ func (s *session) offer(renditions int) *offer { return s.offerOf(renditions, 20
 
 func (s *session) offerOf(renditions int, nominalMs, durationMs uint32) *offer {
 	data, frames := filler.Source(1, uint64(s.last), 256<<10, durationMs)
-	o := &offer{data: data}
+	o := &offer{data: data, Assign: work.Assign{Width: filler.Width, Height: filler.Height, Jobs: 4}}
 	o.Header = proof.Header{Channel: "news", Position: proof.Position(s.last), Time: 1, FrameRate: 20_000, NominalMs: nominalMs}
 	o.trailer = work.Trailer{Attempt: s.last + 1, Source: o.Header.Source(proof.Sum(data), &proof.Source{DurationMs: durationMs, Frames: frames})}
 	for _, profile := range proof.DefaultLadder()[:renditions] {
@@ -40,9 +42,21 @@ func (s *session) offerOf(renditions int, nominalMs, durationMs uint32) *offer {
 	return o
 }
 
+func (o *offer) price(profile proof.Profile, durationMs uint32) ticket.Amount {
+	return o.Basis().Lasting(durationMs).Price(ticket.DefaultRate, profile)
+}
+
+// topPrice is that of an ordinary offer's first task.
+var topPrice = work.Basis{Width: filler.Width, Height: filler.Height, Jobs: 4, FrameRate: 20_000, Ms: 2000}.Price(ticket.DefaultRate, proof.DefaultLadder()[0])
+
+// underpaid is a worker's words for a ticket that is worth too little.
+func underpaid(pay *work.Pay, price ticket.Amount) string {
+	return fmt.Sprintf("worth %d; the price is %d", pay.Ticket.Size, price)
+}
+
 func (s *session) pay(o *offer, profile proof.Profile, durationMs uint32) *work.Pay {
 	job := work.JobOf(&o.Header, proof.Digest(s.network.Key, &o.Header), profile, s.build.ID)
-	slice := ticket.Slice{Offset: s.offset, Size: ticket.DefaultRate.Price(profile, durationMs)}
+	slice := ticket.Slice{Offset: s.offset, Size: o.price(profile, durationMs)}
 	pay := &work.Pay{Book: s.book, Ticket: ticket.Ticket{Book: s.book.ID, Slice: slice, Worker: s.id.Key(), Job: job.ID()}}
 	s.incarnation.Sign(s.network.Key, &pay.Ticket)
 	s.offset += slice.Size

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
@@ -32,8 +33,8 @@ func (w *worker) currentTerms() terms {
 	return w.terms
 }
 
-// takePay checks a ticket for that much of the task's source, and starts to store it. If it fails, the cause is the one to decline with.
-func (t *task) takePay(pay *work.Pay, durationMs uint32) (work.Cause, error) {
+// takePay checks a ticket against the task's price, and starts to store it. If it fails, the cause is the one to decline with.
+func (t *task) takePay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
 	w := t.attempt.link.w
 	switch {
 	case w.wallet == nil && pay == nil:
@@ -43,7 +44,7 @@ func (t *task) takePay(pay *work.Pay, durationMs uint32) (work.Cause, error) {
 	case pay == nil || t.isDispute():
 		return work.BadPay, errors.New("only a referee takes unpaid tasks and disputes")
 	}
-	err := cmp.Or(t.checkTicket(pay, w.currentTerms().roundAt(time.Now())), t.checkPrice(pay, durationMs))
+	err := cmp.Or(t.checkTicket(pay, w.currentTerms().roundAt(time.Now())), t.checkPrice(pay, basis))
 	if err != nil {
 		return work.BadPay, err
 	}
@@ -54,16 +55,17 @@ func (t *task) takePay(pay *work.Pay, durationMs uint32) (work.Cause, error) {
 	return work.Failed, err
 }
 
-// settlePay takes the tickets that a trailer replaces, and declines each task that is not paid for the source's true duration.
-func (a *attempt) settlePay(trailer *work.Trailer) {
+// settlePay takes the tickets that a trailer replaces, and declines each task that is not paid for the picture and the frames that really came.
+func (a *attempt) settlePay(trailer *work.Trailer, picture h26x.Picture) {
 	var last wallet.Mark
 	for _, t := range a.tasks {
 		if t.ctx.Err() != nil || t.pay == nil {
 			continue
 		}
-		cause, err := work.BadPay, t.checkPrice(t.pay, trailer.Source.DurationMs)
+		basis := work.Final(&trailer.Source, picture.Width, picture.Height, t.Basis.Jobs)
+		cause, err := work.BadPay, t.checkPrice(t.pay, basis)
 		if i := slices.IndexFunc(trailer.Repays, func(r work.Repay) bool { return r.Task == t.Task.ID }); i >= 0 {
-			cause, err = t.takePay(&trailer.Repays[i].Pay, trailer.Source.DurationMs)
+			cause, err = t.takePay(&trailer.Repays[i].Pay, basis)
 		}
 		if last = max(last, t.stored); err != nil {
 			t.decline(cause, err)
@@ -74,8 +76,8 @@ func (a *attempt) settlePay(trailer *work.Trailer) {
 	}
 }
 
-func (t *task) checkPrice(pay *work.Pay, durationMs uint32) error {
-	if price := t.attempt.rate.Price(t.Job.Profile, durationMs); pay.Ticket.Size < price {
+func (t *task) checkPrice(pay *work.Pay, basis work.Basis) error {
+	if price := basis.Price(t.attempt.rate, t.Job.Profile); pay.Ticket.Size < price {
 		return fmt.Errorf("the ticket is worth %d; the price is %d", pay.Ticket.Size, price)
 	}
 	return nil

@@ -16,7 +16,7 @@ func TestWorksAgainInRoundsThatARestoredLedgerRepeats(t *testing.T) {
 		stop, wait := w.start()
 		s := g.welcome()
 		s.newBook(draw)
-		s.offset = min(s.book.Point(ticket.Seed{}), prize-200)
+		s.offset = min(s.book.Point(ticket.Seed{}), prize-topPrice)
 		winner := s.assign(1).Tasks[0].Pay.Ticket
 		s.result()
 		stop()

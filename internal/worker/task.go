@@ -21,6 +21,8 @@ type Offer struct {
 	Task    *work.Task
 	// Job is the one that its ticket names.
 	Job proof.Job
+	// Basis is that of its first price.
+	Basis work.Basis
 }
 
 type offerKey struct{}

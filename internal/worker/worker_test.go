@@ -2,6 +2,7 @@ package worker
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -80,10 +81,10 @@ func TestDeclinesBadPay(t *testing.T) {
 		{"another worker or job", resigned(func(p *work.Pay) { p.Ticket.Worker = outsider.Key() })},
 		{"not a part", resigned(func(p *work.Pay) { p.Ticket.Offset = prize - 1 })},
 		{"not a part", resigned(func(p *work.Pay) { p.Ticket.Book[0]++ })},
-		{"worth 199; the price is 200", resigned(func(p *work.Pay) { p.Ticket.Size-- })},
+		{fmt.Sprintf("worth %d; the price is %d", topPrice-1, topPrice), resigned(func(p *work.Pay) { p.Ticket.Size-- })},
 		{"drawn in round 11", resigned(func(p *work.Pay) { p.Book.Draw = 11 })},
 		{"another gateway's", resigned(func(p *work.Pay) { p.Book.Gateway = outsider.Key() })},
-		{"overlaps", resigned(func(p *work.Pay) { p.Ticket.Offset = 199 })},
+		{"overlaps", resigned(func(p *work.Pay) { p.Ticket.Offset = topPrice - 1 })},
 	} {
 		o := s.offer(1)
 		c.spoil(&o.Tasks[0])
@@ -192,7 +193,7 @@ func TestStoppingDrains(t *testing.T) {
 	inHand.release()
 	s.result()
 	require.NoError(t, wait())
-	require.Equal(t, wallet.Totals{Jobs: 1, Expected: 200}, w.summary().Totals)
+	require.Equal(t, wallet.Totals{Jobs: 1, Expected: topPrice}, w.summary().Totals)
 }
 
 func TestADrainHasAnEnd(t *testing.T) {
@@ -216,8 +217,8 @@ func TestRedeemsWinnersAcrossARestart(t *testing.T) {
 	var last ticket.Ticket
 	for i, wins := range []bool{true, false, true} {
 		s.newBook(draw + ticket.Round(i))
-		if s.offset = min(s.book.Point(ticket.Seed{}), prize-200); !wins {
-			s.offset = (s.offset + prize/2) % (prize - 200)
+		if s.offset = min(s.book.Point(ticket.Seed{}), prize-topPrice); !wins {
+			s.offset = (s.offset + prize/2) % (prize - topPrice)
 		}
 		last = s.assign(1).Tasks[0].Pay.Ticket
 		s.result()
@@ -232,7 +233,7 @@ func TestRedeemsWinnersAcrossARestart(t *testing.T) {
 	stop()
 	require.NoError(t, wait())
 	require.Empty(t, w.ledger.redeemed)
-	require.Equal(t, wallet.Summary{Totals: wallet.Totals{Jobs: 3, Expected: 600, Wins: 1, Won: prize, Settled: draw + 2}}, w.summary())
+	require.Equal(t, wallet.Summary{Totals: wallet.Totals{Jobs: 3, Expected: 3 * topPrice, Wins: 1, Won: prize, Settled: draw + 2}}, w.summary())
 
 	status, err := ReadStatus(t.Context(), w.cfg)
 	require.NoError(t, err)

@@ -558,7 +558,11 @@ type ChannelSettings struct {
 	// Also list the source's sound alone, as the rendition "audio", from the next broadcast.
 	AudioRendition *bool `protobuf:"varint,3,opt,name=audio_rendition,json=audioRendition,proto3,oneof" json:"audio_rendition,omitempty"`
 	// When capacity is short, channels of a lower priority step down first.
-	Priority      *int32 `protobuf:"zigzag32,10,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	Priority *int32 `protobuf:"zigzag32,10,opt,name=priority,proto3,oneof" json:"priority,omitempty"`
+	// Caps on the source: its width times its height, its frames a second, and the kbit/s of its video and sound together.
+	MaxPixels     *uint32 `protobuf:"varint,20,opt,name=max_pixels,json=maxPixels,proto3,oneof" json:"max_pixels,omitempty"`
+	MaxFrameRate  *uint32 `protobuf:"varint,21,opt,name=max_frame_rate,json=maxFrameRate,proto3,oneof" json:"max_frame_rate,omitempty"`
+	MaxKbps       *uint32 `protobuf:"varint,22,opt,name=max_kbps,json=maxKbps,proto3,oneof" json:"max_kbps,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -617,6 +621,27 @@ func (x *ChannelSettings) GetAudioRendition() bool {
 func (x *ChannelSettings) GetPriority() int32 {
 	if x != nil && x.Priority != nil {
 		return *x.Priority
+	}
+	return 0
+}
+
+func (x *ChannelSettings) GetMaxPixels() uint32 {
+	if x != nil && x.MaxPixels != nil {
+		return *x.MaxPixels
+	}
+	return 0
+}
+
+func (x *ChannelSettings) GetMaxFrameRate() uint32 {
+	if x != nil && x.MaxFrameRate != nil {
+		return *x.MaxFrameRate
+	}
+	return 0
+}
+
+func (x *ChannelSettings) GetMaxKbps() uint32 {
+	if x != nil && x.MaxKbps != nil {
+		return *x.MaxKbps
 	}
 	return 0
 }
@@ -1559,17 +1584,24 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"delegation\x12&\n" +
 	"\x0fstream_key_hash\x18\x05 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x06 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
-	"\bsettings\x18\a \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\x82\x02\n" +
+	"\bsettings\x18\a \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\xa0\x03\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
 	"\x0faudio_rendition\x18\x03 \x01(\bH\x02R\x0eaudioRendition\x88\x01\x01\x12\x1f\n" +
 	"\bpriority\x18\n" +
-	" \x01(\x11H\x03R\bpriority\x88\x01\x01B\x10\n" +
+	" \x01(\x11H\x03R\bpriority\x88\x01\x01\x12\"\n" +
+	"\n" +
+	"max_pixels\x18\x14 \x01(\rH\x04R\tmaxPixels\x88\x01\x01\x12)\n" +
+	"\x0emax_frame_rate\x18\x15 \x01(\rH\x05R\fmaxFrameRate\x88\x01\x01\x12\x1e\n" +
+	"\bmax_kbps\x18\x16 \x01(\rH\x06R\amaxKbps\x88\x01\x01B\x10\n" +
 	"\x0e_check_percentB\x13\n" +
 	"\x11_source_renditionB\x12\n" +
 	"\x10_audio_renditionB\v\n" +
-	"\t_priority\"\x9e\x01\n" +
+	"\t_priorityB\r\n" +
+	"\v_max_pixelsB\x11\n" +
+	"\x0f_max_frame_rateB\v\n" +
+	"\t_max_kbps\"\x9e\x01\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +

@@ -9,6 +9,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -30,10 +31,12 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 		},
 	}, []playlist.Summary{{Channel: "a", Ladder: ladder}, {Channel: "b", Live: true, Ladder: ladder}, {Channel: "c", Live: true, Ladder: ladder}})
 
-	// At the mean rate of 100, two seconds cost 200 + 100, and re-runs 8% more: 162 a second.
+	// The mean rate is 100, and re-runs cost 8% more.
+	segment, _ := work.Basis{Width: 1280, Height: 720, Jobs: 2, FrameRate: 30_000, Ms: 2000}.Prices(100, ladder)
+	perSecond := 1.08 * float64(segment) / 2
 	require.Equal(t, "short", s.Accounts[0].Name)
-	require.EqualValues(t, 162*3600, s.Accounts[0].PerHour)
-	require.EqualValues(t, 100, *s.Accounts[0].LastsSeconds)
+	require.InDelta(t, perSecond*3600, s.Accounts[0].PerHour, 1)
+	require.EqualValues(t, uint64(16_300/perSecond), *s.Accounts[0].LastsSeconds)
 	require.Equal(t, "idle", s.Accounts[2].Name)
 	require.Nil(t, s.Accounts[2].LastsSeconds)
 	require.Equal(t, []Operator{{Name: "o", Active: 3, Probation: 1, Banned: 1}}, s.Operators)

@@ -9,6 +9,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -63,8 +64,11 @@ func (s *Summary) addAccounts(state *tombolav1.InspectResponse, live map[string]
 			rates[a.RateCap] = rate
 		}
 		perSecond := 0.0
-		for _, profile := range slices.Concat(live[a.Name]...) {
-			perSecond += rerunFactor * float64(rate.Price(profile, 2000)) / 2
+		for _, ladder := range live[a.Name] {
+			ordinary := work.Reference // The ledger does not know a channel's source.
+			ordinary.Jobs = len(ladder)
+			all, _ := ordinary.Prices(rate, ladder)
+			perSecond += rerunFactor * float64(all) / 2
 		}
 		s.Accounts[i] = Account{
 			Name: a.Name, Live: len(live[a.Name]), Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid,

@@ -12,6 +12,8 @@ const (
 	// An account with no segment for this long gets no more books, and its open ones are closed.
 	// One that is nearly dry needs that money back sooner, at whichever gateway it has moved to.
 	idleAfter, poorIdleAfter = 30 * time.Second, 3 * time.Second
+	// needLasts is longer than any segment.
+	needLasts = 5 * time.Second
 	// After a refusal, escrow may come back at any draw.
 	askAgainAfter = time.Second
 	// A book is used no later than this before its draw: 3.5 s until a trailer, 6 s until a cancel, 4 s for its answer,
@@ -26,9 +28,11 @@ const (
 
 type account struct {
 	first, rerun pool
-	need         Need
-	promised     ticket.Amount
-	usedAt       time.Time
+	// need is that of its dearest recent segment, so that a cheap channel does not shrink the books of the others.
+	need     Need
+	neededAt time.Time
+	promised ticket.Amount
+	usedAt   time.Time
 	// poor says that its last book was hardly more than the least.
 	poor bool
 }
@@ -72,7 +76,9 @@ func (p *Payer) Expect(now time.Time, name string, need Need) {
 		a = &account{}
 		p.accounts[name] = a
 	}
-	a.need, a.usedAt = need, now
+	if a.usedAt = now; need.All >= a.need.All || now.Sub(a.neededAt) > needLasts {
+		a.need, a.neededAt = need, now
+	}
 	p.short[name] = a
 }
 

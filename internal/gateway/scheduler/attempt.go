@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -78,12 +79,14 @@ func (t *task) agrees(o *task) bool { return t.output.Receipt.Output == o.output
 func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
 	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine}
-	assign := &work.Assign{Header: *seg.Header, Tasks: make([]work.Task, 0, len(jobs))}
+	assign := &work.Assign{
+		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(len(seg.Ladder)), Tasks: make([]work.Task, 0, len(jobs)),
+	}
 	for i, j := range jobs {
 		j.useEngine(w.Engine)
 		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
 		if !w.referee {
-			if t.pay = s.pay(t, max(seg.Header.NominalMs, seg.input.Ms)); t.pay == nil {
+			if t.pay = s.pay(t, seg.firstPrice(w.Rate, j.profile)); t.pay == nil {
 				break
 			}
 		}
@@ -116,9 +119,8 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 }
 
 // pay keeps checks out of the books of first tasks, where the gaps would give the sample away.
-func (s *Scheduler) pay(t *task, durationMs uint32) *work.Pay {
+func (s *Scheduler) pay(t *task, price ticket.Amount) *work.Pay {
 	w, account := t.worker, t.seg.Account
-	price := w.Rate.Price(t.job.profile, durationMs)
 	if t.purpose == purposeFirst {
 		if pay := s.payer.Issue(account, false, price, w.Key, t.job.id); pay != nil {
 			return pay
@@ -144,13 +146,13 @@ func (s *Scheduler) feed(a *attempt) {
 // repay brings an attempt's pay to the price of the frames that were really sent. A task whose
 // extra frames no book can pay for is cancelled, and its job starts again when one can.
 func (s *Scheduler) repay(a *attempt) (repays []work.Repay) {
-	ms := a.seg.input.Ms
+	basis := a.seg.final()
 	for _, t := range slices.Clone(a.tasks) {
-		price := a.worker.Rate.Price(t.job.profile, ms)
+		price := basis.Price(a.worker.Rate, t.job.profile)
 		if t.pay == nil || t.pay.Ticket.Size == price {
 			continue
 		}
-		switch pay := s.pay(t, ms); {
+		switch pay := s.pay(t, price); {
 		case pay != nil:
 			s.void(t)
 			t.pay, repays = pay, append(repays, work.Repay{Task: t.id, Pay: *pay})
@@ -193,7 +195,7 @@ func (s *Scheduler) payForDamage(j *job) {
 	for _, t := range slices.Concat(j.tasks, j.failed) {
 		if t.pay != nil && t.output == nil {
 			t.owed = true
-			s.payer.Trim(t.pay, t.worker.Rate.Price(j.profile, t.chunks[len(t.chunks)-1].toMs))
+			s.payer.Trim(t.pay, j.seg.Nominal().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.worker.Rate, j.profile))
 		}
 	}
 }

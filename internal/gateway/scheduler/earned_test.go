@@ -58,7 +58,7 @@ func TestDamagedSourceIsPaidForAsFarAsItCame(t *testing.T) {
 	w.everyWorker(func(f *fakeWorker) {
 		for _, task := range f.history {
 			require.False(t, w.void[task.Pay])
-			require.Equal(t, ticket.DefaultRate.Price(task.Profile, uint32(task.bytes)), w.trimmed[task.Pay])
+			require.Equal(t, work.Reference.Lasting(uint32(task.bytes)).Price(ticket.DefaultRate, task.Profile), w.trimmed[task.Pay])
 		}
 	})
 }

@@ -74,7 +74,7 @@ func TestTaskCancelledBeforeItsTrailerIsNeverPaid(t *testing.T) {
 	w.until(t, func() bool { return o.done })
 	require.False(t, task.ended)
 	holder.deliver(task)
-	require.True(t, w.void[task.Pay], "paid %d for a job whose price is %d", task.Pay.Ticket.Size, ticket.DefaultRate.Price(task.Profile, 700))
+	require.True(t, w.void[task.Pay], "paid %d for a job whose price is %d", task.Pay.Ticket.Size, work.Reference.Lasting(700).Price(ticket.DefaultRate, task.Profile))
 }
 
 func TestFullAtTheEndOfASegmentIsAWholeFailure(t *testing.T) {
@@ -195,7 +195,7 @@ func TestShortSegmentIsNotPaidItsNominalPriceWhenBooksAreSpent(t *testing.T) {
 	w.run(2 * time.Second)
 	requireComplete(t, o)
 	require.False(t, w.void[check.Pay])
-	require.Equal(t, ticket.DefaultRate.Price(check.Profile, 300), w.trimmed[check.Pay])
+	require.Equal(t, work.Reference.Lasting(300).Price(ticket.DefaultRate, check.Profile), w.trimmed[check.Pay])
 }
 
 func TestLongSegmentIsMadeAgainWhenItsExtraFramesCouldNotBePaidAtFirst(t *testing.T) {

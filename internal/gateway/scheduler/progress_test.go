@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
 func TestOnlyTheLastChunkIsWaitedFor(t *testing.T) {
@@ -192,7 +193,7 @@ func TestPayEndsAtThePriceOfTheFramesThatWereSent(t *testing.T) {
 		issued := len(w.tickets)
 		o := w.stream(0, func(o *outcome) { o.lastMs = ms })
 		_, task := w.holder(o)
-		require.EqualValues(t, 200, task.Pay.Ticket.Size)
+		require.Equal(t, work.Reference.Price(ticket.DefaultRate, task.Profile), task.Pay.Ticket.Size)
 		w.run(3 * time.Second)
 		requireComplete(t, o)
 		var standing ticket.Amount
@@ -201,7 +202,7 @@ func TestPayEndsAtThePriceOfTheFramesThatWereSent(t *testing.T) {
 				standing += pay.Ticket.Size
 			}
 		}
-		price, _ := Price(o.Ladder, ms, ticket.DefaultRate)
+		price, _ := work.Reference.Lasting(ms).Prices(ticket.DefaultRate, o.Ladder)
 		require.Equal(t, price, standing)
 		require.False(t, w.void[task.Pay])
 	}
@@ -224,7 +225,7 @@ func TestSegmentThatItsSenderLeftIsPaidForAndNotBoughtAgain(t *testing.T) {
 		require.True(t, o.done)
 		require.Equal(t, firsts, w.Counts.Tasks[purposeFirst])
 		require.Equal(t, lost, w.void[task.Pay])
-		require.Equal(t, ticket.DefaultRate.Price(task.Profile, o.lastMs), task.Pay.Ticket.Size)
+		require.Equal(t, work.Reference.Lasting(o.lastMs).Price(ticket.DefaultRate, task.Profile), task.Pay.Ticket.Size)
 	}
 }
 

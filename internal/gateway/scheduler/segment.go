@@ -31,7 +31,7 @@ type Segment struct {
 	Header *proof.Header
 	// Digest is the header's.
 	Digest proof.Hash
-	// Width and Height are the source's picture.
+	// Width and Height are the source's picture. They alone may be set again, just before End.
 	Width, Height int
 	// Ladder has the highest rendition first.
 	Ladder  []proof.Profile
@@ -185,13 +185,4 @@ func (s *Scheduler) blame(seg *Segment, w *Worker) {
 		seg.blamed = append(seg.blamed, w)
 		s.fail(w, 1)
 	}
-}
-
-// Price returns the most that one task of each rung would cost, and the most for any one of them.
-func Price(ladder []proof.Profile, durationMs uint32, rate ticket.Rate) (all, one ticket.Amount) {
-	for _, p := range ladder {
-		price := rate.Price(p, durationMs)
-		all, one = all+price, max(one, price)
-	}
-	return all, one
 }

@@ -6,6 +6,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -97,7 +98,10 @@ func (c *channel) checkPrice(s *slot, r *attempt) {
 		return
 	}
 	length := r.trailer.DurationMs
-	price := rate.Price(c.run.Ladder[r.Rendition], length)
+	picture, stated := c.run.Channels[r.Channel], &proof.Source{DurationMs: length, FrameRate: r.trailer.FrameRate, Frames: r.trailer.Frames, LeadIn: r.trailer.PreRoll}
+	// Too few jobs would make each pay for too much of the decoding. A shorter ladder has lost its highest rungs.
+	jobs := max(int(r.Jobs), len(c.run.Ladder)-int(r.Rendition))
+	price := work.Final(stated, picture.Width, picture.Height, jobs).Price(rate, c.run.Ladder[r.Rendition])
 	// A gateway that has no book for a cheaper ticket must void the rest of the first.
 	if r.replaced == nil && r.Slice.Size > price {
 		r.replaced = new(*r.Task)

@@ -5,6 +5,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -16,7 +17,7 @@ func (w *world) stream() {
 // follow has a task begin at the header, and end with a trailer for the first segment.
 func (w *world) follow(task *record.Task, began, ended record.Time) *record.Trailer {
 	w.streamed[task], task.At = true, began
-	return add(w, &record.Trailer{TaskKey: task.TaskKey, At: ended, DurationMs: 2000, Source: w.segment.Source.Hash})
+	return add(w, &record.Trailer{TaskKey: task.TaskKey, At: ended, DurationMs: 2000, FrameRate: 30_000, Source: w.segment.Source.Hash})
 }
 
 // closeEarly has the worker "other" follow the first segment, and sign for the 500 ms of it that the gateway closed.
@@ -36,9 +37,13 @@ func (w *world) stop() {
 	w.leaveUnpaid(tombolav1.Book_STATE_RETURNED)
 }
 
-// charge has the worker "other" ask 100 for a whole segment of the first rendition.
+// charge has the worker "other" ask 100 for a whole segment of the first rendition, by making the picture just wide enough.
 func (w *world) charge() {
-	w.ledger.Workers = []*tombolav1.Worker{{Key: w.run.Workers[other].Key[:], Rate: 50}}
+	w.ledger.Workers = []*tombolav1.Worker{{Key: w.run.Workers[other].Key[:], Rate: 25}}
+	c := &w.run.Channels[0]
+	for c.Width, c.Height = 720, 720; work.Final(&proof.Source{DurationMs: 2000, FrameRate: 30_000}, c.Width, c.Height, 1).Price(25, w.run.Ladder[0]) < 100; {
+		c.Width++
+	}
 }
 
 func TestOnlyWhatTheBroadcasterSignedIsListed(t *testing.T) {
@@ -112,6 +117,13 @@ func TestPayEndsAtTheFramesThatWereSent(t *testing.T) {
 			task, _ := w.hedge()
 			task.Slice.Size = 99
 			return func() { task.Slice.Size = 100 }
+		}},
+		{"a ticket is for a smaller picture than the channel's", []rule{rightPrice}, func(w *world) mend {
+			w.charge()
+			task, _ := w.hedge()
+			task.Slice.Size = 100
+			w.run.Channels[0].Width *= 2
+			return w.charge
 		}},
 		{"a closed source keeps too much of its first ticket", []rule{unearnedVoid}, func(w *world) mend {
 			task, _, repay := closed(w)

@@ -204,7 +204,7 @@ func (w *world) write(writer *record.Writer, event record.Event) {
 	}
 	writer.Write(event)
 	if e, ok := event.(*record.Task); ok && !w.streamed[e] {
-		trailer := &record.Trailer{TaskKey: e.TaskKey, At: e.At, DurationMs: 2000}
+		trailer := &record.Trailer{TaskKey: e.TaskKey, At: e.At, DurationMs: 2000, FrameRate: 30_000}
 		for _, other := range w.events {
 			if segment, ok := other.(*record.Segment); ok && segment.Source.Position == e.Position {
 				trailer.Source = segment.Source.Hash

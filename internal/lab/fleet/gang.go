@@ -89,9 +89,6 @@ func (g *gang) looksUnchecked(o *worker.Offer, rate ticket.Rate) bool {
 		return false
 	}
 	t := &o.Task.Pay.Ticket
-	next := t.Offset
-	for _, profile := range ladder {
-		next += rate.Price(profile, o.Header.NominalMs)
-	}
-	return g.get("size", t.Book, next) == uint32(t.Size) && !g.looksSecond(o)
+	all, _ := o.Basis.Prices(rate, ladder)
+	return g.get("size", t.Book, t.Offset+all) == uint32(t.Size) && !g.looksSecond(o)
 }

@@ -118,7 +118,7 @@ func (l *link) noteAssign(assign *work.Assign) {
 	for _, t := range assign.Tasks {
 		e := &record.Task{
 			TaskKey: l.key(t.ID), At: now, Gateway: l.gatewayIndex(),
-			Channel: uint32(channel), Position: assign.Header.Position, Rendition: uint8(renditionIndex(t.Profile)),
+			Channel: uint32(channel), Position: assign.Header.Position, Rendition: uint8(renditionIndex(t.Profile)), Jobs: assign.Jobs,
 		}
 		if t.Pay != nil {
 			e.Book, e.Slice = t.Pay.Book, t.Pay.Ticket.Slice
@@ -131,8 +131,10 @@ func (l *link) noteAssign(assign *work.Assign) {
 }
 
 func (l *link) noteTrailer(trailer *work.Trailer, payloadBytes int) {
-	now := l.agent.clock().Now()
-	l.agent.record.Write(&record.Trailer{TaskKey: l.key(trailer.Attempt), At: now, DurationMs: trailer.Source.DurationMs, Source: trailer.Source.Hash})
+	now, src := l.agent.clock().Now(), &trailer.Source
+	l.agent.record.Write(&record.Trailer{
+		TaskKey: l.key(trailer.Attempt), At: now, Source: src.Hash, DurationMs: src.DurationMs, FrameRate: src.FrameRate, Frames: src.Frames, PreRoll: src.LeadIn,
+	})
 	for _, repay := range trailer.Repays {
 		l.agent.record.Write(&record.Repay{TaskKey: l.key(repay.Task), At: now, Book: repay.Pay.Book, Slice: repay.Pay.Ticket.Slice})
 	}

@@ -70,6 +70,9 @@ type Account struct {
 type Channel struct {
 	Name    string `json:"name"`
 	Account int    `json:"account"`
+	// Width and Height are the picture that it sends.
+	Width  int `json:"width"`
+	Height int `json:"height"`
 }
 
 // An Operator was given Funded before the load began, and pays its workers' bonds from that.

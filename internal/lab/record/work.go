@@ -28,6 +28,8 @@ type Task struct {
 	Channel   uint32
 	Position  proof.Position
 	Rendition uint8
+	// Jobs is how many renditions its gateway said that the segment has.
+	Jobs uint8
 	// Book, without its signature, and Slice are the ticket. A referee's task has neither.
 	Book  ticket.Book
 	Slice ticket.Slice
@@ -43,6 +45,7 @@ func (e *Task) Fields(c *canon.Codec) {
 	canon.U32(c, &e.Channel)
 	canon.U64(c, &e.Position)
 	canon.U8(c, &e.Rendition)
+	canon.U8(c, &e.Jobs)
 	ticketFields(c, &e.Book, &e.Slice)
 	canon.List(c, &e.Claims, 64)
 }
@@ -60,8 +63,9 @@ func ticketFields(c *canon.Codec, book *ticket.Book, slice *ticket.Slice) {
 // is that of the first of them. The others have the next serials, and the same At in their Task.
 type Trailer struct {
 	TaskKey
-	At         Time
-	DurationMs uint32
+	At Time
+	// These are the statement's.
+	DurationMs, FrameRate, Frames, PreRoll uint32
 	// Source is the hash that the statement names.
 	Source proof.Hash
 }
@@ -71,6 +75,9 @@ func (e *Trailer) Fields(c *canon.Codec) {
 	e.fields(c)
 	times(c, &e.At)
 	canon.U32(c, &e.DurationMs)
+	canon.U32(c, &e.FrameRate)
+	canon.U32(c, &e.Frames)
+	canon.U32(c, &e.PreRoll)
 	e.Source.Fields(c)
 }
 

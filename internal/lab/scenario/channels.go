@@ -1,6 +1,7 @@
 package scenario
 
 import (
+	"cmp"
 	"fmt"
 	"math"
 	"math/rand/v2"
@@ -9,6 +10,8 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -129,19 +132,31 @@ func (p *Plan) planBroadcasts(r *rand.Rand, g Channels, period time.Duration) []
 	return broadcasts
 }
 
-func (p *Plan) planFunds() {
-	var perSecond float64
-	for _, profile := range proof.DefaultLadder() {
-		perSecond += float64(ticket.DefaultRate.Price(profile, 2000)) / 2
+// Basis describes two usual seconds of the channel.
+func (c *Channel) Basis() work.Basis {
+	b, fps := work.Reference, 0
+	if b.Width, b.Height, fps = c.Picture(); fps == 0 {
+		frames := filler.Frames(int(c.Bytes.Median()), uint32(c.Period.Milliseconds()))
+		b.Width, b.Height, b.FrameRate = filler.Width, filler.Height, uint32(float64(frames)*1000/c.Period.Seconds())
+	} else {
+		b.FrameRate = uint32(fps) * 1000
 	}
-	channels := make([]int, len(p.Accounts))
-	for _, c := range p.Channels {
-		channels[c.Account]++
+	return b
+}
+
+func (p *Plan) planFunds() {
+	perSecond := func(b work.Basis) float64 {
+		all, _ := b.Prices(ticket.DefaultRate, proof.DefaultLadder())
+		return float64(all) / 2
+	}
+	spending := make([]float64, len(p.Accounts))
+	for i := range p.Channels {
+		spending[p.Channels[i].Account] += perSecond(p.Channels[i].Basis())
 	}
 	for i := range p.Accounts {
 		a := &p.Accounts[i]
 		g := p.Scenario.Accounts[a.Group]
-		worth := func(seconds float64) uint64 { return uint64(seconds * perSecond * float64(max(1, channels[i]))) }
+		worth := func(seconds float64) uint64 { return uint64(seconds * cmp.Or(spending[i], perSecond(work.Reference))) }
 		a.Deposit, a.Reserve = worth(g.DepositS), worth(g.ReserveS)
 		for _, t := range g.TopUps {
 			p.TopUps = append(p.TopUps, TopUp{Seconds(t.AtS), i, worth(t.DepositS), worth(t.ReserveS)})

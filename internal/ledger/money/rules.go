@@ -9,7 +9,6 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // DefaultRules returns the rules of a production network.
@@ -54,9 +53,10 @@ func roundsIn(r *pb.Rules, d time.Duration) uint64 {
 	return (uint64(d.Milliseconds()) + uint64(r.RoundMs) - 1) / uint64(r.RoundMs)
 }
 
-// Bond returns what a worker must lock to work at this rate. It saturates, at more than anyone has.
+// Bond returns what a worker must lock to work at this rate: BondJobs times twice the rate, which is near the price of a 720p job.
+// It saturates, at more than anyone has.
 func Bond(r *pb.Rules, rate ticket.Rate) uint64 {
-	high, bond := bits.Mul64(uint64(r.BondJobs), uint64(rate.Price(proof.Profile{Height: 720}, 2000)))
+	high, bond := bits.Mul64(uint64(r.BondJobs), 2*uint64(rate))
 	if high != 0 {
 		return math.MaxUint64
 	}

@@ -1,8 +1,7 @@
 package ticket
 
-import "github.com/tombola-live/tombola/proof"
-
-// A Rate is a price for two seconds of 360p. Workers set theirs, and accounts a cap.
+// A Rate is a price for CPU time: a fifth of what the default ladder takes for two seconds of 720p30.
+// Workers set theirs, and accounts a cap.
 type Rate uint32
 
 const (
@@ -11,10 +10,3 @@ const (
 	// DefaultRateCap is the most that an account pays unless it says otherwise.
 	DefaultRateCap Rate = 200
 )
-
-// Price scales the rate by a job's height and duration. It is at least 1.
-func (r Rate) Price(profile proof.Profile, durationMs uint32) Amount {
-	// 32 bits of rate, 16 of height and 12 of duration cannot overflow.
-	work := Amount(profile.Height) * Amount(min(durationMs, proof.MaxDurationMs))
-	return max(1, Amount(r)*work/(360*2000))
-}

@@ -10,7 +10,6 @@ import (
 	"pgregory.net/rapid"
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
-	"github.com/tombola-live/tombola/proof"
 )
 
 func TestExactlyOneTicketOfAFullBookWins(t *testing.T) {
@@ -50,14 +49,4 @@ func TestPointsAreEvenInAHugeBook(t *testing.T) {
 	for _, n := range hits {
 		require.InEpsilon(t, draws/3, n, 0.04)
 	}
-}
-
-func TestPrices(t *testing.T) {
-	var prices []ticket.Amount
-	for _, profile := range proof.DefaultLadder() {
-		prices = append(prices, ticket.DefaultRate.Price(profile, 2000))
-	}
-	require.Equal(t, []ticket.Amount{200, 133, 100, 66}, prices)
-	require.EqualValues(t, 1, ticket.Rate(1).Price(proof.Profile{Height: 16}, 1))
-	require.Greater(t, ticket.Rate(math.MaxUint32).Price(proof.Profile{Height: math.MaxUint16}, math.MaxUint32), ticket.Amount(math.MaxUint32))
 }

@@ -138,12 +138,21 @@ func (m *Task) Fields(c *canon.Codec) {
 // The worker has room for all of its tasks or for none.
 type Assign struct {
 	Header proof.Header
-	Tasks  []Task
+	// Width and Height are the source's picture, as far as it is known, and Jobs counts the segment's renditions.
+	Width, Height uint16
+	Jobs          uint8
+	Tasks         []Task
 }
+
+// Basis is what the tasks' first prices rest on.
+func (m *Assign) Basis() Basis { return Nominal(&m.Header, int(m.Width), int(m.Height), int(m.Jobs)) }
 
 // Fields implements canon.Value.
 func (m *Assign) Fields(c *canon.Codec) {
 	m.Header.Fields(c)
+	canon.U16(c, &m.Width)
+	canon.U16(c, &m.Height)
+	canon.U8(c, &m.Jobs)
 	canon.List(c, &m.Tasks, proof.MaxRenditions)
 }
 

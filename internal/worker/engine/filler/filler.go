@@ -11,15 +11,16 @@ import (
 // Descriptor marks filler: it is a registration descriptor, on the program.
 const Descriptor = "\x05\x04FILL"
 
+// Width and Height are the picture of a Source.
+const Width, Height = 1920, 1080
+
 // longestFrameMs gives two seconds 16 frames, if the source has a packet for each.
 const longestFrameMs = 125
 
 // Source makes a load test's source: 1080p H.264 by its headers, with noise for slices. Its size is
 // the nearest whole number of packets, and at least 3. Its timestamps follow from its position.
 func Source(seed, position uint64, bytes int, durationMs uint32) (data []byte, frames uint32) {
-	// A frame takes a packet in every rendition, so a small source has only as many as it needs to be sent in chunks.
-	least := min((int(durationMs)+longestFrameMs-1)/longestFrameMs, bytes/mpegts.PacketBytes-2)
-	count := max(1, least, min(bytes/(32*mpegts.PacketBytes), int(durationMs)*30/1000, mpegts.MaxUnits))
+	count := Frames(bytes, durationMs)
 	ticks := int64(durationMs) * mpegts.TicksPerMs
 	start := mpegts.Time(0).Add(int64(position) * ticks)
 	times := make([]mpegts.Time, count)
@@ -27,7 +28,14 @@ func Source(seed, position uint64, bytes int, durationMs uint32) (data []byte, f
 		times[i] = start.Add(ticks * int64(i) / int64(count))
 	}
 	noise := noise(seed)
-	return Fill(noise.next()+position*0xd1342543de82ef95, 1920, 1080, times, bytes), uint32(count)
+	return Fill(noise.next()+position*0xd1342543de82ef95, Width, Height, times, bytes), uint32(count)
+}
+
+// Frames returns how many frames a Source has. Each takes a packet in every rendition,
+// so a small source has only as many as it needs to be sent in chunks.
+func Frames(bytes int, durationMs uint32) int {
+	least := min((int(durationMs)+longestFrameMs-1)/longestFrameMs, bytes/mpegts.PacketBytes-2)
+	return max(1, least, min(bytes/(32*mpegts.PacketBytes), int(durationMs)*30/1000, mpegts.MaxUnits))
 }
 
 // FrameEnd returns where the frame of filler ends that begins at an offset. The tables belong to the first frame.
