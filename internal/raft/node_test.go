@@ -160,7 +160,9 @@ func TestEmptyFoldersNeverBecomeACluster(t *testing.T) {
 		h.start()
 	}
 	h := c.hosts[0]
-	require.Never(t, func() bool { return h.Status(0).Serving }, 2*time.Second, 10*time.Millisecond)
+	for end := time.Now().Add(2 * time.Second); time.Now().Before(end); time.Sleep(10 * time.Millisecond) {
+		require.False(t, h.Status(0).Serving)
+	}
 	_, err := h.Backup()
 	require.ErrorContains(t, err, "has not copied")
 }
