@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/http"
 	"strconv"
+	"strings"
 	"sync"
 	"time"
 
@@ -15,8 +16,8 @@ import (
 
 // These are a gateway's CPU time on an AMD EPYC, from journal/readers.md.
 const (
-	connectionCost, handshakeCost = 60 * time.Microsecond, 400 * time.Microsecond
-	requestCost                   = 40 * time.Microsecond
+	connectionCost, handshakeCost = 120 * time.Microsecond, 400 * time.Microsecond
+	requestCost                   = 60 * time.Microsecond
 	// A KiB costs kibCost, and more with TLS or in HTTP/2's frames.
 	kibCost, tlsKiBCost, framedKiBCost = 300 * time.Nanosecond, 600 * time.Nanosecond, 700 * time.Nanosecond
 	// It saves too little to refuse an answer that costs less than largeCost.
@@ -114,7 +115,8 @@ func (a *answer) WriteHeader(status int) {
 	}
 	ctx := a.request.Context()
 	c, _ := ctx.Value(connectionKey{}).(connection)
-	if a.begun, a.err = true, a.queue.wait(ctx, c.number, a.cost(c)); a.err == nil {
+	channel, _, _ := strings.Cut(strings.TrimPrefix(a.request.URL.Path, "/hls/"), "/") // It is empty for the player's files.
+	if a.begun, a.err = true, a.queue.wait(ctx, channel, c.number, a.cost(c)); a.err == nil {
 		a.ResponseWriter.WriteHeader(status)
 		return
 	}

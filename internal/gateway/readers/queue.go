@@ -5,59 +5,47 @@
 package readers
 
 import (
-	"container/heap"
 	"container/list"
 	"context"
 	"errors"
 	"runtime"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 )
 
 const (
-	// leastBatch is the work that each core is given for a round, and so what readers add to each of a segment's steps.
-	leastBatch = 500 * time.Microsecond
-	// A batch is at least this share of the last round, so that a backlog of segments does not shut readers out.
+	// A round's batch is the CPU that the last round took, over leastShare. So a backlog of segments does not shut
+	// readers out, and shows as delay before it starves them. Batches would grow without end if costs were that many times too low.
 	leastShare = 3
-	// A longer round is a pause of the whole process.
-	longestRound = 100 * time.Millisecond
+	// These bound the batch for each core, which is what readers add to each of a segment's steps.
+	leastBatch, largestBatch = time.Millisecond, 20 * time.Millisecond
 	// A large answer that has waited for holdFor is refused, before its player would give up and dial again.
 	holdFor = time.Second
 )
 
 var errBusy = errors.New("this gateway has more viewers than CPU for them; try again, or try another gateway")
 
-// A Queue hands out turns. Half go to the oldest connections, so that those who were watching go on undisturbed.
-// Half go in order of arrival, so that everybody gets an answer, and no old connection can take all.
+// A Queue hands out turns to each channel in rotation, so that one channel's crowd does not hold up the others' viewers.
 type Queue struct {
 	spent       chan struct{}
 	connections atomic.Uint64
 
 	mu sync.Mutex
-	// credit is what is left of this round's batch. New connections have a batch of their own, since any may be a publisher's.
+	// credit is what is left of this round's batch. New connections may take half of it, since any may be a publisher's.
 	batch, credit, acceptCredit time.Duration
 	nextRound                   chan struct{}
-	byArrival                   list.List
-	byAge                       ageHeap
-	// ageLead is how much more has gone to the oldest connections than to the earliest requests.
-	ageLead time.Duration
-}
-
-// A turn is an answer that waits.
-type turn struct {
-	connection uint64
-	cost       time.Duration
-	since      time.Time
-	given      chan error
-
-	place *list.Element // nil once it has left the queue
-	index int
+	lanes                       map[string]*lane
+	rotation                    list.List
 }
 
 // New returns a queue, which gives out only one batch until it is run.
 func New() *Queue {
-	return &Queue{spent: make(chan struct{}, 1), nextRound: make(chan struct{}), batch: leastBatch, credit: leastBatch, acceptCredit: leastBatch}
+	return &Queue{
+		spent: make(chan struct{}, 1), nextRound: make(chan struct{}), lanes: map[string]*lane{},
+		batch: leastBatch, credit: leastBatch, acceptCredit: leastBatch / 2,
+	}
 }
 
 // Run begins a round whenever the last batch is running out, until ctx ends.
@@ -73,30 +61,30 @@ func (q *Queue) Run(ctx context.Context) error {
 			return nil
 		case <-q.spent:
 		}
-		began := time.Now()
+		before := cpuTime()
 		idle.yield()
-		now := time.Now()
-		q.round(now, max(leastBatch, min(now.Sub(began), longestRound)/leastShare)*time.Duration(runtime.GOMAXPROCS(0)))
+		cores := time.Duration(runtime.GOMAXPROCS(0))
+		q.round(time.Now(), min(max((cpuTime()-before)/leastShare, leastBatch*cores), largestBatch*cores))
 	}
+}
+
+func cpuTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (q *Queue) round(now time.Time, batch time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	q.batch, q.credit, q.acceptCredit = batch, batch, batch
+	accepted := q.batch/2 - q.acceptCredit
+	q.batch, q.credit, q.acceptCredit = batch, max(batch-accepted, batch/2), batch/2
 	close(q.nextRound)
 	q.nextRound = make(chan struct{})
-	for q.credit > 0 && len(q.byAge) > 0 {
-		var refusal error
-		t := q.byAge[0]
-		if q.ageLead <= 0 {
-			q.ageLead += t.cost
-		} else {
-			if t = q.byArrival.Front().Value.(*turn); t.cost > largeCost && now.Sub(t.since) > holdFor {
-				t.cost, refusal = requestCost, errBusy
-			}
-			q.ageLead -= t.cost
-		}
+	for q.credit > 0 && len(q.lanes) > 0 {
+		l := q.rotation.Front().Value.(*lane)
+		q.rotation.MoveToBack(l.place)
+		t, refusal := l.next(now)
 		q.remove(t)
 		q.spend(&q.credit, t.cost)
 		t.given <- refusal
@@ -104,7 +92,7 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 }
 
 func (q *Queue) spend(credit *time.Duration, cost time.Duration) {
-	if *credit -= cost; *credit < q.batch/2 {
+	if *credit -= cost; *credit < q.batch/4 {
 		select {
 		case q.spent <- struct{}{}:
 		default:
@@ -113,16 +101,20 @@ func (q *Queue) spend(credit *time.Duration, cost time.Duration) {
 }
 
 // wait returns nil when an answer may be sent. Connections are numbered in the order in which they were opened.
-func (q *Queue) wait(ctx context.Context, connection uint64, cost time.Duration) error {
+func (q *Queue) wait(ctx context.Context, channel string, connection uint64, cost time.Duration) error {
 	q.mu.Lock()
 	if q.credit > 0 {
 		q.spend(&q.credit, cost)
 		q.mu.Unlock()
 		return nil
 	}
+	l := q.lanes[channel]
+	if l == nil {
+		l = &lane{channel: channel}
+		q.lanes[channel], l.place = l, q.rotation.PushBack(l)
+	}
 	t := &turn{connection: connection, cost: cost, since: time.Now(), given: make(chan error, 1)}
-	t.place = q.byArrival.PushBack(t)
-	heap.Push(&q.byAge, t)
+	l.add(t)
 	q.mu.Unlock()
 
 	waiting.Inc()
@@ -133,7 +125,7 @@ func (q *Queue) wait(ctx context.Context, connection uint64, cost time.Duration)
 	case <-ctx.Done():
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		if t.place != nil {
+		if t.lane != nil {
 			q.remove(t)
 		}
 		return ctx.Err()
@@ -141,12 +133,14 @@ func (q *Queue) wait(ctx context.Context, connection uint64, cost time.Duration)
 }
 
 func (q *Queue) remove(t *turn) {
-	q.byArrival.Remove(t.place)
-	heap.Remove(&q.byAge, t.index)
-	t.place = nil
+	l := t.lane
+	if l.remove(t); len(l.byAge) == 0 {
+		q.rotation.Remove(l.place)
+		delete(q.lanes, l.channel)
+	}
 }
 
-// accepted counts a new connection. If that ends the round's batch, it returns a channel that is closed at the next.
+// accepted counts a new connection. If that ends their part of the batch, it returns a channel that is closed at the next round.
 func (q *Queue) accepted(cost time.Duration) <-chan struct{} {
 	q.mu.Lock()
 	defer q.mu.Unlock()
@@ -154,30 +148,4 @@ func (q *Queue) accepted(cost time.Duration) <-chan struct{} {
 		return nil
 	}
 	return q.nextRound
-}
-
-// An ageHeap has the oldest connection's earliest request on top.
-type ageHeap []*turn
-
-func (h ageHeap) Len() int { return len(h) }
-
-func (h ageHeap) Less(i, j int) bool {
-	return h[i].connection < h[j].connection || h[i].connection == h[j].connection && h[i].since.Before(h[j].since)
-}
-
-func (h ageHeap) Swap(i, j int) {
-	h[i], h[j] = h[j], h[i]
-	h[i].index, h[j].index = i, j
-}
-
-func (h *ageHeap) Push(t any) {
-	t.(*turn).index = len(*h)
-	*h = append(*h, t.(*turn))
-}
-
-func (h *ageHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return t
 }

@@ -27,7 +27,7 @@ func TestTurnsGoToTheOldestConnectionsAndTheEarliestRequestsAlike(t *testing.T) 
 	synctest.Test(t, func(t *testing.T) {
 		q, served := spentQueue(), make(chan uint64, 1)
 		for _, connection := range []uint64{9, 8, 7, 1, 1, 2} {
-			go func() { _ = q.wait(t.Context(), connection, requestCost); served <- connection }()
+			go func() { _ = q.wait(t.Context(), "news", connection, requestCost); served <- connection }()
 			synctest.Wait()
 		}
 		for _, want := range []uint64{1, 9, 1, 8, 2, 7} {
@@ -37,13 +37,28 @@ func TestTurnsGoToTheOldestConnectionsAndTheEarliestRequestsAlike(t *testing.T) 
 	})
 }
 
+func TestOneChannelsCrowdDoesNotHoldUpAnother(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, served := spentQueue(), make(chan string, 1)
+		for i, channel := range []string{"final", "final", "final", "news", "final", "news"} {
+			go func() { _ = q.wait(t.Context(), channel, uint64(i), requestCost); served <- channel }()
+			synctest.Wait()
+		}
+		for _, want := range []string{"final", "news", "final", "news", "final", "final"} {
+			q.round(time.Now(), requestCost)
+			require.Equal(t, want, <-served)
+		}
+		require.Empty(t, q.lanes)
+	})
+}
+
 func TestAViewerWhoLeavesTakesNoTurn(t *testing.T) {
 	q := spentQueue()
 	ctx, cancel := context.WithCancel(t.Context())
 	cancel()
-	require.ErrorIs(t, q.wait(ctx, 1, time.Second), context.Canceled)
+	require.ErrorIs(t, q.wait(ctx, "news", 1, time.Second), context.Canceled)
 	q.round(time.Now(), requestCost)
-	require.NoError(t, q.wait(ctx, 2, requestCost))
+	require.NoError(t, q.wait(ctx, "news", 2, requestCost))
 }
 
 func TestOnlyALargeAnswerToANewcomerIsRefused(t *testing.T) {
@@ -93,7 +108,7 @@ func TestConnectionsAreAcceptedABatchAtATimeWhateverAnswersWait(t *testing.T) {
 		}()
 		synctest.Wait()
 		require.EqualValues(t, 3, accepted.Load())
-		q.round(time.Now(), 2*connectionCost)
+		q.round(time.Now(), 4*connectionCost)
 		synctest.Wait()
 		require.EqualValues(t, 5, accepted.Load())
 		l.stop()
@@ -113,7 +128,7 @@ func TestOtherWorkWaitsForFewOfManyReaders(t *testing.T) {
 	var answers, began atomic.Int64
 	for i := range uint64(viewers) {
 		all.Go(func() {
-			for began.Add(1); ctx.Err() == nil && q.wait(ctx, i, 10*requestCost) == nil; runtime.Gosched() {
+			for began.Add(1); ctx.Err() == nil && q.wait(ctx, "news", i, 10*requestCost) == nil; runtime.Gosched() {
 				answers.Add(1)
 			}
 		})
