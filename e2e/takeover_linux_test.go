@@ -9,9 +9,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // The first gateway wakes with unsampled outputs in hand, while the second is still checking its own.
@@ -79,27 +82,23 @@ func TestBytesThatFailedACheckAreNotListedThroughColluders(t *testing.T) {
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2, Rules: checkingAll(), Settings: map[cluster.Role]cluster.Settings{cluster.Referee: {"slots": 256}}})
 	honest, err := engine.New(n.Network)
 	require.NoError(t, err)
-	cheat, referee := wrongEngine{honest, new(atomic.Int64)}, &heldEngine{Engine: honest}
+	first, second := n.Gateways[0], n.Gateways[1]
+	cheat, referee := wrongEngine{honest, new(atomic.Int64)}, stuckEngine{honest, first.Name, t.Context().Done()}
 	colluder := &repairedEngine{wrongEngine: cheat}
 	colluder.repaired.Store(true)
 	n.impersonate(n.Workers[0], func(cfg *worker.Config) { cfg.Engine = cheat })
 	n.impersonate(n.Workers[1], func(cfg *worker.Config) { cfg.Engine = colluder })
 	n.impersonate(n.Referees[0], func(cfg *worker.Config) { cfg.Engine = referee })
-	first, second := n.Gateways[0], n.Gateways[1]
 	eventually(t, "every link", func() bool {
 		return !slices.ContainsFunc(n.Gateways, func(g *cluster.Node) bool { return n.metric(g, "workers")+n.metric(g, "referees") < 3 })
 	})
 	b := n.broadcaster("colluded", first)
 
-	seg, ruling := b.next(), referee.hold(b.channel)
-	defer ruling.open()
-	atFirst := make(chan *segment, 1)
+	seg, atFirst := b.next(), make(chan *segment, 1)
 	go func() { atFirst <- seg.pushTo(t, b.via(first)) }()
-	<-ruling.reached
 	eventually(t, "the playlist group hears of the dispute", func() bool { return n.metric(first, "disputes_recorded_total") > 0 })
 	first.Kill()
 	colluder.repaired.Store(false)
-	referee.hold(b.channel).open()
 
 	answer := seg.pushTo(t, b.via(second))
 	require.Equal(t, push.Listed, answer.outcome, "%s", answer)
@@ -108,4 +107,20 @@ func TestBytesThatFailedACheckAreNotListedThroughColluders(t *testing.T) {
 		require.Equal(t, n.Referees[0].Key, receipt.Worker, "%s was listed on the colluders' word", receipt.Job.Profile.Name)
 	}
 	<-atFirst
+}
+
+// A stuckEngine finishes none of one gateway's jobs before the end.
+type stuckEngine struct {
+	engine.Engine
+	gateway string
+	end     <-chan struct{}
+}
+
+func (e stuckEngine) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(source *validate.Expectation) {
+		if worker.OfferOf(renditions[0].Ctx).Gateway == e.gateway {
+			<-e.end
+		}
+		engine.StartWhole(e.Engine, source, renditions)
+	})
 }

@@ -26,6 +26,5 @@ targets:
   allowances.bought_as_check.share: {max: 0.005}
   allowances.bought_after_loss.share: {max: 0.001}
   allowances.bought_elsewhere.cases: {max: 0}
-  allowances.void_short_book.cases: {max: 0}
   allowances.closed_after_fault.cases: {max: 0}
   allowances.work_in_transit.cases: {max: 0}

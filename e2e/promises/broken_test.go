@@ -98,7 +98,7 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P8, an earned ticket is not void", "P8, an earned ticket that wins is paid"},
 	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: accepted, New: accepted + "s.void(j.accepted)\n"}},
 }, {
-	"P8 a check that came in time is cancelled and voided", "slow-top-whole",
+	"P8 a check that came in time is cancelled and voided", "slow-top",
 	[]string{"P8, an earned ticket is not void"},
 	[]mutant.Edit{{
 		File: "internal/gateway/scheduler/job.go", Old: accepted,
@@ -136,7 +136,7 @@ var brokenBuilds = []brokenBuild{{
 	},
 	[]mutant.Edit{
 		{File: "internal/gateway/transcoding.go", Old: "const senderSlack = time.Second", New: "const senderSlack = 100 * time.Millisecond"},
-		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, ms); {\n\t\tcase pay != nil:\n\t\t\ts.void(t)", New: "s.pay(t, ms+100); {\ncase pay != nil:"},
+		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",
@@ -178,7 +178,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	lab, tombola := mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola")
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
-		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "slow-top-whole": "P8",
+		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

@@ -157,6 +157,7 @@ func (g *gateway) reportSome(ctx context.Context) (more bool, err error) {
 	g.reports++
 	request := &v1.ReportRequest{Run: incarnation[:], Sequence: g.reports}
 	request.Voids, more = g.payer.TakeVoids()
+	request.Unsettled = uint64(g.payer.Unsettled(g.scheduler.FirstUnsettled()))
 	for worker, jobs := range g.scheduler.TakePasses() {
 		request.Passed = append(request.Passed, &v1.ReportRequest_Passed{Worker: worker[:], Jobs: jobs})
 	}

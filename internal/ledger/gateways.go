@@ -57,5 +57,9 @@ func (s *service) Lodge(ctx context.Context, r *pb.LodgeRequest) (*pb.LodgeRespo
 }
 
 func (s *service) Report(ctx context.Context, r *pb.ReportRequest) (*pb.ReportResponse, error) {
-	return change[*pb.ReportResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}})
+	reply, err := change[*pb.ReportResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Report{Report: r}})
+	if err == nil {
+		s.voids.note(peerOf(ctx).Name, r.GetUnsettled())
+	}
+	return reply, err
 }

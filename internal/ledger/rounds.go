@@ -54,6 +54,12 @@ func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
 	if !s.node.Status(moneyGroup).Leading {
 		return
 	}
+	length := time.Duration(s.machine.Stats().RoundMs) * time.Millisecond
+	for began := time.Now(); s.voids.holds(draw.Round, length) && time.Since(began) < maxVoidWait; {
+		if !pace.Sleep(ctx, voidPoll) {
+			return
+		}
+	}
 	if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Draw{Draw: draw}}); err != nil {
 		slog.Debug("round not drawn", "round", draw.Round, "error", err)
 	}

@@ -23,6 +23,7 @@ type service struct {
 	node    *raft.Node
 	machine *money.Machine
 	port    *transport.Server
+	voids   voidWait
 	// fundings holds locks that invoices share by their hash.
 	fundings [256]sync.Mutex
 }

@@ -1825,9 +1825,12 @@ type ReportRequest struct {
 	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Starts at 1 and rises with each new report of a run.
 	// The passes of one that is not newer are not counted again.
-	Sequence      uint64                  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
-	Voids         []*ReportRequest_Voids  `protobuf:"bytes,3,rep,name=voids,proto3" json:"voids,omitempty"`
-	Passed        []*ReportRequest_Passed `protobuf:"bytes,4,rep,name=passed,proto3" json:"passed,omitempty"`
+	Sequence uint64                  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
+	Voids    []*ReportRequest_Voids  `protobuf:"bytes,3,rep,name=voids,proto3" json:"voids,omitempty"`
+	Passed   []*ReportRequest_Passed `protobuf:"bytes,4,rep,name=passed,proto3" json:"passed,omitempty"`
+	// The first round for which a later report may have voids, or 0. The leader puts
+	// that round off for up to 20 s, while the gateway goes on reporting.
+	Unsettled     uint64 `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1888,6 +1891,13 @@ func (x *ReportRequest) GetPassed() []*ReportRequest_Passed {
 		return x.Passed
 	}
 	return nil
+}
+
+func (x *ReportRequest) GetUnsettled() uint64 {
+	if x != nil {
+		return x.Unsettled
+	}
+	return 0
 }
 
 type ReportResponse struct {
@@ -3103,12 +3113,13 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\fLodgeRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12&\n" +
 	"\x05stubs\x18\x02 \x03(\v2\x10.tombola.v1.StubR\x05stubs\"\x0f\n" +
-	"\rLodgeResponse\"\xac\x02\n" +
+	"\rLodgeResponse\"\xca\x02\n" +
 	"\rReportRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
 	"\x05voids\x18\x03 \x03(\v2\x1f.tombola.v1.ReportRequest.VoidsR\x05voids\x128\n" +
-	"\x06passed\x18\x04 \x03(\v2 .tombola.v1.ReportRequest.PassedR\x06passed\x1aF\n" +
+	"\x06passed\x18\x04 \x03(\v2 .tombola.v1.ReportRequest.PassedR\x06passed\x12\x1c\n" +
+	"\tunsettled\x18\x05 \x01(\x04R\tunsettled\x1aF\n" +
 	"\x05Voids\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12)\n" +
 	"\x06slices\x18\x02 \x03(\v2\x11.tombola.v1.SliceR\x06slices\x1a4\n" +

@@ -8,6 +8,19 @@ import (
 
 func (p *Payer) nearDraw(b *book) bool { return b.Draw <= p.round+p.margin() }
 
+// Unsettled returns the first round for which voids may follow those that have been taken, given the first of an unanswered ticket.
+// It is 0 once the books are closed for good.
+func (p *Payer) Unsettled(unanswered ticket.Round) ticket.Round {
+	if p.stopping {
+		return 0
+	}
+	first := min(unanswered, p.round+p.margin()+1)
+	for b := range p.unsaid {
+		first = min(first, b.Draw)
+	}
+	return first
+}
+
 // Advance takes the ledger's round.
 func (p *Payer) Advance(now time.Time, round ticket.Round) {
 	if round == p.round {

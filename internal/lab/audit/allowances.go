@@ -39,7 +39,6 @@ const (
 	boughtAfterLoss
 	boughtElsewhere
 	voidNotFiled
-	voidShortBook
 	closedAfterFault
 	closedInTransit
 	workInTransit
@@ -90,7 +89,6 @@ var allowances = [allowanceCount]struct {
 	boughtAfterLoss:  {"bought_after_loss", boughtOnce, "the earlier result may have been lost, or have crossed its cancel"},
 	boughtElsewhere:  {"bought_elsewhere", boughtOnce, "the gateway failed or fell silent, and another, or a restarted one, took the segment"},
 	voidNotFiled:     {"void_not_filed", unearnedVoid, "the gateway had a fault, or could not reach the ledger, before the draw"},
-	voidShortBook:    {"void_short_book", unearnedVoid, "the rules draw books so soon that the draw came before the answer"},
 	closedAfterFault: {"closed_after_fault", closedForCause, "the gateway had a fault, was slow, or could not have listed the segment"},
 	closedInTransit:  {"closed_in_transit", closedForCause, "the sender came within 500 ms of falling a second behind"},
 	workInTransit:    {"work_in_transit", listable, "the task may have been sent in time"},

@@ -199,7 +199,7 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			return func() { ban.By = sec }
 		}},
 		{"a second copy is void, unless it crossed its cancel", []rule{earnedStands}, func(w *world) mend {
-			task, reply := w.work(other, 20*ms, w.right)
+			task, reply := w.hedge()
 			w.ledger.Books[1].Voids = []*tombolav1.Slice{{Size: 1}}
 			return func() { add(w, &record.Cancel{TaskKey: task.TaskKey, At: reply.At + ms}) }
 		}},

@@ -83,16 +83,33 @@ func (a *audit) hedgeAfter(rendition uint8) time.Duration {
 	return min(a.quickest[rendition]/2, 100*time.Millisecond)
 }
 
+// early reports whether an attempt began before it could have been a hedge.
+func (c *channel) early(s *slot, r *attempt) bool {
+	return c.before(r.At, s.firstBegan()+c.hedgeAfter(r.Rendition))
+}
+
+// awaited reports whether a listing needed an attempt's result, however short the time between them. It did if the only
+// two attempts that gave those bytes were a run and its check, and this one was neither held up nor taken away first.
+func (c *channel) awaited(s *slot, r *attempt) bool {
+	seen := s.shown[r.Rendition]
+	if seen == nil || !r.gave(seen.Hash) || c.heldUp(r, r.At-transit, c.arrivedBy(r)) || c.sluggish(r.At, c.arrivedBy(r)) {
+		return false
+	}
+	makers := slices.DeleteFunc(slices.Clone(s.attempts), func(o *attempt) bool { return !o.gave(seen.Hash) })
+	return len(makers) == 2 && c.sameIncarnation(makers[0], makers[1]) && !slices.ContainsFunc(makers, func(o *attempt) bool {
+		return !c.early(s, o) || c.run.Workers[o.Worker].Referee || r.cancelled < o.reply.At+c.run.ClockError
+	})
+}
+
 // checkConfirmed judges a job that had two attempts going before either could be a hedge. One was the other's
 // check, so the listed bytes need a referee's word, or two workers'.
 func (c *channel) checkConfirmed(s *slot, seen *sighting, makers []*attempt) {
 	maker := makers[0]
-	early := func(r *attempt) bool { return c.before(r.At, s.firstBegan()+c.hedgeAfter(r.Rendition)) }
 	i := slices.IndexFunc(s.attempts, func(r *attempt) bool {
 		going := r.delivered() || r.acknowledged || r.reply == nil && r.cancelled != record.Never
-		return r != maker && r.Rendition == maker.Rendition && going && early(r) && c.sameIncarnation(r, maker)
+		return r != maker && r.Rendition == maker.Rendition && going && c.early(s, r) && c.sameIncarnation(r, maker)
 	})
-	if i < 0 || !early(maker) || !c.breaks(checkAwaited, len(makers) == 1 && !c.run.Workers[maker.Worker].Referee) {
+	if i < 0 || !c.early(s, maker) || !c.breaks(checkAwaited, len(makers) == 1 && !c.run.Workers[maker.Worker].Referee) {
 		return
 	}
 	check := s.attempts[i]

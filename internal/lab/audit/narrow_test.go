@@ -42,6 +42,12 @@ func TestACancelExplainsOnlyAResultThatMayHaveFollowedItsListing(t *testing.T) {
 			w.voidLast()
 			return func() { top.At = 900 * ms }
 		}},
+		{"a check is void, though the listing needed it, unless it was a hedge", []rule{earnedStands}, func(w *world) mend {
+			task, reply := w.work(other, 11*ms, w.right)
+			w.cancel(task, 420*ms)
+			w.voidLast()
+			return func() { task.At, reply.At = 300*ms, 415*ms }
+		}},
 		{"a result is void, though its rendition was never listed", []rule{earnedStands}, func(w *world) mend {
 			w.segment.Outcome, *w.entry = record.Gap, record.Entry{Gap: true}
 			task, _ := w.hedge()
@@ -270,10 +276,11 @@ func TestABroadcasterDoesNotPayForTheNetworksTrouble(t *testing.T) {
 			w.work(other, 20*ms, w.right)
 			return func() { w.fault("kill", "gateway-1", sec, 2*sec) }
 		}},
-		{"short books do not explain a void that had time", []rule{unearnedVoid}, func(w *world) mend {
+		{"short books explain no missing void", []rule{unearnedVoid}, func(w *world) mend {
 			w.unpaidWinner()
 			w.ledger.Rules.BookRounds = 5
-			return func() { w.cut(300*ms, 9*sec, "honest") }
+			w.cut(300*ms, 9*sec, "honest")
+			return func() { w.cut(300*ms, 9*sec, "gateway-1", "ledger-1") }
 		}},
 		{"a cancelled task is not void at the draw", []rule{unearnedVoid}, func(w *world) mend {
 			w.abandon(other, 300*ms, 420*ms).Book.Draw = 6

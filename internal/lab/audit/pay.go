@@ -13,10 +13,8 @@ const (
 	// redeemRounds is how long after its draw a winner may stay unpaid.
 	redeemRounds = 12
 	// taskLife is the longest from the end of a source until a gateway learns that a task has no result: 6 s for the
-	// segment, 4 s for the answer to a cancel, and a second to spare. It uses a book for at least half of the book's life.
+	// segment, 4 s for the answer to a cancel, and a second to spare.
 	taskLife = 11 * time.Second
-	// cancelTimeout is how long a gateway waits for the answer to a cancel.
-	cancelTimeout = 4 * time.Second
 	// replacedBit makes the key under which a task's first ticket is judged, once another has replaced it.
 	replacedBit = 1 << 63
 )
@@ -64,7 +62,7 @@ func (c *channel) doubt(s *slot, r *attempt) allowance {
 	switch {
 	case c.mayBeLost(r):
 		return resultLost
-	case mayBeListed && c.mayBeLate(s, r) && !c.covered[r.TaskKey]:
+	case mayBeListed && c.mayBeLate(s, r) && !c.covered[r.TaskKey] && !c.awaited(s, r):
 		return resultLate
 	}
 	return none
@@ -143,10 +141,6 @@ func (b *book) checkUnearned() {
 		}
 		// A task that was held up may be read even after its draw.
 		answered := min(max(t.At+taskLife, t.declined.At), t.At+arrival+taskLife, b.arrivedBy(&attempt{Task: t.Task, reply: &record.Reply{At: t.declined.At}}))
-		// A full link drops packets, so one of its connections may still be backing off when the link has room again.
-		if b.shortBooks() && b.during(cuts(b.run.Narrow, b.run.Workers[t.Worker].Name, b.run.Gateways[t.Gateway]), t.At, t.declined.At) {
-			answered = max(answered, t.declined.At+cancelTimeout)
-		}
 		if !b.excuse(b.whyNotVoid(min(t.At, draw)-taskLife, answered, b.run.Gateways[t.Gateway])) {
 			b.report(unearnedVoid, "%s: the %s was replaced or had no result, but was not void at the draw at %s", b, b.describe(t), at(draw))
 		}
@@ -169,19 +163,13 @@ func (b *book) checkUnread() {
 func (b *book) whyNotVoid(from, known record.Time, gateways ...string) allowance {
 	draw := b.seeds[ticket.Round(b.last.Draw)].At
 	until := min(draw, known+recovery)
-	switch {
-	case b.shortBooks() && !b.before(known+transit, draw):
-		return voidShortBook
-	case b.ledgerShaky(from, until), slices.ContainsFunc(gateways, func(gateway string) bool {
+	if b.ledgerShaky(from, until) || slices.ContainsFunc(gateways, func(gateway string) bool {
 		return b.faulted(gateway, from, until) || b.cutFromLedger(gateway, from, until)
-	}):
+	}) {
 		return voidNotFiled
 	}
 	return none
 }
-
-// shortBooks reports whether the ledger's rules can draw a book before its gateway knows which tickets are void.
-func (a *audit) shortBooks() bool { return a.bookLife() < 2*(arrival+taskLife) }
 
 // bookLife is the longest that the ledger's rules let a book wait for its draw.
 func (a *audit) bookLife() time.Duration {

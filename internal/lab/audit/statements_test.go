@@ -161,13 +161,6 @@ func TestPayEndsAtTheFramesThatWereSent(t *testing.T) {
 			task.Book.Draw, repay.Book.Draw, b.Draw, b.State = 6, 6, 6, tombolav1.Book_STATE_RETURNED
 			return func() { w.voidLast() }
 		}},
-		{"an answer that a full link may have held is too late only for a short book", []rule{unearnedVoid}, func(w *world) mend {
-			w.abandon(other, 300*ms, 9*sec).Book.Draw = 6
-			b := w.ledger.Books[1]
-			b.Draw, b.State = 6, tombolav1.Book_STATE_RETURNED
-			w.run.Narrow = []record.Cut{{Nodes: []string{"other"}, Ended: 8 * sec}}
-			return func() { w.ledger.Rules.BookRounds = 6 }
-		}},
 		{"the new ticket is void", []rule{earnedStands}, func(w *world) mend {
 			closed(w)
 			w.voidLast()
