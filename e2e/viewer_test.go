@@ -209,7 +209,7 @@ func (v *viewer) confirm(told ...*segment) map[proof.Position]*proof.Proof {
 		shown, p := push.Gap, proofs[s.Position]
 		if p != nil {
 			require.Equal(v.n.t, s.Source, p.Source)
-			if shown = push.Partial; len(p.Receipts) == len(proof.DefaultLadder()) {
+			if shown = push.Partial; len(p.Receipts)+len(p.Seal.Derived) == len(proof.DefaultLadder()) {
 				shown = push.Listed
 			}
 		}

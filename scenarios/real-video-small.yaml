@@ -7,6 +7,7 @@ network:
   referee_slots: 4
   rules: {round_ms: 500, book_rounds: 30, probation_jobs: 1}
 video: {clip_segments: 2, remake_share: 0.3}
+settings: {source_rendition: true, audio_rendition: true}
 accounts:
   main: {count: 2}
 channels:

@@ -17,11 +17,17 @@ func (t *transcoding) planJobs() {
 	}
 }
 
-// madeAs returns the rung whose job makes this one's segment.
+// madeAs returns the rung whose job makes this one's segment: the lowest that would have the same picture.
+// Rungs of one height differ on purpose, and each is made.
 func (t *transcoding) madeAs(rung proof.Profile) proof.Profile {
 	ladder, frameRate := t.channel.Ladder, t.Header.FrameRate
 	if frameRate == 0 {
 		return ladder[len(ladder)-1]
+	}
+	for _, lower := range ladder {
+		if lower.Height < rung.Height && t.outline.SamePicture(frameRate, rung, lower) {
+			rung = lower
+		}
 	}
 	return rung
 }

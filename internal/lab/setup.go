@@ -133,7 +133,8 @@ func rulesOf(plan *scenario.Plan) (*tombolav1.Rules, error) {
 // cast makes the keys that the cluster lacks, and says who takes part.
 func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*record.Run, error) {
 	run := &record.Run{
-		Scenario: plan.Name, Network: c.Network.Key, Warmup: plan.Warmup, Duration: plan.Duration, Ladder: proof.DefaultLadder(),
+		Scenario: plan.Name, Network: c.Network.Key, Warmup: plan.Warmup, Duration: plan.Duration,
+		Ladder: plan.Settings.Renditions(), CheckPercent: plan.Settings.CheckPercent,
 		Gateways: plan.Nodes(scenario.RoleGateway), Ledgers: plan.Nodes(scenario.RoleLedger),
 	}
 	var errs []error
@@ -147,7 +148,9 @@ func cast(plan *scenario.Plan, c *cluster.Cluster, rules *tombolav1.Rules) (*rec
 	}
 	for _, channel := range plan.Channels {
 		usual := channel.Basis()
-		run.Channels = append(run.Channels, record.Channel{Name: channel.Name, Account: channel.Account, Width: usual.Width, Height: usual.Height})
+		run.Channels = append(run.Channels, record.Channel{
+			Name: channel.Name, Account: channel.Account, Width: usual.Width, Height: usual.Height, MadeAs: channel.MadeAs(),
+		})
 	}
 	for _, name := range plan.Operators {
 		newKey(c.OperatorKey(name))
@@ -175,7 +178,7 @@ func (s *Setup) register(ctx context.Context, run *record.Run) error {
 		accounts = append(accounts, &cluster.Account{Name: a.Name, Deposit: a.Deposit, Reserve: a.Reserve, RateCap: a.RateCap})
 	}
 	for _, c := range s.Plan.Channels {
-		accounts[c.Account].Channels = append(accounts[c.Account].Channels, cluster.Channel{Name: c.Name})
+		accounts[c.Account].Channels = append(accounts[c.Account].Channels, cluster.Channel{Name: c.Name, Settings: s.Plan.Settings.Record()})
 	}
 	// An operator is named once for each of its rates.
 	type offer struct {

@@ -30,7 +30,8 @@ type Account struct {
 type Channel struct {
 	Name string
 	// Ladder is the default unless set.
-	Ladder []*tombolav1.Profile
+	Ladder   []*tombolav1.Profile
+	Settings *tombolav1.ChannelSettings
 }
 
 // StreamKey returns the stream key that AddAccounts gives one of the account's channels.
@@ -84,6 +85,7 @@ func (c *Cluster) addAccount(ctx context.Context, a *Account) (err error) {
 		hash := proof.Sum([]byte(a.StreamKey(channel.Name)))
 		_, err := owner.CreateChannel(ctx, &tombolav1.CreateChannelRequest{
 			Name: channel.Name, Account: a.Name, Delegation: canon.Marshal(delegation), StreamKeyHash: hash[:], Ladder: channel.Ladder,
+			Settings: channel.Settings,
 		})
 		return err
 	})

@@ -66,7 +66,7 @@ func (a *audience) urlsFrom(gateway int) []string {
 func Run(ctx context.Context, cfg Config) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	a := &audience{Config: cfg, poison: cfg.Plan.Poison(), ladder: proof.DefaultLadder(), push: publisher.NewHTTPClient()}
+	a := &audience{Config: cfg, poison: cfg.Plan.Poison(), ladder: cfg.Plan.Settings.Renditions(), push: publisher.NewHTTPClient()}
 	transport, dialer := a.push.Transport.(*http.Transport), &dialer{shard: cfg.Shard}
 	transport.Proxy, transport.DialContext = nil, dialer.dial
 	for _, n := range cfg.Cluster.Gateways {
@@ -97,7 +97,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	for _, b := range broadcasters {
 		actors.Go(func() { b.run(ctx) })
-		for rendition := range a.ladder {
+		for rendition := range a.Plan.Service.Ms {
 			actors.Go(func() { a.observe(ctx, b.channel, rendition, b.schedule) })
 		}
 	}

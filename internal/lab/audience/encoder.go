@@ -40,7 +40,7 @@ func (a *audience) newEncoder(c *scenario.Channel, owner *identity.Identity) *en
 // run plays each broadcast, and has the observer follow it.
 func (e *encoder) run(ctx context.Context) {
 	var readers []*observer
-	for rendition := range e.ladder {
+	for rendition := range e.Plan.Service.Ms {
 		readers = append(readers, e.newObserver(e.channel, rendition))
 	}
 	var observers sync.WaitGroup

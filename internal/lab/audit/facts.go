@@ -94,7 +94,7 @@ func (a *audit) sortFile(path string) error {
 		case *record.Segment:
 			ofChannel(e.Channel, true, e)
 		case *record.Examination:
-			ofChannel(e.Channel, len(e.Outputs) == len(a.run.Ladder), e)
+			ofChannel(e.Channel, len(e.Outputs) == len(a.rungs()), e)
 		case *record.PushAttempt:
 			ofChannel(e.Channel, true, e)
 		case *record.Playlist:

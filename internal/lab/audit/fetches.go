@@ -121,8 +121,9 @@ func (a *audit) cutFromPeers(gateway string, from, to record.Time) bool {
 // listerFaulted reports whether a gateway that may have listed an entry had a fault between its making and a time.
 // That gateway is one of the holders for as long as it lives.
 func (c *channel) listerFaulted(s *slot, seen *sighting, by record.Time, kinds ...string) bool {
+	added := !c.run.Ladder[seen.read.Rendition].Transcoded() // Any gateway that had the source may have listed it.
 	return slices.ContainsFunc(s.attempts, func(r *attempt) bool {
-		return r.gave(seen.Hash) && c.faulted(c.run.Gateways[r.Gateway], r.reply.At, by, kinds...)
+		return (r.gave(seen.Hash) || added && r.reply != nil) && c.faulted(c.run.Gateways[r.Gateway], r.reply.At, by, kinds...)
 	})
 }
 

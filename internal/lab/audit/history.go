@@ -50,7 +50,7 @@ func (c *channel) noteEntry(seen *sighting) {
 		if known == nil {
 			continue
 		}
-		same := known.DurationMs == seen.DurationMs && known.Discontinuity == seen.Discontinuity
+		same := known.DurationMs == seen.DurationMs && known.Discontinuity == seen.Discontinuity && known.Date == seen.Date
 		if c.breaks(oneHistory, !same || r == int(rendition) && known.Entry != seen.Entry) {
 			c.report(oneHistory, "%s, but %s", c.describeEntry(known), c.describeEntry(seen))
 		}
@@ -73,8 +73,8 @@ func (c *channel) describeEntry(s *sighting) string {
 	if !s.Gap {
 		what = fmt.Sprintf("%.8s", s.Hash)
 	}
-	return fmt.Sprintf("%s is %s (%d ms, discontinuity %t) in %s",
-		c.job(s.Position, s.read.Rendition), what, s.DurationMs, s.Discontinuity, c.describe(s.read))
+	return fmt.Sprintf("%s is %s (%d ms, discontinuity %t, date %d) in %s",
+		c.job(s.Position, s.read.Rendition), what, s.DurationMs, s.Discontinuity, s.Date, c.describe(s.read))
 }
 
 // checkAnswers holds what the broadcaster was told against what viewers saw.

@@ -20,15 +20,19 @@ func (c *channel) checkOutputs(s *slot) error {
 		if err != nil {
 			return err
 		}
-		fits := slices.ContainsFunc(s.shown, func(seen *sighting) bool { return seen != nil && seen.Hash == outputs[seen.read.Rendition] })
+		fits := slices.ContainsFunc(s.shown, func(seen *sighting) bool {
+			return seen != nil && !seen.Gap && (seen.Hash == outputs[c.jobOf(seen.read.Rendition)] || seen.Hash == c.ownBytes(s, segment, seen.read.Rendition))
+		})
 		if fits || len(s.segments) == 1 {
 			s.listed, right = segment, outputs
 		}
 	}
 	for _, seen := range s.shown {
-		if seen != nil && !seen.Gap {
-			c.checkTrailer(s, seen)
-			c.checkOutput(s, seen, right != nil && seen.Hash == right[seen.read.Rendition])
+		if seen == nil || seen.Gap {
+			continue
+		}
+		if c.checkTrailer(s, seen); !c.checkAdded(s, seen) {
+			c.checkOutput(s, c.asJob(seen), right != nil && seen.Hash == right[c.jobOf(seen.read.Rendition)])
 		}
 	}
 	return nil
@@ -63,6 +67,7 @@ func (c *channel) checkOutput(s *slot, seen *sighting, right bool) {
 	}
 	c.checkWrong(s, seen, makers)
 	c.checkConfirmed(s, seen, makers)
+	c.checkFullyChecked(seen, makers)
 }
 
 func (c *channel) checkProofs() {

@@ -9,6 +9,9 @@ import (
 
 // checkPurchases judges each result that was paid for, against the earlier attempts of its job.
 func (c *channel) checkPurchases(s *slot) {
+	for _, r := range s.attempts {
+		c.checkNeeded(r)
+	}
 	// A position that was taken over has jobs of two sources, which the record does not tell apart.
 	if len(slices.DeleteFunc(slices.Clone(s.segments), wasRefused)) > 1 {
 		return
@@ -121,10 +124,10 @@ func (c *channel) startedOver(s *slot, r *attempt) bool {
 		if try.Gateway != r.Gateway || c.before(r.At, try.Received) {
 			return false
 		}
-		for rendition := range c.run.Ladder {
+		for rung := range c.rungs() {
 			var had, again bool
 			for _, o := range s.attempts {
-				if int(o.Rendition) == rendition && c.sameIncarnation(o, r) && !c.run.Workers[o.Worker].Referee {
+				if o.Rendition == c.jobOf(uint8(rung)) && c.sameIncarnation(o, r) && !c.run.Workers[o.Worker].Referee {
 					had = had || c.bought(o) && o.cancelled == record.Never && !c.mayBeLost(o) && c.before(o.reply.At, try.Received)
 					again = again || !c.before(o.At, try.Received) && !c.heldUp(o, try.Sent, o.At)
 				}

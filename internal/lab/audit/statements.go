@@ -100,7 +100,7 @@ func (c *channel) checkPrice(s *slot, r *attempt) {
 	length := r.trailer.DurationMs
 	picture, stated := c.run.Channels[r.Channel], &proof.Source{DurationMs: length, FrameRate: r.trailer.FrameRate, Frames: r.trailer.Frames, LeadIn: r.trailer.PreRoll}
 	// Too few jobs would make each pay for too much of the decoding. A shorter ladder has lost its highest rungs.
-	jobs := max(int(r.Jobs), len(c.run.Ladder)-int(r.Rendition))
+	jobs := max(int(r.Jobs), c.jobsFrom(r.Rendition))
 	price := work.Final(stated, picture.Width, picture.Height, jobs).Price(rate, c.run.Ladder[r.Rendition])
 	// A gateway that has no book for a cheaper ticket must void the rest of the first.
 	if r.replaced == nil && r.Slice.Size > price {

@@ -42,11 +42,11 @@ func (s *slot) examinationOf(segment *record.Segment) *record.Examination {
 	return s.examined[i]
 }
 
-// rightOutputs returns the hash of the one right output for each rendition of a segment.
+// rightOutputs returns the hash of the one right output for each rung of a segment.
 func (c *channel) rightOutputs(s *slot, segment *record.Segment) (hashes []proof.Hash, err error) {
 	e := s.examinationOf(segment)
 	if e == nil {
-		return segment.Outputs(c.run.Ladder)
+		return segment.Outputs(c.rungs())
 	}
 	for _, output := range e.Outputs {
 		hashes = append(hashes, output.Hash)
@@ -63,11 +63,11 @@ func (c *channel) checkVideo(s *slot) {
 	if c.breaks(sentFrames, e.Altered != "") {
 		c.report(sentFrames, "%s position %d, the encoder's segment %d: %s", c.Name, s.position, s.listed.Index, e.Altered)
 	}
-	for rendition, seen := range s.shown {
+	for rendition, seen := range s.shown[:len(c.rungs())] {
 		if !e.Remade || seen == nil || seen.Gap {
 			continue
 		}
-		right := e.Outputs[rendition]
+		right := e.Outputs[c.jobOf(uint8(rendition))]
 		if seen.Hash != right.Hash && slices.ContainsFunc(s.attempts, func(r *attempt) bool { return r.gave(seen.Hash) && r.reply.Quality != record.Right }) {
 			continue // A cheat's output is for checkOutput to judge.
 		}

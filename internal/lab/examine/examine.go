@@ -17,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -60,6 +61,7 @@ type source struct {
 	*slot
 	footage.Match
 	channel uint32
+	audio   proof.Hash
 }
 
 type examiner struct {
@@ -175,6 +177,9 @@ func (x *examiner) match() (map[captureKey]*source, error) {
 		if s.Match, err = stream.Match(data); err != nil {
 			continue
 		}
+		if info, err := mpegts.Scan(data); err == nil && len(info.Audio.Units) > 0 {
+			s.audio = proof.Sum(mpegts.Write(0, nil, info.Audio.Frames()))
+		}
 		key := captureKey{s.channel, s.Index}
 		if old := found[key]; old == nil || len(old.listed) == 0 || old.Short && old.slot == s.slot {
 			found[key] = s
@@ -201,7 +206,7 @@ func segmentOf(c *record.Capture, s *source) *record.Segment {
 }
 
 func (s *source) examination() *record.Examination {
-	e := &record.Examination{Channel: s.channel, Position: s.Statement.Position, Source: s.Statement.Hash, IngestedBy: s.At}
+	e := &record.Examination{Channel: s.channel, Position: s.Statement.Position, Source: s.Statement.Hash, IngestedBy: s.At, Audio: s.audio}
 	if s.Altered != nil {
 		e.Altered = s.Altered.Error()
 	}

@@ -186,6 +186,8 @@ type Entry struct {
 	DurationMs    uint32
 	Gap           bool
 	Discontinuity bool
+	// Date is EXT-X-PROGRAM-DATE-TIME in Unix ms, or 0.
+	Date int64
 }
 
 // Fields implements canon.Value.
@@ -196,6 +198,7 @@ func (e *Entry) Fields(c *canon.Codec) {
 	canon.U32(c, &e.DurationMs)
 	c.Bool(&e.Gap)
 	c.Bool(&e.Discontinuity)
+	canon.U64(c, &e.Date)
 }
 
 // A Fetch is one request for the bytes of an entry in the viewer's last playlist.

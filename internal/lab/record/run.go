@@ -32,14 +32,15 @@ type Run struct {
 	Sample uint32 `json:"sample,omitempty"`
 	// AllWins says that a sampled record has every Redemption and every paid book all the same.
 	AllWins bool `json:"all_wins,omitempty"`
-	// Ladder is the same for all channels.
-	Ladder    []proof.Profile `json:"ladder"`
-	Gateways  []string        `json:"gateways"`
-	Ledgers   []string        `json:"ledgers"`
-	Accounts  []Account       `json:"accounts"`
-	Channels  []Channel       `json:"channels"`
-	Operators []Operator      `json:"operators"`
-	Workers   []Worker        `json:"workers"`
+	// CheckPercent and Ladder are the same for all channels. Renditions that need no worker come last.
+	CheckPercent uint32          `json:"check_percent,omitempty"`
+	Ladder       []proof.Profile `json:"ladder"`
+	Gateways     []string        `json:"gateways"`
+	Ledgers      []string        `json:"ledgers"`
+	Accounts     []Account       `json:"accounts"`
+	Channels     []Channel       `json:"channels"`
+	Operators    []Operator      `json:"operators"`
+	Workers      []Worker        `json:"workers"`
 	// Cuts were made by the fault cut, or from outside the lab and declared when the hosts' records were merged.
 	Cuts []Cut `json:"cuts,omitempty"`
 	// Outages were declared there too. Their nodes were killed, or lost power, and were started again.
@@ -73,6 +74,8 @@ type Channel struct {
 	// Width and Height are the picture that it sends.
 	Width  int `json:"width"`
 	Height int `json:"height"`
+	// MadeAs, if the picture is small, gives for each rung the one whose job should make it.
+	MadeAs []int `json:"made_as,omitempty"`
 }
 
 // An Operator was given Funded before the load began, and pays its workers' bonds from that.

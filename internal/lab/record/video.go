@@ -59,6 +59,8 @@ type Examination struct {
 	Remade bool
 	// Outputs is by rendition.
 	Outputs []Output
+	// Audio is the hash of the source's audio as a segment of its own, or zero if it has none.
+	Audio proof.Hash
 }
 
 // An Output is the right one for a job: the lab's own if it was remade, and otherwise the first that an honest run gave.
@@ -77,6 +79,7 @@ func (e *Examination) Fields(c *canon.Codec) {
 	c.String(&e.Altered)
 	c.Bool(&e.Remade)
 	canon.List(c, &e.Outputs, proof.MaxRenditions)
+	e.Audio.Fields(c)
 }
 
 // Fields implements canon.Value.

@@ -50,6 +50,8 @@ type slot struct {
 	segment *record.Segment
 	// seen is by the observer, and witnessed by its witness.
 	seen, witnessed [renditions]sighting
+	// jobs is how many its segment needs, once worked has yielded it.
+	jobs int
 	// tasks is in order of time.
 	tasks []task
 	// replaced has the first tickets of those whose trailers brought another.
@@ -280,6 +282,7 @@ func (f *facts) worked(scope scenario.Scope) iter.Seq[*slot] {
 			if len(s.tasks) == 0 || int(at.channel) >= len(f.plan.Channels) {
 				continue
 			}
+			s.jobs = f.plan.Channels[at.channel].Jobs()
 			due := s.tasks[0].at
 			if s.segment != nil {
 				due = s.segment.Due

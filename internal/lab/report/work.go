@@ -28,11 +28,11 @@ type Work struct {
 
 // work divides by the segments that reached a worker, so that those that were turned away make nothing look cheaper.
 func (f *facts) work(scope scenario.Scope) Work {
-	var jobs, runs, declined, cancelled, refereed, copies int
+	var segments, jobs, runs, declined, cancelled, refereed, copies int
 	var valid, value ticket.Amount
 	dispatch, listing := histogram{}, histogram{}
 	for s := range f.worked(scope) {
-		jobs += renditions
+		jobs, segments = jobs+s.jobs, segments+1
 		for _, t := range s.replaced {
 			if t.stands() {
 				valid += t.slice.Size
@@ -73,7 +73,7 @@ func (f *facts) work(scope scenario.Scope) Work {
 	return Work{
 		WorkRatio: ratio(runs, jobs), PayRatio: ratio(valid, value),
 		Declined: ratio(declined, jobs), Cancelled: ratio(cancelled, jobs), Refereed: ratio(refereed, jobs),
-		SourceCopies: ratio(copies*renditions, jobs), StallHoldMs: holds.quantiles(), StalledJobs: holds.count(),
+		SourceCopies: ratio(copies, segments), StallHoldMs: holds.quantiles(), StalledJobs: holds.count(),
 		DispatchMs: dispatch.quantiles(), ListingMs: listing.quantiles(),
 	}
 }

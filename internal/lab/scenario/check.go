@@ -22,6 +22,7 @@ func (s *Scenario) check() error {
 	need(n.Ledgers > 0 && n.PlaylistGroups > 0 && n.RefereeSlots > 0 && n.Referees >= 0, "network needs ledgers, playlist_groups and referee_slots above 0")
 	need(n.MTU >= 1280 && n.MTU <= 65535, "network.mtu must be from 1280 to 65535")
 	need(len(s.Service.Ms) == len(proof.DefaultLadder()), "service.ms needs %d times, one for each rendition", len(proof.DefaultLadder()))
+	need(s.Settings.CheckPercent >= 5 && s.Settings.CheckPercent <= 100, "settings.check_percent must be from 5 to 100")
 	need(s.Operators.Count > 0, "operators.count must be above 0")
 	need(s.Viewers.Crowd >= 0 && s.Viewers.CrowdFromS >= 0, "viewers.crowd and crowd_from_s cannot be negative")
 	need(s.Viewers.Count >= 0 && s.Viewers.HotShare >= 0 && s.Viewers.HotShare <= 1, "viewers needs a count from 0 up, and a hot_share from 0 to 1")

@@ -23,6 +23,12 @@ network:
 gateway: {}        # Goes into the gateway section of each gateway's config.
 ledger: {}         # Likewise.
 
+# Of every channel, as `tombola channel set` takes them. A probe follows each rendition that they add.
+settings:
+  check_percent: 5
+  source_rendition: false
+  audio_rendition: false   # Filler has no audio, so only real video lists it.
+
 service:
   ms: [400, 250, 150, 100]   # The median CPU time for each rendition of two seconds, at cost 1 and speed 1.
   sigma: 0.1

@@ -62,6 +62,7 @@ func (s *Scenario) Plan() (*Plan, error) {
 	p := &Plan{Scenario: s, Warmup: Seconds(s.WarmupS), Duration: Seconds(s.DurationS)}
 	p.planChannels()
 	p.planViewers()
+	p.planAddedProbes()
 	p.planWorkers()
 	return p, errors.Join(p.planSites(), p.planFaults(), p.planLinks(), p.planBudgets())
 }

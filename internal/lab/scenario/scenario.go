@@ -16,11 +16,12 @@ type Scenario struct {
 	Scratch        string `yaml:"scratch"`
 	MergedSegments int    `yaml:"merged_segments"`
 
-	Network Network        `yaml:"network"`
-	Gateway map[string]any `yaml:"gateway"`
-	Ledger  map[string]any `yaml:"ledger"`
-	Service Service        `yaml:"service"`
-	Video   Video          `yaml:"video"`
+	Network  Network        `yaml:"network"`
+	Gateway  map[string]any `yaml:"gateway"`
+	Ledger   map[string]any `yaml:"ledger"`
+	Service  Service        `yaml:"service"`
+	Settings Settings       `yaml:"settings"`
+	Video    Video          `yaml:"video"`
 
 	Accounts  map[string]Accounts `yaml:"accounts"`
 	Channels  map[string]Channels `yaml:"channels"`
