@@ -1,5 +1,20 @@
 const maxAttempts = 4;
 const maxBytes = 32 << 20;
+// A request that is silent for hedgeMs is made at the next gateway too. Each false alarm doubles that, up to slowestHedgeMs.
+const hedgeMs = 500;
+const slowestHedgeMs = 2000;
+// The preferred gateway may be a CDN, so one that only lost a race is tried again after this long.
+const returnMs = 30_000;
+
+/**
+ * One gateway's part in a request.
+ * @typedef {object} Attempt
+ * @property {string} base
+ * @property {AbortSignal} signal
+ * @property {number} hedgeMs
+ * @property {() => void} hedge asks the next gateway too
+ * @property {() => void} spoke withdraws the hedge
+ */
 
 export class HttpError extends Error {
   /**
@@ -18,6 +33,8 @@ export class Silence extends Error {}
 /** The gateways that can serve a channel, and the one in use. Any of them tells the same history. */
 export class Gateways {
   #index = 0;
+  #hedgeMs = hedgeMs;
+  #returnAt = Infinity;
 
   /**
    * @param {string[]} bases each gateway's URL of the channel's folder, the preferred one first
@@ -29,48 +46,101 @@ export class Gateways {
   }
 
   /**
-   * Runs attempt on the gateway in use, and on the next ones while it fails. All gateways would
-   * give the same 4xx answer, so that ends it at once.
+   * Runs attempt on the gateway in use, and on the next ones while it fails or is silent. The first to
+   * succeed is used from then on. All gateways would give the same 4xx answer, so that ends it at once.
    * @template T
    * @param {AbortSignal} signal
-   * @param {(base: string) => Promise<T>} attempt
+   * @param {(attempt: Attempt) => Promise<T>} attempt
+   * @returns {Promise<T>}
    */
-  async withFailover(signal, attempt) {
-    for (let left = Math.min(this.bases.length, maxAttempts); ; ) {
-      const index = this.#index;
-      try {
-        const result = await attempt(this.bases[index]);
-        this.onServed(this.bases[index]);
-        return result;
-      } catch (error) {
-        if (signal.aborted || (error instanceof HttpError && error.status < 500)) throw error;
-        if (index === this.#index) this.#index = (index + 1) % this.bases.length;
-        if (--left === 0) throw error;
-      }
-    }
+  withFailover(signal, attempt) {
+    if (performance.now() >= this.#returnAt) [this.#index, this.#returnAt] = [0, Infinity];
+    const { bases } = this;
+    const first = this.#index;
+    /** @type {AbortController[]} in the order in which they began; one that has ended is aborted */
+    const tries = [];
+    /** @param {number} from */
+    const withdraw = (from) => {
+      for (const later of tries.splice(from)) later.abort();
+    };
+    return new Promise((resolve, reject) => {
+      /** @param {number} turn */
+      const begin = async (turn) => {
+        if (turn !== tries.length || turn === Math.min(bases.length, maxAttempts)) return;
+        const index = (first + turn) % bases.length;
+        const own = new AbortController();
+        tries.push(own);
+        const spoke = () => {
+          if (own.signal.aborted || tries.length === turn + 1) return;
+          this.#hedgeMs = Math.min(2 * this.#hedgeMs, slowestHedgeMs);
+          withdraw(turn + 1);
+        };
+        try {
+          const result = await attempt({
+            base: bases[index],
+            signal: AbortSignal.any([signal, own.signal]),
+            hedgeMs: this.#hedgeMs,
+            hedge: () => own.signal.aborted || begin(turn + 1),
+            spoke,
+          });
+          if (own.signal.aborted) return;
+          if (turn > 0) this.#index = index;
+          else this.#hedgeMs = Math.max(hedgeMs, 0.95 * this.#hedgeMs);
+          if (turn > 0 && first === 0 && !tries[0].signal.aborted) this.#returnAt = performance.now() + returnMs;
+          withdraw(0);
+          this.onServed(bases[index]);
+          resolve(result);
+        } catch (error) {
+          if (own.signal.aborted) return;
+          own.abort();
+          if (signal.aborted || (error instanceof HttpError && error.status < 500)) {
+            withdraw(0);
+          } else {
+            if (index === this.#index) this.#index = (index + 1) % bases.length;
+            begin(turn + 1);
+          }
+          if (tries.every((t) => t.signal.aborted)) reject(error);
+        }
+      };
+      begin(0);
+    });
   }
 }
 
 /**
- * @param {string} url
- * @param {AbortSignal} signal
+ * @param {Attempt} attempt
+ * @param {string} path
  * @param {object} [options]
  * @param {number} [options.silenceMs] a little longer than a segment unless set, since a blocking reload waits for one
+ * @param {boolean} [options.held] the gateway may hold the request, so its silence is no reason to ask another
  * @param {(loaded: number, total: number) => void} [options.onProgress] called first when the headers arrive
  */
-export async function download(url, signal, { silenceMs = 2500, onProgress } = {}) {
+export async function download(attempt, path, { silenceMs = 2500, held = false, onProgress } = {}) {
   const stop = new AbortController();
-  const silent = () => setTimeout(() => stop.abort(new Silence("the gateway went silent")), silenceMs);
-  let timer = silent();
+  /** @type {ReturnType<typeof setTimeout>[]} */
+  let timers = [];
+  let hedged = false;
+  /** @param {boolean} hedging */
+  const listen = (hedging) => {
+    timers.forEach(clearTimeout);
+    if (hedged) attempt.spoke();
+    hedged = false;
+    timers = [setTimeout(() => stop.abort(new Silence("the gateway went silent")), silenceMs)];
+    const hedge = () => {
+      hedged = true;
+      attempt.hedge();
+    };
+    if (hedging) timers.push(setTimeout(hedge, attempt.hedgeMs));
+  };
+  listen(!held);
   try {
-    const response = await fetch(url, { signal: AbortSignal.any([signal, stop.signal]) });
+    const response = await fetch(attempt.base + path, { signal: AbortSignal.any([attempt.signal, stop.signal]) });
     if (!response.ok || !response.body) throw new HttpError(response.status, await response.text());
     const reader = response.body.getReader();
     const chunks = [];
     for (let loaded = 0; loaded <= maxBytes; ) {
       onProgress?.(loaded, Number(response.headers.get("Content-Length")));
-      clearTimeout(timer);
-      timer = silent();
+      listen(true);
       const { value } = await reader.read();
       if (!value) return new Uint8Array(await new Blob(chunks).arrayBuffer());
       chunks.push(value);
@@ -78,7 +148,7 @@ export async function download(url, signal, { silenceMs = 2500, onProgress } = {
     }
     throw new Error(`the response is over the limit of ${maxBytes} bytes`);
   } finally {
-    clearTimeout(timer);
+    timers.forEach(clearTimeout);
     stop.abort();
   }
 }

@@ -1,5 +1,5 @@
 /** @import { Fragment, FragmentLoaderContext, Loader, LoaderCallbacks, LoaderConfiguration, LoaderContext } from "hls.js" */
-/** @import { Gateways } from "./gateways.js" */
+/** @import { Attempt, Gateways } from "./gateways.js" */
 /** @import { Verdict, Wanted } from "./proof.js" */
 import { LoaderContextType, LoadStats } from "hls.js";
 import { download, HttpError, Silence } from "./gateways.js";
@@ -89,45 +89,46 @@ export function verifyingLoader(source) {
       const path = href.slice(source.base.length);
       /**
        * @template T
-       * @param {(base: string) => Promise<T>} attempt
+       * @param {(attempt: Attempt) => Promise<T>} attempt
        */
       const get = (attempt) => source.gateways.withFailover(this.#stop.signal, attempt);
       switch (context.type) {
         case LoaderContextType.MANIFEST:
           // At a broadcast's start, a gateway holds this for up to 6 s.
-          return utf8.decode(await get((base) => this.#download(base + path, 8000)));
+          return utf8.decode(await get((at) => this.#download(at, path, { silenceMs: 8000, held: true })));
         case LoaderContextType.LEVEL:
-          return utf8.decode(await get((base) => this.#playlist(base + path)));
+          return utf8.decode(await get((at) => this.#playlist(at, path)));
         case LoaderContextType.MEDIA_FRAGMENT:
-          return get((base) => this.#segment(base, path, /** @type {FragmentLoaderContext} */ (context).frag));
+          return get((at) => this.#segment(at, path, /** @type {FragmentLoaderContext} */ (context).frag));
       }
       throw new Refusal(`no proof covers a ${context.type}`);
     }
 
-    /** @param {string} url */
-    async #playlist(url) {
+    /**
+     * @param {Attempt} at
+     * @param {string} path
+     */
+    async #playlist(at, path) {
+      const held = path.includes("_HLS_msn=");
       try {
-        return await this.#download(url);
+        return await this.#download(at, path, { held });
       } catch (error) {
         // A late segment is no reason to leave a gateway. A reload that does not block tells it from a dead one.
-        if (error instanceof Silence && url.includes("_HLS_msn=")) return this.#download(url.split("?")[0], 1500);
+        if (error instanceof Silence && held) return this.#download(at, path.split("?")[0], { silenceMs: 1500 });
         throw error;
       }
     }
 
     /**
-     * @param {string} base
+     * @param {Attempt} at
      * @param {string} path
      * @param {Fragment} fragment
      */
-    async #segment(base, path, fragment) {
+    async #segment(at, path, fragment) {
       const { network, channel } = source;
       if (typeof fragment.sn !== "number") throw new Refusal("no proof covers an initialisation segment");
       const wanted = { network, channel, position: fragment.sn, rendition: renditionOf(fragment.baseurl) };
-      const [segment, proof] = await Promise.all([
-        this.#download(base + path),
-        download(`${base}${wanted.position}.proof`, this.#stop.signal),
-      ]);
+      const [segment, proof] = await Promise.all([this.#download(at, path), download(at, `${wanted.position}.proof`)]);
       let verdict;
       try {
         verdict = verifySegment(wanted, proof, segment);
@@ -141,14 +142,15 @@ export function verifyingLoader(source) {
     }
 
     /**
-     * @param {string} url
-     * @param {number} [silenceMs]
+     * @param {Attempt} at
+     * @param {string} path
+     * @param {{ silenceMs?: number, held?: boolean }} [options]
      */
-    async #download(url, silenceMs) {
+    async #download(at, path, options) {
       const { stats } = this;
       stats.loading.start = performance.now(); // Time lost on a dead gateway says nothing of the viewer's bandwidth.
-      const data = await download(url, this.#stop.signal, {
-        silenceMs,
+      const data = await download(at, path, {
+        ...options,
         onProgress(loaded, total) {
           if (loaded === 0) stats.loading.first = performance.now();
           Object.assign(stats, { loaded, total });

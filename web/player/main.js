@@ -96,7 +96,7 @@ function play(hls) {
 async function hasEnded(playlist) {
   const { signal } = new AbortController();
   try {
-    const text = await gateways.withFailover(signal, (gateway) => download(gateway + playlist, signal));
+    const text = await gateways.withFailover(signal, (at) => download(at, playlist));
     return new TextDecoder().decode(text).includes("#EXT-X-ENDLIST");
   } catch {
     return false; // Starting again shows the cause.

@@ -24,7 +24,9 @@ const (
 	// It gives up a request after requestSilence, and the plain reload that follows a blocking one after recheckSilence.
 	requestSilence = 2500 * time.Millisecond
 	recheckSilence = 1500 * time.Millisecond
-	maxAttempts    = 4
+	// Any request but a blocking reload is also made at the next gateway after hedgeAfter.
+	hedgeAfter  = 500 * time.Millisecond
+	maxAttempts = 4
 	// offAirRetry is the pause before it looks again for a broadcast.
 	offAirRetry = 2 * time.Second
 	// The pause after an error doubles from errorRetry to maxErrorRetry.
@@ -113,11 +115,16 @@ func (p *player) note(kind record.PlaybackKind, from, to record.Time) {
 func (p *player) failover(ctx context.Context, r *reader, request func() int) (status int) {
 	for left := min(len(p.order), maxAttempts); left > 0 && ctx.Err() == nil; left-- {
 		current := p.current.Load()
-		r.gateway = p.order[int(current)%len(p.order)]
-		if status = request(); status != 0 && status < http.StatusInternalServerError {
+		asked := p.order[int(current)%len(p.order)]
+		r.gateway, r.hedge = asked, new(p.order[int(current+1)%len(p.order)])
+		status = request()
+		answered := status != 0 && status < http.StatusInternalServerError
+		if !answered || r.gateway != asked {
+			p.current.CompareAndSwap(current, current+1)
+		}
+		if answered {
 			break
 		}
-		p.current.CompareAndSwap(current, current+1)
 	}
 	return status
 }

@@ -30,7 +30,8 @@ func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 		source += string(text)
 	}
 	for _, want := range []string{
-		fmt.Sprintf("silenceMs = %d,", requestSilence.Milliseconds()), fmt.Sprintf(`url.split("?")[0], %d)`, recheckSilence.Milliseconds()),
+		fmt.Sprintf("silenceMs = %d,", requestSilence.Milliseconds()), fmt.Sprintf(`path.split("?")[0], { silenceMs: %d })`, recheckSilence.Milliseconds()),
+		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()),
 		fmt.Sprintf("maxAttempts = %d;", maxAttempts), fmt.Sprintf("retryMs = %d;", offAirRetry.Milliseconds()),
 		fmt.Sprintf("initialLiveManifestSize: %d,", initialSegments), fmt.Sprintf("maxLiveSyncPlaybackRate: %v,", catchUpRate),
 	} {
@@ -84,7 +85,7 @@ func twoGateways(t *testing.T, listed int) (a *audience, dir string) {
 
 func TestPlayerSitsOutAPausedGatewayOnItsBuffer(t *testing.T) {
 	t.Parallel()
-	for listed, stalls := range map[int]int{2: 1, 5: 0} {
+	for _, listed := range []int{2, 5} {
 		t.Run(fmt.Sprint(listed, " listed"), func(t *testing.T) {
 			t.Parallel()
 			a, dir := twoGateways(t, listed)
@@ -102,8 +103,8 @@ func TestPlayerSitsOutAPausedGatewayOnItsBuffer(t *testing.T) {
 				}
 			}))
 			silence := seen[record.Silence][0]
-			require.GreaterOrEqual(t, silence.To-silence.From, requestSilence+recheckSilence)
-			require.Len(t, seen[record.Stall], stalls)
+			require.GreaterOrEqual(t, silence.To-silence.From, requestSilence+hedgeAfter)
+			require.Empty(t, seen[record.Stall])
 		})
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"math"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
@@ -22,6 +23,8 @@ type reader struct {
 	path    string
 	// gateway is the one to ask, modulo their number.
 	gateway int
+	// hedge, if set, is the gateway to ask too when that one is silent.
+	hedge *int
 	// idleTimeout starts a request's time anew whenever bytes arrive.
 	idleTimeout bool
 	// entries is the last playlist, end the position after it, and ended whether it was closed.
@@ -45,11 +48,18 @@ func (r *reader) get(path string, deadline record.Time, use func(body []byte)) r
 	if r.idleTimeout {
 		limit.idle = deadline - e.Sent
 	}
-	status := r.gateways[e.Gateway].get(path, limit, func(status int, body []byte) {
+	take := func(status int, body []byte) {
 		if e.Received = r.Clock.Now(); status == http.StatusOK {
 			use(body)
 		}
-	})
+	}
+	var status int
+	if r.hedge == nil || strings.Contains(path, "_HLS_msn=") {
+		status = r.gateways[e.Gateway].get(path, limit, take)
+	} else {
+		status = r.race(path, limit, take)
+		e.Gateway = uint16(r.gateway % len(r.gateways))
+	}
 	if e.Status = uint16(status); status == 0 {
 		e.Received = r.Clock.Now()
 	}

@@ -1,0 +1,116 @@
+// Runs the player's failover against gateways that answer only when told to, on a clock that moves only when told to.
+import assert from "node:assert/strict";
+import { download, Gateways, HttpError } from "../player/gateways.js";
+
+let now = 0;
+const timers = new Set();
+globalThis.clearTimeout = (timer) => timers.delete(timer);
+globalThis.setTimeout = (run, ms) => {
+  const timer = { run, at: now + ms };
+  timers.add(timer);
+  return timer;
+};
+performance.now = () => now;
+
+/** @type {Record<string, { answer: (status: number, body?: BodyInit) => void, signal: AbortSignal }>} */
+let asked = {};
+globalThis.fetch = (url, options) =>
+  new Promise((resolve, reject) => {
+    const signal = /** @type {AbortSignal} */ (options?.signal);
+    signal.addEventListener("abort", () => reject(signal.reason));
+    asked[String(url)] = { signal, answer: (status, body = "ok") => resolve(new Response(body, { status })) };
+  });
+
+/** @param {number} ms */
+async function pass(ms) {
+  now += ms;
+  for (const timer of timers) if (timer.at <= now && timers.delete(timer)) timer.run();
+  await new Promise(setImmediate);
+}
+
+let served = "";
+const open = () => new Gateways(["a", "b", "c"], (base) => (served = base));
+
+/** @param {Gateways} gateways */
+function request(gateways, held = false) {
+  asked = {};
+  return gateways.withFailover(new AbortController().signal, (at) => download(at, "", { held }));
+}
+
+/**
+ * @param {Gateways} gateways
+ * @param {string} base
+ */
+async function isServedBy(gateways, base) {
+  const done = request(gateways);
+  assert.deepEqual(Object.keys(asked), [base]);
+  asked[base].answer(200);
+  await done;
+}
+
+const cases = {
+  async "a silent gateway is left after half a second, and tried again later"() {
+    const gateways = open();
+    const done = request(gateways);
+    await pass(499);
+    assert.equal(asked.b, undefined);
+    await pass(1);
+    asked.b.answer(200);
+    await done;
+    assert.equal(served, "b");
+    assert.ok(asked.a.signal.aborted);
+    await isServedBy(gateways, "b");
+    await pass(30_000);
+    await isServedBy(gateways, "a");
+  },
+  async "a slow gateway is kept, and gets longer next time"() {
+    const gateways = open();
+    const done = request(gateways);
+    await pass(500);
+    const body = new TransformStream();
+    asked.a.answer(200, body.readable);
+    await pass(0);
+    assert.ok(asked.b.signal.aborted, "the same bytes are not loaded twice");
+    await body.writable.close();
+    await done;
+    const again = request(gateways);
+    await pass(900);
+    assert.deepEqual(Object.keys(asked), ["a"]);
+    asked.a.answer(200);
+    await again;
+  },
+  async "a held request is not hedged"() {
+    const done = request(open(), true);
+    await pass(2400);
+    assert.deepEqual(Object.keys(asked), ["a"]);
+    asked.a.answer(200);
+    await done;
+  },
+  async "a gateway that failed is left for good"() {
+    const gateways = open();
+    const done = request(gateways);
+    asked.a.answer(503);
+    await pass(0);
+    asked.b.answer(200);
+    await done;
+    await pass(60_000);
+    await isServedBy(gateways, "b");
+  },
+  async "a 4xx ends the request, and so does the last gateway's failure"() {
+    const refused = assert.rejects(request(open()), HttpError);
+    asked.a.answer(404);
+    await refused;
+    assert.deepEqual(Object.keys(asked), ["a"]);
+
+    const failed = assert.rejects(request(open()), /went silent/);
+    for (let i = 0; i < 7; i++) await pass(500);
+    await failed;
+    assert.deepEqual(Object.keys(asked), ["a", "b", "c"]);
+  },
+};
+
+for (const [name, run] of Object.entries(cases)) {
+  console.log(name);
+  await run();
+}
+console.log("all passed");
