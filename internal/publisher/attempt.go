@@ -33,10 +33,16 @@ type reply struct {
 }
 
 // A sign is what an attempt shows of its gateway.
-type sign uint8
+type sign struct {
+	kind signKind
+	// next is how soon the gateway has promised another, or 0.
+	next time.Duration
+}
+
+type signKind uint8
 
 const (
-	connected sign = iota
+	connected signKind = iota
 	heartbeat
 	opened
 	ended
@@ -105,18 +111,19 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 	req, err := s.newRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(conn httptrace.GotConnInfo) {
 			if !conn.WasIdle {
-				report(connected)
+				report(sign{kind: connected})
 			}
 		},
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
 			switch s.observeClock(g, http.Header(header)); header.Get(push.HeaderProgress) {
 			case push.Answered:
 				endBody()
-				report(heartbeat)
+				report(sign{kind: heartbeat})
 			case push.Opened:
-				report(opened)
+				ms, _ := strconv.ParseUint(header.Get(push.HeaderNextSign), 10, 16) // Without a number there is no promise.
+				report(sign{opened, time.Duration(ms) * time.Millisecond})
 			default:
-				report(heartbeat)
+				report(sign{kind: heartbeat})
 			}
 			return nil
 		},

@@ -55,6 +55,8 @@ type race struct {
 	timer *time.Timer
 	// due is when the timer should fire. It is zero while nothing is owed.
 	due time.Time
+	// promised says that it waits for a sign that a gateway has promised before the trailer.
+	promised bool
 	// owedSince is when the silence began.
 	owedSince time.Time
 
@@ -114,12 +116,12 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 		case timedOut:
 			r.timeOut(ctx)
 		case e == nil:
-		case e.sign != ended:
+		case e.sign.kind != ended:
 			r.hear(e.gateway, e.sign)
 		case e.err != nil:
 			err = r.fail(ctx, e.gateway, e.err)
 		default:
-			if r.hear(e.gateway, ended); e.gateway != first {
+			if r.hear(e.gateway, e.sign); e.gateway != first {
 				s.settle(e.gateway)
 			}
 			return e.reply, nil
@@ -141,7 +143,7 @@ func (r *race) age() time.Duration {
 }
 
 func (r *race) wait(d time.Duration) {
-	r.due = time.Now().Add(d)
+	r.due, r.promised = time.Now().Add(d), false
 	r.timer.Reset(d)
 }
 
@@ -156,7 +158,7 @@ func (r *race) noticeEnd() error {
 	}
 	r.arriving, r.since = nil, now.Trailer.Ingested
 	r.unanswered.Sent(&r.request.segment.name, r.since)
-	if r.due.IsZero() {
+	if r.due.IsZero() || r.promised {
 		r.owedSince = time.Now()
 		r.wait(r.quiet - push.Quiet + min(push.TrailerQuiet+r.lanes[r.latest].openedIn, push.Quiet))
 	}
@@ -169,16 +171,16 @@ func (r *race) hear(i int, s sign) {
 	if l.dropped {
 		return
 	}
-	if s != connected {
+	if s.kind != connected {
 		r.misjudged = r.misjudged || r.left == i+1 || (r.left != 0 && !l.spoke && time.Since(l.began) >= push.Quiet)
 		l.spoke = true
 	}
 	r.owedSince = time.Now()
-	if o := r.request.segment; s == opened && o.opened != nil {
+	if o := r.request.segment; s.kind == opened && o.opened != nil {
 		o.opened()
 		o.opened = nil
 	}
-	if s != opened || r.arriving == nil {
+	if s.kind != opened || r.arriving == nil {
 		r.wait(r.quiet)
 		return
 	}
@@ -186,7 +188,10 @@ func (r *race) hear(i int, s sign) {
 		l.openedIn = max(time.Since(l.began), 1)
 	}
 	r.latest, r.due = i, time.Time{}
-	r.timer.Stop()
+	if r.timer.Stop(); s.next > 0 {
+		r.wait(s.next + r.quiet - push.Quiet + push.TrailerQuiet)
+		r.owedSince, r.promised = time.Now().Add(s.next), true
+	}
 	for k := range r.lanes {
 		if other := &r.lanes[k]; k != i && other.cancel != nil {
 			other.dropped = true
@@ -253,7 +258,7 @@ func (r *race) launch(ctx context.Context, i int) {
 	go func() {
 		defer cancel()
 		got, err := r.attempt(attempting, &r.gateways[i], r.request, func(s sign) { post(event{gateway: i, sign: s}) })
-		post(event{i, ended, got, err})
+		post(event{i, sign{kind: ended}, got, err})
 	}()
 }
 

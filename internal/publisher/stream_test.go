@@ -76,7 +76,7 @@ func TestAGatewayHasASegmentFromItsFirstFrame(t *testing.T) {
 			assert.Equal(f.t, lastChunkWork, f.streamed(s, 100, g))
 		}
 		assert.Equal(f.t, 3*(frames-1)*frameTime, g.followedFor())
-		assert.EqualValues(f.t, 3, g.heartbeats.Load(), "only each header was owed an interim answer")
+		assert.EqualValues(f.t, 6, g.heartbeats.Load(), "each header was owed an interim answer, and one early sign")
 		assert.EqualValues(f.t, 1, g.accepted.Load())
 		assert.Zero(f.t, f.gateways[1].accepted.Load())
 	})
@@ -93,7 +93,8 @@ func TestFailoverInMidSegment(t *testing.T) {
 		"overloaded":              {func() behaviour { return behaviour{refusal: ingest.ErrOverloaded} }, 0, lastChunkWork},
 		"cut off from the ledger": {func() behaviour { return behaviour{cutOff: true} }, 0, lastChunkWork},
 		"paused before":           {paused, 0, lastChunkWork},
-		"paused during":           {paused, time.Second, push.TrailerQuiet + work},
+		"paused during":           {paused, time.Second, lastChunkWork},
+		"paused near the end":     {paused, 1500 * time.Millisecond, push.TrailerQuiet + work},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withFleet(t, 2, func(f *fleet) {

@@ -3,6 +3,7 @@ package httppush
 import (
 	"io"
 	"net/http"
+	"strconv"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,14 +57,28 @@ func (p *progress) submitted(toCome time.Duration) {
 	}
 }
 
-// open answers a header. Nothing more is owed until the trailer, which a slow link may be holding up once it is due.
+// open answers a header.
 func (p *progress) open() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if p.opened = true; p.w != nil && !p.trailerDue.IsZero() {
-		p.send(push.Opened)
-		p.timer.Reset(max(time.Until(p.trailerDue), 0) + push.TrailerHeartbeat)
+		p.sendOpened()
 	}
+}
+
+// sendOpened gives a sign, and times the next: the early one, or else when a slow link may be holding up the trailer.
+func (p *progress) sendOpened() {
+	next := push.Heartbeat
+	switch left := time.Until(p.trailerDue); {
+	case left > push.EarlySign+push.TrailerHeartbeat:
+		next = left - push.EarlySign
+		p.w.Header()[push.HeaderNextSign] = []string{strconv.FormatInt(next.Milliseconds(), 10)}
+		defer delete(p.w.Header(), push.HeaderNextSign)
+	case left > 0:
+		next = left + push.TrailerHeartbeat
+	}
+	p.send(push.Opened)
+	p.timer.Reset(next)
 }
 
 func (p *progress) trailerCame() {
@@ -81,7 +96,8 @@ func (p *progress) tick() {
 	case p.w == nil:
 		return
 	case p.opened:
-		p.send(push.Opened)
+		p.sendOpened()
+		return
 	case !p.handed && p.arrived.Swap(false):
 		p.w.WriteHeader(http.StatusProcessing)
 	}
