@@ -81,7 +81,7 @@ The old audit passed the records of `referees-cut` and `one-way`. Three things c
 
 - A gateway that had lost its peers went on buying for 3 s, since it waited as long as for an election. It now stops in under 1 s.
 - A ticket now stands until its cancel is answered, up to 10 s. The tests' books are drawn 2 s after their last use, so `slow` paid for
-  318 of 322 tasks that had no result. That is `void_short_book`. It applies only to books that last under 22 s.
+  318 of 322 tasks that had no result. That is `void_short_book`. It is [gone now](late-voids.md).
 - In `narrow`, links that are aborted take 28 to 96 of about 500 honest results with them. The rule allows that, and it is unpaid work.
 
 ## Wrong guesses
@@ -141,6 +141,9 @@ Books of real length need no such excuse, and show what the short ones hide: 43 
 
 `gateway-cut` had bounded second purchases at 5% of results. A gateway now has a segment of every channel in flight, where it had a fifth of them.
 Its six channels each lost one, with checks: 48 results, or 8%. The bound is now those 48.
+
+A build that cancels and voids a timely check was caught only with whole segments. When streamed, all renditions end within the 500 ms of transit, so any result may have been late.
+But if a run and its check are the only two makers of a listed output, the listing needed both. With that, the streamed run breaks 71 of 612 cases, and 6 are excused.
 
 ## What it cannot see
 

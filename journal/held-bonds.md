@@ -73,6 +73,8 @@ that the released build applied, and compares the result with the snapshot that 
 - The simulator convicts one of three workers. In its 50 usual seeds, 130 held wins were paid, 31 were forfeited, and overturned evidence came again 58 times. With overturns twice as likely, only 4 were forfeited, which was too few to rely on.
 - The linearizability test convicts and overturns through every fault. Its two runs had 38 and 27 redemptions answered as held.
 
-## Not made good
+## The tickets at the conviction
 
-The tickets of outputs that gateways dropped at the conviction are void, and a void is final at its draw. An overturned worker loses the price of those few jobs, and the work that it was not given.
+Gateways used to void the ticket of a wrong output, and of every output of the convict's that was not yet listed. A void is final, so an overturn could not pay for those.
+Recording such voids apart, to be undone, would have needed new state. But the ledger already holds whatever a convict wins, so gateways now just leave those tickets alone.
+A conviction is filed at once and a void once a round, so a cheat gains no time. An overturned worker still loses the work that it was not given.

@@ -30,7 +30,21 @@ the broadcast, which is just when retries come. With ffmpeg's segments sent to a
 One case has no right answer: the first upload again, with the same bytes. It is a retry while fewer than 8 have followed, and after that the same
 file played again. If the first guess is wrong, up to 8 uploads that were just shown are not shown again. If the second is, one is shown twice.
 
-The history is one gateway's. An uploader that retries at another gateway starts a new broadcast there, as before, and an upload that the first had listed
-is listed again. Preventing that needs the uploader's numbers in the playlist group, or the publisher, which signs positions.
-
 A wrong guess: I first took every wholly refused upload again. But one of 3 s leaves 1 s in the segmenter, which the retry then listed twice.
+
+## A retry at another gateway
+
+That history is one gateway's, and another listed the upload again. Only the playlist group hears from them all, and a gateway that is new to an uploader has to start
+a broadcast there. So each listing names the upload that it ends in, and a start names the upload that it begins with.
+
+| Option | Why not |
+|---|---|
+| Read the playlist, and then start | The first gateway can list the upload between the two |
+| Start, wait for the earlier positions, and then read | A dead gateway's position takes 6 s, by which time the retry is a gap too |
+| **The start is refused if its upload is listed** | Chosen. Otherwise it bars earlier broadcasts from listing that upload or a later one |
+
+The name is the number and a checksum of the first picture. A hash of the whole upload would come too late for one that is transcoded while it arrives.
+The group keeps the last 64 names, with how much of each is listed, so the second gateway can answer 200 for a whole upload and 410 for part of one.
+
+The price: an encoder that restarts at another gateway loses a segment that was still in flight. One that restarts within 8 uploads, with the same number and the same first picture,
+is taken for a retry until a picture differs.
