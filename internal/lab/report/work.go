@@ -105,7 +105,7 @@ func (s *slot) listedValue() (value ticket.Amount) {
 // stallHolds measures, for each job of a paused worker, the time until another worker had it. That runs
 // from the pause, or from the segment's header if that was later. A job that already had another copy is left out.
 func (f *facts) stallHolds(scope scenario.Scope) histogram {
-	// A paused worker reads what it was sent just after it wakes.
+	// A paused worker reads what it was sent just after it wakes, and its cancel with it. A task without one is new work.
 	const waking = 200 * time.Millisecond
 	pauses, holds := map[string][]*record.Fault{}, histogram{}
 	for _, fault := range f.faults {
@@ -120,7 +120,7 @@ func (f *facts) stallHolds(scope scenario.Scope) histogram {
 		for i, t := range s.tasks {
 			for _, p := range pauses[f.run.Workers[t.worker].Name] {
 				held := t.at < p.Began+time.Millisecond && min(t.replied, t.cancelled) > p.Ended-waking && s.segment.Answered > p.Began
-				sent := t.at > p.Ended-waking && t.at < p.Ended+waking && s.segment.Began < p.Ended-waking && s.segment.Answered > p.Began
+				sent := t.at > p.Ended-waking && t.cancelled < p.Ended+waking && s.segment.Began < p.Ended-waking && s.segment.Answered > p.Began
 				if hold, ok := s.handover(i, max(p.Began, s.segment.Began)); (held || sent) && ok {
 					holds.add(min(hold, p.Ended-max(p.Began, s.segment.Began)))
 				}
