@@ -2,52 +2,60 @@ package e2e
 
 import (
 	"bytes"
-	"io"
-	"net"
+	"math/rand/v2"
+	"net/http"
+	"net/url"
 	"strings"
 	"testing"
 
+	"github.com/bluenviron/gortmplib"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
-func TestPublisherLeavesAGatewayThatIsShortOfCPU(t *testing.T) {
-	n := startNetwork(t, cluster.Spec{})
-	busy := n.Gateways[0]
-	busy.Env = append(busy.Env, "GOMAXPROCS=1")
-	require.NoError(t, busy.Restart(bounded(t)))
-	running := n.broadcaster("running", busy)
+func TestAFullGatewaySendsNewBroadcastsToOneWithRoom(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Customize: func(node *cluster.Node) {
+		if node.Name == "gateway-1" {
+			node.Settings["memory_mb"], node.Settings["window"] = 128, "10m"
+		}
+	}})
+	full := n.Gateways[0]
+	source := func() ([]byte, uint32) { return filler.Source(rand.Uint64(), 0, 80<<10, 2000) }
+	// Over such a window, this one channel needs more than the gateway has.
+	running := n.broadcaster("running", full)
+	stop := repeat(t, 4*pace, func() { running.push(running.cut(source())) })
+	metrics := func() string {
+		_, text := httpGet(t, full.OpsURL()+"/metrics")
+		return string(text)
+	}
+	eventually(t, "no headroom", func() bool { return strings.Contains(metrics(), "\ntombola_admission_headroom_channels 0\n") })
 
-	var viewers []net.Conn
-	requests := bytes.Repeat([]byte("GET /hls/running/none HTTP/1.1\r\nHost: gateway\r\n\r\n"), 1000)
-	for range 16 {
-		viewer, err := net.Dial("tcp", strings.TrimPrefix(busy.URL(), "http://"))
+	key := n.addAccount("uploader", plenty).StreamKey("uploader")
+	var landed string
+	eventually(t, "a redirected upload", func() bool {
+		data, _ := source()
+		response, err := http.Post(full.URL()+"/live/"+key+"/0.ts", "video/mp2t", bytes.NewReader(data))
 		require.NoError(t, err)
-		defer viewer.Close()
-		viewers = append(viewers, viewer)
-		go func() { _, _ = io.Copy(io.Discard, viewer) }()
-		go func() {
-			for err := error(nil); err == nil; {
-				_, err = viewer.Write(requests)
-			}
-		}()
-	}
-	eventually(t, "the shortage", func() bool { return strings.Contains(busy.LogTail(20), "short of CPU") })
-	for _, viewer := range viewers {
-		viewer.Close()
-	}
+		response.Body.Close()
+		landed = response.Request.URL.String()
+		return response.StatusCode == http.StatusOK
+	})
+	require.False(t, strings.HasPrefix(landed, full.URL()+"/"), landed)
 
-	refusals := func() string {
-		_, metrics := httpGet(t, busy.OpsURL()+"/metrics")
-		return string(metrics)
-	}
-	const refused = `tombola_ingest_refusals_total{cause="unavailable"}`
-	require.NotContains(t, refusals(), refused)
-	late := n.broadcaster("late", busy, n.Gateways[1])
-	require.Contains(t, refusals(), refused)
-	for _, b := range []*broadcaster{running, late} {
-		require.Equal(t, push.Listed, b.push(b.next()).outcome, b.channel)
-	}
+	late := n.broadcaster("late", n.Gateways...)
+	require.Equal(t, push.Listed, late.push(late.next()).outcome)
+
+	address, err := url.Parse(full.RTMPURL(n.addAccount("encoder", plenty).StreamKey("encoder")))
+	require.NoError(t, err)
+	require.Error(t, (&gortmplib.Client{URL: address, Publish: true}).Initialize(bounded(t)))
+	eventually(t, "the cause", func() bool { return strings.Contains(full.LogTail(20), `channel=encoder kind=overloaded`) })
+
+	stop()
+	running.requireAllListed()
+	require.Regexp(t, `\ntombola_admission_channels\{level="whole"\} 1\n`, metrics())
+	require.Regexp(t, `\ntombola_admission_refusals_total\{resource="memory"\} [1-9]`, metrics())
 }

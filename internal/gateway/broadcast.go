@@ -115,11 +115,9 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 	if g.draining.Load() {
 		return errDraining
 	}
-	if g.cores.Short() {
-		return fmt.Errorf("%w: it is short of CPU, so no new broadcast can start here; try another", ingest.ErrUnavailable)
-	}
-	if g.segmentStore.NearlyFull() {
-		return fmt.Errorf("%w: memory for segments is nearly full, so no new broadcast can start here; try another", ingest.ErrUnavailable)
+	// A refusal for want of room is cheap, since there are many just when there is none.
+	if err := g.checkStart(s.Channel); err != nil {
+		return err
 	}
 	// A broadcast keeps its ladder to its end, and the ladder or the key may have changed moments ago.
 	g.registry.Refresh(ctx)
@@ -135,12 +133,6 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 			return err
 		}
 	}
-	g.mu.Lock()
-	overloaded := g.scheduler.Overloaded(time.Now())
-	g.mu.Unlock()
-	if overloaded {
-		return fmt.Errorf("%w: no new broadcast can start; try again shortly", ingest.ErrOverloaded)
-	}
 	approved, err := webhook.Approve(ctx, g.config.AuthWebhook, webhook.Broadcast{
 		Channel: s.Channel, Account: c.Account, Protocol: s.Protocol, Remote: s.Remote,
 	})
@@ -150,7 +142,7 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 	if !approved {
 		return fmt.Errorf("%w: the network's auth webhook refused this broadcast", ingest.ErrUnauthorized)
 	}
-	return nil
+	return g.admitBroadcast(c)
 }
 
 // Start implements ingest.Pipeline.
@@ -177,6 +169,7 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast
 func (g *gateway) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
 	err := g.playlists.End(ctx, channel, broadcast, next)
 	if err == nil {
+		g.admission.end(channel)
 		g.events.Ended(channel, broadcast)
 	}
 	return passing(err)

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
 	"github.com/tombola-live/tombola/internal/gateway/readers"
@@ -47,16 +48,20 @@ type gateway struct {
 	events       *webhook.Events
 	readers      *readers.Queue
 	cores        cores.Governor
-	valve        cores.Valve
+	admission    controller
+	copies       copyTimes
+	survey       survey
 	draining     atomic.Bool
+	// lag is how late the gateway is reading its messages, as a time.Duration.
+	lag atomic.Int64
+	// headroom is how many more channels would have been admitted at the last reading.
+	headroom atomic.Int64
 	// buyNow and lodgeNow hurry the next purchase and the next lodging.
 	buyNow, lodgeNow chan struct{}
 	// hasWorkers says that a worker is linked.
 	hasWorkers atomic.Bool
 	// ladders holds a broadcastLadder for each channel of the registry that has sent a segment here.
 	ladders sync.Map
-	// lastBytes holds, for the same channels, the bound on the renditions of the last source that was whole.
-	lastBytes sync.Map
 	// inputs holds an *input for each of them.
 	inputs sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
@@ -109,6 +114,7 @@ func open(config Config) (*gateway, error) {
 		Self: id.Certificate.Name, Identity: id, Network: network.Key,
 		LimitBytes: memory / 2, Window: config.Window, Clock: g.playlists.Clock,
 	})
+	g.admission.state = admission.New(g.segmentStore.Keeps())
 	return g, nil
 }
 
@@ -193,7 +199,7 @@ func (g *gateway) tick(ctx context.Context) {
 		g.schedule(func(now time.Time) {
 			queued = min(max(queued+now.Sub(asked)-scheduler.TickEvery, 0), time.Second)
 			lag := max(queued, g.cores.Lag(now))
-			g.valve.Adjust(now, lag, g.cores.Short())
+			g.lag.Store(int64(lag))
 			g.scheduler.Tick(now, lag)
 		})
 	})

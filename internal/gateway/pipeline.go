@@ -25,10 +25,7 @@ const (
 	retryEvery = 50 * time.Millisecond
 )
 
-var (
-	errFull  = fmt.Errorf("%w: its memory is full, or that of every gateway that could keep a copy", ingest.ErrUnavailable)
-	errShort = fmt.Errorf("%w: this gateway has too little CPU for all of its channels", ingest.ErrOverloaded)
-)
+var errFull = fmt.Errorf("%w: its memory is full, or that of every gateway that could keep a copy", ingest.ErrUnavailable)
 
 // process is a segment's whole path through the gateway, from its first frame or from its end.
 func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
@@ -53,7 +50,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	}
 
 	// Room, funds and the position come before any work.
-	if err := g.reserve(t); err != nil {
+	if err := g.reserve(t, in.Delegated); err != nil {
 		return ingest.Result{}, err
 	}
 	defer g.releaseRoom(t)
@@ -87,8 +84,6 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	if first.Trailer == nil {
 		defer g.playlists.OpenIfSlow(ctx, &t.source.Source, t.source.Ingested, t.nominalEnd(), in.SentMs)()
 	}
-	whole := false
-	defer func() { g.valve.Ended(whole) }()
 	abandoned := g.awaitOutputs(t)
 	s.transcoded.Store(new(time.Now()))
 	renditions := g.renditions(t)
@@ -106,7 +101,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	}
 	r := result(&entry, channel, renditions)
 	g.count(t.source, r)
-	whole = !r.Gap && !r.Partial
+	g.noteListed(t, renditions)
 	return r, nil
 }
 
@@ -126,12 +121,6 @@ func (g *gateway) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
 	// A segment that is overdue buys nothing, and opening it makes its gap.
 	if err := g.cannotStart(in.Header.Channel); err != nil && age < playlist.Deadline {
 		return err
-	}
-	if !g.valve.Admits(in.Header.Channel) {
-		return errShort
-	}
-	if g.segmentStore.Full() {
-		return errFull
 	}
 	return nil
 }
@@ -168,8 +157,10 @@ func (g *gateway) hold(ctx context.Context, src *source, renditions []rendition,
 	listing.Proof = proof.Sum(sealed)
 	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for {
+		began := time.Now()
 		holders, until, err := g.segmentStore.Hold(ctx, src.Source.Channel, blobs)
 		if err == nil {
+			g.copies.add(began)
 			listing.Holders = holders
 			return listing, until
 		}

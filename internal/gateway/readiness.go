@@ -40,7 +40,7 @@ func (g *gateway) readiness() vitals.Readiness {
 	}
 	return vitals.Readiness{
 		Money: g.moneySilence.Load() <= quietTicks, Groups: g.playlists.InTouch(),
-		Copy: g.peerSilence.Load() == 0, Workers: g.hasWorkers.Load(),
+		Copy: g.peerSilence.Load() == 0, Workers: g.hasWorkers.Load(), Headroom: int(g.headroom.Load()),
 	}
 }
 

@@ -1,50 +1,51 @@
 package gateway
 
-import "time"
+import "github.com/tombola-live/tombola/internal/gateway/admission"
 
-// A room is what the store has set aside for a segment's renditions.
+// A room is what a segment has been admitted to.
 type room struct {
-	// bytes is the bound on them that was admitted.
+	level admission.Level
+	// encoder says that its sender cannot take it to another gateway.
+	encoder bool
+	// bytes is the bound on its renditions, and reserved what the store has set aside for them.
 	bytes    int
 	reserved int64
 }
 
-// reserve sets room aside before any work. A first frame says little of a segment's size, so one that is arriving
-// is taken to be as large as its channel's last.
-func (g *gateway) reserve(t *transcoding) error {
-	bytes := t.mostBytes(t.source) + t.addedBytes(t.source)
-	if t.source != nil {
-		g.lastBytes.Store(t.Header.Channel, bytes)
-	} else if last, ok := g.lastBytes.Load(t.Header.Channel); ok {
-		bytes = max(bytes, last.(int))
+// reserve admits a segment, trims its ladder to its channel's level, and sets memory aside before any work.
+// A first frame says little of a segment's size, so one that is arriving is taken to be as large as its channel's last.
+func (g *gateway) reserve(t *transcoding, encoder bool) error {
+	t.room.encoder = encoder
+	lastBound, err := g.admitSegment(t)
+	if err != nil {
+		return err
 	}
-	return g.takeRoom(t, bytes, milliseconds(t.Header.NominalMs))
+	if t.Ladder = admission.Trim(t.Ladder, t.room.level); t.source != nil {
+		lastBound = 0
+	}
+	return g.takeRoom(t, max(t.mostBytes(t.source)+t.addedBytes(t.source), lastBound))
 }
 
-// reserveRest admits a segment again if it has turned out much larger. The bound is loose enough for one that is a little so.
+// reserveRest sets more aside for a segment that has turned out much larger. The bound is loose enough for one that is a little so.
 func (g *gateway) reserveRest(t *transcoding, src *source) error {
 	bytes := t.mostBytes(src) + t.addedBytes(src)
-	g.lastBytes.Store(t.Header.Channel, bytes)
-	if bytes <= t.room.bytes*5/4 {
-		return nil
+	if err := g.admitSize(t, src); err != nil || bytes <= t.room.bytes*5/4 {
+		return err
 	}
 	g.releaseRoom(t)
-	return g.takeRoom(t, bytes, 0)
+	return g.takeRoom(t, bytes)
 }
 
-func (g *gateway) takeRoom(t *transcoding, bytes int, duration time.Duration) error {
-	if !g.segmentStore.Admits(t.Header.Channel, bytes, duration) {
-		return errFull
-	}
+func (g *gateway) takeRoom(t *transcoding, bytes int) error {
 	reserved, ok := g.segmentStore.Reserve(bytes)
 	if !ok {
 		return errFull
 	}
-	t.room = room{bytes, reserved}
+	t.room.bytes, t.room.reserved = bytes, reserved
 	return nil
 }
 
 func (g *gateway) releaseRoom(t *transcoding) {
 	g.segmentStore.Release(t.room.reserved)
-	t.room = room{}
+	t.room.bytes, t.room.reserved = 0, 0
 }

@@ -11,6 +11,7 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -56,6 +57,8 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	defer g.exportMetrics()()
+	prometheus.MustRegister(&g.admission)
+	defer prometheus.Unregister(&g.admission)
 
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
@@ -90,6 +93,8 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	defer g.serveHTTP(ports, g.routes(uploads, httppush.New(intake), memory))()
 	encoders, ctx := errgroup.WithContext(ctx)
 	go g.failOver(ctx, intake)
+	go g.watchLoad(ctx, intake)
+	go g.surveyPeers(ctx)
 	if ports.rtmp != nil {
 		encoders.Go(func() error { return rtmp.Serve(ctx, intake, ports.rtmp) })
 	}

@@ -2,7 +2,6 @@ package cores
 
 import (
 	"context"
-	"log/slog"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -14,14 +13,14 @@ const sampleEvery = 100 * time.Millisecond
 
 // A Governor sets GOMAXPROCS. A process may run only one.
 type Governor struct {
-	short atomic.Bool
-	last  atomic.Pointer[reading]
+	last atomic.Pointer[reading]
 }
 
 // A reading is how long the meter's newest message waited, and when it was read.
 type reading struct {
 	at  time.Time
 	lag time.Duration
+	use Use
 }
 
 // Lag returns how long messages have been waiting unread in the process's sockets.
@@ -32,8 +31,13 @@ func (g *Governor) Lag(now time.Time) time.Duration {
 	return 0
 }
 
-// Short reports whether the process has lacked CPU for some seconds.
-func (g *Governor) Short() bool { return g.short.Load() }
+// Use returns how busy the process is.
+func (g *Governor) Use() Use {
+	if last := g.last.Load(); last != nil {
+		return last.use
+	}
+	return Use{Cores: float64(runtime.GOMAXPROCS(0))}
+}
 
 // Run governs until ctx ends. It never goes above the GOMAXPROCS that it found, and restores that.
 func (g *Governor) Run(ctx context.Context) error {
@@ -44,18 +48,13 @@ func (g *Governor) Run(ctx context.Context) error {
 	defer m.close()
 	most := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(most)
-	p := plan{cores: most, most: most}
+	p, use := plan{cores: most, most: most}, useMeter{Use: Use{Cores: float64(most)}}
 	pace.Repeat(ctx, sampleEvery, func() {
 		s := m.sample()
 		p.observe(s)
-		g.last.Store(&reading{m.at, s.lag})
+		use.observe(s)
+		g.last.Store(&reading{m.at, s.lag, use.Use})
 		runtime.GOMAXPROCS(p.cores)
-		switch was := g.short.Swap(p.short); {
-		case p.short && !was:
-			slog.Warn("short of CPU", "cores", most)
-		case was && !p.short:
-			slog.Info("no longer short of CPU")
-		}
 	})
 	return nil
 }

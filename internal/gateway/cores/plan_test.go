@@ -7,14 +7,11 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// load offers work for so many cores, of which the plan's can do only their share. It reports whether it was ever short.
-func (p *plan) load(cores float64, lag, lasting time.Duration) (short bool) {
+// load offers work for so many cores, of which the plan's can do only their share.
+func (p *plan) load(cores float64, lasting time.Duration) {
 	for range lasting / sampleEvery {
-		used := min(cores, float64(p.cores))
-		p.observe(sample{span: sampleEvery, cpu: time.Duration(used * float64(sampleEvery)), lag: lag})
-		short = short || p.short
+		p.observe(sample{span: sampleEvery, cpu: time.Duration(min(cores, float64(p.cores)) * float64(sampleEvery))})
 	}
-	return short
 }
 
 func TestCoresFollowTheLoad(t *testing.T) {
@@ -31,31 +28,14 @@ func TestCoresFollowTheLoad(t *testing.T) {
 		{4, 2 * settleFor, 7},
 		{0, 2 * settleFor, 2},
 	} {
-		require.False(t, p.load(step.load, 0, step.lasting), step)
+		p.load(step.load, step.lasting)
 		require.Equal(t, step.cores, p.cores, step)
 	}
 }
 
-func TestOnlyALastingShortageCounts(t *testing.T) {
-	for name, behind := range map[string]func(*plan, time.Duration) bool{
-		"its cores are full":  func(p *plan, d time.Duration) bool { return p.load(3, 0, d) },
-		"others take its CPU": func(p *plan, d time.Duration) bool { return p.load(0.2, 2*late, d) },
-	} {
-		p := &plan{cores: 2, most: 2}
-		for range 10 {
-			require.False(t, behind(p, 3*time.Second), name)
-			require.False(t, p.load(1.5, 0, 4*time.Second), name)
-		}
-		require.True(t, behind(p, time.Hour), name)
-		p.load(1, 0, time.Second)
-		require.True(t, p.short, "%s: a lull does not end it", name)
-		p.load(1, 0, shortAfter)
-		require.False(t, p.short, name)
-	}
-}
-
-func TestAPauseIsNoShortage(t *testing.T) {
-	p := plan{cores: 1, most: 2}
-	p.observe(sample{span: time.Minute, lag: time.Minute})
-	require.False(t, p.short)
+func TestAProcessThatFillsItsCoresHasNoneFree(t *testing.T) {
+	m := useMeter{Use: Use{Cores: 2}}
+	m.observe(sample{span: time.Second, cpu: 2 * time.Second})
+	require.Equal(t, Use{Cores: 2, Used: 2}, m.Use)
+	require.InDelta(t, 1, m.Busy(), 0)
 }

@@ -135,8 +135,8 @@ func TestOneSegmentThatNoWorkerHasRoomForIsNotOverload(t *testing.T) {
 		w.stream(999, func(o *outcome) { o.Width, o.Height, o.Header.FrameRate = 3840, 2160, 240_000 })
 		w.offer(80, segmentTime, w.stream)
 	}
-	require.False(t, w.shortage.now(w.clock), "no segment can be hedged")
-	require.False(t, w.Overloaded(w.clock))
+	require.False(t, w.short(), "no segment can be hedged")
+	require.Zero(t, w.Fleet().Waiting)
 }
 
 func TestWorkerThatWithholdsLosesItsJobThoughHedgesAreSpent(t *testing.T) {
@@ -184,7 +184,7 @@ func TestOverloadInBurstsIsOverload(t *testing.T) {
 		}
 		w.run(segmentTime)
 	}
-	require.True(t, w.Overloaded(w.clock) || w.Counts.Shed > 0)
+	require.Positive(t, w.Fleet().Waiting)
 }
 
 func TestShortSegmentIsNotPaidItsNominalPriceWhenBooksAreSpent(t *testing.T) {

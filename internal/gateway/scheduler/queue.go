@@ -6,32 +6,8 @@ import (
 	"time"
 )
 
-const (
-	// A burst clears before the next segments come, so only a shortage that outlasts that is overload.
-	overloadAfter = 2 * time.Second
-	// A shortage is over when no first attempt has lacked room for this long.
-	calmAfter = time.Second
-	// In overload, a segment that still waits this long after its trailer starts without its top rendition.
-	topWait = 200 * time.Millisecond
-)
-
-// A shortage is a stretch in which first attempts keep finding no room.
-type shortage struct{ from, until time.Time }
-
-func (sh *shortage) note(now time.Time) {
-	if now.Sub(sh.until) > calmAfter {
-		sh.from = now
-	}
-	sh.until = now
-}
-
-// now reports whether some were waiting at the last tick.
-func (sh *shortage) now(now time.Time) bool { return now.Sub(sh.until) <= TickEvery }
-
-// Overloaded reports whether new broadcasts should be refused.
-func (s *Scheduler) Overloaded(now time.Time) bool {
-	return now.Sub(s.shortage.until) <= calmAfter && s.shortage.until.Sub(s.shortage.from) > overloadAfter
-}
+// short reports whether some first attempt found no room at the last tick.
+func (s *Scheduler) short() bool { return s.now.Sub(s.noRoomAt) <= TickEvery }
 
 func (s *Scheduler) enqueue(seg *Segment) {
 	if !seg.queued {
@@ -60,18 +36,13 @@ func (seg *Segment) tooLate(now time.Time) bool {
 	return seg.age(now)+min(seg.pace.of(seg.input.Ms), gapAfter/2) > gapAfter
 }
 
-// shed gives up on jobs that are not worth starting, and reports whether there were any.
+// shed gives up on jobs that could not be listed in time, and reports whether it did.
 func (s *Scheduler) shed(jobs []*job) bool {
-	seg := jobs[0].seg
-	switch age := seg.age(s.now); {
-	case seg.unwanted:
-	case seg.tooLate(s.now):
+	if seg := jobs[0].seg; !seg.unwanted {
+		if !seg.tooLate(s.now) {
+			return false
+		}
 		s.Counts.Shed += uint64(len(jobs))
-	case age > topWait && jobs[0] == seg.jobs[0] && len(jobs) > 1 && s.Overloaded(s.now):
-		jobs = jobs[:1]
-		s.Counts.Shed++
-	default:
-		return false
 	}
 	for _, j := range jobs {
 		j.hopeless = true

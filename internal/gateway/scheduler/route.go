@@ -59,7 +59,7 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 			return true
 		}
 		if why == purposeFirst && s.noRoomFor > 0 && cost(jobs[i:], why) >= s.noRoomFor {
-			s.shortage.note(s.now)
+			s.noRoomAt, jobs[0].seg.noRoomAt = s.now, s.now
 			return s.leaveStranded(jobs[:i], why)
 		}
 	}
@@ -87,7 +87,7 @@ func (s *Scheduler) burst() float64 {
 
 // mayHedge reports whether the fleet has room to spare, and the budget a hedge.
 func (s *Scheduler) mayHedge(j *job) bool {
-	return !s.shortage.now(s.now) && (s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst())
+	return !s.short() && (s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst())
 }
 
 // choose returns a worker for the first of the jobs, and those of them that it should take.

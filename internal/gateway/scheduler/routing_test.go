@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
@@ -18,7 +17,7 @@ func TestSegmentWithNoWorkersIsAGap(t *testing.T) {
 	w.run(gapAfter)
 	require.True(t, o.done)
 	require.Empty(t, o.Outputs)
-	require.False(t, w.Overloaded(w.clock))
+	require.Zero(t, w.Fleet())
 }
 
 func TestSourceIsSentAboutOnceAtAnyLoad(t *testing.T) {
@@ -73,31 +72,23 @@ func TestAccountThatCanAffordNoWorkerHoldsUpNoOther(t *testing.T) {
 	require.NotEmpty(t, w.whole(0).attempts, "it starts at once")
 }
 
-func TestOverloadCostsOnlyTopRenditionsAndEnds(t *testing.T) {
+func TestOverloadShowsAsAQueueThatEnds(t *testing.T) {
 	w := warm(t, 20)
-	all := w.offer(400, 20*time.Second, w.stream)
-	w.run(gapAfter)
-	listed := map[uint16]int{}
-	for _, o := range all {
-		for _, out := range o.Outputs {
-			listed[out.Receipt.Job.Profile.Height]++
-		}
-	}
-	require.Equal(t, len(all), listed[240])
-	require.Equal(t, len(all), listed[480])
-	require.Greater(t, listed[720], len(all)/2, "a segment that has waited holds its credit for less time")
+	w.offer(400, 6*time.Second, w.stream)
+	fleet := w.Fleet()
+	require.Greater(t, fleet.Waiting, 100)
+	require.Less(t, fleet.Free, fleet.Capacity/10)
+	w.run(segmentTime + gapAfter)
 	requireComplete(t, w.load(100, 4*time.Second)...)
-	require.False(t, w.Overloaded(w.clock))
+	require.Zero(t, w.Fleet().Waiting)
 }
 
-func TestOverloadThatLastsRefusesBroadcastsAndShedsTopRenditions(t *testing.T) {
-	w := warm(t, 4)
-	w.everyWorker(func(f *fakeWorker) { f.slow = 4 })
-	all := w.offer(100, 20*time.Second, w.stream)
-	require.True(t, w.Overloaded(w.clock))
-	w.run(segmentTime + gapAfter)
-	require.False(t, slices.ContainsFunc(all, func(o *outcome) bool { return len(o.Outputs) < 3 }))
-	require.Greater(t, w.Counts.Shed, uint64(len(all)/4))
+func TestCostIsTheCreditThatASegmentHolds(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0, func(o *outcome) { o.CheckPercent = 100 })
+	fleet := w.Fleet()
+	require.InEpsilon(t, fleet.Capacity-fleet.Free, Cost(o.Segment, o.Ladder), 0.05)
+	require.Less(t, Cost(o.Segment, o.Ladder[1:]), Cost(o.Segment, o.Ladder)*2/3)
 }
 
 func TestChannelsThatAllEndAtOnceLoseNothing(t *testing.T) {
@@ -108,7 +99,7 @@ func TestChannelsThatAllEndAtOnceLoseNothing(t *testing.T) {
 			all = append(all, w.stream(channel))
 		}
 		w.run(segmentTime)
-		require.False(t, w.Overloaded(w.clock))
+		require.Zero(t, w.Fleet().Waiting)
 	}
 	w.run(100 * time.Millisecond)
 	requireComplete(t, all...)

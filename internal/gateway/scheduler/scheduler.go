@@ -87,7 +87,7 @@ type Scheduler struct {
 	segments []*Segment // those that are not done
 	waiting  []*Segment // those that lack a task, oldest first
 	paces    map[string]*pace
-	shortage shortage
+	noRoomAt time.Time // when a first attempt last found no room
 	hedges   float64
 	disputes int
 

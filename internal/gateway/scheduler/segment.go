@@ -62,6 +62,8 @@ type Segment struct {
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
 	unwanted bool
 	queued   bool
+	// noRoomAt is when no worker last had room for its first attempt.
+	noRoomAt time.Time
 	// suspects are the workers whose engines failed on it. That is their fault only if others make every rendition.
 	suspects, blamed []*Worker
 }
@@ -81,7 +83,7 @@ func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, tr
 	}
 	s.segments = append(s.segments, seg)
 	s.hedges = min(s.burst(), s.hedges+hedgeShare*float64(len(jobs)))
-	if s.shortage.now(now) {
+	if s.short() {
 		s.enqueue(seg) // Those that wait go first.
 	} else {
 		s.advance(seg)

@@ -1,7 +1,7 @@
 package segmentstore
 
 import (
-	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -18,8 +18,6 @@ func (m *fill) Fields(c *canon.Codec) {
 }
 
 func (m fill) spare() int64 { return m.limit - m.used }
-
-func (m fill) nearlyFull() bool { return m.spare() <= m.limit*3/16 }
 
 func (s *Store) fill() fill {
 	return fill{s.cache.heldBytes.Load() + s.reserved.Load(), s.cfg.LimitBytes}
@@ -53,9 +51,6 @@ func (s *Store) reservation(bytes int) int64 {
 // Release ends a reservation.
 func (s *Store) Release(reserved int64) { s.reserved.Add(-reserved) }
 
-// Full reports whether Reserve would refuse a segment of any size.
-func (s *Store) Full() bool { return !s.roomFor(s.reserved.Load(), 0) }
-
 // roomFor reports whether the bytes in flight, with the newest segment's among them, fit here and on peers.
 // All gateways decide at once, so each counts on half of its own spare room, and a store's peers share a third of it.
 // The rest allows for old news, and for copies that fall unevenly.
@@ -78,9 +73,20 @@ func (s *Store) roomFor(inFlight, newest int64) bool {
 	return !linked // Having no link is for CanHold to report.
 }
 
-// NearlyFull reports whether this store, or every peer that it has a link to, is so nearly full
-// that the room left should go to running broadcasts.
-func (s *Store) NearlyFull() bool {
-	links := s.ranked("")
-	return s.fill().nearlyFull() || len(links) > 0 && !slices.ContainsFunc(links, func(l *link) bool { return !l.fill().nearlyFull() })
+// Room returns how many bytes this store has for segments, and how many are free. Where its peers together have fewer, it returns theirs.
+func (s *Store) Room() (size, spare int64) {
+	own, peers := s.fill(), fill{}
+	for _, l := range s.ranked("") {
+		told := l.fill()
+		peers = fill{peers.used + told.used, peers.limit + told.limit}
+	}
+	if peers.limit == 0 {
+		return own.limit, own.spare()
+	}
+	return min(own.limit, peers.limit), min(own.spare(), peers.spare())
+}
+
+// Keeps returns how long a segment's bytes stay in memory, summed over its two holders.
+func (s *Store) Keeps() time.Duration {
+	return 3*s.cfg.Window + lingerMargin + time.Duration(secondGrace)*time.Millisecond
 }

@@ -13,6 +13,11 @@ func hasRoom(n *node, bytes int) bool {
 	return ok
 }
 
+func nearlyFull(n *node) bool {
+	size, spare := n.Room()
+	return spare <= size*3/16
+}
+
 // sizedFleet returns once each store has heard how full the others are.
 func sizedFleet(t *testing.T, limits ...int64) *fleet {
 	f := newFleet(t, 0)
@@ -55,11 +60,11 @@ func TestWhatWasReservedIsHeldThoughAllReserveAtOnce(t *testing.T) {
 				}
 				admitted = len(inFlight) > 0
 			}
-			require.True(t, f.nodes["g0"].NearlyFull(), "it refuses segments, but not broadcasts")
+			require.True(t, nearlyFull(f.nodes["g0"]), "it refuses segments, but not broadcasts")
 
 			f.clock.Store(60_000)
 			for _, n := range f.nodes {
-				f.eventually("there is room again", func() bool { return !n.NearlyFull() && !n.Full() && hasRoom(n, size) })
+				f.eventually("there is room again", func() bool { return !nearlyFull(n) && hasRoom(n, size) })
 			}
 		})
 	}
@@ -69,10 +74,10 @@ func TestBroadcastsAreRefusedBeforeSegments(t *testing.T) {
 	t.Parallel()
 	f := sizedFleet(t, 10_000_000, 1_000_000)
 	f.hold("g0", "news", 800_000)
-	require.False(t, f.nodes["g0"].NearlyFull() || f.nodes["g1"].NearlyFull())
+	require.False(t, nearlyFull(f.nodes["g0"]) || nearlyFull(f.nodes["g1"]))
 	f.hold("g0", "news", 20_000)
 	for _, n := range f.nodes {
-		require.True(t, n.NearlyFull())
+		require.True(t, nearlyFull(n))
 		require.True(t, hasRoom(n, 20_000))
 	}
 }
@@ -91,6 +96,6 @@ func TestADrainingPeerOffersNoRoom(t *testing.T) {
 	t.Parallel()
 	f := sizedFleet(t, 0, 0)
 	require.NoError(t, f.nodes["g1"].Drain(t.Context()))
-	f.eventually("it takes no work", f.nodes["g0"].Full)
+	f.eventually("it takes no work", func() bool { return !hasRoom(f.nodes["g0"], 0) })
 	require.True(t, hasRoom(f.nodes["g1"], 1_000), "an encoder's last segments are still taken")
 }

@@ -69,7 +69,6 @@ type Store struct {
 	serial      atomic.Uint64
 	reserved    atomic.Int64
 	draining    atomic.Bool
-	usages      usages
 	fetches     singleflight.Group
 
 	peersMu sync.Mutex // orders writers of peers
@@ -90,7 +89,6 @@ func New(cfg Config) *Store {
 		incarnation: incarnation(rand.Uint64() | 1),
 		tls:         cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
 		cache:       newCache(cfg.LimitBytes),
-		usages:      usages{byChannel: map[string]usage{}},
 		changed:     make(chan struct{}, 1),
 	}
 }
@@ -116,7 +114,6 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 	if !s.cache.put(seg) {
 		return holders, 0, ErrFull
 	}
-	s.usages.held(channel, cost(seg.blobs...))
 	var second answer
 	if peers := s.peers.Load(); peers == nil || len(*peers) > 0 {
 		second, err = awaitingLinks(ctx, func() (answer, error) {

@@ -1,0 +1,217 @@
+package admission_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/gateway/admission"
+)
+
+func eachResource(t *testing.T, test func(*testing.T, *world)) {
+	for r := range admission.Resources {
+		t.Run(r.String(), func(t *testing.T) { test(t, newWorld(r, 200)) })
+	}
+}
+
+func TestNothingIsRefusedBelowTheKnee(t *testing.T) {
+	eachResource(t, func(t *testing.T, w *world) {
+		w.add(90, 4*time.Second, 0)
+		w.run(20 * time.Second)
+		w.add(90, time.Second, 0)
+		w.run(time.Minute)
+		assert.Zero(t, total(w.channels).lacking)
+	})
+}
+
+func TestAHiccupCostsNothing(t *testing.T) {
+	for _, r := range []admission.Resource{admission.Fleet, admission.CPU, admission.Link} {
+		w := newWorld(r, 200)
+		w.settled(150, 0)
+		for range 10 {
+			w.hiccup = 2 * time.Second
+			w.run(time.Second)
+			w.hiccup = 0
+			w.run(3 * time.Second)
+			w.add(1, 0, 0)
+			w.now = w.now.Add(3 * time.Second) // The whole process is paused.
+			w.run(5 * time.Second)
+		}
+		assert.Zero(t, total(w.channels).lacking, r)
+	}
+}
+
+func TestAFewChannelsAreNotBlamedForABusyMachine(t *testing.T) {
+	for _, r := range []admission.Resource{admission.CPU, admission.Link} {
+		w := newWorld(r, 200)
+		w.hiccup = time.Second
+		w.settled(6, 0)
+		assert.Zero(t, total(w.channels).lacking, r)
+	}
+}
+
+func TestOnlyTheExcessIsRefused(t *testing.T) {
+	for _, offered := range []int{240, 300, 600} {
+		for _, over := range []time.Duration{time.Second, 20 * time.Second} {
+			t.Run(fmt.Sprint(offered, " over ", over), func(t *testing.T) {
+				eachResource(t, func(t *testing.T, w *world) {
+					before := w.settled(120, 0)
+					excess := w.add(offered-120, over, 0)
+					w.run(over + 20*time.Second)
+					lacked := total(w.channels).lacking
+					w.run(2 * time.Minute)
+					assert.Zero(t, total(before).lacking)
+					assert.Greater(t, offered-(total(w.channels).lacking-lacked)/60, 180, "90% of the capacity is whole")
+
+					w.leave(excess)
+					w.run(5 * time.Second)
+					assert.Zero(t, w.backlog)
+					late := w.add(40, time.Second, 0)
+					w.run(10 * time.Second)
+					assert.Zero(t, total(late).lacking)
+				})
+			})
+		}
+	}
+}
+
+func TestLosingHalfOfTheFleetCostsOnlyTopRenditions(t *testing.T) {
+	w := newWorld(admission.Fleet, 200)
+	w.settled(150, 0)
+	w.resize(108)
+	w.run(20 * time.Second)
+	counts := levels(w.channels)
+	assert.Equal(t, 150, counts[admission.Whole]+counts[admission.NoTop])
+	assert.True(t, slices.IsSortedFunc(w.channels, func(a, b *channel) int { return int(a.level) - int(b.level) }), "the newest step down first")
+	assert.NotNil(t, w.Start(w.now, admission.Channel{Name: "late"}), "room goes to those that have stepped down")
+
+	w.resize(200)
+	w.run(4 * time.Second)
+	assert.Equal(t, 150, levels(w.channels)[admission.Whole])
+	assert.Zero(t, total(w.channels).refused)
+	assert.Less(t, w.worstDelay, 3*time.Second)
+}
+
+func TestChannelsStepDownInOrderAndStay(t *testing.T) {
+	w := newWorld(admission.Fleet, 220)
+	low, high := w.settled(100, -1), w.settled(100, 0)
+	for _, step := range []struct {
+		capacity  float64
+		low, high admission.Level
+	}{
+		{185, admission.NoTop, admission.Whole},
+		{140, admission.LowestAlone, admission.Whole},
+		{85, admission.Refused, admission.NoTop},
+		{10, admission.Refused, admission.Refused},
+		{140, admission.LowestAlone, admission.Whole},
+		{220, admission.Whole, admission.Whole},
+	} {
+		w.resize(step.capacity)
+		w.run(time.Minute)
+		assert.Equal(t, step.low, low[99].level, step)
+		assert.Equal(t, step.high, high[99].level, step)
+		assert.NotEqual(t, admission.Refused, high[0].level, step)
+
+		for _, c := range w.channels {
+			c.changes = 0
+		}
+		w.run(2 * time.Minute)
+		moved := slices.DeleteFunc(slices.Clone(w.channels), func(c *channel) bool { return c.changes == 0 })
+		assert.LessOrEqual(t, len(moved), 10, step)
+		assert.LessOrEqual(t, total(w.channels).changes, 2, step)
+	}
+}
+
+func TestAHigherPriorityTakesTheRoomOfALower(t *testing.T) {
+	eachResource(t, func(t *testing.T, w *world) {
+		w.settled(300, 0)
+		w.run(time.Minute)
+		high := w.add(50, 10*time.Second, 1)
+		w.run(time.Minute)
+		assert.Zero(t, total(high).lacking)
+		assert.Less(t, w.backlog, w.capacity)
+	})
+}
+
+func TestAGatewayThatLosesCPURefusesItsNewestAndTakesThemBack(t *testing.T) {
+	w := newWorld(admission.CPU, 200)
+	w.settled(150, 0)
+	w.capacity = 100
+	w.run(40 * time.Second)
+	counts := levels(w.channels)
+	assert.Equal(t, 150, counts[admission.Whole]+counts[admission.Refused], "a rendition saves a gateway too little")
+	assert.Greater(t, counts[admission.Whole], 80)
+	assert.Zero(t, total(w.channels[:50]).lacking)
+
+	w.capacity = 200
+	w.run(5 * time.Second)
+	assert.Equal(t, 150, levels(w.channels)[admission.Whole])
+}
+
+func TestABroadcastThatMovesHereIsKeptOutOnlyByAProvenShortage(t *testing.T) {
+	w := newWorld(admission.Fleet, 200)
+	w.settled(150, 0)
+	w.stated = 150 // A gateway that has frozen still holds credit.
+	w.run(time.Second)
+	require.NotNil(t, w.Start(w.now, admission.Channel{Name: "new"}))
+	moved := w.add(40, time.Second, 0)
+	for _, c := range moved {
+		c.started = true
+	}
+	w.run(20 * time.Second)
+	assert.Zero(t, total(moved).lacking)
+
+	w.resize(150)
+	w.run(10 * time.Second)
+	assert.NotNil(t, w.Check(w.now, admission.Channel{Name: "moving"}, false))
+}
+
+func TestMemoryGoesToChannelsThatGoOnAsTheyWere(t *testing.T) {
+	w := newWorld(admission.Memory, 10)
+	steady := w.settled(8, 0)
+	fast, grown, steady := steady[0], steady[1], steady[2:]
+	grown.bytes *= 5
+	for range 30 {
+		for range 5 {
+			fast.due = w.now
+			w.run(admission.ObserveEvery)
+		}
+	}
+	late := w.add(1, 0, 0)[0]
+	late.bytes *= 4
+	w.run(10 * time.Second)
+	assert.Zero(t, total(steady).lacking)
+	for _, c := range []*channel{fast, grown, late} {
+		assert.Positive(t, c.refused, c.Name)
+	}
+}
+
+func TestOneChannelAlwaysFits(t *testing.T) {
+	eachResource(t, func(t *testing.T, w *world) {
+		w.stated = 0.1
+		w.settled(1, 0)
+		assert.Zero(t, total(w.channels).lacking)
+	})
+}
+
+func TestAChannelThatFallsSilentGivesUpItsRoom(t *testing.T) {
+	w := newWorld(admission.Memory, 10.5)
+	silent := w.settled(10, 0)[0]
+	require.Zero(t, w.Status(w.now).Headroom)
+	silent.due = silent.due.Add(time.Hour)
+	w.run(6 * time.Second)
+	assert.InDelta(t, 1, w.Status(w.now).Headroom, 0)
+	assert.Nil(t, w.Start(w.now, admission.Channel{Name: "next"}))
+}
+
+func TestTrim(t *testing.T) {
+	for ladder, want := range map[string][admission.Levels]string{"abcd": {"abcd", "bcd", "d", ""}, "a": {"a", "a", "a", ""}} {
+		for l := range admission.Levels {
+			assert.Equal(t, want[l], string(admission.Trim([]byte(ladder), l)))
+		}
+	}
+}

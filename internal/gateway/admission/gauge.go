@@ -1,0 +1,187 @@
+package admission
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// A Reading is what the gateway has measured of one resource since the last.
+type Reading struct {
+	// Estimate is the most that its channels could have. It is infinite if that is not known.
+	Estimate float64
+	// Busy is the share of the resource that is in use, by anyone, or 0 if that is not known.
+	Busy float64
+	// Delay is how long work waits for it.
+	Delay time.Duration
+	// Full says that no broadcast should start, whatever the estimate says.
+	Full bool
+}
+
+// A tuning says what a resource's delay means.
+type tuning struct {
+	// Capacity grows while the delay is under calm. Past late nothing more is let in, and past harmful segments will soon be lost.
+	calm, late, harmful time.Duration
+	// patience is how long a harmful delay is taken for a hiccup.
+	patience time.Duration
+	// floor is a demand so small that shedding it cures nothing. Something else is causing the delay.
+	floor float64
+	// comfortable is how busy it may become when a limit is raised.
+	comfortable float64
+	// exact says that the estimate still holds while the resource is overloaded.
+	exact bool
+}
+
+var tunings = [Resources]tuning{
+	Fleet:  {calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.95, exact: true},
+	CPU:    {calm: 15 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second, comfortable: 0.85, floor: 120 * channelCPU},
+	Link:   {calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 400 * time.Millisecond, patience: 2500 * time.Millisecond, comfortable: 0.8, floor: 25e6},
+	Memory: {calm: 1, late: 1, harmful: 1, exact: true},
+}
+
+const (
+	// ObserveEvery is how often Observe must be called. Times are counted in readings, so a pause of the process counts as one.
+	ObserveEvery = 250 * time.Millisecond
+	// A delay must be late for this long before anything is refused.
+	lateFor = time.Second
+	// A change of level takes effect at the channel's next segment, and so shows in the delay only after this long.
+	takesEffect = 2500 * time.Millisecond
+	// A cut takes this share of the demand, and each further one in the same shortage that much more, up to deepestCut.
+	cutShare, deepestCut = 0.1, 0.3
+	// A demand is in excess if it is this many times what was carried before.
+	excess = 1.1
+	// A cut also has a backlog to clear. Once it has, the limit rises by up to this factor.
+	rebound = 1.3
+	// A limit is probed: each calm reading adds this share more than the one before did.
+	probe = 0.0002
+	// A limit that has kept nobody out for this long is forgotten.
+	forgetLimitAfter = 5 * time.Second
+)
+
+// A gauge follows one resource, and learns its limit from its delay.
+type gauge struct {
+	tuning
+	// Reading is the last, with Busy and Delay smoothed.
+	Reading
+	at time.Time
+	// past has the delay at the last few readings, oldest first.
+	past [4]time.Duration
+	// These say for how long the delay has been so, without a break.
+	calmFor, lateFor, harmfulFor time.Duration
+	// demands has the demand at each reading that has yet to take effect in full, oldest first.
+	demands [takesEffect / ObserveEvery]float64
+	// proven is the demand that was in effect before the delay last rose.
+	proven float64
+	// cuts counts them since the delay was last calm.
+	cuts int
+
+	// limit is infinite unless the delay has shown one.
+	limit float64
+	// cutAt is when channels were last put down to the limit. It is zero if none have been since the limit was learned.
+	cutAt time.Time
+	// excessAt is when a shortage was last traced to new channels.
+	excessAt time.Time
+	// wantedAt is when the resource last kept a channel out or down.
+	wantedAt time.Time
+}
+
+// capacity returns the demand up to which channels are let in. A broadcast that moves here from another gateway
+// brings the network no new load, and would lose segments. So it is kept out only by a proven shortage.
+func (g *gauge) capacity(starting bool) float64 {
+	if !starting && g.cutAt.IsZero() {
+		return math.Inf(1)
+	}
+	return max(min(g.Estimate, g.limit), g.floor)
+}
+
+// A need is what a gauge asks of the controller.
+type need uint8
+
+const (
+	nothing need = iota
+	// shedExcess asks it to refuse the channels that came too recently to have been carried.
+	shedExcess
+	// stepDown asks it to lower the demand, even that of established channels.
+	stepDown
+)
+
+// observe takes a reading.
+func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
+	// One reading can be a pause of any length, so it may at most double a delay that is harmful.
+	r.Delay = (g.Delay + min(r.Delay, 3*max(g.harmful, g.Delay))) / 2
+	r.Busy = g.Busy + (r.Busy-g.Busy)/3
+	draining := r.Delay < g.past[0]*7/8
+	g.Reading, g.at, g.past = r, now, [...]time.Duration{g.past[1], g.past[2], g.past[3], r.Delay}
+	copy(g.demands[:], g.demands[1:])
+	g.demands[len(g.demands)-1] = demand
+	extend(&g.calmFor, r.Delay < g.calm)
+	extend(&g.lateFor, r.Delay >= g.late)
+	extend(&g.harmfulFor, r.Delay >= g.harmful)
+	steady, mean := slices.Min(g.demands[:]), 0.0
+	for _, d := range g.demands {
+		mean += d / float64(len(g.demands))
+	}
+	switch {
+	case g.calmFor > 0:
+		g.raise(now, steady)
+		g.proven, g.cuts = mean, 0
+	case g.lateFor == 0 && g.cuts == 0:
+		g.proven = max(min(g.proven, mean), steady)
+	}
+	if g.lateFor < lateFor || demand <= g.floor {
+		return nothing
+	}
+	g.limit, g.wantedAt = min(g.limit, demand), now
+	switch {
+	case draining || now.Sub(g.cutAt) < takesEffect:
+		return nothing
+	case g.harmfulFor > g.patience:
+		return stepDown
+	}
+	return shedExcess
+}
+
+func extend(span *time.Duration, goesOn bool) {
+	if *span += ObserveEvery; !goesOn {
+		*span = 0
+	}
+}
+
+// target returns the demand to cut to, or the same demand if there is no cause to.
+func (g *gauge) target(n need, demand float64) float64 {
+	safe := min(g.Estimate, (1-cutShare)*g.proven)
+	if g.exact {
+		safe = g.Estimate
+	}
+	switch {
+	case n == stepDown:
+		return min(safe, demand*(1-min(cutShare*float64(g.cuts+1), deepestCut)))
+	case g.exact && demand > 1.05*safe, demand > excess*g.proven && !g.exact && g.harmfulFor > 0:
+		return safe
+	case demand > excess*g.proven && !g.exact:
+		return (safe + demand) / 2 // It may be no more than the cost of many starts.
+	case !g.cutAt.IsZero() && g.cuts == 0:
+		return demand * (1 - cutShare/2) // The probe has gone too far.
+	}
+	return demand
+}
+
+// raise lifts the limit of a resource that is calm at a steady demand.
+func (g *gauge) raise(now time.Time, steady float64) {
+	switch {
+	case math.IsInf(g.limit, 1):
+		return
+	case now.Sub(g.wantedAt) > forgetLimitAfter:
+		g.limit, g.cutAt = math.Inf(1), time.Time{}
+		return
+	case g.cuts > 1:
+		g.limit = max(g.limit, min(rebound*g.limit, (1-cutShare)*g.proven))
+	}
+	if g.Busy > g.comfortable {
+		g.calmFor = min(g.calmFor, time.Second)
+	}
+	g.limit += probe * float64(g.calmFor/ObserveEvery) * g.limit
+	if g.Busy > 0 && now.Sub(g.cutAt) >= takesEffect {
+		g.limit = max(g.limit, steady*min(g.comfortable/g.Busy, growth))
+	}
+}

@@ -1,0 +1,147 @@
+package admission_test
+
+import (
+	"fmt"
+	"math"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/admission"
+)
+
+const (
+	segmentTime = 2 * time.Second
+	sourceBytes = 1_500_000
+	// keep makes a channel cost 30 MB of memory.
+	keep = 40 * time.Second
+)
+
+var ladder = admission.Segment{Duration: segmentTime, Work: [3]float64{1, 0.55, 0.15}, Share: [3]float64{1, 0.45, 0.1}}
+
+// A world is a gateway that is short of one resource. Work queues for it, and a level takes effect at its channel's next segment.
+type world struct {
+	*admission.Controller
+	now   time.Time
+	short admission.Resource
+	// capacity is in whole channels, and stated is what the estimate says. backlog is in channel-seconds.
+	capacity, stated, backlog float64
+	// hiccup is a delay that has nothing to do with the load.
+	hiccup     time.Duration
+	worstDelay time.Duration
+	channels   []*channel
+}
+
+type channel struct {
+	admission.Channel
+	bytes   int
+	started bool
+	level   admission.Level
+	due     time.Time
+	// lacking counts the segments that were not whole, refused those that had nothing, and changes the changes of level.
+	lacking, refused, changes int
+}
+
+// unit is what a whole channel costs.
+var unit = admission.Load{1, 0.5e-3 + 2.5e-9*sourceBytes/2, 4 * sourceBytes / 2, sourceBytes / 2 * keep.Seconds()}
+
+// newWorld has an exact estimate of the fleet and of memory, one of CPU that is half too high, and none of the link.
+func newWorld(short admission.Resource, capacity float64) *world {
+	w := &world{Controller: admission.New(keep), now: time.Unix(1e9, 0), short: short}
+	w.resize(capacity)
+	w.run(admission.ObserveEvery)
+	return w
+}
+
+func (w *world) resize(capacity float64) {
+	w.capacity, w.stated = capacity, capacity*[...]float64{0.95, 1.5, math.Inf(1), 1}[w.short]
+}
+
+// add starts channels evenly over a span.
+func (w *world) add(count int, over time.Duration, priority int32) []*channel {
+	first := len(w.channels)
+	for i := range count {
+		name := admission.Channel{Name: fmt.Sprint(len(w.channels)), Priority: priority}
+		w.channels = append(w.channels, &channel{Channel: name, bytes: sourceBytes, level: admission.Refused, due: w.now.Add(over * time.Duration(i) / time.Duration(count))})
+	}
+	return w.channels[first:len(w.channels):len(w.channels)]
+}
+
+// settled returns channels that have been on air for long.
+func (w *world) settled(count int, priority int32) []*channel {
+	channels := w.add(count, 10*time.Second, priority)
+	w.run(30 * time.Second)
+	return channels
+}
+
+func (w *world) leave(channels []*channel) {
+	for _, c := range channels {
+		w.End(c.Name)
+		c.level, c.due = admission.Refused, w.now.Add(time.Hour)
+	}
+}
+
+func (w *world) run(span time.Duration) {
+	for range span / admission.ObserveEvery {
+		w.now = w.now.Add(admission.ObserveEvery)
+		load := 0.0
+		for _, c := range w.channels {
+			if !c.due.After(w.now) {
+				w.send(c)
+			}
+			if c.level != admission.Refused {
+				load += [...]float64{ladder.Work[c.level], 1, (1 + 3*ladder.Share[c.level]) / 4, 0}[w.short]
+			}
+		}
+		w.backlog = max(w.backlog+(load-w.capacity)*admission.ObserveEvery.Seconds(), 0)
+		w.observe(load)
+	}
+}
+
+func (w *world) send(c *channel) {
+	level := admission.Refused
+	if c.started = c.started || w.Start(w.now, c.Channel) == nil; c.started {
+		level, _, _ = w.Segment(w.now, c.Channel, ladder)
+		if level != admission.Refused && w.Size(w.now, c.Name, segmentTime, c.bytes, 2*c.bytes) != nil {
+			level = admission.Refused
+		}
+	}
+	for count, happened := range map[*int]bool{&c.lacking: level != admission.Whole, &c.refused: level == admission.Refused, &c.changes: level != c.level} {
+		if happened {
+			*count++
+		}
+	}
+	c.level, c.due = level, c.due.Add(segmentTime)
+}
+
+func (w *world) observe(load float64) {
+	var readings [admission.Resources]admission.Reading
+	for r := range readings {
+		readings[r].Estimate = math.Inf(1)
+	}
+	delay := time.Duration(w.backlog / w.capacity * float64(time.Second))
+	w.worstDelay = max(w.worstDelay, delay)
+	busy := min((load+w.backlog)/w.capacity, 1)
+	switch w.short {
+	case admission.CPU:
+		delay /= 8 // A segment waits for the CPU several times.
+	case admission.Link:
+		busy = max(busy, 0.65)
+	default:
+	}
+	readings[w.short] = admission.Reading{Estimate: w.stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup}
+	w.Observe(w.now, readings)
+}
+
+// levels counts the channels by the level of their last segments.
+func levels(channels []*channel) (counts [admission.Levels]int) {
+	for _, c := range channels {
+		counts[c.level]++
+	}
+	return counts
+}
+
+func total(channels []*channel) (sum channel) {
+	for _, c := range channels {
+		sum.lacking, sum.refused, sum.changes = sum.lacking+c.lacking, sum.refused+c.refused, max(sum.changes, c.changes)
+	}
+	return sum
+}

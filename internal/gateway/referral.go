@@ -1,0 +1,125 @@
+package gateway
+
+import (
+	"context"
+	"hash/maphash"
+	"maps"
+	"math/rand/v2"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/process/pace"
+)
+
+const (
+	// A gateway with headroom for fewer than lowHeadroom channels, or than a quarter more, asks a few others for theirs every surveyEvery.
+	lowHeadroom, surveyEvery = 4, 500 * time.Millisecond
+	// An answer is believed for answerLife. A channel is referred to the same gateway until it has not asked for referralLife.
+	answerLife, referralLife = 5 * time.Second, 30 * time.Second
+)
+
+// A survey holds what other gateways have said of their room. Its zero value knows nothing.
+type survey struct {
+	mu sync.Mutex
+	// answers is by the gateway's URL.
+	answers map[string]answer
+	// referrals is by channel. An uploader asks again with each file, and each change of gateway would start a new broadcast.
+	referrals map[string]referral
+}
+
+type answer struct {
+	headroom int
+	at       time.Time
+}
+
+type referral struct {
+	url string
+	at  time.Time
+}
+
+var referralOrder = maphash.MakeSeed()
+
+// pick returns a gateway for a channel, and whether any has answered. Each referral uses up one of that gateway's headroom.
+func (s *survey) pick(now time.Time, channel string) (url string, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if last, ok := s.referrals[channel]; ok && !s.answers[last.url].at.IsZero() {
+		s.referrals[channel] = referral{last.url, now}
+		return last.url, true
+	}
+	var best uint64
+	for other, a := range s.answers {
+		if rank := maphash.String(referralOrder, channel+" "+other); a.headroom > 0 && rank >= best {
+			url, best = other, rank
+		}
+	}
+	if url != "" {
+		s.answers[url] = answer{s.answers[url].headroom - 1, s.answers[url].at}
+		s.referrals[channel] = referral{url, now}
+	}
+	return url, len(s.answers) > 0
+}
+
+// note takes a gateway's answer. One that is in trouble has none.
+func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.answers == nil {
+		s.answers, s.referrals = map[string]answer{}, map[string]referral{}
+	}
+	if r == nil || !r.Money || !r.Copy || !r.Workers {
+		delete(s.answers, url)
+	} else {
+		s.answers[url] = answer{r.Headroom, now}
+	}
+}
+
+func (s *survey) expire(now time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	maps.DeleteFunc(s.answers, func(_ string, a answer) bool { return now.Sub(a.at) > answerLife })
+	maps.DeleteFunc(s.referrals, func(_ string, r referral) bool { return now.Sub(r.at) > referralLife })
+}
+
+// surveyPeers keeps up with other gateways' room while this one has little, until ctx ends.
+func (g *gateway) surveyPeers(ctx context.Context) {
+	client := vitals.NewClient(g.network.Key, g.id)
+	defer client.Close()
+	turn := rand.IntN(1 << 20)
+	pace.Repeat(ctx, surveyEvery, func() {
+		g.survey.expire(time.Now())
+		if own := g.admission.status(); own.Headroom >= float64(max(lowHeadroom, own.Carried()/4)) && !g.draining.Load() {
+			return
+		}
+		asking, cancel := context.WithTimeout(ctx, compareTimeout)
+		defer cancel()
+		var asks sync.WaitGroup
+		peers := g.registry.Gateways()
+		for range min(len(peers), comparedPeers+1) {
+			if turn++; peers[turn%len(peers)].GetName() != g.id.Certificate.Name {
+				peer := peers[turn%len(peers)]
+				asks.Go(func() {
+					answer, _ := client.AskReadiness(asking, peer.GetLinkAddress()) // Nobody is sent to a gateway that does not answer.
+					g.survey.note(time.Now(), peer.GetUrl(), answer)
+				})
+			}
+		}
+		asks.Wait()
+	})
+}
+
+// elsewhere returns the base URL of a gateway that has room for a channel, or "" if none is known.
+func (g *gateway) elsewhere(channel string) string {
+	url, _ := g.survey.pick(time.Now(), channel)
+	return url
+}
+
+// refer adds to a refusal what is known of other gateways.
+func (g *gateway) refer(channel string, refusal error) error {
+	if url, known := g.survey.pick(time.Now(), channel); known || len(g.registry.Gateways()) == 1 {
+		return &ingest.Referral{Err: refusal, URL: url}
+	}
+	return refusal
+}
