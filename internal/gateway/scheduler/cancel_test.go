@@ -79,14 +79,19 @@ func TestWorkerThatOwesAnAnswerGetsNoMore(t *testing.T) {
 	w := warm(t, 3)
 	idler := w.fleet[0]
 	idler.flooding, idler.deaf, idler.answer, w.lag = true, true, withhold, time.Second
-	owed := 0
+	owed, tried := 0, 0
 	for range 1800 {
 		idler.failures, idler.ejectedUntil = 0, time.Time{}
-		w.whole(0)
+		owes := len(idler.cancelled) > 0 && idler.cancelled[0].answerBy.Sub(w.clock) < cancelTimeout-time.Second
+		held := len(idler.tasks)
+		if w.whole(0); owes {
+			tried++
+			require.Len(t, idler.tasks, held, "it has owed an answer for a second")
+		}
 		w.run(time.Second)
 		owed = max(owed, len(idler.cancelled))
 	}
-	require.Positive(t, owed)
+	require.Greater(t, tried, 10)
 	require.LessOrEqual(t, owed, 8, "one may start before the last is cancelled")
 }
 
