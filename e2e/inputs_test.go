@@ -82,10 +82,8 @@ func byPublishersRTMP(n *network, c channel, path string) {
 
 // listeningPublisher starts a publisher that takes RTMP.
 func (n *network) listeningPublisher(c channel) (process *cluster.Process, rtmpURL string) {
-	free, err := net.Listen("tcp", "127.0.0.1:0")
+	address, err := cluster.FreeAddress()
 	require.NoError(n.t, err)
-	address := free.Addr().String()
-	require.NoError(n.t, free.Close())
 	process = background(n.t, n.publisher(c, "--listen", address))
 	eventually(n.t, "the publisher to listen", func() bool {
 		conn, err := net.Dial("tcp", address)

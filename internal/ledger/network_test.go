@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
-	"net"
 	"path/filepath"
 	"sync"
 	"testing"
@@ -102,11 +101,8 @@ func (n *network) populate() {
 func (n *network) path(name string) string { return filepath.Join(n.dir, name) }
 
 func (n *network) newMember(name string) raft.Member {
-	// An address of its own, or another test could take the port while the node is down.
-	listener := must(net.Listen("tcp", cluster.PrivateHost()+":0"))
-	defer listener.Close()
 	require.NoError(n, identity.Issue(n.secret.Signer, proof.RoleLedger, name).Save(n.path(name+".key")))
-	return raft.Member{Name: name, Address: listener.Addr().String()}
+	return raft.Member{Name: name, Address: must(cluster.FreeAddress())}
 }
 
 func (n *network) config(m raft.Member) ledger.Config {

@@ -3,7 +3,6 @@ package ledger_test
 import (
 	"archive/zip"
 	"context"
-	"net"
 	"os"
 	"testing"
 	"time"
@@ -47,9 +46,7 @@ func released(t *testing.T, commit string) *network {
 	n.secret, n.public = must(identity.Load(n.path("network.key"))), must(identity.LoadNetwork(n.path("network.json")))
 
 	// A lone node dials nobody, so it need not listen at the address in its folder.
-	listener := must(net.Listen("tcp", cluster.PrivateHost()+":0"))
-	defer listener.Close()
-	n.members = []raft.Member{{Name: "ledger-0", Address: listener.Addr().String()}}
+	n.members = []raft.Member{{Name: "ledger-0", Address: must(cluster.FreeAddress())}}
 	n.public.Ledgers = []string{n.members[0].Address}
 	n.admin, n.gateway = n.party(proof.RoleAdmin), n.party(proof.RoleGateway)
 	return n

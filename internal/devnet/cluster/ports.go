@@ -57,6 +57,13 @@ func free(nodes []*Node) error {
 	return nil
 }
 
+// FreeAddress returns an address on a PrivateHost, whose port the system will give to nobody else.
+func FreeAddress() (string, error) {
+	n := &Node{Role: Worker, Host: PrivateHost()}
+	err := place([]*Node{n}, 0)
+	return n.address(0), err
+}
+
 // PrivateHost returns a loopback address that no other cluster is likely to use.
 func PrivateHost() string {
 	if !wideLoopback {

@@ -118,8 +118,15 @@ func (c *cluster) pin(p proof.Position) (waiting func() bool) {
 	}
 }
 
+// underOneLeader has a lone node, since an election on a busy machine would lose what pin has set.
+func underOneLeader(t *testing.T) (c *cluster, a, b *gateway) {
+	t.Parallel()
+	c = newCluster(t, 1, 2)
+	return c, c.gateway("a"), c.gateway("b")
+}
+
 func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
-	c, a, b := twoGateways(t)
+	c, a, b := underOneLeader(t)
 	a.start("c", 1)
 	src, ingested := source("c", 1, 0), time.Now()
 	a.open(src, ingested)

@@ -26,7 +26,7 @@ func TestALeaseMakesItsGapThoughItsGatewayDies(t *testing.T) {
 }
 
 func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
-	c, a, b := twoGateways(t)
+	c, a, b := underOneLeader(t)
 	a.start("c", 1)
 	src, end := source("c", 1, 0), time.Now().Add(2*time.Second)
 	a.lease(src, end)
@@ -60,7 +60,7 @@ func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
 }
 
 func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
-	c, a, b := twoGateways(t)
+	c, a, b := underOneLeader(t)
 	a.start("c", 1)
 	takeOver := func(p proof.Position) (*proof.Source, time.Time) {
 		src, ended := source("c", 1, p), time.Now()
