@@ -56,7 +56,7 @@ func (o Output) printAccount(w io.Writer, a *tombolav1.Account, err error) error
 type accountCreate struct {
 	Name    name       `arg:"" help:"The account."`
 	Owner   *proof.Key `help:"The broadcaster's public key, from 'key new'. Without it, a key is made in the folder." placeholder:"HEX"`
-	RateCap uint32     `help:"The most that it pays for two seconds of 360p. 0 takes the default." placeholder:"N"`
+	RateCap uint32     `help:"The highest worker's rate that it pays. 0 takes the default." placeholder:"N"`
 	Access
 }
 
@@ -110,7 +110,7 @@ func (c accountShow) Run(ctx context.Context, w io.Writer) error {
 
 type accountCap struct {
 	Name name   `arg:"" help:"The account."`
-	Rate uint32 `arg:"" help:"The most that it pays for two seconds of 360p."`
+	Rate uint32 `arg:"" help:"The highest worker's rate that it pays."`
 	Access
 }
 

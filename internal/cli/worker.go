@@ -34,7 +34,7 @@ type Operated struct {
 
 type workerJoin struct {
 	Home  string `help:"Folder for this worker's key, config and tickets." default:"tombola-worker" placeholder:"DIR"`
-	Rate  uint32 `help:"Its price for two seconds of 360p. Without it, a worker keeps its rate, and a new one takes the default." placeholder:"N"`
+	Rate  uint32 `help:"Its price for CPU time; a segment of 720p30 pays five times this. Without it, a worker keeps its rate, and a new one takes the default." placeholder:"N"`
 	Start bool   `help:"Then run the worker."`
 	Operated
 }
