@@ -1,6 +1,10 @@
 package proof
 
-import "github.com/tombola-live/tombola/proof/canon"
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
 
 // Limits that every node applies.
 const (
@@ -114,6 +118,11 @@ type Profile struct {
 
 // Transcoded reports whether the rung is a worker's job. In a broadcast's ladder, the source and the audio have only a name.
 func (p *Profile) Transcoded() bool { return p.Height > 0 }
+
+// Transcoded returns those of a broadcast's renditions that workers make.
+func Transcoded(renditions []Profile) []Profile {
+	return slices.DeleteFunc(slices.Clone(renditions), func(p Profile) bool { return !p.Transcoded() })
+}
 
 // flagCapped is the top bit of a profile's bitrate. It says that a cap on the frame rate follows.
 const flagCapped = 1 << 31

@@ -51,13 +51,11 @@ let chosen = "";
  * @returns {Promise<string | null>}
  */
 function play(hls) {
-  let sound = false;
+  // By now hls.js has kept those of the levels that it can play.
   hls.on(Events.MANIFEST_LOADED, (_, { levels }) => {
-    sound = levels.some((level) => !level.width && renditionOf(level.url) === audioRendition);
-  });
-  hls.on(Events.MANIFEST_PARSED, (_, { levels }) => {
     if (soundOnly) return;
-    const renditions = levels.map((level) => renditionOf(level.uri));
+    const sound = levels.some((level) => !level.width && renditionOf(level.url) === audioRendition);
+    const renditions = hls.levels.map((level) => renditionOf(level.uri));
     view.showQualities(renditions, sound && !renditions.includes(audioRendition));
     hls.loadLevel = renditions.indexOf(chosen);
     quality.value = String(renditions.indexOf(chosen));

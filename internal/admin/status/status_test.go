@@ -23,13 +23,21 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 			{Name: "rich", RateCap: 200, Deposit: 1e9},
 			{Name: "short", RateCap: 200, Deposit: 16_300, Reserve: 1e6},
 		},
-		Channels:  []*tombolav1.Channel{{Name: "a", Account: "idle"}, {Name: "b", Account: "rich"}, {Name: "c", Account: "short"}},
+		Channels: []*tombolav1.Channel{
+			{Name: "a", Account: "idle"},
+			{Name: "b", Account: "rich", Settings: &tombolav1.ChannelSettings{CheckPercent: new(uint32(100))}},
+			{Name: "c", Account: "short"},
+		},
 		Operators: []*tombolav1.Operator{{Name: "o"}},
 		Workers: []*tombolav1.Worker{
 			{Operator: "o", Standing: active, Rate: 50, Probation: 7}, {Operator: "o", Standing: active, Rate: 150},
 			{Operator: "o", Standing: active, Rate: 900}, {Operator: "o", Standing: tombolav1.Worker_STANDING_BANNED, Rate: 1},
 		},
-	}, []playlist.Summary{{Channel: "a", Ladder: ladder}, {Channel: "b", Live: true, Ladder: ladder}, {Channel: "c", Live: true, Ladder: ladder}})
+	}, []playlist.Summary{
+		{Channel: "a", Ladder: ladder},
+		{Channel: "b", Live: true, Ladder: append([]proof.Profile{{Name: proof.SourceRendition}}, ladder...)},
+		{Channel: "c", Live: true, Ladder: ladder},
+	})
 
 	// The mean rate is 100, and re-runs cost 8% more.
 	segment, _ := work.Basis{Width: 1280, Height: 720, Jobs: 2, FrameRate: 30_000, Ms: 2000}.Prices(100, ladder)
@@ -37,6 +45,7 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 	require.Equal(t, "short", s.Accounts[0].Name)
 	require.InDelta(t, perSecond*3600, s.Accounts[0].PerHour, 1)
 	require.EqualValues(t, uint64(16_300/perSecond), *s.Accounts[0].LastsSeconds)
+	require.InDelta(t, 2.03*float64(segment)/2*3600, s.Accounts[1].PerHour, 1, "every job is checked, and the source is free")
 	require.Equal(t, "idle", s.Accounts[2].Name)
 	require.Nil(t, s.Accounts[2].LastsSeconds)
 	require.Equal(t, []Operator{{Name: "o", Active: 3, Probation: 1, Banned: 1}}, s.Operators)

@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -16,6 +17,18 @@ import (
 
 // rerunFactor is what checks and hedges are taken to add to a channel's price.
 const rerunFactor = 1.08
+
+// An order is what a live channel buys of each segment.
+type order struct {
+	ladder []proof.Profile
+	// factor is rerunFactor, and more if the channel has raised its check rate.
+	factor float64
+}
+
+func orderOf(c *tombolav1.Channel, renditions []proof.Profile) order {
+	extraChecks := max(c.Settings.GetCheckPercent(), money.LeastCheckPercent) - money.LeastCheckPercent
+	return order{proof.Transcoded(renditions), rerunFactor + float64(extraChecks)/100}
+}
 
 // Summarize joins the money group's state, channels included, with the playlist groups'.
 func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
@@ -30,19 +43,19 @@ func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *
 	return s
 }
 
-// addChannels returns the ladders of each account's live channels.
-func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []playlist.Summary) map[string][][]proof.Profile {
+// addChannels returns the orders of each account's live channels.
+func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []playlist.Summary) map[string][]order {
 	byName := make(map[string]playlist.Summary, len(playlists))
 	for _, p := range playlists {
 		byName[p.Channel] = p
 	}
-	live := map[string][][]proof.Profile{}
+	live := map[string][]order{}
 	s.Channels = make([]Channel, len(state.Channels))
 	for i, c := range state.Channels {
 		p := byName[c.Name]
 		s.Channels[i] = Channel{Name: c.Name, Account: c.Account, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps}
 		if p.Live {
-			live[c.Account] = append(live[c.Account], p.Ladder)
+			live[c.Account] = append(live[c.Account], orderOf(c, p.Ladder))
 			s.Totals.Live++
 			s.Totals.Gaps += int(p.Gaps)
 			s.Totals.WithGaps += int(min(p.Gaps, 1))
@@ -54,7 +67,7 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 	return live
 }
 
-func (s *Summary) addAccounts(state *tombolav1.InspectResponse, live map[string][][]proof.Profile) {
+func (s *Summary) addAccounts(state *tombolav1.InspectResponse, live map[string][]order) {
 	rates := map[uint32]ticket.Rate{}
 	s.Accounts = make([]Account, len(state.Accounts))
 	for i, a := range state.Accounts {
@@ -64,11 +77,11 @@ func (s *Summary) addAccounts(state *tombolav1.InspectResponse, live map[string]
 			rates[a.RateCap] = rate
 		}
 		perSecond := 0.0
-		for _, ladder := range live[a.Name] {
+		for _, o := range live[a.Name] {
 			ordinary := work.Reference // The ledger does not know a channel's source.
-			ordinary.Jobs = len(ladder)
-			all, _ := ordinary.Prices(rate, ladder)
-			perSecond += rerunFactor * float64(all) / 2
+			ordinary.Jobs = len(o.ladder)
+			all, _ := ordinary.Prices(rate, o.ladder)
+			perSecond += o.factor * float64(all) / 2
 		}
 		s.Accounts[i] = Account{
 			Name: a.Name, Live: len(live[a.Name]), Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid,

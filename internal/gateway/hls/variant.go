@@ -39,8 +39,8 @@ func variantsOf(view *playlist.View) (variants []*variant) {
 		switch {
 		case v.own == 0, !v.hasVideo() && soundOffered:
 			continue
-		case rung.Name == proof.SourceRendition && !rung.Transcoded() && v.own < v.substitutes:
-			continue // Few of its segments begin at a keyframe.
+		case rung.Name == proof.SourceRendition && !rung.Transcoded() && v.own <= 2*v.substitutes:
+			continue // With keyframes 4 s apart, every second segment would be the source.
 		}
 		// Players rank variants by these, and a still picture can take fewer bits in a higher rung.
 		for _, lower := range variants {

@@ -61,7 +61,7 @@ func TestSubstitutesAreNotOffered(t *testing.T) {
 	require.Equal(t, "source 360p 240p audio", offered(t, substitute(0, "720p", "480p")))
 	require.Equal(t, "source 720p 480p 360p 240p audio", offered(t, substitute(1, "720p", "480p")), "the source may grow again")
 	require.Equal(t, "source 720p 480p 360p 240p audio", offered(t, substitute(3, "source")))
-	require.Equal(t, "720p 480p 360p 240p audio", offered(t, substitute(1, "source")))
+	require.Equal(t, "720p 480p 360p 240p audio", offered(t, substitute(2, "source")))
 	require.Equal(t, "audio", offered(t, func(_ int, r *playlist.Rendition) { r.Width, r.Height, r.Codecs = 0, 0, "mp4a.40.2" }))
 }
 

@@ -58,8 +58,7 @@ func (c *Channel) With(renditions []proof.Profile) *Channel {
 		return c
 	}
 	began := *c
-	began.Renditions = renditions
-	began.Ladder = slices.DeleteFunc(slices.Clone(renditions), func(p proof.Profile) bool { return !p.Transcoded() })
+	began.Renditions, began.Ladder = renditions, proof.Transcoded(renditions)
 	return &began
 }
 

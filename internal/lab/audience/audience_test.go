@@ -18,7 +18,7 @@ import (
 var hash = proof.Sum(nil)
 
 var sample = fmt.Sprintf("#EXTM3U\n#EXT-X-MEDIA-SEQUENCE:7\n#EXT-X-DISCONTINUITY-SEQUENCE:2\n"+
-	"#EXTINF:2.000,\n720p/7-%s.ts\n#EXT-X-DISCONTINUITY\n#EXT-X-GAP\n#EXTINF:1.5,\ngap.ts\n", hash)
+	"#EXT-X-PROGRAM-DATE-TIME:1970-01-01T00:00:01.002Z\n#EXTINF:2.000,\n720p/7-%s.ts\n#EXT-X-DISCONTINUITY\n#EXT-X-GAP\n#EXTINF:1.5,\ngap.ts\n", hash)
 
 func TestParse(t *testing.T) {
 	var p record.Playlist
@@ -26,7 +26,7 @@ func TestParse(t *testing.T) {
 	require.NoError(t, err)
 	require.Equal(t, record.Playlist{First: 7, Discontinuities: 2, Ended: true}, p)
 	require.Equal(t, []record.Entry{
-		{Position: 7, Named: 7, Hash: hash, DurationMs: 2000},
+		{Position: 7, Named: 7, Hash: hash, DurationMs: 2000, Date: 1002},
 		{Position: 8, Named: 8, DurationMs: 1500, Gap: true, Discontinuity: true},
 	}, entries)
 

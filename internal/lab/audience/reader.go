@@ -138,6 +138,10 @@ func parse(body []byte, p *record.Playlist, entries []record.Entry) ([]record.En
 			e.Discontinuity = true
 		case "#EXT-X-GAP":
 			e.Gap = true
+		case "#EXT-X-PROGRAM-DATE-TIME":
+			var date time.Time
+			err = date.UnmarshalText(value)
+			e.Date = date.UnixMilli()
 		case "#EXTINF":
 			var seconds float64
 			value, _, _ = bytes.Cut(value, []byte(","))
