@@ -52,6 +52,10 @@ const (
 	excess = 1.1
 	// A cut also has a backlog to clear. Once it has, the limit rises by up to this factor.
 	rebound = 1.3
+	// A resource that is less busy than this has plenty of room.
+	plenty = 0.85
+	// movingSlack is how far past the estimate a broadcast may move to a full gateway.
+	movingSlack = 1.3
 	// A limit is probed: each calm reading adds this share more than the one before did.
 	probe = 0.0002
 	// A limit that has kept nobody out for this long is forgotten.
@@ -64,8 +68,8 @@ type gauge struct {
 	// Reading is the last, with Busy and Delay smoothed.
 	Reading
 	at time.Time
-	// past has the delay at the last few readings, oldest first.
-	past [4]time.Duration
+	// past has the backlog at the last few readings, oldest first.
+	past [4]float64
 	// These say for how long the delay has been so, without a break.
 	calmFor, lateFor, harmfulFor time.Duration
 	// demands has the demand at each reading that has yet to take effect in full, oldest first.
@@ -86,10 +90,15 @@ type gauge struct {
 }
 
 // capacity returns the demand up to which channels are let in. A broadcast that moves here from another gateway
-// brings the network no new load, and would lose segments. So it is kept out only by a proven shortage.
+// brings the network no new load, and would lose segments. So it is kept out only by a proven shortage,
+// or far past the estimate of a gateway that is refusing others.
 func (g *gauge) capacity(starting bool) float64 {
-	if !starting && g.cutAt.IsZero() {
+	switch {
+	case starting || !g.cutAt.IsZero():
+	case g.at.Sub(g.wantedAt) > forgetLimitAfter:
 		return math.Inf(1)
+	default:
+		return max(movingSlack*g.Estimate, g.floor)
 	}
 	return max(min(g.Estimate, g.limit), g.floor)
 }
@@ -110,8 +119,12 @@ func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
 	// One reading can be a pause of any length, so it may at most double a delay that is harmful.
 	r.Delay = (g.Delay + min(r.Delay, 3*max(g.harmful, g.Delay))) / 2
 	r.Busy = g.Busy + (r.Busy-g.Busy)/3
-	draining := r.Delay < g.past[0]*7/8
-	g.Reading, g.at, g.past = r, now, [...]time.Duration{g.past[1], g.past[2], g.past[3], r.Delay}
+	backlog := r.Delay.Seconds()
+	if g.exact {
+		backlog *= demand // Fewer channels wait longer for the same queue.
+	}
+	draining := backlog < g.past[0]*7/8
+	g.Reading, g.at, g.past = r, now, [...]float64{g.past[1], g.past[2], g.past[3], backlog}
 	copy(g.demands[:], g.demands[1:])
 	g.demands[len(g.demands)-1] = demand
 	extend(&g.calmFor, r.Delay < g.calm)
@@ -154,6 +167,8 @@ func (g *gauge) target(n need, demand float64) float64 {
 		safe = g.Estimate
 	}
 	switch {
+	case n == stepDown && g.exact:
+		return min(safe, demand*(1-cutShare))
 	case n == stepDown:
 		return min(safe, demand*(1-min(cutShare*float64(g.cuts+1), deepestCut)))
 	case g.exact && demand > 1.05*safe, demand > excess*g.proven && !g.exact && g.harmfulFor > 0:
@@ -183,5 +198,8 @@ func (g *gauge) raise(now time.Time, steady float64) {
 	g.limit += probe * float64(g.calmFor/ObserveEvery) * g.limit
 	if g.Busy > 0 && now.Sub(g.cutAt) >= takesEffect {
 		g.limit = max(g.limit, steady*min(g.comfortable/g.Busy, growth))
+		if g.exact && g.Busy < plenty {
+			g.limit = max(g.limit, (steady+g.Estimate)/2) // Other gateways see the same room.
+		}
 	}
 }
