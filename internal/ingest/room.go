@@ -33,7 +33,7 @@ func (r *Referral) Error() string { return r.Err.Error() }
 func (r *Referral) Unwrap() error { return r.Err }
 
 // retryAfter is how many seconds a client is asked to wait when no gateway has room.
-const retryAfter = "1"
+const retryAfter = "2"
 
 // refer adds a Referral to a refusal's headers, and returns its status. A publisher chooses among its own gateways, so
 // it only gets a hint. Any other client gets a redirect, to the path that it asked for.

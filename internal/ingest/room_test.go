@@ -31,7 +31,7 @@ func TestAnUploadWithNoRoomIsRedirectedBeforeItsBodyIsRead(t *testing.T) {
 		location, retryAfter string
 	}{
 		"http://roomy.test": {http.StatusTemporaryRedirect, "http://roomy.test" + path, ""},
-		"":                  {http.StatusServiceUnavailable, "", "1"},
+		"":                  {http.StatusServiceUnavailable, "", "2"},
 	} {
 		u := &uploads{server: upload.New(ingest.NewServer(&referrer{url: url}))}
 		w := u.request(http.MethodPut, path, iotest.ErrReader(errors.New("the body was read")))

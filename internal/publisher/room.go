@@ -11,7 +11,7 @@ import (
 )
 
 // askAgainAfter is how long a refusal for want of room stands without asking.
-const askAgainAfter = time.Second
+const askAgainAfter = 1500 * time.Millisecond
 
 // An overload is the network's last refusal for want of room.
 type overload struct {

@@ -59,12 +59,13 @@ func TestARefusedPublisherSendsNoMediaUntilThereIsRoom(t *testing.T) {
 			require.ErrorIs(f.t, err, ingest.ErrOverloaded)
 			time.Sleep(ingest.RefusalPause)
 		}
-		require.Len(f.t, paths, 5)
+		require.Len(f.t, paths, 4)
 		assert.Equal(f.t, push.PathSegment, <-paths)
 		for len(paths) > 0 {
 			assert.Equal(f.t, push.PathRoom, <-paths)
 		}
 		f.gateways[0].set(behaviour{})
+		time.Sleep(time.Second)
 		f.listed(s, 100)
 		assert.Equal(f.t, []int{1, 0, 0}, f.counts())
 	})
