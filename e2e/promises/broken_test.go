@@ -155,7 +155,6 @@ var brokenBuilds = []brokenBuild{{
 }}
 
 func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
-	t.Parallel()
 	lab := mutant.Build(t, "./cmd/tombola-lab")
 	for _, build := range brokenBuilds {
 		t.Run(build.name, func(t *testing.T) {
@@ -172,9 +171,9 @@ func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
 }
 
 // The same scenarios show that it is the faults that the audit finds. Between them they try every rule.
-// Each also bounds the allowances that the true build may need in it.
+// Each also bounds the allowances that the true build may need in it. A stall of the machine would use those up,
+// so they do not run beside the compiling of broken builds.
 func TestTheAuditPassesTheTrueBuild(t *testing.T) {
-	t.Parallel()
 	lab, tombola := mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola")
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",

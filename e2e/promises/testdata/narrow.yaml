@@ -1,8 +1,7 @@
 # Workers have about two thirds of the uplink that their outputs need, so results queue behind each other.
 extends: base.yaml
-settle_s: 35
-# Books last long enough for every void to come before its draw.
-network: {rules: {book_rounds: 120}}
+# Its books are short, so their draws must wait for voids that the full links hold up.
+settle_s: 20
 channels:
   main: {bytes: 300000}
 viewers: {count: 4}
