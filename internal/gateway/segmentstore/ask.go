@@ -106,12 +106,6 @@ func preferring(links []*link, n int, good func(*link) bool) []*link {
 	return append(best, rest[:min(len(rest), n-len(best))]...)
 }
 
-// takers returns where a segment's copy should go, best first.
-func (s *Store) takers(seg *segment) []*link {
-	bytes := cost(seg.blobs...)
-	return preferring(s.ranked(seg.channel), searchDepth, func(l *link) bool { return l.takesCopies() && l.fill().spare() >= bytes })
-}
-
 // copyTo gives seg to one of links, and tells it who has the other copy and whether it is now the first holder.
 func (s *Store) copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation, first bool) (answer, error) {
 	head := &copyRequest{
@@ -141,7 +135,7 @@ func (s *Store) fetch(ctx context.Context, channel string, hash proof.Hash, hold
 	if len(links) == 0 && !unlinked {
 		return answer{}, errRefused
 	}
-	a, err := ask(ctx, preferring(links, len(links), (*link).answering), request{kind: kindFetch, head: &hash})
+	a, err := ask(ctx, preferring(links, len(links), (*link).answering), request{kind: kindFetch, head: &fetchRequest{channel, hash}})
 	if unlinked && errors.Is(err, errRefused) {
 		err = errNoLink
 	}

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/transport"
@@ -62,6 +63,9 @@ type link struct {
 	greeting
 	conn *transport.Conn
 
+	// leastRoundTrip is the quickest answer that the link has had.
+	leastRoundTrip atomic.Int64
+
 	mu        sync.Mutex
 	pending   []pending // oldest first, which is the order of the answers
 	roundTrip time.Duration
@@ -93,6 +97,8 @@ func (l *link) overdue() time.Duration {
 }
 
 func (l *link) answering() bool { return l.overdue() < 0 }
+
+func (l *link) distance() time.Duration { return time.Duration(l.leastRoundTrip.Load()) }
 
 func (l *link) fill() fill {
 	l.mu.Lock()
@@ -148,6 +154,7 @@ func (l *link) readAnswer() error {
 	l.pending[0], l.pending = pending{}, l.pending[1:]
 	// The estimate falls at once and rises slowly, so that a pause does not buy the peer a longer timeout.
 	l.roundTrip = min(time.Since(p.sent), l.roundTrip+time.Millisecond)
+	l.leastRoundTrip.Store(int64(min(l.distance(), time.Since(p.sent))))
 	if p.kind == kindCopy && a.err != nil {
 		l.refused = time.Now()
 	}

@@ -164,6 +164,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	l.told, l.roundTrip = l.offered, min(time.Since(start), silenceTimeout)
+	l.leastRoundTrip.Store(int64(silenceTimeout)) // Until the first answer.
 	return l, nil
 }
 

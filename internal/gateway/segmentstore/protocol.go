@@ -21,9 +21,9 @@ var limits = transport.Limits{Head: 4 << 10, Payload: maxBlobs * proof.MaxOutput
 const (
 	kindGreeting transport.Kind = iota + 1
 	kindPing
-	kindCopy // the payload is the blobs, one after another
-	kindFetch
-	kindYes // after kindFetch, the payload is the blob
+	kindCopy  // the payload is the blobs, one after another
+	kindFetch // fetchRequest
+	kindYes   // after kindFetch, the payload is the blob
 	kindNo
 	kindHeartbeat // a long copy is still arriving
 )
@@ -38,6 +38,16 @@ func (m *greeting) Fields(c *canon.Codec) {
 	c.String(&m.name)
 	canon.U64(c, &m.incarnation)
 	m.offered.Fields(c)
+}
+
+type fetchRequest struct {
+	channel string
+	hash    proof.Hash
+}
+
+func (m *fetchRequest) Fields(c *canon.Codec) {
+	c.String(&m.channel)
+	m.hash.Fields(c)
 }
 
 type copyRequest struct {

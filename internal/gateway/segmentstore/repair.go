@@ -42,7 +42,7 @@ func (s *Store) keepCopies(ctx context.Context) {
 			calm = 0
 		}
 		failed := inBulk(orphans, func(seg *segment) bool {
-			takers := slices.DeleteFunc(s.takers(seg), func(l *link) bool { return !l.takesCopies() })
+			takers := slices.DeleteFunc(s.repairTakers(seg), func(l *link) bool { return !l.takesCopies() })
 			taker, err := s.copyTo(ctx, takers, seg, s.incarnation, false)
 			s.cache.copied(seg, taker.incarnation())
 			return err == nil

@@ -70,6 +70,7 @@ type Store struct {
 	reserved    atomic.Int64
 	draining    atomic.Bool
 	fetches     singleflight.Group
+	readers     readers
 
 	peersMu sync.Mutex // orders writers of peers
 	peers   atomic.Pointer[[]*peer]

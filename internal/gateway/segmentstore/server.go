@@ -23,29 +23,33 @@ func (s *Store) Protocol() transport.Protocol {
 }
 
 func (s *Store) serve(_ context.Context, conn *transport.Conn) error {
-	if conn.Peer().Role != proof.RoleGateway {
+	peer := conn.Peer()
+	if peer.Role != proof.RoleGateway {
 		return errors.New("only a gateway may use the store")
 	}
 	err := conn.Send(kindGreeting, &greeting{s.cfg.Self, s.incarnation, s.offered()})
 	for err == nil {
 		var frame transport.Frame
 		if frame, err = conn.Next(); err == nil {
-			err = s.respond(conn, frame)
+			err = s.respond(conn, peer.Name, frame)
 		}
 	}
 	return err
 }
 
-func (s *Store) respond(conn *transport.Conn, frame transport.Frame) error {
+func (s *Store) respond(conn *transport.Conn, peer string, frame transport.Frame) error {
 	switch frame.Kind {
 	case kindPing:
 		return s.reply(conn, true)
 	case kindFetch:
-		var hash proof.Hash
-		if err := frame.Decode(&hash); err != nil {
+		var m fetchRequest
+		if err := frame.Decode(&m); err != nil {
 			return err
 		}
-		data, ok := s.cache.get(hash)
+		data, ok := s.cache.get(m.hash)
+		if ok {
+			s.readers.note(m.channel, peer, time.Now())
+		}
 		return s.reply(conn, ok, data)
 	case kindCopy:
 		ok, err := s.takeCopy(conn, frame)

@@ -20,6 +20,8 @@ const (
 type probe struct {
 	*reader
 	random *rand.Rand
+	// origin is the gateway that a CDN would ask first for the channel.
+	origin int
 	// missed is an entry that no gateway served. Asking again while it is listed tells a loss from a passing failure.
 	missed *record.Entry
 }
@@ -28,7 +30,7 @@ func (a *audience) probe(ctx context.Context, index int) {
 	plan := a.Plan.Viewers[index]
 	c := &a.Plan.Channels[plan.Channel]
 	v := probe{reader: a.newReader(uint32(index+1), c, plan.Rendition), random: a.Plan.Rand("viewer", index)}
-	v.gateway = v.random.IntN(len(a.gateways))
+	v.gateway, v.origin = v.random.IntN(len(a.gateways)), a.Plan.Rand("origin", c.Index).IntN(len(a.gateways))
 	for _, b := range c.Broadcasts {
 		end := b.FirstDue + time.Duration(b.Segments)*c.Period
 		for at := b.FirstDue + time.Duration(v.random.Int64N(int64(c.Period))); at < end && a.Clock.Sleep(ctx, at); {
@@ -75,8 +77,11 @@ func (v *probe) sample() {
 
 // retry makes a request at one gateway after another.
 func (v *probe) retry(request func() (status int)) bool {
-	for range probeTries {
-		if v.gateway += 1 + v.random.IntN(len(v.gateways)-1); request() == http.StatusOK {
+	for try := range probeTries {
+		if v.gateway += 1 + v.random.IntN(len(v.gateways)-1); try == 0 && v.Plan.Scenario.Viewers.ByChannel {
+			v.gateway = v.origin
+		}
+		if request() == http.StatusOK {
 			return true
 		}
 	}

@@ -51,6 +51,7 @@ viewers:
   proof_share: 0.05  # Of the segments that a probe fetches. A player gets all, and records this share.
   oldest_share: 0.1  # Of a probe's reloads, after which it also fetches the oldest entry.
   fetch_all: false   # Add a probe for each rendition of each channel.
+  by_channel: false  # Probes ask one gateway for each channel while it answers, as a CDN that hashes the channel does.
   crowd: 0           # More players, of the first channel's top rendition. They are only a load: the audit does not see them.
   crowd_from_s: 0    # They come within four segments from then.
 

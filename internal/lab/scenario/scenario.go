@@ -149,6 +149,7 @@ type Viewers struct {
 	ProofShare  float64 `yaml:"proof_share"`
 	OldestShare float64 `yaml:"oldest_share"`
 	FetchAll    bool    `yaml:"fetch_all"`
+	ByChannel   bool    `yaml:"by_channel"`
 	// Crowd is how many more players come at CrowdFromS, with no probes, to watch the top rendition of the first channel.
 	Crowd      int     `yaml:"crowd"`
 	CrowdFromS float64 `yaml:"crowd_from_s"`

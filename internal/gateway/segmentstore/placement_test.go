@@ -1,0 +1,69 @@
+package segmentstore
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+// nearby waits until a node has measured all of its peers as near.
+func (f *fleet) nearby(name string) {
+	f.eventually("the distances are measured", func() bool {
+		links := f.nodes[name].ranked("")
+		for _, l := range links {
+			if l.distance() >= sameSite {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+func TestTheCopyGoesToTheGatewayThatReadsTheChannel(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 4)
+	f.nearby("g0")
+	order := f.nodes["g0"].ranked("news")
+	reader := order[2].name
+	f.eventually("the reader gets the copy", func() bool {
+		h := f.hold("g0", "news", 100)
+		f.requireGets(reader, h)
+		return h.holders[1] == reader
+	})
+
+	// A reader who finds both holders gone looks only in the channel's order, so a repair keeps to that.
+	seg := &segment{channel: "news"}
+	f.eventually("repairs ignore the reader", func() bool { return f.nodes["g0"].repairTakers(seg)[0] == order[0] })
+}
+
+func TestAReaderThatIsHalfFullGetsNoMoreThanItsShare(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 3)
+	f.nearby("g0")
+	order := f.nodes["g0"].ranked("news")
+	f.nodes["g0"].readers.note("news", order[1].name, time.Now())
+	f.nodes[order[1].name].reserved.Add(DefaultLimitBytes * 3 / 5)
+	f.eventually("the copy goes by the channel's order", func() bool { return f.hold("g0", "news", 100).holders[1] == order[0].name })
+}
+
+func TestTheCopyStaysInTheSiteWhileItCan(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 0)
+	f.start("g0", 0)
+	f.start("near", 0)
+	f.start("far", 0).readDelay.Store(int64(3 * sameSite))
+	f.announce()
+	f.eventually("the near one is measured", func() bool {
+		order := f.nodes["g0"].ranked("")
+		return max(order[0].distance(), order[1].distance()) > min(order[0].distance(), order[1].distance())+sameSite
+	})
+	for i := range 20 {
+		channel := fmt.Sprint("channel-", i)
+		f.nodes["g0"].readers.note(channel, "far", time.Now())
+		f.eventually("the near one comes first", func() bool { return f.nodes["g0"].takers(&segment{channel: channel})[0].name == "near" })
+	}
+	f.kill("near")
+	require.Equal(t, "far", f.hold("g0", "news", 100).holders[1])
+}
