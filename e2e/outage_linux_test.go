@@ -165,6 +165,7 @@ func TestOnePlaylistGroupOutOfReachTouchesOnlyItsChannels(t *testing.T) {
 		if node.Role == cluster.Ledger {
 			relays[node.Name] = &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool { return offers(hello, "tombola-playlist/") }}
 			relays[node.Name].front(node)
+			node.Settings["spread_kb_s"] = 0
 		}
 	}}))
 	gateway := n.Gateways[0]

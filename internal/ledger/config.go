@@ -3,6 +3,7 @@ package ledger
 import (
 	"errors"
 	"fmt"
+	"math"
 	"os"
 	"path/filepath"
 
@@ -27,6 +28,8 @@ type Config struct {
 	Dir string `yaml:"dir"`
 	// Listen is the host:port for the API, gateways' playlist links and the other ledger nodes.
 	Listen string `yaml:"listen"`
+	// SpreadKBS is the KiB of log a second from which a playlist group moves to a leader of its own.
+	SpreadKBS int `yaml:"spread_kb_s"`
 
 	// Ready, if set, is called once, when every group can first be served.
 	Ready func() `yaml:"-"`
@@ -36,7 +39,10 @@ type Config struct {
 
 // Defaults returns the settings of a node on loopback, with its files in the current folder.
 func Defaults() Config {
-	return Config{Network: "network.json", Key: "ledger.key", NetworkKey: "network.key", Dir: "ledger-data", Listen: "127.0.0.1:7400"}
+	return Config{
+		Network: "network.json", Key: "ledger.key", NetworkKey: "network.key", Dir: "ledger-data", Listen: "127.0.0.1:7400",
+		SpreadKBS: raft.DefaultSpreadRate >> 10,
+	}
 }
 
 func (c Config) check() error {
@@ -46,6 +52,9 @@ func (c Config) check() error {
 		if setting[1] == "" {
 			return fmt.Errorf("ledger.%s is not set", setting[0])
 		}
+	}
+	if c.SpreadKBS < 0 || c.SpreadKBS > math.MaxInt32 {
+		return fmt.Errorf("ledger.spread_kb_s is %d; give a rate from 0 to %d", c.SpreadKBS, math.MaxInt32)
 	}
 	return nil
 }

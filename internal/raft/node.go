@@ -23,6 +23,9 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
+// DefaultSpreadRate is the usual Config.SpreadRate.
+const DefaultSpreadRate = core.DefaultSpreadRate
+
 const (
 	defaultSnapshotBytes = 4 << 20
 	// transferTimeout is how long a node that is stopping waits for others to take its groups.
@@ -44,6 +47,8 @@ type Config struct {
 	OnLeader func(g GroupID, leading bool)
 	// SnapshotBytes is the least log between two snapshots of a group. Zero means 4 MiB.
 	SnapshotBytes int
+	// SpreadRate is the bytes of log a second from which a group has a leader of its own. Nil means DefaultSpreadRate.
+	SpreadRate *int
 	// FS holds Dir. Nil means the operating system's.
 	FS vfs.FS
 }
@@ -92,6 +97,7 @@ func Open(cfg Config) (*Node, error) {
 	n.core = core.New(core.Config{
 		Self: n.name, Disk: contents, Rand: rand.New(rand.NewChaCha8(seed)),
 		SnapshotBytes: cmp.Or(cfg.SnapshotBytes, defaultSnapshotBytes),
+		SpreadRate:    *cmp.Or(cfg.SpreadRate, new(DefaultSpreadRate)),
 	})
 	return n, nil
 }

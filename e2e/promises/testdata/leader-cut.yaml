@@ -2,6 +2,7 @@
 # Jobs are slow enough to be running when it notices.
 extends: base.yaml
 network: {playlist_groups: 3}
+ledger: {spread_kb_s: 0}
 service: {ms: [1000, 900, 800, 800]}
 workers:
   normal: {slots: 24}

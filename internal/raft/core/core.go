@@ -38,6 +38,8 @@ type Config struct {
 	Rand *rand.Rand
 	// SnapshotBytes is the least log between two snapshots of a group.
 	SnapshotBytes int
+	// A group has a leader of its own from SpreadRate bytes of log a second, and until it has fallen to half of that.
+	SpreadRate int
 }
 
 // Actions are what a driver must do.
@@ -56,6 +58,7 @@ type Core struct {
 	id            uint64
 	rand          *rand.Rand
 	snapshotBytes int
+	spreadRate    int
 	groups        []*group
 	ticks         int
 	retiring      bool
@@ -98,7 +101,7 @@ type held struct {
 // New starts a node. It takes part in a group only after asking its peers: see recovery.go.
 func New(cfg Config) *Core {
 	c := &Core{
-		name: cfg.Self, id: idOf(cfg.Self), rand: cfg.Rand, snapshotBytes: cfg.SnapshotBytes,
+		name: cfg.Self, id: idOf(cfg.Self), rand: cfg.Rand, snapshotBytes: cfg.SnapshotBytes, spreadRate: cfg.SpreadRate,
 		known: cfg.Disk.Known, peers: map[uint64]*peer{}, next: new(batch),
 	}
 	for i, saved := range cfg.Disk.Groups {

@@ -1,26 +1,29 @@
 package core
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // One node leads all groups, since one packet and one sync then commit for all of them. It is the first member that can,
 // so the order of the members says in which site the leader is. Only a group that is busy enough to be worth a node moves to its own.
 const (
 	loadTicks = 200
-	// A group is busy above busyBytes of log in loadTicks, and until it has fallen to half of that.
-	busyBytes = 10 << 20
+	// DefaultSpreadRate is what about 8,000 channels write.
+	DefaultSpreadRate = 2 << 20
 )
 
 // A load is how much log a leader has written lately.
 type load struct {
 	ticks, bytes int
-	// last is the bytes of the last whole loadTicks, if measured.
-	last     int
+	// rate is the bytes a second of the last whole loadTicks, if measured.
+	rate     int
 	measured bool
 }
 
 func (l *load) tick() {
 	if l.ticks++; l.ticks == loadTicks {
-		*l = load{last: l.bytes, measured: true}
+		*l = load{rate: l.bytes / int(loadTicks*TickInterval/time.Second), measured: true}
 	}
 }
 
@@ -28,9 +31,9 @@ func (l *load) tick() {
 func (g *group) candidates() []Member {
 	members, load := g.membership.Members, g.lead.load
 	own := int(g.id) % len(members)
-	busy := load.last > busyBytes
+	busy := load.rate >= g.core.spreadRate
 	if members[own].Name == g.core.name {
-		busy = load.last > busyBytes/2 || g.lead.passedTo && !load.measured
+		busy = load.rate >= g.core.spreadRate/2 || g.lead.passedTo && !load.measured
 	}
 	if !busy {
 		return members

@@ -56,7 +56,7 @@ func (h *host) start() {
 	w.note("start", h)
 	p := &process{core: core.New(core.Config{
 		Self: h.Name, Disk: clone(h.disk), Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
-		SnapshotBytes: pick(w, 2<<10, 16<<10, 1<<20),
+		SnapshotBytes: pick(w, 2<<10, 16<<10, 1<<20), SpreadRate: core.DefaultSpreadRate,
 	})}
 	for g := range p.machines {
 		p.machines[g] = newWitness(w, core.GroupID(g))
