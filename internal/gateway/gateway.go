@@ -23,6 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -51,6 +52,7 @@ type gateway struct {
 	admission    controller
 	copies       copyTimes
 	survey       survey
+	troubles     ingest.Troubles
 	draining     atomic.Bool
 	// lag is how late the gateway is reading its messages, as a time.Duration.
 	lag atomic.Int64

@@ -100,6 +100,9 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 		g.schedule(func(time.Time) { g.scheduler.Listed(&t.Segment) })
 	}
 	r := result(&entry, channel, renditions)
+	if r.Gap {
+		r.Cause = g.gapCause(t, abandoned)
+	}
 	g.count(t.source, r)
 	g.noteListed(t, renditions)
 	return r, nil
@@ -173,6 +176,9 @@ func (g *gateway) hold(ctx context.Context, src *source, renditions []rendition,
 // result reports the entry that stands, which another gateway may have decided.
 func result(entry *playlist.Entry, channel *registry.Channel, renditions []rendition) ingest.Result {
 	r := ingest.Result{Gap: entry.Gap(), Partial: !entry.Gap() && entry.Lacks(channel.Ladder)}
+	if r.Gap {
+		r.Cause = decidedElsewhere
+	}
 	r.Renditions = make([]ingest.Output, len(entry.Renditions))
 	for i, listed := range entry.Renditions {
 		r.Renditions[i].Name = listed.Name

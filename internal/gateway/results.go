@@ -45,7 +45,10 @@ func (g *gateway) receive(ctx context.Context, link *workerLink) error {
 		var m work.Decline
 		if err = frame.Decode(&m); err == nil {
 			delete(link.outputs, m.ID)
-			g.hear(link, m.Load, func(now time.Time) { g.scheduler.Declined(now, link.worker, m.ID, m.Cause) })
+			g.hear(link, m.Load, func(now time.Time) {
+				noteDecline(link.worker, &m)
+				g.scheduler.Declined(now, link.worker, m.ID, m.Cause)
+			})
 		}
 	case work.KindVerdict:
 		var m work.Verdict

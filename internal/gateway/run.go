@@ -89,6 +89,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	memory, unexport := newBudget(g.config.MemoryMB)
 	defer unexport()
 	intake := ingest.NewServerWithin(g, memory)
+	intake.Troubles = &g.troubles
 	uploads := upload.New(intake)
 	defer g.serveHTTP(ports, g.routes(uploads, httppush.New(intake), memory))()
 	encoders, ctx := errgroup.WithContext(ctx)

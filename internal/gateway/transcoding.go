@@ -37,6 +37,8 @@ type transcoding struct {
 	// The goroutine that follows the sender writes these under g.mu. source is nil until the trailer.
 	input  segment.Prefix
 	source *source
+	// declined is the last reason that a worker gave for failing on it. g.mu guards it.
+	declined string
 }
 
 // newTranscoding checks what has come of a segment, and works out its jobs.

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -24,6 +25,10 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 			report.Problem = err.Error()
 		} else if !g.playlists.Ready() {
 			report.Problem = "out of touch with some of the ledger's playlist groups"
+		}
+		report.Troubles = map[string]vitals.Trouble{}
+		for channel, t := range g.troubles.Recent() {
+			report.Troubles[channel] = vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
