@@ -2,6 +2,8 @@ package ingest
 
 import (
 	"crypto/rand"
+	"regexp"
+	"slices"
 	"strings"
 )
 
@@ -15,4 +17,25 @@ func ChannelOf(streamKey string) string {
 		return ""
 	}
 	return streamKey[:dot]
+}
+
+// issuedKey matches what NewStreamKey returns.
+var issuedKey = regexp.MustCompile(`[a-z0-9_-]+\.[a-z2-7]{26}\b`)
+
+// KeyIn finds the stream key in an RTMP path or an SRT stream id. Encoders and other servers' guides put
+// it after an application, a host or a mode, before a stream's name, or in a parameter.
+// Without one of the usual form, it returns the last word that has a dot, from the path if it can.
+func KeyIn(address string) string {
+	if key := issuedKey.FindString(address); key != "" {
+		return key
+	}
+	path, _, _ := strings.Cut(address, "?")
+	for _, part := range []string{path, address} {
+		for _, word := range slices.Backward(strings.FieldsFunc(part, func(r rune) bool { return strings.ContainsRune("/?&=,: \t\r\n\x00", r) })) {
+			if strings.Contains(word, ".") {
+				return word
+			}
+		}
+	}
+	return path[strings.LastIndexByte(path, '/')+1:]
 }

@@ -49,7 +49,13 @@ func AwaitFrame(ctx context.Context, pieces <-chan []byte, held *budget.Hold) (h
 		if err := held.Resize((len(head) + len(piece)) * 5 / 2); err != nil {
 			return nil, err
 		}
-		head = append(head, piece...)
+		// Another container can have enough of the look of MPEG-TS to keep a reader searching.
+		known := len(head) >= mpegts.RecognizeBytes
+		if head = append(head, piece...); !known && (len(head) >= mpegts.RecognizeBytes || !more && len(head) > 0) {
+			if err := mpegts.Recognize(head); err != nil {
+				return nil, Malformed(err)
+			}
+		}
 		err := Parse(func() error {
 			if !more {
 				return reader.Flush()

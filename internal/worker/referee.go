@@ -19,7 +19,7 @@ import (
 
 const refileWait = 250 * time.Millisecond
 
-// settle decides a dispute. Any doubt convicts nobody.
+// settle decides a dispute. Any doubt convicts nobody, and damage in the source is one. The referee's output is listed all the same.
 func (t *task) settle(source *validate.Expectation) {
 	l, w := t.attempt.link, t.attempt.link.w
 	var finding proof.Receipt
@@ -28,7 +28,7 @@ func (t *task) settle(source *validate.Expectation) {
 		finding, err = t.sign(output)
 	}
 	for _, claim := range t.Task.Claims {
-		if err == nil && claim.Job == finding.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) {
+		if err == nil && !validate.Concealed(output) && claim.Job == finding.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) {
 			w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
 		}
 	}
@@ -54,7 +54,7 @@ func (t *task) runTwice(source *validate.Expectation) ([]byte, error) {
 	if err := runs.Wait(); err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(outputs[0], outputs[1]) {
+	if !bytes.Equal(outputs[0], outputs[1]) && !validate.Concealed(outputs[0]) {
 		return nil, errors.New("the referee's two runs differ")
 	}
 	if _, err := source.Check(t.Job.Profile, outputs[0]); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -136,15 +137,16 @@ func TestADamagedSourceConvictsNobody(t *testing.T) {
 	s := g.welcome()
 	info, err := mpegts.Scan(clip.Segment(0))
 	require.NoError(t, err)
-	video := info.Video.Frames()
+	video := info.Video.Frames()[:2]
 	video[0].Data = video[0].Data[:len(video[0].Data)/2]
 	data := mpegts.Write(mpegts.H264, video, nil)
 
 	o := s.offer(1)
-	o.data, o.trailer.Source.Hash, o.trailer.Source.Frames = data, proof.Sum(data), clip.SegmentFrames
+	o.data, o.trailer.Source.Hash, o.trailer.Source.Frames = data, proof.Sum(data), 2
 	o.Tasks[0].Claims = []proof.Receipt{s.claim(o, proof.Hash{1})}
 	s.whole(o)
-	s.declined(work.BadSource, "does not decode cleanly")
+	_, output := s.result()
+	require.True(t, validate.Concealed(output))
 	stop()
 	require.NoError(t, wait())
 	require.Empty(t, w.ledger.convicted)

@@ -3,6 +3,8 @@ package scheduler
 import (
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
 const (
@@ -70,7 +72,9 @@ func (s *Scheduler) acquit(t *task) {
 func (s *Scheduler) rule(verdict *task) {
 	for _, claim := range verdict.claims {
 		if s.acquit(claim); !claim.agrees(verdict) {
-			s.Counts.FoundWrong++
+			if !validate.Concealed(verdict.output.Data) {
+				s.Counts.FoundWrong++
+			}
 			claim.job.tasks = remove(claim.job.tasks, claim)
 		}
 	}

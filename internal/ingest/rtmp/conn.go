@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"strings"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/bytecounter"
@@ -16,6 +15,7 @@ import (
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -91,19 +91,12 @@ func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 			err = errors.New("this server takes broadcasts only; watch by HLS")
 			c.Fail(err)
 		case "publish":
-			return c, keyIn(app + "/" + cmd.streamName()), nil
+			return c, ingest.KeyIn(app + "/" + cmd.streamName()), nil
 		}
 		if err != nil {
 			return nil, "", err
 		}
 	}
-}
-
-// keyIn returns the last part of a path. Encoders differ in where they split it into application and name.
-func keyIn(path string) string {
-	path = strings.TrimRight(path, "/")
-	key, _, _ := strings.Cut(path[strings.LastIndexByte(path, '/')+1:], "?")
-	return key
 }
 
 // The flags with which Enhanced RTMP tells an encoder what it may send.

@@ -27,17 +27,17 @@ func enhanced(body []byte, multitrack byte) (tag, error) {
 	case len(body) < 4:
 		return tag{}, errShortTag
 	case packet != multitrack:
-		return tag{codec: string(body[:4]), packet: packet, payload: body[4:]}, nil
+		return tag{codec: string(body[:4]), packet: packet, payload: body[4:], enhanced: true}, nil
 	}
 	return lowestTrack(body[0]>>4, body[0]&15, body[1:])
 }
 
-// lowestTrack passes over the codecs that we cannot read, except in track 0, where they are refused.
+// lowestTrack prefers the codecs that we can read.
 func lowestTrack(layout, packet byte, body []byte) (lowest tag, err error) {
 	if layout > manyCodecs {
 		return lowest, fmt.Errorf("a multitrack message has the unknown layout %d", layout)
 	}
-	for t := (tag{packet: packet}); len(body) >= 5; body = body[len(t.payload):] {
+	for t := (tag{packet: packet, enhanced: true}); len(body) >= 5; body = body[len(t.payload):] {
 		if t.codec == "" || layout == manyCodecs {
 			t.codec, body = string(body[:4]), body[4:]
 		}
@@ -47,8 +47,7 @@ func lowestTrack(layout, packet byte, body []byte) (lowest tag, err error) {
 			}
 			t.payload, body = body[3:3+number(body[:3])], body[3:]
 		}
-		readable := t.codec == "avc1" || t.codec == "hvc1" || t.codec == "mp4a"
-		if (readable || t.track == 0) && (lowest.payload == nil || t.track < lowest.track) {
+		if lowest.payload == nil || t.readable() && (!lowest.readable() || t.track < lowest.track) {
 			lowest = t
 		}
 	}

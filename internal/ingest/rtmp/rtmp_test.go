@@ -149,8 +149,7 @@ func TestTimestampsGoOnPastAnyWrap(t *testing.T) {
 
 func TestWhatCannotBeReadIsNamed(t *testing.T) {
 	for want, m := range map[string]message{
-		"AV1": {video, 0, "\x90av01x"}, "VP9": {video, 0, "\x91vp09x"}, "Opus": {audio, 0, "\x90Opusx"}, "MP3": {audio, 0, "\x2fxx"},
-		"shorter than its units":   {video, 0, "\x17\x01\x00\x00\x00\x00\x00\x00\x09x"},
+		"AV1": {video, 0, "\x91av01x"}, "VP9": {video, 0, "\x91vp09x"}, "Opus": {audio, 0, "\x91Opusx"}, "MP3": {audio, 0, "\x2fxx"},
 		"record is cut short":      {video, 0, "\x17\x00\x00\x00\x00" + avcC[:9]},
 		"aggregate message is cut": {aggregate, 0, aggregated.body[:15]},
 		"frames of 960 samples":    {audio, 0, "\xaf\x00\x11\x94"},

@@ -44,11 +44,13 @@ type tagReader struct {
 	aac         *mpeg4audio.AudioSpecificConfig
 	begun       bool
 	nowMs       int64
-	// The lowest track ids so far. Enhanced RTMP only recommends that there be a track 0.
+	// The lowest ids so far of tracks that we can read. Enhanced RTMP only recommends that there be a track 0.
 	videoTrack, audioTrack byte
 }
 
-func newTagReader() tagReader { return tagReader{videoTrack: math.MaxUint8, audioTrack: math.MaxUint8} }
+const noTrack = math.MaxUint8
+
+func newTagReader() tagReader { return tagReader{videoTrack: noTrack, audioTrack: noTrack} }
 
 // A tag is one track's part of a message, with the two ways to head it made one.
 type tag struct {
@@ -56,7 +58,11 @@ type tag struct {
 	packet  byte
 	payload []byte
 	track   byte
+	// enhanced says that packet is known, whatever the codec.
+	enhanced bool
 }
+
+func (t tag) readable() bool { return t.codec == "avc1" || t.codec == "hvc1" || t.codec == "mp4a" }
 
 // read returns a frame without data for a message that has none.
 func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, error) {
@@ -86,17 +92,22 @@ func (r *tagReader) read(msg *rawmessage.Message) (mpegts.Codec, mpegts.Frame, e
 	if err != nil || t.payload == nil || t.track > *lowest {
 		return 0, mpegts.Frame{}, err
 	}
+	// A track that we cannot read is refused at its first frame, unless another of its kind has been configured that we can.
+	if !t.readable() {
+		if t.enhanced && t.packet == packetConfig || *lowest != noTrack && *lowest != t.track {
+			return 0, mpegts.Frame{}, nil
+		}
+		return 0, mpegts.Frame{}, unsupported(t.codec)
+	}
 	*lowest = t.track
 	switch t.codec {
 	case "avc1":
 		return r.video(mpegts.H264, t, msg)
 	case "hvc1":
 		return r.video(mpegts.HEVC, t, msg)
-	case "mp4a":
-		frame, err := r.audio(t, msg)
-		return mpegts.AAC, frame, err
 	}
-	return 0, mpegts.Frame{}, unsupported(t.codec)
+	frame, err := r.audio(t, msg)
+	return mpegts.AAC, frame, err
 }
 
 // number reads a big-endian number of up to four bytes.

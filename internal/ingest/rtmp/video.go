@@ -1,6 +1,7 @@
 package rtmp
 
 import (
+	"bytes"
 	"encoding/binary"
 	"errors"
 
@@ -25,8 +26,8 @@ func (r *tagReader) video(codec mpegts.Codec, t tag, msg *rawmessage.Message) (_
 	}
 	f.DTS = r.stamp(msg)
 	f.PTS = f.DTS.Add(int64(offsetMs) * mpegts.TicksPerMs)
-	f.Data, err = annexB(t.payload, r.lengthBytes)
-	return codec, f, err
+	f.Data = annexB(t.payload, r.lengthBytes)
+	return codec, f, nil
 }
 
 // config reads an avcC or hvcC record (ISO/IEC 14496-15).
@@ -60,17 +61,16 @@ func (r *tagReader) config(codec mpegts.Codec, record []byte) (sets []byte, err 
 }
 
 // annexB replaces the length before each unit by a start code. With the usual four bytes, it needs no copy.
-func annexB(frame []byte, lengthBytes int) ([]byte, error) {
+// A length that overruns the frame is damage, and the unit gets all that is left.
+func annexB(frame []byte, lengthBytes int) (out []byte) {
 	if lengthBytes == 0 {
 		lengthBytes = 4 // No record came: the parameter sets are in the frames.
 	}
-	var out []byte
-	rest := frame
-	for len(rest) >= lengthBytes {
-		end := lengthBytes + number(rest[:lengthBytes])
-		if end < lengthBytes || end > len(rest) {
-			return nil, errors.New("a video frame is shorter than its units say")
-		}
+	if hasStartCodes(frame, lengthBytes) {
+		return frame
+	}
+	for rest := frame; len(rest) >= lengthBytes; {
+		end := min(lengthBytes+number(rest[:lengthBytes]), len(rest))
 		if lengthBytes == 4 {
 			binary.BigEndian.PutUint32(rest, 1)
 			out = frame[:len(out)+end]
@@ -79,5 +79,17 @@ func annexB(frame []byte, lengthBytes int) ([]byte, error) {
 		}
 		rest = rest[end:]
 	}
-	return out, nil
+	return out
+}
+
+// hasStartCodes reports whether an encoder has left its frame in Annex B: it begins like that, and its lengths do not add up.
+func hasStartCodes(frame []byte, lengthBytes int) bool {
+	if !bytes.HasPrefix(frame, []byte{0, 0, 0, 1}) {
+		return false
+	}
+	at := 0
+	for at+lengthBytes <= len(frame) {
+		at += lengthBytes + number(frame[at:at+lengthBytes])
+	}
+	return at != len(frame)
 }

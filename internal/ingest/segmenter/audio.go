@@ -30,8 +30,8 @@ type audioTrack struct {
 	begun  bool
 	// next is when the next frame is due. offset is added to a clock that has strayed from the video's.
 	next, offset ticks
-	// alone is how much audio has come since the last video frame.
-	alone ticks
+	// alone is how much audio has come since the last video frame, and run how much in the latest message.
+	alone, run ticks
 	// strays have jumped, and wait to see whether the video will follow.
 	strays []audioFrame
 	// rest is the start of a frame that goes on in the next PES packet.
@@ -94,6 +94,13 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 			a.due -= f.duration
 		}
 	}
+	a.run = audioLength(data)
+	if s.framer.silence >= releaseAfter {
+		if err := s.releaseFrames(); err != nil {
+			return err
+		}
+	}
+	s.framer.silence += a.run
 	for searching := false; len(data) >= adtsHeaderBytes; {
 		f, size := readADTS(data)
 		// After a loss the PES packet may start inside a frame, where one header may be chance.

@@ -2,6 +2,7 @@ package segmenter
 
 import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -29,15 +30,21 @@ type openSegment struct {
 	videoSent, audioSent, bytes int
 	// keyTime is when the source's first video frame is shown. The cut may not come before floor.
 	keyTime, floor ticks
+	// reached is how far it is sure to last, by its video or, in a pause, by its audio.
+	reached ticks
 }
 
 // Advance emits all that is certain of the segment in the making, and ends it if its last frame has come.
 // Without it, each segment leaves whole when the next one's first frame is added.
 // pictureBegun says that the first bytes of another video frame have come.
 func (s *Segmenter) Advance(pictureBegun bool) error {
-	switch {
-	case !s.running:
+	if !s.running {
 		return nil
+	}
+	if s.stillUntil(s.audio.next) > s.start+validate.LongestStill {
+		s.holdPicture(s.target)
+	}
+	switch {
 	case s.video.unshown() > 0:
 		return s.advanceVideo(pictureBegun)
 	case s.audioOnly():
@@ -49,7 +56,7 @@ func (s *Segmenter) Advance(pictureBegun bool) error {
 // audioOnly reports whether there is audio in hand, and no reason to expect a picture with it.
 func (s *Segmenter) audioOnly() bool {
 	v := &s.video
-	return len(s.audio.frames) > 0 && (s.open != nil || !v.begun() && v.skipped == 0 || s.audio.alone >= skew)
+	return len(s.audio.frames) > 0 && (s.open != nil || !v.begun() && v.skipped == 0)
 }
 
 // tracksKnown reports whether a track that has not come is unlikely to. Encoders start theirs up to a second apart.
@@ -72,8 +79,12 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 	if s.open != nil {
 		limit = max(limit, s.open.floor)
 	}
+	s.holdPicture(limit)
 	p := v.plan(limit)
 	if s.open == nil {
+		if v.anyShown() && s.expectsAudio() && p.first-s.start > validate.LongestStill {
+			return nil // It will need the last picture, if audio comes.
+		}
 		if p.kept == 0 || !v.preRollKnown() || !v.rateKnown() || !s.tracksKnown() {
 			return nil
 		}
@@ -82,8 +93,9 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 	}
 	// No frame is shown before it is decoded, so none can still come between those that are shown by now.
 	sure := v.plan(min(limit, v.last+1))
-	s.open.floor = max(s.open.floor, sure.shown+1)
-	return s.send(p, s.audio.before(s.audioEnd(s.open.floor)), Chunk{Frames: sure.kept, Ms: s.msUntil(sure.shown)})
+	s.open.floor = max(s.open.floor, sure.shown+1, min(s.stillUntil(s.audio.next), s.target))
+	s.open.reached = max(s.open.reached, sure.shown, min(s.stillUntil(s.audio.next), s.target))
+	return s.send(p, s.audio.before(s.audioEnd(s.open.floor)), Chunk{Frames: sure.kept, Ms: s.msUntil(s.open.reached)})
 }
 
 // earlyEnd returns where the segment ends, if the next frame could only confirm it. With audio it must be known that
@@ -136,7 +148,7 @@ func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominal
 		audio = mpegts.AAC
 	}
 	header.Discontinuity = s.discontinuous(now)
-	s.open = &openSegment{header: header, writer: mpegts.NewWriter(now.codec, audio, "", 0), hasVideo: hasVideo, hasAudio: hasAudio, floor: -forever}
+	s.open = &openSegment{header: header, writer: mpegts.NewWriter(now.codec, audio, "", 0), hasVideo: hasVideo, hasAudio: hasAudio, floor: -forever, reached: s.start}
 }
 
 func (s *Segmenter) discontinuous(now tracks) bool {

@@ -3,6 +3,7 @@ package segmenter_test
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -80,6 +81,9 @@ func TestChunksAreNeverTakenBackWhateverTheStreamDoes(t *testing.T) {
 			jitter, video := rapid.SampledFrom([]int64{0, 0, 90, 2 * e.step}).Draw(t, "jitter"), rapid.IntRange(0, 4).Draw(t, "video") > 0
 			for i, in := range e.inputs() {
 				if in.PTS = in.PTS.Add(int64(i*i%7) * jitter / 6); video || in.codec == mpegts.AAC {
+					if in.codec != mpegts.AAC {
+						in.Data = fmt.Appendf(in.Data, "%08d", len(inputs)) // So that only a picture that is held looks like the one before.
+					}
 					inputs = append(inputs, in)
 				}
 			}

@@ -26,6 +26,9 @@ func (s *Segmenter) cutBefore(f *videoFrame) error {
 	if f.pts-here < v.step()/2 {
 		here = f.pts
 	}
+	if s.spansPause(f, here) {
+		return s.cutWhile(func() bool { return s.target <= f.dts })
+	}
 	if err := s.cutUpTo(here); err != nil {
 		return err
 	}
@@ -76,7 +79,11 @@ func (s *Segmenter) aim(f *videoFrame, here ticks, leads bool) {
 
 // cutUpTo cuts, wherever the targets fall, until one segment can reach end.
 func (s *Segmenter) cutUpTo(end ticks) error {
-	for end-s.start > maxLength {
+	return s.cutWhile(func() bool { return end-s.start > maxLength })
+}
+
+func (s *Segmenter) cutWhile(more func() bool) error {
+	for more() {
 		if err := s.cut(s.target, s.target); err != nil {
 			return err
 		}
@@ -89,6 +96,7 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	if s.open != nil {
 		end = max(end, s.open.floor)
 	}
+	s.holdPicture(end)
 	var now tracks
 	p := s.video.plan(end)
 	if p.kept > 0 {

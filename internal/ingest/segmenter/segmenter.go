@@ -32,9 +32,11 @@ type Segmenter struct {
 	// A chunk counts until emit returns.
 	Charge func(bytes int) error
 
-	emit  func(Chunk) error
-	video videoTrack
-	audio audioTrack
+	emit    func(Chunk) error
+	framer  framer
+	retimer retimer
+	video   videoTrack
+	audio   audioTrack
 
 	// The segment in the making begins at start and should end near target.
 	running       bool
@@ -60,7 +62,7 @@ type tracks struct {
 // New returns a segmenter that calls emit with each chunk.
 func New(emit func(Chunk) error) *Segmenter { return &Segmenter{emit: emit} }
 
-// Add takes a video frame in Annex B or any number of AAC frames in ADTS. It does not keep the data.
+// Add takes video in Annex B, usually one frame, or any number of AAC frames in ADTS. It does not keep the data.
 func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	if err := s.charge(s.held() + len(frame.Data) + frameOverhead); err != nil {
 		return err
@@ -68,7 +70,7 @@ func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	if codec == mpegts.AAC {
 		return s.addAudio(frame)
 	}
-	return s.addVideo(codec, frame)
+	return s.addMessage(codec, frame)
 }
 
 // RemainderMs returns how much has been added that is in no segment yet.
@@ -76,6 +78,9 @@ func (s *Segmenter) RemainderMs() int { return int((s.end() - s.start + ms - 1) 
 
 // Flush emits all that has been added, however short. More may be added afterwards.
 func (s *Segmenter) Flush() error {
+	if err := s.releaseFrames(); err != nil {
+		return err
+	}
 	if err := s.placeStrays(); err != nil {
 		return err
 	}

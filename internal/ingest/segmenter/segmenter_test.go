@@ -101,6 +101,9 @@ type viewer struct {
 	pictures, sounds []int
 	durationMs       int64
 	discontinuities  int
+	// last is the newest picture.
+	last     []byte
+	lastTime mpegts.Time
 }
 
 func (v *viewer) take(seg segment) error {
@@ -113,7 +116,12 @@ func (v *viewer) take(seg segment) error {
 		require.Positive(v.t, frames[i].DTS.Sub(frames[i-1].DTS))
 	}
 	slices.SortFunc(frames, func(a, b mpegts.Frame) int { return int(a.PTS.Sub(b.PTS)) })
-	for _, f := range frames[seg.LeadIn:][:seg.Frames] {
+	for i, f := range frames[seg.LeadIn:][:seg.Frames] {
+		// While the audio goes on alone, a segment begins with the last picture again.
+		if i == 0 && len(info.Audio.Units) > 0 && len(v.pictures) > 0 && bytes.Equal(f.Data, v.last) && f.PTS != v.lastTime {
+			continue
+		}
+		v.last, v.lastTime = f.Data, f.PTS
 		v.pictures = append(v.pictures, numberOf(f))
 	}
 	for _, f := range info.Audio.Frames() {
@@ -184,6 +192,45 @@ func TestAnyEncoderIsCutWithoutLossOrDrift(t *testing.T) {
 		require.Zero(t, v.discontinuities)
 		for _, seg := range v.segments[:len(v.segments)-1] {
 			require.GreaterOrEqual(t, seg.DurationMs, uint32(1000))
+		}
+	})
+}
+
+func TestAPauseOfTheVideoKeepsItsLastPicture(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		e := drawEncoder(t)
+		e.audio, e.audioLag, e.frames = true, e.audioLag/3, min(e.frames, int(8*second/e.step))
+		// Any two frames may be far apart. An encoder decodes at the times of the frames that it was given before.
+		times, at := make([]int64, e.frames), e.origin
+		pauses := rapid.MapOfN(rapid.IntRange(3, e.frames-1), rapid.Int64Range(second/4, 12*second), 1, 4).Draw(t, "pauses")
+		for n := range times {
+			at += pauses[n]
+			times[n], at = at, at+e.step
+		}
+		inputs := encoder{origin: e.origin, step: e.step, frames: e.frames, gop: e.gop, bFrames: e.bFrames}.inputs()
+		for i := range inputs {
+			dts := times[0] - e.step
+			if before := i - min(1, e.bFrames); before >= 0 {
+				dts = times[before]
+			}
+			inputs[i].PTS, inputs[i].DTS, inputs[i].sent = mpegts.Time(0).Add(times[numberOf(inputs[i].Frame)]), mpegts.Time(0).Add(dts), dts
+		}
+		for n := 0; e.origin+int64(n)*audioStep < at; n++ {
+			inputs = append(inputs, sound(n, 2, e.origin+int64(n)*audioStep))
+			inputs[len(inputs)-1].sent += e.audioLag
+		}
+		slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
+
+		v := cutLive(t, inputs, drawPace(t))
+		require.ElementsMatch(t, upTo(e.frames), v.pictures)
+		require.Equal(t, upTo(sounds(inputs)), v.sounds)
+		require.Zero(t, v.discontinuities)
+		require.InDelta(t, (at-e.origin)/90, v.durationMs, 2000, "the last frame may be taken to last as long as those before")
+		for i, seg := range v.segments {
+			info, _ := mpegts.Scan(seg.Data)
+			require.NotZero(t, seg.Frames, "segment %d", i)
+			require.NotEmpty(t, info.Audio.Units, "segment %d", i)
+			require.Less(t, displayTimes(t, seg.Data)[seg.LeadIn].Sub(info.Audio.Units[0].PTS), int64(second), "segment %d", i)
 		}
 	})
 }

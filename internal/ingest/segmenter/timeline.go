@@ -3,8 +3,7 @@ package segmenter
 import (
 	"slices"
 
-	"github.com/tombola-live/tombola/internal/media/h26x"
-	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
 // This file puts frames on one timeline. The video's clock rules it, and the audio's does without video.
@@ -39,24 +38,21 @@ func (s *Segmenter) videoFlows() bool { return s.video.begun() && s.audio.alone 
 
 func apart(a, b ticks) ticks { return max(a-b, b-a) }
 
-func (s *Segmenter) addVideo(codec mpegts.Codec, in mpegts.Frame) error {
+func (s *Segmenter) addVideo(in picture) (err error) {
 	v := &s.video
-	data, key, err := v.sequence.Complete(h26x.Codec(codec), in.Data)
-	if data == nil {
-		return err
-	}
-	f := videoFrame{dts: s.now().near(in.DTS), key: key, data: data}
-	if f.pts = f.dts.near(in.PTS); apart(f.pts, f.dts) > maxReorder {
+	f := videoFrame{dts: s.now().near(in.dts), key: in.Key, data: in.Data}
+	if f.pts = f.dts.near(in.pts); apart(f.pts, f.dts) > maxReorder {
 		f.pts = f.dts
 	}
 	// A few encoders show frames before they decode them, which only the decoding time can put right.
 	f.dts = min(f.dts, f.pts)
 
-	changed := !v.begun() || codec != v.codec || v.sequence.Picture() != v.picture
-	if changed && !key {
+	// A transcoder sets itself up by a source's first frame.
+	changed := !v.begun() || in.codec != v.codec || in.Picture != v.picture || in.Key && in.Coding != v.coding
+	if changed && !in.Key {
 		return s.skipVideo(f.dts)
 	}
-	jumped := s.videoJumped(&f)
+	jumped := !s.admitLate(&f) && s.videoJumped(&f)
 	switch {
 	case jumped:
 		err = s.followVideo(&f)
@@ -82,7 +78,13 @@ func (s *Segmenter) addVideo(codec mpegts.Codec, in mpegts.Frame) error {
 	if err != nil {
 		return err
 	}
-	v.codec, v.picture, s.audio.alone, s.cutEarly = codec, v.sequence.Picture(), 0, false
+	if in.Key {
+		v.codec, v.picture, v.coding = in.codec, in.Picture, in.Coding
+	}
+	s.audio.alone, s.cutEarly = 0, false
+	if s.retimer.active && s.open == nil && v.begun() && v.frames[0].dts == v.frames[0].pts {
+		v.frames[0].dts-- // It passed before the fault showed. A transcoder tells by it whether frames are reordered.
+	}
 	if err := v.append(f); err != nil || !jumped {
 		return err
 	}
@@ -157,8 +159,14 @@ func (s *Segmenter) followVideo(f *videoFrame) error {
 
 // joinVideo starts the video at the keyframe f, after ending what it had of another shape.
 func (s *Segmenter) joinVideo(f *videoFrame) error {
+	if f.pts-s.start > validate.LongestStill {
+		s.holdPicture(f.pts)
+	}
 	if v := &s.video; v.unshown() > 0 {
 		end := max(v.top+1, min(v.end(), f.pts))
+		if f.pts-end > validate.LongestStill && s.audio.next > end+validate.LongestStill {
+			end = f.pts
+		}
 		if err := s.cutUpTo(end); err != nil {
 			return err
 		}
@@ -252,7 +260,7 @@ func (s *Segmenter) appendAudio(f audioFrame) error {
 	if n > 0 && f.format != a.frames[n-1].format || s.open != nil && !s.open.hasAudio {
 		s.target = max(min(s.target, f.pts), s.start+ms)
 	}
-	for f.pts >= s.target && !s.endsSoon(f.pts, f.duration) && (!s.videoFlows() || f.pts >= s.target+2*skew) {
+	for f.pts >= s.target && !s.endsSoon(f.pts, f.duration) && (s.stillUntil(f.pts) >= s.target || f.pts >= s.target+2*skew) {
 		if err := s.cut(s.target, s.target); err != nil {
 			return err
 		}

@@ -25,6 +25,7 @@ type videoTrack struct {
 	sequence h26x.Sequence
 	codec    mpegts.Codec
 	picture  h26x.Picture
+	coding   h26x.Coding
 
 	// frames are in decoding order, from the keyframe that the next source needs.
 	frames []videoFrame
@@ -37,6 +38,9 @@ type videoTrack struct {
 	intervals []ticks
 	// unsteady says that a frame came between others that looked complete, so that only the next can show where they end.
 	unsteady bool
+	// sent is the sender's own time for the last frame. lateLeft is how many more may come from before a pause.
+	sent     ticks
+	lateLeft int
 	// skipped counts the frames that came while there was no keyframe to decode them from.
 	skipped int
 	// bareSince, if set, is when the first keyframe came that had no parameter sets.
@@ -44,6 +48,11 @@ type videoTrack struct {
 }
 
 func (v *videoTrack) begun() bool { return len(v.frames) > 0 }
+
+// anyShown reports whether the last frame that was in a segment is still in hand, at the time that it had there.
+func (v *videoTrack) anyShown() bool {
+	return slices.ContainsFunc(v.frames, func(f videoFrame) bool { return f.pts == v.shown })
+}
 
 // step is how long a frame lasts. One long wait does not change it.
 func (v *videoTrack) step() ticks {
@@ -63,7 +72,7 @@ func (v *videoTrack) unshown() ticks { return v.top - v.shown }
 
 // restart forgets the frames in hand, since f is a keyframe that needs none of them.
 func (v *videoTrack) restart(f *videoFrame) {
-	v.frames, v.bytes, v.keys, v.intervals, v.skipped = nil, 0, nil, nil, 0
+	v.frames, v.bytes, v.keys, v.intervals, v.skipped, v.lateLeft = nil, 0, nil, nil, 0, 0
 	v.shown, v.top, v.last = f.pts-1, f.pts-1, f.dts-v.step()
 }
 
@@ -78,7 +87,7 @@ func (v *videoTrack) shift(by ticks) {
 
 // order nudges timestamps that repeat or slip back, since a frame without a time of its own is lost.
 func (v *videoTrack) order(f *videoFrame) {
-	f.dts = max(f.dts, v.last+1)
+	f.dts = max(f.dts, v.last+1, v.frames[len(v.frames)-1].dts+1)
 	f.pts = max(f.pts, f.dts, v.shown+1)
 	for f.pts <= v.top && slices.ContainsFunc(v.frames, func(g videoFrame) bool { return g.pts == f.pts }) {
 		f.pts++

@@ -3,11 +3,9 @@ package srt
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,26 +29,26 @@ const (
 
 var (
 	errLost    = errors.New("the SRT connection timed out")
-	errMode    = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ingest.ErrMalformed)
 	errOverrun = fmt.Errorf("%w: SRT must be sent in real time", ingest.ErrTooFast)
 )
 
 // A Listener is a bound UDP port, for Serve.
 type Listener struct {
 	gosrt.Listener
-	goodbyes *goodbyes
+	log      *eavesdropper
+	relapses relapses
 }
 
 // Listen binds a UDP address.
 func Listen(address string) (*Listener, error) {
-	g := &goodbyes{Logger: gosrt.NewLogger(nil)}
+	g := &eavesdropper{Logger: gosrt.NewLogger(nil), rejections: make(chan rejected, 16)}
 	config := gosrt.DefaultConfig()
 	config.Logger, config.ListenerControl = g, widenSocket
 	listener, err := gosrt.Listen("srt", address, config)
 	if err != nil {
 		return nil, fmt.Errorf("SRT on %s: %w", address, err)
 	}
-	return &Listener{listener, g}, nil
+	return &Listener{Listener: listener, log: g, relapses: relapses{last: map[string]relapse{}}}, nil
 }
 
 // widenSocket asks for room that gosrt does not. All channels share the socket, and Linux's default
@@ -77,6 +75,7 @@ func Serve(ctx context.Context, s *ingest.Server, listener *Listener) error {
 	defer conns.Wait()
 	defer cancel()
 	context.AfterFunc(ctx, listener.Close)
+	conns.Go(func() { listener.log.reportRejections(ctx, s) })
 	for {
 		request, err := nextRequest(listener)
 		switch {
@@ -96,30 +95,11 @@ func nextRequest(listener *Listener) (request gosrt.ConnRequest, err error) {
 	return request, err
 }
 
-// keyIn reads a stream id that is the key itself, or has it as the resource of SRT's access control syntax.
-// It refuses any mode but publish. That syntax takes a missing mode for a player's, but encoders often leave it out.
-func keyIn(id string) (key string, err error) {
-	fields, structured := strings.CutPrefix(id, "#!::")
-	if !structured {
-		return id, nil
-	}
-	for field := range strings.SplitSeq(fields, ",") {
-		switch name, value, _ := strings.Cut(field, "="); {
-		case name == "r":
-			key = cmp.Or(key, value)
-		case name == "m" && value != "publish":
-			return "", errMode
-		}
-	}
-	return key, nil
-}
-
 func serve(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest) {
 	r := ingest.Request{Protocol: ingest.ProtocolSRT, Remote: request.RemoteAddr().String()}
 	reject := func(err error) {
 		s.TurnAway(r, err)
-		// SRT's access control codes are 1000 plus an HTTP status. The wire adds 1000, which gosrt leaves to us.
-		request.Reject(gosrt.RejectionReason(2000 + ingest.Status(err)))
+		request.Reject(rejection(err))
 	}
 	ctx, evict := context.WithCancel(ctx)
 	defer evict()
@@ -130,11 +110,14 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 	}
 	defer peer.Leave()
 	if request.IsEncrypted() {
-		reject(fmt.Errorf("%w request: SRT with a passphrase is not supported", ingest.ErrMalformed))
+		reject(errPassphrase)
 		return
 	}
 	if r.StreamKey, err = keyIn(request.StreamId()); err == nil {
 		err = s.Admit(ctx, &r)
+	}
+	if err == nil {
+		err = listener.relapses.refusal(r.Channel)
 	}
 	held := s.Memory.Hold(ingest.ChannelOf(r.StreamKey))
 	defer held.Release()
@@ -148,10 +131,11 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 	peer.Trust()
 	b, err := read(ctx, s, listener, request, r)
 	if err != nil {
+		listener.relapses.note(r.Channel, err)
 		s.TurnAway(r, err)
 		return
 	}
-	_ = b.Finish()
+	listener.relapses.note(r.Channel, b.Finish())
 }
 
 // read accepts a caller, and returns its broadcast once that has stopped. It fails if none began.
@@ -161,8 +145,8 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 		return nil, err
 	}
 	defer conn.Close()
-	peer := listener.goodbyes.watch(conn)
-	defer listener.goodbyes.peers.Delete(conn.SocketId())
+	peer := listener.log.watch(conn)
+	defer listener.log.peers.Delete(conn.SocketId())
 	pieces := make(chan []byte, backlog)
 	var end error
 	go func() { end = peer.pump(pieces); close(pieces) }()
@@ -222,22 +206,26 @@ func (p *caller) pump(pieces chan<- []byte) error {
 	}
 }
 
-// goodbyes hears of a peer's shutdown packet, which gosrt shows only to its logger. Its Read ends
+// An eavesdropper hears what gosrt shows only to its logger: the handshakes that it rejects, and a peer's shutdown packet. Its Read ends
 // in the same way for a peer that vanished, and it discards the frames that are still in the latency buffer.
-type goodbyes struct {
+type eavesdropper struct {
 	gosrt.Logger
 	peers sync.Map // of *caller, by socket
+	// handshake describes the latest.
+	handshake  func() string
+	rejections chan rejected
 }
 
-func (g *goodbyes) watch(conn gosrt.Conn) *caller {
+func (g *eavesdropper) watch(conn gosrt.Conn) *caller {
 	peer := &caller{conn: conn}
 	g.peers.Store(conn.SocketId(), peer)
 	return peer
 }
 
 // Print runs on the connection's own goroutine, just before that closes it. Waiting here lets the buffer play out.
-func (g *goodbyes) Print(topic string, socket uint32, _ int, _ func() string) {
+func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() string) {
 	if topic != "control:recv:shutdown:dump" {
+		g.overhear(topic, message)
 		return
 	}
 	if found, ok := g.peers.Load(socket); ok && !found.(*caller).left.Swap(true) {

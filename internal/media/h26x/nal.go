@@ -47,22 +47,30 @@ const (
 	roleOther nalRole = iota
 	roleSlice
 	roleRefresh
+	roleVideoSet
 	roleSequence
 	roleParameters
 	roleDelimiter
 	roleUserData
 )
 
+func (r nalRole) isSet() bool { return r == roleVideoSet || r == roleSequence || r == roleParameters }
+
+func (r nalRole) isSlice() bool { return r == roleSlice || r == roleRefresh }
+
 func (n nal) role(codec Codec) nalRole {
 	if codec == HEVC {
 		switch kind := n[0] >> 1 & 63; {
+		case n[0]&1 != 0 || len(n) > 1 && n[1]>>3 != 0: // Another layer, such as a second view or transparency.
 		case kind >= 16 && kind <= 21:
 			return roleRefresh
-		case kind < 32:
+		case kind < 10:
 			return roleSlice
 		case kind == 33:
 			return roleSequence
-		case kind == 32 || kind == 34:
+		case kind == 32:
+			return roleVideoSet
+		case kind == 34:
 			return roleParameters
 		case kind == 35:
 			return roleDelimiter
@@ -89,7 +97,7 @@ func (n nal) role(codec Codec) nalRole {
 // WithParameters returns the frame with the parameter sets of another put before its own units.
 func WithParameters(codec Codec, frame, from []byte) []byte {
 	out := appendNALs(nil, codec, frame, func(r nalRole) bool { return r == roleDelimiter })
-	out = appendNALs(out, codec, from, func(r nalRole) bool { return r == roleSequence || r == roleParameters })
+	out = appendNALs(out, codec, from, nalRole.isSet)
 	return appendNALs(out, codec, frame, func(r nalRole) bool { return r != roleDelimiter })
 }
 
@@ -99,8 +107,12 @@ func WithoutUserData(frame []byte) []byte {
 }
 
 func appendNALs(out []byte, codec Codec, frame []byte, keep func(nalRole) bool) []byte {
+	return appendNALsIf(out, frame, func(n nal) bool { return keep(n.role(codec)) })
+}
+
+func appendNALsIf(out, frame []byte, keep func(nal) bool) []byte {
 	for unit := range nals(frame) {
-		if keep(unit.role(codec)) {
+		if keep(unit) {
 			out = append(append(out, startCode...), unit...)
 		}
 	}

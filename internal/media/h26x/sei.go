@@ -3,6 +3,7 @@ package h26x
 import (
 	"bytes"
 	"iter"
+	"slices"
 
 	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
@@ -11,6 +12,7 @@ import (
 const (
 	seiRegistered    = 4
 	seiRecoveryPoint = 6
+	seiOrientation   = 47
 )
 
 // messages yields the type and payload of each SEI message that a NAL unit has for the picture after it.
@@ -41,6 +43,54 @@ func (n nal) messages(codec Codec) iter.Seq2[int, []byte] {
 	}
 }
 
+// orientation reads the unit's display orientation message, to the nearest quarter turn.
+func (n nal) orientation(codec Codec) (o Orientation, stated bool) {
+	for kind, payload := range n.messages(codec) {
+		if kind != seiOrientation {
+			continue
+		}
+		r := reader{rest: payload}
+		if cancelled := r.flag(); cancelled {
+			return Orientation{}, true
+		}
+		across, down := r.bits(1), r.bits(1)
+		return Orientation{Mirrored: across != down, Turns: ((r.bits(16)+1<<13)>>14 + 2*down) & 3}, !r.cut
+	}
+	return o, false
+}
+
+// WithoutOrientation returns a frame without the units that have such a message. It scans only up to the first slice.
+func WithoutOrientation(codec Codec, frame []byte) []byte {
+	for at := 0; ; {
+		found := bytes.Index(frame[at:], startCode[1:])
+		if at += found + 3; found < 0 || at == len(frame) || nal(frame[at:]).role(codec).isSlice() {
+			return frame
+		}
+		if unit, _, _ := bytes.Cut(frame[at:], startCode[1:]); len(unit) > 0 {
+			if _, stated := nal(unit).orientation(codec); stated {
+				return appendNALsIf(nil, frame, func(n nal) bool { _, stated := n.orientation(codec); return !stated })
+			}
+		}
+	}
+}
+
+// appendOrientation adds a message that says so.
+func appendOrientation(frame []byte, codec Codec, o Orientation) []byte {
+	w := writer{payload: []byte{6, seiOrientation, 3}}
+	if codec == HEVC {
+		w.payload = []byte{39 << 1, 1, seiOrientation, 3}
+	}
+	mirror := 0
+	if o.Mirrored {
+		mirror = 0b010
+	}
+	w.bits(3, mirror)
+	w.bits(16, o.Turns<<14)
+	// It persists, and then the message ends.
+	w.bits(5, map[Codec]int{H264: 0b01001, HEVC: 0b11000}[codec])
+	return w.appendTo(frame)
+}
+
 const (
 	// captionPrefix marks CEA-608 and 708 data, as ATSC A/53 registers it.
 	captionPrefix = "\xb5\x00\x31GA94\x03"
@@ -61,14 +111,7 @@ func Captions(codec Codec, frame []byte) []byte {
 	if messages == nil {
 		return nil
 	}
-	out := []byte{0, 0, 0, 1, 6}
-	for _, b := range append(messages, 0x80) {
-		if b <= 3 && bytes.HasSuffix(out, []byte{0, 0}) {
-			out = append(out, 3) // Or it could be taken for a start code.
-		}
-		out = append(out, b)
-	}
-	return out
+	return appendEscaped(nil, slices.Concat([]byte{6}, messages, []byte{0x80}))
 }
 
 // WithCaptions returns an H.264 access unit with what Captions returned put before its first slice.
@@ -78,7 +121,7 @@ func WithCaptions(frame, captions []byte) []byte {
 	}
 	out := make([]byte, 0, len(frame)+len(captions))
 	for unit := range nals(frame) {
-		if role := unit.role(H264); role == roleSlice || role == roleRefresh {
+		if unit.role(H264).isSlice() {
 			out, captions = append(out, captions...), nil
 		}
 		out = append(append(out, startCode...), unit...)

@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"maps"
 	"slices"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/bits"
 )
 
 // maxHeldBytes bounds a track's parameter sets, and apart from them the messages that wait for a picture.
@@ -15,76 +13,114 @@ const maxHeldBytes = 64 << 10
 // A Sequence follows a live video track. It finds the keyframes, and gives each the
 // parameter sets, which some encoders send only once.
 type Sequence struct {
-	codec   Codec
-	picture Picture
-	// sets has the newest parameter set of each type and id. Its keys sort in the order that a decoder needs.
-	sets map[uint32]nal
-	held []byte
+	codec Codec
+	// sets has the newest parameter set of each role and id. Its keys sort in the order that a decoder needs.
+	sets      map[int]nal
+	sequences map[int]*sps
+	pictures  map[int]pps
+	// active is the one that the last picture used, or a newer that has taken its place.
+	active *sps
+	held   []byte
 	// sawKey says that a keyframe has come, with or without the parameter sets to decode it.
 	sawKey bool
+	// turn holds since the last keyframe, and stated will from the next.
+	turn, stated Orientation
+	// statements counts the pictures that have given one.
+	statements int
+	// anchor is the order of the picture from which the next is counted.
+	anchor int64
+}
+
+// A Unit is a coded frame or field, fit for MPEG-TS.
+type Unit struct {
+	Data []byte
+	Key  bool
+	Description
+	// Order rises with the time at which pictures are shown. It is known only if Ordered is set.
+	Order   int64
+	Ordered bool
+
+	frameNumber   int
+	field, bottom bool
+}
+
+// IsField reports whether the unit is half of a frame.
+func (u *Unit) IsField() bool { return u.field }
+
+// Pair adds the next unit to a field if it is the frame's other half, and reports whether it was.
+func (u *Unit) Pair(next *Unit) bool {
+	if !u.field || !next.field || next.bottom == u.bottom || next.frameNumber != u.frameNumber {
+		return false
+	}
+	u.Data, u.field = appendNALs(u.Data, H264, next.Data, func(r nalRole) bool { return r != roleDelimiter }), false
+	return true
 }
 
 // LacksParameters reports whether a keyframe has come, but no sequence parameter set.
-func (s *Sequence) LacksParameters() bool { return s.sawKey && s.picture.Width == 0 }
+func (s *Sequence) LacksParameters() bool { return s.sawKey && s.active == nil }
 
-// Picture returns the shape that the newest sequence parameter set gives.
-func (s *Sequence) Picture() Picture { return s.picture }
-
-// Complete returns a copy of an Annex B frame, fit for MPEG-TS. It returns nil
-// for data without a picture, and puts that in front of the next.
-func (s *Sequence) Complete(codec Codec, data []byte) (frame []byte, key bool, err error) {
+// Complete returns a copy of one picture in Annex B. For data without a picture it returns
+// a unit without data, and puts that in front of the next.
+func (s *Sequence) Complete(codec Codec, data []byte) (Unit, error) {
 	if codec != s.codec {
-		*s = Sequence{codec: codec, sets: map[uint32]nal{}}
+		*s = Sequence{codec: codec, sets: map[int]nal{}, sequences: map[int]*sps{}, pictures: map[int]pps{}}
 	}
-	recovers := false
 	_, rest, more := bytes.Cut(data, startCode[1:])
 	for more && len(rest) > 0 {
 		// Only the units before the first slice are scanned to their end.
-		if role := nal(rest).role(codec); role == roleSlice || role == roleRefresh {
-			key = role == roleRefresh || recovers && intra(rest)
-			s.sawKey, key = s.sawKey || key, key && s.picture.Width > 0
-			return s.assemble(rest, key), key, nil
+		if nal(rest).role(codec).isSlice() {
+			return s.picture(rest), nil
 		}
 		var unit []byte
 		unit, rest, more = bytes.Cut(rest, startCode[1:])
 		if unit = bytes.TrimRight(unit, "\x00"); len(unit) == 0 {
 			continue
 		}
-		recovers = recovers || codec == H264 && recoveryPoint(unit)
 		if err := s.note(unit); err != nil {
-			return nil, false, err
+			return Unit{}, err
 		}
 	}
-	return nil, false, nil
+	return Unit{}, nil
 }
 
 func (s *Sequence) note(unit nal) error {
-	switch role := unit.role(s.codec); role {
-	case roleDelimiter:
-		return nil
-	case roleSequence, roleParameters:
+	switch role := unit.role(s.codec); {
+	case role == roleDelimiter:
+	case role.isSet():
 		return s.keep(unit, role)
-	}
-	if len(s.held)+len(unit) <= maxHeldBytes {
+	case len(s.held)+len(unit) <= maxHeldBytes:
 		s.held = append(append(s.held, startCode...), unit...)
 	}
 	return nil
 }
 
+func setKey(role nalRole, id int) int { return int(role)<<8 | id }
+
 func (s *Sequence) keep(unit nal, role nalRole) error {
-	key := s.setKey(unit, role)
-	if bytes.Equal(s.sets[key], unit) {
-		return nil
-	}
-	if role == roleSequence {
-		var info Description
-		if err := info.readSequence(s.codec, unit); err != nil {
+	key := setKey(role, 0)
+	switch role {
+	case roleSequence:
+		set, err := readSPS(s.codec, unit)
+		if err != nil && s.active != nil {
+			return nil // It is damaged, and the last one serves.
+		} else if err != nil {
 			return err
 		}
-		if info.Picture != s.picture && s.picture.Width > 0 {
-			maps.DeleteFunc(s.sets, func(k uint32, _ nal) bool { return k>>8 > key>>8 })
+		key += set.id
+		if old := s.sequences[set.id]; old != nil && old.Picture != set.Picture {
+			s.forgetPicturesOf(set.id)
 		}
-		s.picture = info.Picture
+		if s.sequences[set.id] = &set; s.active == nil || s.active.id == set.id {
+			s.active = &set
+		}
+	case roleParameters:
+		set := readPPS(s.codec, unit)
+		key, s.pictures[set.id] = key+set.id, set
+	default:
+		key += (&reader{rest: unit.payload(s.codec)}).bits(4)
+	}
+	if bytes.Equal(s.sets[key], unit) {
+		return nil
 	}
 	s.sets[key] = bytes.Clone(unit)
 	total := len(s.held)
@@ -99,17 +135,62 @@ func (s *Sequence) keep(unit nal, role nalRole) error {
 	return nil
 }
 
-// setKey is a parameter set's type, then its id. Encoders use one sequence parameter set at a time.
-func (s *Sequence) setKey(unit nal, role nalRole) uint32 {
-	kind, header := uint32(unit[0]&31), 1
-	if s.codec == HEVC {
-		kind, header = uint32(unit[0]>>1&63), 2
+// forgetPicturesOf drops the picture parameter sets that rest on a sequence which has been replaced.
+func (s *Sequence) forgetPicturesOf(sequence int) {
+	for id, set := range s.pictures {
+		if set.sps == sequence {
+			delete(s.pictures, id)
+			delete(s.sets, setKey(roleParameters, id))
+		}
 	}
-	if role == roleSequence || kind == 32 || len(unit) <= header {
-		return kind << 8
+}
+
+// picture takes the slices of a picture, and all that follows them.
+func (s *Sequence) picture(first nal) (u Unit) {
+	header := readSlice(s.codec, first)
+	u.Key = first.role(s.codec) == roleRefresh
+	// By the standard a message lapses here, but some tools write only one, and mean it to stay.
+	if header.restarts && s.statements > 1 {
+		s.stated = Orientation{}
 	}
-	id, _ := bits.ReadGolombUnsigned(unit[header:], new(int))
-	return kind<<8 | id&0xff
+	for unit := range nals(s.held) {
+		u.Key = u.Key || header.intra && recoveryPoint(unit)
+		if turn, ok := unit.orientation(s.codec); ok {
+			s.stated, s.statements = turn, s.statements+1
+		}
+	}
+	if s.sawKey = s.sawKey || u.Key; s.active == nil {
+		u.Key = false
+		u.Data = s.assemble(first, false)
+		return u
+	}
+	if u.Key {
+		s.turn = s.stated
+	}
+	// Only a keyframe can change the sequence. Any other that seems to is damaged.
+	if set, ok := s.pictures[header.pps]; ok && s.sequences[set.sps] != nil && (u.Key || set.sps == s.active.id) {
+		if s.active = s.sequences[set.sps]; header.finish(s.active, set) {
+			u.frameNumber, u.field, u.bottom = header.frameNumber, header.field, header.bottom
+			u.Order, u.Ordered = s.order(&header), s.active.orderBits > 0
+		}
+	}
+	u.Description, u.Data = s.active.Description, s.assemble(first, u.Key)
+	u.Picture.Orientation = s.turn
+	return u
+}
+
+// order extends a slice's picture order count, which has only its low bits.
+func (s *Sequence) order(header *slice) int64 {
+	const epoch = 1 << 32 // More than any count.
+	if header.restarts {
+		s.anchor = s.anchor&^(epoch-1) + 2*epoch
+	}
+	unused := 64 - s.active.orderBits
+	order := s.anchor + (int64(header.order)-s.anchor)<<unused>>unused
+	if header.anchors {
+		s.anchor = order
+	}
+	return order
 }
 
 func (s *Sequence) assemble(picture []byte, key bool) []byte {
@@ -122,7 +203,10 @@ func (s *Sequence) assemble(picture []byte, key bool) []byte {
 			head = append(append(head, startCode...), s.sets[k]...)
 		}
 	}
-	head = appendNALs(head, s.codec, s.held, func(r nalRole) bool { return !key || r != roleSequence && r != roleParameters })
+	head = appendNALs(head, s.codec, s.held, func(r nalRole) bool { return !key || !r.isSet() })
+	if key && s.turn != (Orientation{}) {
+		head = appendOrientation(head, s.codec, s.turn)
+	}
 	s.held = s.held[:0]
 	return bytes.Join([][]byte{head, startCode, picture}, nil)
 }
@@ -135,12 +219,4 @@ func recoveryPoint(unit nal) bool {
 		}
 	}
 	return false
-}
-
-// intra reports whether an H.264 slice refers to no other picture.
-func intra(slice []byte) bool {
-	at := 8
-	_, _ = bits.ReadGolombUnsigned(slice, &at) // Its first macroblock.
-	kind, err := bits.ReadGolombUnsigned(slice, &at)
-	return err == nil && kind%5 == 2
 }

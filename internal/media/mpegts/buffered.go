@@ -1,7 +1,9 @@
 package mpegts
 
 // Buffered returns how much memory the reader keeps for unfinished frames.
-func (r *Reader) Buffered() int { return cap(r.video.frame.Data) + cap(r.audio.frame.Data) }
+func (r *Reader) Buffered() int {
+	return cap(r.video.frame.Data) + cap(r.audio.frame.Data) + cap(r.spare.packets)
+}
 
 // PictureBegun reports whether some of a video frame has come that has not been handed on.
 func (r *Reader) PictureBegun() bool { return len(r.video.frame.Data) > 0 }

@@ -1,7 +1,11 @@
 // Package mpegts reads the headers of an MPEG transport stream without decoding it, and writes one.
 package mpegts
 
-import "github.com/tombola-live/tombola/internal/media/h26x"
+import (
+	"cmp"
+
+	"github.com/tombola-live/tombola/internal/media/h26x"
+)
 
 // PacketBytes is the size of every packet.
 const PacketBytes = 188
@@ -35,19 +39,9 @@ const (
 	HEVC       = Codec(h26x.HEVC)
 )
 
-// codecNames also has the audio and video that Scan refuses. Other stream types are data, which it skips.
-var codecNames = map[Codec]string{
-	AAC: "AAC", H264: "H.264", HEVC: "HEVC",
-	0x01: "MPEG-1 video", 0x02: "MPEG-2 video", 0x03: "MPEG-1 audio (MP2 or MP3)", 0x04: "MPEG-2 audio (MP2 or MP3)",
-	0x10: "MPEG-4 part 2 video", 0x11: "AAC in LATM", 0x33: "VVC", 0x81: "AC-3", 0x87: "E-AC-3", 0xea: "VC-1",
-}
+var codecNames = map[Codec]string{AAC: "AAC", H264: "H.264", HEVC: "HEVC"}
 
-func (c Codec) String() string {
-	if name, ok := codecNames[c]; ok {
-		return name
-	}
-	return "none"
-}
+func (c Codec) String() string { return cmp.Or(codecNames[c], foreignTypes[c].name, "none") }
 
 // A packet is PacketBytes long.
 type packet []byte

@@ -1,10 +1,9 @@
 package mpegts
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
-	"fmt"
+	"slices"
 )
 
 // This file follows the tables of a live stream (ISO/IEC 13818-1, 2.4.4).
@@ -79,18 +78,11 @@ func (r *Reader) readPMT(section []byte) error {
 	if err := s.readStreams(body); err != nil {
 		return err
 	}
-	for _, private := range privateCodecs {
-		if bytes.Contains(body, []byte(private.descriptor)) {
-			return fmt.Errorf("%s is not supported; send H.264 or HEVC, and AAC", private.name)
-		}
-	}
 	if s.Video.Codec == 0 && s.Audio.Codec == 0 {
 		return errors.New("the MPEG-TS has no H.264, HEVC or AAC track")
 	}
+	if r.spare.listed, r.data = s.otherAudio, s.data; slices.Contains(s.otherAudio, r.audio.pid) {
+		s.Audio.pid = r.audio.pid // It took the place of a silent one.
+	}
 	return errors.Join(r.assign(&r.video, &s.Video), r.assign(&r.audio, &s.Audio))
-}
-
-// privateCodecs share the stream type of plain data, and are known by a registration descriptor.
-var privateCodecs = []struct{ descriptor, name string }{
-	{"\x05\x04Opus", "Opus"}, {"\x05\x04AV01", "AV1"}, {"\x05\x04AC-3", "AC-3"}, {"\x05\x04EAC3", "E-AC-3"}, {"\x05\x04BSSD", "PCM"},
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 const (
@@ -17,7 +18,7 @@ const (
 // A Reader takes a live stream apart, in pieces of any size. Where Scan refuses, it carries on:
 // the stream may start anywhere, lose packets and change its PMT.
 type Reader struct {
-	// OnFrame gets the first video track and the first audio track. It must copy the data to keep it.
+	// OnFrame gets the first video track and the first audio track that can be used. It must copy the data to keep it.
 	OnFrame func(Codec, Frame) error
 
 	rest         []byte // the start of a packet
@@ -26,6 +27,9 @@ type Reader struct {
 	pat, pmt     sections
 	program      program
 	video, audio assembly
+	spare        spare
+	// data has the program's streams of no known codec.
+	data []uint16
 	// alone says that only audio has come since the run that began at aloneSince.
 	alone      bool
 	aloneSince Time
@@ -100,8 +104,9 @@ func (r *Reader) Flush() error {
 	if r.rest = r.rest[:0]; r.unmapped+r.noise > 0 && r.video.codec == 0 && r.audio.codec == 0 {
 		return errors.New("the stream is not MPEG-TS with a program map")
 	}
+	err := r.takeSpare()
 	r.video.last, r.audio.last = nil, nil
-	return errors.Join(r.deliver(&r.video), r.deliver(&r.audio))
+	return errors.Join(err, r.deliver(&r.video), r.deliver(&r.audio))
 }
 
 func (r *Reader) packet(p packet) error {
@@ -124,11 +129,10 @@ func (r *Reader) packet(p packet) error {
 		return r.assemble(&r.video, p)
 	case pid == r.audio.pid:
 		return r.assemble(&r.audio, p)
-	case r.audio.codec != 0 && r.video.codec == 0 && p.starts() && bytes.HasPrefix(p.payload(), []byte{0, 0, 1, 0xe0}):
-		// Or the broadcast would go out as audio alone, without a word.
-		return errors.New("the video is of a codec that MPEG-TS has no name for, such as VP9; send H.264 or HEVC")
+	case slices.Contains(r.data, pid) && p.starts():
+		return r.unnamed(p.payload())
 	}
-	return nil
+	return r.keepSpare(p)
 }
 
 func (r *Reader) assign(a *assembly, t *Track) error {

@@ -114,6 +114,8 @@ type scanner struct {
 	Info
 	pmtPID uint16
 	mapped bool
+	// otherAudio has the AAC tracks after the first, and data the streams of no known codec.
+	otherAudio, data []uint16
 }
 
 func (s *scanner) packet(p packet, at int) error {

@@ -60,6 +60,7 @@ func (s *scanner) readStreams(body []byte) error {
 	}
 	descriptors := body[4 : 4+low12(body[2:])]
 	s.mapped, s.Descriptors = true, string(descriptors)
+	var foreigners []foreignCodec
 	for body = body[4+len(descriptors):]; len(body) >= 5; body = body[min(len(body), 5+low12(body[3:])):] {
 		codec, pid, track := Codec(body[0]), low13(body[1:]), &s.Video
 		switch codec {
@@ -67,8 +68,10 @@ func (s *scanner) readStreams(body []byte) error {
 		case AAC:
 			track = &s.Audio
 		default:
-			if name, known := codecNames[codec]; known {
-				return fmt.Errorf("%s is not supported; send H.264 or HEVC, and AAC", name)
+			if other, known := foreign(codec, body[5:min(len(body), 5+low12(body[3:]))]); known {
+				foreigners = append(foreigners, other)
+			} else {
+				s.data = append(s.data, pid)
 			}
 			continue
 		}
@@ -77,6 +80,13 @@ func (s *scanner) readStreams(body []byte) error {
 		}
 		if track.Codec == 0 {
 			track.Codec, track.pid = codec, pid
+		} else if codec == AAC {
+			s.otherAudio = append(s.otherAudio, pid)
+		}
+	}
+	for _, other := range foreigners {
+		if other.video && s.Video.Codec == 0 || !other.video && s.Audio.Codec == 0 {
+			return other.refusal()
 		}
 	}
 	return nil

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -40,7 +41,7 @@ func (e *Expectation) Check(profile proof.Profile, output []byte) (Shape, error)
 }
 
 func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error {
-	units, frames := got.Video.Units, e.Frames(profile)
+	units, frames := got.Video.Units, e.Slots(profile)
 	if len(units) != len(frames) {
 		return fmt.Errorf("the output has %d video frames, not %d", len(units), len(frames))
 	}
@@ -65,11 +66,11 @@ func (e *Expectation) checkVideo(profile proof.Profile, got *mpegts.Info) error 
 		}
 		return nil
 	}
-	if !picture.Refresh || picture.PixelWidth != picture.PixelHeight {
-		return errors.New("the output does not begin with a keyframe of square pixels")
+	if !picture.Refresh || picture.PixelWidth != picture.PixelHeight || picture.Orientation != (h26x.Orientation{}) {
+		return errors.New("the output does not begin with an upright keyframe of square pixels")
 	}
 	for i, unit := range units {
-		if want := e.Info.Video.Units[frames[i]].PTS; unit.PTS != want || unit.DTS != want {
+		if want := frames[i].Time; unit.PTS != want || unit.DTS != want {
 			return wrongTime(i, unit, want)
 		}
 	}

@@ -31,18 +31,21 @@ func (f Form) MaxBytes(profile proof.Profile, x Extent) int {
 	// Each frame may waste most of two packets, and the tables and a stamp take three.
 	size := x.AudioBytes + (3+2*x.Frames)*mpegts.PacketBytes
 	if x.Frames > 0 {
-		size += f.VideoBytes(profile, x)
+		size += f.VideoBytes(profile, x) + min(x.AudioBytes, 1)*maxRepeats*mpegts.PacketBytes
 	}
 	return min(size+size/16, proof.MaxOutputBytes)
 }
 
-// Size returns a rendition's picture: the source's shape in square pixels, with
+// Size returns a rendition's picture: the source's shape, upright and in square pixels, with
 // its shorter side at most the profile's height, and both sides even.
 func (f Form) Size(p h26x.Picture, profile proof.Profile) (width, height int) {
 	if f.Copied {
 		return p.Width, p.Height
 	}
 	width, height = shownWidth(p), p.Height
+	if p.Turns%2 == 1 {
+		width, height = height, width
+	}
 	short := min(width, height)
 	want := max(2, min(short, int(profile.Height))&^1)
 	scale := func(side int) int { return min((side*want+short)/(2*short)*2, side&^1) }

@@ -37,6 +37,8 @@ func (e *Expectation) Passthrough() (shape Shape, obstacle string) {
 	case len(video.Units) == 0:
 	case !slices.Contains(browserProfiles, video.Name[:min(len(video.Name), len(browserProfiles[0]))]):
 		return Shape{}, "browsers cannot play its video (" + video.Name + "); send H.264 with 8 bits and 4:2:0"
+	case e.Info.Coding.Interlaced || e.Info.Picture.Orientation != (h26x.Orientation{}):
+		return Shape{}, "browsers neither deinterlace nor turn its video; send it progressive and upright"
 	case len(e.Times) < len(video.Units) || !e.Info.Picture.Refresh:
 		return Shape{}, "its segments do not run from one keyframe to another; send closed GOPs of 1 or 2 s"
 	}

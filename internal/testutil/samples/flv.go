@@ -38,7 +38,6 @@ type tag struct {
 
 func (t tag) isPicture() bool { return t.kind == videoTag && t.body[1] == 1 }
 func (t tag) isConfig() bool  { return t.kind == videoTag && t.body[1] == 0 }
-func (t tag) isKey() bool     { return t.isPicture() && t.body[0]>>4 == 1 }
 
 func readTags(flv []byte) (tags []tag) {
 	for rest := flv[len(flvHeader):]; len(rest) > 0; {

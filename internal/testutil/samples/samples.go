@@ -68,7 +68,6 @@ var All = []Sample{
 	of("late-audio.flv", 240, 4, 1, wide+"-itsoffset 3 "+tone+x264+"-t 8 -g 60"),
 	of("audio-stops.flv", 240, 4, 1, wide+"-t 3 "+tone+x264+"-t 8 -g 60"),
 	of("late-video.flv", 150, 4, 1, "-itsoffset 3 -t 5 "+wide+"-t 7.9 "+tone+x264+"-g 60 -fps_mode passthrough"),
-	of("video-stops.ts", 90, 4, 1, "-t 3 "+wide+"-t 7.9 "+tone+x264+"-g 60"),
 
 	// Other codecs and profiles.
 	of("hevc.ts", 120, 2, 0, wide+tone+"-t 4"+x265+"keyint=60"),

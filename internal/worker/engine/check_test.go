@@ -68,7 +68,7 @@ func TestCheckRefusesWrongStructure(t *testing.T) {
 	good := run(t, installed(t), e, small)
 	shape, err := e.Check(small, good)
 	require.NoError(t, err)
-	require.Equal(t, validate.Shape{Width: 214, Height: 120, Codecs: "avc1.64000c,mp4a.40.2", FrameRate: 30_000, Transfer: 2}, shape)
+	require.Equal(t, validate.Shape{Width: 214, Height: 120, Codecs: "avc1.64000c,mp4a.40.2", FrameRate: 30_000, Transfer: 1}, shape)
 
 	info := scan(t, good)
 	edit := func(change func(video, audio []mpegts.Frame)) []byte {

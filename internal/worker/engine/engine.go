@@ -19,7 +19,7 @@ const (
 	FFmpeg  = "ffmpeg"
 )
 
-// ErrBadSource reports a source that does not decode cleanly, or has no well-formed output.
+// ErrBadSource reports a source of which nothing can be decoded, or that has no well-formed output.
 // Any other error of an engine is the machine's own.
 var ErrBadSource = errors.New("bad source")
 

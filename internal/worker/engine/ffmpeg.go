@@ -91,8 +91,7 @@ type ffmpegEncoder struct {
 	writes      int
 	captions    [][]byte
 	ended       bool
-	// taken counts the frames that each output has been given.
-	taken []int
+	tracks      []track
 	// milestones are those that have not been reached. newest is the last that was set, and finishedMs that of the last reached.
 	milestones []milestone
 	newest     milestone
@@ -126,7 +125,7 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 		for i := range outputs {
 			profiles[i] = outputs[i].Profile
 		}
-		p, e.taken = e.ffmpeg.run(ctx, e.recipe.stages(profiles), e.recipe.limits(profiles), e.wake), make([]int, len(outputs))
+		p, e.tracks = e.ffmpeg.run(ctx, e.recipe.stages(profiles), e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
 		p.write(e.recipe.inputHeader())
 		e.pipeline.Store(p)
 	}
@@ -141,13 +140,19 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	for i := range outputs {
 		o := &outputs[i]
 		if exited {
-			if due := e.due(source, o.Profile); !e.ended || len(encoded[i]) != due {
+			due := e.due(source, o.Profile)
+			if !e.ended || len(encoded[i]) == 0 {
 				return 0, false, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(encoded[i]), due)
+			}
+			if p.concealed || len(encoded[i]) != due {
+				o.stamp = &validate.ConcealedStamp
 			}
 		}
 		if o.Ctx.Err() == nil {
 			picked := source.picked(o.Profile)
-			e.take(encoded[i], picked, i, source, o)
+			if err := e.take(&e.tracks[i], encoded[i], exited, picked, source, o); err != nil {
+				return 0, false, err
+			}
 			least = min(least, finished(source.kept(), picked, len(encoded[i])))
 		}
 	}
@@ -198,7 +203,9 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 		frame := track.Frame(e.fed)
 		e.captions = append(e.captions, h26x.Captions(h26x.Codec(track.Codec), frame.Data))
 		if !slices.Contains(e.undecodable, e.fed) {
-			e.writes = p.write(inputFrame(frame.PTS.Sub(track.Units[0].PTS), frame.Data)...)
+			// ffmpeg would start its filters again wherever the message comes or goes, and lose their count of frames.
+			plain := h26x.WithoutOrientation(h26x.Codec(track.Codec), frame.Data)
+			e.writes = p.write(inputFrame(frame.PTS.Sub(track.Units[0].PTS), plain)...)
 		}
 	}
 	if len(source.shown) > 0 && slices.Max(source.shown) >= e.fed {
@@ -218,31 +225,6 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 		e.newest = next
 	}
 	return nil
-}
-
-// take gives an output those of its frames that are sure to be kept.
-// Each carries the captions of the frames that are dropped after it, so it waits until those are known.
-func (e *ffmpegEncoder) take(encoded []mpegts.Frame, picked []int, i int, source *arrival, o *output) {
-	kept, ready := source.kept(), len(picked)
-	if o.Profile.MaxFrameRate > 0 && source.whole == nil {
-		ready--
-	}
-	for ; e.taken[i] < min(len(encoded), ready); e.taken[i]++ {
-		frame, unit := encoded[e.taken[i]], picked[e.taken[i]]
-		if e.taken[i] == 0 {
-			frame.Data = h26x.WithoutUserData(frame.Data)
-		}
-		var captions []byte
-		for _, covered := range kept[slices.Index(kept, unit):] {
-			if next := e.taken[i] + 1; next < len(picked) && covered == picked[next] {
-				break
-			}
-			captions = append(captions, e.captions[covered]...)
-		}
-		frame.Data = h26x.WithCaptions(frame.Data, captions)
-		frame.PTS, frame.DTS = source.info.Video.Units[unit].PTS, source.info.Video.Units[unit].PTS
-		o.video = append(o.video, frame)
-	}
 }
 
 func (e *ffmpegEncoder) stop() error {

@@ -3,7 +3,6 @@ package engine
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -204,32 +203,6 @@ func TestSameBytesWithoutVectorInstructions(t *testing.T) {
 	e, plain := expect(t, FFmpeg, clip.Segment(2), 0, 60), installed(t)
 	plain.path = script(t, `for a; do shift; set -- "$@" "${a/scenecut=0/scenecut=0:asm=0}"; done; exec `+plain.path+` -cpuflags 0 "$@"`)
 	require.Equal(t, proof.Sum(run(t, installed(t), e, small)), proof.Sum(run(t, plain, e, small)))
-}
-
-// Damage that happens to decode is no damage to a referee, so long as every run gives the same bytes.
-func TestDamagedSource(t *testing.T) {
-	t.Parallel()
-	info, random, refused := scan(t, clip.Segment(0)), rand.New(rand.NewPCG(1, 2)), 0
-	for range 8 {
-		video := info.Video.Frames()
-		data := video[random.IntN(len(video))].Data
-		for i := len(data) / 2; i < len(data); i++ {
-			data[i] = byte(1 + random.IntN(255))
-		}
-		e := expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 60)
-		if output, err := Run(t.Context(), installed(t), e, small); err != nil {
-			require.ErrorIs(t, err, ErrBadSource)
-			refused++
-		} else {
-			require.Equal(t, output, run(t, installed(t), e, small))
-		}
-	}
-	require.Greater(t, refused, 4)
-
-	video := info.Video.Frames()
-	video[20].Data = video[20].Data[:6]
-	_, err := Run(t.Context(), installed(t), expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 60), small)
-	require.ErrorIs(t, err, ErrBadSource, "a frame without a picture")
 }
 
 func TestOneCancelledRenditionSparesTheOthers(t *testing.T) {

@@ -30,6 +30,8 @@ type pipeline struct {
 	frames        [][]mpegts.Frame
 	ended         bool
 	err           error
+	// concealed says that the decoder met damage. It may be read once all have exited.
+	concealed bool
 }
 
 // run starts a process for each stage. It calls wake when input has been read, at each frame that comes out, and when all have exited.
@@ -49,7 +51,7 @@ func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake fun
 	return p
 }
 
-// supervise returns nil only if every process ended by itself, without a complaint.
+// supervise returns nil only if every process ended by itself, and none complained of anything but damage.
 func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, limits []int) error {
 	var readers sync.WaitGroup
 	var processes []*process
@@ -86,7 +88,8 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 	var complaints []error
 	for i, proc := range processes {
 		<-proc.exited
-		complaints = append(complaints, proc.complaint(i == 0))
+		concealed, complaint := proc.complaint(i == 0)
+		p.concealed, complaints = p.concealed || concealed, append(complaints, complaint)
 	}
 	readers.Wait()
 	if err := context.Cause(ctx); err != nil {

@@ -10,14 +10,13 @@ import (
 	"regexp"
 	"runtime"
 	"slices"
-	"strings"
 	"sync/atomic"
 	"time"
 )
 
 const (
 	firstOutputFD = 3
-	maxLogBytes   = 64 << 10
+	maxLogBytes   = 1 << 20
 )
 
 // plainMath keeps glibc from choosing, by the processor, versions of pow and others that round differently.
@@ -114,21 +113,32 @@ func (p *process) note(spent time.Duration) {
 
 var (
 	decoderLine = regexp.MustCompile(`\[(h264|hevc|NULL|extract_extradata) @|while decoding|corrupt decoded frame|Invalid data found`)
-	// A source that begins with an open group of pictures drops references that it never had.
-	harmlessLine = regexp.MustCompile(`(?m)^.*(mmco: unref short failure|Last message repeated).*\n`)
+	// harmlessLine is about something that no picture depends on. A source that begins with an open group of pictures drops references that it never had.
+	harmlessLine = regexp.MustCompile(`mmco: unref short failure|Last message repeated|^If you want to help|\bSEI\b|\bVUI\b`)
 )
 
-// complaint reads the log, since ffmpeg can conceal damage and still exit with 0. Only the decoder can fault the source.
-func (p *process) complaint(decodes bool) error {
-	log, exit := bytes.TrimSpace(harmlessLine.ReplaceAll(p.log, nil)), p.exit
-	first, _, _ := strings.Cut(string(log[:min(len(log), 200)]), "\n")
-	switch {
-	case decodes && decoderLine.Match(log) && !bytes.Contains(log, []byte("allocate")):
-		return fmt.Errorf("%w: it does not decode cleanly: %q", ErrBadSource, first)
-	case exit != nil:
-		return fmt.Errorf("ffmpeg failed: %w: %q", exit, first)
-	case len(log) > 0:
-		return fmt.Errorf("ffmpeg reported an error: %q", first)
+// complaint reads the log, since ffmpeg conceals damage and still exits with 0. Only the decoder can fault the source.
+func (p *process) complaint(decodes bool) (concealed bool, err error) {
+	var first []byte
+	for line := range bytes.Lines(p.log) {
+		line = bytes.TrimSpace(line)
+		// A decoder that has concealed whole slices says so only in a warning.
+		warning := bytes.Contains(line, []byte("[warning]")) && !bytes.Contains(line, []byte("corrupt decoded frame"))
+		if len(line) == 0 || warning || harmlessLine.Match(line) {
+			continue
+		}
+		if concealed = concealed || decodes && decoderLine.Match(line); first == nil {
+			first = line[:min(len(line), 200)]
+		}
 	}
-	return nil
+	concealed = concealed && !bytes.Contains(p.log, []byte("allocate"))
+	switch {
+	case concealed && p.exit != nil:
+		return false, fmt.Errorf("%w: it cannot be decoded: %q", ErrBadSource, first)
+	case p.exit != nil:
+		return false, fmt.Errorf("ffmpeg failed: %w: %q", p.exit, first)
+	case first != nil && !concealed:
+		return false, fmt.Errorf("ffmpeg reported an error: %q", first)
+	}
+	return concealed, nil
 }

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"os"
@@ -27,7 +28,7 @@ func TestNoOutputFromARunThatWentWrong(t *testing.T) {
 		{whole + "; kill -9 $$", "signal: killed", false},
 		{whole + "; exit 1", "exit status 1", false},
 		{whole + "; echo trouble >&2", "trouble", false},
-		{whole + "; echo '[h264 @ 0x1] concealing errors' >&2", "does not decode cleanly", true},
+		{whole + "; echo '[h264 @ 0x1] no frame' >&2; exit 1", "cannot be decoded", true},
 		{"exit 0", "0 of its 60 frames", true},
 		{"exec yes >&3", "not FLV", false},
 		{"printf FLV >&3; exec cat /dev/zero >&3", "wrote more than", true},
@@ -104,7 +105,8 @@ func TestProcessDiesWithItsParent(t *testing.T) {
 func TestAFaultInOneOfSeveralProcesses(t *testing.T) {
 	video := scan(t, clip.Segment(0)).Video.Frames()[:10]
 	sound := expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 10)
-	video[5].Data = video[5].Data[:len(video[5].Data)/2]
+	video[0].Data = video[0].Data[:bytes.LastIndex(video[0].Data, []byte{0, 0, 1, 0x68})+4] // Its picture parameter set is empty.
+	video[0].Data = append(video[0].Data, "\x00\x00\x01\x65\x88"...)
 	damaged := expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 10)
 	const decoder, encoder = `[[ "$*" == *ivf* ]]`, `[[ "$*" != *ivf* ]]`
 	for _, c := range []struct {
@@ -112,7 +114,7 @@ func TestAFaultInOneOfSeveralProcesses(t *testing.T) {
 		source       *validate.Expectation
 		badSource    bool
 	}{
-		{"a damaged source", ":", damaged, true},
+		{"a source with no picture", ":", damaged, true},
 		{"the decoder is killed", decoder + " && kill -9 $$", sound, false},
 		{"the encoder is killed", encoder + " && kill -9 $$", sound, false},
 		{"the encoder complains as a decoder would", encoder + " && echo Invalid data found >&2", sound, false},

@@ -15,12 +15,14 @@ import (
 // Every flag that touches the bytes is part of the network's rules. Threads inside a codec would make them vary.
 const (
 	// commonFlags keep ffmpeg from reading ahead, and from changing timestamps.
-	commonFlags = `-nostdin -hide_banner -v error -xerror -copyts -filter_complex_threads 1 -threads 1 -protocol_whitelist pipe
+	commonFlags = `-nostdin -hide_banner -v level+warning -max_error_rate 1 -copyts -filter_complex_threads 1 -threads 1 -protocol_whitelist pipe
 		-nofind_stream_info -fflags +noparse+nofillin -reinit_filter 0 -max_pixels 17000000 -noautorotate`
 	sourceFlags = `-codec_whitelist h264,hevc -c:v %s -strict %s -f ivf -i pipe:0`
 	rawInFlags  = `-codec_whitelist rawvideo -f nut -i pipe:0`
 	// Without h264Flags, a decoder that began at an open group's keyframe may withhold the frames that it still has at the end.
 	h264Flags = `-flags2 +showall `
+	// Without hevcFlags, a decoder from version 7 drops every frame from a lost one to the next keyframe.
+	hevcFlags = `-flags +output_corrupt `
 
 	// keepFilter drops the pre-roll, and makes the timestamps rise by at least 1 ms. Rate control follows them.
 	keepFilter = `trim=start_frame=%d,setpts='if(N,max(PTS-STARTPTS,PREV_OUTPTS+%d),0)'`
@@ -36,7 +38,7 @@ const (
 	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -crf %d -maxrate %dk -bufsize %dk -rc_init_occupancy %d -a53cc 0
 		-x264-params scenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
 
-	allFlags = commonFlags + sourceFlags + h264Flags + rawInFlags + keepFilter + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
+	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
 )
 
 // A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
@@ -61,7 +63,7 @@ var (
 type recipe struct {
 	codec   mpegts.Codec
 	picture h26x.Picture
-	color   h26x.Color
+	coding  h26x.Coding
 	// frameRate is nominal, in frames for 1,000 s.
 	frameRate int
 	decimator func(proof.Profile) validate.Decimator
@@ -76,7 +78,7 @@ type recipe struct {
 func newRecipe(source *arrival, skip int, layout layout) recipe {
 	h, info := &source.header, &source.info
 	r := recipe{
-		codec: info.Video.Codec, picture: info.Picture, color: knownColor(info.Coding.Color),
+		codec: info.Video.Codec, picture: info.Picture, coding: info.Coding,
 		frameRate: int(min(max(h.FrameRate, 1000), 240_000)), skip: skip, reorder: info.Coding.Reorder, layout: layout,
 		decimator: source.decimator,
 	}
@@ -89,22 +91,13 @@ func newRecipe(source *arrival, skip int, layout layout) recipe {
 	return r
 }
 
-// knownColor leaves out the code points that are reserved, and the matrices that scaling to 4:2:0 does not keep.
-func knownColor(c h26x.Color) h26x.Color {
-	upTo := func(code, last uint8) uint8 {
-		if code == 1 || code >= 4 && code <= last {
-			return code
-		}
-		return h26x.Unspecified
-	}
-	if c.Matrix == 8 {
-		c.Matrix = h26x.Unspecified
-	}
-	return h26x.Color{Primaries: upTo(c.Primaries, 12), Transfer: upTo(c.Transfer, 18), Matrix: upTo(c.Matrix, 9)}
-}
-
 // held is how many frames go in before the first reaches the encoders.
-func (r *recipe) held() int { return r.reorder }
+func (r *recipe) held() int {
+	if r.deinterlaces() {
+		return r.reorder + 1
+	}
+	return r.reorder
+}
 
 // encoderHolds counts the frames that x264 keeps back: one, until the next shows how long it lasts.
 const encoderHolds = 1
@@ -143,7 +136,8 @@ type route struct{ shared, own []string }
 
 func (r *recipe) route(profile proof.Profile) route {
 	scale := func(s size) string { return fmt.Sprintf(scaleFilter, s.width, s.height) }
-	to := route{shared: []string{fmt.Sprintf(keepFilter, r.skip, validate.MinInterval), scale(r.size(max(profile.Height, r.baseHeight)))}}
+	keep, color := fmt.Sprintf(keepFilter, r.skip, validate.MinInterval), r.color()
+	to := route{shared: slices.Concat([]string{keep}, r.prepare(), []string{scale(r.size(max(profile.Height, r.baseHeight)))})}
 	if d := r.decimator(profile); d.Period > 0 {
 		now := "pts"
 		if d.Interval > 0 {
@@ -151,7 +145,7 @@ func (r *recipe) route(profile proof.Profile) route {
 		}
 		to.shared = append(to.shared, fmt.Sprintf(decimateFilter, now, d.Period, d.Gap, d.Burst))
 	}
-	to.own = []string{scale(r.size(profile.Height)), fmt.Sprintf(colorFilter, r.color.Primaries, r.color.Transfer, r.color.Matrix)}
+	to.own = []string{scale(r.size(profile.Height)), fmt.Sprintf(colorFilter, color.Primaries, color.Transfer, color.Matrix)}
 	return to
 }
 
@@ -214,7 +208,7 @@ func startingQuality(kbps int, s size) int {
 func (r *recipe) inputFlags() string {
 	flags, decoder, strictness := h264Flags, "h264", "normal"
 	if r.codec == mpegts.HEVC {
-		flags, decoder = "", "hevc"
+		flags, decoder = hevcFlags, "hevc"
 	}
 	if r.strict {
 		strictness = "strict"

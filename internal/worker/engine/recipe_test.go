@@ -45,33 +45,6 @@ func layouts(t *testing.T) map[string]*ffmpeg {
 	return map[string]*ffmpeg{"beside the decoder": beside, "over a pipe": apart}
 }
 
-func TestColorSurvives(t *testing.T) {
-	const orange = "-f lavfi -i color=0xc83c28:s=320x180:r=30,format=rgb24 -t 0.2 "
-	for name, c := range map[string]struct {
-		options string
-		want    h26x.Color
-	}{
-		"untagged":   {"-pix_fmt yuv420p -c:v libx264", h26x.Color{Primaries: 2, Transfer: 2, Matrix: 2}},
-		"full range": {"-pix_fmt yuvj420p -colorspace bt470bg -c:v libx264", h26x.Color{Primaries: 2, Transfer: 2, Matrix: 5}},
-		"BT.709": {"-vf scale=out_color_matrix=bt709,setparams=color_primaries=1:color_trc=1:colorspace=1 -pix_fmt yuv420p -c:v libx264",
-			h26x.Color{Primaries: 1, Transfer: 1, Matrix: 1}},
-		"HDR10": {"-vf scale=out_color_matrix=bt2020,setparams=color_primaries=9:color_trc=16:colorspace=9 -pix_fmt yuv420p10le -c:v libx265 -x265-params log-level=none",
-			h26x.Color{Primaries: 9, Transfer: 16, Matrix: 9}},
-		"RGB": {"-c:v libx264rgb", h26x.Color{Primaries: 2, Transfer: 2, Matrix: 2}},
-	} {
-		t.Run(name, func(t *testing.T) {
-			t.Parallel()
-			e := expect(t, FFmpeg, command(t, nil, orange+c.options+" -f mpegts -"), 0, 6)
-			for where, engine := range layouts(t) {
-				output := run(t, engine, e, small)
-				require.Equal(t, c.want, scan(t, output).Coding.Color, where)
-				pixel := command(t, output, "-f mpegts -i - -frames:v 1 -vf format=yuv444p,format=rgb24,crop=1:1 -f rawvideo -")
-				require.InDeltaSlice(t, []byte{200, 60, 40}, pixel, 4, where)
-			}
-		})
-	}
-}
-
 // Many hardware encoders leave it out of the sequence parameter set.
 func TestBFramesWhoseDepthIsNotStated(t *testing.T) {
 	t.Parallel()

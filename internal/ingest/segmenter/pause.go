@@ -1,0 +1,71 @@
+package segmenter
+
+import "github.com/tombola-live/tombola/internal/media/validate"
+
+// This file keeps the last picture on screen while the video pauses or thins out and the audio goes on,
+// as when a shared screen is still. Players stall on a segment that lacks a track which they began with.
+
+const (
+	// pauseAfter is how much audio must come without video, and pauseMargin how far past a time, to show that no frame of that time will.
+	pauseAfter  = 600 * ms
+	pauseMargin = 250 * ms
+)
+
+// maxLate is how many frames an encoder may have kept through a pause, in its lookahead.
+const maxLate = 64
+
+// stillUntil returns the time before which no more video is expected, once the audio has reached now.
+func (s *Segmenter) stillUntil(now ticks) ticks {
+	v, a := &s.video, &s.audio
+	switch {
+	case !v.begun():
+		return now
+	case !s.videoFlows():
+		return now - pauseMargin
+	case a.alone-a.run < pauseAfter, s.horizon != nil:
+		return -forever
+	}
+	return min(now-a.run, v.last+a.alone) - pauseMargin // The audio may have been ahead all along.
+}
+
+// holdPicture begins the segment with the last picture again, if its audio would otherwise begin long before its video.
+// The frames from which that is decoded become its pre-roll.
+func (s *Segmenter) holdPicture(end ticks) {
+	v := &s.video
+	if s.open != nil || !v.anyShown() || s.start <= v.shown || s.audio.before(end) == 0 {
+		return
+	}
+	if p := v.plan(forever); p.kept > 0 && p.first-s.start <= validate.LongestStill {
+		return
+	}
+	by, all := s.start-v.shown, v.unshown() == 0
+	for i := range v.frames {
+		f := &v.frames[i]
+		if f.pts <= v.shown {
+			f.pts += by
+		}
+		if all {
+			f.dts += by
+		}
+	}
+	v.shown, v.top, v.lateLeft = s.start-1, max(v.top, s.start), maxLate
+}
+
+// admitLate moves a frame from before a pause to the present, and reports whether it is one. It is no jump of the clock.
+func (s *Segmenter) admitLate(f *videoFrame) bool {
+	v := &s.video
+	follows := f.dts >= v.sent-jitter
+	if v.sent = f.dts; v.lateLeft == 0 || !follows || f.pts > s.start && f.dts >= s.now()-skew {
+		v.lateLeft = 0
+		return false
+	}
+	v.lateLeft--
+	f.pts = max(f.pts, s.start)
+	return true
+}
+
+// spansPause reports whether a segment that ended here would run far ahead of its audio. That is so for
+// reordered frames that are decoded before a pause and shown after it.
+func (s *Segmenter) spansPause(f *videoFrame, here ticks) bool {
+	return here-f.dts > minLocked && s.audio.begun && apart(s.audio.next, f.dts) <= videoTimeout
+}

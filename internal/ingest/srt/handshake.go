@@ -1,0 +1,162 @@
+package srt
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"net/url"
+	"regexp"
+	"strings"
+	"sync"
+	"time"
+
+	gosrt "github.com/datarhei/gosrt"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+)
+
+// This file reads a caller's handshake, and says why it is rejected. That is the only place where SRT can carry a cause.
+
+var (
+	errMode       = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ingest.ErrMalformed)
+	errPassphrase = fmt.Errorf("%w request: SRT with a passphrase is not supported", ingest.ErrMalformed)
+	errSameMedia  = errors.New("its last two connections were dropped for this")
+)
+
+// rejection returns the code for a cause. SRT's access control codes are 1000 plus an HTTP status. The wire adds 1000, which gosrt leaves to us.
+func rejection(cause error) gosrt.RejectionReason {
+	const badMode, unsupportedMedia = 405, 415
+	status := ingest.Status(cause)
+	switch {
+	case errors.Is(cause, errPassphrase):
+		return gosrt.REJ_UNSECURE
+	case errors.Is(cause, errMode):
+		status = badMode
+	case errors.Is(cause, errSameMedia):
+		status = unsupportedMedia
+	}
+	return gosrt.RejectionReason(2000 + status)
+}
+
+// playerPrefix starts the stream id of a player, as other servers spell it.
+var playerPrefix = regexp.MustCompile(`^(read:|request:|play[:/])`)
+
+// keyIn reads a stream id that has the key anywhere in it, or in any field of SRT's access control syntax.
+// It refuses any mode but publish. That syntax takes a missing mode for a player's, but encoders often leave it out.
+func keyIn(id string) (key string, err error) {
+	// ffmpeg before 5.1 does not undo the escapes of a URL.
+	if plain, err := url.PathUnescape(id); err == nil {
+		id = plain
+	}
+	fields, structured := strings.CutPrefix(id, "#!::")
+	if !structured && playerPrefix.MatchString(id) {
+		return "", errMode
+	}
+	resource := ""
+	for field := range strings.SplitSeq(fields, ",") {
+		switch name, value, _ := strings.Cut(field, "="); {
+		case name == "r" && strings.Contains(value, "."):
+			resource = cmp.Or(resource, value)
+		case name == "m" && value != "publish":
+			return "", errMode
+		}
+	}
+	return ingest.KeyIn(resource + "?" + fields), nil
+}
+
+// relapses counts each channel's connections in a row that were dropped for the same fault in their media.
+// An encoder that reconnects by itself would otherwise go on for ever, and never show its user a cause.
+type relapses struct {
+	mu   sync.Mutex
+	last map[string]relapse
+}
+
+type relapse struct {
+	cause error
+	count int
+	at    time.Time
+}
+
+// relapseWindow is longer than encoders wait to reconnect.
+const relapseWindow = 15 * time.Second
+
+// note takes the end of a connection.
+func (r *relapses) note(channel string, cause error) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.last[channel]
+	if delete(r.last, channel); !errors.Is(cause, ingest.ErrMalformed) || errors.Is(cause, ingest.ErrNoMedia) {
+		return
+	}
+	if last.cause == nil || last.cause.Error() != cause.Error() {
+		last.count = 0
+	}
+	r.last[channel] = relapse{cause, last.count + 1, time.Now()}
+}
+
+// refusal rejects one handshake after two such connections. The next is let in, since the encoder may have been put right.
+func (r *relapses) refusal(channel string) error {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	last := r.last[channel]
+	if last.count < 2 {
+		return nil
+	}
+	if delete(r.last, channel); time.Since(last.at) > relapseWindow {
+		return nil
+	}
+	return fmt.Errorf("%w; %w", last.cause, errSameMedia)
+}
+
+// libraryCauses translates the starts of the errors for which gosrt rejects a handshake by itself.
+var libraryCauses = map[string]string{
+	"peer version insufficient":  "its SRT library is older than 1.4.1; update the encoder, or send by RTMP",
+	"not all required flags":     "its SRT has tlpktdrop, nakreport or tsbpd turned off; leave them on, with transtype=live",
+	"only live":                  "its SRT is in file mode; set transtype=live",
+	"MTU is too big":             "its SRT has an mss over 1500",
+	"only HSv4 and HSv5 are sup": "its SRT handshake is of an unknown version",
+}
+
+var streamIDLine = regexp.MustCompile(`streamId : (.*)`)
+
+// A rejected is a handshake that gosrt has turned down, and shown only to its logger.
+type rejected struct{ streamID, cause string }
+
+// overhear takes gosrt's log of handshakes, all of which comes from the goroutine that accepts.
+func (g *eavesdropper) overhear(topic string, message func() string) {
+	switch topic {
+	case "handshake:recv:cif":
+		g.handshake = message
+	case "handshake:recv:error":
+		text := message()
+		for start, cause := range libraryCauses {
+			if !strings.HasPrefix(text, start) {
+				continue
+			}
+			r := rejected{cause: cause}
+			if match := streamIDLine.FindStringSubmatch(g.handshake()); match != nil {
+				r.streamID = match[1]
+			}
+			select {
+			case g.rejections <- r:
+			default: // Strangers can send these as fast as they like.
+			}
+		}
+	}
+}
+
+// reportRejections has those handshakes reported, under their channels if they had a key, until ctx ends.
+func (g *eavesdropper) reportRejections(ctx context.Context, s *ingest.Server) {
+	for {
+		select {
+		case <-ctx.Done():
+			return
+		case rejected := <-g.rejections:
+			r := ingest.Request{Protocol: ingest.ProtocolSRT, Remote: "unknown"}
+			r.StreamKey, _ = keyIn(rejected.streamID)
+			r.Channel, _ = s.Pipeline.Authorize(ctx, r)
+			s.TurnAway(r, fmt.Errorf("%w request: %s", ingest.ErrMalformed, rejected.cause))
+		}
+	}
+}

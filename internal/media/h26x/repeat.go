@@ -1,0 +1,81 @@
+package h26x
+
+import (
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
+)
+
+// A Repeater shows the last picture of an H.264 track again, without an encoder. It puts in a frame whose macroblocks are
+// all skipped, and renumbers those that follow. The track must be progressive, without B-frames, and use one reference.
+type Repeater struct {
+	// key is the last keyframe, whose parameter sets are read when they are first needed.
+	key      []byte
+	sequence sps
+	// frames counts those since then, and added the repeats among them.
+	frames, added int
+}
+
+// repeatPPS is the id of a repeat's own picture parameter set, which spares it the track's arithmetic coding.
+const repeatPPS = 1
+
+// Pass takes the track's next frame, and returns it as it must now be.
+func (r *Repeater) Pass(frame []byte, key bool) []byte {
+	if key {
+		*r = Repeater{key: frame}
+	}
+	if r.frames++; r.added == 0 {
+		return frame
+	}
+	var out []byte
+	for unit := range nals(frame) {
+		if !unit.role(H264).isSlice() {
+			out = append(append(out, startCode...), unit...)
+			continue
+		}
+		header, size := readSlice(H264, unit), r.sequence.frameNumberBits
+		// The number's 16 bits at most lie within four bytes.
+		plain := h264.EmulationPreventionRemove(unit)
+		if at := 1 + header.at/8; !header.cut && at < len(plain) {
+			var word [4]byte
+			copy(word[:], plain[at:])
+			shift, mask := 32-header.at%8-size, uint32(1<<size-1)
+			binary.BigEndian.PutUint32(word[:], binary.BigEndian.Uint32(word[:])&^(mask<<shift)|uint32(r.frames-1)&mask<<shift)
+			copy(plain[at:], word[:])
+		}
+		out = appendEscaped(out, plain)
+	}
+	return out
+}
+
+// Repeat returns a frame that shows the last one again.
+func (r *Repeater) Repeat() ([]byte, error) {
+	if r.added == 0 {
+		sets := slices.DeleteFunc(slices.Collect(nals(r.key)), func(n nal) bool { return n.role(H264) != roleSequence })
+		var err error
+		if r.sequence, err = activeSPS(H264, sets[:min(1, len(sets))], nil, nil); err != nil {
+			return nil, err
+		}
+		if !r.sequence.inOrder || r.sequence.Coding.Interlaced {
+			return nil, errors.New("a picture cannot be repeated in a track that has fields or may have B-frames")
+		}
+	}
+	set := writer{payload: []byte{0x68}}
+	set.golombs(repeatPPS, r.sequence.id)
+	set.bits(2, 0)       // Variable-length codes.
+	set.golombs(0, 0, 0) // One slice group, and one reference in each list.
+	set.bits(3, 0)       // No weights.
+	set.golombs(0, 0, 0) // The quantizers.
+	set.bits(3, 0b100)   // Slices say whether they are deblocked.
+
+	const allPredicted, noDeblocking = 5, 1
+	picture := writer{payload: []byte{0x41}}
+	picture.golombs(0, allPredicted, repeatPPS)
+	picture.bits(r.sequence.frameNumberBits, r.frames)
+	picture.bits(3, 0) // The references are the usual ones, and are marked as usual.
+	picture.golombs(0, noDeblocking, r.sequence.macroblocks)
+	r.frames, r.added = r.frames+1, r.added+1
+	return picture.appendTo(set.appendTo([]byte{0, 0, 0, 1, 9, 0xf0})), nil
+}

@@ -1,0 +1,110 @@
+package h26x
+
+import (
+	"bytes"
+	"fmt"
+	"math/bits"
+)
+
+func (s *sps) readHEVC(unit nal) error {
+	r := &reader{rest: unit[min(2, len(unit)):]}
+	r.skip(4)
+	subLayers := r.bits(3)
+	r.skip(1)
+	s.readProfile(r, subLayers)
+	s.id = r.upTo(15)
+	s.readSampling(r)
+	s.Picture.Width, s.Picture.Height = r.upTo(maxSize), r.upTo(maxSize)
+	s.crop(r, 1)
+	s.Coding.Depth = uint8(8 + r.upTo(8))
+	r.golomb() // The depth of chroma.
+	s.orderBits = 4 + r.upTo(12)
+	if !r.flag() {
+		subLayers = 0 // Only the highest gives its buffer.
+	}
+	for range 1 + subLayers {
+		r.golomb()
+		s.Coding.Reorder = max(s.Coding.Reorder, min(r.golomb(), MaxReorder))
+		r.golomb()
+	}
+	if r.cut {
+		return errCutShort
+	}
+	s.skipTools(r)
+	if r.flag() && !r.cut {
+		s.readDisplay(r)
+		// Each field is then a picture, with half of the frame's lines.
+		if r.skip(1); r.flag() && !r.cut {
+			s.Picture.PixelHeight *= 2
+		}
+	}
+	return nil
+}
+
+// readProfile makes the codec's name (ISO/IEC 14496-15, annex E).
+func (s *sps) readProfile(r *reader, subLayers int) {
+	r.skip(2)
+	tier, profile, compatible := r.bits(1), r.bits(5), bits.Reverse32(uint32(r.bits(32)))
+	var constraints [6]byte
+	for i := range constraints {
+		constraints[i] = byte(r.bits(8))
+	}
+	s.Name = fmt.Sprintf("hvc1.%d.%X.%c%d", profile, compatible, "LH"[tier], r.bits(8))
+	for _, flags := range bytes.TrimRight(constraints[:], "\x00") {
+		s.Name += fmt.Sprintf(".%02X", flags)
+	}
+	if subLayers > 0 {
+		// Each may have a profile and a level of its own.
+		present := r.bits(16) >> (16 - 2*subLayers)
+		r.skip(88*bits.OnesCount(uint(present&0xaaaa)) + 8*bits.OnesCount(uint(present&0x5555)))
+	}
+}
+
+// skipTools passes over what lies between the buffer's size and the usability information.
+func (s *sps) skipTools(r *reader) {
+	r.skipGolombs(6) // The sizes of blocks.
+	if scaled := r.flag(); scaled && r.flag() {
+		for size, lists := range [...]int{6, 6, 6, 2} {
+			for range lists {
+				if r.flag() {
+					r.skipGolombs([...]int{16, 64, 65, 65}[size])
+				} else {
+					r.golomb()
+				}
+			}
+		}
+	}
+	if r.skip(2); r.flag() { // PCM.
+		r.skip(8)
+		r.skipGolombs(2)
+		r.skip(1)
+	}
+	skipReferenceSets(r)
+	if r.flag() { // Long-term references.
+		r.skip(r.upTo(32) * (s.orderBits + 1))
+	}
+	r.skip(2)
+}
+
+// skipReferenceSets passes over the short-term sets. One may be predicted from the one before, with a flag for each of its pictures.
+func skipReferenceSets(r *reader) {
+	pictures := 0
+	for set := range r.upTo(64) {
+		if set == 0 || !r.flag() {
+			pictures = r.upTo(MaxReorder) + r.upTo(MaxReorder)
+			for range pictures {
+				r.golomb()
+				r.skip(1)
+			}
+			continue
+		}
+		r.skip(1)
+		r.golomb()
+		candidates := pictures + 1
+		for pictures = 0; candidates > 0; candidates-- {
+			if used := r.flag(); used || r.flag() {
+				pictures++
+			}
+		}
+	}
+}
