@@ -43,9 +43,7 @@ func TestWithFullCheckingALoneCheatPublishesNothing(t *testing.T) {
 		eventually(t, "the cheat's outputs", func() bool { return wrong.Load() >= made+4 })
 		fault.during()
 		// At the usual rate, its outputs get through. One in 18 is checked, and is then left out.
-		for ordinary.push(ordinary.next()).outcome == push.Gap {
-			t.Log("all four jobs were sampled")
-		}
+		eventually(t, "an unchecked output", func() bool { return ordinary.push(ordinary.next()).outcome != push.Gap })
 		require.Equal(t, push.Gap, (<-answer).outcome, fault.name)
 		fault.after()
 	}

@@ -123,23 +123,31 @@ func TestTheSourceIsListedWithNoWorkerAndAReplayIsNamed(t *testing.T) {
 	account := n.addAccount("alone", plenty)
 	n.tombola("channel", "set", "alone", "--account", "alone", "--source-rendition").ok()
 	b, index := n.broadcasterOf(account, n.Gateways...), n.Gateways[1].PlaylistURL("alone")
-	captured := func(ago time.Duration) *segment {
-		s := b.cut(clip.Segment(uint64(b.broadcast.Next)), clip.SegmentFrames)
-		s.Time, s.FrameRate = uint64(time.Now().Add(-ago).UnixMilli()), 30_000
-		b.sender.Sign(&s.Source, s.data)
-		return s
+	send := func(count int, capturedAgo time.Duration) {
+		var segments []*segment
+		for range count {
+			s := b.cut(clip.Segment(uint64(b.broadcast.Next)), clip.SegmentFrames)
+			s.Time, s.FrameRate = uint64(time.Now().Add(-capturedAgo).UnixMilli()), 30_000
+			b.sender.Sign(&s.Source, s.data)
+			segments = append(segments, s)
+		}
+		for _, s := range together(segments, func(s *segment) *segment {
+			// It has had most of the 4 s in which a gateway waits for workers.
+			s.outcome, s.err = b.sender.Send(t.Context(), &s.Source, s.data, time.Now().Add(-3*time.Second))
+			return s
+		}) {
+			require.Equal(t, push.Partial, s.outcome, "%s", s)
+		}
 	}
 	// A wrong clock looks like a replay, and costs no segment.
-	for _, s := range together([]*segment{captured(2 * time.Hour), captured(2 * time.Hour), captured(2 * time.Hour)}, b.push) {
-		require.Equal(t, push.Partial, s.outcome, "%s", s)
-	}
+	send(3, 2*time.Hour)
 	require.Contains(t, n.tombola("verify", index).ok(), "Not live: the newest segment was captured 2h0m")
 	n.tombola("verify", index, "--live").fails(1, "It is a replay")
 	p := openPlayer(t, n.Gateways[1].URL()+"/watch/alone")
 	p.awaitText("#liveness", "Not live: captured 2 h ago")
 
 	// It is dated ahead by what a slow machine may take to list and play it.
-	together([]*segment{captured(-20 * time.Second), captured(-20 * time.Second)}, b.push)
+	send(2, -20*time.Second)
 	var report verify.Report
 	n.tombola("verify", index, "--live", "--segments", "1", "--json").into(&report)
 	require.Equal(t, verify.Live, report.Liveness)
