@@ -113,6 +113,7 @@ func TestVideoStaysOnAirWhileTheFleetMovesToAnotherBuild(t *testing.T) {
 	moved := func(node *cluster.Node) {
 		awaitLog(t, node, len(n.Gateways), "serving a gateway", after.Engine.ID)
 		listed(listed(1) + 1)
+		n.requireNobodyConvicted()
 	}
 	moved(pioneer)
 	for _, node := range []*cluster.Node{n.Workers[1], n.Referees[0], n.Workers[2]} {

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -71,8 +72,10 @@ func TestDamagedSourcesConvictNobody(t *testing.T) {
 	require.NoError(t, err)
 	// The start of the clip is little enough for two cores to transcode eight times over.
 	const frames = 9
-	dice, gaps := rand.New(rand.NewPCG(1, 2)), 0
+	dice := rand.New(rand.NewPCG(1, 2))
+	var gaps [][]offer
 	for turn := range 12 {
+		offered := len(payroll.offers())
 		video := info.Video.Frames()[:frames]
 		frame := &video[dice.IntN(frames)]
 		frame.Data = append([]byte(nil), frame.Data...)
@@ -81,16 +84,22 @@ func TestDamagedSourcesConvictNobody(t *testing.T) {
 		s := b.push(b.cut(mpegts.Write(mpegts.H264, video, nil), frames))
 		require.NoError(t, s.err)
 		if s.outcome == push.Gap {
-			gaps++
+			gaps = append(gaps, payroll.offers()[offered:])
 		}
 	}
-	t.Logf("%d of 12 damaged sources became gaps", gaps)
-	require.True(t, gaps > 0 && gaps < 12, "both kinds of damage are tried")
+	t.Logf("%d of 12 damaged sources became gaps", len(gaps))
+	require.True(t, len(gaps) > 0 && len(gaps) < 12, "both kinds of damage are tried")
 
 	// The workers are not even set aside.
 	sound := b.push(b.cut(mpegts.Write(mpegts.H264, info.Video.Frames()[:frames], nil), frames))
 	require.Equal(t, push.Listed, sound.outcome, "%s", sound)
 	payroll.requirePaid(n.viewer(b.channel).confirm(b.answers()...))
+	for _, offers := range gaps {
+		require.True(t, slices.ContainsFunc(offers, func(o offer) bool {
+			start := uint64(o.Pay.Ticket.Offset)
+			return !slices.ContainsFunc(payroll.voids[o.Pay.Book.ID], func(v *tombolav1.Slice) bool { return v.Offset <= start && start < v.Offset+v.Size })
+		}), "the work on a damaged source was not paid for")
+	}
 	n.requireNobodyConvicted()
 }
 

@@ -119,6 +119,7 @@ func TestGatewaysUseAWorkerAgainOnceItsConvictionIsOverturned(t *testing.T) {
 	engine.repaired.Store(true)
 
 	n.tombola("conviction", "overturn", n.status().Convictions[0].ID).ok()
+	require.Greater(t, n.metric(n.Gateways[0], "issued_total"), n.metric(n.Gateways[0], "voided_total"), "its results were made void")
 	b.stream()
 	b.awaitListed(3)
 	require.Equal(t, tombolav1.Worker_STANDING_ACTIVE, n.inspect().Workers[0].Standing)

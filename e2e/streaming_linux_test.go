@@ -161,6 +161,17 @@ func TestEncoderThatStopsPaysForWhatItSent(t *testing.T) {
 	n.requireNobodyConvicted()
 }
 
+func TestPublisherThatEndsInBytesThatCannotBeReadPays(t *testing.T) {
+	t.Parallel()
+	n, log := startLogged(t, 2)
+	g := n.Gateways[0]
+	a, answer := log.beginArrival(n.broadcaster("garbled", g))
+	a.stream.Append(make([]byte, 100), a.frames, a.ms())
+	a.finish()
+	require.ErrorIs(t, (<-answer).err, ingest.ErrMalformed)
+	require.Greater(t, n.metric(g, "issued_total"), n.metric(g, "voided_total"))
+}
+
 func TestPublisherThatSignsOtherBytesIsRefusedAndPays(t *testing.T) {
 	t.Parallel()
 	n, log := startLogged(t, 2)

@@ -40,6 +40,61 @@ Each of these broken builds was made once with `-overlay`, and failed the test b
 
 The 15 s pause did not catch the 7 s deadline, which is why there is also a pause of 6.1 s.
 
+## Does each fix have a test that fails without it?
+
+Several tests were written after their fix, and had never been seen to fail. So each fix was taken out by hand, once, and its test run. Tests are in `e2e` unless a package is named.
+
+| Fault | Taken out | Test | It failed with |
+|---|---|---|---|
+| An honest worker on another ffmpeg is convicted | An engine's ID leaves out its libraries | `engine`: IDFollowsWhatALibraryHoldsAndNotWhereItIs | `Should not be: "ffmpeg-4417…"` |
+| | A gateway admits any build | VideoStaysOnAirWhileTheFleetMovesToAnotherBuild | `still waiting for worker-1 to log ["refused" …]` |
+| | A job's copies may use two builds | `scheduler`: FleetMovesToAnotherEngineInAnyOrder | `outputs of two engines were compared`, 475 times |
+| | That, and jobs name no build, and routing ignores builds | VideoStaysOnAirWhileTheFleetMovesToAnotherBuild | An honest worker was convicted at position 4 |
+| | The ledger convicts on any build | `ledger`: AConvictionNeedsOneEngineThatWasApproved | The conviction was accepted: code 0, not 9 |
+| | The bond is burnt at once | AnOverturnedWorkerWorksAndIsPaidAgain | 0 held, not 400,000 |
+| | A convict's wins are not held | `money`: AnOverturnInTheLastRoundCostsTheWorkerNothing | 0 won, not 1,110 |
+| | Gateways void a convict's results | GatewaysUseAWorkerAgainOnceItsConvictionIsOverturned | `its results were made void` |
+| Earned tickets are voided | A cancel voids at once | `scheduler`: ResultThatCrossesItsCancelIsEarnedUntilItsRenditionIsListed | The ticket was void |
+| | Every result that crosses a cancel is void | The scenario `one-way` | `BROKEN P8, an earned ticket is not void` |
+| | A link that ends drops what had come | `transport`: WhatHadComeIsReadAfterTheLinkIsGivenUp | A read error, in the case `aborted` |
+| | A result after the listing is always paid | `scheduler`: ResultsAfterListingArePaidOneForEveryTwentyOnTime | Paid with `19 on time` |
+| | A pass can count again | `scheduler`: ProbationPassCountsOnce | 2 passes, not 1 |
+| | A damaged source is not paid for | DamagedSourcesConvictNobody, PublisherThatEndsInBytesThatCannotBeReadPays | `the work on a damaged source was not paid for`; more was void than issued |
+| Bans come late | A referee tells no gateway | `worker`: AVerdictReachesEveryGatewayWhileTheLedgerIsOutOfReach | The next frame was a result, not a verdict |
+| | Gateways ignore verdicts | The scenario `referees-cut` | `found worker-7 wrong at 6.084s, and at 17.115s it was not banned` |
+| | No timeout on unacknowledged data | `transport`: FrameSentIntoAPartitionDoesNotArriveAfterIt | The frame arrived, in the case `timed out` |
+| | The gateway does not set that timeout | TaskSentIntoAPartitionDoesNotArriveAfterIt (new) | `the task came after its link was given up` |
+| A gateway that is cut off keeps its encoders | It never sends them away | GatewayThatIsCutOffSendsItsEncodersAway | `an upload in flight` got a gap, and was not sent away |
+| | Overdue positions are not declared | SegmentDoesNotWaitBehindOnesThatAreOverdue | `"6.059804988s" is not less than "5s"` |
+| Audio can be replaced, and a resend is sampled afresh | Audio and container are not compared | `engine`: CheckLeavesAWorkerNothingButThePictures | `An error is expected but got nil`, for `audio cut at another byte` and others |
+| | A resend is sampled as usual | ResentSegmentIsCheckedInFull | 0 checks, not 4 |
+| | Any listing stands after a takeover | GatewayThatWasTakenOverListsNothingUnchecked | Listed by `gateway-1`, not `gateway-2` |
+| | Leases never expire | `playlink`: ALeaseMakesItsGapThoughItsGatewayDies | The read for the gap failed after 30 s |
+| | The group ignores a failed check | BytesThatFailedACheckAreNotListedThroughColluders | `720p was listed on the colluders' word` |
+| Renditions are bought again | One group's outage is every channel's | OnePlaylistGroupOutOfReachTouchesOnlyItsChannels, before one node led every group | No outcome, not `listed` |
+| | Abandoned jobs are not cancelled | GatewayThatIsCutOffCancelsItsJobs | `only the deadline ended them` |
+| | A submission ends with its request | RenditionsAreBoughtOnceWhateverIsRetried | 8 first runs, not 4 |
+| | A draw does not wait for voids | The scenario `slow` | 161 of 161 tickets with no result stood |
+| A panic is swallowed | It is logged at debug level | APanicInANodesOwnStateEndsItsProcess | `still waiting for gateway-2 to stop` |
+| One stream harms others | An engine's failure counts against its worker | AStreamThatFailsOnEveryWorkerHarmsNoOtherChannel | `the healthy channel lost 720p of position 0` |
+| | "Full" is a whole failure | `scheduler`: FullThatIsReadLateIsNoWorseThanAnother | A score of 1, not 0.0625 |
+| Memory has no bound | The budget refuses nothing | GreedyClientsLeaveMemoryBoundedAndOthersOnAir | 2,037 and 2,658 MB, against 320 |
+| | A reload outlives its client | The same | 12,556 goroutines, against 5,000 |
+| Uploads are answered early, or listed out of order | The answer does not wait for the playlist | AnUploadIsNotAnsweredWhileItWaitsBehindAnother | `200 came before the listing` |
+| | A lower number is a restart | `ingest`: ARetryIsNeverListedAfterALaterUploadOrTwice | 200, not 410 |
+| | The group ignores uploads | AnUploadThatIsRetriedAtAnotherGatewayIsListedOnce | A third entry after the retry of upload 1 |
+| A player ends an SRT broadcast | A broadcast begins at the handshake | `ingest`: AKeyHolderThatSendsNoMediaLeavesTheBroadcastOnAir | 4 broadcasts, not 1, and the encoder was fenced |
+| The audit forgives real faults | Any cancel within 2 s excuses | `audit`: ACancelExplainsOnlyAResultThatMayHaveFollowedItsListing | No rule was broken |
+| | Any two deaths excuse | `audit`: TwoDeathsExplainOnlyTheLossOfWhatTheyHeld | The same |
+| | Any cut excuses | `audit`: ACutExplainsOnlyWhatCrossedIt | The same |
+| | Excused cases are not counted | `audit`: EveryForgivenCaseIsCountedUnderItsAllowance | 0 cases, not 1 |
+
+Three gaps showed.
+
+- No test had the gateway set its timeout on a worker's link. The transport's test sets its own.
+- The fleet's move still passes if a job's copies may use two builds and nothing else is taken out. Routing prefers a build with a referee, so that fleet never mixes them. The scheduler's test covers it.
+- The scenarios `one-way` and `narrow` pass if a cancel voids at once. The likely reason is that the receipt then names a void ticket and loses its link, which the cut or the full link excuses. The scheduler's test covers it.
+
 ## What else was tried or learned
 
 - **Cutting one gateway off from the ledger alone.** The lab's packet filter needs root, and cuts everything. Other
