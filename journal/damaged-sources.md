@@ -18,7 +18,9 @@ Nor did one whose last chunk the gateway could not parse, since the gateway coul
 A referee already has the last word after two workers fail. Until then their tickets wait. They are void if anybody makes the rendition, and otherwise stand
 for as much of the source as each was sent. So the sender pays about twice, for the run and its check, and gets a gap.
 
-One failure could go straight to the referee, and the sender would pay once. But then a single liar could send referees a fifth of its segments without being ejected.
+My first version missed a sender that damages a frame and then leaves. Its segment gets no second worker, so there one failure goes to a referee.
+
+Any one failure could go straight to the referee, and the sender would pay once. But then a single liar could send referees a fifth of its segments without being ejected.
 
 ## What it does not cover
 

@@ -136,7 +136,7 @@ func (s *Scheduler) lack(j *job, borne lag) (why purpose, lacking bool) {
 		return purposeDispute, true
 	case j.closed() || referee:
 		return 0, false
-	case j.disputed, j.spot, j.engineFailures >= maxEngineFailures && s.hasReferee(j.engine):
+	case j.disputed, j.spot, j.awaitsLastWord() && s.hasReferee(j.engine):
 		return purposeReferee, true
 	case counted != nil:
 		return purposeCheck, !enough
@@ -144,6 +144,11 @@ func (s *Scheduler) lack(j *job, borne lag) (why purpose, lacking bool) {
 		return purposeHedge, !j.seg.unwanted
 	}
 	return purposeFirst, true
+}
+
+// awaitsLastWord reports whether the source may be damaged, and no more workers will try it.
+func (j *job) awaitsLastWord() bool {
+	return j.engineFailures >= maxEngineFailures || j.seg.unwanted && len(j.failed) > 0
 }
 
 // hedging reports whether the job needs another task only because one lags. Whatever its purpose, that comes out of the budget for hedges.

@@ -6,6 +6,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -275,6 +276,12 @@ func TestABroadcasterDoesNotPayForTheNetworksTrouble(t *testing.T) {
 			w.drop(w.task)
 			w.work(other, 20*ms, w.right)
 			return func() { w.fault("kill", "gateway-1", sec, 2*sec) }
+		}},
+		{"a task with no result is paid, unless a referee found its source damaged", []rule{unearnedVoid}, func(w *world) mend {
+			w.unpaidWinner()
+			_, reply := w.work(referee, 300*ms, proof.Hash{})
+			reply.Quality, reply.Cause = record.Declined, uint8(work.Failed)
+			return func() { reply.Cause = uint8(work.BadSource) }
 		}},
 		{"short books explain no missing void", []rule{unearnedVoid}, func(w *world) mend {
 			w.unpaidWinner()

@@ -7,6 +7,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
 const (
@@ -33,6 +34,7 @@ func (c *channel) passTicketOn(s *slot, r *attempt) {
 	key := bookKey(r.Book.ID)
 	c.byBook.write(key, r.Task)
 	switch {
+	case !r.delivered() && c.foundDamaged(s, r.Rendition):
 	case r.acknowledged:
 		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.cancelled})
 	case r.reply == nil || r.reply.Quality == record.Withheld:
@@ -47,6 +49,13 @@ func (c *channel) passTicketOn(s *slot, r *attempt) {
 		}
 		c.byBook.write(key, r.reply)
 	}
+}
+
+// foundDamaged reports whether a referee said that a job's source does not decode. Its tasks are then paid with no result.
+func (c *channel) foundDamaged(s *slot, rendition uint8) bool {
+	return slices.ContainsFunc(s.attempts, func(r *attempt) bool {
+		return r.Rendition == rendition && c.run.Workers[r.Worker].Referee && r.reply != nil && work.Cause(r.reply.Cause) == work.BadSource
+	})
 }
 
 // doubt says why a right result may not have earned its ticket. It was sent in place of any acknowledgement,
