@@ -148,7 +148,7 @@ func (g *gateway) connect(link *workerLink, peer identity.Peer, hello *work.Hell
 		// Read under the lock, so that a ban is either in this record or still to be applied.
 		m = g.member(link.key)
 	}
-	m.Engine = hello.Engine
+	m.Engine, m.Cores = hello.Engine, int(hello.Cores)
 	_ = link.Send(work.KindWelcome, &work.Welcome{Incarnation: *g.incarnation.Certificate})
 	link.worker = g.scheduler.Connect(time.Now(), m, referee, link)
 	g.noteWorkers()

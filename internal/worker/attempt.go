@@ -160,6 +160,13 @@ func (a *attempt) abandon(cause work.Cause, detail string) {
 	a.link.w.offerCredit()
 }
 
+// measureCancelled comes before a task is cancelled. A machine that is too slow to finish anything must learn that too.
+func (a *attempt) measureCancelled() {
+	if a.unanswered == 1 && a.delivered == 0 && len(a.streamed) == len(a.tasks) && a.madeMs >= leastMeasuredMs {
+		a.link.w.measure(a.cost(), time.Duration(a.madeMs)*time.Millisecond, a.transcoder.Used())
+	}
+}
+
 // stopReceiving has the link skip whatever is still to come of the source.
 func (a *attempt) stopReceiving() {
 	delete(a.link.arriving, a.id)

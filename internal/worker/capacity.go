@@ -12,6 +12,8 @@ const (
 	usableShare = 0.9
 	// meterWindow is how many of the latest attempts set the capacity.
 	meterWindow = 24
+	// An attempt that is cancelled counts once it has made this much. Less would be mostly the engine's start.
+	leastMeasuredMs = 500
 	// An attempt counts as at most outlierFactor dearer or cheaper than the median one.
 	outlierFactor = 3.0
 	// The ratio of used to stated CPU stays within this factor of 1, so even an engine that costs nothing has a capacity.
@@ -27,7 +29,7 @@ type meter struct {
 // A sample has the stated CPU time of an attempt, in seconds, and how many times that it used.
 type sample struct{ stated, ratio float64 }
 
-// observe takes an attempt that made all of its outputs, from that much media.
+// observe takes an attempt that made that much of all of its outputs.
 func (m *meter) observe(cost work.CPU, media, used time.Duration) {
 	stated := float64(cost) / float64(work.Core) * media.Seconds()
 	if len(m.samples) == meterWindow {

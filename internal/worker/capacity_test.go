@@ -57,6 +57,16 @@ func TestStatesTheCapacityThatItMeasures(t *testing.T) {
 	require.Equal(t, work.Load{Capacity: 900, Credit: 900}, result.Load)
 }
 
+func TestMeasuresAnAttemptThatItWasTooSlowToFinish(t *testing.T) {
+	w := newWorker(t)
+	started, s := w.script(4*taskCost*time.Millisecond), w.link()
+	s.assign(1)
+	receive(t, started).progress(1000, [][]byte{[]byte("half")})
+	s.expect(work.KindProgress, nil)
+	s.send(work.KindCancel, &work.Cancel{ID: 1})
+	require.Equal(t, work.Load{Capacity: 600, Credit: 600}, s.declined(work.Cancelled, "").Load, "one sample moves it at most threefold")
+}
+
 func TestOffersNoMoreCoresForFFmpegThanTheMachineHas(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, proof.RoleNone, engine.FFmpeg)

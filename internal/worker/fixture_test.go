@@ -253,7 +253,8 @@ func (g *fakeGateway) accept() *session {
 	}()
 	var hello work.Hello
 	s.expect(work.KindHello, &hello)
-	require.Equal(g.t, work.Hello{Engine: g.build.ID}, hello)
+	require.Equal(g.t, g.build.ID, hello.Engine)
+	require.Positive(g.t, hello.Cores)
 	s.newBook(draw)
 	return s
 }

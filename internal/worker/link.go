@@ -113,6 +113,7 @@ func (l *link) cancelled(frame transport.Frame) error {
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
 	if t := l.tasks[cancel.ID]; t != nil {
+		t.attempt.measureCancelled()
 		t.end()
 		l.sendDecline(cancel.ID, work.Cancelled, "")
 		l.flush()

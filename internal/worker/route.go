@@ -128,7 +128,7 @@ func (w *worker) greet(ctx context.Context, e *localEngine, conn Link) (proof.Ke
 	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
-	if err := conn.Send(work.KindHello, &work.Hello{Engine: e.ID}); err != nil {
+	if err := conn.Send(work.KindHello, &work.Hello{Engine: e.ID, Cores: uint16(w.meter.cores)}); err != nil {
 		return proof.Key{}, err
 	}
 	frame, err := conn.Next()

@@ -14,7 +14,7 @@ import (
 
 // The ledger holds a convict's wins, and pays them only if the conviction is overturned. A void would be final.
 func TestConvictionVoidsNoTicketThatHasAResult(t *testing.T) {
-	w := warm(t, 1)
+	w := alone(t)
 	honest := w.fleet[0]
 	o := w.whole(0)
 	w.run(200 * time.Millisecond) // The two cheapest renditions are in.

@@ -59,6 +59,7 @@ func withhold(task *fakeTask) { task.withheld = true }
 
 func (w *world) join(m Member, referee bool) *fakeWorker {
 	f := &fakeWorker{world: w, capacity: 7600, slow: 1, pinged: true}
+	m.Cores = 6
 	m.Key = proof.Key{byte(len(w.fleet)), byte(len(w.fleet) >> 8), 1}
 	if referee {
 		f.capacity *= 5

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -71,6 +72,19 @@ func warm(t *testing.T, workers int) *world {
 	for _, f := range w.fleet {
 		f.history = nil
 	}
+	return w
+}
+
+// highRolls are dice that sample no job.
+type highRolls struct{}
+
+func (highRolls) Uint64() uint64 { return math.MaxUint64 }
+
+// alone is warm with one worker, whose jobs go to the referee only for a cause.
+func alone(t *testing.T) *world {
+	t.Helper()
+	w := warm(t, 1)
+	w.dice = rand.New(highRolls{})
 	return w
 }
 

@@ -2,6 +2,8 @@ package scheduler
 
 import (
 	"time"
+
+	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 const (
@@ -14,11 +16,15 @@ const (
 	preRollShare = 0.25
 	// A pace stays within these, and one attempt moves it by a quarter of at most a doubling or a halving.
 	fastestPace, slowestPace = 0.05, 4.0
+	// Each chunk wakes a worker, so up to this much input is held back from one that would still catch up.
+	longestHeldMs = 750
 )
 
 // A pace is how long a channel's segments take to transcode, over their duration. Until one has been timed it is 1.
 type pace struct {
-	ratio  float64
+	ratio float64
+	// speed is that of the workers on which it was timed.
+	speed  float64
 	timed  bool
 	usedAt time.Time
 }
@@ -37,11 +43,45 @@ func (p *pace) of(ms uint32) time.Duration {
 	return time.Duration(p.ratio * float64(ms) * float64(time.Millisecond))
 }
 
-func (p *pace) observe(ratio float64) {
-	if p.timed {
-		ratio = p.ratio + (min(max(ratio, p.ratio/2), 2*p.ratio)-p.ratio)/4
+// on returns the ratio to expect of a worker.
+func (p *pace) on(w *Worker) float64 {
+	if !p.timed {
+		return p.ratio
 	}
-	p.ratio, p.timed = min(max(ratio, fastestPace), slowestPace), true
+	return p.ratio * p.speed / w.speed()
+}
+
+// suits reports whether a worker would keep up with real time, or else do about as well as most.
+func (p *pace) suits(w *Worker) bool { return p.on(w) <= max(1, paceSlack*p.ratio) }
+
+func (p *pace) observe(ratio, speed float64) {
+	if p.timed {
+		ratio, speed = nudge(p.ratio, ratio), nudge(p.speed, speed)
+	}
+	p.ratio, p.speed, p.timed = min(max(ratio, fastestPace), slowestPace), speed, true
+}
+
+func nudge(from, to float64) float64 { return from + (min(max(to, from/2), 2*from)-from)/4 }
+
+// expectedWait is how long after a segment's end a worker would finish an attempt that began now.
+func (seg *Segment) expectedWait(w *Worker) time.Duration {
+	whole, toCome := float64(seg.input.Ms), 0.0
+	if seg.stage == arriving {
+		whole = max(whole, float64(seg.Header.NominalMs))
+		toCome = whole - float64(seg.input.Ms)
+	}
+	ratio := seg.pace.on(w)
+	return w.roundTrip + time.Duration(max(ratio*whole-toCome, ratio*segment.LongestChunkMs/2)*float64(time.Millisecond))
+}
+
+func (seg *Segment) halfIn() bool { return seg.input.Ms >= seg.Header.NominalMs/2 }
+
+// canHold reports whether the input that an attempt lacks can go with the next chunk, at no cost to the wait.
+func (a *attempt) canHold() bool {
+	seg := a.seg
+	next := float64(seg.input.Ms + segment.LongestChunkMs)
+	held, left := next-float64(a.chunks[len(a.chunks)-1].toMs), float64(seg.Header.NominalMs)-next
+	return seg.stage == arriving && held <= longestHeldMs && paceSlack*seg.pace.on(a.worker)*(held+left) <= left
 }
 
 type lag uint8
@@ -95,6 +135,8 @@ func (a *attempt) expected() time.Time {
 // Time that it has saved is not kept, and time that it has lost is.
 func (a *attempt) reach(now time.Time, ms uint32) {
 	for a.finished < len(a.chunks) && a.chunks[a.finished].toMs <= ms && !a.chunks[a.finished].last {
+		// The round trip may have been timed at a busy moment.
+		a.worker.roundTrip = min(a.worker.roundTrip, now.Sub(a.chunks[a.finished].sentAt))
 		if a.finishedAt = a.expected(); now.Before(a.finishedAt) {
 			a.finishedAt = now
 		}
@@ -104,7 +146,7 @@ func (a *attempt) reach(now time.Time, ms uint32) {
 
 // lagOf judges no attempt in the first half of its segment. An engine starts slowly, and one that is started halfway still catches up.
 func (s *Scheduler) lagOf(a *attempt) lag {
-	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && seg.input.Ms < seg.Header.NominalMs/2 {
+	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && !seg.halfIn() {
 		return keepingUp
 	}
 	switch due := a.expected().Add(progressGrace + a.worker.roundTrip); {
@@ -127,5 +169,5 @@ func (s *Scheduler) learn(a *attempt) {
 		took := s.now.Sub(c.sentAt) - a.worker.roundTrip
 		ratio = min(ratio, took.Seconds()*1000/float64(max(a.seg.input.Ms-min(c.fromMs, a.seg.input.Ms), 1)))
 	}
-	a.seg.pace.observe(ratio)
+	a.seg.pace.observe(ratio, a.worker.speed())
 }

@@ -21,6 +21,20 @@ func TestOnlyTheLastChunkIsWaitedFor(t *testing.T) {
 	require.EqualValues(t, 4*len(all), w.Counts.Tasks[purposeFirst]-before[purposeFirst])
 }
 
+func TestInputIsHeldBackOnlyAsFarAsTheChannelsPaceAllows(t *testing.T) {
+	for slow, chunks := range map[float64]int{1: 6, 4.5: 10} {
+		w := newWorld(20, 1)
+		w.everyWorker(func(f *fakeWorker) { f.slow = slow })
+		w.load(1, 20*time.Second)
+		o := w.stream(0)
+		_, task := w.holder(o)
+		w.run(3 * time.Second)
+		requireComplete(t, o)
+		require.Len(t, task.chunks, chunks)
+		require.Less(t, o.wait, time.Duration(slow*float64(60*time.Millisecond)))
+	}
+}
+
 func TestWorkerThatFreezesEarlyCostsNoWait(t *testing.T) {
 	w := warm(t, 20)
 	o := w.stream(0)
@@ -66,7 +80,7 @@ func TestLinkThatKeepsFallingBrieflySilentLosesItsSegmentsOnce(t *testing.T) {
 
 func TestWorkerThatLagsOnTwoChannelsGetsNoMoreUntilItCatchesUp(t *testing.T) {
 	for channels, congested := range map[int]bool{1: false, 2: true} {
-		w := warm(t, 1)
+		w := alone(t)
 		w.fleet[0].slow = 6
 		first := w.whole(0)
 		w.whole(channels - 1)

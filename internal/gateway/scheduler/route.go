@@ -3,6 +3,7 @@ package scheduler
 import (
 	"math"
 	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
@@ -14,8 +15,12 @@ const (
 	leastBurst, hedgeBurst = 8, 100
 	// A fleet has plenty of room if one part in plentyShare of it is free.
 	plentyShare = 4
+	// Ladders seldom fill a worker exactly. While one part in someShare of the fleet is free, a worker may be overbooked by one part in squeezeShare.
+	someShare, squeezeShare = 8, 6
 	// An attempt goes to the best of a few random workers with room, or of more if it has to catch up.
-	fewChoices, moreChoices = 3, 8
+	fewChoices, moreChoices = 3, 12
+	// Workers that would end within shortWait are alike. Each waitPerScore more is as bad as a full worker in place of an idle one.
+	shortWait, waitPerScore = 100 * time.Millisecond, 500 * time.Millisecond
 )
 
 // fill accepts what it can, starts the tasks that the segment lacks, and reports whether it now has them all.
@@ -91,26 +96,32 @@ func (s *Scheduler) mayHedge(j *job) bool {
 }
 
 // choose returns a worker for the first of the jobs, and those of them that it should take.
-// They are split only if no worker has room for them all, though the fleet has plenty. So a segment costs no more in overload.
+// If no worker that can keep up has room for them all, one is overbooked or they are split, but only if the
+// fleet has room to spare. So a segment costs no more in overload.
 func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	all := cost(jobs, why)
 	if why.forReferee() {
-		return s.best(s.referees, jobs, why, cost(jobs[:1], why))
+		return s.best(s.referees, jobs, why, cost(jobs[:1], why), (*Worker).room)
 	}
 	if s.noRoomFor > 0 && all >= s.noRoomFor {
 		return nil, nil
 	}
-	if w, taken := s.best(s.workers, jobs, why, all); w != nil {
+	pace := jobs[0].seg.pace
+	w, taken := s.best(s.workers, jobs, why, all, (*Worker).room)
+	if w != nil && pace.suits(w) {
 		return w, taken
 	}
-	var room, capacity work.CPU
-	for _, w := range s.workers {
-		if w.usable() {
-			room, capacity = room+w.room(), capacity+w.load.Capacity
+	fleet := s.Fleet()
+	if fleet.Free >= fleet.Capacity/someShare {
+		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && pace.suits(o) {
+			return o, taken
 		}
 	}
-	if room >= capacity/plentyShare {
-		return s.best(s.workers, jobs, why, cost(jobs[:1], why))
+	if w != nil {
+		return w, taken
+	}
+	if fleet.Free >= fleet.Capacity/plentyShare {
+		return s.best(s.workers, jobs, why, cost(jobs[:1], why), (*Worker).room)
 	}
 	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && w.room() >= all }) {
 		s.noRoomFor = all
@@ -118,26 +129,25 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	return nil, nil
 }
 
-// best returns the best of a few random workers that have the room that is needed, or are idle.
-func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.CPU) (best *Worker, taken []*job) {
+// best returns the best of a few random workers that have the room that is needed, or are idle. One that would fall behind uses up no choice.
+func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.CPU, room func(*Worker) work.CPU) (best *Worker, taken []*job) {
 	seg, choices, bestScore := jobs[0].seg, fewChoices, math.Inf(1)
-	if seg.input.Ms > seg.Header.NominalMs/2 {
+	if seg.halfIn() {
 		choices = moreChoices
 	}
 	for i := 0; i < len(pool) && choices > 0; i++ {
 		k := i + s.dice.IntN(len(pool)-i)
 		pool[i], pool[k] = pool[k], pool[i]
 		w := pool[i]
-		if !s.available(w) || w.room() < min(needed, w.load.Capacity) || !jobs[0].allows(w) {
+		if !s.available(w) || room(w) < min(needed, w.load.Capacity) || !jobs[0].allows(w) {
 			continue
 		}
-		some := w.share(jobs, why)
-		// How busy it is, so idle workers tie. A worker that overstates its credit wins no more than the draws that it is in.
-		score := 1 - float64(w.room())/float64(w.load.Capacity)
-		score += 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1)) + float64(len(jobs)-len(some))
-		if len(s.engines) > 1 && !s.hasReferee(w.Engine) {
+		some := w.share(jobs, why, room(w))
+		score := w.score(seg) + float64(len(jobs)-len(some))
+		switch {
+		case len(s.engines) > 1 && !s.hasReferee(w.Engine):
 			score += 2 // Only a referee on its engine can convict it.
-		} else {
+		case seg.pace.suits(w):
 			choices--
 		}
 		if score < bestScore {
@@ -147,11 +157,25 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 	return best, taken
 }
 
+// score is lower for a better worker. It is mostly how busy that is, so idle workers tie.
+// One that overstates its credit or its speed wins no more than the draws that it is in.
+func (w *Worker) score(seg *Segment) float64 {
+	score := 1 - float64(w.room())/float64(w.load.Capacity) + 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1))
+	score += float64(max(seg.expectedWait(w)-shortWait, 0)) / float64(waitPerScore)
+	if w.accusations > 0 || w.probation > 0 && seg.halfIn() {
+		score += 0.5 // The segment would wait for its check too.
+	}
+	if !w.proven {
+		score += 0.5 * float64(len(w.attempts))
+	}
+	return score
+}
+
 // share returns the first job, and the others that the worker may run and has room for.
-func (w *Worker) share(jobs []*job, why purpose) []*job {
+func (w *Worker) share(jobs []*job, why purpose, room work.CPU) []*job {
 	some := append(make([]*job, 0, len(jobs)), jobs[0])
 	for _, j := range jobs[1:] {
-		if some = append(some, j); !j.allows(w) || cost(some, why) > w.room() {
+		if some = append(some, j); !j.allows(w) || cost(some, why) > room {
 			some = some[:len(some)-1]
 		}
 	}

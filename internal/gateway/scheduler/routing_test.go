@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"testing"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestSegmentWithNoWorkersIsAGap(t *testing.T) {
@@ -137,4 +139,50 @@ func TestEveryIdleWorkerGetsWork(t *testing.T) {
 	w.run(TickEvery)
 	requireComplete(t, w.load(1, 5*time.Minute)...)
 	require.Greater(t, smallest.assigns, 15, "a fifth of 150 segments is 30")
+}
+
+func TestWorkerThatCannotKeepUpGetsOnlyEasierChannels(t *testing.T) {
+	for slow, gets := range map[float64]bool{1: true, 4.5: false} {
+		w := newWorld(20, 1)
+		w.everyWorker(func(f *fakeWorker) { f.slow = slow })
+		half := w.fleet[0]
+		half.slow, half.Cores = 2*slow, 2*half.Cores
+		w.load(40, 10*time.Second)
+		half.assigns = 0
+		requireComplete(t, w.load(40, 30*time.Second)...)
+		require.Equal(t, gets, half.assigns > 0)
+	}
+}
+
+func TestAttemptThatMustCatchUpGoesToANearWorker(t *testing.T) {
+	w := warm(t, 12)
+	for range 10 {
+		for _, f := range w.fleet[2:12] {
+			f.roundTrip = 300 * time.Millisecond
+		}
+		o := w.whole(0)
+		holder, _ := w.holder(o)
+		require.Contains(t, w.fleet[:2], holder)
+		w.run(time.Second)
+	}
+}
+
+func TestWorkerIsOverbookedOnlyWhileTheFleetHasRoom(t *testing.T) {
+	w := newWorld(0, 1)
+	w.dice = rand.New(highRolls{})
+	ladder := work.CPU(Cost(w.newSegment(0, nil).Segment, proof.DefaultLadder()) * float64(work.Core))
+	for i := range 8 {
+		w.join(Member{Operator: fmt.Sprint(i)}, false).capacity = ladder * 18 / 10
+	}
+	w.run(TickEvery)
+	var whole, waiting int
+	for channel := range 16 {
+		switch o := w.stream(channel); len(o.attempts) {
+		case 0:
+			waiting++
+		case 1:
+			whole++
+		}
+	}
+	require.Equal(t, []int{14, 2}, []int{whole, waiting})
 }

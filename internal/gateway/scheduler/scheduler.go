@@ -177,10 +177,7 @@ func (s *Scheduler) sweep() {
 	}
 	for _, w := range slices.Concat(s.workers, s.referees) {
 		w.extraSilence -= w.extraSilence / 20
-		// An idle worker tells only of large changes in its credit.
-		if w.state == serving && len(w.attempts) == 0 && w.load.Credit < w.load.Capacity {
-			s.ping(w)
-		}
+		s.poll(w)
 	}
 	for _, w := range s.referees {
 		s.dropStuckDisputes(w)

@@ -95,7 +95,9 @@ func (s *Scheduler) Input(now time.Time, seg *Segment, input segment.Prefix) {
 	s.at(now)
 	seg.input = input
 	for _, a := range slices.Clone(seg.attempts) {
-		s.feed(a)
+		if !a.canHold() {
+			s.feed(a)
+		}
 	}
 }
 

@@ -26,11 +26,12 @@ const (
 	maxCapacity = 1000 * work.Core
 )
 
-// A Member is what the ledger says of a worker, and the engine that its link named.
+// A Member is what the ledger says of a worker, and the engine and cores that its link named.
 type Member struct {
 	Key       proof.Key
 	Operator  string
 	Engine    string
+	Cores     int
 	Rate      ticket.Rate
 	Probation uint32
 	Retired   bool
@@ -53,8 +54,9 @@ type Worker struct {
 
 	link      Link
 	state     linkState
-	pingedAt  time.Time
 	roundTrip time.Duration
+	// timedFrom is when it was sent the message whose answer times its round trip, or zero.
+	timedFrom time.Time
 	// Its silence counts from quietFrom, or from when it was last heard and then excused, whichever is later.
 	quietFrom time.Time
 	excused   time.Duration
@@ -62,8 +64,10 @@ type Worker struct {
 	silentSince  time.Time
 	extraSilence time.Duration
 
-	load     work.Load
-	held     work.CPU
+	load work.Load
+	held work.CPU
+	// proven says that it has finished an attempt on this link. Until then its capacity may be a guess.
+	proven   bool
 	attempts []*attempt
 	// congested says that it lags on more than one channel, or in answering a cancel. Its link or its machine has less room than its credit shows.
 	congested bool
@@ -89,7 +93,7 @@ func (s *Scheduler) Connect(now time.Time, m Member, referee bool, link Link) *W
 		w = &Worker{referee: referee, tasks: map[work.TaskID]*task{}}
 		s.known[m.Key] = w
 	}
-	w.link, w.state, w.pingedAt, w.roundTrip, w.load, w.Engine = link, silent, now, 0, work.Load{}, m.Engine
+	w.link, w.state, w.timedFrom, w.roundTrip, w.load, w.Engine, w.Cores = link, silent, now, 0, work.Load{}, m.Engine, m.Cores
 	if s.engines[w.Engine]++; referee {
 		s.referees = append(s.referees, w)
 	} else {
@@ -113,7 +117,7 @@ func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
 	for _, t := range w.cancelled {
 		s.void(t)
 	}
-	w.link, w.cancelled, w.congested = nil, nil, false
+	w.link, w.cancelled, w.congested, w.proven = nil, nil, false, false
 	clear(w.tasks)
 }
 
@@ -129,7 +133,7 @@ func (s *Scheduler) Update(now time.Time, m Member) {
 		w.probation = m.Probation
 	}
 	newlyBanned := m.Banned && !w.Banned
-	m.Engine = w.Engine
+	m.Engine, m.Cores = w.Engine, w.Cores
 	w.Member, s.topRate = m, max(s.topRate, m.Rate)
 	if newlyBanned {
 		s.distrust(w)
@@ -139,8 +143,8 @@ func (s *Scheduler) Update(now time.Time, m Member) {
 // Heard takes the Load in any message from a worker. It comes before what the message says.
 func (s *Scheduler) Heard(now time.Time, w *Worker, load work.Load) {
 	s.at(now)
-	if w.roundTrip == 0 {
-		w.roundTrip = min(max(now.Sub(w.pingedAt), time.Microsecond), maxRoundTrip)
+	if !w.timedFrom.IsZero() {
+		w.roundTrip, w.timedFrom = min(now.Sub(w.timedFrom), maxRoundTrip), time.Time{}
 	}
 	if w.state == silent {
 		if silence := now.Sub(w.silentSince); silence < briefSilence {
@@ -173,12 +177,17 @@ func (w *Worker) Idle() bool { return len(w.tasks) == 0 }
 // usable reports whether the worker would be given jobs, if it had room.
 func (w *Worker) usable() bool { return w.state == serving && !w.Banned && !w.Retired }
 
+// speed is the capacity of one of its cores, by its own word.
+func (w *Worker) speed() float64 { return float64(max(w.load.Capacity, 1)) / float64(max(w.Cores, 1)) }
+
 func (w *Worker) room() work.CPU {
 	if w.congested {
 		return 0
 	}
 	return w.load.Credit - min(w.held, w.load.Credit)
 }
+
+func (w *Worker) squeezedRoom() work.CPU { return w.room() + w.load.Capacity/squeezeShare }
 
 func (s *Scheduler) available(w *Worker) bool {
 	onTrial := w.failures >= ejectAt && len(w.attempts) > 0
@@ -195,7 +204,9 @@ func (s *Scheduler) fail(w *Worker, weight float64) {
 	}
 }
 
-func (w *Worker) succeed() { w.failures = max(min(w.failures, ejectAt)-successWorth, 0) }
+func (w *Worker) succeed() {
+	w.failures, w.proven = max(min(w.failures, ejectAt)-successWorth, 0), true
+}
 
 func (w *Worker) busyFrom(now time.Time, sourceBytes int) {
 	w.quietFrom, w.excused = now.Add(w.roundTrip+time.Duration(sourceBytes)*time.Second/slowestBytesPerSecond), 0
@@ -259,9 +270,14 @@ func (s *Scheduler) stalled(w *Worker) {
 	s.reassign(w)
 }
 
-func (s *Scheduler) ping(w *Worker) {
-	w.pingedAt = s.now
-	s.send(w, work.KindPing, nil, nil)
+func (s *Scheduler) ping(w *Worker) { s.send(w, work.KindPing, nil, nil) }
+
+// poll asks an idle worker for news. It tells only of large changes in its credit, and one slow answer must not cost it all its work.
+func (s *Scheduler) poll(w *Worker) {
+	if w.state == serving && len(w.tasks) == 0 && w.timedFrom.IsZero() && (w.load.Credit < w.load.Capacity || w.roundTrip > shortWait/2) {
+		w.timedFrom = s.now
+		s.ping(w)
+	}
 }
 
 // reassign cancels a worker's running tasks, and starts their jobs elsewhere. Those nearest their end choose first.

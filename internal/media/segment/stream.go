@@ -10,7 +10,7 @@ import (
 
 // Chunks get shorter toward a segment's nominal end, because only the last one is waited for.
 const (
-	longestChunkMs  = 250
+	LongestChunkMs  = 250
 	shortestChunkMs = 60
 )
 
@@ -83,7 +83,7 @@ func (s *Stream) Append(data []byte, frames, ms uint32) {
 	s.written = Prefix{append(s.written.Data, data...), frames, ms}
 	// Only the writer changes shown, so it reads it without the lock.
 	left := s.nominalMs - min(s.shown.Ms, s.nominalMs)
-	if len(s.shown.Data) == 0 || ms >= s.shown.Ms+min(max(left/2, shortestChunkMs), longestChunkMs) {
+	if len(s.shown.Data) == 0 || ms >= s.shown.Ms+min(max(left/2, shortestChunkMs), LongestChunkMs) {
 		s.show(nil, nil)
 	}
 }

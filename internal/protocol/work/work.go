@@ -73,10 +73,15 @@ func (m *Load) Fields(c *canon.Codec) {
 type Hello struct {
 	// Engine is the ID of the worker's build.
 	Engine string
+	// Cores is how many its Capacity is spread over, which tells how fast each is.
+	Cores uint16
 }
 
 // Fields implements canon.Value.
-func (m *Hello) Fields(c *canon.Codec) { c.String(&m.Engine) }
+func (m *Hello) Fields(c *canon.Codec) {
+	c.String(&m.Engine)
+	canon.U16(c, &m.Cores)
+}
 
 // Welcome admits a worker.
 type Welcome struct {

@@ -24,7 +24,7 @@ func samples() []canon.Value {
 	receipt := proof.Receipt{Job: proof.Job{Channel: "news", Position: 3, Profile: proof.DefaultLadder()[0], Engine: "builtin"}, Output: proof.Hash{1}}
 	pay := &Pay{ticket.Book{Prize: 9, Draw: 4}, ticket.Ticket{Slice: ticket.Slice{Offset: 1, Size: 2}}}
 	return []canon.Value{
-		&Hello{"ffmpeg"},
+		&Hello{"ffmpeg", 6},
 		&Welcome{proof.Certificate{Role: proof.RoleRun, Name: "gateway-1"}},
 		&Refusal{"banned"},
 		&Assign{proof.Header{Channel: "news", NominalMs: 2000}, 1280, 720, 4, []Task{{ID: 1, Cost: Core, Pay: pay}, {ID: 2, Claims: []proof.Receipt{receipt}}}},
