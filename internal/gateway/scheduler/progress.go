@@ -16,8 +16,6 @@ const (
 	preRollShare = 0.25
 	// A pace stays within these, and one attempt moves it by a quarter of at most a doubling or a halving.
 	fastestPace, slowestPace = 0.05, 4.0
-	// Each chunk wakes a worker, so up to this much input is held back from one that would still catch up.
-	longestHeldMs = 750
 )
 
 // A pace is how long a channel's segments take to transcode, over their duration. Until one has been timed it is 1.
@@ -75,14 +73,6 @@ func (seg *Segment) expectedWait(w *Worker) time.Duration {
 }
 
 func (seg *Segment) halfIn() bool { return seg.input.Ms >= seg.Header.NominalMs/2 }
-
-// canHold reports whether the input that an attempt lacks can go with the next chunk, at no cost to the wait.
-func (a *attempt) canHold() bool {
-	seg := a.seg
-	next := float64(seg.input.Ms + segment.LongestChunkMs)
-	held, left := next-float64(a.chunks[len(a.chunks)-1].toMs), float64(seg.Header.NominalMs)-next
-	return seg.stage == arriving && held <= longestHeldMs && paceSlack*seg.pace.on(a.worker)*(held+left) <= left
-}
 
 type lag uint8
 

@@ -21,20 +21,6 @@ func TestOnlyTheLastChunkIsWaitedFor(t *testing.T) {
 	require.EqualValues(t, 4*len(all), w.Counts.Tasks[purposeFirst]-before[purposeFirst])
 }
 
-func TestInputIsHeldBackOnlyAsFarAsTheChannelsPaceAllows(t *testing.T) {
-	for slow, chunks := range map[float64]int{1: 6, 4.5: 10} {
-		w := newWorld(20, 1)
-		w.everyWorker(func(f *fakeWorker) { f.slow = slow })
-		w.load(1, 20*time.Second)
-		o := w.stream(0)
-		_, task := w.holder(o)
-		w.run(3 * time.Second)
-		requireComplete(t, o)
-		require.Len(t, task.chunks, chunks)
-		require.Less(t, o.wait, time.Duration(slow*float64(60*time.Millisecond)))
-	}
-}
-
 func TestWorkerThatFreezesEarlyCostsNoWait(t *testing.T) {
 	w := warm(t, 20)
 	o := w.stream(0)

@@ -95,9 +95,7 @@ func (s *Scheduler) Input(now time.Time, seg *Segment, input segment.Prefix) {
 	s.at(now)
 	seg.input = input
 	for _, a := range slices.Clone(seg.attempts) {
-		if !a.canHold() {
-			s.feed(a)
-		}
+		s.feed(a)
 	}
 }
 
