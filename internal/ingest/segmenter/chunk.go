@@ -10,7 +10,7 @@ import (
 
 // A Chunk is the next part of a segment's source. A segment that leaves whole is one chunk.
 type Chunk struct {
-	// Header is set in a segment's first chunk. It has LeadIn, FrameRate, NominalMs and Discontinuity.
+	// Header is set in a segment's first chunk. It has LeadIn, FrameRate, KeyframeShare, NominalMs and Discontinuity.
 	Header *proof.Header
 	// Data is MPEG-TS that ends between two frames. It is the receiver's to keep.
 	Data []byte
@@ -143,6 +143,7 @@ func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominal
 	now, audio := tracks{audio: s.tracks.audio}, mpegts.Codec(0)
 	if hasVideo {
 		now.codec, now.picture, header.FrameRate = s.video.codec, s.video.picture, s.video.rate()
+		header.KeyframeShare = s.video.share.Percent()
 	}
 	if hasAudio {
 		audio = mpegts.AAC

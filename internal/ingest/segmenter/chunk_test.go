@@ -100,7 +100,8 @@ func TestFramesLeaveAsTheyComeAndTheLastEndsTheSegment(t *testing.T) {
 		var latest segmenter.Chunk
 		s := segmenter.New(func(c segmenter.Chunk) error {
 			if latest = c; c.Header != nil {
-				assert.Equal(t, proof.Header{FrameRate: 30_000, NominalMs: 2000}, *c.Header)
+				assert.Positive(t, c.Header.KeyframeShare)
+				assert.Equal(t, proof.Header{FrameRate: 30_000, KeyframeShare: c.Header.KeyframeShare, NominalMs: 2000}, *c.Header)
 				source = nil
 			}
 			source = append(source, c.Data...)

@@ -5,6 +5,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -36,6 +37,7 @@ type videoTrack struct {
 	keys             []ticks
 	// intervals has the latest steps, for the nominal frame rate.
 	intervals []ticks
+	share     segment.ShareMeter
 	// unsteady says that a frame came between others that looked complete, so that only the next can show where they end.
 	unsteady bool
 	// sent is the sender's own time for the last frame. lateLeft is how many more may come from before a pause.
@@ -95,6 +97,7 @@ func (v *videoTrack) order(f *videoFrame) {
 }
 
 func (v *videoTrack) append(f videoFrame) error {
+	v.share.Add(f.data, f.key, int64(min(f.dts-v.last, length)))
 	if step := f.dts - v.last; v.begun() && step >= ms {
 		v.steps = [2]ticks{v.steps[1], min(step, length)}
 		v.intervals = append(v.intervals[max(0, len(v.intervals)+1-rateWindow):], v.steps[1])

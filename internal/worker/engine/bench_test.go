@@ -3,9 +3,6 @@ package engine_test
 import (
 	"flag"
 	"fmt"
-	"os"
-	"path/filepath"
-	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -42,7 +39,13 @@ func sources(b *testing.B, format scenario.Clip) (sources []*validate.Expectatio
 	_, _, fps := format.Picture()
 	for i := range uint64(clipSegments) {
 		data := footage.Whole(footage.Stream{Clip: clips[format]}.Segment(i))
-		source, err := engine.Expect(engine.FFmpeg, &proof.Source{DurationMs: 2000, Frames: uint32(2 * fps)}, data)
+		info, err := mpegts.Scan(data)
+		require.NoError(b, err)
+		var meter segment.ShareMeter
+		for _, frame := range info.Video.Frames() {
+			meter.Add(frame.Data, frame.Key, int64(1000*mpegts.TicksPerMs/fps))
+		}
+		source, err := engine.Expect(engine.FFmpeg, &proof.Source{DurationMs: 2000, Frames: uint32(2 * fps), KeyframeShare: meter.Percent()}, data)
 		require.NoError(b, err)
 		sources = append(sources, source)
 	}
@@ -50,18 +53,17 @@ func sources(b *testing.B, format scenario.Clip) (sources []*validate.Expectatio
 }
 
 // plainly has ffmpeg alone make renditions, with lookahead and a keyframe every two seconds.
-func plainly(b *testing.B, data []byte, format scenario.Clip, profiles ...proof.Profile) (first []byte, wall, cpu time.Duration) {
+func plainly(b *testing.B, data []byte, format scenario.Clip, profiles ...proof.Profile) (wall, cpu time.Duration) {
 	_, _, fps := format.Picture()
-	args, output := "-filter_threads 1 -threads 1 -i pipe:0", "mpegts pipe:1"
+	args := "-filter_threads 1 -threads 1 -i pipe:0"
 	for _, p := range profiles {
-		args += fmt.Sprintf(` -an -vf scale=-2:%d -fps_mode passthrough -c:v libx264 -preset veryfast -threads 1 -bf 0
-			-b:v %[2]dk -maxrate %[2]dk -bufsize %[3]dk -g %[4]d -sc_threshold 0 -f %[5]s`, p.Height, p.Kbps, 2*p.Kbps, 2*fps, output)
-		output = "null -"
+		step := int(p.FrameStep(uint32(1000 * fps)))
+		args += fmt.Sprintf(` -an -vf framestep=%[5]d,scale=-2:%[1]d -fps_mode passthrough -c:v libx264 -preset veryfast -threads 1 -bf 0
+			-b:v %[2]dk -maxrate %[2]dk -bufsize %[3]dk -g %[4]d -sc_threshold 0 -f null -`, p.Height, p.Kbps, 2*p.Kbps, 2*fps/step, step)
 	}
 	cmd, began := footage.Command(b.Context(), data, strings.Fields(args)...), time.Now()
-	first, err := cmd.Output()
-	require.NoError(b, err)
-	return first, time.Since(began), cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
+	require.NoError(b, cmd.Run())
+	return time.Since(began), cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime()
 }
 
 // live sends a source's frames at their capture times, in the chunks of a Stream. It returns the wait from the last.
@@ -125,8 +127,8 @@ func BenchmarkWait(b *testing.B) {
 			waits, cpus := make([][]time.Duration, len(designs)), make([][]time.Duration, len(designs))
 			for b.Loop() {
 				source := segments[len(tops)%len(segments)]
-				_, top, _ := plainly(b, source.Data, format, ladder[0])
-				_, _, continuous := plainly(b, all, format, ladder...)
+				top, _ := plainly(b, source.Data, format, ladder[0])
+				_, continuous := plainly(b, all, format, ladder...)
 				tops, ladders = append(tops, top), append(ladders, continuous/clipSegments)
 				for i, design := range designs {
 					wait, cpu := live(b, design, source)
@@ -137,41 +139,6 @@ func BenchmarkWait(b *testing.B) {
 			for i, design := range designs {
 				b.Logf("%-22s wait %4.0f ms (%.2f of that), %.2f CPU-s (%3.0f%% as efficient)", design.Name,
 					1000*median(waits[i]), median(waits[i])/median(tops), median(cpus[i]), 100*median(ladders)/median(cpus[i]))
-			}
-		})
-	}
-}
-
-var psnrLine = regexp.MustCompile(`PSNR y:([0-9.]+)`)
-
-// picture returns the luma PSNR of a rendition against its source, scaled once, and its video's bitrate.
-func picture(b *testing.B, source, output []byte) (psnr string, kbps int) {
-	path := filepath.Join(b.TempDir(), "source.ts")
-	require.NoError(b, os.WriteFile(path, source, 0o600))
-	info, err := mpegts.Scan(output)
-	require.NoError(b, err)
-	graph := fmt.Sprintf("[0:v]settb=1,setpts=N[a];[1:v]scale=%d:%d,settb=1,setpts=N[b];[a][b]psnr", info.Picture.Width, info.Picture.Height)
-	log, err := footage.Command(b.Context(), output, "-v", "info", "-i", "pipe:0", "-i", path, "-an", "-lavfi", graph, "-f", "null", "-").CombinedOutput()
-	require.NoError(b, err, string(log))
-	return string(psnrLine.FindSubmatch(log)[1][:5]), info.Video.Bytes * 8 / 2000
-}
-
-// BenchmarkPicture compares each rendition of one segment with one that ffmpeg makes of the whole segment, with lookahead.
-func BenchmarkPicture(b *testing.B) {
-	for _, format := range formats {
-		b.Run(format.Format, func(b *testing.B) {
-			source := sources(b, format)[1]
-			for _, profile := range proof.DefaultLadder() {
-				output, _, _ := plainly(b, source.Data, format, profile)
-				psnr, kbps := picture(b, source.Data, output)
-				line := fmt.Sprintf("%s: with lookahead %s dB at %d kbit/s", profile.Name, psnr, kbps)
-				for _, design := range engine.Designs(b)[:2] {
-					output, err := engine.Run(b.Context(), design.Engine, source, profile)
-					require.NoError(b, err)
-					psnr, kbps = picture(b, source.Data, output)
-					line += fmt.Sprintf("; %s %s at %d", design.Name, psnr, kbps)
-				}
-				b.Log(line)
 			}
 		})
 	}

@@ -106,7 +106,7 @@ type milestone struct {
 }
 
 func (m milestone) reached(p *pipeline, frames int, anyMade bool) bool {
-	return m.frames <= frames && (anyMade && m.frames > 0 || p.hasRead(m.writes))
+	return m.frames <= frames && (anyMade || p.hasRead(m.writes))
 }
 
 func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []output) (uint32, bool, error) {
@@ -178,6 +178,10 @@ func finished(kept, picked []int, made int) int {
 
 // plan writes the recipe. It reports false if that takes more of the source.
 func (e *ffmpegEncoder) plan(source *arrival) bool {
+	share, known := source.keyframeShare()
+	if !known {
+		return false
+	}
 	units, preRoll := source.info.Video.Units, int(source.header.LeadIn)
 	if preRoll > 0 {
 		// The leading frames of an open group refer to the group before, and nothing later refers to them.
@@ -189,7 +193,7 @@ func (e *ffmpegEncoder) plan(source *arrival) bool {
 		}
 		e.undecodable = validate.DisplayOrder(units[:1+leading])[:min(leading, preRoll)]
 	}
-	e.recipe = newRecipe(source, preRoll-len(e.undecodable), e.ffmpeg.layout)
+	e.recipe = newRecipe(source, preRoll-len(e.undecodable), share, e.ffmpeg.layout)
 	return true
 }
 

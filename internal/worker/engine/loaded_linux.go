@@ -13,7 +13,7 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// awaitRead waits until a pipe is empty. It reports false if its reader or ctx has ended first.
+// awaitRead waits until a process has read all of its input. It reports false if its reader or ctx has ended first.
 func awaitRead(ctx context.Context, pipe io.Writer) (read bool) {
 	const pollMs = 2
 	raw, err := pipe.(*os.File).SyscallConn()
@@ -26,7 +26,7 @@ func awaitRead(ctx context.Context, pipe io.Writer) (read bool) {
 			if n, _ := unix.Poll(ended, pollMs); n > 0 {
 				return
 			}
-			unread, err := unix.IoctlGetInt(int(fd), unix.TIOCINQ)
+			unread, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 			read = err == nil && unread == 0
 		}
 	})

@@ -129,9 +129,10 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 		var pending net.Buffers
 		p.mu.Lock()
 		pending, closed, p.pending = p.pending, p.closed, nil
-		written := p.written
+		// Once frames come out they show the progress, for less CPU than watching the input.
+		written, watch := p.written, !closed && len(p.frames[0]) == 0
 		p.mu.Unlock()
-		if _, err := pending.WriteTo(decoder.stdin); err != nil || !closed && !awaitRead(ctx, decoder.stdin) {
+		if _, err := pending.WriteTo(decoder.stdin); err != nil || watch && !awaitRead(ctx, decoder.stdin) {
 			return
 		}
 		p.mu.Lock()

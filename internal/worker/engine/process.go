@@ -44,7 +44,11 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 	var ours, theirs []*os.File
 	defer func() { closeAll(theirs) }()
 	for i := range count + 2 {
-		r, w, err := os.Pipe()
+		open := os.Pipe
+		if i == count+1 {
+			open = inputPipe
+		}
+		r, w, err := open()
 		if err != nil {
 			closeAll(ours)
 			return nil, nil, err

@@ -14,6 +14,15 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
+// inputPipe is a pair of sockets. They carry raw pictures for less CPU than a pipe, which takes a lock for each page.
+func inputPipe() (r, w *os.File, err error) {
+	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
+	if err != nil {
+		return nil, nil, err
+	}
+	return os.NewFile(uintptr(fds[0]), "input"), os.NewFile(uintptr(fds[1]), "input"), nil
+}
+
 // confine bounds a process's heap, and lets it write no byte to a file.
 func confine(pid int, memoryBytes uint64) error {
 	return errors.Join(

@@ -3,7 +3,6 @@ package engine
 import (
 	"fmt"
 	"math"
-	"math/bits"
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
@@ -18,7 +17,7 @@ const (
 	commonFlags = `-nostdin -hide_banner -v level+warning -max_error_rate 1 -copyts -filter_complex_threads 1 -threads 1 -protocol_whitelist pipe
 		-nofind_stream_info -fflags +noparse+nofillin -reinit_filter 0 -max_pixels 17000000 -noautorotate`
 	sourceFlags = `-codec_whitelist h264,hevc -c:v %s -strict %s -f ivf -i pipe:0`
-	rawInFlags  = `-codec_whitelist rawvideo -f nut -i pipe:0`
+	rawInFlags  = `-codec_whitelist rawvideo -avioflags direct -f nut -i pipe:0`
 	// Without h264Flags, a decoder that began at an open group's keyframe may withhold the frames that it still has at the end.
 	h264Flags = `-flags2 +showall `
 	// Without hevcFlags, a decoder from version 7 drops every frame from a lost one to the next keyframe.
@@ -35,10 +34,11 @@ const (
 		-protocol_whitelist pipe -flush_packets 1 %s pipe:%d`
 	rawOutFlags = `-c:v rawvideo -write_index 0 -avioflags direct -f nut`
 	// Without fps, x264 takes its level and its first frame's budget from a rate that the source's headers may have wrong.
-	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -crf %d -maxrate %dk -bufsize %dk -rc_init_occupancy %d -a53cc 0
-		-x264-params scenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
+	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -a53cc 0
+		%sscenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
 
-	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags + x264Flags
+	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags +
+		x264Flags + bitrateFlags + movingParams + stillParams
 )
 
 // A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
@@ -66,7 +66,9 @@ type recipe struct {
 	coding  h26x.Coding
 	// frameRate is nominal, in frames for 1,000 s.
 	frameRate int
-	decimator func(proof.Profile) validate.Decimator
+	// keyframeShare is a percentage.
+	keyframeShare int
+	decimator     func(proof.Profile) validate.Decimator
 	// skip counts the decoded frames that are pre-roll.
 	skip int
 	// reorder is how many frames the decoder may hold back. If strict, it holds all that the level allows.
@@ -75,12 +77,12 @@ type recipe struct {
 	layout
 }
 
-func newRecipe(source *arrival, skip int, layout layout) recipe {
+func newRecipe(source *arrival, skip, keyframeShare int, layout layout) recipe {
 	h, info := &source.header, &source.info
 	r := recipe{
 		codec: info.Video.Codec, picture: info.Picture, coding: info.Coding,
 		frameRate: int(min(max(h.FrameRate, 1000), 240_000)), skip: skip, reorder: info.Coding.Reorder, layout: layout,
-		decimator: source.decimator,
+		decimator: source.decimator, keyframeShare: keyframeShare,
 	}
 	// Left to guess how far frames are reordered, a decoder drops one whenever it has guessed too low.
 	if first := info.Video.Units[0]; info.Coding.Unstated {
@@ -136,8 +138,8 @@ type route struct{ shared, own []string }
 
 func (r *recipe) route(profile proof.Profile) route {
 	scale := func(s size) string { return fmt.Sprintf(scaleFilter, s.width, s.height) }
-	keep, color := fmt.Sprintf(keepFilter, r.skip, validate.MinInterval), r.color()
-	to := route{shared: slices.Concat([]string{keep}, r.prepare(), []string{scale(r.size(max(profile.Height, r.baseHeight)))})}
+	keep, color, sizes := fmt.Sprintf(keepFilter, r.skip, validate.MinInterval), r.color(), r.sizes(profile)
+	to := route{shared: slices.Concat([]string{keep}, r.prepare(), []string{scale(sizes[0])})}
 	if d := r.decimator(profile); d.Period > 0 {
 		now := "pts"
 		if d.Interval > 0 {
@@ -145,8 +147,28 @@ func (r *recipe) route(profile proof.Profile) route {
 		}
 		to.shared = append(to.shared, fmt.Sprintf(decimateFilter, now, d.Period, d.Gap, d.Burst))
 	}
-	to.own = []string{scale(r.size(profile.Height)), fmt.Sprintf(colorFilter, color.Primaries, color.Transfer, color.Matrix)}
+	for _, s := range sizes[1:] {
+		to.own = append(to.own, scale(s))
+	}
+	to.own = append(to.own, fmt.Sprintf(colorFilter, color.Primaries, color.Transfer, color.Matrix))
 	return to
+}
+
+// sizes returns the pictures through which a rendition is scaled. The first is its base, and the last is its own.
+func (r *recipe) sizes(profile proof.Profile) []size {
+	const stillBaseHeight = 1080
+	own, middle := r.size(profile.Height), r.baseHeight*2/3
+	switch {
+	case profile.Height >= r.baseHeight:
+		return []size{own, own}
+	case r.keyframeShare >= stillShare:
+		// Scaling twice blurs text. A still picture is cheap to encode, which pays for scaling it once.
+		return []size{r.size(stillBaseHeight), own}
+	case profile.Height <= middle/2:
+		// A further step is harmless if it at least halves the picture.
+		return []size{r.size(r.baseHeight), r.size(middle), own}
+	}
+	return []size{r.size(r.baseHeight), own}
 }
 
 // A group is renditions that one process makes from the same raw pictures.
@@ -186,23 +208,9 @@ func (r *recipe) stages(profiles []proof.Profile) []stage {
 	return stages
 }
 
-// encoderFlags aim at a quality, under a cap on the bitrate. An encoder that aims at a bitrate starts each segment too low.
-// The buffer starts nine tenths full, so two seconds have at most 1.115 times the profile's bitrate.
 func (r *recipe) encoderFlags(profile proof.Profile) string {
-	kbps := int(min(profile.Kbps, maxKbps))
-	rate, buffer := max(kbps*8/10, 1), max(kbps*7/10, 1)
-	return fmt.Sprintf(x264Flags, startingQuality(kbps, r.size(profile.Height)), rate, buffer, buffer*900, r.rate(profile))
-}
-
-// maxKbps is more than an output has room for, and keeps the flags within what ffmpeg parses.
-const maxKbps = 1_000_000
-
-// startingQuality returns x264's rate factor. It is 21 at the default ladder's 3 or 4 bits a second for each pixel,
-// and 5 less, which is finer, for each doubling of that.
-func startingQuality(kbps int, s size) int {
-	const sixteenthOfLeast = 2200 / 16 // In thousandths of a bit, of the range from 2.2 to 4.4.
-	sixteenths := kbps * 1_000_000 / (s.width * s.height) / sixteenthOfLeast
-	return min(max(21-5*(bits.Len(uint(sixteenths))-bits.Len(16)), 6), 36)
+	frameRate := max(r.rate(profile), leastFrameRate)
+	return fmt.Sprintf(x264Flags, rateFlags(int(profile.Kbps), r.keyframeShare, frameRate), frameRate)
 }
 
 func (r *recipe) inputFlags() string {

@@ -27,16 +27,6 @@ func TestARateFarFromTheNominalKeepsTheBitrate(t *testing.T) {
 	}
 }
 
-func TestStartingQualityFollowsTheBitsForEachPixel(t *testing.T) {
-	for _, profile := range proof.DefaultLadder() {
-		require.Equal(t, 21, startingQuality(int(profile.Kbps), size{int(profile.Height) * 16 / 9, int(profile.Height)}))
-	}
-	require.Equal(t, 16, startingQuality(6000, size{1280, 720}))
-	require.Equal(t, 26, startingQuality(1500, size{1280, 720}))
-	require.Equal(t, 36, startingQuality(0, size{4096, 4096}))
-	require.Equal(t, 6, startingQuality(maxKbps, size{2, 2}))
-}
-
 // layouts returns an engine that encodes beside its decoder, and one that encodes everything in other processes.
 func layouts(t *testing.T) map[string]*ffmpeg {
 	beside, apart := installed(t), installed(t)

@@ -1,0 +1,182 @@
+package engine
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"math"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Pictures that are made on the spot. Each takes a width, a height and a frame rate.
+const (
+	// stillPicture has the sharp edges of a page of text, and a pointer that moves.
+	stillPicture = `-f lavfi -i cellauto=s=%[1]dx%[2]d:r=%[3]d:rule=73:ratio=0.1:seed=1:full=1,trim=end_frame=1,crop=iw/2:ih/2,` +
+		`scale=%[1]d:%[2]d:flags=neighbor,negate,drawbox=x=iw/3:color=white:t=fill,format=yuv420p,loop=-1:1,setpts=N/%[3]d/TB[page];` +
+		`color=red:s=8x12:r=%[3]d[pointer];[page][pointer]overlay=W/2+W/4*sin(t):H/2`
+	// movingPicture never holds still, like a game.
+	movingPicture = `-f lavfi -i mandelbrot=s=%[1]dx%[2]d:r=%[3]d:maxiter=64:start_scale=0.6,trim=end_frame=1,loop=-1:1,setpts=N/%[3]d/TB,` +
+		`scroll=h=0.01,rotate=2*t,noise=c0s=6:c0f=t`
+)
+
+// A broadcast is what an encoder sent, and the sources that it was cut into.
+type broadcast struct {
+	file    string
+	sources []*validate.Expectation
+}
+
+// newBroadcast encodes some seconds of an input as OBS does by default, with filler, and cuts them as a gateway does.
+func newBroadcast(t testing.TB, input string, seconds, kbps int) broadcast {
+	data := command(t, nil, input+fmt.Sprintf(` -an -t %d -pix_fmt yuv420p -c:v libx264 -preset veryfast -threads 1 -b:v %[2]dk -maxrate %[2]dk -bufsize %[2]dk
+		-nal-hrd cbr -g 999 -sc_threshold 0 -force_key_frames expr:gte(t,2*n_forced) -f mpegts -`, seconds, kbps))
+	b := broadcast{file: filepath.Join(t.TempDir(), "broadcast.ts")}
+	require.NoError(t, os.WriteFile(b.file, data, 0o600))
+	var header proof.Header
+	var whole []byte
+	cutter := segmenter.New(func(c segmenter.Chunk) error {
+		if c.Header != nil {
+			header, whole = *c.Header, nil
+		}
+		if whole = append(whole, c.Data...); !c.Last {
+			return nil
+		}
+		statement := header.Source(proof.Sum(whole), &proof.Source{DurationMs: c.Ms, Frames: c.Frames})
+		source, err := Expect(FFmpeg, &statement, whole)
+		b.sources = append(b.sources, source)
+		return err
+	})
+	for _, frame := range scan(t, data).Video.Frames() {
+		require.NoError(t, cutter.Add(mpegts.H264, frame))
+		require.NoError(t, cutter.Advance(true))
+	}
+	require.NoError(t, cutter.Flush())
+	return b
+}
+
+// A quality leaves out the first segment, in which a continuous encoder is cold too.
+type quality struct {
+	// psnr is that of the luma's mean squared error, and step the mean size of its change at a segment's boundary.
+	psnr, step float64
+	// kbps is the video's mean bitrate, and peakKbps that of its largest segment.
+	kbps, peakKbps float64
+}
+
+var squaredError = regexp.MustCompile(`psnr\.mse\.y=([0-9.]+)`)
+
+// measure compares the frames of a whole rendition with the broadcast, scaled once. Each segment begins with a keyframe.
+func (b broadcast) measure(t testing.TB, profile proof.Profile, frames []mpegts.Frame) (q quality) {
+	graph := fmt.Sprintf("[0:v]settb=1,setpts=N[a];[1:v]%s,settb=1,setpts=N[b];[a][b]psnr,metadata=print:file=-", b.filters(profile))
+	errors := squaredError.FindAllSubmatch(command(t, mpegts.Write(mpegts.H264, frames, nil), "-i - -i "+b.file+" -lavfi "+graph+" -f null -"), -1)
+	require.Len(t, errors, len(frames))
+	decibels := func(squared float64) float64 { return 10 * math.Log10(255*255/max(squared, 1e-3)) }
+	var sum, last, count float64
+	sizes := []float64{0}
+	for i, frame := range frames {
+		squared, err := strconv.ParseFloat(string(errors[i][1]), 64)
+		require.NoError(t, err)
+		if i > 0 && frame.Key {
+			if sizes = append(sizes, 0); len(sizes) > 2 {
+				q.step += math.Abs(decibels(squared) - decibels(last))
+			}
+		}
+		if sizes[len(sizes)-1] += float64(len(frame.Data)) * 8 / 2000; len(sizes) > 1 {
+			sum, count = sum+squared, count+1
+		}
+		last = squared
+	}
+	require.Len(t, sizes, len(b.sources))
+	for _, size := range sizes[1:] {
+		q.kbps += size / float64(len(sizes)-1)
+	}
+	q.psnr, q.step, q.peakKbps = decibels(sum/count), q.step/float64(len(sizes)-2), slices.Max(sizes[1:])
+	return q
+}
+
+func (b broadcast) filters(profile proof.Profile) string {
+	width, height := b.sources[0].Size(profile)
+	return fmt.Sprintf("framestep=%d,scale=%d:%d:flags=bicubic+accurate_rnd", profile.FrameStep(b.sources[0].Source.FrameRate), width, height)
+}
+
+// bySegment measures the engine.
+func (b broadcast) bySegment(t testing.TB, profile proof.Profile) quality {
+	var frames []mpegts.Frame
+	for _, source := range b.sources {
+		frames = append(frames, scan(t, run(t, installed(t), source, profile)).Video.Frames()...)
+	}
+	return b.measure(t, profile, frames)
+}
+
+// continuous measures one x264 with the engine's preset and keyframes, and no lookahead, that aims at that bitrate.
+func (b broadcast) continuous(t testing.TB, profile proof.Profile, kbps float64) quality {
+	output := command(t, nil, fmt.Sprintf(`-i %s -vf %s -fps_mode passthrough -c:v libx264 -preset veryfast -threads 1 -bf 0 -g %d -sc_threshold 0
+		-b:v %.0[4]fk -maxrate %.0[4]fk -bufsize %.0[5]fk -x264-params rc-lookahead=0:sync-lookahead=0 -f mpegts -`,
+		b.file, b.filters(profile), len(b.sources[0].Frames(profile)), kbps, 2*kbps))
+	return b.measure(t, profile, scan(t, output).Video.Frames())
+}
+
+// atSameBits returns the continuous encoder's PSNR at the bitrate that ours really had, from two encodes near it.
+func (b broadcast) atSameBits(t testing.TB, profile proof.Profile, ours, nominal quality) float64 {
+	aim := float64(profile.Kbps) * ours.kbps / nominal.kbps
+	if math.Abs(ours.kbps/nominal.kbps-1) < 0.01 {
+		return nominal.psnr
+	}
+	other := b.continuous(t, profile, aim)
+	if math.Abs(other.kbps/nominal.kbps-1) < 0.01 {
+		return max(nominal.psnr, other.psnr) // It has no use for more bits.
+	}
+	return other.psnr + (nominal.psnr-other.psnr)*math.Log(ours.kbps/other.kbps)/math.Log(nominal.kbps/other.kbps)
+}
+
+func TestThePictureIsThatOfAContinuousEncode(t *testing.T) {
+	for name, picture := range map[string]string{"still": stillPicture, "moving": movingPicture} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			b, profile := newBroadcast(t, fmt.Sprintf(picture, 426, 240, 30), 6, 800), proof.DefaultLadder()[3]
+			ours, theirs := b.bySegment(t, profile), b.continuous(t, profile, float64(profile.Kbps))
+			require.Greater(t, ours.psnr, b.atSameBits(t, profile, ours, theirs)-0.5)
+			require.Less(t, ours.step, theirs.step+3)
+			require.Less(t, ours.kbps, 1.05*float64(profile.Kbps))
+			require.Greater(t, ours.kbps, 0.75*min(theirs.kbps, float64(profile.Kbps)), "it leaves unused the bits that the other found a use for")
+		})
+	}
+}
+
+var pictureFiles = flag.String("pictures", "", "video files for BenchmarkPicture, with commas between them, in place of its own pictures")
+
+// BenchmarkPicture compares ten seconds of each rendition with a continuous encode.
+func BenchmarkPicture(b *testing.B) {
+	inputs := map[string]string{"still": fmt.Sprintf(stillPicture, 1280, 720, 30), "moving": fmt.Sprintf(movingPicture, 1280, 720, 60)}
+	if *pictureFiles != "" {
+		clear(inputs)
+		for file := range strings.SplitSeq(*pictureFiles, ",") {
+			inputs[filepath.Base(file)] = "-stream_loop -1 -i " + file
+		}
+	}
+	for name, input := range inputs {
+		b.Run(name, func(b *testing.B) {
+			sent := newBroadcast(b, input, 10, 6000)
+			var table bytes.Buffer
+			for _, profile := range proof.DefaultLadder() {
+				ours, theirs := sent.bySegment(b, profile), sent.continuous(b, profile, float64(profile.Kbps))
+				percent := 100 / float64(profile.Kbps)
+				fmt.Fprintf(&table, "\n%s %s: %.1f dB, %+.2f at the same bits, %+.2f at the same setting; step %.1f against %.1f; bits %.0f%% (peak %.0f) against %.0f%% (%.0f); share %d",
+					name, profile.Name, ours.psnr, ours.psnr-sent.atSameBits(b, profile, ours, theirs), ours.psnr-theirs.psnr, ours.step, theirs.step,
+					ours.kbps*percent, ours.peakKbps*percent, theirs.kbps*percent, theirs.peakKbps*percent, sent.sources[2].Source.KeyframeShare)
+			}
+			b.Log(table.String())
+		})
+	}
+}

@@ -1,0 +1,71 @@
+package engine
+
+import (
+	"fmt"
+	"math"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
+)
+
+// A fresh encoder must divide a segment's bits between its keyframe and the rest before it has seen the rest.
+// The header's keyframe share tells it how. The constants here were fitted to footage: see journal/rate-control.md.
+const (
+	// bitrateFlags end inside x264's parameters. With a low qcomp, the first frames cannot mislead it much.
+	bitrateFlags = `-b:v %[1]dk -maxrate %[1]dk -bufsize %[2]dk -rc_init_occupancy %[3]d -x264-params qcomp=0.25:`
+	// movingParams size the keyframe, and keep its cost from starving the next three frames. Nothing finer than qpmin can be seen.
+	movingParams = `qpmin=9:zones=0,0,b=%.3f/1,3,b=%.2f:`
+	// stillParams let the keyframe take the whole buffer, and the next frame refine it in one go. The rest may spend what those left.
+	stillParams = `qpmin=4:qpstep=20:zones=0,0,b=99999/1,1,b=100/2,9999,b=2.5:`
+
+	// A share is taken as at least leastShare, and a picture as still from stillShare on. Both are percentages.
+	leastShare, stillShare = 7, 30
+	// leastFrameRate is the lowest that x264 is told, in frames for 1,000 s. It makes its buffer at least as long as one frame.
+	leastFrameRate = 15_000
+	// maxKbps is more than an output has room for, and keeps the flags within what ffmpeg parses.
+	maxKbps = 1_000_000
+)
+
+// rateFlags end inside x264's parameters. frameRate is in frames for 1,000 s. Any share gives an output within its size bound.
+func rateFlags(kbps, share, frameRate int) string {
+	kbps, share = min(kbps, maxKbps), max(share, leastShare)
+	// ofSegment returns so many thousandths of two seconds' budget, in kbit.
+	ofSegment := func(thousandths int) int { return max(2*kbps*thousandths/1000, 2) }
+	if share >= stillShare {
+		keyframe := min(14*share, 700)
+		return fmt.Sprintf(bitrateFlags, ofSegment(1050-keyframe)/2, ofSegment(keyframe), 1000*ofSegment(keyframe)) + stillParams
+	}
+	// x264 plans no frame above half of its buffer, which also stops a keyframe that the zone would make too large.
+	rest, buffer := 1030-11*share, ofSegment(100+20*share)
+	return fmt.Sprintf(bitrateFlags, ofSegment(rest)/2, buffer, 900*buffer) +
+		fmt.Sprintf(movingParams, keyframeFactor(share, frameRate)*1000/float64(rest), float64(100+7*share)/100)
+}
+
+// keyframeFactor is how many times finer the keyframe must be than x264's first guess, which allows it
+// about the bits of one frame. Square roots are the same on every processor, where math.Pow is not.
+func keyframeFactor(share, frameRate int) float64 {
+	u, fps := float64(share)/20, float64(frameRate)/1000
+	return 0.028 * u * u * math.Sqrt(u) * fps * math.Sqrt(math.Sqrt(fps*fps*fps))
+}
+
+// keyframeShare returns the header's or, if it has none, that of the source's first frames. It reports false until they have come.
+func (a *arrival) keyframeShare() (percent int, known bool) {
+	const measuredTicks, usualShare = 400 * mpegts.TicksPerMs, 12
+	if a.header.KeyframeShare > 0 {
+		return int(a.header.KeyframeShare), true
+	}
+	var meter segment.ShareMeter
+	track := &a.info.Video
+	known = a.whole != nil
+	for i, unit := range track.Units {
+		meter.Add(track.Frame(i).Data, i == 0, unit.DTS.Sub(track.Units[max(i-1, 0)].DTS))
+		if unit.DTS.Sub(track.Units[0].DTS) >= measuredTicks {
+			known = true
+			break
+		}
+	}
+	if meter.Percent() == 0 {
+		return usualShare, known
+	}
+	return int(meter.Percent()), known
+}
