@@ -105,6 +105,7 @@ func kbps(ladder []proof.Profile) float64 {
 
 // admitSize judges a segment again once all of it has come.
 func (g *gateway) admitSize(t *transcoding, src *source) error {
+	g.link.arrived(max(time.Since(src.Ingested), time.Since(t.began)-milliseconds(src.Source.DurationMs)))
 	bound := t.mostBytes(src) + t.addedBytes(src)
 	refusal := g.admission.ask(func(a *admission.Controller, now time.Time) *admission.Refusal {
 		return a.Size(now, t.Header.Channel, milliseconds(src.Source.DurationMs), len(src.whole.Data), bound)
@@ -120,15 +121,19 @@ func (g *gateway) noteListed(t *transcoding, renditions []rendition) {
 	if t.room.level != admission.Whole || len(renditions) == 0 || len(t.Outputs) < len(t.Ladder) {
 		return
 	}
-	bytes := 0
+	bytes := distinctBytes(renditions)
+	g.admission.with(func(a *admission.Controller, _ time.Time) {
+		a.Listed(t.Header.Channel, len(t.source.whole.Data), bytes)
+	})
+}
+
+func distinctBytes(renditions []rendition) (bytes int) {
 	for i, r := range renditions {
 		if i == 0 || r.Hash != renditions[i-1].Hash { // A substitute shares its bytes.
 			bytes += len(r.data)
 		}
 	}
-	g.admission.with(func(a *admission.Controller, _ time.Time) {
-		a.Listed(t.Header.Channel, len(t.source.whole.Data), bytes)
-	})
+	return bytes
 }
 
 // refuseChannel words a refusal, if there is one. An encoder is disconnected so that it can move. But one that is dropped

@@ -50,7 +50,7 @@ type gateway struct {
 	readers      *readers.Queue
 	cores        cores.Governor
 	admission    controller
-	copies       copyTimes
+	link         linkMeter
 	survey       survey
 	troubles     ingest.Troubles
 	draining     atomic.Bool

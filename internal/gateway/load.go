@@ -5,8 +5,6 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
-	"slices"
-	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
@@ -20,6 +18,8 @@ const (
 	samplesPerReading = 5
 	// segmentTime is how long a channel's segments usually are.
 	segmentTime = 2 * time.Second
+	// slowCore is what a slow machine's core is worth, in nominal ones.
+	slowCore = 0.25
 	// New channels may fill this share of the memory for segments.
 	storeShare = 13.0 / 16
 )
@@ -40,10 +40,10 @@ func (g *gateway) watchLoad(ctx context.Context, intake *ingest.Server) {
 			return
 		}
 		readings := [admission.Resources]admission.Reading{
-			admission.Fleet: readFleet(fleet, last.Carried()), admission.CPU: g.readCPU(lag/samplesPerReading, last.Demand[admission.CPU]),
+			admission.Fleet: readFleet(fleet, last.Carried()), admission.CPU: g.readCPU(lag / samplesPerReading),
 			admission.Memory: g.readMemory(),
 		}
-		readings[admission.Link] = g.copies.read(readings[admission.CPU].Delay)
+		readings[admission.Link] = g.link.read(readings[admission.CPU].Delay, g.peerSilence.Load() > peerTicks)
 		samples, fleet, lag = 0, scheduler.Fleet{}, 0
 		was := last
 		g.admission.with(func(a *admission.Controller, now time.Time) {
@@ -66,56 +66,16 @@ func readFleet(fleet scheduler.Fleet, channels int) admission.Reading {
 	}
 }
 
-// readCPU takes each core for a nominal one, unless it is seen to carry more. Viewers use CPU too, so it is never taken for less.
-func (g *gateway) readCPU(lag time.Duration, demand float64) admission.Reading {
+// readCPU counts on each free core for a part of a nominal one, which even a slow machine can give.
+func (g *gateway) readCPU(lag time.Duration) admission.Reading {
 	use := g.cores.Use()
-	return admission.Reading{Estimate: use.Cores * max(1, demand/max(use.Used, 0.01)), Busy: use.Busy(), Delay: lag}
+	return admission.Reading{Estimate: slowCore * use.Free, Busy: use.Busy(), Delay: lag}
 }
 
 func (g *gateway) readMemory() admission.Reading {
 	size, spare := g.segmentStore.Room()
 	// Other gateways' copies take room too, and may have left less than this gateway's channels account for.
 	return admission.Reading{Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)}
-}
-
-// copyTimes shows how full the gateway's link is. Every segment is copied to another gateway, and neither a broadcaster nor a worker can slow that.
-type copyTimes struct {
-	mu    sync.Mutex
-	times []time.Duration
-	// least is about the least that the median has been lately. It is the distance to other gateways, and no queue.
-	least time.Duration
-	last  admission.Reading
-	// idle counts the readings since a copy ended.
-	idle int
-}
-
-func (c *copyTimes) add(began time.Time) {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	c.times = append(c.times, time.Since(began))
-}
-
-// read covers the copies that have ended since the last call. A copy also waits for the gateway's CPU a few times, which is not the link's doing.
-func (c *copyTimes) read(lag time.Duration) admission.Reading {
-	const cpuWaits, forgetOver = 4, 1000
-	const noQueue = 0.65 // A link that is up to this full slows no copy.
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	if len(c.times) == 0 {
-		if c.idle++; c.idle > int(segmentTime/admission.ObserveEvery) || c.least == 0 {
-			c.last = admission.Reading{Estimate: math.Inf(1)}
-		}
-		return c.last
-	}
-	slices.Sort(c.times)
-	median := c.times[len(c.times)/2]
-	if c.times, c.idle = c.times[:0], 0; c.least == 0 || median < c.least {
-		c.least = median
-	}
-	c.least += (median - c.least) / forgetOver
-	busy := noQueue + (1-noQueue)*(1-float64(c.least)/float64(median))
-	c.last = admission.Reading{Estimate: math.Inf(1), Busy: busy, Delay: max(median-c.least-cpuWaits*lag, 0)}
-	return c.last
 }
 
 func reportLevels(intake *ingest.Server, was, now *admission.Status) {

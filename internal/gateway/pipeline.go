@@ -160,10 +160,9 @@ func (g *gateway) hold(ctx context.Context, src *source, renditions []rendition,
 	listing.Proof = proof.Sum(sealed)
 	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
 	for {
-		began := time.Now()
+		copied := g.link.beginCopy(distinctBytes(renditions))
 		holders, until, err := g.segmentStore.Hold(ctx, src.Source.Channel, blobs)
-		if err == nil {
-			g.copies.add(began)
+		if copied(err == nil); err == nil {
 			listing.Holders = holders
 			return listing, until
 		}

@@ -100,7 +100,7 @@ type Controller struct {
 func New(keep time.Duration) *Controller {
 	c := &Controller{keep: keep, seats: map[string]*seat{}}
 	for r := range c.gauges {
-		c.gauges[r] = gauge{tuning: tunings[r], limit: math.Inf(1), Reading: Reading{Estimate: math.Inf(1)}}
+		c.gauges[r] = gauge{tuning: tunings[r], limit: math.Inf(1), room: math.Inf(1)}
 	}
 	return c
 }

@@ -1,6 +1,7 @@
 package admission
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -8,7 +9,8 @@ import (
 
 // A Reading is what the gateway has measured of one resource since the last.
 type Reading struct {
-	// Estimate is the most that its channels could have. It is infinite if that is not known.
+	// Estimate is what its channels could have. For the fleet and memory that is the most, and is infinite if it is not known.
+	// For CPU and the link it is the least, and more is inferred from how busy they are.
 	Estimate float64
 	// Busy is the share of the resource that is in use, by anyone, or 0 if that is not known.
 	Busy float64
@@ -28,14 +30,17 @@ type tuning struct {
 	floor float64
 	// comfortable is how busy it may become when a limit is raised.
 	comfortable float64
-	// exact says that the estimate still holds while the resource is overloaded.
+	// shows is how many readings a new channel takes to show in Busy, and leastGrowth the factor by which demand may always grow in that time.
+	shows       int
+	leastGrowth float64
+	// exact says that its readings estimate the most, and do so even in overload.
 	exact bool
 }
 
 var tunings = [Resources]tuning{
 	Fleet:  {calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.95, exact: true},
-	CPU:    {calm: 15 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second, comfortable: 0.85, floor: 120 * channelCPU},
-	Link:   {calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 400 * time.Millisecond, patience: 2500 * time.Millisecond, comfortable: 0.8, floor: 25e6},
+	CPU:    {calm: 15 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second, comfortable: 0.85, shows: 3, leastGrowth: 1.2, floor: 120 * channelCPU},
+	Link:   {calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.88, shows: 9, leastGrowth: 1.1, floor: 25e6},
 	Memory: {calm: 1, late: 1, harmful: 1, exact: true},
 }
 
@@ -56,6 +61,8 @@ const (
 	plenty = 0.85
 	// movingSlack is how far past the estimate a broadcast may move to a full gateway.
 	movingSlack = 1.3
+	// unknownBusy stands in where there is no reading of how busy a resource is.
+	unknownBusy = 0.75
 	// A limit is probed: each calm reading adds this share more than the one before did.
 	probe = 0.0002
 	// A limit that has kept nobody out for this long is forgotten.
@@ -74,6 +81,8 @@ type gauge struct {
 	calmFor, lateFor, harmfulFor time.Duration
 	// demands has the demand at each reading that has yet to take effect in full, oldest first.
 	demands [takesEffect / ObserveEvery]float64
+	// room is the estimate of the most that channels could have.
+	room float64
 	// proven is the demand that was in effect before the delay last rose.
 	proven float64
 	// cuts counts them since the delay was last calm.
@@ -98,9 +107,9 @@ func (g *gauge) capacity(starting bool) float64 {
 	case g.at.Sub(g.wantedAt) > forgetLimitAfter:
 		return math.Inf(1)
 	default:
-		return max(movingSlack*g.Estimate, g.floor)
+		return max(movingSlack*g.room, g.floor)
 	}
-	return max(min(g.Estimate, g.limit), g.floor)
+	return max(min(g.room, g.limit), g.floor)
 }
 
 // A need is what a gauge asks of the controller.
@@ -118,7 +127,11 @@ const (
 func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
 	// One reading can be a pause of any length, so it may at most double a delay that is harmful.
 	r.Delay = (g.Delay + min(r.Delay, 3*max(g.harmful, g.Delay))) / 2
-	r.Busy = g.Busy + (r.Busy-g.Busy)/3
+	if r.Busy == 0 {
+		r.Busy = g.Busy
+	} else if g.Busy > 0 {
+		r.Busy = g.Busy + (r.Busy-g.Busy)/3
+	}
 	backlog := r.Delay.Seconds()
 	if g.exact {
 		backlog *= demand // Fewer channels wait longer for the same queue.
@@ -127,6 +140,13 @@ func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
 	g.Reading, g.at, g.past = r, now, [...]float64{g.past[1], g.past[2], g.past[3], backlog}
 	copy(g.demands[:], g.demands[1:])
 	g.demands[len(g.demands)-1] = demand
+	switch g.room = r.Estimate; {
+	case g.exact:
+	case r.Busy == 0:
+		g.room = math.Inf(1)
+	default:
+		g.room = max(r.Estimate, g.demands[len(g.demands)-1-g.shows]*max(1/r.Busy, g.leastGrowth))
+	}
 	extend(&g.calmFor, r.Delay < g.calm)
 	extend(&g.lateFor, r.Delay >= g.late)
 	extend(&g.harmfulFor, r.Delay >= g.harmful)
@@ -137,7 +157,9 @@ func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
 	switch {
 	case g.calmFor > 0:
 		g.raise(now, steady)
-		g.proven, g.cuts = mean, 0
+		if g.proven, g.cuts = mean, 0; !g.exact && g.cutAt.IsZero() {
+			g.proven = max(mean, min(r.Estimate, demand))
+		}
 	case g.lateFor == 0 && g.cuts == 0:
 		g.proven = max(min(g.proven, mean), steady)
 	}
@@ -162,15 +184,17 @@ func extend(span *time.Duration, goesOn bool) {
 
 // target returns the demand to cut to, or the same demand if there is no cause to.
 func (g *gauge) target(n need, demand float64) float64 {
-	safe := min(g.Estimate, (1-cutShare)*g.proven)
+	safe := (1 - cutShare) * g.proven
 	if g.exact {
 		safe = g.Estimate
 	}
 	switch {
-	case n == stepDown && g.exact:
+	case n == stepDown && (g.exact || g.cuts == 0):
 		return min(safe, demand*(1-cutShare))
 	case n == stepDown:
-		return min(safe, demand*(1-min(cutShare*float64(g.cuts+1), deepestCut)))
+		return demand * (1 - min(cutShare*float64(g.cuts+1), deepestCut))
+	case g.cuts > 0 && !g.exact && g.harmfulFor == 0:
+		return demand * (1 - cutShare)
 	case g.exact && demand > 1.05*safe, demand > excess*g.proven && !g.exact && g.harmfulFor > 0:
 		return safe
 	case demand > excess*g.proven && !g.exact:
@@ -196,8 +220,8 @@ func (g *gauge) raise(now time.Time, steady float64) {
 		g.calmFor = min(g.calmFor, time.Second)
 	}
 	g.limit += probe * float64(g.calmFor/ObserveEvery) * g.limit
-	if g.Busy > 0 && now.Sub(g.cutAt) >= takesEffect {
-		g.limit = max(g.limit, steady*min(g.comfortable/g.Busy, growth))
+	if now.Sub(g.cutAt) >= takesEffect {
+		g.limit = max(g.limit, steady*min(g.comfortable/cmp.Or(g.Busy, unknownBusy), growth))
 		if g.exact && g.Busy < plenty {
 			g.limit = max(g.limit, (steady+g.Estimate)/2) // Other gateways see the same room.
 		}

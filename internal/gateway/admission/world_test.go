@@ -28,6 +28,8 @@ type world struct {
 	hiccup     time.Duration
 	worstDelay time.Duration
 	channels   []*channel
+	// busy has a value for each reading.
+	busy []float64
 }
 
 type channel struct {
@@ -43,7 +45,7 @@ type channel struct {
 // unit is what a whole channel costs.
 var unit = admission.Load{1, 0.5e-3 + 2.5e-9*sourceBytes/2, 4 * sourceBytes / 2, sourceBytes / 2 * keep.Seconds()}
 
-// newWorld has an exact estimate of the fleet and of memory, one of CPU that is half too high, and none of the link.
+// newWorld has an exact estimate of the fleet and of memory, and low ones of CPU and the link.
 func newWorld(short admission.Resource, capacity float64) *world {
 	w := &world{Controller: admission.New(keep), now: time.Unix(1e9, 0), short: short}
 	w.resize(capacity)
@@ -52,7 +54,7 @@ func newWorld(short admission.Resource, capacity float64) *world {
 }
 
 func (w *world) resize(capacity float64) {
-	w.capacity, w.stated = capacity, capacity*[...]float64{0.95, 1.5, math.Inf(1), 1}[w.short]
+	w.capacity, w.stated = capacity, capacity*[...]float64{0.95, 0.5, 0.85, 1}[w.short]
 }
 
 // add starts channels evenly over a span.
@@ -114,20 +116,24 @@ func (w *world) send(c *channel) {
 
 func (w *world) observe(load float64) {
 	var readings [admission.Resources]admission.Reading
-	for r := range readings {
-		readings[r].Estimate = math.Inf(1)
-	}
+	readings[admission.Fleet].Estimate, readings[admission.Memory].Estimate = math.Inf(1), math.Inf(1)
 	delay := time.Duration(w.backlog / w.capacity * float64(time.Second))
 	w.worstDelay = max(w.worstDelay, delay)
-	busy := min((load+w.backlog)/w.capacity, 1)
+	// CPU is measured over half a second, and the link by copies, which begin at a segment's end.
+	w.busy = append(w.busy, min((load+w.backlog)/w.capacity, 1))
+	busy := w.busy[max(len(w.busy)-1-[...]int{0, 2, 8, 0}[w.short], 0)]
 	switch w.short {
 	case admission.CPU:
 		delay /= 8 // A segment waits for the CPU several times.
 	case admission.Link:
-		busy = max(busy, 0.65)
+		busy = min(max(busy, 0.5), 0.9) // It shows little until it is full.
 	default:
 	}
-	readings[w.short] = admission.Reading{Estimate: w.stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup}
+	stated := w.stated
+	if w.short == admission.CPU {
+		stated *= 1 - busy
+	}
+	readings[w.short] = admission.Reading{Estimate: stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup}
 	w.Observe(w.now, readings)
 }
 

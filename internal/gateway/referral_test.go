@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+)
+
+func TestChannelsAreReferredWithinOtherGatewaysHeadroomAndStay(t *testing.T) {
+	var s survey
+	now := time.Now()
+	_, known := s.pick(now, "early")
+	require.False(t, known)
+
+	room := func(channels int) *vitals.Readiness {
+		return &vitals.Readiness{Money: true, Copy: true, Workers: true, Headroom: channels}
+	}
+	s.note(now, "a", room(2))
+	s.note(now, "b", room(3))
+	s.note(now, "cut off", &vitals.Readiness{Headroom: 100})
+	sent, counts := map[string]string{}, map[string]int{}
+	for i := range 7 {
+		url, _ := s.pick(now, fmt.Sprint(i))
+		sent[fmt.Sprint(i)] = url
+		counts[url]++
+	}
+	require.Equal(t, map[string]int{"a": 2, "b": 3, "": 2}, counts)
+
+	s.note(now, "b", nil)
+	for channel, was := range sent {
+		url, _ := s.pick(now, channel)
+		require.Equal(t, map[string]string{"a": "a"}[was], url)
+	}
+	s.expire(now.Add(2 * answerLife))
+	_, known = s.pick(now, "late")
+	require.False(t, known)
+}
