@@ -158,9 +158,10 @@ func (r *race) noticeEnd() error {
 	}
 	r.arriving, r.since = nil, now.Trailer.Ingested
 	r.unanswered.Sent(&r.request.segment.name, r.since)
-	if r.due.IsZero() || r.promised {
+	quiet := r.quiet - push.Quiet + min(push.TrailerQuiet+r.lanes[r.latest].openedIn, push.Quiet)
+	if r.due.IsZero() || r.promised && quiet < time.Until(r.due) {
 		r.owedSince = time.Now()
-		r.wait(r.quiet - push.Quiet + min(push.TrailerQuiet+r.lanes[r.latest].openedIn, push.Quiet))
+		r.wait(quiet)
 	}
 	return nil
 }

@@ -94,7 +94,7 @@ func TestFailoverInMidSegment(t *testing.T) {
 		"cut off from the ledger": {func() behaviour { return behaviour{cutOff: true} }, 0, lastChunkWork},
 		"paused before":           {paused, 0, lastChunkWork},
 		"paused during":           {paused, time.Second, lastChunkWork},
-		"paused near the end":     {paused, 1500 * time.Millisecond, push.TrailerQuiet + work},
+		"paused near the end":     {paused, 1600 * time.Millisecond, push.TrailerQuiet + work},
 	} {
 		t.Run(name, func(t *testing.T) {
 			withFleet(t, 2, func(f *fleet) {

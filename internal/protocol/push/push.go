@@ -56,13 +56,13 @@ const (
 // A gateway owes a sign of life, which is 102 Processing or the answer, from a request's start until it has the position, and
 // again from the trailer on. It gives one every Heartbeat, and one that is silent for Quiet has failed. A segment
 // that was transcoded while it arrived is nearly done at its trailer, so the first sign after that is owed sooner.
-// One more comes EarlySign before the nominal end, which leaves another gateway time to catch up.
+// One more comes EarlySign before the nominal end, so that a gateway that fell silent earlier is left by then.
 const (
 	Heartbeat        = 500 * time.Millisecond
 	Quiet            = 800 * time.Millisecond
 	TrailerHeartbeat = 125 * time.Millisecond
 	TrailerQuiet     = 375 * time.Millisecond
-	EarlySign        = 750 * time.Millisecond
+	EarlySign        = 400 * time.Millisecond
 )
 
 // An Outcome is what the playlist says of a segment.
