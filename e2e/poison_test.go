@@ -47,6 +47,13 @@ func TestAStreamThatFailsOnEveryWorkerHarmsNoOtherChannel(t *testing.T) {
 	for _, e := range n.viewer(bad.Name).await(g, "240p", 5) {
 		require.True(t, e.gap)
 	}
+	for _, c := range n.status().Channels {
+		if c.Name == bad.Name {
+			require.NotNil(t, c.Trouble)
+			assert.Contains(t, c.Trouble.Cause, `workers could not transcode it; the last said "ffmpeg failed: signal: aborted"`)
+			assert.Contains(t, g.LogTail(1000), "ffmpeg failed: signal: aborted")
+		}
+	}
 	n.requireNobodyConvicted()
 }
 

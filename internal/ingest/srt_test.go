@@ -43,6 +43,15 @@ func TestSRTKeepsTheLastFramesOfAFastClock(t *testing.T) {
 
 // clockAhead returns the address of a UDP relay that adds to the timestamps of its caller's data packets.
 func clockAhead(t *testing.T, server string, by time.Duration) string {
+	return relay(t, server, func(datagram []byte) {
+		if control := datagram[0]&0x80 != 0; !control {
+			binary.BigEndian.PutUint32(datagram[8:], binary.BigEndian.Uint32(datagram[8:])+uint32(by.Microseconds()))
+		}
+	})
+}
+
+// relay returns the address of a UDP relay that changes what its caller sends.
+func relay(t *testing.T, server string, change func(datagram []byte)) string {
 	near, err := net.ListenPacket("udp", "127.0.0.1:0")
 	require.NoError(t, err)
 	require.NoError(t, near.(*net.UDPConn).SetReadBuffer(4<<20))
@@ -57,9 +66,7 @@ func clockAhead(t *testing.T, server string, by time.Duration) string {
 				return
 			}
 			caller.Store(from)
-			if control := buf[0]&0x80 != 0; !control {
-				binary.BigEndian.PutUint32(buf[8:], binary.BigEndian.Uint32(buf[8:])+uint32(by.Microseconds()))
-			}
+			change(buf[:n])
 			_, _ = far.Write(buf[:n])
 		}
 	}()

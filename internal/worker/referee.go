@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -23,12 +24,14 @@ const refileWait = 250 * time.Millisecond
 func (t *task) settle(source *validate.Expectation) {
 	l, w := t.attempt.link, t.attempt.link.w
 	var finding proof.Receipt
-	output, err := t.runTwice(source)
+	mayDiffer := sync.OnceValue(func() bool { return engine.MayDiffer(w.alive, l.engine.installed, source) })
+	damaged := func(output []byte) bool { return validate.Concealed(output) || mayDiffer() }
+	output, err := t.runTwice(source, damaged)
 	if err == nil {
 		finding, err = t.sign(output)
 	}
 	for _, claim := range t.Task.Claims {
-		if err == nil && !validate.Concealed(output) && claim.Job == finding.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) {
+		if err == nil && claim.Job == finding.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) && !damaged(output) {
 			w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
 		}
 	}
@@ -41,7 +44,7 @@ func (t *task) settle(source *validate.Expectation) {
 	}
 }
 
-func (t *task) runTwice(source *validate.Expectation) ([]byte, error) {
+func (t *task) runTwice(source *validate.Expectation, damaged func(output []byte) bool) ([]byte, error) {
 	l := t.attempt.link
 	var outputs [2][]byte
 	runs, ctx := errgroup.WithContext(t.into(l.w.alive))
@@ -54,7 +57,7 @@ func (t *task) runTwice(source *validate.Expectation) ([]byte, error) {
 	if err := runs.Wait(); err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(outputs[0], outputs[1]) && !validate.Concealed(outputs[0]) {
+	if !bytes.Equal(outputs[0], outputs[1]) && !damaged(outputs[0]) {
 		return nil, errors.New("the referee's two runs differ")
 	}
 	if _, err := source.Check(t.Job.Profile, outputs[0]); err != nil {

@@ -1,16 +1,18 @@
 package worker
 
 import (
+	"bytes"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -135,18 +137,21 @@ func TestADamagedSourceConvictsNobody(t *testing.T) {
 	g := w.gateway("gateway-1")
 	stop, wait := w.start()
 	s := g.welcome()
-	info, err := mpegts.Scan(clip.Segment(0))
-	require.NoError(t, err)
-	video := info.Video.Frames()[:2]
-	video[0].Data = video[0].Data[:len(video[0].Data)/2]
-	data := mpegts.Write(mpegts.H264, video, nil)
+	// The last slice is lost. ffmpeg complains of that in H.264, and not in HEVC.
+	for _, codec := range []string{"libx264 -slices 3", "libx265 -preset ultrafast -x265-params log-level=none:slices=3"} {
+		info, err := mpegts.Scan(samples.FFmpeg(t, strings.Fields("-f lavfi -i testsrc2=s=160x180 -frames 2 -bf 0 -c:v "+codec+" -f mpegts -")...))
+		require.NoError(t, err)
+		video := info.Video.Frames()
+		video[1].Data = video[1].Data[:bytes.LastIndex(video[1].Data, []byte{0, 0, 1})]
+		data := mpegts.Write(info.Video.Codec, video, nil)
 
-	o := s.offer(1)
-	o.data, o.trailer.Source.Hash, o.trailer.Source.Frames = data, proof.Sum(data), 2
-	o.Tasks[0].Claims = []proof.Receipt{s.claim(o, proof.Hash{1})}
-	s.whole(o)
-	_, output := s.result()
-	require.True(t, validate.Concealed(output))
+		o := s.offer(1)
+		o.data, o.trailer.Source.Hash, o.trailer.Source.Frames = data, proof.Sum(data), 2
+		o.Tasks[0].Claims = []proof.Receipt{s.claim(o, proof.Hash{1})}
+		s.whole(o)
+		_, output := s.result()
+		require.Equal(t, info.Video.Codec == mpegts.H264, validate.Concealed(output))
+	}
 	stop()
 	require.NoError(t, wait())
 	require.Empty(t, w.ledger.convicted)

@@ -100,6 +100,16 @@ var enhanced = []message{
 	{audio, 50, "\x91mp4asound"},
 }
 
+func TestATrackThatCannotBeReadGivesWayToOneThatCan(t *testing.T) {
+	got, end := frames(t, chunks(
+		message{audio, 0, "\x90Opusconfig"}, message{audio, 0, "\x95\x00mp4a\x01\x11\x90"},
+		message{audio, 10, "\x91Opusframe"}, message{audio, 10, "\x95\x01mp4a\x01sound"}, call("FCUnpublish", 4.0),
+	))
+	assert.Equal(t, io.EOF, end)
+	require.Len(t, got, 1)
+	assert.Contains(t, got[0].data, "sound")
+}
+
 func TestEnhancedRTMP(t *testing.T) {
 	got, end := frames(t, chunks(append(enhanced, call("FCUnpublish", 4.0))...))
 	assert.Equal(t, io.EOF, end)

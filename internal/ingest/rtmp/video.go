@@ -26,7 +26,7 @@ func (r *tagReader) video(codec mpegts.Codec, t tag, msg *rawmessage.Message) (_
 	}
 	f.DTS = r.stamp(msg)
 	f.PTS = f.DTS.Add(int64(offsetMs) * mpegts.TicksPerMs)
-	f.Data = annexB(t.payload, r.lengthBytes)
+	f.Data, f.Damaged = annexB(t.payload, r.lengthBytes)
 	return codec, f, nil
 }
 
@@ -62,15 +62,16 @@ func (r *tagReader) config(codec mpegts.Codec, record []byte) (sets []byte, err 
 
 // annexB replaces the length before each unit by a start code. With the usual four bytes, it needs no copy.
 // A length that overruns the frame is damage, and the unit gets all that is left.
-func annexB(frame []byte, lengthBytes int) (out []byte) {
+func annexB(frame []byte, lengthBytes int) (out []byte, damaged bool) {
 	if lengthBytes == 0 {
 		lengthBytes = 4 // No record came: the parameter sets are in the frames.
 	}
 	if hasStartCodes(frame, lengthBytes) {
-		return frame
+		return frame, false
 	}
 	for rest := frame; len(rest) >= lengthBytes; {
-		end := min(lengthBytes+number(rest[:lengthBytes]), len(rest))
+		end := lengthBytes + number(rest[:lengthBytes])
+		end, damaged = min(end, len(rest)), end > len(rest)
 		if lengthBytes == 4 {
 			binary.BigEndian.PutUint32(rest, 1)
 			out = frame[:len(out)+end]
@@ -79,7 +80,7 @@ func annexB(frame []byte, lengthBytes int) (out []byte) {
 		}
 		rest = rest[end:]
 	}
-	return out
+	return out, damaged
 }
 
 // hasStartCodes reports whether an encoder has left its frame in Annex B: it begins like that, and its lengths do not add up.

@@ -24,6 +24,7 @@ type picture struct {
 	pts, dts mpegts.Time
 	// untimed says that the timestamps belong to an earlier picture of that message.
 	untimed bool
+	damaged bool
 }
 
 type framer struct {
@@ -38,6 +39,8 @@ type framer struct {
 	timed    mpegts.Time
 	since    int64
 	interval int64
+	// keyLost says that the last keyframe was dropped.
+	keyLost bool
 	// silence is how much audio has come since the last message.
 	silence ticks
 }
@@ -78,11 +81,12 @@ func (s *Segmenter) addMessage(codec mpegts.Codec, in mpegts.Frame) error {
 			return err
 		}
 		// The timestamps belong to the first picture that begins in the message. Zeros may pad the one before.
-		data, begins, f.next.untimed = data[end:], begins-end, true
+		data, begins, f.next.untimed, f.next.damaged = data[end:], begins-end, true, false
 		if !used && onlyZeros(data[:max(begins, 0)]) {
 			f.next, used = stamped, true
 		}
 	}
+	f.next.damaged = f.next.damaged || in.Damaged
 	switch {
 	case f.patient == 0:
 		f.data, f.splitter = nil, h26x.Splitter{}
@@ -127,6 +131,14 @@ func (s *Segmenter) addPicture(data []byte) (err error) {
 	p := f.next
 	if p.Unit, err = s.video.sequence.Complete(h26x.Codec(p.codec), data); p.Data == nil {
 		return err
+	}
+	// Workers agree on HEVC that lacks a frame, but not always on a frame that lacks a part. H.264's decoder conceals either.
+	dropped := p.damaged && p.codec == mpegts.HEVC
+	if p.Key {
+		f.keyLost = dropped
+	}
+	if dropped || f.keyLost {
+		return nil
 	}
 	if first := f.field; first != nil {
 		paired := first.Pair(&p.Unit)

@@ -52,6 +52,9 @@ func (p packet) starts() bool { return p[1]&0x40 != 0 }
 // flagged reports whether the adaptation field sets the flag.
 func (p packet) flagged(flag byte) bool { return p[3]&0x20 != 0 && p[4] > 0 && p[5]&flag != 0 }
 
+// padded reports whether the adaptation field is longer than its flags and a clock need.
+func (p packet) padded() bool { return p[3]&0x20 != 0 && (p[4] == 0 || p[4] > 7 || p[5] == 0) }
+
 // The flags of an adaptation field.
 const (
 	flagDiscontinuity = 0x80

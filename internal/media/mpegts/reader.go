@@ -47,6 +47,8 @@ type assembly struct {
 	missing int
 	// filling is false from a loss until the next frame starts.
 	filling bool
+	// padded says that the last packet had room to spare, and so ended its PES packet.
+	padded bool
 }
 
 // continuity follows the packets of one PID.
@@ -154,8 +156,10 @@ func (r *Reader) assemble(a *assembly, p packet) error {
 	}
 	if lost || p.starts() && len(a.header) > 0 {
 		// The part before the loss is kept: a decoder conceals the rest, and the frame still counts.
+		a.frame.Damaged = a.frame.Damaged || a.filling && !a.padded && a.codec != AAC
 		a.filling, a.header = false, nil
 	}
+	a.padded = p.padded()
 	payload := p.payload()
 	if p.starts() || len(a.header) > 0 {
 		var err error
@@ -207,7 +211,7 @@ func (r *Reader) begin(a *assembly, pes []byte) ([]byte, error) {
 
 func (r *Reader) deliver(a *assembly) error {
 	frame := a.frame
-	if a.frame.Data, a.filling = frame.Data[:0], false; len(frame.Data) == 0 {
+	if a.frame.Data, a.frame.Damaged, a.filling = frame.Data[:0], false, false; len(frame.Data) == 0 {
 		return nil
 	}
 	if a.codec == AAC {

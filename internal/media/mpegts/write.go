@@ -22,6 +22,8 @@ type Frame struct {
 	Data     []byte
 	// Untimed marks audio from a Reader that came without a timestamp. It goes on where the audio before it ended.
 	Untimed bool
+	// Damaged marks video from an encoder of which a part is known to be missing.
+	Damaged bool
 }
 
 // Write makes a segment of one program. Either track may be empty, and each is in decoding order.
