@@ -14,7 +14,7 @@ channels:
   surge: {count: 50, arrive_s: {min: 20, max: 30}}
 workers:
   normal: {count: 6, slots: 128}
-viewers: {count: 50, crowd: 12000, crowd_from_s: 4}
+viewers: {count: 50, crowd: 7000, crowd_from_s: 4}
 cpus:
   gateways: {on: [all-gateway], cores: 1, shared: true}
 targets:

@@ -10,6 +10,7 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -27,7 +28,7 @@ const (
 
 // serveHTTP serves HTTP/1.1 and HTTP/2 on the http and https ports, until stop is called.
 func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
-	limiter := connlimit.New("http", (g.config.MemoryMB-programMB)*connectionsPerMB)
+	limiter := connlimit.New("http", connectionLimit(g.config.MemoryMB, openFileLimit()))
 	serve := func(l net.Listener, config *tls.Config) *http.Server {
 		server := &http.Server{
 			Handler:           handler,
@@ -61,6 +62,18 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 			_ = server.Close()
 		}
 	}
+}
+
+// connectionLimit leaves a quarter of the process's files to encoders, workers and the ledger.
+// At the system's own limit nobody could connect, where at this one an idle viewer makes room.
+func connectionLimit(memoryMB int, files uint64) int {
+	return int(min(uint64((memoryMB-programMB)*connectionsPerMB), files/4*3))
+}
+
+func openFileLimit() uint64 {
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It cannot fail.
+	return files.Cur
 }
 
 // loadTLS reads the certificate of the https port, and reads it again now and then, so that a renewal needs no restart.

@@ -14,12 +14,12 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 )
 
-// These are a gateway's CPU time on an AMD EPYC, from journal/readers.md.
+// These are a gateway's CPU time on an AMD EPYC, with room for the collector's work among many connections.
 const (
-	connectionCost, handshakeCost = 120 * time.Microsecond, 400 * time.Microsecond
+	connectionCost, handshakeCost = 80 * time.Microsecond, 300 * time.Microsecond
 	requestCost                   = 60 * time.Microsecond
 	// A KiB costs kibCost, and more with TLS or in HTTP/2's frames.
-	kibCost, tlsKiBCost, framedKiBCost = 300 * time.Nanosecond, 600 * time.Nanosecond, 700 * time.Nanosecond
+	kibCost, tlsKiBCost, framedKiBCost = 400 * time.Nanosecond, 700 * time.Nanosecond, 900 * time.Nanosecond
 	// It saves too little to refuse an answer that costs less than largeCost.
 	largeCost = 3 * requestCost / 2
 )

@@ -33,7 +33,7 @@ type Queue struct {
 	connections atomic.Uint64
 
 	mu sync.Mutex
-	// credit is what is left of this round's batch. New connections may take half of it, since any may be a publisher's.
+	// credit is what is left of this round's batch. New connections may take most of it, since any may be a publisher's.
 	batch, credit, acceptCredit time.Duration
 	nextRound                   chan struct{}
 	lanes                       map[string]*lane
@@ -44,7 +44,7 @@ type Queue struct {
 func New() *Queue {
 	return &Queue{
 		spent: make(chan struct{}, 1), nextRound: make(chan struct{}), lanes: map[string]*lane{},
-		batch: leastBatch, credit: leastBatch, acceptCredit: leastBatch / 2,
+		batch: leastBatch, credit: leastBatch, acceptCredit: forAccepts(leastBatch),
 	}
 }
 
@@ -77,8 +77,8 @@ func cpuTime() time.Duration {
 func (q *Queue) round(now time.Time, batch time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	accepted := q.batch/2 - q.acceptCredit
-	q.batch, q.credit, q.acceptCredit = batch, max(batch-accepted, batch/2), batch/2
+	accepted := forAccepts(q.batch) - q.acceptCredit
+	q.batch, q.credit, q.acceptCredit = batch, max(batch-accepted, batch-forAccepts(batch)), forAccepts(batch)
 	close(q.nextRound)
 	q.nextRound = make(chan struct{})
 	for q.credit > 0 && len(q.lanes) > 0 {
@@ -91,8 +91,11 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 	}
 }
 
+// forAccepts is generous because the kernel's queue is first in, first out. Once it is seconds long, all who leave it have given up.
+func forAccepts(batch time.Duration) time.Duration { return batch * 3 / 4 }
+
 func (q *Queue) spend(credit *time.Duration, cost time.Duration) {
-	if *credit -= cost; *credit < q.batch/4 {
+	if *credit -= cost; *credit < q.batch/8 {
 		select {
 		case q.spent <- struct{}{}:
 		default:

@@ -110,7 +110,7 @@ func TestConnectionsAreAcceptedABatchAtATimeWhateverAnswersWait(t *testing.T) {
 		require.EqualValues(t, 3, accepted.Load())
 		q.round(time.Now(), 4*connectionCost)
 		synctest.Wait()
-		require.EqualValues(t, 5, accepted.Load())
+		require.EqualValues(t, 6, accepted.Load())
 		l.stop()
 	})
 }
