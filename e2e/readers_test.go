@@ -99,7 +99,7 @@ func TestOneConnectionCarriesPushesAndReloadsOverHTTP2(t *testing.T) {
 	}
 }
 
-func TestViewersDoNotStarveABroadcast(t *testing.T) {
+func TestViewersNeitherStarveABroadcastNorKeepOneOut(t *testing.T) {
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Customize: func(node *cluster.Node) {
 		if node.Name == "gateway-1" {
 			node.Env = append(node.Env, "GOMAXPROCS=1")
@@ -127,6 +127,8 @@ func TestViewersDoNotStarveABroadcast(t *testing.T) {
 	eventually(t, "viewers that wait", func() bool { return regexp.MustCompile(`tombola_hls_waiting \d{3}`).MatchString(metrics()) })
 	stop := running.stream()
 	running.awaitListed(12)
+	late := n.broadcaster("late", busy)
+	require.Equal(t, push.Listed, late.push(late.next()).outcome)
 	stop()
 	running.requireAllListed()
 	require.NotContains(t, metrics(), "tombola_ingest_refusals_total{")
