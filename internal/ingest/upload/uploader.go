@@ -87,6 +87,8 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		return reply{earlier, superseded, earlier.use()}, nil
 	case how != repeated && in.given != nil && in.given != u.head:
 		return reply{}, tooLate(in.seq, "was taken only in part")
+	case how == late && in.seq < u.history.first:
+		return reply{}, tooLate(in.seq, "never came to this gateway") // Another may have listed it.
 	case how == late:
 		return reply{}, tooLate(in.seq, "is not listed whole")
 	}
