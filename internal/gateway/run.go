@@ -90,12 +90,15 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	defer unexport()
 	intake := ingest.NewServerWithin(g, memory)
 	intake.Troubles = &g.troubles
+	intake.Successors = successors{g}
 	uploads := upload.New(intake)
 	defer g.serveHTTP(ports, g.routes(uploads, httppush.New(intake), memory))()
 	encoders, ctx := errgroup.WithContext(ctx)
 	go g.failOver(ctx, intake)
 	go g.watchLoad(ctx, intake)
-	go g.surveyPeers(ctx)
+	untilDrained, drained := context.WithCancel(context.WithoutCancel(ctx))
+	defer drained()
+	go g.surveyPeers(untilDrained)
 	if ports.rtmp != nil {
 		encoders.Go(func() error { return rtmp.Serve(ctx, intake, ports.rtmp) })
 	}

@@ -1,6 +1,9 @@
 package ingest
 
-import "errors"
+import (
+	"context"
+	"errors"
+)
 
 // ErrSentAway marks a Pipeline's refusal as one that waiting will not cure soon, and another gateway will.
 // It stops a broadcast, and the call is not repeated.
@@ -15,4 +18,27 @@ func (s *Server) SendAway(cause func(channel string) error) {
 			b.stop(err)
 		}
 	}
+}
+
+// A Successor is a gateway that can go on with a channel of one that is stopping.
+type Successor struct {
+	// URL is its base URL, or "" if there is none. RTMP is its host:port for that, if it has one.
+	URL, RTMP string
+	// OwnHost is the name of the gateway that is stopping.
+	OwnHost string
+}
+
+// Successors finds them. It may wait a moment for other gateways to answer.
+type Successors interface {
+	Of(ctx context.Context, channel string) Successor
+}
+
+// ReferIfStopping adds a channel's successor to a refusal by a server that is stopping.
+func (s *Server) ReferIfStopping(ctx context.Context, channel string, refusal error) error {
+	if s.Successors != nil && errors.Is(refusal, ErrStopping) {
+		if next := s.Successors.Of(ctx, channel); next.URL != "" {
+			return &Referral{Err: refusal, URL: next.URL}
+		}
+	}
+	return refusal
 }

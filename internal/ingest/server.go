@@ -19,6 +19,8 @@ type Server struct {
 	Limits Limits
 	// Troubles has what Report was told. It may be replaced before the server is used.
 	Troubles *Troubles
+	// Successors, if set before the server is used, says where encoders can go when it stops.
+	Successors Successors
 
 	mu sync.Mutex
 	// onAir has each channel's newest broadcast that is cut here.

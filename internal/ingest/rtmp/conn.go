@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync/atomic"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/bytecounter"
@@ -45,6 +46,10 @@ type Conn struct {
 	aggregate aggregate
 	// The peer wants to hear of each window of bytes, if it has named one. acknowledged is the count that it last heard.
 	window, acknowledged int64
+	caller               caller
+	// request is a reconnect request, which any goroutine may leave here. leaving says that it was sent.
+	request atomic.Pointer[amf0.Object]
+	leaving bool
 }
 
 // A meter counts what a peer sends, and stops it at a limit.
@@ -73,7 +78,6 @@ func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 	counted := bytecounter.NewWriter(rw)
 	c.writer = message.NewWriter(counted, counted, false)
 	c.reader = chunkReader{in: bufio.NewReaderSize(acknowledger{c}, 32<<10), size: 128, streams: map[int]*chunkStream{}, room: unauthenticatedUnfinishedBytes}
-	app := ""
 	for {
 		msg, err := c.read()
 		if err != nil {
@@ -81,7 +85,7 @@ func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 		}
 		switch cmd := commandOf(msg); cmd.name {
 		case "connect":
-			app = cmd.app()
+			c.caller = cmd.caller()
 			err = c.greet(cmd.id)
 		case "releaseStream", "FCPublish":
 			err = c.prepare(cmd)
@@ -91,7 +95,7 @@ func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 			err = errors.New("this server takes broadcasts only; watch by HLS")
 			c.Fail(err)
 		case "publish":
-			return c, ingest.KeyIn(app + "/" + cmd.streamName()), nil
+			return c, ingest.KeyIn(c.caller.app + "/" + cmd.streamName()), nil
 		}
 		if err != nil {
 			return nil, "", err
@@ -104,7 +108,7 @@ const canDecode, multitrackAndModifiers = 1.0, 6.0
 
 var abilities = amf0.Object{
 	{Key: "capabilities", Value: 31.0},
-	{Key: "capsEx", Value: multitrackAndModifiers},
+	{Key: "capsEx", Value: multitrackAndModifiers + canReconnect},
 	{Key: "fourCcList", Value: amf0.StrictArray{"avc1", "hvc1", "mp4a"}},
 	{Key: "videoFourCcInfoMap", Value: amf0.Object{{Key: "avc1", Value: canDecode}, {Key: "hvc1", Value: canDecode}}},
 	{Key: "audioFourCcInfoMap", Value: amf0.Object{{Key: "mp4a", Value: canDecode}}},
@@ -179,12 +183,16 @@ func (c *Conn) command(name string, id int, stream uint32, arguments ...any) err
 // when the encoder says that it has finished, but not when it just goes away.
 func (c *Conn) ReadFrame() (mpegts.Codec, mpegts.Frame, error) {
 	for {
+		c.sendRequest()
 		msg, err := c.next()
 		if err != nil {
 			return 0, mpegts.Frame{}, err
 		}
 		switch commandOf(msg).name {
 		case "FCUnpublish", "deleteStream", "closeStream":
+			if c.leaving {
+				return 0, mpegts.Frame{}, ingest.ErrStopping // It goes on elsewhere, so its playlist stays open.
+			}
 			return 0, mpegts.Frame{}, io.EOF
 		}
 		codec, frame, err := c.tags.read(msg)

@@ -72,16 +72,21 @@ func commandOf(msg *rawmessage.Message) command {
 	return command{name, int(id), values[2:]}
 }
 
-func (c command) app() (app string) {
+func (c command) caller() (who caller) {
+	var object amf0.Object
 	for _, argument := range c.arguments[:min(1, len(c.arguments))] {
-		switch object := argument.(type) {
+		switch properties := argument.(type) {
 		case amf0.Object:
-			app, _ = object.GetString("app")
+			object = properties
 		case amf0.ECMAArray:
-			app, _ = amf0.Object(object).GetString("app")
+			object = amf0.Object(properties)
 		}
 	}
-	return app
+	who.app, _ = object.GetString("app")
+	who.tcURL, _ = object.GetString("tcUrl")
+	capabilities, _ := object.GetFloat64("capsEx")
+	who.reconnects = int64(capabilities)&canReconnect != 0
+	return who
 }
 
 func (c command) streamName() (name string) {

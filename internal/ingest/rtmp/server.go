@@ -76,7 +76,9 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 		first, err = awaitFirst(ctx, conn, encoder)
 	}
 	if err == nil {
-		b, err = s.Begin(ctx, r)
+		welcome, cancel := whileWelcome(ctx, s, encoder, ingest.ChannelOf(r.StreamKey))
+		defer cancel()
+		b, err = s.Begin(welcome, r)
 	}
 	if err != nil {
 		s.TurnAway(r, err)
@@ -151,7 +153,8 @@ func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
 // One that has finished gets that moment too. GStreamer reports an error unless it is the first to close.
 func dismiss(conn net.Conn, encoder *Conn, cause error) {
 	_ = conn.SetDeadline(time.Now().Add(farewell))
-	if !errors.Is(cause, ingest.ErrFinished) {
+	// One that is on its way to another gateway might take an error for the end of its broadcast.
+	if !errors.Is(cause, ingest.ErrFinished) && !encoder.leaving {
 		encoder.Fail(cause)
 	}
 	_, _ = io.Copy(io.Discard, conn)

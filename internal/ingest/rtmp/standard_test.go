@@ -166,7 +166,7 @@ func TestEnhancedAbilitiesAreStated(t *testing.T) {
 	values, err := amf0.Unmarshal(heard[slices.IndexFunc(heard, func(m *rawmessage.Message) bool { return m.Type == command })].Body)
 	require.NoError(t, err)
 	assert.Subset(t, values[2], amf0.Object{
-		{Key: "capsEx", Value: 6.0},
+		{Key: "capsEx", Value: 7.0},
 		{Key: "videoFourCcInfoMap", Value: amf0.Object{{Key: "avc1", Value: 1.0}, {Key: "hvc1", Value: 1.0}}},
 	})
 }

@@ -56,6 +56,7 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) (err error)
 		if err != nil && !errors.Is(err, ingest.ErrGap) { // The broadcast has reported its gaps.
 			s.Report(channel, err)
 		}
+		err = s.ReferIfStopping(r.Context(), channel, err)
 	}()
 	if err := s.CheckRoom(&proof.Header{Channel: channel}, true); err != nil {
 		return err
