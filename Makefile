@@ -42,10 +42,10 @@ lint:
 	cd web && npm run --silent lint
 
 # Many tests run real nodes, whose timeouts a crowded machine would set off. So the compiling
-# comes first, and then one package runs for every four cores.
+# comes first, and then about one package runs for every four cores.
 unit:
 	go build -race ./...
-	go test -race -p $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) / 4 + 1)) -timeout 20m $$(go list ./... | grep -v /e2e)
+	go test -race -p $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) / 4 + 2)) -timeout 20m $$(go list ./... | grep -v /e2e)
 
 # These run real processes against real deadlines, so they get the machine to themselves.
 e2e:

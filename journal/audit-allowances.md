@@ -145,6 +145,32 @@ Its six channels each lost one, with checks: 48 results, or 8%. The bound is now
 A build that cancels and voids a timely check was caught only with whole segments. When streamed, all renditions end within the 500 ms of transit, so any result may have been late.
 But if a run and its check are the only two makers of a listed output, the listing needed both. With that, the streamed run breaks 71 of 612 cases, and 6 are excused.
 
+## A second look at what streaming changed
+
+Each test and allowance that changed with streaming was compared with what it replaced, apart from the work that changed it.
+Where reading left a doubt, a fault was planted to see whether the test still failed.
+
+| Change | As strict? | Evidence, and what was done |
+|---|---|---|
+| `void_short_book`, from books of 22 s to 29 s | No | No scenario in `e2e/promises` bounded it, and 13 of 15 had books of 4 s. Draws now wait for voids, and the allowance is gone |
+| 4 s more for an answer on a full link | No | Its cause was never shown, and no scenario needed it. It went with `void_short_book` |
+| Books of 30 s in `narrow` | Stricter on voids, but it no longer tried a draw against a full link | Its books are short again. No void was missed in 120 runs |
+| `closed_after_fault` | It replaced nothing | It has the causes of `bought_elsewhere`, so a gateway's own silence can excuse it. Only a bound catches that: 0 in all of `e2e/promises` but `strangers`, and now in `smoke` |
+| A sender 500 ms behind passed as one a second behind | No: it showed in no count | It is now counted, as `closed_in_transit` |
+| The build that voids a check in time, moved to whole segments | No | Streamed, the audit found 2 of 598 cases and excused 119. It now knows when a listing needed both results, and the build streams again |
+| Three pairs or triples of planted faults, merged into one build each | Yes | Each fault was run alone. None broke a rule that its build names for another |
+| `gateway-cut`: second purchases from 5% to 48 cases | Looser, and P10 allows it | 48 is one segment in flight for each of six channels, with checks. Eight runs had 46 to 48, so there is no slack |
+| `slow`: jobs of 9.5 s, for 6 s and not 10 | Yes | Jobs still end 7.5 s after the last byte. The late deadline breaks 27 of 38 listings |
+| `sample-leak`: two groups of guessers, and no plain workers | Stricter | Each group has the bound that the one had. The leaky build has 0.020 against 0.031 |
+| Greedy clients | No | They pushed only by version 1, which publishers no longer use. They now also send streams that stall, and the gateway's peak stays at 166 MB of 320 |
+| A poisoned stream: an engine that aborts, in place of a real input | Yes | The input no longer aborts ffmpeg. A unit test still kills a real one, and requires that the source is not blamed |
+| A full peer | Stricter | It has three ways of sending, and requires that nothing is bought in two of them |
+| A worker that owes an answer gets no more | No | It passed with the rule removed. It now requires that of every segment |
+| Stand-in engines, the tap, planted panics | Yes | Only their interfaces changed. The tap also sees replaced tickets |
+
+The Go tests in `e2e` that predate streaming still push whole segments, and their stand-in engines answer only at the end. So they try what they
+did before. Streams under those faults are left to `e2e/promises`, `random-faults` and `streaming_linux_test.go`.
+
 ## What it cannot see
 
 It does not know a channel's playlist group, so a cut from any ledger node explains a move to another gateway. It does not know
