@@ -218,8 +218,8 @@ func (r *Reader) deliver(a *assembly) error {
 		if !r.alone {
 			r.alone, r.aloneSince = true, frame.PTS
 		}
-		// Video that has stopped sends no next frame to show that its last is whole.
-		if frame.PTS.Sub(r.aloneSince) > 700*TicksPerMs {
+		// Video that has stopped sends no next frame to show that its last is whole. A padded packet nearly shows it.
+		if span := frame.PTS.Sub(r.aloneSince); span > 700*TicksPerMs || span > 100*TicksPerMs && r.video.padded {
 			if err := r.deliver(&r.video); err != nil {
 				return err
 			}
