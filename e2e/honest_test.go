@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"bytes"
 	"math/rand/v2"
 	"slices"
 	"sync/atomic"
@@ -73,33 +74,29 @@ func TestDamagedSourcesConvictNobody(t *testing.T) {
 	// The start of the clip is little enough for two cores to transcode eight times over.
 	const frames = 9
 	dice := rand.New(rand.NewPCG(1, 2))
-	var gaps [][]offer
 	for turn := range 12 {
-		offered := len(payroll.offers())
 		video := info.Video.Frames()[:frames]
 		frame := &video[dice.IntN(frames)]
-		frame.Data = append([]byte(nil), frame.Data...)
-		// A wrong byte near a frame's end often decodes, to a wrong picture. An earlier one seldom does.
+		// A wrong byte near a frame's end often decodes, to a wrong picture. An earlier one must be concealed.
 		frame.Data[len(frame.Data)-min(2+turn*turn/4, len(frame.Data)/2)] ^= 0x55
 		s := b.push(b.cut(mpegts.Write(mpegts.H264, video, nil), frames))
-		require.NoError(t, s.err)
-		if s.outcome == push.Gap {
-			gaps = append(gaps, payroll.offers()[offered:])
-		}
+		require.Equal(t, push.Listed, s.outcome, "%s", s)
 	}
-	t.Logf("%d of 12 damaged sources became gaps", len(gaps))
-	require.True(t, len(gaps) > 0 && len(gaps) < 12, "both kinds of damage are tried")
+	// Nothing of this one can be decoded: its picture parameter set names a sequence that is not there.
+	offered, video := len(payroll.offers()), info.Video.Frames()[:frames]
+	video[0].Data[bytes.Index(video[0].Data, []byte{0, 0, 1, 0x68})+4] = 0xab
+	ruined := b.push(b.cut(mpegts.Write(mpegts.H264, video, nil), frames))
+	require.Equal(t, push.Gap, ruined.outcome, "%s", ruined)
+	offers := payroll.offers()[offered:]
 
 	// The workers are not even set aside.
 	sound := b.push(b.cut(mpegts.Write(mpegts.H264, info.Video.Frames()[:frames], nil), frames))
 	require.Equal(t, push.Listed, sound.outcome, "%s", sound)
 	payroll.requirePaid(n.viewer(b.channel).confirm(b.answers()...))
-	for _, offers := range gaps {
-		require.True(t, slices.ContainsFunc(offers, func(o offer) bool {
-			start := uint64(o.Pay.Ticket.Offset)
-			return !slices.ContainsFunc(payroll.voids[o.Pay.Book.ID], func(v *tombolav1.Slice) bool { return v.Offset <= start && start < v.Offset+v.Size })
-		}), "the work on a damaged source was not paid for")
-	}
+	require.True(t, slices.ContainsFunc(offers, func(o offer) bool {
+		start := uint64(o.Pay.Ticket.Offset)
+		return !slices.ContainsFunc(payroll.voids[o.Pay.Book.ID], func(v *tombolav1.Slice) bool { return v.Offset <= start && start < v.Offset+v.Size })
+	}), "the work on a damaged source was not paid for")
 	n.requireNobodyConvicted()
 }
 

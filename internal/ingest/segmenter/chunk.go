@@ -79,7 +79,7 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 	if s.open != nil {
 		limit = max(limit, s.open.floor)
 	}
-	s.holdPicture(limit)
+	s.holdPicture(min(limit, s.target))
 	p := v.plan(limit)
 	if s.open == nil {
 		if v.anyShown() && s.expectsAudio() && p.first-s.start > validate.LongestStill {

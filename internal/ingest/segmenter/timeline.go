@@ -160,7 +160,7 @@ func (s *Segmenter) followVideo(f *videoFrame) error {
 // joinVideo starts the video at the keyframe f, after ending what it had of another shape.
 func (s *Segmenter) joinVideo(f *videoFrame) error {
 	if f.pts-s.start > validate.LongestStill {
-		s.holdPicture(f.pts)
+		s.holdPicture(min(f.pts, s.target))
 	}
 	if v := &s.video; v.unshown() > 0 {
 		end := max(v.top+1, min(v.end(), f.pts))
