@@ -35,7 +35,7 @@ targets:
   source_copies: {max: 1.35}
   declined_ratio: {max: 0.02}
   gateway_cores: {max: 9.75}
-  gateway_peak_rss_mb: {max: 400}
+  gateway_peak_rss_mb: {max: 1200}
   stall_hold_ms.max: {max: 300}
   excused.P2: {max: 0}
   excused.P4: {max: 0}

@@ -29,8 +29,6 @@ import (
 const (
 	// drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
 	drainTimeout = 12 * time.Second
-	// The heap is mostly media bytes, which cost the collector nothing to mark, so it need not be left to double.
-	gcPercent = 35
 )
 
 // Run serves until ctx ends, then finishes what it has taken and hands on what it holds.
@@ -39,7 +37,6 @@ func Run(ctx context.Context, config Config) error {
 		return err
 	}
 	debug.SetMemoryLimit(int64(config.MemoryMB) << 20)
-	debug.SetGCPercent(gcPercent)
 	g, err := open(config)
 	if err != nil {
 		return err
