@@ -30,6 +30,14 @@ func (s *service) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.
 	return current(ctx, s, func() (*pb.Account, error) { return s.machine.Account(callerOf(ctx), r.Account) })
 }
 
+func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest) (*pb.Account, error) {
+	return change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
+}
+
+func (s *service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
+	return current(ctx, s, func() (*pb.ListAccountsResponse, error) { return s.machine.Accounts(r) })
+}
+
 func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest) (*pb.Channel, error) {
 	broadcaster := peerOf(ctx).Key
 	if len(r.Delegation) > 0 {
@@ -51,5 +59,22 @@ func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest)
 }
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
-	return current(ctx, s, func() (*pb.ListChannelsResponse, error) { return s.machine.Channels(callerOf(ctx), r.Account) })
+	reply, err := current(ctx, s, func() (*pb.ListChannelsResponse, error) { return s.machine.Channels(callerOf(ctx), r) })
+	if err != nil {
+		return nil, err
+	}
+	for i, c := range reply.Channels {
+		summary, usage, err := s.playlists.Describe(c.Name)
+		if err != nil {
+			return nil, err
+		}
+		a := reply.Activities[i]
+		a.Broadcast, a.OnAir, a.NextPosition, a.Gaps = summary.Broadcast, summary.OnAir, uint64(summary.Next), summary.Gaps
+		if r.Usage {
+			for _, u := range usage.ByHour() {
+				a.Usage = append(a.Usage, &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
+			}
+		}
+	}
+	return reply, nil
 }

@@ -43,6 +43,8 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceSetRateCapProcedure:       owner,
 	api.LedgerServiceGetAccountProcedure:       owner,
 	api.LedgerServiceWithdrawFundsProcedure:    owner,
+	api.LedgerServiceUpdateAccountProcedure:    admin,
+	api.LedgerServiceListAccountsProcedure:     admin,
 	api.LedgerServiceCreateChannelProcedure:    owner,
 	api.LedgerServiceUpdateChannelProcedure:    owner,
 	api.LedgerServiceListChannelsProcedure:     owner,

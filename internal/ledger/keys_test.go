@@ -57,6 +57,8 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"SetRateCap":       {"owner admin", &pb.SetRateCapRequest{Account: "acme"}},
 		"GetAccount":       {"owner admin", &pb.GetAccountRequest{Account: "acme"}},
 		"WithdrawFunds":    {"owner", &pb.WithdrawFundsRequest{Account: "acme"}},
+		"UpdateAccount":    {"admin", &pb.UpdateAccountRequest{Account: "acme"}},
+		"ListAccounts":     {"admin", &pb.ListAccountsRequest{}},
 		"CreateChannel":    {"owner", &pb.CreateChannelRequest{Account: "acme"}},
 		"UpdateChannel":    {"owner admin", &pb.UpdateChannelRequest{Name: "news"}},
 		"ListChannels":     {"owner admin", &pb.ListChannelsRequest{Account: "acme"}},

@@ -53,7 +53,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	playlists.Attach(node)
-	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine}
+	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists}
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)

@@ -9,6 +9,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -17,13 +18,14 @@ import (
 
 // A service answers the API. It checks and makes signatures; the machine decides all else.
 type service struct {
-	name    string
-	network *identity.Network
-	secret  *proof.Signer
-	node    *raft.Node
-	machine *money.Machine
-	port    *transport.Server
-	voids   voidWait
+	name      string
+	network   *identity.Network
+	secret    *proof.Signer
+	node      *raft.Node
+	machine   *money.Machine
+	playlists *playlink.Server
+	port      *transport.Server
+	voids     voidWait
 	// fundings holds locks that invoices share by their hash.
 	fundings [256]sync.Mutex
 }

@@ -322,6 +322,182 @@ func (x *WithdrawFundsRequest) GetReserve() uint64 {
 	return 0
 }
 
+type UpdateAccountRequest struct {
+	state     protoimpl.MessageState `protogen:"open.v1"`
+	RequestId string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
+	Account   string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	Suspended *bool                  `protobuf:"varint,3,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	// It must have no channels, no deposit and no reserve.
+	Delete        bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *UpdateAccountRequest) Reset() {
+	*x = UpdateAccountRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[5]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *UpdateAccountRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*UpdateAccountRequest) ProtoMessage() {}
+
+func (x *UpdateAccountRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[5]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use UpdateAccountRequest.ProtoReflect.Descriptor instead.
+func (*UpdateAccountRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{5}
+}
+
+func (x *UpdateAccountRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
+}
+
+func (x *UpdateAccountRequest) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *UpdateAccountRequest) GetSuspended() bool {
+	if x != nil && x.Suspended != nil {
+		return *x.Suspended
+	}
+	return false
+}
+
+func (x *UpdateAccountRequest) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
+type ListAccountsRequest struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The page has the first names after this one.
+	After string `protobuf:"bytes,1,opt,name=after,proto3" json:"after,omitempty"`
+	// 0 means all.
+	Limit         uint32 `protobuf:"varint,2,opt,name=limit,proto3" json:"limit,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsRequest) Reset() {
+	*x = ListAccountsRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[6]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsRequest) ProtoMessage() {}
+
+func (x *ListAccountsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[6]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsRequest.ProtoReflect.Descriptor instead.
+func (*ListAccountsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{6}
+}
+
+func (x *ListAccountsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListAccountsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+type ListAccountsResponse struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Accounts []*Account             `protobuf:"bytes,1,rep,name=accounts,proto3" json:"accounts,omitempty"`
+	// The after of the next page, if there is one.
+	Next          string `protobuf:"bytes,2,opt,name=next,proto3" json:"next,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ListAccountsResponse) Reset() {
+	*x = ListAccountsResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[7]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ListAccountsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ListAccountsResponse) ProtoMessage() {}
+
+func (x *ListAccountsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[7]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ListAccountsResponse.ProtoReflect.Descriptor instead.
+func (*ListAccountsResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{7}
+}
+
+func (x *ListAccountsResponse) GetAccounts() []*Account {
+	if x != nil {
+		return x.Accounts
+	}
+	return nil
+}
+
+func (x *ListAccountsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
 type CreateChannelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -337,7 +513,7 @@ type CreateChannelRequest struct {
 
 func (x *CreateChannelRequest) Reset() {
 	*x = CreateChannelRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[5]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -349,7 +525,7 @@ func (x *CreateChannelRequest) String() string {
 func (*CreateChannelRequest) ProtoMessage() {}
 
 func (x *CreateChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[5]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -362,7 +538,7 @@ func (x *CreateChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateChannelRequest.ProtoReflect.Descriptor instead.
 func (*CreateChannelRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *CreateChannelRequest) GetName() string {
@@ -415,14 +591,19 @@ type UpdateChannelRequest struct {
 	StreamKeyHash []byte                 `protobuf:"bytes,3,opt,name=stream_key_hash,json=streamKeyHash,proto3" json:"stream_key_hash,omitempty"`
 	Ladder        []*Profile             `protobuf:"bytes,4,rep,name=ladder,proto3" json:"ladder,omitempty"`
 	// Only the settings that are present change.
-	Settings      *ChannelSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	Settings *ChannelSettings `protobuf:"bytes,5,opt,name=settings,proto3" json:"settings,omitempty"`
+	// Only the admin may set it.
+	Suspended *bool `protobuf:"varint,6,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
+	// End the broadcast that is on air.
+	End           bool `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
+	Delete        bool `protobuf:"varint,8,opt,name=delete,proto3" json:"delete,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *UpdateChannelRequest) Reset() {
 	*x = UpdateChannelRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[6]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -434,7 +615,7 @@ func (x *UpdateChannelRequest) String() string {
 func (*UpdateChannelRequest) ProtoMessage() {}
 
 func (x *UpdateChannelRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[6]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -447,7 +628,7 @@ func (x *UpdateChannelRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use UpdateChannelRequest.ProtoReflect.Descriptor instead.
 func (*UpdateChannelRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *UpdateChannelRequest) GetRequestId() string {
@@ -485,16 +666,45 @@ func (x *UpdateChannelRequest) GetSettings() *ChannelSettings {
 	return nil
 }
 
+func (x *UpdateChannelRequest) GetSuspended() bool {
+	if x != nil && x.Suspended != nil {
+		return *x.Suspended
+	}
+	return false
+}
+
+func (x *UpdateChannelRequest) GetEnd() bool {
+	if x != nil {
+		return x.End
+	}
+	return false
+}
+
+func (x *UpdateChannelRequest) GetDelete() bool {
+	if x != nil {
+		return x.Delete
+	}
+	return false
+}
+
 type ListChannelsRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Empty means that of the named channel. Without a name either, it means every account, and needs the admin.
+	Account string `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	// As in ListAccountsRequest.
+	After string `protobuf:"bytes,2,opt,name=after,proto3" json:"after,omitempty"`
+	Limit uint32 `protobuf:"varint,3,opt,name=limit,proto3" json:"limit,omitempty"`
+	// Only this channel, which must exist.
+	Name string `protobuf:"bytes,4,opt,name=name,proto3" json:"name,omitempty"`
+	// Fill in each activity's usage, and list deleted channels too.
+	Usage         bool `protobuf:"varint,5,opt,name=usage,proto3" json:"usage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChannelsRequest) Reset() {
 	*x = ListChannelsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[7]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -506,7 +716,7 @@ func (x *ListChannelsRequest) String() string {
 func (*ListChannelsRequest) ProtoMessage() {}
 
 func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[7]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -519,7 +729,7 @@ func (x *ListChannelsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsRequest.ProtoReflect.Descriptor instead.
 func (*ListChannelsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *ListChannelsRequest) GetAccount() string {
@@ -529,18 +739,50 @@ func (x *ListChannelsRequest) GetAccount() string {
 	return ""
 }
 
+func (x *ListChannelsRequest) GetAfter() string {
+	if x != nil {
+		return x.After
+	}
+	return ""
+}
+
+func (x *ListChannelsRequest) GetLimit() uint32 {
+	if x != nil {
+		return x.Limit
+	}
+	return 0
+}
+
+func (x *ListChannelsRequest) GetName() string {
+	if x != nil {
+		return x.Name
+	}
+	return ""
+}
+
+func (x *ListChannelsRequest) GetUsage() bool {
+	if x != nil {
+		return x.Usage
+	}
+	return false
+}
+
 type ListChannelsResponse struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Channels []*Channel             `protobuf:"bytes,1,rep,name=channels,proto3" json:"channels,omitempty"`
 	// Where to broadcast to and watch from.
-	Gateways      []*Gateway `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	Gateways []*Gateway `protobuf:"bytes,2,rep,name=gateways,proto3" json:"gateways,omitempty"`
+	// As in ListAccountsResponse.
+	Next string `protobuf:"bytes,3,opt,name=next,proto3" json:"next,omitempty"`
+	// One for each channel.
+	Activities    []*Activity `protobuf:"bytes,4,rep,name=activities,proto3" json:"activities,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ListChannelsResponse) Reset() {
 	*x = ListChannelsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[8]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -552,7 +794,7 @@ func (x *ListChannelsResponse) String() string {
 func (*ListChannelsResponse) ProtoMessage() {}
 
 func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[8]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -565,7 +807,7 @@ func (x *ListChannelsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListChannelsResponse.ProtoReflect.Descriptor instead.
 func (*ListChannelsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *ListChannelsResponse) GetChannels() []*Channel {
@@ -582,6 +824,108 @@ func (x *ListChannelsResponse) GetGateways() []*Gateway {
 	return nil
 }
 
+func (x *ListChannelsResponse) GetNext() string {
+	if x != nil {
+		return x.Next
+	}
+	return ""
+}
+
+func (x *ListChannelsResponse) GetActivities() []*Activity {
+	if x != nil {
+		return x.Activities
+	}
+	return nil
+}
+
+// An Activity is what a channel's playlist group says of it. It may be a moment behind.
+type Activity struct {
+	state        protoimpl.MessageState `protogen:"open.v1"`
+	Broadcast    uint64                 `protobuf:"varint,1,opt,name=broadcast,proto3" json:"broadcast,omitempty"`
+	OnAir        bool                   `protobuf:"varint,2,opt,name=on_air,json=onAir,proto3" json:"on_air,omitempty"`
+	NextPosition uint64                 `protobuf:"varint,3,opt,name=next_position,json=nextPosition,proto3" json:"next_position,omitempty"`
+	// How many of the playlist's entries are gaps.
+	Gaps uint32 `protobuf:"varint,4,opt,name=gaps,proto3" json:"gaps,omitempty"`
+	// In order of hour.
+	Usage []*Activity_Usage `protobuf:"bytes,5,rep,name=usage,proto3" json:"usage,omitempty"`
+	// Its account is suspended.
+	AccountSuspended bool `protobuf:"varint,6,opt,name=account_suspended,json=accountSuspended,proto3" json:"account_suspended,omitempty"`
+	unknownFields    protoimpl.UnknownFields
+	sizeCache        protoimpl.SizeCache
+}
+
+func (x *Activity) Reset() {
+	*x = Activity{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[12]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity) ProtoMessage() {}
+
+func (x *Activity) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[12]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity.ProtoReflect.Descriptor instead.
+func (*Activity) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{12}
+}
+
+func (x *Activity) GetBroadcast() uint64 {
+	if x != nil {
+		return x.Broadcast
+	}
+	return 0
+}
+
+func (x *Activity) GetOnAir() bool {
+	if x != nil {
+		return x.OnAir
+	}
+	return false
+}
+
+func (x *Activity) GetNextPosition() uint64 {
+	if x != nil {
+		return x.NextPosition
+	}
+	return 0
+}
+
+func (x *Activity) GetGaps() uint32 {
+	if x != nil {
+		return x.Gaps
+	}
+	return 0
+}
+
+func (x *Activity) GetUsage() []*Activity_Usage {
+	if x != nil {
+		return x.Usage
+	}
+	return nil
+}
+
+func (x *Activity) GetAccountSuspended() bool {
+	if x != nil {
+		return x.AccountSuspended
+	}
+	return false
+}
+
 type CreateOperatorRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Name          string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -592,7 +936,7 @@ type CreateOperatorRequest struct {
 
 func (x *CreateOperatorRequest) Reset() {
 	*x = CreateOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[9]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -604,7 +948,7 @@ func (x *CreateOperatorRequest) String() string {
 func (*CreateOperatorRequest) ProtoMessage() {}
 
 func (x *CreateOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[9]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -617,7 +961,7 @@ func (x *CreateOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use CreateOperatorRequest.ProtoReflect.Descriptor instead.
 func (*CreateOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *CreateOperatorRequest) GetName() string {
@@ -645,7 +989,7 @@ type FundOperatorRequest struct {
 
 func (x *FundOperatorRequest) Reset() {
 	*x = FundOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[10]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -657,7 +1001,7 @@ func (x *FundOperatorRequest) String() string {
 func (*FundOperatorRequest) ProtoMessage() {}
 
 func (x *FundOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[10]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -670,7 +1014,7 @@ func (x *FundOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use FundOperatorRequest.ProtoReflect.Descriptor instead.
 func (*FundOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *FundOperatorRequest) GetRequestId() string {
@@ -703,7 +1047,7 @@ type GetOperatorRequest struct {
 
 func (x *GetOperatorRequest) Reset() {
 	*x = GetOperatorRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[11]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -715,7 +1059,7 @@ func (x *GetOperatorRequest) String() string {
 func (*GetOperatorRequest) ProtoMessage() {}
 
 func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[11]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -728,7 +1072,7 @@ func (x *GetOperatorRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorRequest.ProtoReflect.Descriptor instead.
 func (*GetOperatorRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *GetOperatorRequest) GetOperator() string {
@@ -750,7 +1094,7 @@ type GetOperatorResponse struct {
 
 func (x *GetOperatorResponse) Reset() {
 	*x = GetOperatorResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[12]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -762,7 +1106,7 @@ func (x *GetOperatorResponse) String() string {
 func (*GetOperatorResponse) ProtoMessage() {}
 
 func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[12]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -775,7 +1119,7 @@ func (x *GetOperatorResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetOperatorResponse.ProtoReflect.Descriptor instead.
 func (*GetOperatorResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{16}
 }
 
 func (x *GetOperatorResponse) GetOperator() *Operator {
@@ -810,7 +1154,7 @@ type WithdrawEarningsRequest struct {
 
 func (x *WithdrawEarningsRequest) Reset() {
 	*x = WithdrawEarningsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -822,7 +1166,7 @@ func (x *WithdrawEarningsRequest) String() string {
 func (*WithdrawEarningsRequest) ProtoMessage() {}
 
 func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[13]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -835,7 +1179,7 @@ func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawEarningsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
 }
 
 func (x *WithdrawEarningsRequest) GetRequestId() string {
@@ -874,7 +1218,7 @@ type JoinWorkerRequest struct {
 
 func (x *JoinWorkerRequest) Reset() {
 	*x = JoinWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -886,7 +1230,7 @@ func (x *JoinWorkerRequest) String() string {
 func (*JoinWorkerRequest) ProtoMessage() {}
 
 func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[14]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -899,7 +1243,7 @@ func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorkerRequest.ProtoReflect.Descriptor instead.
 func (*JoinWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
 }
 
 func (x *JoinWorkerRequest) GetRequestId() string {
@@ -946,7 +1290,7 @@ type RetireWorkerRequest struct {
 
 func (x *RetireWorkerRequest) Reset() {
 	*x = RetireWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -958,7 +1302,7 @@ func (x *RetireWorkerRequest) String() string {
 func (*RetireWorkerRequest) ProtoMessage() {}
 
 func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[15]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -971,7 +1315,7 @@ func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireWorkerRequest.ProtoReflect.Descriptor instead.
 func (*RetireWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{15}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *RetireWorkerRequest) GetWorker() []byte {
@@ -991,7 +1335,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1003,7 +1347,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[16]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1016,7 +1360,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{16}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *PollRequest) GetDrawsFrom() uint64 {
@@ -1045,7 +1389,7 @@ type PollResponse struct {
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1057,7 +1401,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1070,7 +1414,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *PollResponse) GetRules() *Rules {
@@ -1125,7 +1469,7 @@ type RedeemRequest struct {
 
 func (x *RedeemRequest) Reset() {
 	*x = RedeemRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1137,7 +1481,7 @@ func (x *RedeemRequest) String() string {
 func (*RedeemRequest) ProtoMessage() {}
 
 func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1150,7 +1494,7 @@ func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemRequest.ProtoReflect.Descriptor instead.
 func (*RedeemRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *RedeemRequest) GetTicket() []byte {
@@ -1174,7 +1518,7 @@ type ConvictRequest struct {
 
 func (x *ConvictRequest) Reset() {
 	*x = ConvictRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1186,7 +1530,7 @@ func (x *ConvictRequest) String() string {
 func (*ConvictRequest) ProtoMessage() {}
 
 func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1199,7 +1543,7 @@ func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConvictRequest.ProtoReflect.Descriptor instead.
 func (*ConvictRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *ConvictRequest) GetReceipt() []byte {
@@ -1233,7 +1577,7 @@ type OverturnRequest struct {
 
 func (x *OverturnRequest) Reset() {
 	*x = OverturnRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1245,7 +1589,7 @@ func (x *OverturnRequest) String() string {
 func (*OverturnRequest) ProtoMessage() {}
 
 func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1258,7 +1602,7 @@ func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
 func (*OverturnRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *OverturnRequest) GetId() []byte {
@@ -1276,13 +1620,14 @@ type StartRunRequest struct {
 	// As in Gateway.
 	RtmpPort      uint32 `protobuf:"varint,40,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
 	SrtPort       uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
+	RtmpsPort     uint32 `protobuf:"varint,42,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1294,7 +1639,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1307,7 +1652,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -1345,6 +1690,13 @@ func (x *StartRunRequest) GetSrtPort() uint32 {
 	return 0
 }
 
+func (x *StartRunRequest) GetRtmpsPort() uint32 {
+	if x != nil {
+		return x.RtmpsPort
+	}
+	return 0
+}
+
 type StartRunResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Certificate statement for the run key.
@@ -1355,7 +1707,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1367,7 +1719,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1380,7 +1732,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -1402,7 +1754,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1414,7 +1766,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1427,7 +1779,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -1466,7 +1818,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1478,7 +1830,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1491,7 +1843,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -1575,7 +1927,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1587,7 +1939,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1600,7 +1952,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -1627,7 +1979,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1991,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +2004,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -1675,7 +2027,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1687,7 +2039,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1700,7 +2052,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -1742,7 +2094,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1754,7 +2106,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1767,7 +2119,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -1792,7 +2144,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1804,7 +2156,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1817,7 +2169,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 type ReportRequest struct {
@@ -1837,7 +2189,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1849,7 +2201,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1862,7 +2214,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -1912,7 +2264,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1924,7 +2276,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1937,7 +2289,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -1964,7 +2316,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1976,7 +2328,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1989,7 +2341,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -2031,7 +2383,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2043,7 +2395,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2056,7 +2408,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -2169,7 +2521,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2181,7 +2533,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2194,7 +2546,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -2228,7 +2580,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2240,7 +2592,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2253,7 +2605,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -2283,7 +2635,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2295,7 +2647,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2308,7 +2660,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *Member) GetName() string {
@@ -2334,7 +2686,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2346,7 +2698,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2359,7 +2711,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -2377,7 +2729,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2389,7 +2741,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2402,7 +2754,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 type RemoveMemberRequest struct {
@@ -2414,7 +2766,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2426,7 +2778,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2439,7 +2791,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -2457,7 +2809,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2469,7 +2821,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2482,7 +2834,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 type BackupResponse struct {
@@ -2494,7 +2846,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2506,7 +2858,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2519,7 +2871,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -2537,7 +2889,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2549,7 +2901,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2562,7 +2914,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 type GetNodeResponse struct {
@@ -2579,7 +2931,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2591,7 +2943,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2604,7 +2956,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -2635,6 +2987,68 @@ func (x *GetNodeResponse) GetSeen() []*Holder {
 	return nil
 }
 
+type Activity_Usage struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Hours since 1970. 0 holds the sum of those that are no longer kept apart.
+	Hour uint32 `protobuf:"varint,1,opt,name=hour,proto3" json:"hour,omitempty"`
+	// The time that was listed with a rendition, and the price of those renditions.
+	Ms            uint64 `protobuf:"varint,2,opt,name=ms,proto3" json:"ms,omitempty"`
+	Price         uint64 `protobuf:"varint,3,opt,name=price,proto3" json:"price,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Activity_Usage) Reset() {
+	*x = Activity_Usage{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Activity_Usage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Activity_Usage) ProtoMessage() {}
+
+func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Activity_Usage.ProtoReflect.Descriptor instead.
+func (*Activity_Usage) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{12, 0}
+}
+
+func (x *Activity_Usage) GetHour() uint32 {
+	if x != nil {
+		return x.Hour
+	}
+	return 0
+}
+
+func (x *Activity_Usage) GetMs() uint64 {
+	if x != nil {
+		return x.Ms
+	}
+	return 0
+}
+
+func (x *Activity_Usage) GetPrice() uint64 {
+	if x != nil {
+		return x.Price
+	}
+	return 0
+}
+
 type BuyBooksRequest_Order struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 16 random bytes. An order with the id of a book that exists returns that book.
@@ -2653,7 +3067,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2665,7 +3079,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2678,7 +3092,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -2737,7 +3151,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2749,7 +3163,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2762,7 +3176,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -2797,7 +3211,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2809,7 +3223,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2822,7 +3236,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -2850,7 +3264,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2862,7 +3276,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2875,7 +3289,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -2907,7 +3321,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2919,7 +3333,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2932,7 +3346,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -2998,7 +3412,21 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\adeposit\x18\x03 \x01(\x04R\adeposit\x12\x18\n" +
-	"\areserve\x18\x04 \x01(\x04R\areserve\"\xf2\x01\n" +
+	"\areserve\x18\x04 \x01(\x04R\areserve\"\x98\x01\n" +
+	"\x14UpdateAccountRequest\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12!\n" +
+	"\tsuspended\x18\x03 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12\x16\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06deleteB\f\n" +
+	"\n" +
+	"_suspended\"A\n" +
+	"\x13ListAccountsRequest\x12\x14\n" +
+	"\x05after\x18\x01 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x02 \x01(\rR\x05limit\"[\n" +
+	"\x14ListAccountsResponse\x12/\n" +
+	"\baccounts\x18\x01 \x03(\v2\x13.tombola.v1.AccountR\baccounts\x12\x12\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\xf2\x01\n" +
 	"\x14CreateChannelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1e\n" +
@@ -3007,19 +3435,43 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"delegation\x12&\n" +
 	"\x0fstream_key_hash\x18\x04 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x05 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
-	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\xd7\x01\n" +
+	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\xb2\x02\n" +
 	"\x14UpdateChannelRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
 	"\x04name\x18\x02 \x01(\tR\x04name\x12&\n" +
 	"\x0fstream_key_hash\x18\x03 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x04 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
-	"\bsettings\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"/\n" +
+	"\bsettings\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12!\n" +
+	"\tsuspended\x18\x06 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12\x10\n" +
+	"\x03end\x18\a \x01(\bR\x03end\x12\x16\n" +
+	"\x06delete\x18\b \x01(\bR\x06deleteB\f\n" +
+	"\n" +
+	"_suspended\"\x85\x01\n" +
 	"\x13ListChannelsRequest\x12\x18\n" +
-	"\aaccount\x18\x01 \x01(\tR\aaccount\"x\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x14\n" +
+	"\x05after\x18\x02 \x01(\tR\x05after\x12\x14\n" +
+	"\x05limit\x18\x03 \x01(\rR\x05limit\x12\x12\n" +
+	"\x04name\x18\x04 \x01(\tR\x04name\x12\x14\n" +
+	"\x05usage\x18\x05 \x01(\bR\x05usage\"\xc2\x01\n" +
 	"\x14ListChannelsResponse\x12/\n" +
 	"\bchannels\x18\x01 \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12/\n" +
-	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\"=\n" +
+	"\bgateways\x18\x02 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12\x12\n" +
+	"\x04next\x18\x03 \x01(\tR\x04next\x124\n" +
+	"\n" +
+	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
+	"activities\"\x9a\x02\n" +
+	"\bActivity\x12\x1c\n" +
+	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
+	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
+	"\rnext_position\x18\x03 \x01(\x04R\fnextPosition\x12\x12\n" +
+	"\x04gaps\x18\x04 \x01(\rR\x04gaps\x120\n" +
+	"\x05usage\x18\x05 \x03(\v2\x1a.tombola.v1.Activity.UsageR\x05usage\x12+\n" +
+	"\x11account_suspended\x18\x06 \x01(\bR\x10accountSuspended\x1aA\n" +
+	"\x05Usage\x12\x12\n" +
+	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
+	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
+	"\x05price\x18\x03 \x01(\x04R\x05price\"=\n" +
 	"\x15CreateOperatorRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\"h\n" +
@@ -3065,13 +3517,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
 	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"!\n" +
 	"\x0fOverturnRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\x90\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xaf\x01\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
 	"\x03url\x18\x03 \x01(\tR\x03url\x12\x1b\n" +
 	"\trtmp_port\x18( \x01(\rR\brtmpPort\x12\x19\n" +
-	"\bsrt_port\x18) \x01(\rR\asrtPort\"4\n" +
+	"\bsrt_port\x18) \x01(\rR\asrtPort\x12\x1d\n" +
+	"\n" +
+	"rtmps_port\x18* \x01(\rR\trtmpsPort\"4\n" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"F\n" +
 	"\vSyncRequest\x12\x18\n" +
@@ -3179,7 +3633,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\x85\x11\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term2\xa0\x12\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -3188,6 +3642,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"GetAccount\x12\x1d.tombola.v1.GetAccountRequest\x1a\x13.tombola.v1.Account\x12F\n" +
 	"\rWithdrawFunds\x12 .tombola.v1.WithdrawFundsRequest\x1a\x13.tombola.v1.Account\x12F\n" +
+	"\rUpdateAccount\x12 .tombola.v1.UpdateAccountRequest\x1a\x13.tombola.v1.Account\x12Q\n" +
+	"\fListAccounts\x12\x1f.tombola.v1.ListAccountsRequest\x1a .tombola.v1.ListAccountsResponse\x12F\n" +
 	"\rCreateChannel\x12 .tombola.v1.CreateChannelRequest\x1a\x13.tombola.v1.Channel\x12F\n" +
 	"\rUpdateChannel\x12 .tombola.v1.UpdateChannelRequest\x1a\x13.tombola.v1.Channel\x12Q\n" +
 	"\fListChannels\x12\x1f.tombola.v1.ListChannelsRequest\x1a .tombola.v1.ListChannelsResponse\x12I\n" +
@@ -3229,186 +3685,198 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 49)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),    // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),      // 1: tombola.v1.FundAccountRequest
 	(*SetRateCapRequest)(nil),       // 2: tombola.v1.SetRateCapRequest
 	(*GetAccountRequest)(nil),       // 3: tombola.v1.GetAccountRequest
 	(*WithdrawFundsRequest)(nil),    // 4: tombola.v1.WithdrawFundsRequest
-	(*CreateChannelRequest)(nil),    // 5: tombola.v1.CreateChannelRequest
-	(*UpdateChannelRequest)(nil),    // 6: tombola.v1.UpdateChannelRequest
-	(*ListChannelsRequest)(nil),     // 7: tombola.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),    // 8: tombola.v1.ListChannelsResponse
-	(*CreateOperatorRequest)(nil),   // 9: tombola.v1.CreateOperatorRequest
-	(*FundOperatorRequest)(nil),     // 10: tombola.v1.FundOperatorRequest
-	(*GetOperatorRequest)(nil),      // 11: tombola.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),     // 12: tombola.v1.GetOperatorResponse
-	(*WithdrawEarningsRequest)(nil), // 13: tombola.v1.WithdrawEarningsRequest
-	(*JoinWorkerRequest)(nil),       // 14: tombola.v1.JoinWorkerRequest
-	(*RetireWorkerRequest)(nil),     // 15: tombola.v1.RetireWorkerRequest
-	(*PollRequest)(nil),             // 16: tombola.v1.PollRequest
-	(*PollResponse)(nil),            // 17: tombola.v1.PollResponse
-	(*RedeemRequest)(nil),           // 18: tombola.v1.RedeemRequest
-	(*ConvictRequest)(nil),          // 19: tombola.v1.ConvictRequest
-	(*OverturnRequest)(nil),         // 20: tombola.v1.OverturnRequest
-	(*StartRunRequest)(nil),         // 21: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),        // 22: tombola.v1.StartRunResponse
-	(*SyncRequest)(nil),             // 23: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),            // 24: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),         // 25: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),        // 26: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                    // 27: tombola.v1.Stub
-	(*LodgeRequest)(nil),            // 28: tombola.v1.LodgeRequest
-	(*LodgeResponse)(nil),           // 29: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),           // 30: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),          // 31: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),          // 32: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),         // 33: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),    // 34: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),     // 35: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                  // 36: tombola.v1.Member
-	(*Members)(nil),                 // 37: tombola.v1.Members
-	(*ListMembersRequest)(nil),      // 38: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),     // 39: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),           // 40: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),          // 41: tombola.v1.BackupResponse
-	(*GetNodeRequest)(nil),          // 42: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),         // 43: tombola.v1.GetNodeResponse
-	(*BuyBooksRequest_Order)(nil),   // 44: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),   // 45: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),     // 46: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),    // 47: tombola.v1.ReportRequest.Passed
-	(*GetNodeResponse_Group)(nil),   // 48: tombola.v1.GetNodeResponse.Group
-	(*Profile)(nil),                 // 49: tombola.v1.Profile
-	(*ChannelSettings)(nil),         // 50: tombola.v1.ChannelSettings
-	(*Channel)(nil),                 // 51: tombola.v1.Channel
-	(*Gateway)(nil),                 // 52: tombola.v1.Gateway
-	(*Operator)(nil),                // 53: tombola.v1.Operator
-	(*Worker)(nil),                  // 54: tombola.v1.Worker
-	(*Engine)(nil),                  // 55: tombola.v1.Engine
-	(*Rules)(nil),                   // 56: tombola.v1.Rules
-	(*Draw)(nil),                    // 57: tombola.v1.Draw
-	(*Account)(nil),                 // 58: tombola.v1.Account
-	(*Holder)(nil),                  // 59: tombola.v1.Holder
-	(*Conviction)(nil),              // 60: tombola.v1.Conviction
-	(*Book)(nil),                    // 61: tombola.v1.Book
-	(*Slice)(nil),                   // 62: tombola.v1.Slice
-	(*Payment)(nil),                 // 63: tombola.v1.Payment
+	(*UpdateAccountRequest)(nil),    // 5: tombola.v1.UpdateAccountRequest
+	(*ListAccountsRequest)(nil),     // 6: tombola.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),    // 7: tombola.v1.ListAccountsResponse
+	(*CreateChannelRequest)(nil),    // 8: tombola.v1.CreateChannelRequest
+	(*UpdateChannelRequest)(nil),    // 9: tombola.v1.UpdateChannelRequest
+	(*ListChannelsRequest)(nil),     // 10: tombola.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),    // 11: tombola.v1.ListChannelsResponse
+	(*Activity)(nil),                // 12: tombola.v1.Activity
+	(*CreateOperatorRequest)(nil),   // 13: tombola.v1.CreateOperatorRequest
+	(*FundOperatorRequest)(nil),     // 14: tombola.v1.FundOperatorRequest
+	(*GetOperatorRequest)(nil),      // 15: tombola.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),     // 16: tombola.v1.GetOperatorResponse
+	(*WithdrawEarningsRequest)(nil), // 17: tombola.v1.WithdrawEarningsRequest
+	(*JoinWorkerRequest)(nil),       // 18: tombola.v1.JoinWorkerRequest
+	(*RetireWorkerRequest)(nil),     // 19: tombola.v1.RetireWorkerRequest
+	(*PollRequest)(nil),             // 20: tombola.v1.PollRequest
+	(*PollResponse)(nil),            // 21: tombola.v1.PollResponse
+	(*RedeemRequest)(nil),           // 22: tombola.v1.RedeemRequest
+	(*ConvictRequest)(nil),          // 23: tombola.v1.ConvictRequest
+	(*OverturnRequest)(nil),         // 24: tombola.v1.OverturnRequest
+	(*StartRunRequest)(nil),         // 25: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),        // 26: tombola.v1.StartRunResponse
+	(*SyncRequest)(nil),             // 27: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),            // 28: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),         // 29: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),        // 30: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                    // 31: tombola.v1.Stub
+	(*LodgeRequest)(nil),            // 32: tombola.v1.LodgeRequest
+	(*LodgeResponse)(nil),           // 33: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),           // 34: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),          // 35: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),          // 36: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),         // 37: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),    // 38: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),     // 39: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                  // 40: tombola.v1.Member
+	(*Members)(nil),                 // 41: tombola.v1.Members
+	(*ListMembersRequest)(nil),      // 42: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),     // 43: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),           // 44: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),          // 45: tombola.v1.BackupResponse
+	(*GetNodeRequest)(nil),          // 46: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),         // 47: tombola.v1.GetNodeResponse
+	(*Activity_Usage)(nil),          // 48: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),   // 49: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),   // 50: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),     // 51: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),    // 52: tombola.v1.ReportRequest.Passed
+	(*GetNodeResponse_Group)(nil),   // 53: tombola.v1.GetNodeResponse.Group
+	(*Account)(nil),                 // 54: tombola.v1.Account
+	(*Profile)(nil),                 // 55: tombola.v1.Profile
+	(*ChannelSettings)(nil),         // 56: tombola.v1.ChannelSettings
+	(*Channel)(nil),                 // 57: tombola.v1.Channel
+	(*Gateway)(nil),                 // 58: tombola.v1.Gateway
+	(*Operator)(nil),                // 59: tombola.v1.Operator
+	(*Worker)(nil),                  // 60: tombola.v1.Worker
+	(*Engine)(nil),                  // 61: tombola.v1.Engine
+	(*Rules)(nil),                   // 62: tombola.v1.Rules
+	(*Draw)(nil),                    // 63: tombola.v1.Draw
+	(*Holder)(nil),                  // 64: tombola.v1.Holder
+	(*Conviction)(nil),              // 65: tombola.v1.Conviction
+	(*Book)(nil),                    // 66: tombola.v1.Book
+	(*Slice)(nil),                   // 67: tombola.v1.Slice
+	(*Payment)(nil),                 // 68: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	49, // 0: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	50, // 1: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	49, // 2: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	50, // 3: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	51, // 4: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	52, // 5: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	53, // 6: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	54, // 7: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	55, // 8: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	56, // 9: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	57, // 10: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	54, // 11: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	52, // 12: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	55, // 13: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	56, // 14: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	57, // 15: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	58, // 16: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	51, // 17: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	54, // 18: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	52, // 19: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	55, // 20: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	59, // 21: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	44, // 22: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	45, // 23: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	27, // 24: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	46, // 25: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	47, // 26: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	56, // 27: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	58, // 28: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	53, // 29: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	54, // 30: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	52, // 31: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	60, // 32: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	51, // 33: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	61, // 34: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	57, // 35: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	55, // 36: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	59, // 37: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	36, // 38: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	48, // 39: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	59, // 40: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	62, // 41: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	36, // 42: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,  // 43: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,  // 44: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,  // 45: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,  // 46: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,  // 47: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,  // 48: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	6,  // 49: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	7,  // 50: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	9,  // 51: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	10, // 52: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	11, // 53: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	13, // 54: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	14, // 55: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	15, // 56: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	16, // 57: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	18, // 58: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	19, // 59: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	20, // 60: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	21, // 61: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	23, // 62: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	25, // 63: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	28, // 64: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	30, // 65: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	32, // 66: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	34, // 67: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	35, // 68: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	59, // 69: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	42, // 70: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	38, // 71: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	36, // 72: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	39, // 73: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	40, // 74: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	58, // 75: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	58, // 76: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	58, // 77: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	58, // 78: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	58, // 79: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	51, // 80: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	51, // 81: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	8,  // 82: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	53, // 83: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	53, // 84: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	12, // 85: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	53, // 86: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	54, // 87: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	54, // 88: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	17, // 89: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	63, // 90: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	60, // 91: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	60, // 92: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	22, // 93: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	24, // 94: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	26, // 95: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	29, // 96: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	31, // 97: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	33, // 98: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	55, // 99: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	55, // 100: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	59, // 101: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	43, // 102: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	37, // 103: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	37, // 104: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	37, // 105: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	41, // 106: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	75, // [75:107] is the sub-list for method output_type
-	43, // [43:75] is the sub-list for method input_type
-	43, // [43:43] is the sub-list for extension type_name
-	43, // [43:43] is the sub-list for extension extendee
-	0,  // [0:43] is the sub-list for field type_name
+	54, // 0: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	55, // 1: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	56, // 2: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	55, // 3: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	56, // 4: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	57, // 5: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	58, // 6: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	12, // 7: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
+	48, // 8: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	59, // 9: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	60, // 10: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	61, // 11: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	62, // 12: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	63, // 13: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	60, // 14: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	58, // 15: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	61, // 16: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	62, // 17: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	63, // 18: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	54, // 19: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	57, // 20: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	60, // 21: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	58, // 22: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	61, // 23: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	64, // 24: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	49, // 25: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	50, // 26: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	31, // 27: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	51, // 28: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	52, // 29: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	62, // 30: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	54, // 31: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	59, // 32: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	60, // 33: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	58, // 34: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	65, // 35: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	57, // 36: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	66, // 37: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	63, // 38: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	61, // 39: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	64, // 40: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	40, // 41: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	53, // 42: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	64, // 43: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	67, // 44: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	40, // 45: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,  // 46: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,  // 47: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,  // 48: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,  // 49: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,  // 50: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,  // 51: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,  // 52: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,  // 53: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,  // 54: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10, // 55: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13, // 56: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14, // 57: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15, // 58: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	17, // 59: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	18, // 60: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	19, // 61: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	20, // 62: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	22, // 63: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	23, // 64: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	24, // 65: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	25, // 66: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	27, // 67: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	29, // 68: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	32, // 69: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	34, // 70: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	36, // 71: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	38, // 72: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	39, // 73: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	64, // 74: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	46, // 75: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	42, // 76: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	40, // 77: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	43, // 78: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	44, // 79: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	54, // 80: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	54, // 81: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	54, // 82: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	54, // 83: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	54, // 84: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	54, // 85: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,  // 86: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	57, // 87: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	57, // 88: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11, // 89: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	59, // 90: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	59, // 91: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16, // 92: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	59, // 93: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	60, // 94: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	60, // 95: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	21, // 96: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	68, // 97: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	65, // 98: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	65, // 99: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	26, // 100: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	28, // 101: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	30, // 102: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	33, // 103: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	35, // 104: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	37, // 105: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	61, // 106: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	61, // 107: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	64, // 108: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	47, // 109: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	41, // 110: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	41, // 111: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	41, // 112: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	45, // 113: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	80, // [80:114] is the sub-list for method output_type
+	46, // [46:80] is the sub-list for method input_type
+	46, // [46:46] is the sub-list for extension type_name
+	46, // [46:46] is the sub-list for extension extendee
+	0,  // [0:46] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -3417,13 +3885,15 @@ func file_tombola_v1_ledger_proto_init() {
 		return
 	}
 	file_tombola_v1_records_proto_init()
+	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   49,
+			NumMessages:   54,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

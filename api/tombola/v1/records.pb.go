@@ -268,10 +268,14 @@ type Account struct {
 	// Waiting out the unlock period.
 	Unlocking uint64 `protobuf:"varint,7,opt,name=unlocking,proto3" json:"unlocking,omitempty"`
 	// Lifetime totals: funded + refunded = deposit + reserve + escrow + unlocking + paid + withdrawn.
-	Funded        uint64 `protobuf:"varint,8,opt,name=funded,proto3" json:"funded,omitempty"`
-	Paid          uint64 `protobuf:"varint,9,opt,name=paid,proto3" json:"paid,omitempty"`
-	Refunded      uint64 `protobuf:"varint,10,opt,name=refunded,proto3" json:"refunded,omitempty"`
-	Withdrawn     uint64 `protobuf:"varint,11,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	Funded    uint64 `protobuf:"varint,8,opt,name=funded,proto3" json:"funded,omitempty"`
+	Paid      uint64 `protobuf:"varint,9,opt,name=paid,proto3" json:"paid,omitempty"`
+	Refunded  uint64 `protobuf:"varint,10,opt,name=refunded,proto3" json:"refunded,omitempty"`
+	Withdrawn uint64 `protobuf:"varint,11,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// None of its channels may broadcast.
+	Suspended bool `protobuf:"varint,12,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// The record stays for its totals, and for money that is still on its way. Only the same owner can have the name again.
+	Deleted       bool `protobuf:"varint,13,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -383,6 +387,20 @@ func (x *Account) GetWithdrawn() uint64 {
 	return 0
 }
 
+func (x *Account) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *Account) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
 type Profile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -463,8 +481,14 @@ type Channel struct {
 	// BLAKE3 of the whole stream key.
 	StreamKeyHash []byte `protobuf:"bytes,5,opt,name=stream_key_hash,json=streamKeyHash,proto3" json:"stream_key_hash,omitempty"`
 	// Highest first.
-	Ladder        []*Profile       `protobuf:"bytes,6,rep,name=ladder,proto3" json:"ladder,omitempty"`
-	Settings      *ChannelSettings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
+	Ladder   []*Profile       `protobuf:"bytes,6,rep,name=ladder,proto3" json:"ladder,omitempty"`
+	Settings *ChannelSettings `protobuf:"bytes,7,opt,name=settings,proto3" json:"settings,omitempty"`
+	// It may not broadcast.
+	Suspended bool `protobuf:"varint,8,opt,name=suspended,proto3" json:"suspended,omitempty"`
+	// The record stays, so that gateways learn of it. Only the same account can have the name again.
+	Deleted bool `protobuf:"varint,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// It rises whenever the broadcast on air must end.
+	Ends          uint32 `protobuf:"varint,10,opt,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -546,6 +570,27 @@ func (x *Channel) GetSettings() *ChannelSettings {
 		return x.Settings
 	}
 	return nil
+}
+
+func (x *Channel) GetSuspended() bool {
+	if x != nil {
+		return x.Suspended
+	}
+	return false
+}
+
+func (x *Channel) GetDeleted() bool {
+	if x != nil {
+		return x.Deleted
+	}
+	return false
+}
+
+func (x *Channel) GetEnds() uint32 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
 }
 
 // Every field is optional, so that an update can name only what it changes. Zero means the default.
@@ -876,6 +921,7 @@ type Gateway struct {
 	// Where encoders reach it, on the host of url. 0 means that it does not take that protocol.
 	RtmpPort      uint32 `protobuf:"varint,40,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
 	SrtPort       uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
+	RtmpsPort     uint32 `protobuf:"varint,42,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -955,6 +1001,13 @@ func (x *Gateway) GetRtmpPort() uint32 {
 func (x *Gateway) GetSrtPort() uint32 {
 	if x != nil {
 		return x.SrtPort
+	}
+	return 0
+}
+
+func (x *Gateway) GetRtmpsPort() uint32 {
+	if x != nil {
+		return x.RtmpsPort
 	}
 	return 0
 }
@@ -1555,7 +1608,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\x9e\x02\n" +
+	"holdRounds\"\xd6\x02\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -1568,13 +1621,15 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04paid\x18\t \x01(\x04R\x04paid\x12\x1a\n" +
 	"\brefunded\x18\n" +
 	" \x01(\x04R\brefunded\x12\x1c\n" +
-	"\twithdrawn\x18\v \x01(\x04R\twithdrawn\"\x87\x01\n" +
+	"\twithdrawn\x18\v \x01(\x04R\twithdrawn\x12\x1c\n" +
+	"\tsuspended\x18\f \x01(\bR\tsuspended\x12\x18\n" +
+	"\adeleted\x18\r \x01(\bR\adeleted\"\x87\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\x87\x02\n" +
+	"\x0f_max_frame_rate\"\xd3\x02\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -1584,7 +1639,11 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"delegation\x12&\n" +
 	"\x0fstream_key_hash\x18\x05 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x06 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
-	"\bsettings\x18\a \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\xa0\x03\n" +
+	"\bsettings\x18\a \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12\x1c\n" +
+	"\tsuspended\x18\b \x01(\bR\tsuspended\x12\x18\n" +
+	"\adeleted\x18\t \x01(\bR\adeleted\x12\x12\n" +
+	"\x04ends\x18\n" +
+	" \x01(\rR\x04ends\"\xa0\x03\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -1629,7 +1688,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTANDING_ACTIVE\x10\x01\x12\x14\n" +
 	"\x10STANDING_RETIRED\x10\x02\x12\x13\n" +
-	"\x0fSTANDING_BANNED\x10\x03\"\xb4\x01\n" +
+	"\x0fSTANDING_BANNED\x10\x03\"\xd3\x01\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12!\n" +
@@ -1637,7 +1696,9 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x03url\x18\x04 \x01(\tR\x03url\x12\x16\n" +
 	"\x06absent\x18\x05 \x01(\bR\x06absent\x12\x1b\n" +
 	"\trtmp_port\x18( \x01(\rR\brtmpPort\x12\x19\n" +
-	"\bsrt_port\x18) \x01(\rR\asrtPort\"T\n" +
+	"\bsrt_port\x18) \x01(\rR\asrtPort\x12\x1d\n" +
+	"\n" +
+	"rtmps_port\x18* \x01(\rR\trtmpsPort\"T\n" +
 	"\x06Engine\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x18\n" +

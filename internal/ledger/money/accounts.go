@@ -3,6 +3,7 @@ package money
 import (
 	"bytes"
 	"cmp"
+	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -32,6 +33,10 @@ func (s *state) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error) {
 	}
 	switch a := s.accounts[r.Name]; {
 	case a != nil && bytes.Equal(a.Owner, r.Owner):
+		if a.Deleted {
+			a.Deleted, a.RateCap = false, cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))
+			s.feed.touch(a.Account)
+		}
 		return a.Account, nil
 	case a != nil:
 		return nil, Refuse(Taken, "account %q exists, with another owner; choose another name", r.Name)
@@ -78,6 +83,23 @@ func (s *state) setRateCap(caller *moneyv1.Caller, r *pb.SetRateCapRequest) (*pb
 	a := s.accounts[r.Account]
 	return a.Account, s.once(caller, a.scope(), r, func() error {
 		a.RateCap = cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))
+		s.feed.touch(a.Account)
+		return nil
+	})
+}
+
+func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest) (*pb.Account, error) {
+	a := s.accounts[r.Account]
+	return a.Account, s.once(caller, a.scope(), r, func() error {
+		if r.Delete && slices.ContainsFunc(a.channels, func(c *pb.Channel) bool { return !c.Deleted }) {
+			return Refuse(Unmet, "account %q still has channels; delete them first", a.Name)
+		}
+		if left := a.Deposit + a.Reserve + a.Escrow; r.Delete && left > 0 {
+			return Refuse(Unmet, "account %q still has %d, of which %d is in escrow; withdraw it all first", a.Name, left, a.Escrow)
+		}
+		if a.Deleted = a.Deleted || r.Delete; r.Suspended != nil {
+			a.Suspended = *r.Suspended
+		}
 		s.feed.touch(a.Account)
 		return nil
 	})

@@ -36,16 +36,22 @@ func (s *state) createChannel(c *pb.Channel) (*pb.Channel, error) {
 	if err := cmp.Or(CheckName("channel", c.Name), checkChannel(c)); err != nil {
 		return nil, err
 	}
+	if len(c.Ladder) == 0 {
+		c.Ladder = Profiles(proof.DefaultLadder())
+	}
 	switch old := s.channels[c.Name]; {
+	case old.GetDeleted() && old.Account == c.Account:
+		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
+		s.replaceChannel(old, c)
+		return c, nil
+	case old.GetDeleted():
+		return nil, Refuse(Taken, "channel %q was another account's, and viewers may still have its links; choose another name", c.Name)
 	case old != nil && old.Account == c.Account && bytes.Equal(old.StreamKeyHash, c.StreamKeyHash):
 		return old, nil
 	case old != nil:
 		return nil, Refuse(Taken, "channel %q exists; choose another name, or change its stream key if it is yours", c.Name)
 	case len(s.channels) >= maxChannels || len(s.accounts[c.Account].channels) >= maxChannelsPerAccount:
 		return nil, Refuse(Full, "the limit is %d channels in an account and %d in all", maxChannelsPerAccount, maxChannels)
-	}
-	if len(c.Ladder) == 0 {
-		c.Ladder = Profiles(proof.DefaultLadder())
 	}
 	s.addChannel(c)
 	s.feed.touch(c)
@@ -69,11 +75,21 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 		if err := checkChannel(changed); err != nil {
 			return err
 		}
-		siblings := s.accounts[c.Account].channels
-		s.channels[c.Name], siblings[slices.Index(siblings, c)] = changed, changed
-		s.feed.drop(c)
-		s.feed.touch(changed)
+		if changed.Deleted = c.Deleted || r.Delete; r.Suspended != nil {
+			changed.Suspended = *r.Suspended
+		}
+		if r.End || r.Delete || r.GetSuspended() {
+			changed.Ends++
+		}
+		s.replaceChannel(c, changed)
 		return nil
 	})
 	return s.channels[r.Name], err
+}
+
+func (s *state) replaceChannel(old, changed *pb.Channel) {
+	siblings := s.accounts[old.Account].channels
+	s.channels[old.Name], siblings[slices.Index(siblings, old)] = changed, changed
+	s.feed.drop(old)
+	s.feed.touch(changed)
 }

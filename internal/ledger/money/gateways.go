@@ -85,7 +85,7 @@ func (s *state) startIncarnation(name string, r *pb.StartRunRequest) error {
 // announce makes an incarnation the one that workers and other gateways are sent to.
 func (s *state) announce(g *gateway, start *pb.StartRunRequest) {
 	g.Run, g.LinkAddress, g.Url, g.Absent = start.Run, start.LinkAddress, start.Url, false
-	g.RtmpPort, g.SrtPort = start.RtmpPort, start.SrtPort
+	g.RtmpPort, g.SrtPort, g.RtmpsPort = start.RtmpPort, start.SrtPort, start.RtmpsPort
 	s.markPresent(g.Name)
 	s.feed.touch(g.Gateway)
 }

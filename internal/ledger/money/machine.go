@@ -142,6 +142,8 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.setRateCap(cmd.Caller, c.SetRateCap)
 	case *moneyv1.Command_WithdrawFunds:
 		return s.withdrawFunds(cmd.Caller, c.WithdrawFunds)
+	case *moneyv1.Command_UpdateAccount:
+		return s.updateAccount(cmd.Caller, c.UpdateAccount)
 	case *moneyv1.Command_CreateChannel:
 		return s.createChannel(c.CreateChannel)
 	case *moneyv1.Command_UpdateChannel:

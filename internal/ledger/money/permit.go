@@ -41,18 +41,26 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	}
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_FundAccount:
-		_, err = s.accountFor(caller, c.FundAccount.Account, ownerOrAdmin)
+		_, err = s.openAccountFor(caller, c.FundAccount.Account, ownerOrAdmin)
 	case *moneyv1.Command_SetRateCap:
-		_, err = s.accountFor(caller, c.SetRateCap.Account, ownerOrAdmin)
+		_, err = s.openAccountFor(caller, c.SetRateCap.Account, ownerOrAdmin)
+	case *moneyv1.Command_UpdateAccount:
+		// A deletion is safe to repeat.
+		if _, err = s.accountFor(caller, c.UpdateAccount.Account, ownerOrAdmin); err == nil && !c.UpdateAccount.Delete {
+			_, err = s.openAccountFor(caller, c.UpdateAccount.Account, ownerOrAdmin)
+		}
 	case *moneyv1.Command_WithdrawFunds:
 		_, err = s.accountFor(caller, c.WithdrawFunds.Account, ownerOnly)
 	case *moneyv1.Command_CreateChannel:
-		_, err = s.accountFor(caller, c.CreateChannel.Account, ownerOnly)
+		_, err = s.openAccountFor(caller, c.CreateChannel.Account, ownerOnly)
 		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings))
 	case *moneyv1.Command_UpdateChannel:
 		channel := s.channels[c.UpdateChannel.Name]
-		if channel == nil {
-			return Refuse(Unknown, "there is no channel %.80q", c.UpdateChannel.Name)
+		if channel == nil || channel.Deleted && !c.UpdateChannel.Delete {
+			return errNoChannel(c.UpdateChannel.Name)
+		}
+		if c.UpdateChannel.Suspended != nil && !caller.GetAdmin() {
+			return Refuse(Denied, "only the admin may suspend or resume a channel")
 		}
 		_, err = s.accountFor(caller, channel.Account, ownerOrAdmin)
 		err = cmp.Or(err, permitPriority(caller, channel.Settings, c.UpdateChannel.Settings))
@@ -94,6 +102,17 @@ func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*ac
 	}
 	return a, nil
 }
+
+// openAccountFor refuses a deleted account too. Its owner can still see it, and withdraw a late refund.
+func (s *state) openAccountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {
+	a, err := s.accountFor(caller, name, who)
+	if err == nil && a.Deleted {
+		return nil, Refuse(Unknown, "account %q is deleted", name)
+	}
+	return a, err
+}
+
+func errNoChannel(name string) error { return Refuse(Unknown, "there is no channel %.80q", name) }
 
 func (s *state) operatorFor(caller *moneyv1.Caller, name string, who access) (*operator, error) {
 	o := s.operators[name]

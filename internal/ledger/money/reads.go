@@ -52,18 +52,6 @@ func (m *Machine) Account(caller *moneyv1.Caller, name string) (*pb.Account, err
 	})
 }
 
-// Channels answers an account's owner or the admin.
-func (m *Machine) Channels(caller *moneyv1.Caller, name string) (*pb.ListChannelsResponse, error) {
-	return read(m, func() (*pb.ListChannelsResponse, error) {
-		a, err := m.accountFor(caller, name, ownerOrAdmin)
-		if err != nil {
-			return nil, err
-		}
-		channels := slices.SortedFunc(slices.Values(a.channels), byName)
-		return &pb.ListChannelsResponse{Channels: channels, Gateways: m.gatewaysNamed(m.present)}, nil
-	})
-}
-
 // Operator answers that operator or the admin.
 func (m *Machine) Operator(caller *moneyv1.Caller, name string) (*pb.GetOperatorResponse, error) {
 	return read(m, func() (*pb.GetOperatorResponse, error) {

@@ -30,6 +30,9 @@ const (
 
 // A Client is a gateway's side. Any goroutine may call it.
 type Client struct {
+	// Announce asks for a notice of the end of each broadcast that Start begins. Set it before any call.
+	Announce bool
+
 	network      *identity.Network
 	id           *identity.Identity
 	clock        uint64
@@ -125,7 +128,7 @@ func (c *Client) Clock(channel string) playlist.Time {
 // Start begins a broadcast and fences the one before it. The same nonce gets the same answer.
 // If it would begin with an upload that is listed, the error is a *playlist.ListedUpload, and ErrTooLate if later ones are.
 func (c *Client) Start(ctx context.Context, channel string, nonce [16]byte, ladder []proof.Profile, first playlist.Upload) (playlist.Broadcast, error) {
-	result, err := c.call(ctx, playlist.Command{Op: playlist.OpStart, Channel: channel, Nonce: nonce, Ladder: ladder, Upload: first})
+	result, err := c.call(ctx, playlist.Command{Op: playlist.OpStart, Channel: channel, Nonce: nonce, Ladder: ladder, Upload: first, Announce: c.Announce})
 	if result.Listed != nil {
 		err = result.Listed
 	}
@@ -142,6 +145,19 @@ func (c *Client) Skip(ctx context.Context, channel string, broadcast uint64, nex
 func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
 	_, err := c.call(ctx, playlist.Command{Op: playlist.OpEnd, Channel: channel, Broadcast: broadcast, Position: next})
 	return err
+}
+
+// Stop ends a broadcast that its sender has not ended. Segments that are still arriving become gaps.
+func (c *Client) Stop(ctx context.Context, channel string, broadcast uint64) error {
+	_, err := c.call(ctx, playlist.Command{Op: playlist.OpEnd, Channel: channel, Broadcast: broadcast, Stopped: true})
+	return err
+}
+
+// Collect says that a group's notices numbered below next are delivered, and returns the oldest of the rest.
+// It returns none while another gateway is delivering them.
+func (c *Client) Collect(ctx context.Context, group int, next uint64) ([]playlist.Notice, error) {
+	result, err := c.groups[group].call(ctx, &playlist.Command{Op: playlist.OpCollect, Position: proof.Position(next), Ingested: playlist.Reading{Clock: c.clock}})
+	return result.Notices, err
 }
 
 // Read returns a view that is no older than any that a gateway had when Read was called.

@@ -39,6 +39,18 @@ func (s *Server) Inspect() []playlist.Summary {
 	return all
 }
 
+// Describe returns one channel's summary and usage, as far as this node has applied its group's log.
+func (s *Server) Describe(channel string) (playlist.Summary, playlist.History, error) {
+	g := s.groups[groupOf(channel, len(s.groups))]
+	if !s.node.Status(g.id).Serving {
+		return playlist.Summary{}, playlist.History{}, fmt.Errorf("playlist group %d is not being served here", g.id)
+	}
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	summary, usage := g.machine.Describe(channel)
+	return summary, usage, nil
+}
+
 // InspectProtocol gives the result of Inspect to the holder of an admin key.
 func (s *Server) InspectProtocol() transport.Protocol {
 	return transport.Protocol{Name: inspectProtocolName, Serve: func(_ context.Context, conn *transport.Conn) error {

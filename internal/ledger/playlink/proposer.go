@@ -164,6 +164,7 @@ func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, c
 		p.leases.grant(granted, c.conn, &commands[i])
 	}
 	batch := playlist.Batch{Epoch: e.id, Begins: begins, Elapsed: playlist.Time(0).Add(now - e.began), Commands: commands}
+	batch.Hour = uint32(granted.Unix() / 3600)
 	p.server.clocks.stamp(now, &batch)
 
 	id := e.id

@@ -100,6 +100,7 @@ type Offer struct {
 	Until             playlist.Time
 	Checked, Refereed bool
 	Upload            playlist.Upload
+	Price             uint64
 }
 
 // Decide makes an offer, and returns the decision that stands. It needs no Open before it.
@@ -111,6 +112,7 @@ type Offer struct {
 func (c *Client) Decide(ctx context.Context, src *proof.Source, ingested time.Time, offer Offer) (playlist.Entry, error) {
 	cmd := c.about(playlist.OpDecide, src, ingested)
 	cmd.Listing, cmd.Until, cmd.Checked, cmd.Refereed, cmd.Upload = offer.Listing, offer.Until, offer.Checked, offer.Refereed, offer.Upload
+	cmd.Price = offer.Price
 	result, err := c.call(ctx, cmd)
 	if errors.Is(err, playlist.ErrTakenOver) {
 		if decisionsRefused.Inc(); !offer.Listing.Gap() {

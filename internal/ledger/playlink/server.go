@@ -179,7 +179,7 @@ func (s *Server) handle(conn *transport.Conn, frame transport.Frame) error {
 		if err != nil {
 			return err
 		}
-		if groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
+		if r.Command.Op != playlist.OpCollect && groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
 			return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", r.Command.Channel, g.id)
 		}
 		g.proposer.submit(caller{s.writeBatcher, conn, r.ref}, &r.Command)

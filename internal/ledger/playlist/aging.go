@@ -77,6 +77,9 @@ func (ch *channel) nextDue() Time {
 	if ch.phase == onAir {
 		due = ch.heard.Add(Silence)
 	}
+	if ch.announced == announcedOnAir {
+		due = min(due, ch.heard.Add(OffAir))
+	}
 	for i := range ch.pending {
 		due = min(due, ch.pending[i].due(), ch.pending[i].expires())
 	}

@@ -33,6 +33,9 @@ type channel struct {
 	phase     phase
 	heard     Time // when the broadcast last opened a position
 	lifetime  Time // how long the last listing was given; a gap gets the same
+	announced announced
+	resumes   uint32 // how often the broadcast has come back after it was announced as lost
+	usage     History
 
 	shown   window
 	pending []slot         // the positions from shown.next() on
@@ -140,7 +143,7 @@ func (ch *channel) skip(now Time, cmd *Command) Result {
 }
 
 // segment runs Open and Decide.
-func (ch *channel) segment(now Time, cmd *Command) Result {
+func (ch *channel) segment(now Time, hour uint32, cmd *Command) Result {
 	source, decided := ch.lookUp(cmd.Position)
 	known := source == cmd.Source
 	if cmd.Broadcast != ch.broadcast.Number {
@@ -180,6 +183,7 @@ func (ch *channel) segment(now Time, cmd *Command) Result {
 		ch.lifetime = min(cmd.Until-now, maxLifetime)
 		s.entry.Listing, s.entry.Until, s.decided = cmd.Listing, now+ch.lifetime, true
 		ch.noteListed(cmd.Upload, &s.entry)
+		ch.usage.add(Usage{hour, uint64(s.entry.DurationMs), cmd.Price})
 	}
 	entry := s.entry
 	return Result{Entry: &entry}

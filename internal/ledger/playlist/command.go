@@ -57,6 +57,8 @@ const (
 	OpYield
 	// OpAbort says that a leased segment broke off for good. It becomes a gap.
 	OpAbort
+	// OpCollect asks for the group's notices, and says that those numbered below Position are delivered. It names no channel.
+	OpCollect
 )
 
 // EndsLease reports whether the operation says that a leased segment will not be decided by its gateway.
@@ -83,6 +85,11 @@ type Command struct {
 	// Start only.
 	Nonce  [16]byte
 	Ladder []proof.Profile
+	// Announce asks for a Notice when the broadcast ends.
+	Announce bool
+
+	// End only. Stopped says that the broadcaster did not ask for it.
+	Stopped bool
 
 	// Start and Decide. The upload that the broadcast begins with, or that the segment ends in.
 	Upload Upload
@@ -107,6 +114,8 @@ type Command struct {
 	// Decide only. A gap needs no Until.
 	Listing Listing
 	Until   Time
+	// Price is that of the listing's renditions.
+	Price uint64
 	// Checked says that every output was compared with another worker's, and Refereed that referees made them all.
 	Checked, Refereed bool
 }
@@ -121,7 +130,14 @@ func (cmd *Command) Fields(c *canon.Codec) {
 	}
 	if cmd.Op == OpDecide {
 		c.Bool(&cmd.Refereed)
+		canon.U64(c, &cmd.Price)
 		cmd.Listing.details(c)
+	}
+	if cmd.Op == OpStart {
+		c.Bool(&cmd.Announce)
+	}
+	if cmd.Op == OpEnd {
+		c.Bool(&cmd.Stopped)
 	}
 	if cmd.Op == OpDecide || cmd.Op == OpStart {
 		cmd.Upload.Fields(c)
@@ -154,6 +170,9 @@ func (cmd *Command) fieldsV2(c *canon.Codec) {
 
 // Valid reports whether the command is within the limits, whatever the state.
 func (cmd *Command) Valid() bool {
+	if cmd.Op == OpCollect {
+		return cmd.Channel == ""
+	}
 	l := &cmd.Listing
 	longest := max(len(cmd.Channel), len(l.Holders[0]), len(l.Holders[1]))
 	for _, p := range cmd.Ladder {
@@ -188,7 +207,9 @@ type Batch struct {
 	// Readings holds an upper bound on each gateway clock that the leader knows, if Begins.
 	Readings []Reading
 	// Elapsed is the time since the epoch's first batch was made.
-	Elapsed  Time
+	Elapsed Time
+	// Hour labels the usage, in hours since 1970 by the leader's clock. It is 0 in logs from before usage was counted.
+	Hour     uint32
 	Commands []Command
 }
 
@@ -205,6 +226,7 @@ func (b *Batch) Fields(c *canon.Codec) {
 		b.Commands = decodeCommandsV2(c)
 		return
 	}
+	canon.U32(c, &b.Hour)
 	canon.List(c, &b.Commands, MaxCommands)
 }
 
@@ -220,6 +242,8 @@ type Result struct {
 	Entry *Entry
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
+	// Notices answers Collect.
+	Notices []Notice
 }
 
 // Fields implements canon.Value.
@@ -229,4 +253,5 @@ func (r *Result) Fields(c *canon.Codec) {
 	canon.Optional(c, &r.Listed)
 	canon.Optional(c, &r.Entry)
 	c.Bool(&r.Reopened)
+	canon.List(c, &r.Notices, maxCollected)
 }

@@ -14,6 +14,7 @@ type Machine struct {
 	epochBegan Time
 	channels   map[string]*channel
 	timerHeap  timerHeap
+	outbox     outbox
 }
 
 // NewMachine returns a group with no channels, at time zero.
@@ -57,7 +58,7 @@ func (m *Machine) Apply(b *Batch) Outcome {
 		m.settle(m.timerHeap[0], &out)
 	}
 	for i := range b.Commands {
-		out.Results[i] = m.run(&b.Commands[i], &out)
+		out.Results[i] = m.run(&b.Commands[i], b.Hour, &out)
 	}
 	return out
 }
@@ -77,9 +78,12 @@ func (m *Machine) beginEpoch(b *Batch) {
 	heap.Init(&m.timerHeap)
 }
 
-func (m *Machine) run(cmd *Command, out *Outcome) Result {
+func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	if !cmd.Valid() {
 		return Result{Refusal: ErrInvalid}
+	}
+	if cmd.Op == OpCollect {
+		return Result{Notices: m.outbox.collect(m.now, cmd)}
 	}
 	ch := m.channels[cmd.Channel]
 	if ch == nil {
@@ -95,9 +99,9 @@ func (m *Machine) run(cmd *Command, out *Outcome) Result {
 	defer m.settle(ch, out)
 	switch cmd.Op {
 	case OpStart:
-		return ch.start(m.now, cmd)
+		return m.start(ch, cmd)
 	case OpEnd:
-		return ch.end(m.now, cmd)
+		return m.end(ch, cmd)
 	case OpSkip:
 		return ch.skip(m.now, cmd)
 	case OpLease:
@@ -107,7 +111,7 @@ func (m *Machine) run(cmd *Command, out *Outcome) Result {
 	case OpYield, OpAbort:
 		return ch.endLease(m.now, cmd)
 	default:
-		return ch.segment(m.now, cmd)
+		return ch.segment(m.now, hour, cmd)
 	}
 }
 
@@ -116,5 +120,6 @@ func (m *Machine) settle(ch *channel, out *Outcome) {
 	if ch.advance(m.now) {
 		out.Changed = append(out.Changed, ch.name)
 	}
+	m.noteSilence(ch)
 	m.timerHeap.schedule(ch)
 }

@@ -14,6 +14,7 @@ import (
 // Equal states give equal bytes. It is quick, because entries never change and need no copy.
 func (m *Machine) Freeze() func(io.Writer) error {
 	buf := canon.Append([]byte{snapshotVersion}, &header{m.now, m.epoch, m.epochBegan, uint32(len(m.channels))})
+	buf = canon.Append(buf, &m.outbox)
 	channels := make([]channel, 0, len(m.channels))
 	for _, ch := range m.channels {
 		ch.shown.frozen = true
@@ -48,7 +49,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 	return nil
 }
 
-// A header is followed by its channels, in order of name.
+// A header is followed by the outbox, and then by the channels, in order of name.
 type header struct {
 	now        Time
 	epoch      uint64
@@ -73,6 +74,9 @@ func (s *state) Fields(c *canon.Codec) {
 	var h header
 	h.Fields(c)
 	s.now, s.epoch, s.epochBegan = h.now, h.epoch, h.epochBegan
+	if s.version > 1 {
+		s.outbox.Fields(c)
+	}
 	for last := ""; h.channels > 0; h.channels-- {
 		ch := new(channel)
 		ch.fields(c, s.version)
@@ -100,6 +104,9 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 		ch.shown.Fields(c)
 		canon.List(c, &ch.pending, MaxAhead)
 		canon.List(c, &ch.uploads, rememberedUploads)
+		canon.U8(c, &ch.announced)
+		canon.U32(c, &ch.resumes)
+		ch.usage.Fields(c)
 	}
 	c.Require(ch.phase <= ended)
 }

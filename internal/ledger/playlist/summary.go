@@ -11,6 +11,8 @@ type Summary struct {
 	Broadcast uint64
 	// Live is false once viewers have been told that the broadcast ended.
 	Live bool
+	// OnAir is false as soon as the broadcast has ended, or has been silent for the time OffAir.
+	OnAir bool
 	// First and Next bound the playlist.
 	First, Next proof.Position
 	// Pending counts the positions after the playlist that viewers cannot see yet.
@@ -25,6 +27,7 @@ func (s *Summary) Fields(c *canon.Codec) {
 	c.String(&s.Channel)
 	canon.U64(c, &s.Broadcast)
 	c.Bool(&s.Live)
+	c.Bool(&s.OnAir)
 	canon.U64(c, &s.First)
 	canon.U64(c, &s.Next)
 	canon.U32(c, &s.Pending)
@@ -36,17 +39,30 @@ func (s *Summary) Fields(c *canon.Codec) {
 func (m *Machine) Summaries() []Summary {
 	all := make([]Summary, 0, len(m.channels))
 	for _, ch := range m.channels {
-		v := &ch.shown
-		s := Summary{
-			Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.ended,
-			First: v.first, Next: v.next(), Pending: uint32(len(ch.pending)), Ladder: v.ladder,
-		}
-		for _, e := range v.listed() {
-			if e.gap {
-				s.Gaps++
-			}
-		}
-		all = append(all, s)
+		all = append(all, ch.summary(m.now))
 	}
 	return all
+}
+
+// Describe returns one channel's summary and usage. Both are empty if it has never broadcast.
+func (m *Machine) Describe(channel string) (Summary, History) {
+	ch := m.channels[channel]
+	if ch == nil {
+		return Summary{Channel: channel}, History{}
+	}
+	return ch.summary(m.now), ch.usage
+}
+
+func (ch *channel) summary(now Time) Summary {
+	v := &ch.shown
+	s := Summary{
+		Channel: ch.name, Broadcast: ch.broadcast.Number, Live: !v.ended, OnAir: ch.sending(now),
+		First: v.first, Next: v.next(), Pending: uint32(len(ch.pending)), Ladder: v.ladder,
+	}
+	for _, e := range v.listed() {
+		if e.gap {
+			s.Gaps++
+		}
+	}
+	return s
 }

@@ -54,6 +54,7 @@ type Command struct {
 	//	*Command_ApproveEngine
 	//	*Command_RetireEngine
 	//	*Command_Overturn
+	//	*Command_UpdateAccount
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -317,6 +318,15 @@ func (x *Command) GetOverturn() *v1.OverturnRequest {
 	return nil
 }
 
+func (x *Command) GetUpdateAccount() *v1.UpdateAccountRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_UpdateAccount); ok {
+			return x.UpdateAccount
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -418,6 +428,10 @@ type Command_Overturn struct {
 	Overturn *v1.OverturnRequest `protobuf:"bytes,24,opt,name=overturn,proto3,oneof"`
 }
 
+type Command_UpdateAccount struct {
+	UpdateAccount *v1.UpdateAccountRequest `protobuf:"bytes,25,opt,name=update_account,json=updateAccount,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -463,6 +477,8 @@ func (*Command_ApproveEngine) isCommand_Change() {}
 func (*Command_RetireEngine) isCommand_Change() {}
 
 func (*Command_Overturn) isCommand_Change() {}
+
+func (*Command_UpdateAccount) isCommand_Change() {}
 
 type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1541,7 +1557,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\x89\f\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xd4\f\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12)\n" +
@@ -1570,7 +1586,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x06revoke\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revoke\x12I\n" +
 	"\x0eapprove_engine\x18\x16 \x01(\v2 .tombola.v1.ApproveEngineRequestH\x00R\rapproveEngine\x12F\n" +
 	"\rretire_engine\x18\x17 \x01(\v2\x1f.tombola.v1.RetireEngineRequestH\x00R\fretireEngine\x129\n" +
-	"\boverturn\x18\x18 \x01(\v2\x1b.tombola.v1.OverturnRequestH\x00R\boverturnB\b\n" +
+	"\boverturn\x18\x18 \x01(\v2\x1b.tombola.v1.OverturnRequestH\x00R\boverturn\x12I\n" +
+	"\x0eupdate_account\x18\x19 \x01(\v2 .tombola.v1.UpdateAccountRequestH\x00R\rupdateAccountB\b\n" +
 	"\x06change\"J\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1695,17 +1712,18 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.ApproveEngineRequest)(nil),    // 32: tombola.v1.ApproveEngineRequest
 	(*v1.RetireEngineRequest)(nil),     // 33: tombola.v1.RetireEngineRequest
 	(*v1.OverturnRequest)(nil),         // 34: tombola.v1.OverturnRequest
-	(*v1.JoinWorkerRequest)(nil),       // 35: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                   // 36: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),            // 37: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                    // 38: tombola.v1.Stub
-	(v1.Worker_Standing)(0),            // 39: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                 // 40: tombola.v1.Account
-	(*v1.Worker)(nil),                  // 41: tombola.v1.Worker
-	(*v1.Gateway)(nil),                 // 42: tombola.v1.Gateway
-	(*v1.Engine)(nil),                  // 43: tombola.v1.Engine
-	(*v1.Operator)(nil),                // 44: tombola.v1.Operator
-	(*v1.Book)(nil),                    // 45: tombola.v1.Book
+	(*v1.UpdateAccountRequest)(nil),    // 35: tombola.v1.UpdateAccountRequest
+	(*v1.JoinWorkerRequest)(nil),       // 36: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                   // 37: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),            // 38: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                    // 39: tombola.v1.Stub
+	(v1.Worker_Standing)(0),            // 40: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                 // 41: tombola.v1.Account
+	(*v1.Worker)(nil),                  // 42: tombola.v1.Worker
+	(*v1.Gateway)(nil),                 // 43: tombola.v1.Gateway
+	(*v1.Engine)(nil),                  // 44: tombola.v1.Engine
+	(*v1.Operator)(nil),                // 45: tombola.v1.Operator
+	(*v1.Book)(nil),                    // 46: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -1732,37 +1750,38 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	32, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
 	33, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
 	34, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	35, // 24: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	36, // 25: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	37, // 26: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	15, // 27: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	7,  // 28: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	8,  // 29: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	9,  // 30: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	10, // 31: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	11, // 32: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	27, // 33: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	12, // 34: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	16, // 35: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	38, // 36: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	6,  // 37: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	13, // 38: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	39, // 39: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	40, // 40: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	21, // 41: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	41, // 42: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	42, // 43: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	43, // 44: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	31, // 45: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	44, // 46: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	14, // 47: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	45, // 48: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	28, // 49: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	50, // [50:50] is the sub-list for method output_type
-	50, // [50:50] is the sub-list for method input_type
-	50, // [50:50] is the sub-list for extension type_name
-	50, // [50:50] is the sub-list for extension extendee
-	0,  // [0:50] is the sub-list for field type_name
+	35, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	36, // 25: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	37, // 26: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	38, // 27: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	15, // 28: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	7,  // 29: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	8,  // 30: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	9,  // 31: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	10, // 32: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	11, // 33: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	27, // 34: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	12, // 35: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	16, // 36: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	39, // 37: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	6,  // 38: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	13, // 39: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	40, // 40: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	41, // 41: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	21, // 42: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	42, // 43: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	43, // 44: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	44, // 45: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	31, // 46: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	45, // 47: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	14, // 48: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	46, // 49: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	28, // 50: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	51, // [51:51] is the sub-list for method output_type
+	51, // [51:51] is the sub-list for method input_type
+	51, // [51:51] is the sub-list for extension type_name
+	51, // [51:51] is the sub-list for extension extendee
+	0,  // [0:51] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -1794,6 +1813,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_ApproveEngine)(nil),
 		(*Command_RetireEngine)(nil),
 		(*Command_Overturn)(nil),
+		(*Command_UpdateAccount)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[7].OneofWrappers = []any{
 		(*Record_Account)(nil),

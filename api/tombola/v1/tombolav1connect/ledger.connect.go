@@ -48,6 +48,12 @@ const (
 	// LedgerServiceWithdrawFundsProcedure is the fully-qualified name of the LedgerService's
 	// WithdrawFunds RPC.
 	LedgerServiceWithdrawFundsProcedure = "/tombola.v1.LedgerService/WithdrawFunds"
+	// LedgerServiceUpdateAccountProcedure is the fully-qualified name of the LedgerService's
+	// UpdateAccount RPC.
+	LedgerServiceUpdateAccountProcedure = "/tombola.v1.LedgerService/UpdateAccount"
+	// LedgerServiceListAccountsProcedure is the fully-qualified name of the LedgerService's
+	// ListAccounts RPC.
+	LedgerServiceListAccountsProcedure = "/tombola.v1.LedgerService/ListAccounts"
 	// LedgerServiceCreateChannelProcedure is the fully-qualified name of the LedgerService's
 	// CreateChannel RPC.
 	LedgerServiceCreateChannelProcedure = "/tombola.v1.LedgerService/CreateChannel"
@@ -129,6 +135,10 @@ type LedgerServiceClient interface {
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error)
 	// Owner.
 	WithdrawFunds(context.Context, *v1.WithdrawFundsRequest) (*v1.Account, error)
+	// Admin.
+	UpdateAccount(context.Context, *v1.UpdateAccountRequest) (*v1.Account, error)
+	// Admin.
+	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// The account's owner.
 	CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
@@ -231,6 +241,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			httpClient,
 			baseURL+LedgerServiceWithdrawFundsProcedure,
 			connect.WithSchema(ledgerServiceMethods.ByName("WithdrawFunds")),
+			connect.WithClientOptions(opts...),
+		),
+		updateAccount: connect.NewClient[v1.UpdateAccountRequest, v1.Account](
+			httpClient,
+			baseURL+LedgerServiceUpdateAccountProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("UpdateAccount")),
+			connect.WithClientOptions(opts...),
+		),
+		listAccounts: connect.NewClient[v1.ListAccountsRequest, v1.ListAccountsResponse](
+			httpClient,
+			baseURL+LedgerServiceListAccountsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
 			connect.WithClientOptions(opts...),
 		),
 		createChannel: connect.NewClient[v1.CreateChannelRequest, v1.Channel](
@@ -405,6 +427,8 @@ type ledgerServiceClient struct {
 	setRateCap       *connect.Client[v1.SetRateCapRequest, v1.Account]
 	getAccount       *connect.Client[v1.GetAccountRequest, v1.Account]
 	withdrawFunds    *connect.Client[v1.WithdrawFundsRequest, v1.Account]
+	updateAccount    *connect.Client[v1.UpdateAccountRequest, v1.Account]
+	listAccounts     *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
 	createChannel    *connect.Client[v1.CreateChannelRequest, v1.Channel]
 	updateChannel    *connect.Client[v1.UpdateChannelRequest, v1.Channel]
 	listChannels     *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
@@ -473,6 +497,24 @@ func (c *ledgerServiceClient) GetAccount(ctx context.Context, req *v1.GetAccount
 // WithdrawFunds calls tombola.v1.LedgerService.WithdrawFunds.
 func (c *ledgerServiceClient) WithdrawFunds(ctx context.Context, req *v1.WithdrawFundsRequest) (*v1.Account, error) {
 	response, err := c.withdrawFunds.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// UpdateAccount calls tombola.v1.LedgerService.UpdateAccount.
+func (c *ledgerServiceClient) UpdateAccount(ctx context.Context, req *v1.UpdateAccountRequest) (*v1.Account, error) {
+	response, err := c.updateAccount.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ListAccounts calls tombola.v1.LedgerService.ListAccounts.
+func (c *ledgerServiceClient) ListAccounts(ctx context.Context, req *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
+	response, err := c.listAccounts.CallUnary(ctx, connect.NewRequest(req))
 	if response != nil {
 		return response.Msg, err
 	}
@@ -734,6 +776,10 @@ type LedgerServiceHandler interface {
 	GetAccount(context.Context, *v1.GetAccountRequest) (*v1.Account, error)
 	// Owner.
 	WithdrawFunds(context.Context, *v1.WithdrawFundsRequest) (*v1.Account, error)
+	// Admin.
+	UpdateAccount(context.Context, *v1.UpdateAccountRequest) (*v1.Account, error)
+	// Admin.
+	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// The account's owner.
 	CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
@@ -832,6 +878,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		LedgerServiceWithdrawFundsProcedure,
 		svc.WithdrawFunds,
 		connect.WithSchema(ledgerServiceMethods.ByName("WithdrawFunds")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceUpdateAccountHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceUpdateAccountProcedure,
+		svc.UpdateAccount,
+		connect.WithSchema(ledgerServiceMethods.ByName("UpdateAccount")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceListAccountsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceListAccountsProcedure,
+		svc.ListAccounts,
+		connect.WithSchema(ledgerServiceMethods.ByName("ListAccounts")),
 		connect.WithHandlerOptions(opts...),
 	)
 	ledgerServiceCreateChannelHandler := connect.NewUnaryHandlerSimple(
@@ -1008,6 +1066,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceGetAccountHandler.ServeHTTP(w, r)
 		case LedgerServiceWithdrawFundsProcedure:
 			ledgerServiceWithdrawFundsHandler.ServeHTTP(w, r)
+		case LedgerServiceUpdateAccountProcedure:
+			ledgerServiceUpdateAccountHandler.ServeHTTP(w, r)
+		case LedgerServiceListAccountsProcedure:
+			ledgerServiceListAccountsHandler.ServeHTTP(w, r)
 		case LedgerServiceCreateChannelProcedure:
 			ledgerServiceCreateChannelHandler.ServeHTTP(w, r)
 		case LedgerServiceUpdateChannelProcedure:
@@ -1089,6 +1151,14 @@ func (UnimplementedLedgerServiceHandler) GetAccount(context.Context, *v1.GetAcco
 
 func (UnimplementedLedgerServiceHandler) WithdrawFunds(context.Context, *v1.WithdrawFundsRequest) (*v1.Account, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.WithdrawFunds is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) UpdateAccount(context.Context, *v1.UpdateAccountRequest) (*v1.Account, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.UpdateAccount is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ListAccounts is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error) {

@@ -1,0 +1,69 @@
+package playlist
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+func (l *leader) collect(gateway uint64, next proof.Position) []Notice {
+	return l.apply(Command{Op: OpCollect, Position: next, Ingested: Reading{Clock: gateway}}).Results[0].Notices
+}
+
+func (l *leader) startAnnounced(nonce string) {
+	cmd := startOf("news", nonce)
+	cmd.Announce = true
+	l.apply(cmd, cmd)
+	l.wait(1)
+}
+
+func TestEveryEndOfABroadcastIsAnnouncedOnce(t *testing.T) {
+	l := newLeader()
+	onAir := func() bool {
+		summary, _ := l.machine.Describe("news")
+		return summary.OnAir
+	}
+	l.apply(startOf("unannounced", "nonce"))
+	l.startAnnounced("first")
+	l.wait(OffAir.Milliseconds() - 2)
+	require.True(t, onAir())
+	l.restart(t)
+	l.wait(1)
+	require.False(t, onAir())
+	l.list("news", 30_000)
+	require.True(t, onAir())
+	l.startAnnounced("second")
+	stop := Command{Op: OpEnd, Channel: "news", Broadcast: 2, Stopped: true}
+	l.apply(stop, stop)
+	require.False(t, onAir())
+	l.startAnnounced("third")
+	l.apply(stop, Command{Op: OpEnd, Channel: "news", Broadcast: 3})
+	l.wait(2 * Silence.Milliseconds())
+	l.restart(t)
+
+	var turns []string
+	for _, n := range l.collect(1, 0) {
+		turns = append(turns, fmt.Sprint(n.Broadcast, n.Turn, n.Resumes))
+	}
+	require.Equal(t, []string{
+		fmt.Sprint(1, Lost, 0), fmt.Sprint(1, Resumed, 1), fmt.Sprint(1, Replaced, 1), fmt.Sprint(2, Stopped, 0), fmt.Sprint(3, Finished, 0),
+	}, turns)
+}
+
+func TestNoticesOutliveTheGatewayThatCollectedThem(t *testing.T) {
+	l := newLeader()
+	l.startAnnounced("first")
+	l.startAnnounced("second")
+	require.Len(t, l.collect(1, 0), 1)
+	l.wait(collectorTerm.Milliseconds() - 1)
+	require.Len(t, l.collect(1, 0), 1)
+	require.Empty(t, l.collect(2, 0))
+	l.wait(1)
+	require.Len(t, l.collect(2, 0), 1)
+	require.Empty(t, l.collect(2, 1))
+	l.wait(collectorTerm.Milliseconds())
+	require.Empty(t, l.collect(1, 0))
+}

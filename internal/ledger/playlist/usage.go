@@ -1,0 +1,72 @@
+package playlist
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// KeptHours is how many of a channel's hours on air are kept apart, beside the newest. Older ones are kept as one sum.
+const KeptHours = 7 * 24
+
+// A Usage is the time that was listed with a rendition in one hour, and the price of those renditions.
+type Usage struct {
+	// Hour counts from 1970. It is 0 for the sum of old hours.
+	Hour      uint32
+	Ms, Price uint64
+}
+
+// Fields implements canon.Value.
+func (u *Usage) Fields(c *canon.Codec) {
+	canon.U32(c, &u.Hour)
+	canon.U64(c, &u.Ms)
+	canon.U64(c, &u.Price)
+}
+
+func (u *Usage) include(other Usage) { u.Ms, u.Price = u.Ms+other.Ms, u.Price+other.Price }
+
+// A History is all of a channel's usage. A copy of it never changes.
+type History struct {
+	old, newest Usage
+	// closed only ever grows at its end. A leader with a wrong clock may leave it out of order.
+	closed []Usage
+}
+
+// Fields implements canon.Value.
+func (h *History) Fields(c *canon.Codec) {
+	h.old.Fields(c)
+	h.newest.Fields(c)
+	canon.List(c, &h.closed, KeptHours)
+}
+
+// add counts a listing at the one moment when its position is decided.
+func (h *History) add(u Usage) {
+	switch {
+	case u.Hour == 0: // A replica that restored a snapshot of such a log has not counted it.
+		return
+	case u.Hour == h.newest.Hour:
+		h.newest.include(u)
+		return
+	case h.newest.Hour != 0:
+		h.closed = append(h.closed, h.newest)
+	}
+	if h.newest = u; len(h.closed) > KeptHours {
+		h.old.include(h.closed[0])
+		h.closed = h.closed[1:]
+	}
+}
+
+// ByHour returns each hour with any usage once, in order.
+func (h *History) ByHour() (hours []Usage) {
+	all := append([]Usage{h.old, h.newest}, h.closed...)
+	slices.SortFunc(all, func(a, b Usage) int { return cmp.Compare(a.Hour, b.Hour) })
+	for _, u := range all {
+		if last := len(hours) - 1; last >= 0 && hours[last].Hour == u.Hour {
+			hours[last].include(u)
+		} else if u.Ms > 0 {
+			hours = append(hours, u)
+		}
+	}
+	return hours
+}
