@@ -40,6 +40,12 @@ func TestDamagedAndPausedStreamsPlayOnANetwork(t *testing.T) {
 	for _, p := range players {
 		p.requirePlaysThrough(samples.QuirkFrames / 30)
 	}
+	for _, c := range n.status().Channels {
+		if c.Name == "one-cut-frame-flv" || c.Name == "lost-packets-hevc-ts" {
+			require.NotNil(t, c.Trouble, c.Name)
+			assert.Equal(t, "damage", c.Trouble.Kind, c.Name)
+		}
+	}
 	requireNoBlame(n)
 }
 

@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -103,6 +104,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	if r.Gap {
 		r.Cause = g.gapCause(t, abandoned)
 	}
+	r.Concealed = len(t.Outputs) > 0 && validate.Concealed(t.Outputs[0].Data)
 	g.count(t.source, r)
 	g.noteListed(t, renditions)
 	return r, nil

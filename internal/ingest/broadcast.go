@@ -194,6 +194,7 @@ func (b *Broadcast) newCutter() *segmenter.Segmenter {
 	})
 	// Rounding keeps the hold still for most frames.
 	cutter.Charge = func(bytes int) error { return b.held.Resize(broadcastBytes + bytes/PieceBytes*PieceBytes + PieceBytes) }
+	cutter.OnDamage = func() { b.server.Report(b.channel, ErrDamage) }
 	return cutter
 }
 

@@ -93,8 +93,8 @@ func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 	}
 	if b.settle(f, f.Err) {
 		b.server.Report(b.channel, f.Err)
-	} else if f.Err == nil && f.Result.Gap {
-		b.server.Report(b.channel, Gap(f.Result.Cause))
+	} else if f.Err == nil {
+		b.server.ReportResult(b.channel, f.Result)
 	}
 }
 

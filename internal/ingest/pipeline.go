@@ -116,6 +116,8 @@ type Result struct {
 	Gap bool
 	// Cause says why it is a gap.
 	Cause string
+	// Concealed says that the source was damaged.
+	Concealed bool
 	// Partial says that some of the ladder's renditions are missing.
 	Partial    bool
 	Renditions []Output

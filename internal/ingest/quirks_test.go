@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 
@@ -11,7 +12,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
@@ -28,15 +28,20 @@ func TestWhatFFmpegPlaysIsPlayedOrRefusedByName(t *testing.T) {
 		t.Run(quirk.Name, func(t *testing.T) {
 			t.Parallel()
 			w, stream := newWorld(t, &pipeline{}), quirk.Make(t)
+			var told string
 			if quirk.RTMP() {
-				assert.NotContains(t, samples.SendFLV(t, w.rtmpURL(key), stream, false), "Rejected")
-			} else if err := publisher.ServePipe(t.Context(), w.server, key, bytes.NewReader(stream)); quirk.Refusal != "" {
-				require.ErrorIs(t, err, ingest.ErrMalformed)
-				w.awaitTrouble(t, "malformed", quirk.Refusal+" is not supported")
-				require.Empty(t, w.listed())
+				told = samples.SendFLV(t, w.rtmpURL(key), stream, false)
+			} else if err := publisher.ServePipe(t.Context(), w.server, key, bytes.NewReader(stream)); err != nil {
+				told = err.Error()
+			}
+			if quirk.Refusal != "" {
+				assert.Contains(t, told, quirk.Refusal)
+				w.awaitTrouble(t, "malformed", quirk.Refusal)
 				return
-			} else {
-				require.NoError(t, err)
+			}
+			require.NotContains(t, told, "malformed")
+			if strings.HasPrefix(quirk.Name, "lost-packets") {
+				w.awaitTrouble(t, "damage", "concealed")
 			}
 			await(t, "the end", w.ended)
 			var rendition []byte

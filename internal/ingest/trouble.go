@@ -27,12 +27,27 @@ var ErrGap = errors.New("a segment became a gap")
 // Gap returns the error of a gap with this cause. Its HTTP status is that of ErrUnavailable.
 func Gap(cause string) error { return fmt.Errorf("%w: %s", ErrGap, cause) }
 
+// ErrDamage is reported for a stream that goes on with pictures that are wrong or missing.
+var ErrDamage = errors.New("part of the video arrived damaged or not at all, and is concealed; check the encoder and its uplink")
+
+// IsRefusal is false for the causes that cost a stream nothing but pictures or a segment that was taken.
+func IsRefusal(cause error) bool { return !errors.Is(cause, ErrGap) && !errors.Is(cause, ErrDamage) }
+
+// ReportResult reports what was amiss with a segment that was decided, if anything.
+func (s *Server) ReportResult(channel string, r Result) {
+	if r.Gap {
+		s.Report(channel, Gap(r.Cause))
+	} else if r.Concealed {
+		s.Report(channel, ErrDamage)
+	}
+}
+
 // troubleLog keeps an overload of many channels from filling the log.
 var troubleLog = rate.NewLimiter(20, 200)
 
 // A Trouble is the newest cause of a channel's gaps or refusals.
 type Trouble struct {
-	// Kind is "gap", or the code of a refusal.
+	// Kind is "gap", "damage", or the code of a refusal.
 	Kind, Cause string
 	// Count is how often it has happened since the cause was another, and At when it last did.
 	Count int
@@ -51,7 +66,7 @@ type Troubles struct {
 // Report gives the cause of a gap or a refusal to the log, to the channel's status, and to the encoder that is on air, if its
 // protocol can carry one. The channel must be one that Authorize returned. Whatever a Pipeline refuses is reported for it.
 func (s *Server) Report(channel string, cause error) {
-	if !s.Troubles.note(channel, cause, "a channel is losing segments") {
+	if !s.Troubles.note(channel, cause, "a channel has trouble") {
 		return
 	}
 	s.mu.Lock()
@@ -80,6 +95,8 @@ func (t *Troubles) note(channel string, cause error, message string, details ...
 	now, text, kind := time.Now(), fmt.Sprintf("%.*s", maxCauseBytes, cause), kindOf(cause).code
 	if errors.Is(cause, ErrGap) {
 		kind = "gap"
+	} else if errors.Is(cause, ErrDamage) {
+		kind = "damage"
 	}
 	t.mu.Lock()
 	if t.channels == nil {
@@ -117,11 +134,11 @@ func (t *Troubles) Recent() map[string]Trouble {
 	return maps.Clone(t.channels)
 }
 
-// tell leaves a cause for TakeTrouble. A gap does not take the place of a refusal.
+// tell leaves a cause for TakeTrouble. Only a refusal takes the place of another.
 func (b *Broadcast) tell(cause error) {
-	if errors.Is(cause, ErrGap) {
-		b.trouble.CompareAndSwap(nil, &cause)
-	} else {
+	if IsRefusal(cause) {
 		b.trouble.Store(&cause)
+	} else {
+		b.trouble.CompareAndSwap(nil, &cause)
 	}
 }

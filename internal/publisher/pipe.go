@@ -38,7 +38,7 @@ func ServePipe(ctx context.Context, s *ingest.Server, streamKey string, input io
 	}()
 	b.Feed(func() error { return b.ReadTS(nil, pieces, &end) })
 	err = b.Finish()
-	if refusal := b.TakeTrouble(); err == nil && refusal != nil && !errors.Is(refusal, ingest.ErrGap) {
+	if refusal := b.TakeTrouble(); err == nil && refusal != nil && ingest.IsRefusal(refusal) {
 		return fmt.Errorf("not all of the stream was taken: %w", refusal)
 	}
 	return err

@@ -38,7 +38,7 @@ type Report struct {
 
 // A Trouble is the newest cause of a channel's gaps or refusals.
 type Trouble struct {
-	// Kind is "gap", or the code of a refusal.
+	// Kind is "gap", "damage", or the code of a refusal.
 	Kind  string `json:"kind"`
 	Cause string `json:"cause"`
 	// Count is how often it has happened since the cause was another.

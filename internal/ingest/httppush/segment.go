@@ -44,8 +44,8 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 	defer func() {
 		if err != nil && r.Context().Err() == nil { // A publisher that hung up has gone to another gateway.
 			s.Report(channel, err)
-		} else if result.Gap {
-			s.Report(channel, ingest.Gap(result.Cause))
+		} else {
+			s.ReportResult(channel, result)
 		}
 	}()
 	b := &body{server: s, records: push.Reader{Body: progress}}

@@ -42,13 +42,19 @@ func unsupported(codec string) error {
 type tagReader struct {
 	lengthBytes int
 	aac         *mpeg4audio.AudioSpecificConfig
-	begun       bool
-	nowMs       int64
+	// unconfigured counts the AAC frames that came before any configuration.
+	unconfigured int
+	begun        bool
+	nowMs        int64
 	// The lowest ids so far of tracks that we can read. Enhanced RTMP only recommends that there be a track 0.
 	videoTrack, audioTrack byte
 }
 
-const noTrack = math.MaxUint8
+const (
+	noTrack = math.MaxUint8
+	// maxUnconfigured is about 2 s.
+	maxUnconfigured = 100
+)
 
 func newTagReader() tagReader { return tagReader{videoTrack: noTrack, audioTrack: noTrack} }
 
@@ -143,7 +149,14 @@ func (r *tagReader) audio(t tag, msg *rawmessage.Message) (f mpegts.Frame, err e
 		if r.aac.FrameLengthFlag {
 			return f, errors.New("AAC with frames of 960 samples does not fit MPEG-TS; send frames of 1,024")
 		}
-	case t.packet == packetFrame && r.aac != nil:
+	case t.packet != packetFrame:
+	case len(t.payload) > 1 && t.payload[0] == 0xff && t.payload[1]&0xf6 == 0xf0: // Some encoders leave the ADTS header on.
+		f.PTS, f.Data = r.stamp(msg), t.payload
+	case r.aac == nil:
+		if r.unconfigured++; r.unconfigured > maxUnconfigured {
+			return f, errors.New("the AAC has no sequence header, so it cannot be decoded; have the encoder send one first")
+		}
+	default:
 		f.PTS = r.stamp(msg)
 		// ADTS names the core of HE-AAC, which is AAC-LC. Decoders find the rest by themselves.
 		f.Data, err = mpeg4audio.ADTSPackets{{

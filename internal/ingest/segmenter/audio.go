@@ -12,6 +12,8 @@ const (
 	adtsHeaderBytes = 7
 	// maxAudioFrames is 20 s at 96 kHz, and at most 16 MiB.
 	maxAudioFrames = 2000
+	// maxAudioNoise is twice the largest frame.
+	maxAudioNoise = 16 << 10
 )
 
 var sampleRates = [16]ticks{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
@@ -40,7 +42,11 @@ type audioTrack struct {
 	due ticks
 	// unplaced counts the frames in a row that do not say which speaker each channel is for.
 	unplaced int
+	// noise counts the bytes since the last frame.
+	noise int
 }
+
+var errNotADTS = errors.New("the audio is labelled AAC, but is not AAC in ADTS; send that")
 
 var errLayout = errors.New("players cannot tell this AAC's channel layout; send mono, stereo, or 5.1 with back speakers (for ffmpeg, -ac 2 or -ac 6)")
 
@@ -105,12 +111,15 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 		f, size := readADTS(data)
 		// After a loss the PES packet may start inside a frame, where one header may be chance.
 		if searching = size == 0 || searching && !framed(data); searching {
-			data = data[1:]
+			if data, a.noise = data[1:], a.noise+1; a.noise > maxAudioNoise {
+				return errNotADTS
+			}
 			continue
 		}
 		if size > len(data) {
 			break
 		}
+		a.noise = 0
 		if a.unplaced++; placed(data[:size]) {
 			a.unplaced = 0
 		} else if a.unplaced > 2 { // Fewer may be damage.

@@ -13,6 +13,8 @@ import (
 const (
 	// patience is for how many messages each waits for the next, after one went on with the frame of the one before.
 	patience = 1000
+	// maxBarren is how many messages in a row may lack a picture.
+	maxBarren = 100
 	// releaseAfter is how much audio shows that nothing is to follow the frames that wait.
 	releaseAfter = 400 * ms
 )
@@ -39,6 +41,8 @@ type framer struct {
 	timed    mpegts.Time
 	since    int64
 	interval int64
+	// barren counts the messages since the last picture.
+	barren int
 	// keyLost says that the last keyframe was dropped.
 	keyLost bool
 	// silence is how much audio has come since the last message.
@@ -58,6 +62,12 @@ func (s *Segmenter) addMessage(codec mpegts.Codec, in mpegts.Frame) error {
 		if err := s.releaseFrames(); err != nil {
 			return err
 		}
+	}
+	if in.Damaged && s.OnDamage != nil {
+		s.OnDamage()
+	}
+	if f.barren++; f.barren > maxBarren && !f.splitter.Pictured() {
+		return fmt.Errorf("the video is labelled %s, but no picture of that codec is in it", codec)
 	}
 	data, begins := in.Data, len(f.data)
 	stamped := picture{codec: codec, pts: in.PTS, dts: in.DTS}
@@ -132,6 +142,7 @@ func (s *Segmenter) addPicture(data []byte) (err error) {
 	if p.Unit, err = s.video.sequence.Complete(h26x.Codec(p.codec), data); p.Data == nil {
 		return err
 	}
+	f.barren = 0
 	// Workers agree on HEVC that lacks a frame, but not always on a frame that lacks a part. H.264's decoder conceals either.
 	dropped := p.damaged && p.codec == mpegts.HEVC
 	if p.Key {

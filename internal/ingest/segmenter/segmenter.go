@@ -31,6 +31,8 @@ type Segmenter struct {
 	// Charge, if set, is told how many bytes the segmenter is about to hold in all, and may refuse.
 	// A chunk counts until emit returns.
 	Charge func(bytes int) error
+	// OnDamage, if set, is called for each video frame of which a part is known to be missing.
+	OnDamage func()
 
 	emit    func(Chunk) error
 	framer  framer

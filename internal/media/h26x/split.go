@@ -40,6 +40,9 @@ func (s *Splitter) Next(codec Codec, data []byte) int {
 	}
 }
 
+// Pictured reports whether a slice has been seen since Next last found a picture.
+func (s *Splitter) Pictured() bool { return s.pictured }
+
 // leads reports whether the unit belongs to the picture after it.
 func (n nal) leads(codec Codec) bool {
 	if role := n.role(codec); role.isSet() || role == roleDelimiter {

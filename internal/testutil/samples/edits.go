@@ -90,6 +90,32 @@ func withSecondSPS(t testing.TB, flv []byte) []byte {
 	return writeTags(tags)
 }
 
+// withoutAACHeader drops the AAC's configuration, and may put that in each frame instead.
+func withoutAACHeader(adts bool) edit {
+	return func(_ testing.TB, flv []byte) []byte {
+		tags := slices.DeleteFunc(readTags(flv), func(t tag) bool { return t.kind == audioTag && t.body[1] == 0 })
+		for i, t := range tags {
+			if size := len(t.body) + 5; t.kind == audioTag && adts {
+				tags[i].body = slices.Insert(t.body, 2, 0xff, 0xf1, 0x4c, 0x40|byte(size>>11), byte(size>>3), byte(size<<5)|0x1f, 0xfc)
+			}
+		}
+		return writeTags(tags)
+	}
+}
+
+// mislabelled fills the video or the audio of MPEG-TS with something else.
+func mislabelled(video bool) edit {
+	return func(t testing.TB, stream []byte) []byte {
+		info, err := mpegts.Scan(stream)
+		require.NoError(t, err)
+		tracks := map[bool][]mpegts.Frame{true: info.Video.Frames(), false: info.Audio.Frames()}
+		for i, f := range tracks[video] {
+			tracks[video][i].Data = bytes.Repeat([]byte{0x56}, len(f.Data))
+		}
+		return mpegts.Write(info.Video.Codec, tracks[true], tracks[false])
+	}
+}
+
 type frameEdit = func(mpegts.Codec, []mpegts.Frame) []mpegts.Frame
 
 // editFrames changes the video of MPEG-TS, whose frames are in decoding order. Each is written as one PES packet.
@@ -127,6 +153,17 @@ func cutSPS(count int) frameEdit {
 		}
 		return video
 	}
+}
+
+// withSubLayerLevel states a level for the lower of two sub-layers in each HEVC sequence parameter set.
+func withSubLayerLevel(_ mpegts.Codec, video []mpegts.Frame) []mpegts.Frame {
+	const twoSubLayers, flagsAt = "\x00\x00\x01\x42\x01\x02", 21 // With the three bytes that x265 has to escape.
+	for i, f := range video {
+		if at := bytes.Index(f.Data, []byte(twoSubLayers)) + flagsAt; at >= flagsAt {
+			video[i].Data = slices.Concat(f.Data[:at], []byte{0x40, 0, f.Data[at-1]}, f.Data[at+2:])
+		}
+	}
+	return video
 }
 
 // withSEI puts a message before the only slice of each keyframe.

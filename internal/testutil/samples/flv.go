@@ -26,7 +26,7 @@ const (
 	// videoHeaderBytes come before a frame's units. The last three are its composition offset.
 	videoHeaderBytes = 5
 
-	videoTag, commandMessage = 9, 20
+	audioTag, videoTag, commandMessage = 8, 9, 20
 )
 
 // A tag is one message of an FLV file.

@@ -77,7 +77,7 @@ var Quirks = []Quirk{
 	quirk("cut-vui.ts", avc, editFrames(cutSPS(2))),
 	quirk("two-sps.flv", avc, withSecondSPS),
 	quirk("scaling-lists.flv", avc+":cqm=jvt:nal-hrd=vbr -maxrate 500k -bufsize 500k -g 60", nil),
-	quirk("hevc-sub-layers.ts", hevc+":temporal-layers=1:scaling-list=default", nil),
+	quirk("hevc-sub-layers.ts", hevc+":temporal-layers=1:scaling-list=default", editFrames(withSubLayerLevel)),
 
 	// Frames that do not match messages one to one.
 	quirk("field-pictures.ts", numbered+x264, inFields(1)),
@@ -105,8 +105,12 @@ var Quirks = []Quirk{
 	quirk("one-picture.ts", avc, nil).paused(1, QuirkFrames, 999),
 
 	// Tracks that cannot be used.
-	quirk("dvb-ac3.ts", avc+" -c:a ac3 -mpegts_flags system_b", nil).refused("AC-3"),
-	quirk("dvb-eac3.ts", avc+" -c:a eac3 -mpegts_flags system_b", nil).refused("E-AC-3"),
+	quirk("dvb-ac3.ts", avc+" -c:a ac3 -mpegts_flags system_b", nil).refused("AC-3 is not supported"),
+	quirk("dvb-eac3.ts", avc+" -c:a eac3 -mpegts_flags system_b", nil).refused("E-AC-3 is not supported"),
+	quirk("mislabelled-audio.ts", avc, mislabelled(false)).refused("not AAC in ADTS"),
+	quirk("mislabelled-video.ts", avc, mislabelled(true)).refused("no picture of that codec"),
+	quirk("aac-without-header.flv", avc, withoutAACHeader(false)).refused("no sequence header"),
+	quirk("aac-in-adts.flv", avc, withoutAACHeader(true)),
 	quirk("ac3-beside-aac.ts", avc+twoTracks+"-c:a:0 ac3 -mpegts_flags system_b", nil),
 	quirk("mp2-beside-aac.ts", avc+twoTracks+"-c:a:0 mp2", nil),
 	quirk("mpeg2-beside-h264.ts", avc+" -map 0:v -map 0:v -map 1:a -c:v:0 mpeg2video", nil),
