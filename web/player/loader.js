@@ -17,6 +17,7 @@ import { verifySegment } from "./proof.js";
 
 class Refusal extends Error {}
 
+const heldReloads = 2;
 const utf8 = new TextDecoder();
 
 /** @param {string} playlistURL */
@@ -110,12 +111,16 @@ export function verifyingLoader(source) {
      */
     async #playlist(at, path) {
       const held = path.includes("_HLS_msn=");
-      try {
-        return await this.#download(at, path, { held });
-      } catch (error) {
+      for (let left = heldReloads; ; ) {
+        try {
+          return await this.#download(at, path, { held });
+        } catch (error) {
+          if (!(error instanceof Silence && held)) throw error;
+        }
         // A late segment is no reason to leave a gateway. A reload that does not block tells it from a dead one.
-        if (error instanceof Silence && held) return this.#download(at, path.split("?")[0], { silenceMs: 1500 });
-        throw error;
+        const playlist = await this.#download(at, path.split("?")[0], { silenceMs: 1500 });
+        // Given nothing new, hls.js would look again only once a second.
+        if (--left === 0) return playlist;
       }
     }
 

@@ -24,6 +24,8 @@ const (
 	// It gives up a request after requestSilence, and the plain reload that follows a blocking one after recheckSilence.
 	requestSilence = 2500 * time.Millisecond
 	recheckSilence = 1500 * time.Millisecond
+	// heldReloads is how often it blocks on a late segment before it polls.
+	heldReloads = 2
 	// Any request but a blocking reload is also made at the next gateway after hedgeAfter.
 	hedgeAfter  = 500 * time.Millisecond
 	maxAttempts = 4
@@ -167,12 +169,18 @@ func (p *player) reloadPlaylists(ctx context.Context) {
 }
 
 // reload does not take a late segment for a dead gateway: a plain reload tells them apart.
-func (p *player) reload(wait *proof.Position) int {
+func (p *player) reload(wait *proof.Position) (status int) {
 	r := p.playlists
-	deadline := r.Clock.Now() + requestSilence
-	status := r.playlist(wait, deadline)
-	if now := r.Clock.Now(); status == 0 && wait != nil && now >= deadline {
-		return r.playlist(nil, now+recheckSilence)
+	for range heldReloads {
+		deadline := r.Clock.Now() + requestSilence
+		status = r.playlist(wait, deadline)
+		now := r.Clock.Now()
+		if status != 0 || wait == nil || now < deadline {
+			break
+		}
+		if status = r.playlist(nil, now+recheckSilence); status != http.StatusOK || r.end > *wait {
+			break
+		}
 	}
 	return status
 }

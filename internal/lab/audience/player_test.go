@@ -11,6 +11,7 @@ import (
 	"os"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -31,7 +32,7 @@ func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 	}
 	for _, want := range []string{
 		fmt.Sprintf("silenceMs = %d,", requestSilence.Milliseconds()), fmt.Sprintf(`path.split("?")[0], { silenceMs: %d })`, recheckSilence.Milliseconds()),
-		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()),
+		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()), fmt.Sprintf("heldReloads = %d;", heldReloads),
 		fmt.Sprintf("maxAttempts = %d;", maxAttempts), fmt.Sprintf("retryMs = %d;", offAirRetry.Milliseconds()),
 		fmt.Sprintf("initialLiveManifestSize: %d,", initialSegments), fmt.Sprintf("maxLiveSyncPlaybackRate: %v,", catchUpRate),
 	} {
@@ -138,4 +139,28 @@ func TestFadingConnSendsItsBudgetAndNoEnd(t *testing.T) {
 	got, err := io.ReadAll(far)
 	require.Equal(t, "abcde", string(got))
 	require.ErrorIs(t, err, os.ErrDeadlineExceeded)
+}
+
+func TestPlayerBlocksAgainOnALateSegment(t *testing.T) {
+	t.Parallel()
+	a, _ := twoGateways(t, 2)
+	var asked []bool
+	var mu sync.Mutex
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		asked = append(asked, r.FormValue("_HLS_msn") != "")
+		turn := len(asked)
+		mu.Unlock()
+		if turn == 1 {
+			<-r.Context().Done()
+		}
+		fmt.Fprintf(w, "#EXTM3U\n#EXTINF:2,\n720p/0-%s.ts\n", hash)
+	}))
+	defer server.Close()
+	a.gateways[0].address = strings.TrimPrefix(server.URL, "http://")
+	p := newPlayer(a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0), rand.New(rand.NewPCG(1, 1)))
+	require.Equal(t, http.StatusOK, p.reload(new(proof.Position(1))))
+	mu.Lock()
+	defer mu.Unlock()
+	require.Equal(t, []bool{true, false, true}, asked)
 }
