@@ -67,6 +67,9 @@ func Run(ctx context.Context, part Part) (err error) {
 	if m.scenario, err = scenario.Saved(part.RunDir); err != nil {
 		return err
 	}
+	if !m.scenario.RealVideo() {
+		calmMonitor()
+	}
 	m.costs, m.poison = m.scenario.Costs(), m.scenario.Poison()
 	if m.gang, err = openGang(part); err != nil {
 		return err
