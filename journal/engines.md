@@ -37,7 +37,7 @@ group of pictures releases references that the decoder never had, which `explode
 found it. Now ffmpeg runs with `-xerror` alone, and any other error in its log fails the run, as does a wrong count of frames.
 
 The cost is that one damaged frame makes a gap of its whole segment. Publishing the concealed picture would
-be kinder to viewers, but a referee may not convict on such a source, so nothing could vouch for the output.
+be kinder to viewers, but a referee may not convict on such a source, so nothing could vouch for the output. [Concealment](concealment.md) has since replaced this.
 
 ## Which bytes are right
 

@@ -26,7 +26,7 @@ func (r *tagReader) video(codec mpegts.Codec, t tag, msg *rawmessage.Message) (_
 	}
 	f.DTS = r.stamp(msg)
 	f.PTS = f.DTS.Add(int64(offsetMs) * mpegts.TicksPerMs)
-	f.Data, f.Damaged = annexB(t.payload, r.lengthBytes)
+	annexB(&f, t.payload, r.lengthBytes)
 	return codec, f, nil
 }
 
@@ -60,27 +60,29 @@ func (r *tagReader) config(codec mpegts.Codec, record []byte) (sets []byte, err 
 	return sets, nil
 }
 
-// annexB replaces the length before each unit by a start code. With the usual four bytes, it needs no copy.
+// annexB sets f's data to the frame, with a start code in place of the length before each unit.
+// With the usual four bytes, it needs no copy.
 // A length that overruns the frame is damage, and the unit gets all that is left.
-func annexB(frame []byte, lengthBytes int) (out []byte, damaged bool) {
+func annexB(f *mpegts.Frame, frame []byte, lengthBytes int) {
 	if lengthBytes == 0 {
 		lengthBytes = 4 // No record came: the parameter sets are in the frames.
 	}
 	if hasStartCodes(frame, lengthBytes) {
-		return frame, false
+		f.Data = frame
+		return
 	}
 	for rest := frame; len(rest) >= lengthBytes; {
 		end := lengthBytes + number(rest[:lengthBytes])
-		end, damaged = min(end, len(rest)), end > len(rest)
+		end, f.Damaged = min(end, len(rest)), end > len(rest)
+		f.LastUnit = end - lengthBytes
 		if lengthBytes == 4 {
 			binary.BigEndian.PutUint32(rest, 1)
-			out = frame[:len(out)+end]
+			f.Data = frame[:len(f.Data)+end]
 		} else if end > lengthBytes {
-			out = append(append(out, 0, 0, 0, 1), rest[lengthBytes:end]...)
+			f.Data = append(append(f.Data, 0, 0, 0, 1), rest[lengthBytes:end]...)
 		}
 		rest = rest[end:]
 	}
-	return out, damaged
 }
 
 // hasStartCodes reports whether an encoder has left its frame in Annex B: it begins like that, and its lengths do not add up.

@@ -82,8 +82,10 @@ func (s *Segmenter) addMessage(codec mpegts.Codec, in mpegts.Frame) error {
 	} else {
 		f.next = stamped
 	}
+	// Most of a frame is its last unit, which need not be searched if its length is known.
+	unsearched := max(in.LastUnit-h26x.HeadBytes, 0)
 	for used := begins == 0; ; {
-		end := f.splitter.Next(h26x.Codec(codec), data)
+		end := f.splitter.Next(h26x.Codec(codec), data[:max(len(data)-unsearched, 0)])
 		if end < 0 {
 			break
 		}

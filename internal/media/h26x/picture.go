@@ -90,7 +90,8 @@ func activeSPS(codec Codec, sequences, pictures []nal, first nal) (sps, error) {
 				id = p.sps
 			}
 		}
-		for _, unit := range slices.Backward(sequences) {
+		const ids = 32 // Any more only repeat one.
+		for _, unit := range slices.Backward(sequences[max(0, len(sequences)-ids):]) {
 			if s, err := readSPS(codec, unit); err == nil && s.id == id {
 				return s, nil
 			}

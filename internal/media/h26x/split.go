@@ -2,6 +2,9 @@ package h26x
 
 import "bytes"
 
+// HeadBytes is how much of a unit a Splitter needs: its header, and the first bit of a slice.
+const HeadBytes = 3
+
 // A Splitter finds where one picture ends in Annex B data, which may come in pieces of any size. Its zero value is ready.
 type Splitter struct {
 	scanned int
@@ -12,7 +15,6 @@ type Splitter struct {
 
 // Next returns where the second picture begins, or -1 if that has not come. It reads only what has been added since it last returned -1.
 func (s *Splitter) Next(codec Codec, data []byte) int {
-	const headBytes = 3 // A unit's header, and the first bit of a slice.
 	for {
 		found := bytes.Index(data[s.scanned:], startCode[1:])
 		if found < 0 {
@@ -21,7 +23,7 @@ func (s *Splitter) Next(codec Codec, data []byte) int {
 		}
 		at := s.scanned + found
 		unit := nal(data[at+3:])
-		if len(unit) < headBytes {
+		if len(unit) < HeadBytes {
 			s.scanned = at
 			return -1
 		}

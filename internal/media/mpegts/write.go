@@ -24,6 +24,8 @@ type Frame struct {
 	Untimed bool
 	// Damaged marks video from an encoder of which a part is known to be missing.
 	Damaged bool
+	// LastUnit, if not 0, is the length of the last NAL unit, which its container gave. No other begins within it.
+	LastUnit int
 }
 
 // Write makes a segment of one program. Either track may be empty, and each is in decoding order.

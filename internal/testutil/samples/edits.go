@@ -3,6 +3,8 @@ package samples
 import (
 	"bytes"
 	"encoding/binary"
+	"hash/crc32"
+	"math/bits"
 	"os"
 	"slices"
 	"testing"
@@ -204,6 +206,30 @@ func astride(_ mpegts.Codec, video []mpegts.Frame) []mpegts.Frame {
 	}
 	video[len(video)-1].Data = slices.Concat(tail, video[len(video)-1].Data)
 	return video
+}
+
+// withoutDescriptors gives a private tag to those in ffmpeg's program map that begin so.
+func withoutDescriptors(starts ...string) edit {
+	const pmtStart, sectionAt = "\x47\x50\x00", 5
+	return func(t testing.TB, stream []byte) []byte {
+		for packet := range slices.Chunk(stream, mpegts.PacketBytes) {
+			if !bytes.HasPrefix(packet, []byte(pmtStart)) {
+				continue
+			}
+			section := packet[sectionAt:][:packet[sectionAt+2]-1] // Less its checksum.
+			for _, start := range starts {
+				require.Contains(t, string(section), start)
+				section[bytes.Index(section, []byte(start))] = 0x80
+			}
+			// MPEG's checksum is that of package crc32, with every bit in the opposite order and no last inversion.
+			mirrored := make([]byte, len(section))
+			for i, b := range section {
+				mirrored[i] = bits.Reverse8(b)
+			}
+			binary.BigEndian.PutUint32(packet[sectionAt+len(section):], bits.Reverse32(^crc32.ChecksumIEEE(mirrored)))
+		}
+		return stream
+	}
 }
 
 func keepPackets(stream []byte, keep func(pid uint16, starts bool) bool) (kept []byte) {

@@ -105,8 +105,9 @@ var Quirks = []Quirk{
 	quirk("one-picture.ts", avc, nil).paused(1, QuirkFrames, 999),
 
 	// Tracks that cannot be used.
-	quirk("dvb-ac3.ts", avc+" -c:a ac3 -mpegts_flags system_b", nil).refused("AC-3 is not supported"),
-	quirk("dvb-eac3.ts", avc+" -c:a eac3 -mpegts_flags system_b", nil).refused("E-AC-3 is not supported"),
+	quirk("dvb-ac3.ts", avc+" -c:a ac3 -mpegts_flags system_b", withoutDescriptors("\x05\x04AC-3")).refused("AC-3 is not supported"),
+	quirk("unlabelled-ac3.ts", avc+" -c:a ac3 -mpegts_flags system_b", withoutDescriptors("\x05\x04AC-3", "\x6a")).refused("AC-3 is not supported"),
+	quirk("dvb-eac3.ts", avc+" -c:a eac3 -mpegts_flags system_b", withoutDescriptors("\x05\x04EAC3")).refused("E-AC-3 is not supported"),
 	quirk("mislabelled-audio.ts", avc, mislabelled(false)).refused("not AAC in ADTS"),
 	quirk("mislabelled-video.ts", avc, mislabelled(true)).refused("no picture of that codec"),
 	quirk("aac-without-header.flv", avc, withoutAACHeader(false)).refused("no sequence header"),
