@@ -29,3 +29,6 @@ func Designs(t testing.TB) []Design {
 		{"pipes-by-load", with(overPipes), []int{4}},
 	}
 }
+
+// Installed returns the engine as a worker would run it.
+func Installed(t testing.TB) Engine { return installed(t) }
