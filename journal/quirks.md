@@ -14,7 +14,7 @@ Twelve files, each standing for a kind of trouble that users of other live serve
 | DVB's AC-3 | On air in silence | Refused by name |
 | Interlaced; full range; HDR | Combed; right; not declared | Clean; right; declared |
 
-The tests make 44 streams of these kinds, and 39 of them failed. [Damage](concealment.md) and [pauses](pauses.md) have pages of their own.
+Of 44 streams of these kinds that the tests make, 39 failed before. [Damage](concealment.md) and [pauses](pauses.md) have pages of their own.
 
 ## Where each repair lives
 

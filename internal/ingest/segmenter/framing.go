@@ -146,7 +146,8 @@ func (s *Segmenter) addPicture(data []byte) (err error) {
 	}
 	f.barren = 0
 	// Workers agree on HEVC that lacks a frame, but not always on a frame that lacks a part. H.264's decoder conceals either.
-	dropped := p.damaged && p.codec == mpegts.HEVC
+	// A second damaged keyframe in a row is kept, or a lossy link might never show a picture.
+	dropped := p.damaged && p.codec == mpegts.HEVC && (!p.Key || !f.keyLost)
 	if p.Key {
 		f.keyLost = dropped
 	}

@@ -14,7 +14,7 @@ type retimer struct {
 	// last is the frame before, as it came, and top the highest order so far.
 	last picture
 	top  int64
-	// offset is from the last keyframe's decoding to its display. varied says that another frame has had a different one.
+	// offset is from decoding to display, in the last keyframe that passed as it came. varied says that another frame has had a different one.
 	offset int64
 	varied bool
 	// doubted says that frames have been held on suspicion alone, which is done once.
@@ -60,7 +60,9 @@ func (r *retimer) add(p picture, emit func(picture) error) error {
 		r.active, r.left = r.active && r.faulted, nil
 	}
 	if p.Key {
-		r.offset, r.faulted = p.pts.Sub(p.dts), false
+		if r.faulted = false; !r.active && !p.untimed {
+			r.offset = p.pts.Sub(p.dts)
+		}
 	}
 	if jumped {
 		r.lastDTS = p.dts.Add(-1)

@@ -13,6 +13,8 @@ const (
 	// maxNoiseBytes is how much a Reader skips in search of a packet, and maxUnmappedBytes of a PMT.
 	maxNoiseBytes    = 64 << 10
 	maxUnmappedBytes = 8 << 20
+	// A track is scrambled once maxScrambled packets are marked so. It takes scrambledWeight clear ones to make up for one.
+	maxScrambled, scrambledWeight = 8, 16
 )
 
 // A Reader takes a live stream apart, in pieces of any size. Where Scan refuses, it carries on:
@@ -49,6 +51,8 @@ type assembly struct {
 	filling bool
 	// padded says that the last packet had room to spare, and so ended its PES packet.
 	padded bool
+	// scrambled rises with each packet that is marked so, and falls with each other.
+	scrambled int
 }
 
 // continuity follows the packets of one PID.
@@ -148,8 +152,13 @@ func (r *Reader) assign(a *assembly, t *Track) error {
 
 func (r *Reader) assemble(a *assembly, p packet) error {
 	if p[3]&0xc0 != 0 {
-		return errors.New("the stream is scrambled")
+		// A few such packets are damage, and are treated as lost.
+		if a.scrambled += scrambledWeight; a.scrambled > maxScrambled*scrambledWeight {
+			return errors.New("the stream is scrambled")
+		}
+		return nil
 	}
+	a.scrambled = max(a.scrambled-1, 0)
 	repeat, lost := a.next(p)
 	if repeat {
 		return nil

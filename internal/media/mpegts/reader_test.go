@@ -43,3 +43,13 @@ func TestANewFrameMayReuseTheCounter(t *testing.T) {
 	}
 	require.Len(t, readFrames(t, slices.Concat(one(0), one(3000))), 2)
 }
+
+func TestATrackThatStaysScrambledIsRefused(t *testing.T) {
+	stream := slices.Clone(clip.Segment(0))
+	for at := 2 * mpegts.PacketBytes; at < len(stream); at += mpegts.PacketBytes {
+		stream[at+3] |= 0x80
+	}
+	reader := mpegts.Reader{OnFrame: func(mpegts.Codec, mpegts.Frame) error { return nil }}
+	_, err := reader.Write(stream)
+	require.ErrorContains(t, err, "scrambled")
+}

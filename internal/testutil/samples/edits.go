@@ -258,3 +258,13 @@ func losePackets(_ testing.TB, stream []byte) []byte {
 		return pid != videoPID || starts || frame != 9 && frame != 41 && frame != 73
 	})
 }
+
+// scrambleOnePacket marks as scrambled a video packet that is a quarter of the way in.
+func scrambleOnePacket(_ testing.TB, stream []byte) []byte {
+	at := len(stream) / 4 / mpegts.PacketBytes * mpegts.PacketBytes
+	for !bytes.HasPrefix(stream[at:], []byte{0x47, 0x01, 0x00}) {
+		at += mpegts.PacketBytes
+	}
+	stream[at+3] |= 0x80
+	return stream
+}

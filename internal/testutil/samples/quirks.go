@@ -85,6 +85,7 @@ var Quirks = []Quirk{
 	quirk("slices-apart.flv", avc+":slices=3", slicesApart),
 	quirk("start-codes.flv", avc, editTags((*tag).useStartCodes)),
 	quirk("frames-together.ts", avc+" -bf 0 -x264-params bframes=0", editFrames(together)),
+	quirk("b-frames-together.ts", avc, editFrames(together)),
 	quirk("frames-astride.ts", hevc, editFrames(astride)),
 
 	// A damaged or lost frame.
@@ -93,6 +94,7 @@ var Quirks = []Quirk{
 	quirk("one-garbled-header.flv", avc, editPicture(41, func(t *tag) { copy(t.body[videoHeaderBytes+5:], "\x00\x01\x01\xff") })).damaged(36, 120),
 	quirk("one-lost-frame.ts", avc, editFrames(without(41))).damaged(36, 100),
 	quirk("one-lost-frame-hevc.ts", hevc, editFrames(without(41))).damaged(36, 100),
+	quirk("one-scrambled-packet.ts", avc, scrambleOnePacket).damaged(0, 120),
 	quirk("lost-packets.ts", avc, losePackets).damaged(0, 100),
 	quirk("lost-packets-hevc.ts", hevc, losePackets).damaged(0, 100),
 

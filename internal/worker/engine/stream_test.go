@@ -103,6 +103,7 @@ func streamCases(t *testing.T) (cases []streamCase) {
 	video := scan(t, generate(t, "-t 2 -an -c:v libx265 -preset ultrafast -x265-params log-level=none:keyint=20:bframes=3:b-adapt=0:scenecut=0:repeat-headers=1")).Video.Frames()
 	video = video[1+slices.IndexFunc(video[1:], func(f mpegts.Frame) bool { return f.Key }):]
 	add("HEVC in open groups", mpegts.Write(mpegts.HEVC, video, nil), 5, 30)
+	add("video that pauses twice", generate(t, `-t 2 -c:v libx264 -bf 0 -vf trim=end=2,select=lt(n\,4)+between(n\,25\,30) -fps_mode passthrough`), 1, 9)
 	noise, frames := filler.Source(1, 1, 200_000, 2000)
 	return append(cases,
 		streamCase{"builtin/filler", Builtin, builtin{}, expect(t, Builtin, noise, 0, frames)},
