@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math"
+	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
@@ -14,8 +15,8 @@ import (
 )
 
 const (
-	// The fleet and the process's lag are sampled this many times for each reading.
-	samplesPerReading = 5
+	// The fleet and the process's lag are sampled this often.
+	sampleEvery = 50 * time.Millisecond
 	// segmentTime is how long a channel's segments usually are.
 	segmentTime = 2 * time.Second
 	// slowCore is what a slow machine's core is worth, in nominal ones.
@@ -24,27 +25,52 @@ const (
 	storeShare = 13.0 / 16
 )
 
+// A sampler averages what moves faster than readings are taken.
+type sampler struct {
+	mu sync.Mutex
+	// fleet is the last sample, but has the sum of all samples' Waiting.
+	fleet   scheduler.Fleet
+	lag     time.Duration
+	samples int
+}
+
+// sample waits for the scheduler's lock, which in overload can take longer than a reading should.
+func (s *sampler) sample(g *gateway) {
+	g.mu.Lock()
+	fleet := g.scheduler.Fleet()
+	g.mu.Unlock()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	fleet.Waiting += s.fleet.Waiting
+	s.fleet, s.lag, s.samples = fleet, s.lag+time.Duration(g.lag.Load()), s.samples+1
+}
+
+// take returns the fleet, the mean number of segments that waited for it, and the mean lag. With no sample at all, the lag is a whole reading.
+func (s *sampler) take() (fleet scheduler.Fleet, waiting float64, lag time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.samples == 0 {
+		return s.fleet, 0, admission.ObserveEvery
+	}
+	fleet, waiting, lag = s.fleet, float64(s.fleet.Waiting)/float64(s.samples), s.lag/time.Duration(s.samples)
+	s.fleet.Waiting, s.lag, s.samples = 0, 0, 0
+	return fleet, waiting, lag
+}
+
 // watchLoad gives the admission controller its readings until ctx ends, and tells broadcasters when their channels step down.
 func (g *gateway) watchLoad(ctx context.Context, intake *ingest.Server) {
-	var fleet scheduler.Fleet
-	var lag time.Duration
+	var samples sampler
 	var last admission.Status
-	samples := 0
-	pace.Repeat(ctx, admission.ObserveEvery/samplesPerReading, func() {
-		g.mu.Lock()
-		sample := g.scheduler.Fleet()
-		g.mu.Unlock()
-		sample.Waiting += fleet.Waiting
-		fleet, lag = sample, lag+time.Duration(g.lag.Load())
-		if samples++; samples < samplesPerReading {
-			return
+	go pace.Repeat(ctx, sampleEvery, func() { samples.sample(g) })
+	pace.Repeat(ctx, admission.ObserveEvery, func() {
+		fleet, waiting, lag := samples.take()
+		if stuck := g.cores.Lag(time.Now()); stuck > admission.ObserveEvery {
+			lag = max(lag, stuck)
 		}
 		readings := [admission.Resources]admission.Reading{
-			admission.Fleet: readFleet(fleet, last.Carried()), admission.CPU: g.readCPU(lag / samplesPerReading),
-			admission.Memory: g.readMemory(),
+			admission.Fleet: readFleet(fleet, waiting/float64(max(last.Carried(), 1))), admission.CPU: g.readCPU(lag),
+			admission.Link: g.link.read(lag, g.peerSilence.Load() > peerTicks), admission.Memory: g.readMemory(),
 		}
-		readings[admission.Link] = g.link.read(readings[admission.CPU].Delay, g.peerSilence.Load() > peerTicks)
-		samples, fleet, lag = 0, scheduler.Fleet{}, 0
 		was := last
 		g.admission.with(func(a *admission.Controller, now time.Time) {
 			a.Observe(now, readings)
@@ -55,14 +81,14 @@ func (g *gateway) watchLoad(ctx context.Context, intake *ingest.Server) {
 	})
 }
 
-// readFleet finds the mean wait for a worker from how many segments are waiting, by Little's law.
-func readFleet(fleet scheduler.Fleet, channels int) admission.Reading {
+// readFleet finds the mean wait for a worker from how many segments are waiting for each channel, by Little's law.
+func readFleet(fleet scheduler.Fleet, waiting float64) admission.Reading {
 	if fleet.Capacity == 0 {
 		return admission.Reading{Estimate: math.Inf(1)} // An outage is no overload.
 	}
 	return admission.Reading{
 		Estimate: fleet.Credit, Busy: 1 - fleet.Free/fleet.Capacity,
-		Delay: segmentTime * time.Duration(fleet.Waiting) / time.Duration(samplesPerReading*max(channels, 1)),
+		Delay: time.Duration(waiting * float64(segmentTime)),
 	}
 }
 

@@ -117,7 +117,7 @@ func (c *Controller) Start(now time.Time, ch Channel) *Refusal {
 
 // Check returns the refusal that a channel's next segment is sure to get, if any. It needs nothing of the segment.
 func (c *Controller) Check(now time.Time, ch Channel, starting bool) *Refusal {
-	switch s := c.seats[ch.Name]; {
+	switch s := c.seat(now, ch.Name); {
 	case s == nil:
 		return c.refuse(now, c.judge(ch.Priority, c.typical, starting))
 	case s.level == Refused:
@@ -197,9 +197,19 @@ func (c *Controller) End(name string) {
 	}
 }
 
+// seat returns a channel's seat, if it has one. A new channel that went away has lost its place.
+func (c *Controller) seat(now time.Time, name string) *seat {
+	s := c.seats[name]
+	if s != nil && s.level != Refused && !s.onAir(now) && !s.established() {
+		c.End(name)
+		return nil
+	}
+	return s
+}
+
 // enter returns a channel's seat, and makes one if there is room. A broadcast that does not start here has moved from another gateway.
 func (c *Controller) enter(now time.Time, ch Channel, starting bool) (*seat, *Refusal) {
-	s := c.seats[ch.Name]
+	s := c.seat(now, ch.Name)
 	if s != nil {
 		s.Priority = ch.Priority
 		if s.level != Refused {

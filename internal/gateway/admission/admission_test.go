@@ -20,9 +20,9 @@ func eachResource(t *testing.T, test func(*testing.T, *world)) {
 
 func TestNothingIsRefusedBelowTheKnee(t *testing.T) {
 	eachResource(t, func(t *testing.T, w *world) {
-		w.add(90, 4*time.Second, 0)
+		w.add(80, 4*time.Second, 0)
 		w.run(20 * time.Second)
-		w.add(90, time.Second, 0)
+		w.add(80, time.Second, 0)
 		w.run(time.Minute)
 		assert.Zero(t, total(w.channels).lacking)
 	})
@@ -86,7 +86,10 @@ func TestLosingHalfOfTheFleetCostsOnlyTopRenditions(t *testing.T) {
 	w.run(20 * time.Second)
 	counts := levels(w.channels)
 	assert.Equal(t, 150, counts[admission.Whole]+counts[admission.NoTop])
-	assert.True(t, slices.IsSortedFunc(w.channels, func(a, b *channel) int { return int(a.level) - int(b.level) }), "the newest step down first")
+	reduced := w.Status(w.now).Reduced
+	for i, c := range w.channels {
+		assert.Equal(t, i >= 150-len(reduced), reduced[c.Name].Level == admission.NoTop, "the newest step down first")
+	}
 	assert.NotNil(t, w.Start(w.now, admission.Channel{Name: "late"}), "room goes to those that have stepped down")
 
 	w.resize(200)

@@ -30,33 +30,39 @@ type tuning struct {
 	floor float64
 	// comfortable is how busy it may become when a limit is raised.
 	comfortable float64
-	// shows is how many readings a new channel takes to show in Busy, and leastGrowth the factor by which demand may always grow in that time.
-	shows       int
-	leastGrowth float64
+	// shows is how many readings a new channel takes to show in Busy, and boldness the share by which demand may grow in that time if there is no delay at all.
+	shows    int
+	boldness float64
 	// exact says that its readings estimate the most, and do so even in overload.
 	exact bool
 }
 
 var tunings = [Resources]tuning{
 	Fleet:  {calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.95, exact: true},
-	CPU:    {calm: 15 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second, comfortable: 0.85, shows: 3, leastGrowth: 1.2, floor: 120 * channelCPU},
-	Link:   {calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.88, shows: 9, leastGrowth: 1.1, floor: 25e6},
+	CPU:    {calm: 12 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second, comfortable: 0.9, shows: 3, boldness: 0.4, floor: 120 * channelCPU},
+	Link:   {calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.9, shows: 9, boldness: 0.1, floor: 25e6},
 	Memory: {calm: 1, late: 1, harmful: 1, exact: true},
 }
 
 const (
-	// ObserveEvery is how often Observe must be called. Times are counted in readings, so a pause of the process counts as one.
+	// ObserveEvery is how often Observe must be called.
 	ObserveEvery = 250 * time.Millisecond
+	// A busy process takes its readings late. One that follows a late delay counts for as long as it took, up to this.
+	longestReading = time.Second
+	// A delay of this many times harmful wears patience out twice as fast.
+	severe = 3
 	// A delay must be late for this long before anything is refused.
 	lateFor = time.Second
 	// A change of level takes effect at the channel's next segment, and so shows in the delay only after this long.
 	takesEffect = 2500 * time.Millisecond
-	// A cut takes this share of the demand, and each further one in the same shortage that much more, up to deepestCut.
-	cutShare, deepestCut = 0.1, 0.3
+	// A cut takes this share of the demand for each multiple of a harmful delay, and for each earlier cut in the same shortage, up to deepestCut.
+	cutShare, deepestCut = 0.1, 0.4
+	// The estimates let in no excess that is larger than this share of the demand.
+	largestExcess = 0.3
 	// A demand is in excess if it is this many times what was carried before.
 	excess = 1.1
 	// A cut also has a backlog to clear. Once it has, the limit rises by up to this factor.
-	rebound = 1.3
+	rebound = 1.25
 	// A resource that is less busy than this has plenty of room.
 	plenty = 0.85
 	// movingSlack is how far past the estimate a broadcast may move to a full gateway.
@@ -75,10 +81,12 @@ type gauge struct {
 	// Reading is the last, with Busy and Delay smoothed.
 	Reading
 	at time.Time
+	// usualDelay is the delay over about the last two seconds.
+	usualDelay time.Duration
 	// past has the backlog at the last few readings, oldest first.
 	past [4]float64
-	// These say for how long the delay has been so, without a break.
-	calmFor, lateFor, harmfulFor time.Duration
+	// These say for how long the delay has been so. probeFor is the part of calmFor in which the resource had room.
+	calmFor, probeFor, lateFor, harmfulFor time.Duration
 	// demands has the demand at each reading that has yet to take effect in full, oldest first.
 	demands [takesEffect / ObserveEvery]float64
 	// room is the estimate of the most that channels could have.
@@ -92,6 +100,8 @@ type gauge struct {
 	limit float64
 	// cutAt is when channels were last put down to the limit. It is zero if none have been since the limit was learned.
 	cutAt time.Time
+	// nextCut is when the last has had time to work.
+	nextCut time.Time
 	// excessAt is when a shortage was last traced to new channels.
 	excessAt time.Time
 	// wantedAt is when the resource last kept a channel out or down.
@@ -103,7 +113,7 @@ type gauge struct {
 // or far past the estimate of a gateway that is refusing others.
 func (g *gauge) capacity(starting bool) float64 {
 	switch {
-	case starting || !g.cutAt.IsZero():
+	case starting || !g.cutAt.IsZero() || g.harmfulFor >= lateFor:
 	case g.at.Sub(g.wantedAt) > forgetLimitAfter:
 		return math.Inf(1)
 	default:
@@ -125,12 +135,17 @@ const (
 
 // observe takes a reading.
 func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
+	span := ObserveEvery
+	if g.Delay >= g.late {
+		span = min(max(now.Sub(g.at), span), longestReading)
+	}
 	// One reading can be a pause of any length, so it may at most double a delay that is harmful.
-	r.Delay = (g.Delay + min(r.Delay, 3*max(g.harmful, g.Delay))) / 2
+	r.Delay = (g.Delay + min(r.Delay, severe*max(g.harmful, g.Delay))) / 2
+	latest := r.Busy
 	if r.Busy == 0 {
 		r.Busy = g.Busy
 	} else if g.Busy > 0 {
-		r.Busy = g.Busy + (r.Busy-g.Busy)/3
+		r.Busy = g.Busy + (r.Busy-g.Busy)/4
 	}
 	backlog := r.Delay.Seconds()
 	if g.exact {
@@ -140,16 +155,16 @@ func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
 	g.Reading, g.at, g.past = r, now, [...]float64{g.past[1], g.past[2], g.past[3], backlog}
 	copy(g.demands[:], g.demands[1:])
 	g.demands[len(g.demands)-1] = demand
-	switch g.room = r.Estimate; {
-	case g.exact:
-	case r.Busy == 0:
-		g.room = math.Inf(1)
-	default:
-		g.room = max(r.Estimate, g.demands[len(g.demands)-1-g.shows]*max(1/r.Busy, g.leastGrowth))
+	g.usualDelay += (min(r.Delay, g.late) - g.usualDelay) / 6
+	g.room = g.estimate(max(latest, r.Busy))
+	if g.calmFor, g.probeFor = g.calmFor+ObserveEvery, g.probeFor+ObserveEvery; r.Delay >= g.calm {
+		g.calmFor, g.probeFor = 0, 0
 	}
-	extend(&g.calmFor, r.Delay < g.calm)
-	extend(&g.lateFor, r.Delay >= g.late)
-	extend(&g.harmfulFor, r.Delay >= g.harmful)
+	tally(&g.lateFor, r.Delay >= g.late, span, lateFor)
+	if r.Delay >= severe*g.harmful {
+		span *= 2
+	}
+	tally(&g.harmfulFor, r.Delay >= g.harmful, span, g.patience)
 	steady, mean := slices.Min(g.demands[:]), 0.0
 	for _, d := range g.demands {
 		mean += d / float64(len(g.demands))
@@ -163,36 +178,60 @@ func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
 	case g.lateFor == 0 && g.cuts == 0:
 		g.proven = max(min(g.proven, mean), steady)
 	}
-	if g.lateFor < lateFor || demand <= g.floor {
+	if g.lateFor < lateFor || r.Delay < g.late || demand <= g.floor {
 		return nothing
 	}
 	g.limit, g.wantedAt = min(g.limit, demand), now
 	switch {
-	case draining || now.Sub(g.cutAt) < takesEffect:
+	case draining || now.Before(g.nextCut):
 		return nothing
-	case g.harmfulFor > g.patience:
+	case g.harmfulFor > g.patience && r.Delay >= g.harmful:
 		return stepDown
 	}
 	return shedExcess
 }
 
-func extend(span *time.Duration, goesOn bool) {
-	if *span += ObserveEvery; !goesOn {
-		*span = 0
+// estimate returns the most that channels could have.
+func (g *gauge) estimate(busy float64) float64 {
+	switch {
+	case g.exact:
+		return g.Estimate
+	case busy == 0:
+		return math.Inf(1)
+	}
+	factor := max(g.comfortable/busy, g.quietGrowth())
+	return max(g.Estimate, factor*g.demands[len(g.demands)-1-g.shows])
+}
+
+// quietGrowth returns the factor by which demand may grow on the word of the delay alone. Other programs
+// and viewers can keep a resource busy, and yet give way.
+func (g *gauge) quietGrowth() float64 {
+	if g.Delay >= g.late {
+		return 1
+	}
+	return 1 + g.boldness*max(1-g.usualDelay.Seconds()/g.calm.Seconds(), 0)
+}
+
+// tally counts how much longer something has been so than not, up to a little past enough. A busy process's delay comes and goes.
+func tally(sum *time.Duration, so bool, span, enough time.Duration) {
+	if so {
+		*sum = min(*sum+span, enough+2*ObserveEvery)
+	} else {
+		*sum = max(*sum-ObserveEvery, 0)
 	}
 }
 
 // target returns the demand to cut to, or the same demand if there is no cause to.
 func (g *gauge) target(n need, demand float64) float64 {
-	safe := (1 - cutShare) * g.proven
+	safe := max((1-cutShare)*g.proven, (1-largestExcess)*demand)
 	if g.exact {
 		safe = g.Estimate
 	}
 	switch {
-	case n == stepDown && (g.exact || g.cuts == 0):
+	case n == stepDown && g.exact:
 		return min(safe, demand*(1-cutShare))
 	case n == stepDown:
-		return demand * (1 - min(cutShare*float64(g.cuts+1), deepestCut))
+		return demand * (1 - min(cutShare*(float64(g.cuts)+g.Delay.Seconds()/g.harmful.Seconds()), deepestCut))
 	case g.cuts > 0 && !g.exact && g.harmfulFor == 0:
 		return demand * (1 - cutShare)
 	case g.exact && demand > 1.05*safe, demand > excess*g.proven && !g.exact && g.harmfulFor > 0:
@@ -213,15 +252,15 @@ func (g *gauge) raise(now time.Time, steady float64) {
 	case now.Sub(g.wantedAt) > forgetLimitAfter:
 		g.limit, g.cutAt = math.Inf(1), time.Time{}
 		return
-	case g.cuts > 1:
+	case g.cuts > 0:
 		g.limit = max(g.limit, min(rebound*g.limit, (1-cutShare)*g.proven))
 	}
 	if g.Busy > g.comfortable {
-		g.calmFor = min(g.calmFor, time.Second)
+		g.probeFor = min(g.probeFor, time.Second)
 	}
-	g.limit += probe * float64(g.calmFor/ObserveEvery) * g.limit
+	g.limit += probe * float64(g.probeFor/ObserveEvery) * g.limit
 	if now.Sub(g.cutAt) >= takesEffect {
-		g.limit = max(g.limit, steady*min(g.comfortable/cmp.Or(g.Busy, unknownBusy), growth))
+		g.limit = max(g.limit, steady*min(max(g.comfortable/cmp.Or(g.Busy, unknownBusy), math.Sqrt(g.quietGrowth())), growth))
 		if g.exact && g.Busy < plenty {
 			g.limit = max(g.limit, (steady+g.Estimate)/2) // Other gateways see the same room.
 		}

@@ -26,7 +26,7 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) {
 		if n := g.observe(now, readings[r], c.demand[r]); n != nothing {
 			c.cut(now, r, g.target(n, c.demand[r]), n == stepDown && now.Sub(g.excessAt) > backlogLasts)
 		}
-		probing = probing || !g.cutAt.IsZero()
+		probing = probing || now.Sub(g.wantedAt) <= forgetLimitAfter
 		late = late || g.lateFor > 0 && c.demand[r] > g.floor
 	}
 	if most := outgrown * readings[Memory].Estimate; c.demand[Memory] > most {
@@ -91,6 +91,8 @@ func (c *Controller) cut(now time.Time, r Resource, target float64, established 
 	}
 	if c.demand[r] < before {
 		g.limit, g.cutAt, g.cuts = c.demand[r], now, g.cuts+1
+		// A deep cut has a long backlog to clear.
+		g.nextCut = now.Add(takesEffect + time.Duration((1-c.demand[r]/before)*float64(3*takesEffect)))
 	}
 }
 

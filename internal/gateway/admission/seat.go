@@ -6,7 +6,7 @@ import (
 
 const (
 	// A channel is established once it has been on air for this long with no shortage.
-	// That takes probeFactor times as long while a limit is being probed, since the channel may be the probe.
+	// That takes probeFactor times as long while the gateway is full, since the channel may be one too many.
 	establishedAfter, probeFactor = 8 * time.Second, 8
 	// A channel's cost counts until lapseAfter past the time that its next segment is due. It keeps its place until forgetAfter.
 	lapseAfter, forgetAfter = 3 * time.Second, 30 * time.Second

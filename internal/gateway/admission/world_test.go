@@ -119,9 +119,9 @@ func (w *world) observe(load float64) {
 	readings[admission.Fleet].Estimate, readings[admission.Memory].Estimate = math.Inf(1), math.Inf(1)
 	delay := time.Duration(w.backlog / w.capacity * float64(time.Second))
 	w.worstDelay = max(w.worstDelay, delay)
-	// CPU is measured over half a second, and the link by copies, which begin at a segment's end.
+	// CPU is measured over the last second, and the link by copies, which begin at a segment's end.
 	w.busy = append(w.busy, min((load+w.backlog)/w.capacity, 1))
-	busy := w.busy[max(len(w.busy)-1-[...]int{0, 2, 8, 0}[w.short], 0)]
+	busy := w.busy[max(len(w.busy)-1-[...]int{0, 3, 8, 0}[w.short], 0)]
 	switch w.short {
 	case admission.CPU:
 		delay /= 8 // A segment waits for the CPU several times.

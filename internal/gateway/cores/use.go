@@ -17,8 +17,8 @@ func (u Use) Busy() float64 { return u.Used / max(u.Used+u.Free, 0.01) }
 // A useMeter sums up samples into a Use.
 type useMeter struct {
 	Use
-	span, cpu time.Duration
-	idle      float64
+	span, cpu    time.Duration
+	idle, waited float64
 }
 
 func (m *useMeter) observe(s sample) {
@@ -27,8 +27,13 @@ func (m *useMeter) observe(s sample) {
 	}
 	m.Used = m.cpu.Seconds() / m.span.Seconds()
 	m.Free = max(m.Cores-m.Used, 0)
-	if idle, ok := idleSeconds(); ok {
-		m.Free, m.idle = min(m.Free, max(idle-m.idle, 0)/m.span.Seconds()), idle
+	if idle, waited, ok := readKernel(); ok {
+		free := (idle - m.idle) / m.span.Seconds()
+		// Programs of a lower priority leave no idle time, but give way. That holds until the process waits for a core as long as it runs.
+		if wait := waited - m.waited; wait > 0 {
+			free = max(free, m.Used*(m.cpu.Seconds()/wait-1)/2)
+		}
+		m.Free, m.idle, m.waited = min(m.Free, max(free, 0)), idle, waited
 	}
 	m.span, m.cpu = 0, 0
 }
