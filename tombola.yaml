@@ -41,6 +41,8 @@ gateway:
   # For encoders. SRT is UDP. "" turns either off.
   rtmp: 127.0.0.1:1935
   srt: 127.0.0.1:8890
+  # RTMP over TLS, with tls_cert and tls_key. "" turns it off.
+  rtmps: ""
   # For workers and other gateways.
   link: 127.0.0.1:7200
   # The host:port at which others reach link. "" means link itself.
@@ -56,6 +58,8 @@ gateway:
   auth_webhook: ""
   # A URL that is told of broadcasts, gaps, low funds and convictions. "" means none.
   event_webhook: ""
+  # Signs the requests to both: 24 to 64 random bytes, in base64. "" leaves them unsigned.
+  webhook_secret: ""
 
 # Referees read this section too.
 worker:

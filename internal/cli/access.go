@@ -8,9 +8,9 @@ import (
 	"io/fs"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
-	"github.com/tombola-live/tombola/internal/ledger/client"
 )
 
 // Location holds the flags that say which network a command is for.
@@ -40,11 +40,7 @@ type Access struct {
 }
 
 // A caller is a connection to the ledger under one key.
-type caller struct {
-	*client.Client
-	network *identity.Network
-	id      *identity.Identity
-}
+type caller = manage.Client
 
 // call runs do with the key that --key names, or else with the first of the candidates that exists.
 func (a Access) call(ctx context.Context, do func(context.Context, caller) error, candidates ...string) error {
@@ -67,7 +63,7 @@ func (a Access) call(ctx context.Context, do func(context.Context, caller) error
 	if c := id.Certificate; c != nil && !network.Key.Signs(network.Key, c) {
 		return fmt.Errorf("the %s key belongs to another network than %s", c.Role, a.networkFile())
 	}
-	c := caller{client.New(network, id), network, id}
+	c := manage.New(network, id)
 	defer c.Close()
 	ctx, cancel := context.WithTimeout(ctx, a.Timeout)
 	defer cancel()

@@ -2,10 +2,11 @@ package cli
 
 import (
 	"context"
-	"encoding/hex"
+	"fmt"
 	"io"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -15,42 +16,29 @@ type accountCommands struct {
 	Show     accountShow     `cmd:"" help:"Show an account's balances."`
 	Cap      accountCap      `cmd:"" help:"Set the highest rate that an account pays."`
 	Withdraw accountWithdraw `cmd:"" help:"Take money out, after the unlock period. Needs the owner's key."`
+	List     accountList     `cmd:"" help:"List accounts. Needs the admin key."`
+	Suspend  accountSuspend  `cmd:"" help:"End its channels' broadcasts, and refuse new ones. Needs the admin key."`
+	Resume   accountResume   `cmd:"" help:"Lift a suspension. Needs the admin key."`
+	Delete   accountDelete   `cmd:"" help:"Delete an account that has no channels and no money. Needs the admin key."`
 }
 
 type accountResult struct {
-	Name      string `json:"name"`
-	Owner     string `json:"owner"`
-	KeyFile   string `json:"key_file,omitempty"`
-	RateCap   uint32 `json:"rate_cap"`
-	Deposit   uint64 `json:"deposit"`
-	Reserve   uint64 `json:"reserve"`
-	Escrow    uint64 `json:"escrow"`
-	Unlocking uint64 `json:"unlocking"`
-	Funded    uint64 `json:"funded"`
-	Paid      uint64 `json:"paid"`
-	Refunded  uint64 `json:"refunded"`
-	Withdrawn uint64 `json:"withdrawn"`
+	manage.Account
+	KeyFile string `json:"key_file,omitempty"`
 }
 
 func (r accountResult) Print(w io.Writer) {
-	lines(w, "Account", r.Name, "Owner", r.Owner, "Owner's key file", r.KeyFile, "Rate cap", r.RateCap,
+	lines(w, "Account", r.Name, "State", r.State, "Owner", r.Owner, "Owner's key file", r.KeyFile, "Rate cap", r.RateCap,
 		"Deposit", r.Deposit, "Reserve", r.Reserve, "In escrow", r.Escrow, "Unlocking", r.Unlocking,
 		"Funded in all", r.Funded, "Paid", r.Paid, "Refunded", r.Refunded, "Withdrawn", r.Withdrawn)
 }
 
-func describeAccount(a *tombolav1.Account) accountResult {
-	return accountResult{
-		Name: a.Name, Owner: hex.EncodeToString(a.Owner), RateCap: a.RateCap,
-		Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Unlocking: a.Unlocking,
-		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn,
-	}
-}
-
 func (o Output) printAccount(w io.Writer, a *tombolav1.Account, err error) error {
+	account, err := manage.DescribeAccount(a, err)
 	if err != nil {
 		return err
 	}
-	return o.print(w, describeAccount(a))
+	return o.print(w, accountResult{Account: account})
 }
 
 type accountCreate struct {
@@ -66,13 +54,11 @@ func (c accountCreate) Run(ctx context.Context, w io.Writer) error {
 		if err != nil {
 			return err
 		}
-		account, err := ledger.CreateAccount(ctx, &tombolav1.CreateAccountRequest{Name: string(c.Name), Owner: owner[:], RateCap: c.RateCap})
+		account, err := manage.DescribeAccount(ledger.CreateAccount(ctx, &tombolav1.CreateAccountRequest{Name: string(c.Name), Owner: owner[:], RateCap: c.RateCap}))
 		if err != nil {
 			return err
 		}
-		result := describeAccount(account)
-		result.KeyFile = file
-		return c.print(w, result)
+		return c.print(w, accountResult{account, file})
 	})
 }
 
@@ -96,10 +82,7 @@ func (c accountFund) Run(ctx context.Context, w io.Writer) error {
 	})
 }
 
-type accountShow struct {
-	Name name `arg:"" help:"The account."`
-	Access
-}
+type accountShow struct{ OneAccount }
 
 func (c accountShow) Run(ctx context.Context, w io.Writer) error {
 	return c.asAdminOrOwner(ctx, c.Name, func(ctx context.Context, ledger caller) error {
@@ -133,4 +116,58 @@ func (c accountWithdraw) Run(ctx context.Context, w io.Writer) error {
 		account, err := ledger.WithdrawFunds(ctx, &tombolav1.WithdrawFundsRequest{RequestId: c.ID, Account: string(c.Name), Deposit: c.Deposit, Reserve: c.Reserve})
 		return c.printAccount(w, account, err)
 	})
+}
+
+type accountList struct {
+	Paged
+	Access
+}
+
+type accountsResult manage.Accounts
+
+func (r accountsResult) Print(w io.Writer) {
+	fmt.Fprintln(w, "ACCOUNT\tSTATE\tDEPOSIT\tRESERVE")
+	for _, a := range r.Accounts {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d\n", a.Name, a.State, a.Deposit, a.Reserve)
+	}
+	printNext(w, r.Next)
+}
+
+func (c accountList) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
+		accounts, err := ledger.Accounts(ctx, manage.Page(c.Paged))
+		return c.printOrFail(w, accountsResult(accounts), err)
+	})
+}
+
+// OneAccount holds the flags of a command that only names an account.
+type OneAccount struct {
+	Name name `arg:"" help:"The account."`
+	Access
+}
+
+func (c OneAccount) update(ctx context.Context, w io.Writer, request *tombolav1.UpdateAccountRequest) error {
+	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
+		request.Account = string(c.Name)
+		account, err := ledger.UpdateAccount(ctx, request)
+		return c.printAccount(w, account, err)
+	})
+}
+
+type (
+	accountSuspend struct{ OneAccount }
+	accountResume  struct{ OneAccount }
+	accountDelete  struct{ OneAccount }
+)
+
+func (c accountSuspend) Run(ctx context.Context, w io.Writer) error {
+	return c.update(ctx, w, &tombolav1.UpdateAccountRequest{Suspended: new(true)})
+}
+
+func (c accountResume) Run(ctx context.Context, w io.Writer) error {
+	return c.update(ctx, w, &tombolav1.UpdateAccountRequest{Suspended: new(false)})
+}
+
+func (c accountDelete) Run(ctx context.Context, w io.Writer) error {
+	return c.update(ctx, w, &tombolav1.UpdateAccountRequest{Delete: true})
 }

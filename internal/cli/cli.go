@@ -18,11 +18,13 @@ type commands struct {
 	Dev     devCommand     `cmd:"" help:"Run a whole network on this machine, with a demo channel on air."`
 	Status  statusCommand  `cmd:"" help:"Show waits, channels, workers, convictions and balances."`
 	Console consoleCommand `cmd:"" help:"Serve the same, live and with charts, to a browser."`
+	API     apiCommand     `cmd:"" name:"api" help:"Serve the HTTP API, by which a backend manages accounts and channels."`
+	Token   tokenCommands  `cmd:"" help:"Make, list and revoke the tokens of that API."`
 	Version versionCommand `cmd:"" help:"Print the version."`
 
 	Publish publishCommand  `cmd:"" group:"Broadcasting and watching" help:"Cut and sign an encoder's stream, and send it to the gateways."`
 	Verify  verifyCommand   `cmd:"" group:"Broadcasting and watching" help:"Check a channel's segments against their proofs, as a viewer."`
-	Channel channelCommands `cmd:"" group:"Broadcasting and watching" help:"Create and change channels."`
+	Channel channelCommands `cmd:"" group:"Broadcasting and watching" help:"Create, change and moderate channels."`
 	Account accountCommands `cmd:"" group:"Broadcasting and watching" help:"Create and fund broadcasters' accounts."`
 
 	Worker   workerCommands   `cmd:"" group:"Transcoding" help:"Run a worker, or join, watch or retire one."`

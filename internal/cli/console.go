@@ -24,7 +24,7 @@ func (r consoleResult) Print(w io.Writer) {
 
 func (c consoleCommand) Run(ctx context.Context, w io.Writer) error {
 	return c.asAdmin(ctx, func(_ context.Context, ledger caller) error {
-		view, err := console.Open(console.Config{Network: ledger.network, Admin: ledger.id, Listen: c.Listen, URL: c.URL})
+		view, err := console.Open(console.Config{Network: ledger.Network, Admin: ledger.ID, Listen: c.Listen, URL: c.URL})
 		if err != nil {
 			return err
 		}

@@ -117,7 +117,7 @@ func (c engineApprove) Run(ctx context.Context, w io.Writer) error {
 		c.ID, c.Description = build.ID, cmp.Or(c.Description, build.Description)
 	}
 	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
-		if kind := ledger.network.Engine; !regexp.MustCompile(`^` + regexp.QuoteMeta(kind) + `-[0-9a-f]{16}$`).MatchString(c.ID) {
+		if kind := ledger.Network.Engine; !regexp.MustCompile(`^` + regexp.QuoteMeta(kind) + `-[0-9a-f]{16}$`).MatchString(c.ID) {
 			return misuse("%.80q is not an engine ID of this network, which is %s- and 16 hex digits; run `tombola engine show` on a machine with the build", c.ID, kind)
 		}
 		if c.Description == "" {

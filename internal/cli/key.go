@@ -1,13 +1,7 @@
 package cli
 
 import (
-	"crypto/rand"
-	"errors"
-	"fmt"
 	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/proof"
@@ -44,7 +38,7 @@ type keyNew struct {
 
 func (c keyNew) Run(w io.Writer) error {
 	id := identity.New()
-	if err := saveNew(id, c.File); err != nil {
+	if err := id.SaveNew(c.File); err != nil {
 		return err
 	}
 	return c.print(w, describeKey(c.File, id))
@@ -63,39 +57,12 @@ func (c keyShow) Run(w io.Writer) error {
 	return c.print(w, describeKey(c.File, id))
 }
 
-// saveNew writes a key file that is not there yet. A link, unlike a rename, cannot replace one.
-func saveNew(id *identity.Identity, path string) error {
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	draft := path + "." + rand.Text()
-	if err := id.Save(draft); err != nil {
-		return fmt.Errorf("write key file %s: %w", path, err)
-	}
-	defer os.Remove(draft)
-	err := os.Link(draft, path)
-	if errors.Is(err, fs.ErrExist) {
-		return fmt.Errorf("%s exists, and a key file is never overwritten; name another", path)
-	}
-	return err
-}
-
-// keepKey returns the key in the file, which it makes if there is none, so that a repeated command uses the same one.
-func keepKey(path string) (*identity.Identity, error) {
-	id, err := identity.Load(path)
-	if !errors.Is(err, fs.ErrNotExist) {
-		return id, err
-	}
-	id = identity.New()
-	return id, saveNew(id, path)
-}
-
 // ownerKey returns the public key that was given, or else that of the file, with the file's path.
 func ownerKey(given *proof.Key, path string) (proof.Key, string, error) {
 	if given != nil {
 		return *given, "", nil
 	}
-	id, err := keepKey(path)
+	id, err := identity.Keep(path)
 	if err != nil {
 		return proof.Key{}, "", err
 	}

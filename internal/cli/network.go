@@ -69,10 +69,10 @@ func (c networkInit) Run(w io.Writer) error {
 			return fmt.Errorf("%s exists, and is never overwritten; name another folder", path)
 		}
 	}
-	if err := saveNew(root, folder.NetworkKey()); err != nil {
+	if err := root.SaveNew(folder.NetworkKey()); err != nil {
 		return err
 	}
-	if err := saveNew(identity.Issue(root.Signer, proof.RoleAdmin, "admin"), folder.AdminKey()); err != nil {
+	if err := identity.Issue(root.Signer, proof.RoleAdmin, "admin").SaveNew(folder.AdminKey()); err != nil {
 		return err
 	}
 	if err := network.Save(folder.NetworkFile()); err != nil {
@@ -105,7 +105,7 @@ func (c networkIssue) Run(w io.Writer) error {
 	}
 	roles := map[string]proof.Role{"ledger": proof.RoleLedger, "gateway": proof.RoleGateway, "referee": proof.RoleReferee, "admin": proof.RoleAdmin}
 	id := identity.Issue(root.Signer, roles[c.Role], string(c.Name))
-	if err := saveNew(id, c.Out); err != nil {
+	if err := id.SaveNew(c.Out); err != nil {
 		return err
 	}
 	return c.print(w, describeKey(c.Out, id))

@@ -12,10 +12,11 @@ import (
 )
 
 type operatorCommands struct {
-	Create   operatorCreate   `cmd:"" help:"Create an operator. Needs the admin key."`
-	Fund     operatorFund     `cmd:"" help:"Add to the balance that an operator's bonds come from. Needs the admin key."`
-	Show     operatorShow     `cmd:"" help:"Show an operator's balance and workers."`
-	Withdraw operatorWithdraw `cmd:"" help:"Take money out, after the unlock period. Needs the operator's key."`
+	Create    operatorCreate    `cmd:"" help:"Create an operator. Needs the admin key."`
+	Fund      operatorFund      `cmd:"" help:"Add to the balance that an operator's bonds come from. Needs the admin key."`
+	Show      operatorShow      `cmd:"" help:"Show an operator's balance and workers."`
+	Statement operatorStatement `cmd:"" help:"Account for all that an operator has brought in and won."`
+	Withdraw  operatorWithdraw  `cmd:"" help:"Take money out, after the unlock period. Needs the operator's key."`
 }
 
 type operatorResult struct {

@@ -35,3 +35,22 @@ func lines(w io.Writer, pairs ...any) {
 		}
 	}
 }
+
+func (o Output) printOrFail(w io.Writer, result printable, err error) error {
+	if err != nil {
+		return err
+	}
+	return o.print(w, result)
+}
+
+// Paged holds the flags of a command that lists.
+type Paged struct {
+	After string `help:"Begin after this name." placeholder:"NAME"`
+	Limit uint32 `help:"List at most so many. 0, the default, is all." placeholder:"N"`
+}
+
+func printNext(w io.Writer, next string) {
+	if next != "" {
+		fmt.Fprintf(w, "\nThere are more: add --after %s\n", next)
+	}
+}

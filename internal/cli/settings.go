@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -10,7 +9,7 @@ import (
 	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
@@ -37,30 +36,7 @@ func (s Settings) record() *tombolav1.ChannelSettings {
 	}
 }
 
-// A settingsResult holds the settings in force, with their defaults.
-type settingsResult struct {
-	CheckPercent    uint32 `json:"check_percent"`
-	SourceRendition bool   `json:"source_rendition"`
-	AudioRendition  bool   `json:"audio_rendition"`
-	Priority        int32  `json:"priority"`
-	MaxPixels       uint32 `json:"max_pixels"`
-	MaxFrameRate    uint32 `json:"max_frame_rate"`
-	MaxKbps         uint32 `json:"max_kbps"`
-}
-
-func describeSettings(s *tombolav1.ChannelSettings) settingsResult {
-	return settingsResult{
-		CheckPercent:    cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent),
-		SourceRendition: s.GetSourceRendition(),
-		AudioRendition:  s.GetAudioRendition(),
-		Priority:        s.GetPriority(),
-		MaxPixels:       s.GetMaxPixels(),
-		MaxFrameRate:    s.GetMaxFrameRate(),
-		MaxKbps:         s.GetMaxKbps(),
-	}
-}
-
-func (r settingsResult) Print(w io.Writer) {
+func printSettings(w io.Writer, r manage.Channel) {
 	lines(w,
 		"Checked", fmt.Sprintf("%d%% of jobs", r.CheckPercent),
 		"Source rendition", r.SourceRendition,

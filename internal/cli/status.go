@@ -21,7 +21,7 @@ func (r statusResult) Print(w io.Writer) { r.WriteText(w, r.rows) }
 
 func (c statusCommand) Run(ctx context.Context, w io.Writer) error {
 	return c.asAdmin(ctx, func(_ context.Context, ledger caller) error {
-		reader := status.NewReader(ledger.network, ledger.id)
+		reader := status.NewReader(ledger.Network, ledger.ID)
 		defer reader.Close()
 		summary, err := reader.Read(ctx, c.Timeout)
 		if err != nil {

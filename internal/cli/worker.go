@@ -73,7 +73,7 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	err = c.asOperator(ctx, c.Operator, func(ctx context.Context, ledger caller) error {
-		id, err := c.furnish(ledger.network, result.Config)
+		id, err := c.furnish(ledger.Network, result.Config)
 		if err != nil {
 			return err
 		}
@@ -96,7 +96,7 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 		}
 		joined, err := ledger.JoinWorker(ctx, &tombolav1.JoinWorkerRequest{
 			Operator: string(c.Operator), Worker: key[:], Rate: c.Rate,
-			Consent: money.Consent(ledger.network.Key, id.Signer, string(c.Operator)),
+			Consent: money.Consent(ledger.Network.Key, id.Signer, string(c.Operator)),
 		})
 		if err != nil {
 			return err
@@ -116,7 +116,7 @@ func (c workerJoin) furnish(network *identity.Network, configFile string) (*iden
 	if old, err := identity.LoadNetwork(networkFile); err == nil && old.Key != network.Key {
 		return nil, fmt.Errorf("%s holds a worker of another network; name another folder with --home", c.Home)
 	}
-	id, err := keepKey(filepath.Join(c.Home, "worker.key"))
+	id, err := identity.Keep(filepath.Join(c.Home, "worker.key"))
 	if err != nil {
 		return nil, err
 	}

@@ -76,6 +76,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 	starting, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 
+	passOnSettings(c, os.Environ(), o.Tell)
 	o.Tell(notice("Starting %d nodes in %s", len(c.Nodes()), o.Dir))
 	if err := cluster.Start(starting, c.Ledgers...); err != nil {
 		return err
@@ -106,7 +107,12 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 			return err
 		}
 	}
-	if err := writeManifest(manifest, c); err != nil {
+	server, access, err := openAPI(c)
+	if err != nil {
+		return err
+	}
+	background.Go(func() { server.Run(ctx) })
+	if err := writeManifest(manifest, c, access); err != nil {
 		return err
 	}
 	view, err := openConsole(c)
@@ -114,7 +120,7 @@ func serve(ctx context.Context, c *cluster.Cluster, o Options, manifest string) 
 		return err
 	}
 	background.Go(func() { view.Run(ctx) })
-	o.Tell(ready(c, account, o, view.Link()))
+	o.Tell(ready(c, account, o, view.Link(), access.URL))
 	watch(ctx, c, o.Tell)
 	return nil
 }

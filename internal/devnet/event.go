@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"strings"
 
 	"github.com/google/renameio/v2"
@@ -39,13 +40,15 @@ type Ready struct {
 	StudioWatch string `json:"studio_watch_url"`
 	// Console holds the token that lets a browser in.
 	Console string `json:"console_url"`
-	dir     string
+	// API is the base URL of the HTTP API, whose token is in cluster.json.
+	API string `json:"api_url"`
+	dir string
 }
 
-func ready(c *cluster.Cluster, account *cluster.Account, o Options, console string) Ready {
+func ready(c *cluster.Cluster, account *cluster.Account, o Options, console, api string) Ready {
 	g, key := c.Gateways[0], account.StreamKey(ownChannel)
 	r := Ready{Event: "ready", Engine: c.Network.Engine, RTMP: g.RTMPURL(key), SRT: g.SRTURL(key), StudioWatch: g.URL() + "/watch/" + ownChannel, dir: o.Dir}
-	r.Console = console
+	r.Console, r.API = console, api
 	if o.Demo {
 		r.Watch, r.Playlist = g.URL()+"/watch/"+demoChannel, g.PlaylistURL(demoChannel)
 	}
@@ -61,7 +64,8 @@ func (r Ready) Print(w io.Writer) {
 		fmt.Fprintf(w, "  Check its proofs\t%s verify %s --dir %s\n\t\n", program, r.Playlist, dir)
 	}
 	fmt.Fprintf(w, "  Point an encoder at\t%s\n  or at\t%s\n  and watch it at\t%s\n\t\n", r.RTMP, r.SRT, r.StudioWatch)
-	fmt.Fprintf(w, "  See the network\t%s\n  or in a terminal\t%s status --dir %s\n\n", r.Console, program, dir)
+	fmt.Fprintf(w, "  See the network\t%s\n  or in a terminal\t%s status --dir %s\n", r.Console, program, dir)
+	fmt.Fprintf(w, "  Call its API at\t%s, with the token in %s\n\n", r.API, filepath.Join(r.dir, "cluster.json"))
 }
 
 // shellWord makes a path safe to paste into a shell.
@@ -89,6 +93,7 @@ func (e Win) Print(w io.Writer) {
 type Manifest struct {
 	Version int            `json:"version"`
 	Nodes   []ManifestNode `json:"nodes"`
+	API     ManifestAPI    `json:"api"`
 }
 
 // A ManifestNode is one running node.
@@ -101,8 +106,8 @@ type ManifestNode struct {
 	Ops  string `json:"ops"`
 }
 
-func writeManifest(path string, c *cluster.Cluster) error {
-	m := Manifest{Version: 1}
+func writeManifest(path string, c *cluster.Cluster, api ManifestAPI) error {
+	m := Manifest{Version: 1, API: api}
 	for _, n := range c.Nodes() {
 		node := ManifestNode{Role: n.Role, Name: n.Name, PID: n.Process().PID(), HTTP: n.OpsURL(), Ops: n.OpsURL()}
 		if n.Role == cluster.Gateway {
@@ -114,5 +119,5 @@ func writeManifest(path string, c *cluster.Cluster) error {
 	if err != nil {
 		return err
 	}
-	return renameio.WriteFile(path, append(text, '\n'), 0o644)
+	return renameio.WriteFile(path, append(text, '\n'), 0o600)
 }

@@ -5,12 +5,14 @@ import (
 	"crypto/subtle"
 	"errors"
 	"fmt"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -25,7 +27,10 @@ const (
 	startupGrace = 10 * time.Second
 )
 
-var errDraining = fmt.Errorf("%w: it is stopping", ingest.ErrUnavailable)
+var (
+	errDraining   = fmt.Errorf("%w: it is stopping", ingest.ErrUnavailable)
+	errOutOfTouch = fmt.Errorf("%w: it is out of touch with the ledger", ingest.ErrUnavailable)
+)
 
 // passing marks a playlist group's outage as one that a caller should ride out.
 func passing(err error) error {
@@ -40,24 +45,40 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 	name, hash := ingest.ChannelOf(r.StreamKey), proof.Sum([]byte(r.StreamKey))
 	opens := func() bool {
 		c := g.registry.Channel(name)
-		return c != nil && subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1
+		return c != nil && (subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1 ||
+			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.StreamKeyHash))
 	}
 	// A publisher chooses its gateway by itself.
 	if err := g.sentAway(name); err != nil && r.Protocol != ingest.ProtocolPush && opens() {
 		return "", err
 	}
-	if !opens() {
-		// The channel or its key may be moments old.
+	if !opens() || g.registry.Suspended(name) {
+		// The channel, its key or its resumption may be moments old.
 		g.registry.Refresh(ctx)
 	}
 	switch {
 	case !g.registry.Fresh():
-		return "", fmt.Errorf("%w: it is out of touch with the ledger", ingest.ErrUnavailable)
+		return "", errOutOfTouch
 	case !opens():
 		return "", fmt.Errorf("%w: no channel has this stream key", ingest.ErrUnauthorized)
+	case g.registry.Suspended(name):
+		return name, errSuspended
 	}
 	connlimit.Trust(ctx, name)
 	return name, nil
+}
+
+// KeyHash implements srt.KeyHolder.
+func (g *gateway) KeyHash(ctx context.Context, channel string) (proof.Hash, error) {
+	g.registry.Refresh(ctx) // The channel or its key may be moments old.
+	switch c := g.registry.Channel(channel); {
+	case !g.registry.Fresh():
+		return proof.Hash{}, errOutOfTouch
+	case c == nil:
+		return proof.Hash{}, fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)
+	default:
+		return c.StreamKeyHash, nil
+	}
 }
 
 // channel returns an authorized channel, if it allows this way of signing.
@@ -66,6 +87,8 @@ func (g *gateway) channel(name string, delegated bool) (*registry.Channel, error
 	switch {
 	case c == nil:
 		return nil, playlist.ErrUnknownChannel
+	case g.registry.Suspended(name):
+		return nil, errSuspended
 	case delegated && c.Delegation == nil:
 		return nil, fmt.Errorf("%w: channel %q takes only segments signed by `tombola publish`", ingest.ErrUnauthorized, name)
 	}
@@ -133,7 +156,7 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 			return err
 		}
 	}
-	approved, err := webhook.Approve(ctx, g.config.AuthWebhook, webhook.Broadcast{
+	approved, err := g.auth.Approve(ctx, webhook.Broadcast{
 		Channel: s.Channel, Account: c.Account, Protocol: s.Protocol, Remote: s.Remote,
 	})
 	if err != nil {
@@ -160,6 +183,7 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast
 	g.buyAhead(c)
 	broadcast, err := g.playlists.Start(ctx, s.Channel, s.Nonce, c.Renditions, playlist.Upload(s.Upload))
 	if err == nil {
+		g.started.Store(s.Channel, broadcast.Number)
 		g.events.Started(s.Channel, broadcast.Number)
 	}
 	return broadcast, passing(err)
@@ -170,7 +194,7 @@ func (g *gateway) End(ctx context.Context, channel string, broadcast uint64, nex
 	err := g.playlists.End(ctx, channel, broadcast, next)
 	if err == nil {
 		g.admission.end(channel)
-		g.events.Ended(channel, broadcast)
+		slog.Info("broadcast.ended", "channel", channel, "broadcast", broadcast)
 	}
 	return passing(err)
 }

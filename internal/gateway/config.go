@@ -24,6 +24,8 @@ type Config struct {
 	TLSKey  string `yaml:"tls_key"`
 	// RTMP is the address for encoders that speak RTMP. Empty turns it off.
 	RTMP string `yaml:"rtmp"`
+	// RTMPS is an address that takes the same over TLS, with the certificate of HTTPS. Empty turns it off.
+	RTMPS string `yaml:"rtmps"`
 	// SRT is the UDP address for encoders that speak SRT. Empty turns it off.
 	SRT string `yaml:"srt"`
 	// Link is the address for workers and other gateways.
@@ -40,6 +42,8 @@ type Config struct {
 	AuthWebhook string `yaml:"auth_webhook"`
 	// EventWebhook is a URL that is told of broadcasts, gaps, low funds and convictions. Empty means none.
 	EventWebhook string `yaml:"event_webhook"`
+	// WebhookSecret signs the requests to both. Empty leaves them unsigned.
+	WebhookSecret string `yaml:"webhook_secret"`
 
 	// Ready is called once the gateway can serve.
 	Ready func() `yaml:"-"`
@@ -64,8 +68,8 @@ func (c *Config) complete() error {
 	if c.Window < 8*time.Second || c.Window > 10*time.Minute {
 		return errors.New("gateway.window must be between 8s and 10m")
 	}
-	if c.HTTPS == "" && c.TLSCert+c.TLSKey != "" {
-		return errors.New("gateway.tls_cert and gateway.tls_key are for gateway.https, which is not set; give it an address such as 0.0.0.0:443")
+	if c.HTTPS+c.RTMPS == "" && c.TLSCert+c.TLSKey != "" {
+		return errors.New("gateway.tls_cert and gateway.tls_key are for gateway.https or gateway.rtmps, and neither is set; give one an address such as 0.0.0.0:443")
 	}
 	if c.AdvertiseLink == "" {
 		c.AdvertiseLink = c.Link

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
 var disputesRecorded = promauto.NewCounter(prometheus.CounterOpts{
@@ -47,6 +49,9 @@ func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, rend
 		case errors.Is(err, playlist.ErrTakenOver) && ctx.Err() == nil:
 			<-timely.Done() // The other gateway may have outputs.
 		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery):
+			if err == nil {
+				g.noteHealth(t, entry.Gap())
+			}
 			return entry, renditions, passing(err)
 		}
 	}
@@ -57,8 +62,21 @@ func (g *gateway) offer(ctx context.Context, t *transcoding, delegated bool, ren
 	offer := playlink.Offer{Upload: playlist.Upload(t.source.Upload)}
 	if len(renditions) > 0 && g.awaitLodged(ctx, t.Tickets) == nil {
 		offer.Listing, offer.Until = g.hold(ctx, t.source, renditions, g.seal(t, delegated, renditions))
+		offer.Price = uint64(g.price(t, renditions))
 	}
 	return offer
+}
+
+// price is what a listing adds to its channel's usage: each job once, at its worker's rate. A referee has no rate, and counts at the default.
+func (g *gateway) price(t *transcoding, renditions []rendition) (sum ticket.Amount) {
+	basis := t.basis(t.source)
+	for _, r := range renditions {
+		if r.receipt != nil {
+			rate := cmp.Or(ticket.Rate(g.registry.Worker(r.receipt.Worker).GetRate()), ticket.DefaultRate)
+			sum += basis.Price(min(rate, t.RateCap), r.receipt.Job.Profile)
+		}
+	}
+	return sum
 }
 
 // review reports whether the scheduler has taken the segment back, to check some of its outputs.

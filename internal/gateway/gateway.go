@@ -46,6 +46,7 @@ type gateway struct {
 	registry     *registry.Registry
 	playlists    *playlink.Client
 	segmentStore *segmentstore.Store
+	auth         webhook.Endpoint
 	events       *webhook.Events
 	readers      *readers.Queue
 	cores        cores.Governor
@@ -64,6 +65,10 @@ type gateway struct {
 	hasWorkers atomic.Bool
 	// ladders holds a broadcastLadder for each channel of the registry that has sent a segment here.
 	ladders sync.Map
+	// started holds the number of the last broadcast that each channel began here.
+	started sync.Map
+	// intake has the encoders, once the ports are served.
+	intake atomic.Pointer[ingest.Server]
 	// inputs holds an *input for each of them.
 	inputs sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
@@ -97,12 +102,17 @@ func open(config Config) (*gateway, error) {
 	if err := engine.CheckKind(network.Engine); err != nil {
 		return nil, err
 	}
+	signer, err := webhook.NewSigner(config.WebhookSecret)
+	if err != nil {
+		return nil, fmt.Errorf("gateway.webhook_secret: %w", err)
+	}
 	memory := int64(config.MemoryMB) << 20
 	g := &gateway{
 		config: config, network: network, id: id, incarnation: *identity.New(),
 		ledger:    client.New(network, id),
 		playlists: playlink.NewClient(network, id),
-		events:    webhook.NewEvents(config.EventWebhook, id.Certificate.Name),
+		auth:      webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},
+		events:    webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
 		readers:   readers.New(),
 		buyNow:    make(chan struct{}, 1),
 		lodgeNow:  make(chan struct{}, 1),
@@ -111,7 +121,7 @@ func open(config Config) (*gateway, error) {
 		verdicts:  map[proof.Key]int{},
 		purchase:  make(chan struct{}),
 	}
-	g.registry = registry.New(g.ledger)
+	g.registry, g.playlists.Announce = registry.New(g.ledger), config.EventWebhook != ""
 	g.segmentStore = segmentstore.New(segmentstore.Config{
 		Self: id.Certificate.Name, Identity: id, Network: network.Key,
 		LimitBytes: memory / 2, Window: config.Window, Clock: g.playlists.Clock,
@@ -125,7 +135,7 @@ func (g *gateway) join(ctx context.Context) error {
 	key := g.incarnation.Key()
 	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{
 		Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
-		RtmpPort: portOf(g.config.RTMP), SrtPort: portOf(g.config.SRT),
+		RtmpPort: portOf(g.config.RTMP), SrtPort: portOf(g.config.SRT), RtmpsPort: portOf(g.config.RTMPS),
 	})
 	if err == nil {
 		g.incarnation.Certificate = new(proof.Certificate)
@@ -156,6 +166,7 @@ func secretRandom() mathrand.Source {
 // apply passes news from the ledger on. Bans take hold before the view that has them counts as fresh.
 func (g *gateway) apply(update registry.Update) {
 	g.moneySilence.Store(0)
+	g.endBroadcasts(update.Ended)
 	if len(update.GetGateways()) > 0 {
 		var peers []segmentstore.Peer
 		for _, gw := range g.registry.Gateways() {

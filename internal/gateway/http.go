@@ -79,7 +79,7 @@ func openFileLimit() uint64 {
 // loadTLS reads the certificate of the https port, and reads it again now and then, so that a renewal needs no restart.
 func loadTLS(config Config) (*tls.Config, error) {
 	if config.TLSCert == "" || config.TLSKey == "" {
-		return nil, errors.New("gateway.https needs a certificate; set gateway.tls_cert and gateway.tls_key to its PEM files")
+		return nil, errors.New("gateway.https and gateway.rtmps need a certificate; set gateway.tls_cert and gateway.tls_key to its PEM files")
 	}
 	var current atomic.Pointer[tls.Certificate]
 	load := func() error {

@@ -99,6 +99,7 @@ func checkCost(b work.Basis, ladder []proof.Profile, largest work.CPU) error {
 type input struct {
 	mu sync.Mutex
 	inputState
+	recent recentSegments
 }
 
 type inputState struct {
@@ -109,15 +110,19 @@ type inputState struct {
 	next       proof.Position
 }
 
-// checkBitrate counts each position once, without its pre-roll, which an earlier segment has brought.
+// freshBytes counts a source's video and sound without its pre-roll, which an earlier segment has brought.
+func freshBytes(e *validate.Expectation) int {
+	return e.Info.Audio.Bytes + e.Info.Video.Bytes*int(e.Source.Frames)/max(len(e.Info.Video.Units), 1)
+}
+
+// checkBitrate counts each position once.
 func (in *inputState) checkBitrate(e *validate.Expectation, mostKbps uint32) error {
 	if mostKbps == 0 {
 		return nil
 	}
 	burst := int64(mostKbps) * burstMs
 	if e.Source.Position >= in.next {
-		bytes := e.Info.Audio.Bytes + e.Info.Video.Bytes*int(e.Source.Frames)/max(len(e.Info.Video.Units), 1)
-		in.excessBits = max(min(in.excessBits, burst)+8*int64(bytes)-int64(mostKbps)*int64(e.Source.DurationMs), 0)
+		in.excessBits = max(min(in.excessBits, burst)+8*int64(freshBytes(e))-int64(mostKbps)*int64(e.Source.DurationMs), 0)
 		in.next = e.Source.Position + 1
 	}
 	if in.excessBits > burst {

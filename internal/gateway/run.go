@@ -60,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
-	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.countSilence, g.events.Run} {
+	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.countSilence, g.events.Run, g.announceEnds} {
 		core.Go(func() error { loop(life); return nil })
 	}
 	core.Go(func() error { return g.registry.Follow(life, g.apply) })
@@ -87,6 +87,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	defer unexport()
 	intake := ingest.NewServerWithin(g, memory)
 	intake.Troubles = &g.troubles
+	g.intake.Store(intake)
 	intake.Successors = successors{g}
 	uploads := upload.New(intake)
 	defer g.serveHTTP(ports, g.routes(uploads, httppush.New(intake), memory))()
@@ -98,6 +99,11 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	go g.surveyPeers(untilDrained)
 	if ports.rtmp != nil {
 		encoders.Go(func() error { return rtmp.Serve(ctx, intake, ports.rtmp) })
+	}
+	if ports.rtmps != nil {
+		// Encoders name no protocol, or one that the https port does not have.
+		secure := tls.NewListener(ports.rtmps, &tls.Config{GetCertificate: ports.tls.GetCertificate})
+		encoders.Go(func() error { return rtmp.Serve(ctx, intake, secure) })
 	}
 	if ports.srt != nil {
 		encoders.Go(func() error { return srt.Serve(ctx, intake, ports.srt) })
@@ -157,9 +163,9 @@ func (g *gateway) mayExist(ctx context.Context, channel string) bool {
 }
 
 type ports struct {
-	http, https, link, rtmp net.Listener
-	tls                     *tls.Config
-	srt                     *srt.Listener
+	http, https, link, rtmp, rtmps net.Listener
+	tls                            *tls.Config
+	srt                            *srt.Listener
 }
 
 // listen binds before joining, so that a second gateway of one name does not displace the first.
@@ -173,8 +179,13 @@ func listen(config Config) (p ports, err error) {
 		return l
 	}
 	p.http, p.link = bind("http", config.HTTP), bind("link", config.Link)
-	if config.HTTPS != "" && err == nil {
+	if config.HTTPS+config.RTMPS != "" && err == nil {
 		p.tls, err = loadTLS(config)
+	}
+	if config.RTMPS != "" {
+		p.rtmps = bind("rtmps", config.RTMPS)
+	}
+	if config.HTTPS != "" {
 		p.https = bind("https", config.HTTPS)
 	}
 	if config.RTMP != "" {
@@ -192,7 +203,7 @@ func (p ports) close() {
 	if p.srt != nil {
 		p.srt.Close()
 	}
-	for _, l := range []net.Listener{p.http, p.https, p.link, p.rtmp} {
+	for _, l := range []net.Listener{p.http, p.https, p.link, p.rtmp, p.rtmps} {
 		if l != nil {
 			_ = l.Close()
 		}

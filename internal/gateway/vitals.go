@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/ingest"
 )
 
 // vitals answers `tombola status`, the console and other gateways until ctx ends.
@@ -28,12 +29,16 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 		}
 		report.Troubles = map[string]vitals.Trouble{}
 		for channel, t := range g.troubles.Recent() {
-			report.Troubles[channel] = vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
+			report.Troubles[channel] = describeTrouble(t)
 		}
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		report.Linked = slices.Collect(maps.Keys(g.links))
 		return report
 	})
-	return vitals.WithReadiness(reports, g.readiness)
+	return vitals.WithChannels(vitals.WithReadiness(reports, g.readiness), g.channelHealth)
+}
+
+func describeTrouble(t ingest.Trouble) vitals.Trouble {
+	return vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
 }

@@ -2,8 +2,11 @@ package identity
 
 import (
 	"crypto/ed25519"
+	"errors"
 	"fmt"
+	"io/fs"
 
+	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -72,4 +75,27 @@ func (id *Identity) Save(path string) error {
 		f.Certificate = canon.Marshal(id.Certificate)
 	}
 	return writeFile(path, f, 0o600)
+}
+
+// SaveNew writes a key file that is not there yet.
+func (id *Identity) SaveNew(path string) error {
+	switch err := durable.Create(path, id.Save); {
+	case errors.Is(err, fs.ErrExist):
+		return fmt.Errorf("%s exists, and a key file is never overwritten; name another", path)
+	case err != nil:
+		return fmt.Errorf("write key file %s: %w", path, err)
+	}
+	return nil
+}
+
+// Keep returns the key in the file, which it makes if there is none. Callers that repeat or race get the same key.
+func Keep(path string) (*Identity, error) {
+	id, err := Load(path)
+	if !errors.Is(err, fs.ErrNotExist) {
+		return id, err
+	}
+	if err := durable.Create(path, New().Save); err != nil && !errors.Is(err, fs.ErrExist) {
+		return nil, fmt.Errorf("write key file %s: %w", path, err)
+	}
+	return Load(path)
 }

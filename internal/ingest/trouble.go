@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,6 +20,8 @@ const (
 	troubleAge  = 10 * time.Minute
 	// maxCauseBytes bounds a cause's text, since it may quote a peer.
 	maxCauseBytes = 400
+	// keptCauses is how many different ones are kept for a channel.
+	keptCauses = 8
 )
 
 // ErrGap marks the cause of a segment that was taken, and is listed as a gap.
@@ -54,6 +57,8 @@ type Trouble struct {
 	At    time.Time
 
 	told time.Time
+	// earlier has the last few other causes, newest first. It is never changed in place.
+	earlier []Trouble
 }
 
 // Troubles keeps each channel's newest Trouble. Its zero value is ready.
@@ -105,7 +110,8 @@ func (t *Troubles) note(channel string, cause error, message string, details ...
 	t.prune(now)
 	last := t.channels[channel]
 	if last.Cause != text {
-		last = Trouble{Kind: kind, Cause: text}
+		earlier := slices.DeleteFunc(last.history(now), func(old Trouble) bool { return old.Cause == text })
+		last = Trouble{Kind: kind, Cause: text, earlier: earlier[:min(len(earlier), keptCauses-1)]}
 	}
 	if news = now.Sub(last.told) >= repeatEvery; news {
 		last.told = now
@@ -132,6 +138,19 @@ func (t *Troubles) Recent() map[string]Trouble {
 	defer t.mu.Unlock()
 	t.prune(time.Now())
 	return maps.Clone(t.channels)
+}
+
+// Of returns one channel's different causes of the last 10 minutes, newest first.
+func (t *Troubles) Of(channel string) []Trouble {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	return t.channels[channel].history(time.Now())
+}
+
+func (t Trouble) history(now time.Time) []Trouble {
+	all := append([]Trouble{t}, t.earlier...)
+	all[0].earlier = nil
+	return slices.DeleteFunc(all, func(old Trouble) bool { return now.Sub(old.At) > troubleAge })
 }
 
 // tell leaves a cause for TakeTrouble. Only a refusal takes the place of another.

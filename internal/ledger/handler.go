@@ -114,21 +114,10 @@ func intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	}
 }
 
-var codes = map[money.Reason]connect.Code{
-	money.Invalid:   connect.CodeInvalidArgument,
-	money.Denied:    connect.CodePermissionDenied,
-	money.Unknown:   connect.CodeNotFound,
-	money.Taken:     connect.CodeAlreadyExists,
-	money.Unmet:     connect.CodeFailedPrecondition,
-	money.Early:     connect.CodeOutOfRange,
-	money.Full:      connect.CodeResourceExhausted,
-	money.Unfounded: connect.CodeUnavailable,
-}
-
 // coded makes all but refusals "unavailable", on which the client tries again.
 func coded(err error) *connect.Error {
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
-		return connect.NewError(codes[refusal.Reason], err)
+		return connect.NewError(refusal.Reason.Code(), err)
 	}
 	if errors.Is(err, raft.ErrRefused) {
 		return connect.NewError(connect.CodeFailedPrecondition, err)

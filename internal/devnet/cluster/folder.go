@@ -21,6 +21,9 @@ func (f Folder) AccountKey(name string) string { return f.path("accounts", name+
 // OperatorKey is the path of an operator's key.
 func (f Folder) OperatorKey(name string) string { return f.path("operators", name+".key") }
 
+// Tokens is the path of the folder of the HTTP API's tokens.
+func (f Folder) Tokens() string { return f.path("tokens") }
+
 func (f Folder) layoutFile() string { return f.path("layout.json") }
 
 func (f Folder) path(parts ...string) string {

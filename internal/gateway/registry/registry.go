@@ -45,6 +45,9 @@ type Channel struct {
 	Renditions, Ladder []proof.Profile
 	// Settings may be nil, which its getters allow.
 	Settings *v1.ChannelSettings
+
+	suspended, deleted bool
+	ends               uint32
 }
 
 // Adds reports whether the channel has the rendition of that name that needs no worker.
@@ -71,7 +74,7 @@ type Registry struct {
 	mu         sync.RWMutex
 	freshUntil time.Time
 	channels   map[string]*Channel
-	rateCaps   map[string]ticket.Rate
+	accounts   map[string]*v1.Account
 	workers    map[proof.Key]*v1.Worker
 	gateways   map[string]*v1.Gateway
 	revoked    map[holder]bool
@@ -86,7 +89,7 @@ type holder struct{ role, name string }
 func New(ledger Ledger) *Registry {
 	return &Registry{
 		ledger: ledger, hurry: make(chan struct{}, 1), next: make(chan struct{}),
-		channels: map[string]*Channel{}, rateCaps: map[string]ticket.Rate{},
+		channels: map[string]*Channel{}, accounts: map[string]*v1.Account{},
 		workers: map[proof.Key]*v1.Worker{}, gateways: map[string]*v1.Gateway{}, revoked: map[holder]bool{},
 		engines: map[string]*v1.Engine{},
 	}
@@ -96,6 +99,8 @@ func New(ledger Ledger) *Registry {
 type Update struct {
 	*v1.SyncResponse
 	FreshUntil time.Time
+	// Ended names the channels whose broadcasts must stop.
+	Ended []string
 }
 
 // Sync reads the ledger once. It must not run beside Follow.
@@ -114,9 +119,10 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.freshUntil = asked.Add(MaxAge)
+	ended := d.ended(channels, changes.GetAccounts())
 	maps.Copy(d.channels, channels)
 	for _, a := range changes.GetAccounts() {
-		d.rateCaps[a.GetName()] = ticket.Rate(a.GetRateCap())
+		d.accounts[a.GetName()] = a
 	}
 	for _, w := range changes.GetWorkers() {
 		d.workers[proof.Key(w.GetKey())] = w
@@ -130,13 +136,34 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	for _, h := range changes.GetRevoked() {
 		d.revoked[holder{h.GetRole(), h.GetName()}] = true
 	}
-	return Update{changes, d.freshUntil}, nil
+	return Update{changes, d.freshUntil, ended}, nil
+}
+
+// ended compares changed records with those that they are about to replace.
+func (d *Registry) ended(channels map[string]*Channel, accounts []*v1.Account) (names []string) {
+	for name, c := range channels {
+		if old := d.channels[name]; old != nil && old.ends != c.ends {
+			names = append(names, name)
+		}
+	}
+	for _, a := range accounts {
+		if !a.GetSuspended() || d.accounts[a.GetName()].GetSuspended() {
+			continue
+		}
+		for name, c := range d.channels {
+			if c.Account == a.GetName() {
+				names = append(names, name)
+			}
+		}
+	}
+	return names
 }
 
 func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
 	channels := make(map[string]*Channel, len(records))
 	for _, record := range records {
 		c := &Channel{Account: record.GetAccount(), Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()), Settings: record.GetSettings()}
+		c.suspended, c.deleted, c.ends = record.GetSuspended(), record.GetDeleted(), record.GetEnds()
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
 		err := canon.Unmarshal(record.GetCertificate(), &c.Certificate)
 		if err == nil && len(record.GetDelegation()) > 0 {
@@ -208,18 +235,29 @@ func (d *Registry) Fresh() bool {
 	return time.Now().Before(d.freshUntil)
 }
 
-// Channel returns nil for a name that the ledger does not have.
+// Channel returns nil for a name that the ledger does not have, or has deleted.
 func (d *Registry) Channel(name string) *Channel {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.channels[name]
+	if c := d.channels[name]; c != nil && !c.deleted {
+		return c
+	}
+	return nil
+}
+
+// Suspended reports whether a channel or its account is.
+func (d *Registry) Suspended(name string) bool {
+	d.mu.RLock()
+	defer d.mu.RUnlock()
+	c := d.channels[name]
+	return c != nil && (c.suspended || d.accounts[c.Account].GetSuspended())
 }
 
 // RateCap returns the most that an account pays.
 func (d *Registry) RateCap(account string) ticket.Rate {
 	d.mu.RLock()
 	defer d.mu.RUnlock()
-	return d.rateCaps[account]
+	return ticket.Rate(d.accounts[account].GetRateCap())
 }
 
 // Worker returns nil for a key that has not joined.

@@ -36,6 +36,7 @@ type Event struct {
 	Gateway   string          `json:"gateway"`
 	Channel   string          `json:"channel,omitempty"`
 	Broadcast uint64          `json:"broadcast,omitempty"`
+	Reason    string          `json:"reason,omitempty"`
 	Position  *proof.Position `json:"position,omitempty"`
 	Account   string          `json:"account,omitempty"`
 	Worker    proof.Key       `json:"worker,omitzero"`
@@ -44,8 +45,9 @@ type Event struct {
 
 // Events logs what happens and posts it in the background. Its methods never block.
 type Events struct {
-	address, gateway string
-	queue            chan Event
+	endpoint Endpoint
+	gateway  string
+	queue    chan Event
 
 	mu     sync.Mutex
 	period time.Time
@@ -53,18 +55,13 @@ type Events struct {
 }
 
 // NewEvents returns a sender. With no address, it only logs.
-func NewEvents(address, gateway string) *Events {
-	return &Events{address: address, gateway: gateway, queue: make(chan Event, maxQueued), told: map[string]bool{}}
+func NewEvents(endpoint Endpoint, gateway string) *Events {
+	return &Events{endpoint: endpoint, gateway: gateway, queue: make(chan Event, maxQueued), told: map[string]bool{}}
 }
 
 // Started reports a new broadcast.
 func (e *Events) Started(channel string, broadcast uint64) {
 	e.add(Event{Type: "broadcast.started", Channel: channel, Broadcast: broadcast}, channel, broadcast)
-}
-
-// Ended reports that a broadcaster closed its playlist.
-func (e *Events) Ended(channel string, broadcast uint64) {
-	e.add(Event{Type: "broadcast.ended", Channel: channel, Broadcast: broadcast}, channel, broadcast)
 }
 
 // Gap reports a segment that got no rendition.
@@ -102,7 +99,7 @@ func (e *Events) LowFunds(account string, empty bool) {
 func (e *Events) add(event Event, subject string, instance any) {
 	event.ID, event.Time, event.Gateway = fmt.Sprintf("%s/%s/%v", event.Type, subject, instance), time.Now().UTC(), e.gateway
 	slog.Info(event.Type, "id", event.ID)
-	if e.address == "" {
+	if e.endpoint.URL == "" {
 		return
 	}
 	select {
@@ -131,7 +128,7 @@ func (e *Events) Run(ctx context.Context) {
 
 func (e *Events) deliver(ctx context.Context, batch []Event) bool {
 	for attempt := 1; ; attempt++ {
-		status, err := post(context.WithoutCancel(ctx), e.address, batch)
+		status, err := e.endpoint.post(context.WithoutCancel(ctx), batch)
 		if status/100 == 2 {
 			return true
 		}

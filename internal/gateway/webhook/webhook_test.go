@@ -24,7 +24,7 @@ func TestOnlySuccessApproves(t *testing.T) {
 		w.WriteHeader(status)
 	}))
 	ask := func(status string) (bool, error) {
-		return webhook.Approve(t.Context(), server.URL+"/secret", webhook.Broadcast{Channel: status})
+		return webhook.Endpoint{URL: server.URL + "/secret"}.Approve(t.Context(), webhook.Broadcast{Channel: status})
 	}
 	for status, want := range map[string]bool{"200": true, "204": true, "403": false} {
 		approved, err := ask(status)
@@ -54,7 +54,7 @@ func TestEventsAreRetriedAndFundsMentionedOnce(t *testing.T) {
 		got <- batch
 	}))
 	defer server.Close()
-	events := webhook.NewEvents(server.URL, "one")
+	events := webhook.NewEvents(webhook.Endpoint{URL: server.URL}, "one")
 	events.Gap("news", 0)
 	events.LowFunds("acme", false)
 	events.LowFunds("acme", false)

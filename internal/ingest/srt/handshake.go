@@ -20,7 +20,7 @@ import (
 
 var (
 	errMode       = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ingest.ErrMalformed)
-	errPassphrase = fmt.Errorf("%w request: SRT with a passphrase is not supported", ingest.ErrMalformed)
+	errPassphrase = fmt.Errorf("%w request: only a gateway takes SRT with a passphrase", ingest.ErrMalformed)
 	errSameMedia  = errors.New("its last two connections were dropped for this")
 )
 
@@ -31,6 +31,8 @@ func rejection(cause error) gosrt.RejectionReason {
 	switch {
 	case errors.Is(cause, errPassphrase):
 		return gosrt.REJ_UNSECURE
+	case errors.Is(cause, errWrongPassphrase):
+		return gosrt.REJ_BADSECRET
 	case errors.Is(cause, errMode):
 		status = badMode
 	case errors.Is(cause, errSameMedia):

@@ -109,11 +109,10 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 		return
 	}
 	defer peer.Leave()
-	if request.IsEncrypted() {
-		reject(errPassphrase)
-		return
+	if r.StreamKey, err = keyIn(request.StreamId()); err == nil && request.IsEncrypted() {
+		r.StreamKey, err = decrypt(ctx, s.Pipeline, request, r.StreamKey)
 	}
-	if r.StreamKey, err = keyIn(request.StreamId()); err == nil {
+	if err == nil {
 		err = s.Admit(ctx, &r)
 	}
 	if err == nil {

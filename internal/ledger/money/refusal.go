@@ -1,6 +1,10 @@
 package money
 
-import "fmt"
+import (
+	"fmt"
+
+	"connectrpc.com/connect"
+)
 
 // A Reason is a kind of refusal.
 type Reason int
@@ -24,6 +28,20 @@ const (
 	// Unfounded requests came before the ledger had its rules.
 	Unfounded
 )
+
+var codes = map[Reason]connect.Code{
+	Invalid:   connect.CodeInvalidArgument,
+	Denied:    connect.CodePermissionDenied,
+	Unknown:   connect.CodeNotFound,
+	Taken:     connect.CodeAlreadyExists,
+	Unmet:     connect.CodeFailedPrecondition,
+	Early:     connect.CodeOutOfRange,
+	Full:      connect.CodeResourceExhausted,
+	Unfounded: connect.CodeUnavailable,
+}
+
+// Code is how the ledger's API names the reason.
+func (r Reason) Code() connect.Code { return codes[r] }
 
 // A Refusal is the ledger's answer to a request that it did not carry out.
 type Refusal struct {

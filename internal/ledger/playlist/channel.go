@@ -89,9 +89,7 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 	}
 	ch.nonces = append(ch.nonces, cmd.Nonce)
 	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
-	if s := ch.slot(ch.next() - 1); s != nil && !s.decided && s.leased() && s.lease.broadcast == ch.broadcast.Number && ch.phase != ended {
-		ch.release(s)
-	}
+	ch.dropArriving()
 	for i := range ch.pending {
 		if s := &ch.pending[i]; s.leased() {
 			s.lease.expires = min(s.lease.expires, now.Add(fenceGrace))
@@ -104,9 +102,19 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 	return Result{Broadcast: ch.broadcast}
 }
 
+// dropArriving frees the position of the newest broadcast's segment that has yet to end.
+func (ch *channel) dropArriving() {
+	if s := ch.slot(ch.next() - 1); s != nil && !s.decided && s.leased() && s.lease.broadcast == ch.broadcast.Number && ch.phase != ended {
+		ch.release(s)
+	}
+}
+
 func (ch *channel) end(now Time, cmd *Command) Result {
 	if cmd.Broadcast != ch.broadcast.Number {
 		return Result{Refusal: ErrFenced}
+	}
+	if cmd.Stopped {
+		ch.dropArriving()
 	}
 	if ch.phase != ended && cmd.Position > ch.next() {
 		// The last segments may still be on their way, through other gateways.

@@ -1,0 +1,117 @@
+// Package api is the HTTP API, by which a platform's backend manages accounts and channels.
+//
+// It calls the ledger as the admin, and as the accounts whose keys are in its folder. Tokens say who may have it do so.
+package api
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/tombola-live/tombola/internal/admin/manage"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	maxConnections = 1024
+	// callTimeout is how long the ledger has to answer a request.
+	callTimeout = 15 * time.Second
+)
+
+// Config says which network an API manages, and where it serves.
+type Config struct {
+	Network *identity.Network
+	Admin   *identity.Identity
+	Tokens  Tokens
+	// AccountKey returns the path of the key of an account that is hosted here.
+	AccountKey func(account string) string
+	// Listen is a host:port. Unless it is loopback, TLS must be set.
+	Listen string
+	TLS    *tls.Config
+}
+
+// A Server is a port, and the API on it.
+type Server struct {
+	config   Config
+	listener net.Listener
+	admin    manage.Client
+	gateways *vitals.Client
+	api      huma.API
+	// rates holds a *rate.Limiter for each token's name.
+	rates sync.Map
+}
+
+// Open checks the config and takes the port.
+func Open(config Config) (*Server, error) {
+	if c := config.Admin.Certificate; c == nil || c.Role != proof.RoleAdmin {
+		return nil, errors.New("the API needs an admin's key; name one with --key")
+	}
+	listener, err := net.Listen("tcp", config.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("API: %w; name a free address with --listen", err)
+	}
+	if config.TLS == nil && !listener.Addr().(*net.TCPAddr).IP.IsLoopback() {
+		listener.Close()
+		return nil, fmt.Errorf("%s is not loopback, so tokens would travel in the clear; add --tls-cert and --tls-key", config.Listen)
+	}
+	return &Server{
+		config: config, listener: listener,
+		admin: manage.New(config.Network, config.Admin), gateways: vitals.NewClient(config.Network.Key, config.Admin),
+	}, nil
+}
+
+// URL is the base of every path.
+func (s *Server) URL() string {
+	if s.config.TLS != nil {
+		return "https://" + s.listener.Addr().String()
+	}
+	return "http://" + s.listener.Addr().String()
+}
+
+// Run serves until ctx ends, and lets the requests in hand finish.
+func (s *Server) Run(ctx context.Context) {
+	defer s.admin.Close()
+	defer s.gateways.Close()
+	server := &http.Server{
+		Handler: s.handler(), ReadTimeout: 10 * time.Second, WriteTimeout: 2 * callTimeout,
+		IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10, ErrorLog: crash.ServerLog(),
+	}
+	defer server.Close()
+	go server.Serve(connlimit.New("api", maxConnections).Listener(s.listener, s.config.TLS)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+	<-ctx.Done()
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
+	defer cancel()
+	_ = server.Shutdown(ctx) // Close ends whatever is left.
+}
+
+func (s *Server) handler() http.Handler {
+	mux, config := http.NewServeMux(), huma.DefaultConfig("Tombola", "1")
+	// The library's page of docs loads scripts from another site, and its hook adds a field to every answer.
+	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
+	config.RejectUnknownQueryParameters = true
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	s.api = humago.New(mux, config)
+	s.routeAccounts()
+	s.routeChannels()
+	s.routeReports()
+	s.routeTokens()
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// Every body is JSON, whatever curl calls it. No cookie opens this API, so a foreign form gains nothing by that.
+		r.Header.Set("Content-Type", "application/json")
+		w.Header().Set("X-Content-Type-Options", "nosniff")
+		w.Header().Set("Cache-Control", "no-store")
+		mux.ServeHTTP(w, r)
+	})
+}

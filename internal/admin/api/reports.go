@@ -1,0 +1,39 @@
+package api
+
+import (
+	"context"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/manage"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+)
+
+type usageQuery struct {
+	Channel string    `query:"channel" maxLength:"64"`
+	Account string    `query:"account" maxLength:"64"`
+	From    time.Time `query:"from" doc:"The first hour."`
+	To      time.Time `query:"to" doc:"The hour after the last."`
+	Paged
+}
+
+func (s *Server) routeReports() {
+	route(s, call{"getHealth", "GET /v1/channels/{name}/health", ScopeRead, "Show a channel's input, waits and recent troubles", 0},
+		func(ctx context.Context, token Token, in *Named) (manage.Health, error) {
+			return s.admin.Health(ctx, s.gateways, token.Account, in.Name)
+		})
+	route(s, call{"getUsage", "GET /v1/usage", ScopeRead, "Show the time and the price of what was listed, by channel and hour", 0},
+		func(ctx context.Context, token Token, in *usageQuery) (manage.Usage, error) {
+			account, err := token.reach(in.Account)
+			if err != nil {
+				return manage.Usage{}, err
+			}
+			return s.admin.Usage(ctx, manage.UsageQuery{Account: account, Channel: in.Channel, From: in.From, To: in.To, Page: manage.Page(in.Paged)})
+		})
+	route(s, call{"getStatement", "GET /v1/operators/{name}/statement", ScopeRead, "Account for all of an operator's money", 0},
+		func(ctx context.Context, token Token, in *Named) (manage.Statement, error) {
+			if token.Account != "" {
+				return manage.Statement{}, money.Refuse(money.Denied, "a token for one account reaches no operator")
+			}
+			return s.admin.Statement(ctx, in.Name)
+		})
+}

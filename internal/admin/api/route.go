@@ -1,0 +1,142 @@
+package api
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+
+	"connectrpc.com/connect"
+	"github.com/danielgtaylor/huma/v2"
+	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/ledger/money"
+)
+
+// This file has what every call shares: its token, its limits, and the status of its errors.
+
+const (
+	maxBodyBytes = 16 << 10
+	// Each token may make callsPerSecond, after a burst.
+	callsPerSecond, burst = 200, 1000
+)
+
+// A call is one operation of the API.
+type call struct {
+	id, pattern, scope, summary string
+	// status is that of success, if it is not 200.
+	status int
+}
+
+type tokenKey struct{}
+
+type body[T any] struct{ Body T }
+
+// route serves a call whose answer has a body.
+func route[In, Out any](s *Server, c call, do func(context.Context, Token, *In) (Out, error)) {
+	register(s, c, func(ctx context.Context, token Token, in *In) (*body[Out], error) {
+		out, err := do(ctx, token, in)
+		return &body[Out]{out}, err
+	})
+}
+
+// routeDeletion serves a call that answers 204.
+func routeDeletion[In any](s *Server, c call, do func(context.Context, Token, *In) error) {
+	register(s, c, func(ctx context.Context, token Token, in *In) (*struct{}, error) { return nil, do(ctx, token, in) })
+}
+
+func register[In, Out any](s *Server, c call, do func(context.Context, Token, *In) (*Out, error)) {
+	method, path, _ := strings.Cut(c.pattern, " ")
+	operation := huma.Operation{
+		OperationID: c.id, Method: method, Path: path, Summary: c.summary, DefaultStatus: c.status, MaxBodyBytes: maxBodyBytes,
+		Security: []map[string][]string{{"token": {c.scope}}}, Middlewares: huma.Middlewares{s.require(c.scope)},
+	}
+	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*Out, error) {
+		ctx, cancel := context.WithTimeout(ctx, callTimeout)
+		defer cancel()
+		out, err := do(ctx, ctx.Value(tokenKey{}).(Token), in)
+		if err != nil {
+			return nil, explain(err)
+		}
+		return out, nil
+	})
+}
+
+// require checks the token before any of the body is read, and logs each change that is tried.
+func (s *Server) require(scope string) func(huma.Context, func(huma.Context)) {
+	return func(ctx huma.Context, next func(huma.Context)) {
+		refuse := func(status int, text string) { _ = huma.WriteErr(s.api, ctx, status, text) }
+		scheme, secret, _ := strings.Cut(ctx.Header("Authorization"), " ")
+		token, err := s.config.Tokens.find(secret)
+		switch {
+		case errors.Is(err, fs.ErrNotExist), !strings.EqualFold(scheme, "Bearer"):
+			ctx.SetHeader("WWW-Authenticate", "Bearer")
+			refuse(http.StatusUnauthorized, "send `Authorization: Bearer TOKEN`, with a token that is not revoked")
+		case err != nil:
+			refuse(http.StatusInternalServerError, explain(err).Error())
+		case !s.allow(token.Name):
+			ctx.SetHeader("Retry-After", "1")
+			refuse(http.StatusTooManyRequests, fmt.Sprintf("a token may make %d calls a second; slow down", callsPerSecond))
+		case !slices.Contains(token.Scopes, scope):
+			refuse(http.StatusForbidden, fmt.Sprintf("this call needs the scope %s, which token %q lacks", scope, token.Name))
+		default:
+			if next(huma.WithValue(ctx, tokenKey{}, token)); ctx.Method() != http.MethodGet {
+				slog.Info("API call", "token", token.Name, "method", ctx.Method(), "path", ctx.URL().Path, "status", ctx.Status())
+			}
+		}
+	}
+}
+
+func (s *Server) allow(token string) bool {
+	limiter, _ := s.rates.LoadOrStore(token, rate.NewLimiter(callsPerSecond, burst))
+	return limiter.(*rate.Limiter).Allow()
+}
+
+var ledgerStatuses = map[connect.Code]int{
+	connect.CodeInvalidArgument: http.StatusUnprocessableEntity, connect.CodePermissionDenied: http.StatusForbidden,
+	connect.CodeNotFound: http.StatusNotFound, connect.CodeAlreadyExists: http.StatusConflict,
+	connect.CodeFailedPrecondition: http.StatusConflict, connect.CodeResourceExhausted: http.StatusConflict,
+}
+
+// explain gives an error its status. What went wrong on this machine is for its log alone.
+func explain(err error) error {
+	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
+		return huma.NewError(ledgerStatuses[refusal.Reason.Code()], refusal.Text)
+	}
+	refusal, ok := errors.AsType[*connect.Error](err)
+	switch {
+	case !ok:
+		slog.Error("an API call failed", "error", err)
+		return huma.Error500InternalServerError("the API could not read or write its folder; see its log")
+	case ledgerStatuses[refusal.Code()] == 0:
+		slog.Warn("no answer from the ledger", "error", err)
+		return huma.Error503ServiceUnavailable("the ledger did not answer, so a change may or may not have been made; it is safe to call again")
+	}
+	return huma.NewError(ledgerStatuses[refusal.Code()], refusal.Message())
+}
+
+// reach returns the account that a call is about: the one that it names, or else the token's.
+func (t Token) reach(account string) (string, error) {
+	switch {
+	case t.Account == "":
+		return account, nil
+	case account != "" && account != t.Account:
+		return "", money.Refuse(money.Denied, "token %q reaches only account %q", t.Name, t.Account)
+	}
+	return t.Account, nil
+}
+
+// Named is the last part of a path.
+type Named struct {
+	Name string `path:"name" maxLength:"64"`
+}
+
+// Paged asks for one page of a list.
+type Paged struct {
+	After string `query:"after" maxLength:"64" doc:"The next of the page before."`
+	Limit uint32 `query:"limit" default:"100" minimum:"1" maximum:"1000"`
+}

@@ -1,0 +1,150 @@
+package api
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// The scopes of tokens.
+const (
+	ScopeRead     = "read"
+	ScopeChannels = "channels"
+	ScopeModerate = "moderate"
+	ScopeAccounts = "accounts"
+	ScopeTokens   = "tokens"
+)
+
+// Scopes returns them all.
+func Scopes() []string {
+	return []string{ScopeRead, ScopeChannels, ScopeModerate, ScopeAccounts, ScopeTokens}
+}
+
+const maxTokens = 10_000
+
+// A Token says what its bearer may do.
+type Token struct {
+	Name    string    `json:"name"`
+	Scopes  []string  `json:"scopes"`
+	Account string    `json:"account,omitempty" doc:"The only account that it reaches."`
+	Created time.Time `json:"created"`
+	Secret  string    `json:"token,omitempty" doc:"It is shown once, when it is made."`
+}
+
+type tokenFile struct {
+	Version int `json:"version"`
+	Token
+	Hash []byte `json:"hash"`
+}
+
+// Tokens is a folder with a file for each. A file holds only a hash of its secret, and is read at every request.
+type Tokens string
+
+func (t Tokens) path(name string) string { return filepath.Join(string(t), name+".json") }
+
+func checkToken(token Token) error {
+	if len(token.Scopes) == 0 {
+		return money.Refuse(money.Invalid, "a token needs one or more of the scopes %s", strings.Join(Scopes(), ", "))
+	}
+	for _, scope := range token.Scopes {
+		if !slices.Contains(Scopes(), scope) {
+			return money.Refuse(money.Invalid, "%.40q is no scope; choose from %s", scope, strings.Join(Scopes(), ", "))
+		}
+		if token.Account != "" && scope != ScopeRead && scope != ScopeChannels {
+			return money.Refuse(money.Invalid, "a token for one account can have only the scopes read and channels, not %s", scope)
+		}
+	}
+	if token.Account != "" {
+		return money.CheckName("account", token.Account)
+	}
+	return nil
+}
+
+// Create returns a new token with its secret.
+func (t Tokens) Create(name, account string, scopes []string) (Token, error) {
+	token := Token{Name: name, Account: account, Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))), Created: time.Now().UTC().Truncate(time.Second)}
+	if err := errors.Join(money.CheckName("token", name), checkToken(token)); err != nil {
+		return Token{}, err
+	}
+	if files, _ := os.ReadDir(string(t)); len(files) >= maxTokens {
+		return Token{}, money.Refuse(money.Full, "the limit is %d tokens; revoke some", maxTokens)
+	}
+	secret := name + "." + strings.ToLower(rand.Text())
+	text, err := json.Marshal(tokenFile{1, token, new(proof.Sum([]byte(secret)))[:]})
+	if err == nil {
+		err = durable.Create(t.path(name), func(draft string) error { return durable.WriteFile(draft, text, 0o600) })
+	}
+	if errors.Is(err, fs.ErrExist) {
+		return Token{}, money.Refuse(money.Taken, "token %q exists; revoke it, or choose another name", name)
+	}
+	token.Secret = secret
+	return token, err
+}
+
+// Revoke takes effect from the next request.
+func (t Tokens) Revoke(name string) error {
+	if err := money.CheckName("token", name); err != nil {
+		return err
+	}
+	err := durable.Remove(t.path(name))
+	if errors.Is(err, fs.ErrNotExist) {
+		return money.Refuse(money.Unknown, "there is no token %q", name)
+	}
+	return err
+}
+
+// A TokenList has them in order of name, without their secrets.
+type TokenList struct {
+	Tokens []Token `json:"tokens"`
+}
+
+// List returns them all.
+func (t Tokens) List() (TokenList, error) {
+	list := TokenList{[]Token{}}
+	files, err := os.ReadDir(string(t))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return list, err
+	}
+	for _, entry := range files {
+		name, _ := strings.CutSuffix(entry.Name(), ".json")
+		if file, err := t.read(name); err == nil {
+			list.Tokens = append(list.Tokens, file.Token)
+		} else if !errors.Is(err, fs.ErrNotExist) {
+			return list, err
+		}
+	}
+	return list, nil
+}
+
+func (t Tokens) read(name string) (file tokenFile, err error) {
+	if money.CheckName("token", name) != nil {
+		return file, fs.ErrNotExist
+	}
+	text, err := os.ReadFile(t.path(name))
+	if err == nil && (json.Unmarshal(text, &file) != nil || file.Version != 1) {
+		err = fmt.Errorf("token file %s is damaged or from a newer build; revoke the token", t.path(name))
+	}
+	return file, err
+}
+
+// find returns fs.ErrNotExist for a secret that is no token's.
+func (t Tokens) find(secret string) (Token, error) {
+	name, _, _ := strings.Cut(secret, ".")
+	file, err := t.read(name)
+	if err == nil && subtle.ConstantTimeCompare(file.Hash, new(proof.Sum([]byte(secret)))[:]) != 1 {
+		return Token{}, fs.ErrNotExist
+	}
+	return file.Token, err
+}

@@ -1,0 +1,62 @@
+package manage
+
+import (
+	"context"
+	"encoding/hex"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+// An Account is one as users see it.
+type Account struct {
+	Name      string `json:"name"`
+	State     string `json:"state" enum:"active,suspended,deleted"`
+	Owner     string `json:"owner" doc:"The owner's public key."`
+	RateCap   uint32 `json:"rate_cap"`
+	Deposit   uint64 `json:"deposit"`
+	Reserve   uint64 `json:"reserve"`
+	Escrow    uint64 `json:"escrow"`
+	Unlocking uint64 `json:"unlocking"`
+	Funded    uint64 `json:"funded"`
+	Paid      uint64 `json:"paid"`
+	Refunded  uint64 `json:"refunded"`
+	Withdrawn uint64 `json:"withdrawn"`
+}
+
+// DescribeAccount takes the results of any call that returns an account.
+func DescribeAccount(a *pb.Account, err error) (Account, error) {
+	if err != nil {
+		return Account{}, err
+	}
+	return describeAccount(a), nil
+}
+
+func describeAccount(a *pb.Account) Account {
+	r := Account{
+		Name: a.Name, State: "active", Owner: hex.EncodeToString(a.Owner), RateCap: a.RateCap,
+		Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Unlocking: a.Unlocking,
+		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn,
+	}
+	if a.Deleted {
+		r.State = "deleted"
+	} else if a.Suspended {
+		r.State = "suspended"
+	}
+	return r
+}
+
+// Accounts is one page of them.
+type Accounts struct {
+	Accounts []Account `json:"accounts"`
+	Next     string    `json:"next,omitempty" doc:"The after of the next page, if there is one."`
+}
+
+// Accounts lists those that are not deleted. It needs the admin's key.
+func (c Client) Accounts(ctx context.Context, page Page) (Accounts, error) {
+	listed, err := c.ListAccounts(ctx, &pb.ListAccountsRequest{After: page.After, Limit: page.Limit})
+	result := Accounts{Accounts: []Account{}, Next: listed.GetNext()}
+	for _, a := range listed.GetAccounts() {
+		result.Accounts = append(result.Accounts, describeAccount(a))
+	}
+	return result, err
+}

@@ -1,0 +1,63 @@
+package manage
+
+import (
+	"cmp"
+	"context"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+)
+
+// askTimeout is how long a gateway has to answer for itself.
+const askTimeout = 2 * time.Second
+
+// Health is what the gateways say of a channel.
+type Health struct {
+	Channel   string       `json:"channel"`
+	State     string       `json:"state" enum:"idle,live,suspended"`
+	Broadcast uint64       `json:"broadcast"`
+	Gateway   string       `json:"gateway,omitempty" doc:"The one that had its newest segment."`
+	Feed      *vitals.Feed `json:"feed,omitempty" doc:"Its last minute at that gateway. Absent if no segment came."`
+	Troubles  []Trouble    `json:"troubles" doc:"The causes of its gaps and refusals in the last 10 minutes, newest first."`
+	Silent    []string     `json:"silent_gateways,omitempty" doc:"Those that did not answer, so what they know is missing."`
+}
+
+// A Trouble is a cause of gaps or refusals at one gateway.
+type Trouble struct {
+	Gateway string `json:"gateway"`
+	vitals.Trouble
+}
+
+// Health asks every gateway at once. It needs the admin's key.
+func (c Client) Health(ctx context.Context, gateways *vitals.Client, account, name string) (Health, error) {
+	channel, all, err := c.channel(ctx, account, name)
+	if err != nil {
+		return Health{}, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	answers := make([]*vitals.Channel, len(all))
+	var asking sync.WaitGroup
+	for i, g := range all {
+		asking.Go(func() { answers[i], _ = gateways.AskChannel(ctx, g.LinkAddress, name) }) // Its absence says enough.
+	}
+	asking.Wait()
+
+	h := Health{Channel: name, State: channel.State, Broadcast: channel.Broadcast, Troubles: []Trouble{}}
+	for i, answer := range answers {
+		if answer == nil {
+			h.Silent = append(h.Silent, all[i].Name)
+			continue
+		}
+		if answer.Feed != nil && (h.Feed == nil || answer.Feed.AgeMs < h.Feed.AgeMs) {
+			h.Gateway, h.Feed = all[i].Name, answer.Feed
+		}
+		for _, t := range answer.Troubles {
+			h.Troubles = append(h.Troubles, Trouble{all[i].Name, t})
+		}
+	}
+	slices.SortStableFunc(h.Troubles, func(a, b Trouble) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
+	return h, nil
+}

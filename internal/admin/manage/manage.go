@@ -1,0 +1,33 @@
+// Package manage is what the commands and the HTTP API do to accounts and channels, and what both say of them.
+package manage
+
+import (
+	"fmt"
+
+	"connectrpc.com/connect"
+
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+)
+
+// A Client acts under one key. The ledger decides what that key may do, and its refusals come back as connect errors.
+type Client struct {
+	*client.Client
+	Network *identity.Network
+	ID      *identity.Identity
+}
+
+// New returns a client that must be closed.
+func New(network *identity.Network, id *identity.Identity) Client {
+	return Client{client.New(network, id), network, id}
+}
+
+// A Page asks for the first names after a cursor. A Limit of 0 means all.
+type Page struct {
+	After string
+	Limit uint32
+}
+
+func refuse(code connect.Code, format string, args ...any) error {
+	return connect.NewError(code, fmt.Errorf(format, args...))
+}

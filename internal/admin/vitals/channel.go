@@ -1,0 +1,50 @@
+package vitals
+
+import (
+	"context"
+	"net/http"
+	"net/url"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+const channelPath = "/vitals/1/channels/"
+
+// A Channel is what one gateway has lately seen of a channel.
+type Channel struct {
+	// Feed is nil if no segment was decided here in the last minute.
+	Feed *Feed `json:"feed,omitempty"`
+	// Troubles has the newest first.
+	Troubles []Trouble `json:"troubles,omitempty"`
+}
+
+// A Feed describes a channel's segments of about the last minute.
+type Feed struct {
+	AgeMs     int64   `json:"age_ms" doc:"Since the last segment was decided."`
+	Codecs    string  `json:"codecs" doc:"The source's, as RFC 6381 names them."`
+	Width     int     `json:"width"`
+	Height    int     `json:"height"`
+	FrameRate float64 `json:"frame_rate"`
+	Kbps      int     `json:"kbps" doc:"The source's video and sound."`
+	Level     string  `json:"level" doc:"How much of the ladder the last segment was given: whole, no-top or lowest-alone."`
+	Segments  int     `json:"segments"`
+	Gaps      int     `json:"gaps"`
+	// Both leave gaps out, and are nil if there is nothing else.
+	MedianWaitMs  *int64 `json:"median_wait_ms" doc:"From a segment's last byte to its listing."`
+	LongestWaitMs *int64 `json:"longest_wait_ms"`
+}
+
+// WithChannels adds an answer about one channel, for admins.
+func WithChannels(next http.Handler, read func(channel string) Channel) http.Handler {
+	mux := http.NewServeMux()
+	mux.Handle("/", next)
+	mux.HandleFunc("GET "+channelPath+"{name}", func(w http.ResponseWriter, r *http.Request) {
+		answer(proof.RoleAdmin, "only an admin may read a channel's health", func() Channel { return read(r.PathValue("name")) })(w, r)
+	})
+	return mux
+}
+
+// AskChannel returns what the gateway with this link address knows of a channel.
+func (c *Client) AskChannel(ctx context.Context, address, channel string) (*Channel, error) {
+	return get[Channel](ctx, c, address, channelPath+url.PathEscape(channel))
+}

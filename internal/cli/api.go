@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/api"
+)
+
+type apiCommand struct {
+	Listen  string `help:"Address to serve on. One that is not loopback needs a certificate." default:"127.0.0.1:7310" placeholder:"HOST:PORT"`
+	TLSCert string `help:"Serve HTTPS with this certificate chain, in PEM." and:"tls" placeholder:"FILE"`
+	TLSKey  string `help:"Its private key." and:"tls" placeholder:"FILE"`
+	Access
+}
+
+type apiResult struct {
+	URL string `json:"api_url"`
+}
+
+func (r apiResult) Print(w io.Writer) {
+	fmt.Fprintf(w, "The API is at %s, and describes itself at /openapi.json.\nMake a token with `tombola token create`. Ctrl-C stops the API.\n", r.URL)
+}
+
+func (c apiCommand) Run(ctx context.Context, w io.Writer) error {
+	config := api.Config{Tokens: api.Tokens(c.folder().Tokens()), AccountKey: c.folder().AccountKey, Listen: c.Listen}
+	if c.TLSCert != "" {
+		certificate, err := tls.LoadX509KeyPair(c.TLSCert, c.TLSKey)
+		if err != nil {
+			return misuse("--tls-cert and --tls-key must be a certificate and its key, in PEM: %w", err)
+		}
+		config.TLS = &tls.Config{Certificates: []tls.Certificate{certificate}}
+	}
+	return c.asAdmin(ctx, func(_ context.Context, ledger caller) error {
+		config.Network, config.Admin = ledger.Network, ledger.ID
+		server, err := api.Open(config)
+		if err != nil {
+			return err
+		}
+		if err = c.print(w, apiResult{server.URL()}); err == nil {
+			server.Run(ctx)
+		}
+		return err
+	})
+}
+
+type tokenCommands struct {
+	Create tokenCreate `cmd:"" help:"Make a token, and print it once."`
+	List   tokenList   `cmd:"" help:"List tokens, without their secrets."`
+	Revoke tokenRevoke `cmd:"" help:"Revoke a token, from its next request."`
+}
+
+// TokenFolder holds the flags of a command on tokens, which needs no running node.
+type TokenFolder struct {
+	Location
+	Output
+}
+
+// with refuses a folder that no API could be serving, since a token there would open nothing.
+func (f TokenFolder) with(w io.Writer, do func(api.Tokens) (printable, error)) error {
+	if _, err := f.network(); err != nil {
+		return err
+	}
+	result, err := do(api.Tokens(f.folder().Tokens()))
+	return f.printOrFail(w, result, err)
+}
+
+type tokenCreate struct {
+	Name    name     `arg:"" help:"What to call it."`
+	Scopes  []string `help:"Any of read, channels, moderate, accounts and tokens." required:"" placeholder:"SCOPE"`
+	Account name     `help:"The only account that it reaches."`
+	TokenFolder
+}
+
+type tokenResult api.Token
+
+func (r tokenResult) Print(w io.Writer) {
+	lines(w, "Name", r.Name, "Scopes", strings.Join(r.Scopes, ","), "Account", r.Account, "Token", r.Secret)
+	fmt.Fprintln(w, "\nThe token is secret, and cannot be shown again.")
+}
+
+func (c tokenCreate) Run(w io.Writer) error {
+	return c.with(w, func(tokens api.Tokens) (printable, error) {
+		token, err := tokens.Create(string(c.Name), string(c.Account), c.Scopes)
+		return tokenResult(token), err
+	})
+}
+
+type tokenList struct{ TokenFolder }
+
+type tokensResult api.TokenList
+
+func (r tokensResult) Print(w io.Writer) {
+	fmt.Fprintln(w, "TOKEN\tSCOPES\tACCOUNT\tCREATED")
+	for _, t := range r.Tokens {
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Scopes, ","), t.Account, t.Created.Format(time.RFC3339))
+	}
+}
+
+func (c tokenList) Run(w io.Writer) error {
+	return c.with(w, func(tokens api.Tokens) (printable, error) {
+		list, err := tokens.List()
+		return tokensResult(list), err
+	})
+}
+
+type tokenRevoke struct {
+	Name name `arg:"" help:"The token's name."`
+	TokenFolder
+}
+
+func (c tokenRevoke) Run(w io.Writer) error {
+	return c.with(w, func(tokens api.Tokens) (printable, error) {
+		return deletedResult{string(c.Name)}, tokens.Revoke(string(c.Name))
+	})
+}

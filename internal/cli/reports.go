@@ -1,0 +1,98 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/manage"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+)
+
+type channelHealth struct{ OneChannel }
+
+type healthResult manage.Health
+
+func (r healthResult) Print(w io.Writer) {
+	lines(w, "Channel", r.Channel, "State", r.State, "Gateway", r.Gateway, "No answer from", strings.Join(r.Silent, ","))
+	if f := r.Feed; f != nil {
+		lines(w, "Input", fmt.Sprintf("%dx%d, %g frames a second, %d kbit/s, %s", f.Width, f.Height, f.FrameRate, f.Kbps, f.Codecs),
+			"Level", f.Level, "Last minute", fmt.Sprintf("%d segments, of which %d gaps", f.Segments, f.Gaps))
+		if f.MedianWaitMs != nil {
+			lines(w, "Wait", fmt.Sprintf("median %d ms, longest %d ms", *f.MedianWaitMs, *f.LongestWaitMs))
+		}
+	}
+	for _, t := range r.Troubles {
+		fmt.Fprintf(w, "%d s ago\t%s (%d in a row at %s)\n", t.AgeMs/1000, t.Cause, t.Count, t.Gateway)
+	}
+}
+
+func (c channelHealth) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
+		gateways := vitals.NewClient(ledger.Network.Key, ledger.ID)
+		defer gateways.Close()
+		health, err := ledger.Health(ctx, gateways, string(c.Account), string(c.Name))
+		return c.printOrFail(w, healthResult(health), err)
+	})
+}
+
+type channelUsage struct {
+	Name name      `arg:"" optional:"" help:"The channel. Without it, all of the account's."`
+	From time.Time `help:"The first hour, such as 2027-01-05T09:00:00Z." placeholder:"TIME"`
+	To   time.Time `help:"The hour after the last." placeholder:"TIME"`
+	Paged
+	Owned
+}
+
+type usageResult manage.Usage
+
+func (r usageResult) Print(w io.Writer) {
+	fmt.Fprintln(w, "CHANNEL\tHOUR\tSECONDS\tPRICE")
+	for _, c := range r.Channels {
+		for _, h := range c.Hours {
+			fmt.Fprintf(w, "%s\t%s\t%.3f\t%d\n", c.Channel, h.Hour.Format(time.RFC3339), h.Seconds, h.Price)
+		}
+		span := "in all"
+		if c.Incomplete {
+			span = "in those that are kept"
+		}
+		fmt.Fprintf(w, "%s\t%s\t%.3f\t%d\n", c.Channel, span, c.Seconds, c.Price)
+	}
+	printNext(w, r.Next)
+}
+
+func (c channelUsage) Run(ctx context.Context, w io.Writer) error {
+	query := manage.UsageQuery{Account: string(c.Account), Channel: string(c.Name), From: c.From, To: c.To, Page: manage.Page(c.Paged)}
+	if c.Name == "" {
+		query.Account = string(c.account())
+	}
+	return c.as(ctx, func(ctx context.Context, ledger caller) error {
+		usage, err := ledger.Usage(ctx, query)
+		return c.printOrFail(w, usageResult(usage), err)
+	})
+}
+
+type operatorStatement struct {
+	Name name `arg:"" help:"The operator."`
+	Access
+}
+
+type statementResult manage.Statement
+
+func (r statementResult) Print(w io.Writer) {
+	lines(w, "Operator", r.Operator, "Funded", r.Funded, "Won", r.Won,
+		"Balance", r.Balance, "Bonded", r.Bonded, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Forfeited", r.Forfeited)
+	fmt.Fprintln(w, "\nWORKER\tRATE\tBOND\tWON")
+	for _, k := range r.Workers {
+		fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", k.Key, k.Rate, k.Bond, k.Won)
+	}
+}
+
+func (c operatorStatement) Run(ctx context.Context, w io.Writer) error {
+	return c.asAdminOrOperator(ctx, c.Name, func(ctx context.Context, ledger caller) error {
+		statement, err := ledger.Statement(ctx, string(c.Name))
+		return c.printOrFail(w, statementResult(statement), err)
+	})
+}

@@ -1,0 +1,32 @@
+package devnet
+
+import (
+	"github.com/tombola-live/tombola/internal/admin/api"
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
+)
+
+// A ManifestAPI says where the HTTP API is. Its token has every scope, and is replaced at the next start.
+type ManifestAPI struct {
+	URL   string `json:"url"`
+	Token string `json:"token"`
+}
+
+func openAPI(c *cluster.Cluster) (*api.Server, ManifestAPI, error) {
+	const tokenName = "dev"
+	admin, err := identity.Load(c.AdminKey())
+	if err != nil {
+		return nil, ManifestAPI{}, err
+	}
+	tokens := api.Tokens(c.Tokens())
+	_ = tokens.Revoke(tokenName) // If one is left, Create says so.
+	token, err := tokens.Create(tokenName, "", api.Scopes())
+	if err != nil {
+		return nil, ManifestAPI{}, err
+	}
+	server, err := api.Open(api.Config{Network: c.Network, Admin: admin, Tokens: tokens, AccountKey: c.AccountKey, Listen: "127.0.0.1:0"})
+	if err != nil {
+		return nil, ManifestAPI{}, err
+	}
+	return server, ManifestAPI{server.URL(), token.Secret}, nil
+}
