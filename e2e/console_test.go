@@ -1,7 +1,6 @@
 package e2e
 
 import (
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -9,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -40,53 +38,7 @@ func (n *network) startConsole() string {
 	return printed.Link
 }
 
-// A consolePage is the console in a headless Chromium.
-type consolePage struct {
-	t   *testing.T
-	tab context.Context
-}
-
-func (p consolePage) do(actions ...chromedp.Action[chromedp.Void]) {
-	p.t.Helper()
-	ctx, cancel := context.WithTimeout(p.tab, testTimeout)
-	defer cancel()
-	require.NoError(p.t, chromedp.Do(ctx, actions...))
-}
-
-// eval returns a script's result as text.
-func (p consolePage) eval(script string) string {
-	p.t.Helper()
-	text, err := chromedp.Run(p.tab, chromedp.Evaluate[string]("String("+script+")"))
-	require.NoError(p.t, err)
-	return text
-}
-
-// await waits until a script's result, with its white space collapsed, matches.
-func (p consolePage) await(script, pattern string) {
-	p.t.Helper()
-	var text string
-	defer func() {
-		if p.t.Failed() {
-			p.t.Logf("%s is %.500q", script, text)
-		}
-	}()
-	eventually(p.t, pattern, func() bool {
-		text = strings.Join(strings.Fields(p.eval(script)), " ")
-		return regexp.MustCompile(pattern).MatchString(text)
-	})
-}
-
-func (p consolePage) shows(selector, pattern string) {
-	p.t.Helper()
-	p.await(fmt.Sprintf("document.querySelector(%q)?.innerText", selector), pattern)
-}
-
-func (p consolePage) click(selector string) {
-	p.t.Helper()
-	p.do(chromedp.Click(chromedp.CSS(selector)))
-}
-
-func (p consolePage) openTable(name string) {
+func (p page) openTable(name string) {
 	p.t.Helper()
 	link := fmt.Sprintf(`#tabs a[href="#table=%s"]`, name)
 	p.click(link)
@@ -103,7 +55,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	}})
 	link := n.startConsole()
 	base, _, _ := strings.Cut(link, "#")
-	p := consolePage{t, openBrowser(t, base)}
+	p := page{t, openBrowser(t, base)}
 	p.shows("body", `Locked Open the link that .tombola console. printed[^.]*\.$`)
 	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(link))
 	p.shows("#state", "Live")
@@ -137,7 +89,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	p.do(chromedp.SendKeys(chromedp.CSS("#search"), markup))
 	p.shows("#rows", "^Nothing matches idle-4321"+markup+"$")
 	p.shows("#waits .legend", `p50 [\d.]+ m?s p99 [\d.]+ m?s`)
-	p.await(`document.querySelector("#waits path")?.getAttribute("d")`, `^M[\d.]+,[\d.]+`)
+	p.matches(`document.querySelector("#waits path")?.getAttribute("d")`, `^M[\d.]+,[\d.]+`)
 	require.Regexp(t, `Wait p50/p99/p99.9: \d+/\d+/\d+ ms`, n.tombola("status").ok())
 
 	p.openTable("accounts")
@@ -158,12 +110,12 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 		for order := range strings.FieldsSeq(p.eval(`[...document.querySelectorAll("#head a")].map((a) => a.hash).join(" ")`)) {
 			p.eval(fmt.Sprintf("location.hash = %q", order))
 			_, column, _ := strings.Cut(order, "sort=")
-			p.await(`document.querySelector("[aria-sort$=ending] a")?.hash`, "sort=-?"+strings.TrimPrefix(column, "-")+"$")
+			p.matches(`document.querySelector("[aria-sort$=ending] a")?.hash`, "sort=-?"+strings.TrimPrefix(column, "-")+"$")
 		}
 	}
 
 	require.NoError(t, cluster.Stop(t.Context(), n.Workers[1:]...))
-	p.await(`document.querySelectorAll("#gaps rect.bad").length`, "^[1-9]")
+	p.matches(`document.querySelectorAll("#gaps rect.bad").length`, "^[1-9]")
 	p.shows("#tiles", "Live channels 1 1 with gaps .* Workers connected 0 of 2 bonded")
 	n.Gateways[2].Kill()
 	p.openTable("gateways")

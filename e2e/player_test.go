@@ -8,7 +8,6 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
-	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
@@ -68,7 +67,7 @@ func TestPlayerRefusesTamperingAndPlaysThroughADeathAndAGap(t *testing.T) {
 
 	// The gateway that was killed may be the CDN's origin.
 	p = openPlayer(t, "http://"+survivor+"/watch/newsroom#key="+proof.NewSigner().Key().String())
-	outsider := p.await("refusals under another network's key", func(s playerState) bool { return s.Refused >= 6 })
+	outsider := p.await("a stop under another network's key", func(s playerState) bool { return s.State == "Wrong key" })
 	require.Contains(t, outsider.Alert, "not signed by this network's key")
 	require.Zero(t, outsider.Verified+outsider.Frames)
 }
@@ -172,10 +171,7 @@ func tamperingCDN(t *testing.T, gateway string) (base string, tampering *atomic.
 }
 
 // A player is the watch page in a headless Chromium.
-type player struct {
-	t   *testing.T
-	tab context.Context
-}
+type player struct{ page }
 
 // playerState is what the page shows, and what its video element has done.
 type playerState struct {
@@ -197,18 +193,7 @@ const readPlayerState = `(() => {
 func openPlayer(t *testing.T, address string) *player {
 	libraries, _ := filepath.Glob("../web/lib/hls.js@*")
 	require.NotEmpty(t, libraries, "this test needs `npm ci && npm run libraries` in web/")
-	return &player{t, openBrowser(t, address)}
-}
-
-// openBrowser starts a browser that ends with the test. chromedp turns its sandbox off only for root.
-func openBrowser(t *testing.T, address string) context.Context {
-	chromium, err := exec.LookPath("chromium")
-	require.NoError(t, err)
-	tab, cancel := chromedp.NewContext(context.Background(), chromedp.WithAllocatorOptions(
-		chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true)))
-	t.Cleanup(cancel)
-	require.NoError(t, chromedp.Do(tab, chromedp.EmulateViewport(1280, 720), chromedp.Navigate(address)))
-	return tab
+	return &player{page{t, openBrowser(t, address)}}
 }
 
 func (p *player) await(what string, condition func(playerState) bool) (s playerState) {

@@ -13,6 +13,7 @@ import (
 	"html/template"
 	"io/fs"
 	"net/http"
+	"net/url"
 	"strings"
 
 	"github.com/tombola-live/tombola/proof"
@@ -20,31 +21,45 @@ import (
 
 const cdn = "https://cdn.jsdelivr.net/npm/"
 
-//go:embed player all:lib libraries.json page.html
+//go:embed player all:lib libraries.json page.html home.html
 var embedded embed.FS
 
-// Player serves /watch/{channel} and its files. gateways, which may be nil, returns the
+// Player serves /watch/{channel} and its files, and a page at / that leads there. gateways, which may be nil, returns the
 // base URLs to which a page moves when the gateway that served it fails.
 func Player(network proof.Key, gateways func() []string) http.Handler {
 	return player(embedded, network, gateways)
 }
 
 func player(files fs.FS, network proof.Key, gateways func() []string) http.Handler {
-	page := template.Must(template.ParseFS(files, "page.html"))
+	page := template.Must(template.ParseFS(files, "page.html", "home.html"))
 	imports := mapImports(files)
 	importsJSON, _ := json.Marshal(imports) // Maps of strings always encode.
 	policy := securityPolicy(imports, importsJSON)
 
 	mux := http.NewServeMux()
+	show := func(w http.ResponseWriter, name string, data map[string]any) {
+		w.Header().Set("Content-Type", "text/html; charset=utf-8")
+		w.Header().Set("Content-Security-Policy", policy)
+		w.Header().Set("Cache-Control", "no-cache")
+		_ = page.ExecuteTemplate(w, name, data) // It fails only if the viewer has left.
+	}
+	mux.HandleFunc("GET /{$}", func(w http.ResponseWriter, _ *http.Request) {
+		show(w, "home.html", map[string]any{"Network": network.String()})
+	})
+	mux.HandleFunc("GET /watch/{$}", func(w http.ResponseWriter, r *http.Request) {
+		to := "../"
+		if channel := strings.ToLower(strings.TrimSpace(r.FormValue("channel"))); channel != "" {
+			to = "./" + url.PathEscape(channel)
+		}
+		w.Header().Set("Location", to) // It stays relative, since a proxy may add a prefix.
+		w.WriteHeader(http.StatusSeeOther)
+	})
 	mux.HandleFunc("GET /watch/{channel}", func(w http.ResponseWriter, r *http.Request) {
 		var others []string
 		if gateways != nil {
 			others = gateways()
 		}
-		w.Header().Set("Content-Type", "text/html; charset=utf-8")
-		w.Header().Set("Content-Security-Policy", policy)
-		w.Header().Set("Cache-Control", "no-cache")
-		_ = page.Execute(w, map[string]any{ // It fails only if the viewer has left.
+		show(w, "page.html", map[string]any{
 			"Channel":   r.PathValue("channel"),
 			"Network":   network.String(),
 			"Gateways":  strings.Join(others, " "),

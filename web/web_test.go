@@ -37,9 +37,17 @@ func TestPage(t *testing.T) {
 	require.Empty(t, missing.Header().Get("Cache-Control"))
 }
 
+func TestTheRootLeadsToAChannel(t *testing.T) {
+	h := Player(proof.Key{}, nil)
+	require.Contains(t, get(h, "/").Body.String(), `<form action="watch/"`)
+	for typed, want := range map[string]string{"+News+": "./news", "": "../", "//a.example/?": "./%2F%2Fa.example%2F%3F"} {
+		require.Equal(t, want, get(h, "/watch/?channel="+typed).Header().Get("Location"))
+	}
+}
+
 func TestLibrariesArePinnedWhereverTheyComeFrom(t *testing.T) {
 	files := fstest.MapFS{}
-	for _, name := range []string{"page.html", "libraries.json"} {
+	for _, name := range []string{"page.html", "home.html", "libraries.json"} {
 		data, err := fs.ReadFile(embedded, name)
 		require.NoError(t, err)
 		files[name] = &fstest.MapFile{Data: data}

@@ -12,6 +12,7 @@ const returnMs = 30_000;
  * @property {string} base
  * @property {AbortSignal} signal
  * @property {number} hedgeMs
+ * @property {boolean} overdue it began because another gateway was silent
  * @property {() => void} hedge asks the next gateway too
  * @property {() => void} spoke withdraws the hedge
  */
@@ -65,7 +66,7 @@ export class Gateways {
     };
     return new Promise((resolve, reject) => {
       /** @param {number} turn */
-      const begin = async (turn) => {
+      const begin = async (turn, overdue = false) => {
         if (turn !== tries.length || turn === Math.min(bases.length, maxAttempts)) return;
         const index = (first + turn) % bases.length;
         const own = new AbortController();
@@ -80,7 +81,8 @@ export class Gateways {
             base: bases[index],
             signal: AbortSignal.any([signal, own.signal]),
             hedgeMs: this.#hedgeMs,
-            hedge: () => own.signal.aborted || begin(turn + 1),
+            overdue,
+            hedge: () => own.signal.aborted || begin(turn + 1, true),
             spoke,
           });
           if (own.signal.aborted) return;
@@ -112,7 +114,8 @@ export class Gateways {
  * @param {string} path
  * @param {object} [options]
  * @param {number} [options.silenceMs] a little longer than a segment unless set, since a blocking reload waits for one
- * @param {boolean} [options.held] the gateway may hold the request, so its silence is no reason to ask another
+ * @param {boolean} [options.held] the gateway may hold the request, so its silence is no reason to ask another,
+ *   unless it is overdue
  * @param {(loaded: number, total: number) => void} [options.onProgress] called first when the headers arrive
  */
 export async function download(attempt, path, { silenceMs = 2500, held = false, onProgress } = {}) {
@@ -132,7 +135,7 @@ export async function download(attempt, path, { silenceMs = 2500, held = false, 
     };
     if (hedging) timers.push(setTimeout(hedge, attempt.hedgeMs));
   };
-  listen(!held);
+  listen(!held || attempt.overdue);
   try {
     const response = await fetch(attempt.base + path, { signal: AbortSignal.any([attempt.signal, stop.signal]) });
     if (!response.ok || !response.body) throw new HttpError(response.status, await response.text());

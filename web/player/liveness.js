@@ -1,6 +1,11 @@
 // Tells live from a replay, by a segment's signed time. The Go package verify has the same limit.
 
+/** @typedef {{state: "playing" | "waiting" | "failed", text: string, detail: string}} Liveness */
+
 const liveWithinMs = 30_000;
+
+/** @type {Liveness} */
+export const over = { state: "waiting", text: "No longer live", detail: "This is the end of a broadcast." };
 
 /** @param {number} ms */
 function span(ms) {
@@ -13,12 +18,17 @@ function span(ms) {
 
 /**
  * A wrong clock changes only what this says. It never stops the video.
- * @param {number} time the signed time of the segment that has just come on screen, or 0
+ * @param {number} time when the frame on screen was captured, by the signed time of its segment, or 0
  * @param {number} now
- * @returns {{state: "playing" | "waiting" | "failed", text: string, detail: string}}
+ * @param {number} lagMs how much of its age is the viewer's own doing, by pausing or seeking
+ * @returns {Liveness}
  */
-export function liveness(time, now) {
+export function liveness(time, now, lagMs) {
   const age = now - time;
+  if (lagMs > 0 && (time === 0 || Math.abs(age - lagMs) <= liveWithinMs)) {
+    const text = `${span(time === 0 ? lagMs : Math.max(age, lagMs))} behind live`;
+    return { state: "waiting", text, detail: "You have paused or gone back." };
+  }
   if (time === 0) return { state: "waiting", text: "Not known to be live", detail: "Its sender signs no time." };
   if (age < -liveWithinMs) {
     const detail = `It is dated ${span(-age)} from now, so its signer's clock or yours is wrong.`;

@@ -3,6 +3,7 @@
 /** @import { Verdict, Wanted } from "./proof.js" */
 import { LoaderContextType, LoadStats } from "hls.js";
 import { download, HttpError, Silence } from "./gateways.js";
+import { startingAt } from "./playlist.js";
 import { verifySegment } from "./proof.js";
 
 /**
@@ -11,11 +12,14 @@ import { verifySegment } from "./proof.js";
  * @property {string} channel
  * @property {string} base the channel's folder, as hls.js sees it whichever gateway serves
  * @property {Gateways} gateways
+ * @property {number} from hls.js is shown no position before this one
  * @property {(fragment: Fragment, verdict: Verdict) => void} onVerified
- * @property {(wanted: Wanted, reason: string) => void} onRefused
+ * @property {(wanted: Wanted, error: Error) => void} onRefused is called for each copy that fails its proof
+ * @property {(error: Error) => void} onFailed is called when no gateway has given what was asked for
  */
 
-class Refusal extends Error {}
+/** The player will not use what was sent. */
+export class Refusal extends Error {}
 
 const heldReloads = 2;
 const utf8 = new TextDecoder();
@@ -57,6 +61,7 @@ export function verifyingLoader(source) {
           this.#finish()?.onSuccess({ url: context.url, data, code: 200 }, stats, context, null);
         },
         (error) => {
+          if (this.#callbacks) source.onFailed(error);
           // hls.js asks again after a 5xx, and turns to another rendition after a 4xx.
           const code = error instanceof HttpError ? error.status : error instanceof Refusal ? 403 : 503;
           this.#finish()?.onError({ code, text: error.message }, context, null, stats);
@@ -93,12 +98,13 @@ export function verifyingLoader(source) {
        * @param {(attempt: Attempt) => Promise<T>} attempt
        */
       const get = (attempt) => source.gateways.withFailover(this.#stop.signal, attempt);
+      const text = (/** @type {Uint8Array} */ playlist) => startingAt(utf8.decode(playlist), source.from);
       switch (context.type) {
         case LoaderContextType.MANIFEST:
           // At a broadcast's start, a gateway holds this for up to 6 s.
-          return utf8.decode(await get((at) => this.#download(at, path, { silenceMs: 8000, held: true })));
+          return text(await get((at) => this.#download(at, path, { silenceMs: 8000, held: true })));
         case LoaderContextType.LEVEL:
-          return utf8.decode(await get((at) => this.#playlist(at, path)));
+          return text(await get((at) => this.#playlist(at, path)));
         case LoaderContextType.MEDIA_FRAGMENT:
           return get((at) => this.#segment(at, path, /** @type {FragmentLoaderContext} */ (context).frag));
       }
@@ -138,9 +144,9 @@ export function verifyingLoader(source) {
       try {
         verdict = verifySegment(wanted, proof, segment);
       } catch (error) {
-        const { message } = /** @type {Error} */ (error);
-        source.onRefused(wanted, message);
-        throw new Refusal(message);
+        const cause = /** @type {Error} */ (error);
+        source.onRefused(wanted, cause);
+        throw new Refusal(cause.message);
       }
       source.onVerified(fragment, verdict);
       return segment.buffer;

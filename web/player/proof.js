@@ -24,6 +24,11 @@ export const audioRendition = "audio";
  * @typedef {{message: Uint8Array, signature: Uint8Array}} Signed
  */
 
+/** The first link of the chain fails, as it does for every proof of another network. */
+export class ForeignProof extends Error {
+  message = "the channel's certificate is not signed by this network's key";
+}
+
 /** @param {Uint8Array} data */
 const sum = (data) => etc.bytesToHex(blake3(data));
 
@@ -140,7 +145,7 @@ export function verifySegment(wanted, proof, segment) {
   const { channel, delegation, source, receipts, gateway, seal } = parse(proof, wanted.network);
   const position = BigInt(wanted.position);
 
-  check(signs(wanted.network, channel), "the channel's certificate is not signed by this network's key");
+  if (!signs(wanted.network, channel)) throw new ForeignProof();
   check(
     gateway.role === roleRun && signs(wanted.network, gateway),
     "the gateway is not certified by this network's key",

@@ -1,6 +1,7 @@
 // All that the page shows. Names and errors come from the network, so they are only ever set as text.
+/** @import { Liveness } from "./liveness.js" */
 /** @import { Verdict, Wanted } from "./proof.js" */
-import { liveness } from "./liveness.js";
+/** @import { State } from "./states.js" */
 import { audioRendition } from "./proof.js";
 
 const tiles = 24;
@@ -15,7 +16,8 @@ export const element = (id) => /** @type {HTMLElement} */ (document.getElementBy
  * @param {string} text
  */
 function setText(id, text) {
-  element(id).textContent = text;
+  // A screen reader would read out a live region each time that it is set.
+  if (element(id).textContent !== text) element(id).textContent = text;
 }
 
 /** @param {"verified" | "refused" | "gaps"} id */
@@ -24,14 +26,14 @@ function count(id) {
   element(id).classList.add("counted");
 }
 
-/**
- * @param {"loading" | "playing" | "waiting" | "failed"} state
- * @param {string} text
- */
-export function showState(state, text) {
-  element("state").dataset.state = state;
-  setText("state", text);
-  if (state !== "playing" && state !== "loading") element("liveness").hidden = true;
+/** @param {State} state */
+export function showState({ tone, label, notice, picture }) {
+  element("state").dataset.state = tone;
+  setText("state", label);
+  setText("notice", notice);
+  element("chain").toggleAttribute("data-current", picture);
+  element("liveness").hidden = !picture;
+  element("past").hidden = picture || !element("chain").dataset.position;
 }
 
 /** @param {string} base */
@@ -75,12 +77,12 @@ function workerNote(v) {
   return `Signed ${what} of that source, made with ${v.engine}.`;
 }
 
-/** @param {number} time */
-function showTime(time) {
-  const { state, text, detail } = liveness(time, Date.now());
-  Object.assign(element("liveness"), { textContent: text, title: detail, hidden: false });
+/** @param {Liveness} liveness */
+export function showDelay({ state, text, detail }) {
+  setText("liveness", text);
+  setText("time-note", detail);
+  element("liveness").title = detail;
   element("liveness").dataset.state = state;
-  showLink("time", time === 0 ? "none" : new Date(time).toLocaleString(), detail);
 }
 
 /**
@@ -91,7 +93,7 @@ export function showPlaying(v) {
   element("chain").dataset.position = String(v.position);
   setText("subject", `segment ${v.position}, ${v.rendition}`);
   showLink("broadcaster", v.broadcaster, v.delegated ? "Let the gateway sign the source." : "Signed the source.");
-  showTime(v.time);
+  setText("time", v.time === 0 ? "none" : new Date(v.time).toLocaleString());
   showLink("worker", v.worker || "none", workerNote(v));
   const accepted = v.worker ? "the worker's receipt" : "the source";
   showLink("sealer", v.gatewayKey, `${v.gateway} accepted ${accepted} and sealed it.`);
@@ -143,14 +145,4 @@ export function showRefused(wanted, reason) {
   alertTimer = setTimeout(() => {
     element("alert").hidden = true;
   }, alertMs);
-}
-
-/**
- * @param {string[]} renditions in the order of hls.js's levels
- * @param {boolean} sound whether to offer the audio rendition, which hls.js does not count among levels with video
- */
-export function showQualities(renditions, sound) {
-  const options = renditions.map((name, level) => new Option(name, String(level))).reverse();
-  if (sound) options.push(new Option("Sound only", audioRendition));
-  element("quality").replaceChildren(new Option("Auto", "-1"), ...options);
 }

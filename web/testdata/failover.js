@@ -86,6 +86,15 @@ const cases = {
     asked.a.answer(200);
     await done;
   },
+  async "a held request that is itself a hedge is overdue, so a second silent gateway is left too"() {
+    asked = {};
+    const done = open().withFailover(new AbortController().signal, (at) => download(at, "", { held: at.base !== "a" }));
+    await pass(500);
+    await pass(500);
+    asked.c.answer(200);
+    await done;
+    assert.equal(served, "c");
+  },
   async "a gateway that failed is left for good"() {
     const gateways = open();
     const done = request(gateways);

@@ -1,0 +1,40 @@
+// The little that the player reads in a media playlist itself. hls.js reads the rest.
+
+/** @type {(text: string, tag: string) => number} */
+const numberOf = (text, tag) => Number(new RegExp(`^#EXT-X-${tag}:(\\d+)`, "m").exec(text)?.[1] ?? 0);
+
+/**
+ * Splits a playlist into its head, each segment's lines, and what follows them.
+ * @param {string} text
+ */
+function split(text) {
+  const start = text.search(/^#(EXTINF|EXT-X-(DISCONTINUITY$|PROGRAM-DATE-TIME|GAP))/m);
+  if (start < 0) return { head: text, segments: [], tail: "" };
+  const segments = text.slice(start).split(/(?<=^[^#\n].*\n)/m);
+  const tail = segments.at(-1)?.includes("#EXTINF") ? "" : (segments.pop() ?? "");
+  return { head: text.slice(0, start), segments, tail };
+}
+
+/**
+ * Reports whether a playlist lists this position or a later one.
+ * @type {(text: string, position: number) => boolean}
+ */
+export function reaches(text, position) {
+  const { length } = split(text).segments;
+  return length > 0 && numberOf(text, "MEDIA-SEQUENCE") + length > position;
+}
+
+/**
+ * Leaves out the segments before a position, unless that would leave none.
+ * @type {(text: string, position: number) => string}
+ */
+export function startingAt(text, position) {
+  const count = position - numberOf(text, "MEDIA-SEQUENCE");
+  if (count <= 0 || !reaches(text, position)) return text;
+  const { head, segments, tail } = split(text);
+  const breaks = segments.splice(0, count).filter((lines) => /^#EXT-X-DISCONTINUITY$/m.test(lines)).length;
+  const renumbered = head
+    .replace(/(?<=^#EXT-X-MEDIA-SEQUENCE:)\d+/m, String(position))
+    .replace(/(?<=^#EXT-X-DISCONTINUITY-SEQUENCE:)\d+/m, (before) => String(Number(before) + breaks));
+  return renumbered + segments.join("") + tail;
+}

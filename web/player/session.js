@@ -1,0 +1,287 @@
+// A session is one hls.js instance. It lasts while the tracks stay the same, since a browser cannot add or drop one.
+/** @import { ErrorData, Fragment } from "hls.js" */
+/** @import { Source } from "./loader.js" */
+/** @import { Verdict } from "./proof.js" */
+/** @import { State } from "./states.js" */
+import Hls, { ErrorDetails, ErrorTypes, Events } from "hls.js";
+import { download } from "./gateways.js";
+import { liveness, over } from "./liveness.js";
+import { renditionOf, verifyingLoader } from "./loader.js";
+import { reaches } from "./playlist.js";
+import { audioRendition } from "./proof.js";
+import * as quality from "./quality.js";
+import { stateOf, states } from "./states.js";
+import * as view from "./view.js";
+
+/** Seconds behind the newest listing. A segment takes two of them, and the rest covers a late one or a failover. */
+const liveDelay = 3.8;
+/** Each stall adds a second to that, up to two. They are given back after this long without one. */
+const calmMs = 120_000;
+/** A viewer who is this many seconds further back is offered the way to live. */
+const behindAfter = 3;
+/** hls.js catches up by speed on less than this many seconds. */
+const jumpAfter = 5;
+const tickMs = 250;
+const explainAfterMs = 1000;
+const stuckAfterMs = 4000;
+const pollMs = 1000;
+
+/**
+ * How a session begins, which is also how the one before it ends.
+ * @typedef {object} Start
+ * @property {number} from the first position to play
+ * @property {boolean} [soundOnly] play the audio rendition, which has its own playlist
+ * @property {boolean} [failed] the last session gave up, and the page shows why
+ */
+
+/** @param {Fragment} fragment */
+const tracksOf = ({ elementaryStreams: { audio, video } }) => `${audio !== null} ${video !== null}`;
+
+export class Session {
+  #hls;
+  #video;
+  #source;
+  #start;
+  #stop = new AbortController();
+  /** @type {(next: Start) => void} */
+  #resolve = () => {};
+  /** @type {WeakMap<Fragment, Verdict>} */
+  #verdicts = new WeakMap();
+  /** @type {{fragment: Fragment, verdict: Verdict} | undefined} */
+  #onScreen;
+  /** @type {Fragment | undefined} the last that the browser was given */
+  #newest;
+  /** @type {number | undefined} a position that is listed, and that only a new session can play */
+  #next;
+  /** @type {State | undefined} what has gone wrong since the last good segment */
+  #trouble;
+  /** It is false while the viewer is behind by their own choice. */
+  #following = true;
+  #time = 0;
+  #movedAt = performance.now();
+  #unstuckAt = performance.now();
+  #stalledAt = Infinity;
+  #polling = false;
+
+  /**
+   * @param {HTMLVideoElement} video
+   * @param {Pick<Source, "network" | "channel" | "base" | "gateways" | "onRefused">} source
+   * @param {Start} start
+   */
+  constructor(video, source, start) {
+    this.#video = video;
+    this.#source = source;
+    this.#start = start;
+    const loader = verifyingLoader({
+      ...source,
+      from: start.from,
+      onVerified: (fragment, verdict) => {
+        this.#verdicts.set(fragment, verdict);
+        this.#trouble = undefined;
+        view.showVerified(verdict);
+      },
+      onFailed: (error) => {
+        this.#trouble = stateOf(error);
+      },
+    });
+    this.#hls = new Hls({
+      loader,
+      enableInterstitialPlayback: false,
+      // At the start of a broadcast, one segment is too little to play on without stalling.
+      initialLiveManifestSize: 2,
+      // Otherwise one gap keeps hls.js off that rendition for good.
+      errorPenaltyExpireMs: 6000,
+      preserveManualLevelOnError: true,
+      liveSyncDuration: liveDelay,
+      liveSyncOnStallIncrease: 1,
+      maxLiveSyncPlaybackRate: 1.1,
+      backBufferLength: 30,
+    });
+  }
+
+  /**
+   * Plays until a new session is needed, and says how that one begins.
+   * @param {AbortSignal} signal ends it for good
+   * @returns {Promise<Start>}
+   */
+  async run(signal) {
+    const [hls, video] = [this.#hls, this.#video];
+    const until = { signal: this.#stop.signal };
+    hls.on(Events.MANIFEST_LOADED, (_, { levels }) => {
+      const sound = levels.some((level) => !level.width && renditionOf(level.url) === audioRendition);
+      this.#offerQualities(sound);
+    });
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.live || this.#awaitNextBroadcast(details.endSN + 1));
+    hls.on(Events.FRAG_PARSED, (_, { frag }) => this.#parsed(frag));
+    hls.on(Events.FRAG_CHANGED, (_, { frag }) => this.#changed(frag));
+    hls.on(Events.ERROR, (_, error) => this.#failed(error));
+    for (const event of ["playing", "waiting", "pause", "ended"]) {
+      video.addEventListener(event, () => this.#tick(), until);
+    }
+    view.element("quality").addEventListener("change", () => this.#choose(), until);
+    view.element("go-live").addEventListener("click", () => this.#goLive(), until);
+    signal.addEventListener("abort", () => this.#end(this.#start), until);
+    const ticks = setInterval(() => this.#tick(), tickMs);
+
+    hls.loadSource(`${this.#source.base}${this.#start.soundOnly ? audioRendition : "index"}.m3u8`);
+    hls.attachMedia(video);
+    try {
+      return await new Promise((resolve) => {
+        this.#resolve = resolve;
+      });
+    } finally {
+      clearInterval(ticks);
+      hls.destroy();
+    }
+  }
+
+  /** @param {Start} next */
+  #end(next) {
+    this.#stop.abort();
+    this.#resolve(next);
+  }
+
+  /** By now hls.js has kept those of the levels that it can play. */
+  #renditions() {
+    return this.#hls.levels.map((level) => renditionOf(level.uri));
+  }
+
+  /** @param {boolean} sound whether there is an audio rendition, which hls.js does not count among levels with video */
+  #offerQualities(sound) {
+    if (this.#start.soundOnly) return;
+    const renditions = this.#renditions();
+    const apart = sound && !renditions.includes(audioRendition);
+    const chosen = quality.offer(renditions, apart);
+    if (apart && chosen === audioRendition) this.#end({ from: this.#start.from, soundOnly: true });
+    else if (chosen) this.#hls.startLevel = this.#hls.loadLevel = renditions.indexOf(chosen);
+  }
+
+  #choose() {
+    const chosen = quality.remember();
+    if (this.#start.soundOnly || chosen === audioRendition) this.#end({ from: this.#start.from });
+    else this.#hls.nextLevel = this.#renditions().indexOf(chosen);
+  }
+
+  /** @param {Fragment} fragment */
+  #parsed(fragment) {
+    const last = this.#newest;
+    if (last && fragment.cc > last.cc && tracksOf(fragment) !== tracksOf(last)) {
+      this.#next ??= Number(fragment.sn);
+      this.#hls.stopLoad();
+    } else {
+      this.#newest = fragment;
+    }
+  }
+
+  /** @param {Fragment} fragment */
+  #changed(fragment) {
+    const verdict = this.#verdicts.get(fragment);
+    if (!verdict) return;
+    this.#onScreen = { fragment, verdict };
+    view.showPlaying(verdict);
+    this.#tick();
+  }
+
+  /** @param {ErrorData} error */
+  #failed({ type, details, frag, fatal }) {
+    if (details === ErrorDetails.BUFFER_STALLED_ERROR) this.#stalledAt = performance.now();
+    if (details === ErrorDetails.LEVEL_EMPTY_ERROR) this.#trouble = this.#onScreen ? states.late : states.starting;
+    if (details === ErrorDetails.FRAG_GAP && frag) {
+      this.#trouble = states.gaps;
+      view.showGap(Number(frag.sn));
+    }
+    if (!fatal || this.#next !== undefined) return;
+    view.showState(this.#trouble ?? (type === ErrorTypes.NETWORK_ERROR ? states.late : states.undecodable));
+    this.#end({ from: this.#start.from, failed: true });
+  }
+
+  /**
+   * hls.js never loads a playlist again once it has ended, but the next broadcast continues it.
+   * @param {number} position
+   */
+  async #awaitNextBroadcast(position) {
+    if (this.#polling) return;
+    this.#polling = true;
+    const { signal } = this.#stop;
+    const path = `${encodeURIComponent(this.#renditions()[0])}.m3u8`;
+    while (!signal.aborted && this.#next === undefined) {
+      await new Promise((resolve) => setTimeout(resolve, pollMs));
+      try {
+        const text = new TextDecoder().decode(
+          await this.#source.gateways.withFailover(signal, (at) => download(at, path)),
+        );
+        if (reaches(text, position)) this.#next = position;
+      } catch {
+        // The next broadcast may lack this rendition. A new session shows any other cause.
+        if (this.#video.ended) this.#next = position;
+      }
+    }
+  }
+
+  #goLive() {
+    const position = this.#hls.liveSyncPosition;
+    this.#following = true;
+    if (this.#next !== undefined) return this.#end({ from: this.#next });
+    if (position !== null) this.#video.currentTime = position;
+    this.#video.play().catch(() => {}); // The viewer has paused again.
+  }
+
+  /** Returns how many seconds going to live would skip. */
+  #lag() {
+    const position = this.#hls.latestLevelDetails?.live ? this.#hls.liveSyncPosition : null;
+    return position === null || !this.#onScreen ? 0 : Math.max(position - this.#video.currentTime, 0);
+  }
+
+  #tick() {
+    if (this.#stop.signal.aborted) return;
+    const [video, now, lag] = [this.#video, performance.now(), this.#lag()];
+    const paused = video.paused && !video.ended && video.played.length > 0;
+    const live = this.#hls.latestLevelDetails?.live ?? true;
+    const soughtBack = video.currentTime < this.#time - 1;
+    if (paused || video.currentTime !== this.#time) [this.#time, this.#movedAt] = [video.currentTime, now];
+    const stillMs = now - this.#movedAt;
+    const starved = !paused && video.readyState < video.HAVE_FUTURE_DATA;
+
+    if (this.#next !== undefined && (video.ended || (!paused && stillMs > tickMs)))
+      return this.#end({ from: this.#next });
+    // The browser has video that it does not play, as when one track has run out with no discontinuity.
+    const ahead = this.#newest && this.#newest.start > video.currentTime + liveDelay && !video.paused;
+    if (!ahead || stillMs === 0) this.#unstuckAt = now;
+    if (now - this.#unstuckAt > stuckAfterMs) return this.#end({ from: Number(this.#newest?.sn) });
+    if (paused || soughtBack) this.#following = false;
+    else if (live && lag < 1) this.#following = true;
+    if (this.#following && lag > jumpAfter && !video.seeking) this.#goLive();
+    if (now - this.#stalledAt > calmMs) [this.#hls.targetLatency, this.#stalledAt] = [liveDelay, Infinity];
+
+    const state = this.#state(paused, starved, stillMs);
+    // The last session's explanation stays until this one has news.
+    if (state !== states.loading || !this.#start.failed) view.showState(state);
+    if (!this.#onScreen) return;
+    const { fragment, verdict } = this.#onScreen;
+    const behind = lag > behindAfter && !this.#following;
+    const captured =
+      verdict.time && verdict.time + 1000 * Math.min(video.currentTime - fragment.start, fragment.duration);
+    view.showDelay(live ? liveness(captured, Date.now(), behind ? 1000 * lag : 0) : over);
+    view.element("go-live").hidden = !behind && (this.#next === undefined || this.#following);
+  }
+
+  /** @type {(paused: boolean, starved: boolean, stillMs: number) => State} */
+  #state(paused, starved, stillMs) {
+    const [video, playlist] = [this.#video, this.#hls.latestLevelDetails];
+    if (video.ended) return states.ended;
+    if (paused && this.#next !== undefined) return states.pausedBeforeNext;
+    if (paused) return states.paused;
+    // The browser did not allow it to start by itself.
+    if (video.paused && video.readyState === video.HAVE_ENOUGH_DATA && stillMs > explainAfterMs) return states.ready;
+    if (!this.#onScreen) {
+      const short = playlist?.live && playlist.fragments.length < 2;
+      return this.#trouble ?? (short || (!playlist && stillMs > 2 * explainAfterMs) ? states.starting : states.loading);
+    }
+    if (stillMs < explainAfterMs) {
+      if (starved) return states.buffering;
+      return this.#start.soundOnly ? states.soundOnly : states.playing;
+    }
+    const caughtUp = playlist && this.#newest?.sn === playlist.endSN;
+    return this.#trouble ?? (caughtUp ? (playlist.live ? states.late : states.ended) : states.slow);
+  }
+}
