@@ -15,7 +15,8 @@ channels:
   rtmp: {protocol: rtmp, arrive_s: 0, leave_s: 6}
   srt: {protocol: srt, arrive_s: 0, leave_s: 6}
   publisher: {protocol: publisher, arrive_s: 6}
-  upload: {protocol: upload, arrive_s: 6}
+  # Only this picture is large enough to need a job for every rung.
+  upload: {protocol: upload, arrive_s: 6, video: 720p10}
 operators: {count: 3}
 workers:
   normal: {count: 3, slots: 8}
