@@ -133,12 +133,16 @@ func (c *Core) Tick() {
 		c.packetTo("").Ask = true
 	}
 	if c.ticks%helloTicks == 0 {
-		c.packetTo("").Hello = &Hello{Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed}
+		c.greet()
 	}
 	for _, g := range c.groups {
 		g.tick()
 	}
 	c.settle()
+}
+
+func (c *Core) greet() {
+	c.packetTo("").Hello = &Hello{Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed}
 }
 
 // Receive handles a packet from the named node.

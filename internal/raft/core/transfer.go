@@ -32,6 +32,9 @@ func (g *group) tickLeader() {
 		if now >= l.notUntil || g.core.retiring {
 			l.transferee, l.began = g.chooseTransferee(), now
 		}
+		if l.transferee != 0 && !g.core.willing() {
+			g.core.greet() // Or the next leader would try to hand the group back.
+		}
 		g.followWanted()
 	case now-l.began > drainTicks+electionTicks: // Raft has given up by now.
 		l.transfer = transfer{notUntil: now + retryTicks}

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -63,5 +64,19 @@ func TestScriptOnlyABusyGroupHasItsOwnLeader(t *testing.T) {
 		require(hosts[1].status[1].Term == term, "a group that was nearly busy moved again")
 		w.runFor(11 * time.Second)
 		require(hosts[0].leadsAll(), "the quiet group did not go back")
+	})
+}
+
+func TestScriptGroupsAreNotHandedBackToANodeThatIsStopping(t *testing.T) {
+	script(t, 5, func(w *world, hosts []*host) {
+		hosts[0].do((*core.Core).Retire)
+		w.await("the handover", hosts[1].leadsAll)
+		w.runFor(2 * core.TickInterval)
+		// A change that changes nothing is answered at once, unless a transfer holds the group's commands up.
+		answer := errors.New("no answer")
+		hosts[1].do(func(c *core.Core) { c.AddMember(hosts[2].Member, func(_ any, err error) { answer = err }) })
+		w.runFor(core.TickInterval)
+		require(answer == nil, "the new leader is in a transfer that cannot succeed: %v", answer)
+		hosts[0].crash()
 	})
 }
