@@ -33,6 +33,12 @@ convict an honest worker before any damage was concealed. My first design truste
 What remains: a cheat is not convicted on a damaged source, though a check still replaces its output. The same holds for HEVC that is too large to keep in memory.
 HEVC that is damaged before it reaches ingest can still give two outputs on 9.0, of which the referee's is listed if they meet.
 
+## A lost HEVC frame
+
+The decoder puts grey in its place. In the test file, with one keyframe in 8 s, the picture was then grey for 7 s. Making up the lost frame would take a CABAC encoder.
+But a slice names its references by their distance, so ingest closes the gap in the order counts, and the next frame then refers to the one before the loss.
+It does so only if that frame's nearest reference never came, since an encoder may skip counts on purpose. With B-frames the distances would not line up, and the grey stays.
+
 ## Frames that the decoder drops
 
 A rendition must have the source's timestamps, so a missing frame must be put back. ffmpeg's `fps` filter would force a constant rate on every source, and a second pass cannot take back what

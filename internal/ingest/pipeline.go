@@ -114,7 +114,7 @@ type Output struct {
 // A Result is what the playlist says of a segment.
 type Result struct {
 	Gap bool
-	// Cause says why it is a gap.
+	// Cause says why it is a gap, or lacks a rendition that was ordered.
 	Cause string
 	// Concealed says that the source was damaged.
 	Concealed bool

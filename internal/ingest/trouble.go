@@ -40,6 +40,8 @@ func IsRefusal(cause error) bool { return !errors.Is(cause, ErrGap) && !errors.I
 func (s *Server) ReportResult(channel string, r Result) {
 	if r.Gap {
 		s.Report(channel, Gap(r.Cause))
+	} else if r.Cause != "" {
+		s.Report(channel, fmt.Errorf("%w in some renditions: %s", ErrGap, r.Cause))
 	} else if r.Concealed {
 		s.Report(channel, ErrDamage)
 	}

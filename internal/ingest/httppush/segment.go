@@ -30,7 +30,7 @@ func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	w.Header()[push.HeaderOutcome] = []string{string(result.Outcome())}
-	if result.Gap {
+	if result.Cause != "" {
 		w.Header().Set(push.HeaderCause, result.Cause)
 	}
 	w.WriteHeader(http.StatusNoContent)

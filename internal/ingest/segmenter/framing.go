@@ -151,7 +151,11 @@ func (s *Segmenter) addPicture(data []byte) (err error) {
 	if p.Key {
 		f.keyLost = dropped
 	}
+	if p.AfterLoss && s.OnDamage != nil {
+		s.OnDamage()
+	}
 	if dropped || f.keyLost {
+		s.video.sequence.Drop()
 		return nil
 	}
 	if first := f.field; first != nil {

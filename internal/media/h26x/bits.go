@@ -3,6 +3,8 @@ package h26x
 import (
 	"bytes"
 	"math/bits"
+
+	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // A reader takes the fields of a NAL unit, less its emulation prevention bytes. Past the end it reads zeros, and is cut.
@@ -68,6 +70,19 @@ func (r *reader) skipGolombs(n int) {
 	for ; n > 0 && !r.cut; n-- {
 		r.golomb()
 	}
+}
+
+// indexBits is the length of a field that picks one of so many.
+func indexBits(choices int) int { return bits.Len(uint(max(choices, 1) - 1)) }
+
+// overwrite returns a unit without its emulation prevention, and with the low bits of a value in the field that begins at that bit.
+func overwrite(unit nal, at, size, value int) []byte {
+	plain := h264.EmulationPreventionRemove(unit)
+	for i := at; i < min(at+size, 8*len(plain)); i++ {
+		shift := 7 - i%8
+		plain[i/8] = plain[i/8]&^(1<<shift) | byte(value>>(at+size-1-i)&1)<<shift
+	}
+	return plain
 }
 
 // A writer makes the payload of a NAL unit.

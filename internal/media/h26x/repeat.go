@@ -1,11 +1,8 @@
 package h26x
 
 import (
-	"encoding/binary"
 	"errors"
 	"slices"
-
-	"github.com/bluenviron/mediacommon/v2/pkg/codecs/h264"
 )
 
 // A Repeater shows the last picture of an H.264 track again, without an encoder. It puts in a frame whose macroblocks are
@@ -35,17 +32,7 @@ func (r *Repeater) Pass(frame []byte, key bool) []byte {
 			out = append(append(out, startCode...), unit...)
 			continue
 		}
-		header, size := readSlice(H264, unit), r.sequence.frameNumberBits
-		// The number's 16 bits at most lie within four bytes.
-		plain := h264.EmulationPreventionRemove(unit)
-		if at := 1 + header.at/8; !header.cut && at < len(plain) {
-			var word [4]byte
-			copy(word[:], plain[at:])
-			shift, mask := 32-header.at%8-size, uint32(1<<size-1)
-			binary.BigEndian.PutUint32(word[:], binary.BigEndian.Uint32(word[:])&^(mask<<shift)|uint32(r.frames-1)&mask<<shift)
-			copy(plain[at:], word[:])
-		}
-		out = appendEscaped(out, plain)
+		out = appendEscaped(out, overwrite(unit, 8+readSlice(H264, unit).at, r.sequence.frameNumberBits, r.frames-1))
 	}
 	return out
 }

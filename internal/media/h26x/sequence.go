@@ -29,6 +29,8 @@ type Sequence struct {
 	statements int
 	// anchor is the order of the picture from which the next is counted.
 	anchor int64
+	// losses is as of the last picture, and lossesBefore as of the one before.
+	losses, lossesBefore losses
 }
 
 // A Unit is a coded frame or field, fit for MPEG-TS.
@@ -39,6 +41,8 @@ type Unit struct {
 	// Order rises with the time at which pictures are shown. It is known only if Ordered is set.
 	Order   int64
 	Ordered bool
+	// AfterLoss says that a frame which it needs never came, and that it has been made to use an earlier one.
+	AfterLoss bool
 
 	frameNumber   int
 	field, bottom bool
@@ -58,6 +62,9 @@ func (u *Unit) Pair(next *Unit) bool {
 
 // LacksParameters reports whether a keyframe has come, but no sequence parameter set.
 func (s *Sequence) LacksParameters() bool { return s.sawKey && s.active == nil }
+
+// Drop says that the last picture will not reach the decoder.
+func (s *Sequence) Drop() { s.losses = s.lossesBefore }
 
 // Complete returns a copy of one picture in Annex B. For data without a picture it returns
 // a unit without data, and puts that in front of the next.
@@ -148,6 +155,7 @@ func (s *Sequence) forgetPicturesOf(sequence int) {
 // picture takes the slices of a picture, and all that follows them.
 func (s *Sequence) picture(first nal) (u Unit) {
 	header := readSlice(s.codec, first)
+	s.lossesBefore = s.losses
 	u.Key = first.role(s.codec) == roleRefresh
 	// By the standard a message lapses here, but some tools write only one, and mean it to stay.
 	if header.restarts && s.statements > 1 {
@@ -169,9 +177,12 @@ func (s *Sequence) picture(first nal) (u Unit) {
 	}
 	// Only a keyframe can change the sequence. Any other that seems to is damaged.
 	if set, ok := s.pictures[header.pps]; ok && s.sequences[set.sps] != nil && (u.Key || set.sps == s.active.id) {
-		if s.active = s.sequences[set.sps]; header.finish(s.active, set) {
+		if s.active = s.sequences[set.sps]; header.finish(s.active, set) && !header.dependent {
 			u.frameNumber, u.field, u.bottom = header.frameNumber, header.field, header.bottom
 			u.Order, u.Ordered = s.order(&header), s.active.orderBits > 0
+			if s.codec == HEVC && s.active.Coding.Reorder == 0 {
+				first = s.bridge(first, &header, &u)
+			}
 		}
 	}
 	u.Description, u.Data = s.active.Description, s.assemble(first, u.Key)

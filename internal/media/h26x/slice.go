@@ -5,13 +5,15 @@ type pps struct {
 	id, sps int
 	// An HEVC slice has that many bits before its type, and after it.
 	bitsBefore, bitsAfter int
+	// dependents says that one may go on with the header of the one before.
+	dependents bool
 }
 
 func readPPS(codec Codec, unit nal) (p pps) {
 	r := reader{rest: unit.payload(codec)}
 	p.id, p.sps = r.upTo(255), r.upTo(31)
 	if codec == HEVC {
-		r.skip(1)
+		p.dependents = r.flag()
 		p.bitsAfter = r.bits(1)
 		p.bitsBefore = r.bits(3)
 	}
@@ -32,7 +34,7 @@ func (n nal) beginsPicture(codec Codec) bool {
 	return len(payload) > 0 && payload[0]&0x80 != 0
 }
 
-// A slice is the header of a picture's first slice, up to its picture order count.
+// A slice is the header of a slice, up to its picture order count.
 type slice struct {
 	reader
 	codec Codec
@@ -41,10 +43,13 @@ type slice struct {
 	intra bool
 	// restarts says that the order is counted afresh, and anchors that later counts are relative to this one.
 	restarts, anchors bool
+	// later says that it is not the first of an HEVC picture.
+	later bool
 
 	// finish sets the rest.
 	frameNumber, order int
 	field, bottom      bool
+	dependent          bool
 }
 
 // readSlice reads as far as it can without the parameter sets.
@@ -56,7 +61,7 @@ func readSlice(codec Codec, unit nal) slice {
 		s.restarts, s.anchors = unit[0]&31 == 5, unit[0]&0x60 != 0
 	} else {
 		kind := unit[0] >> 1 & 63
-		if s.cut = !s.flag(); kind >= 16 && kind <= 23 {
+		if s.later = !s.flag(); kind >= 16 && kind <= 23 {
 			s.skip(1)
 		}
 		leading, discardable := kind >= 6 && kind <= 9, kind < 16 && kind&1 == 0
@@ -72,6 +77,12 @@ func (s *slice) finish(sequence *sps, picture pps) bool {
 	if s.codec == HEVC {
 		if s.intra {
 			return !s.cut // An IDR picture's count is 0.
+		}
+		if s.later {
+			if s.dependent = picture.dependents && s.flag(); s.dependent {
+				return !s.cut
+			}
+			s.skip(indexBits(sequence.macroblocks))
 		}
 		s.skip(picture.bitsBefore)
 		s.golomb()

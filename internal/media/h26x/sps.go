@@ -16,8 +16,11 @@ type sps struct {
 	frameNumberBits, orderBits int
 	separatePlanes             bool
 	// inOrder says that frames are shown as they are decoded, each by its frame number.
-	inOrder     bool
+	inOrder bool
+	// macroblocks counts HEVC's coding tree units too.
 	macroblocks int
+	// nearestReferences has, for each of HEVC's reference sets, how far back its latest picture is, or 0.
+	nearestReferences []int
 }
 
 var errCutShort = errors.New("it is cut short, or has a field out of range")

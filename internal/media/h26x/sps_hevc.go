@@ -14,7 +14,8 @@ func (s *sps) readHEVC(unit nal) error {
 	s.readProfile(r, subLayers)
 	s.id = r.upTo(15)
 	s.readSampling(r)
-	s.Picture.Width, s.Picture.Height = r.upTo(maxSize), r.upTo(maxSize)
+	width, height := r.upTo(maxSize), r.upTo(maxSize)
+	s.Picture.Width, s.Picture.Height = width, height
 	s.crop(r, 1)
 	s.Coding.Depth = uint8(8 + r.upTo(8))
 	r.golomb() // The depth of chroma.
@@ -30,6 +31,8 @@ func (s *sps) readHEVC(unit nal) error {
 	if r.cut {
 		return errCutShort
 	}
+	side := 8 << (r.upTo(3) + r.upTo(3))
+	s.macroblocks = (width + side - 1) / side * ((height + side - 1) / side)
 	s.skipTools(r)
 	if r.flag() && !r.cut {
 		s.readDisplay(r)
@@ -60,9 +63,9 @@ func (s *sps) readProfile(r *reader, subLayers int) {
 	}
 }
 
-// skipTools passes over what lies between the buffer's size and the usability information.
+// skipTools passes over what lies between the size of a coding tree unit and the usability information.
 func (s *sps) skipTools(r *reader) {
-	r.skipGolombs(6) // The sizes of blocks.
+	r.skipGolombs(4) // The sizes of transforms.
 	if scaled := r.flag(); scaled && r.flag() {
 		for size, lists := range [...]int{6, 6, 6, 2} {
 			for range lists {
@@ -79,21 +82,25 @@ func (s *sps) skipTools(r *reader) {
 		r.skipGolombs(2)
 		r.skip(1)
 	}
-	skipReferenceSets(r)
+	s.readReferenceSets(r)
 	if r.flag() { // Long-term references.
 		r.skip(r.upTo(32) * (s.orderBits + 1))
 	}
 	r.skip(2)
 }
 
-// skipReferenceSets passes over the short-term sets. One may be predicted from the one before, with a flag for each of its pictures.
-func skipReferenceSets(r *reader) {
+// readReferenceSets reads the short-term sets. One may be predicted from the one before, with a flag for each of its pictures.
+func (s *sps) readReferenceSets(r *reader) {
 	pictures := 0
-	for set := range r.upTo(64) {
+	s.nearestReferences = make([]int, r.upTo(64))
+	for set := range s.nearestReferences {
 		if set == 0 || !r.flag() {
-			pictures = r.upTo(MaxReorder) + r.upTo(MaxReorder)
-			for range pictures {
-				r.golomb()
+			earlier := r.upTo(MaxReorder)
+			pictures = earlier + r.upTo(MaxReorder)
+			for i := range pictures {
+				if distance := 1 + r.golomb(); i == 0 && earlier > 0 {
+					s.nearestReferences[set] = distance
+				}
 				r.skip(1)
 			}
 			continue

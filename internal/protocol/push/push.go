@@ -39,7 +39,7 @@ const (
 	HeaderNextSign = "Tombola-Next-Sign"
 	// HeaderOutcome is an Outcome.
 	HeaderOutcome = "Tombola-Outcome"
-	// HeaderCause says in words why the outcome is a gap.
+	// HeaderCause says in words why the outcome is a gap, or partial.
 	HeaderCause = "Tombola-Cause"
 	// HeaderRefusal names the cause of a refusal. The body says it in words.
 	HeaderRefusal = "Tombola-Refusal"

@@ -23,6 +23,8 @@ type Quirk struct {
 	// Missing reports whether the video pauses at a frame, so that the one before stays.
 	Missing func(frame int) bool
 
+	// nearly says that damaged frames must still look like the picture.
+	nearly    bool
 	arguments string
 	edit      func(testing.TB, []byte) []byte
 }
@@ -45,6 +47,8 @@ func quirk(name, arguments string, edit func(testing.TB, []byte) []byte) Quirk {
 }
 
 func (q Quirk) damaged(from, to int) Quirk { q.Damaged = [2]int{from, to}; return q }
+
+func (q Quirk) bridged() Quirk { q.nearly = true; return q }
 
 func (q Quirk) refused(cause string) Quirk { q.Refusal = cause; return q }
 
@@ -94,6 +98,7 @@ var Quirks = []Quirk{
 	quirk("one-garbled-header.flv", avc, editPicture(41, func(t *tag) { copy(t.body[videoHeaderBytes+5:], "\x00\x01\x01\xff") })).damaged(36, 120),
 	quirk("one-lost-frame.ts", avc, editFrames(without(41))).damaged(36, 100),
 	quirk("one-lost-frame-hevc.ts", hevc, editFrames(without(41))).damaged(36, 100),
+	quirk("one-lost-p-frame-hevc.ts", hevc+":bframes=0:slices=2", editFrames(without(41))).damaged(41, 100).bridged(),
 	quirk("one-scrambled-packet.ts", avc, scrambleOnePacket).damaged(0, 120),
 	quirk("lost-packets.ts", avc, losePackets).damaged(0, 100),
 	quirk("lost-packets-hevc.ts", hevc, losePackets).damaged(0, 100),
@@ -174,8 +179,11 @@ func (q Quirk) RequirePlayed(t testing.TB, rendition []byte) {
 			require.Greater(t, frame.Time, video[i-1].Time)
 			require.LessOrEqual(t, frame.Time-video[i-1].Time, Seconds(0.51), "the wait for frame %d", n)
 		}
+		luma := firstLuma + lumaStep*(shown(min(n, QuirkFrames-1))%lumas)
 		if seen[n] = true; n < q.Damaged[0] || n >= q.Damaged[1] {
-			require.InDelta(t, firstLuma+lumaStep*(shown(min(n, QuirkFrames-1))%lumas), corners[6*i], 3, "the picture at frame %d", n)
+			require.InDelta(t, luma, corners[6*i], 3, "the picture at frame %d", n)
+		} else if q.nearly {
+			require.InDelta(t, luma, corners[6*i], 2*lumaStep, "the concealed picture at frame %d", n)
 		}
 	}
 	require.InDelta(t, float64(audio[len(audio)-1].Time), float64(video[len(video)-1].Time), 0.51, "where the video ends")
