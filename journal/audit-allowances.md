@@ -166,6 +166,10 @@ Where reading left a doubt, a fault was planted to see whether the test still fa
 | A poisoned stream: an engine that aborts, in place of a real input | Yes | The input no longer aborts ffmpeg. A unit test still kills a real one, and requires that the source is not blamed |
 | A full peer | Stricter | It has three ways of sending, and requires that nothing is bought in two of them |
 | A worker that owes an answer gets no more | No | It passed with the rule removed. It now requires that of every segment |
+| The cost of a ladder, tried only without caps on frame rates | No | A capped rung must now cost the same at 30 and 60 frames a second |
+| `real-video-small`, once a small source became one job | No: no real ladder met the audit | One of its channels is now 720p |
+| A convict's signed results stand, and the ledger refuses them | Yes | The tests require both sides: signed results stand, and the rest are void |
+| Tasks with no result are paid when a referee finds their source damaged | It follows a new rule | Such tickets are not judged, and are in no count. `e2e` requires that they are paid |
 | Stand-in engines, the tap, planted panics | Yes | Only their interfaces changed. The tap also sees replaced tickets |
 
 The Go tests in `e2e` that predate streaming still push whole segments, and their stand-in engines answer only at the end. So they try what they

@@ -21,7 +21,7 @@ The second was chosen. The fourth test opened its full link before all three res
 
 ## Finding the rest
 
-Repeating a test on an idle machine found nothing. Running three copies of each package on four shared cores, with `GOMAXPROCS=32`, found these.
+All packages ran with `GOMAXPROCS` at 2 and at 32. Then those that use real time ran as three copies on four shared cores. That found these.
 
 | Test | Cause | Fix |
 |---|---|---|

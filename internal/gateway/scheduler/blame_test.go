@@ -46,6 +46,7 @@ func TestSourceWhoseTopRenditionBreaksItsWholeAttemptBlamesNobody(t *testing.T) 
 }
 
 func TestWorkerThatFailsAloneOrNeverHasRoomIsEjected(t *testing.T) {
+	t.Parallel()
 	for _, cause := range []work.Cause{work.Failed, work.Full, work.BadPay, work.Cancelled} {
 		w := warm(t, 20)
 		broken := w.fleet[0]

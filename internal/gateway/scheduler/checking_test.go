@@ -12,6 +12,7 @@ import (
 )
 
 func TestJobsAreSampledAtTheStatedRates(t *testing.T) {
+	t.Parallel()
 	w := newWorld(100, 2)
 	all := w.load(400, 2*time.Minute)
 	requireComplete(t, all...)
@@ -176,6 +177,7 @@ func TestReceiptWithoutItsBytesIsEvidenceOnlyIfItIsWrong(t *testing.T) {
 }
 
 func TestColludersWhoHoldBothCopiesMeetAReferee(t *testing.T) {
+	t.Parallel()
 	w := warm(t, 10)
 	w.everyWorker(func(f *fakeWorker) { f.answer = lie })
 	w.load(20, time.Minute)

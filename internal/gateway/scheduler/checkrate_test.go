@@ -27,6 +27,7 @@ func TestAChannelRaisesItsCheckRate(t *testing.T) {
 
 // The cheat is never banned here, so it goes on trying.
 func TestWithFullCheckingALoneCheatPublishesNothing(t *testing.T) {
+	t.Parallel()
 	for name, checker := range map[string]func(*fakeWorker, *fakeTask){
 		"healthy":  func(*fakeWorker, *fakeTask) {},
 		"late":     func(_ *fakeWorker, task *fakeTask) { task.slow = 50 },

@@ -176,6 +176,7 @@ func TestGatewayThatOftenStallsPaysNothingForUndoneWork(t *testing.T) {
 }
 
 func TestOverloadInBurstsIsOverload(t *testing.T) {
+	t.Parallel()
 	w := warm(t, 20)
 	w.everyWorker(func(f *fakeWorker) { f.slow = 4 })
 	for range 10 {

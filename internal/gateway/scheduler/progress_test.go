@@ -119,6 +119,7 @@ func TestAttemptThatFallsBehindIsHedgedBeforeItsSegmentEnds(t *testing.T) {
 }
 
 func TestWorkerThatKeepsUpAndWithholdsTheEndIsHedgedEjectedAndUnpaid(t *testing.T) {
+	t.Parallel()
 	w := warm(t, 50)
 	cheat := w.fleet[0]
 	cheat.answer = withhold
@@ -161,6 +162,7 @@ func TestHedgeThatIsOnTimeIsAwaitedPastFourSeconds(t *testing.T) {
 }
 
 func TestHedgesStayInBudgetWhenEverythingSlowsDown(t *testing.T) {
+	t.Parallel()
 	w := warm(t, 100)
 	before := w.Counts.Tasks[purposeHedge]
 	w.everyWorker(func(f *fakeWorker) { f.slow = 6 })

@@ -17,6 +17,7 @@ func (f *fakeWorker) delay(inSocket bool) {
 
 // Links are delayed at random, so results overtake each other and cross their cancels, and listing takes time.
 func TestNoOutputIsListedAgainstAReceiptThatWasReadOrACheckThatIsOwed(t *testing.T) {
+	t.Parallel()
 	wrong, withdrawn := 0, 0
 	for seed := range uint64(150) {
 		w := seeded(seed, 8, 2)
