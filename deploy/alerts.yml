@@ -11,6 +11,16 @@ groups:
         for: 5m
         labels: {severity: page}
         annotations: {summary: "Over 0.1% of segments lack a rendition. The fleet is short of CPU."}
+      - alert: TombolaNearCapacity
+        expr: tombola_admission_demand > 0.8 * tombola_admission_capacity
+        for: 15m
+        labels: {severity: ticket}
+        annotations: {summary: "{{ $labels.instance }} has used 80% of its {{ $labels.resource }}. Add workers for fleet, and gateways for the rest."}
+      - alert: TombolaBroadcastsRefused
+        expr: sum by (resource) (rate(tombola_admission_refusals_total[5m])) > 0
+        for: 10m
+        labels: {severity: page}
+        annotations: {summary: "Broadcasts are being refused for want of {{ $labels.resource }}."}
       - alert: TombolaSlowTail
         expr: histogram_quantile(0.999, sum by (le) (rate(tombola_gateway_wait_seconds_bucket[5m]))) > 3
         for: 10m

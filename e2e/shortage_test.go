@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"errors"
 	"math/rand/v2"
 	"net/http"
 	"net/url"
@@ -12,11 +13,12 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
-func TestAFullGatewaySendsNewBroadcastsToOneWithRoom(t *testing.T) {
+func TestAFullGatewaySendsNewBroadcastsElsewhereUnlessTheyOutrankItsOwn(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Customize: func(node *cluster.Node) {
 		if node.Name == "gateway-1" {
@@ -58,4 +60,18 @@ func TestAFullGatewaySendsNewBroadcastsToOneWithRoom(t *testing.T) {
 	running.requireAllListed()
 	require.Regexp(t, `\ntombola_admission_channels\{level="whole"\} 1\n`, metrics())
 	require.Regexp(t, `\ntombola_admission_refusals_total\{resource="memory"\} [1-9]`, metrics())
+
+	vip := n.addAccount("vip", plenty)
+	n.tombola("channel", "set", "vip", "--key", n.AccountKey("vip"), "--priority", "1").fails(1, "only the admin")
+	n.tombola("channel", "set", "vip", "--key", n.AdminKey(), "--priority", "1").ok()
+	eventually(t, "the gateway to hear of the priority", func() bool {
+		_, err := (&broadcaster{n: n, account: vip, channel: "vip"}).via(full).Start(bounded(t))
+		return err == nil
+	})
+	first := n.broadcasterOf(vip, full)
+	eventually(t, "the lower priority to give way", func() bool {
+		require.Equal(t, push.Listed, first.push(first.cut(source())).outcome)
+		return errors.Is(running.push(running.cut(source())).err, ingest.ErrOverloaded)
+	})
+	require.Contains(t, metrics(), `tombola_admission_channel_level{channel="running"} 3`)
 }

@@ -17,8 +17,8 @@ const (
 	arrivalSlack = 200 * time.Millisecond
 	// The time of a smaller copy is mostly its round trip, and says nothing of the link's speed.
 	largeCopy = 128 << 10
-	// Channels can fill this share of the link's speed.
-	linkShare = 0.85
+	// Channels can have this many times the speed of a copy. A copy never has the whole link, and a channel's bytes go both ways.
+	linkShare = 1.15
 	// The ease of copies is averaged over about this many readings.
 	easeOver = 6
 	// The least time of a copy follows a rise over about this many readings.

@@ -40,7 +40,7 @@ type tuning struct {
 var tunings = [Resources]tuning{
 	Fleet:  {calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.95, exact: true},
 	CPU:    {calm: 12 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second, comfortable: 0.9, shows: 3, boldness: 0.4, floor: 120 * channelCPU},
-	Link:   {calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.9, shows: 9, boldness: 0.1, floor: 25e6},
+	Link:   {calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 1, shows: 9, boldness: 0.1, floor: 25e6},
 	Memory: {calm: 1, late: 1, harmful: 1, exact: true},
 }
 
@@ -200,6 +200,9 @@ func (g *gauge) estimate(busy float64) float64 {
 		return math.Inf(1)
 	}
 	factor := max(g.comfortable/busy, g.quietGrowth())
+	if busy > plenty && g.usualDelay >= g.calm {
+		factor = 1
+	}
 	return max(g.Estimate, factor*g.demands[len(g.demands)-1-g.shows])
 }
 

@@ -54,3 +54,14 @@ func (c *Controller) Status(now time.Time) Status {
 	}
 	return status
 }
+
+// Levels returns the level of each channel on air.
+func (c *Controller) Levels(now time.Time) map[string]Level {
+	levels := map[string]Level{}
+	for name, s := range c.seats {
+		if s.onAir(now) {
+			levels[name] = s.level
+		}
+	}
+	return levels
+}
