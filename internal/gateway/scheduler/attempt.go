@@ -171,6 +171,7 @@ func (s *Scheduler) stop(t *task, state taskState) {
 		w.held, s.noRoomFor = w.held-t.cost, 0
 		if a.tasks = remove(a.tasks, t); len(a.tasks) == 0 {
 			w.attempts, a.seg.attempts = remove(w.attempts, a), remove(a.seg.attempts, a)
+			w.unmeasured, w.idleAt = max(w.unmeasured-1, 0), s.now
 		}
 	}
 	t.state = state

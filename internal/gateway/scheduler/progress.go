@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -21,7 +22,7 @@ const (
 // A pace is how long a channel's segments take to transcode, over their duration. Until one has been timed it is 1.
 type pace struct {
 	ratio float64
-	// speed is that of the workers on which it was timed.
+	// speed is that of the workers on which it was timed, or 0.
 	speed  float64
 	timed  bool
 	usedAt time.Time
@@ -43,7 +44,7 @@ func (p *pace) of(ms uint32) time.Duration {
 
 // on returns the ratio to expect of a worker.
 func (p *pace) on(w *Worker) float64 {
-	if !p.timed {
+	if p.speed == 0 || w.unmeasured > 0 {
 		return p.ratio
 	}
 	return p.ratio * p.speed / w.speed()
@@ -52,11 +53,14 @@ func (p *pace) on(w *Worker) float64 {
 // suits reports whether a worker would keep up with real time, or else do about as well as most.
 func (p *pace) suits(w *Worker) bool { return p.on(w) <= max(1, paceSlack*p.ratio) }
 
-func (p *pace) observe(ratio, speed float64) {
+func (p *pace) observe(ratio float64, on *Worker) {
 	if p.timed {
-		ratio, speed = nudge(p.ratio, ratio), nudge(p.speed, speed)
+		ratio = nudge(p.ratio, ratio)
 	}
-	p.ratio, p.speed, p.timed = min(max(ratio, fastestPace), slowestPace), speed, true
+	p.ratio, p.timed = min(max(ratio, fastestPace), slowestPace), true
+	if on.unmeasured == 0 {
+		p.speed = nudge(cmp.Or(p.speed, on.speed()), on.speed())
+	}
 }
 
 func nudge(from, to float64) float64 { return from + (min(max(to, from/2), 2*from)-from)/4 }
@@ -106,6 +110,11 @@ func (p *progress) sent(now time.Time, ms uint32, last bool) {
 		c.fromMs = min(p.chunks[n-1].toMs, ms)
 	}
 	p.chunks = append(p.chunks, c)
+}
+
+// catchingUp reports whether an attempt is still at a first chunk of half a segment or more, for which it takes all the cores that it can.
+func (a *attempt) catchingUp() bool {
+	return a.finished == 0 && a.chunks[0].toMs >= a.seg.Header.NominalMs/2
 }
 
 // expected returns the latest that a healthy worker would finish the attempt's next chunk.
@@ -159,5 +168,5 @@ func (s *Scheduler) learn(a *attempt) {
 		took := s.now.Sub(c.sentAt) - a.worker.roundTrip
 		ratio = min(ratio, took.Seconds()*1000/float64(max(a.seg.input.Ms-min(c.fromMs, a.seg.input.Ms), 1)))
 	}
-	a.seg.pace.observe(ratio, a.worker.speed())
+	a.seg.pace.observe(ratio, a.worker)
 }

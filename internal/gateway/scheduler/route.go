@@ -165,8 +165,10 @@ func (w *Worker) score(seg *Segment) float64 {
 	if w.accusations > 0 || w.probation > 0 && seg.halfIn() {
 		score += 0.5 // The segment would wait for its check too.
 	}
-	if !w.proven {
-		score += 0.5 * float64(len(w.attempts))
+	for _, a := range w.attempts {
+		if w.unmeasured > 0 || a.catchingUp() && seg.halfIn() {
+			score += 0.5 // It may take far more than the credit that it holds.
+		}
 	}
 	return score
 }

@@ -186,3 +186,29 @@ func TestWorkerIsOverbookedOnlyWhileTheFleetHasRoom(t *testing.T) {
 	}
 	require.Equal(t, []int{14, 2}, []int{whole, waiting})
 }
+
+func TestSegmentsThatMustCatchUpDoNotAllGoToTheIdlestWorker(t *testing.T) {
+	w := warm(t, 8)
+	w.dice = rand.New(highRolls{})
+	for channel := range 16 {
+		w.stream(channel)
+	}
+	idle := w.join(Member{Operator: "idle"}, false)
+	idle.unmeasured, idle.idleAt, idle.capacity = 0, w.clock, 10*idle.capacity
+	w.run(100 * time.Millisecond)
+	w.dice = rand.New(rand.NewPCG(1, 2))
+	for channel := range 3 {
+		w.whole(channel)
+	}
+	require.Equal(t, 1, idle.assigns)
+}
+
+func TestWorkerThatSeemsTooSlowIsStillMeasured(t *testing.T) {
+	w := warm(t, 8)
+	newcomer := w.join(Member{Operator: "new"}, false)
+	newcomer.Cores *= 32
+	w.load(8, 30*time.Second)
+	require.Equal(t, measuredAfter, newcomer.assigns)
+	w.load(8, measureEvery)
+	require.Equal(t, measuredAfter+1, newcomer.assigns)
+}

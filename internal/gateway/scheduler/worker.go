@@ -22,6 +22,8 @@ const (
 	// then has one attempt at a time, until one succeeds. Each success takes successWorth off its score.
 	ejectAt, successWorth = 3.0, 0.25
 	longestEjection       = time.Minute
+	// A worker knows its capacity after measuredAfter attempts. One that has had none for measureEvery is tried again, however slow it was.
+	measuredAfter, measureEvery = 3, time.Minute
 	// maxCapacity keeps the sum over a fleet within its type.
 	maxCapacity = 1000 * work.Core
 )
@@ -66,9 +68,10 @@ type Worker struct {
 
 	load work.Load
 	held work.CPU
-	// proven says that it has finished an attempt on this link. Until then its capacity may be a guess.
-	proven   bool
-	attempts []*attempt
+	// unmeasured is how many more of its attempts must end before its capacity is more than a guess. The last ended at idleAt.
+	unmeasured int
+	idleAt     time.Time
+	attempts   []*attempt
 	// congested says that it lags on more than one channel, or in answering a cancel. Its link or its machine has less room than its credit shows.
 	congested bool
 	lastTask  work.TaskID
@@ -94,6 +97,7 @@ func (s *Scheduler) Connect(now time.Time, m Member, referee bool, link Link) *W
 		s.known[m.Key] = w
 	}
 	w.link, w.state, w.timedFrom, w.roundTrip, w.load, w.Engine, w.Cores = link, silent, now, 0, work.Load{}, m.Engine, m.Cores
+	w.unmeasured = measuredAfter
 	if s.engines[w.Engine]++; referee {
 		s.referees = append(s.referees, w)
 	} else {
@@ -117,7 +121,7 @@ func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
 	for _, t := range w.cancelled {
 		s.void(t)
 	}
-	w.link, w.cancelled, w.congested, w.proven = nil, nil, false, false
+	w.link, w.cancelled, w.congested = nil, nil, false
 	clear(w.tasks)
 }
 
@@ -205,7 +209,7 @@ func (s *Scheduler) fail(w *Worker, weight float64) {
 }
 
 func (w *Worker) succeed() {
-	w.failures, w.proven = max(min(w.failures, ejectAt)-successWorth, 0), true
+	w.failures = max(min(w.failures, ejectAt)-successWorth, 0)
 }
 
 func (w *Worker) busyFrom(now time.Time, sourceBytes int) {
@@ -274,6 +278,9 @@ func (s *Scheduler) ping(w *Worker) { s.send(w, work.KindPing, nil, nil) }
 
 // poll asks an idle worker for news. It tells only of large changes in its credit, and one slow answer must not cost it all its work.
 func (s *Scheduler) poll(w *Worker) {
+	if len(w.attempts) == 0 && s.now.Sub(w.idleAt) > measureEvery {
+		w.unmeasured = max(w.unmeasured, 1)
+	}
 	if w.state == serving && len(w.tasks) == 0 && w.timedFrom.IsZero() && (w.load.Credit < w.load.Capacity || w.roundTrip > shortWait/2) {
 		w.timedFrom = s.now
 		s.ping(w)
