@@ -222,14 +222,17 @@ func TestAPauseOfTheVideoKeepsItsLastPicture(t *testing.T) {
 		slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
 
 		v := cutLive(t, inputs, drawPace(t))
-		require.ElementsMatch(t, upTo(e.frames), v.pictures)
+		require.Equal(t, upTo(e.frames), slices.Sorted(slices.Values(v.pictures)))
 		require.Equal(t, upTo(sounds(inputs)), v.sounds)
 		require.Zero(t, v.discontinuities)
 		require.InDelta(t, (at-e.origin)/90, v.durationMs, 2000, "the last frame may be taken to last as long as those before")
 		for i, seg := range v.segments {
 			info, _ := mpegts.Scan(seg.Data)
 			require.NotZero(t, seg.Frames, "segment %d", i)
-			require.NotEmpty(t, info.Audio.Units, "segment %d", i)
+			if i == len(v.segments)-1 && seg.DurationMs <= 22 {
+				break // No audio frame need begin in so short an end.
+			}
+			require.NotEmpty(t, info.Audio.Units, "segment %d of %d, of %d ms", i, len(v.segments), seg.DurationMs)
 			require.Less(t, displayTimes(t, seg.Data)[seg.LeadIn].Sub(info.Audio.Units[0].PTS), int64(second), "segment %d", i)
 		}
 	})
