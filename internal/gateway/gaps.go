@@ -33,6 +33,8 @@ func (g *gateway) gapCause(t *transcoding, abandoned bool) string {
 		return t.declined
 	case !g.hasWorkers.Load():
 		return "the gateway has no workers"
+	case g.scheduler.PricedOut(t.RateCap):
+		return fmt.Sprintf("every worker asks more than the account's rate cap of %d; raise it with `tombola account cap`", t.RateCap)
 	}
 	return "no worker made a rendition within 6 s"
 }

@@ -1,16 +1,22 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file keeps the last minute of each channel's segments, for its health.
 
-const healthSpan = time.Minute
+const (
+	healthSpan = time.Minute
+	// An uplink stalls if it has fallen leastStall behind real time within stallSpan.
+	leastStall, stallSpan = time.Second, 30 * time.Second
+)
 
 type recentSegments struct {
 	// These describe the newest.
@@ -23,6 +29,8 @@ type recentSegments struct {
 }
 
 type recentSegment struct {
+	broadcast         uint64
+	position          proof.Position
 	decided           time.Time
 	wait              time.Duration
 	bytes, ms, frames uint32
@@ -40,7 +48,7 @@ func (g *gateway) noteHealth(t *transcoding, gap bool) {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	r.video, r.audio, r.width, r.height, r.level = info.Video.Name, info.Audio.Name, info.Picture.Width, info.Picture.Height, t.room.level
-	r.ring[r.next] = recentSegment{now, now.Sub(src.Ingested), uint32(freshBytes(src.expect)), src.Source.DurationMs, src.Source.Frames, gap}
+	r.ring[r.next] = recentSegment{t.Header.Broadcast, t.Header.Position, now, now.Sub(src.Ingested), uint32(freshBytes(src.expect)), src.Source.DurationMs, src.Source.Frames, gap}
 	r.next = (r.next + 1) % len(r.ring)
 }
 
@@ -77,8 +85,64 @@ func (r *recentSegments) feed() *vitals.Feed {
 		return nil
 	}
 	f.Gaps, f.Kbps, f.FrameRate = f.Segments-len(waits), 8*bytes/ms, float64(frames*100_000/ms)/100
+	f.Recent = r.segments(time.Now())
+	f.StallMs = stallMs(f.Recent)
 	if len(waits) > 0 {
 		f.MedianWaitMs, f.LongestWaitMs = new(quantile(waits, 0.5).Milliseconds()), new(slices.Max(waits).Milliseconds())
 	}
 	return f
+}
+
+// segments lists the last minute's.
+func (r *recentSegments) segments(now time.Time) (list []vitals.Segment) {
+	ring := r.ring
+	slices.SortFunc(ring[:], func(a, b recentSegment) int { return cmp.Compare(a.position, b.position) })
+	var last recentSegment
+	for _, s := range ring {
+		if now.Sub(s.decided) >= healthSpan {
+			continue
+		}
+		segment := vitals.Segment{
+			Position: uint64(s.position), AgeMs: now.Sub(s.ingested()).Milliseconds(), WaitMs: s.wait.Milliseconds(),
+			Kbps: int(8 * s.bytes / max(s.ms, 1)), Gap: s.gap,
+		}
+		if len(list) > 0 && s.broadcast == last.broadcast {
+			// A position in between went to another gateway or never came, and is taken to have the usual length.
+			due := int64(s.ms) + 2000*max(int64(s.position-last.position)-1, 0)
+			segment.LateMs = s.ingested().Sub(last.ingested()).Milliseconds() - due
+		}
+		list, last = append(list, segment), s
+	}
+	return list
+}
+
+func (s recentSegment) ingested() time.Time { return s.decided.Add(-s.wait) }
+
+// stallMs adds lateness up, so that a link that is a little too slow counts as one that stops does.
+func stallMs(segments []vitals.Segment) (most int64) {
+	var behind int64
+	for _, s := range segments {
+		if s.AgeMs < stallSpan.Milliseconds() {
+			behind = max(behind+s.LateMs, 0)
+			most = max(most, behind)
+		}
+	}
+	if most < leastStall.Milliseconds() {
+		return 0
+	}
+	return most
+}
+
+// stalls returns the channels whose uplinks stall, and by how many ms.
+func (g *gateway) stalls() map[string]int64 {
+	stalls, now := map[string]int64{}, time.Now()
+	for channel, stored := range g.inputs.Range {
+		in := stored.(*input)
+		in.mu.Lock()
+		if ms := stallMs(in.recent.segments(now)); ms > 0 {
+			stalls[channel.(string)] = ms
+		}
+		in.mu.Unlock()
+	}
+	return stalls
 }

@@ -143,12 +143,14 @@ func (g *gateway) routes(uploads, pushes http.Handler, memory *budget.Budget) ht
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", pushes)
 	mux.Handle("/hls/", g.readers.Handler(hls.NewHandler(g.playlists, g.segmentStore, g.mayExist, memory)))
-	mux.Handle("/watch/", g.readers.Handler(web.Player(g.network.Key, func() (urls []string) {
+	player := g.readers.Handler(web.Player(g.network.Key, func() (urls []string) {
 		for _, gw := range g.registry.Gateways() {
 			urls = append(urls, gw.GetUrl())
 		}
 		return urls
-	})))
+	}))
+	mux.Handle("/watch/", player)
+	mux.Handle("/{$}", player)
 	return mux
 }
 

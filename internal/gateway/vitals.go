@@ -31,6 +31,7 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 		for channel, t := range g.troubles.Recent() {
 			report.Troubles[channel] = describeTrouble(t)
 		}
+		report.Stalls = g.stalls()
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		report.Linked = slices.Collect(maps.Keys(g.links))

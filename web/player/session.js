@@ -62,6 +62,8 @@ export class Session {
   #unstuckAt = performance.now();
   #stalledAt = Infinity;
   #polling = false;
+  /** A video that has not begun to play is paused too, but not by the viewer. */
+  #begun = false;
 
   /**
    * @param {HTMLVideoElement} video
@@ -115,6 +117,13 @@ export class Session {
     hls.on(Events.FRAG_PARSED, (_, { frag }) => this.#parsed(frag));
     hls.on(Events.FRAG_CHANGED, (_, { frag }) => this.#changed(frag));
     hls.on(Events.ERROR, (_, error) => this.#failed(error));
+    video.addEventListener(
+      "play",
+      () => {
+        this.#begun = true;
+      },
+      until,
+    );
     for (const event of ["playing", "waiting", "pause", "ended"]) {
       video.addEventListener(event, () => this.#tick(), until);
     }
@@ -235,7 +244,7 @@ export class Session {
   #tick() {
     if (this.#stop.signal.aborted) return;
     const [video, now, lag] = [this.#video, performance.now(), this.#lag()];
-    const paused = video.paused && !video.ended && video.played.length > 0;
+    const paused = video.paused && !video.ended && this.#begun;
     const live = this.#hls.latestLevelDetails?.live ?? true;
     const soughtBack = video.currentTime < this.#time - 1;
     if (paused || video.currentTime !== this.#time) [this.#time, this.#movedAt] = [video.currentTime, now];
@@ -270,7 +279,7 @@ export class Session {
     const [video, playlist] = [this.#video, this.#hls.latestLevelDetails];
     if (video.ended) return states.ended;
     if (paused && this.#next !== undefined) return states.pausedBeforeNext;
-    if (paused) return states.paused;
+    if (paused) return this.#onScreen ? states.paused : states.ready;
     // The browser did not allow it to start by itself.
     if (video.paused && video.readyState === video.HAVE_ENOUGH_DATA && stillMs > explainAfterMs) return states.ready;
     if (!this.#onScreen) {

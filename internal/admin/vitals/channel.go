@@ -30,8 +30,20 @@ type Feed struct {
 	Segments  int     `json:"segments"`
 	Gaps      int     `json:"gaps"`
 	// Both leave gaps out, and are nil if there is nothing else.
-	MedianWaitMs  *int64 `json:"median_wait_ms" doc:"From a segment's last byte to its listing."`
-	LongestWaitMs *int64 `json:"longest_wait_ms"`
+	MedianWaitMs  *int64    `json:"median_wait_ms" doc:"From a segment's last byte to its listing."`
+	LongestWaitMs *int64    `json:"longest_wait_ms"`
+	StallMs       int64     `json:"stall_ms" doc:"The furthest that its segments fell behind real time on their way in, in the last 30 s. 0 if under a second."`
+	Recent        []Segment `json:"recent" doc:"In order of position."`
+}
+
+// A Segment is one of a feed's.
+type Segment struct {
+	Position uint64 `json:"position"`
+	AgeMs    int64  `json:"age_ms" doc:"Since its last byte came."`
+	LateMs   int64  `json:"late_ms" doc:"How much longer than its duration it took to come, after the one before. It is negative while the sender catches up."`
+	WaitMs   int64  `json:"wait_ms" doc:"From its last byte to its decision."`
+	Kbps     int    `json:"kbps"`
+	Gap      bool   `json:"gap"`
 }
 
 // WithChannels adds an answer about one channel, for admins.

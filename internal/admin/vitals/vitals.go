@@ -34,6 +34,8 @@ type Report struct {
 	Recent Traffic `json:"recent"`
 	// Troubles has the channels that had a gap or a refusal here in the last 10 minutes.
 	Troubles map[string]Trouble `json:"troubles,omitempty"`
+	// Stalls has Feed.StallMs of each channel for which it is not 0.
+	Stalls map[string]int64 `json:"stalls,omitempty"`
 }
 
 // A Trouble is the newest cause of a channel's gaps or refusals.

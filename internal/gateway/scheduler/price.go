@@ -31,3 +31,13 @@ func (s *Scheduler) LargestCapacity() (largest work.CPU) {
 	}
 	return largest
 }
+
+// PricedOut reports whether there are workers, and every one asks more than a rate.
+func (s *Scheduler) PricedOut(rate ticket.Rate) bool {
+	for _, w := range s.workers {
+		if w.Rate <= rate {
+			return false
+		}
+	}
+	return len(s.workers) > 0
+}
