@@ -20,14 +20,14 @@ func noteDecline(w *scheduler.Worker, m *work.Decline) {
 	}
 }
 
-// gapCause explains a segment that the scheduler is done with.
-func (g *gateway) gapCause(t *transcoding, abandoned bool) string {
+// gapCause explains a segment that the scheduler is done with, and that is a gap in all of its renditions or in some.
+func (g *gateway) gapCause(t *transcoding, all, abandoned bool) string {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	switch {
 	case abandoned:
 		return "this gateway lost touch with the ledger or with the other gateways"
-	case len(t.Outputs) > 0:
+	case all && len(t.Outputs) > 0:
 		return "its renditions were made, but the ledger or a second gateway did not take them within 6 s"
 	case t.declined != "":
 		return t.declined
@@ -36,5 +36,5 @@ func (g *gateway) gapCause(t *transcoding, abandoned bool) string {
 	case g.scheduler.PricedOut(t.RateCap):
 		return fmt.Sprintf("every worker asks more than the account's rate cap of %d; raise it with `tombola account cap`", t.RateCap)
 	}
-	return "no worker made a rendition within 6 s"
+	return "no worker made the rendition in time"
 }

@@ -101,8 +101,8 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 		g.schedule(func(time.Time) { g.scheduler.Listed(&t.Segment) })
 	}
 	r := result(&entry, channel, renditions)
-	if r.Gap {
-		r.Cause = g.gapCause(t, abandoned)
+	if r.Gap || r.Partial && len(t.Outputs) < len(t.Ladder) {
+		r.Cause = g.gapCause(t, r.Gap, abandoned)
 	}
 	r.Concealed = len(t.Outputs) > 0 && validate.Concealed(t.Outputs[0].Data)
 	g.count(t.source, r)

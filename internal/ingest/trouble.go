@@ -38,11 +38,12 @@ func IsRefusal(cause error) bool { return !errors.Is(cause, ErrGap) && !errors.I
 
 // ReportResult reports what was amiss with a segment that was decided, if anything.
 func (s *Server) ReportResult(channel string, r Result) {
-	if r.Gap {
+	switch {
+	case r.Gap:
 		s.Report(channel, Gap(r.Cause))
-	} else if r.Cause != "" {
+	case r.Cause != "":
 		s.Report(channel, fmt.Errorf("%w in some renditions: %s", ErrGap, r.Cause))
-	} else if r.Concealed {
+	case r.Concealed:
 		s.Report(channel, ErrDamage)
 	}
 }

@@ -51,3 +51,11 @@ func TestOnlyAKeyHolderPutsTroubleInAChannelsStatus(t *testing.T) {
 	require.NoError(t, response.Body.Close())
 	w.awaitTrouble(t, "malformed", "MPEG-TS")
 }
+
+func TestAMissingRenditionIsReportedOnlyIfItWasOrdered(t *testing.T) {
+	server := ingest.NewServer(&pipeline{})
+	server.ReportResult("show", ingest.Result{Partial: true})
+	assert.Empty(t, server.Troubles.Recent())
+	server.ReportResult("show", ingest.Result{Partial: true, Cause: "the moon is full"})
+	assert.Equal(t, "a segment became a gap in some renditions: the moon is full", server.Troubles.Recent()["show"].Cause)
+}
