@@ -54,12 +54,16 @@ e2e:
 generate:
 	$(BUF) generate
 
+# An archive has no source, so a link into that becomes a path in words.
+UNLINK := 's,\[([^]]*)\]\((\.\./)?((CONTRIBUTING|(api|cmd|e2e|internal|journal|proof|scenarios|tools|web)/)[^)]*)\),\1 (`\3` in the source),g'
+
 dist: libraries
 	rm -rf dist
 	set -e; for platform in $(PLATFORMS); do \
 		name=tombola-$(VERSION)-$${platform%/*}-$${platform#*/}; \
 		GOOS=$${platform%/*} GOARCH=$${platform#*/} $(BUILD) -o dist/$$name/tombola ./cmd/tombola; \
 		cp -R $(wildcard README.md CHANGELOG.md LICENSE*) tombola.yaml deploy docs dist/$$name; \
+		for page in README.md CHANGELOG.md docs/*.md; do sed -E $(UNLINK) $$page > dist/$$name/$$page; done; \
 		tar -C dist -czf dist/$$name.tar.gz $$name; \
 		rm -r dist/$$name; \
 	done

@@ -28,6 +28,7 @@ type devRun struct {
 		Role, Name, HTTP string
 		PID              int
 	}
+	API struct{ URL, Token string }
 }
 
 func startDev(t *testing.T, dir string, env []string, flags ...string) *devRun {
@@ -123,7 +124,15 @@ func TestDevPlaysPaysResumesAndLeavesNoProcess(t *testing.T) {
 func TestDevPlaysWithoutFFmpegAndOutlivesAGateway(t *testing.T) {
 	t.Parallel()
 	dir := t.TempDir()
-	d := startDev(t, dir, []string{"PATH=" + t.TempDir()})
+	h, spec := startHooks(t)
+	hook := spec.Settings[cluster.Gateway]
+	d := startDev(t, dir, []string{
+		"PATH=" + t.TempDir(), "TOMBOLA_GATEWAY_HTTP=127.0.0.1:0",
+		"TOMBOLA_GATEWAY_EVENT_WEBHOOK=" + hook["event_webhook"].(string), "TOMBOLA_GATEWAY_WEBHOOK_SECRET=" + hook["webhook_secret"].(string),
+	})
+	require.Contains(t, d.output(), "TOMBOLA_GATEWAY_HTTP is not passed on")
+	h.await("broadcast.started/demo/1")
+	backend{t, d.API.URL, d.API.Token}.awaitState("demo", "live")
 	require.Contains(t, d.output(), "builtin engine")
 	status, _ := httpGet(t, d.Nodes[3].HTTP+"/watch/demo")
 	require.Equal(t, http.StatusOK, status)

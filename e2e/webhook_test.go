@@ -2,7 +2,12 @@ package e2e
 
 import (
 	"bytes"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/base64"
 	"encoding/json"
+	"fmt"
+	"io"
 	"net/http"
 	"net/http/httptest"
 	"slices"
@@ -36,18 +41,34 @@ type hooks struct {
 	events []map[string]any
 }
 
+const hookSecret = "known to gateways and the service"
+
+// readSigned checks a request as the docs say to.
+func readSigned(r *http.Request, into any) error {
+	body, err := io.ReadAll(r.Body)
+	if err != nil {
+		return err
+	}
+	mac := hmac.New(sha256.New, []byte(hookSecret))
+	fmt.Fprintf(mac, "%s.%s.%s", r.Header.Get("Webhook-Id"), r.Header.Get("Webhook-Timestamp"), body)
+	if r.Header.Get("Webhook-Signature") != "v1,"+base64.StdEncoding.EncodeToString(mac.Sum(nil)) {
+		return fmt.Errorf("%s is not signed: %v", body, r.Header)
+	}
+	return json.Unmarshal(body, into)
+}
+
 func startHooks(t *testing.T) (*hooks, cluster.Spec) {
 	h, mux := &hooks{t: t}, http.NewServeMux()
 	h.answer.Store(http.StatusNoContent)
 	mux.HandleFunc("POST /auth", func(w http.ResponseWriter, r *http.Request) {
 		var b webhook.Broadcast
-		assert.NoError(t, json.NewDecoder(r.Body).Decode(&b))
+		assert.NoError(t, readSigned(r, &b))
 		h.asked.Store(&b)
 		w.WriteHeader(int(h.answer.Load()))
 	})
 	mux.HandleFunc("POST /events", func(w http.ResponseWriter, r *http.Request) {
 		var batch []map[string]any
-		assert.NoError(t, json.NewDecoder(r.Body).Decode(&batch))
+		assert.NoError(t, readSigned(r, &batch))
 		h.mu.Lock()
 		defer h.mu.Unlock()
 		if h.posts++; h.posts == 1 { // The first event arrives only if it is sent again.
@@ -58,7 +79,7 @@ func startHooks(t *testing.T) (*hooks, cluster.Spec) {
 	})
 	server := httptest.NewServer(mux)
 	t.Cleanup(server.Close)
-	settings := cluster.Settings{"auth_webhook": server.URL + "/auth", "event_webhook": server.URL + "/events"}
+	settings := cluster.Settings{"auth_webhook": server.URL + "/auth", "event_webhook": server.URL + "/events", "webhook_secret": base64.StdEncoding.EncodeToString([]byte(hookSecret))}
 	return h, cluster.Spec{Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: settings}}
 }
 

@@ -138,7 +138,7 @@ type workerStatusResult struct{ worker.Status }
 func (r workerStatusResult) Print(w io.Writer) {
 	lines(w, "Worker", r.Key, "Operator", r.Operator, "Standing", r.Standing, "The ledger said", r.LedgerError,
 		"Rate", r.Rate, "Bond", r.Bond, "Jobs of probation left", r.Probation, "Gateways", strings.Join(r.Gateways, ", "),
-		"Jobs done", r.Jobs, "Expected earnings", r.Expected, "  of which not yet drawn", r.PendingValue, "Actual earnings", r.Earned)
+		"Jobs done", r.Jobs, "Expected earnings", r.Expected, "Actual earnings", r.Earned, "Undrawn tickets, void ones too", r.PendingValue)
 	if r.HeldUntil > 0 {
 		lines(w, "Wins held with the bond", r.HeldWins, "Both forfeited in round", r.HeldUntil)
 	}

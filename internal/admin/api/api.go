@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"net/url"
 	"sync"
 	"time"
 
@@ -112,6 +113,27 @@ func (s *Server) handler() http.Handler {
 		r.Header.Set("Content-Type", "application/json")
 		w.Header().Set("X-Content-Type-Options", "nosniff")
 		w.Header().Set("Cache-Control", "no-store")
+		if status, cause := misdirected(mux, r); status != 0 {
+			_ = huma.WriteErr(s.api, humago.NewContext(&huma.Operation{}, r, w), status, cause)
+			return
+		}
 		mux.ServeHTTP(w, r)
 	})
+}
+
+// misdirected refuses a request that no call takes. It refuses an empty filter too, which would select everything.
+func misdirected(mux *http.ServeMux, r *http.Request) (status int, cause string) {
+	if _, pattern := mux.Handler(r); pattern == "" {
+		return http.StatusNotFound, "no call has this method and path; /openapi.json lists them all"
+	}
+	query, err := url.ParseQuery(r.URL.RawQuery)
+	if err != nil {
+		return http.StatusBadRequest, "the query cannot be read: " + err.Error()
+	}
+	for _, filter := range []string{"account", "channel", "from", "to"} {
+		if query.Has(filter) && query.Get(filter) == "" {
+			return http.StatusUnprocessableEntity, filter + " is empty; give it a value, or leave it out"
+		}
+	}
+	return 0, ""
 }

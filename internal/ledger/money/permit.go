@@ -41,18 +41,18 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	}
 	switch c := cmd.Change.(type) {
 	case *moneyv1.Command_FundAccount:
-		_, err = s.openAccountFor(caller, c.FundAccount.Account, ownerOrAdmin)
+		err = s.checkOpen(caller, c.FundAccount.Account, ownerOrAdmin)
 	case *moneyv1.Command_SetRateCap:
-		_, err = s.openAccountFor(caller, c.SetRateCap.Account, ownerOrAdmin)
+		err = s.checkOpen(caller, c.SetRateCap.Account, ownerOrAdmin)
 	case *moneyv1.Command_UpdateAccount:
 		// A deletion is safe to repeat.
 		if _, err = s.accountFor(caller, c.UpdateAccount.Account, ownerOrAdmin); err == nil && !c.UpdateAccount.Delete {
-			_, err = s.openAccountFor(caller, c.UpdateAccount.Account, ownerOrAdmin)
+			err = s.checkOpen(caller, c.UpdateAccount.Account, ownerOrAdmin)
 		}
 	case *moneyv1.Command_WithdrawFunds:
 		_, err = s.accountFor(caller, c.WithdrawFunds.Account, ownerOnly)
 	case *moneyv1.Command_CreateChannel:
-		_, err = s.openAccountFor(caller, c.CreateChannel.Account, ownerOnly)
+		err = s.checkOpen(caller, c.CreateChannel.Account, ownerOnly)
 		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings))
 	case *moneyv1.Command_UpdateChannel:
 		channel := s.channels[c.UpdateChannel.Name]
@@ -103,13 +103,13 @@ func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*ac
 	return a, nil
 }
 
-// openAccountFor refuses a deleted account too. Its owner can still see it, and withdraw a late refund.
-func (s *state) openAccountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {
+// checkOpen is like accountFor, but refuses a deleted account. Its owner can still see that, and withdraw a late refund.
+func (s *state) checkOpen(caller *moneyv1.Caller, name string, who access) error {
 	a, err := s.accountFor(caller, name, who)
 	if err == nil && a.Deleted {
-		return nil, Refuse(Unknown, "account %q is deleted", name)
+		return Refuse(Unknown, "account %q is deleted", name)
 	}
-	return a, err
+	return err
 }
 
 func errNoChannel(name string) error { return Refuse(Unknown, "there is no channel %.80q", name) }
