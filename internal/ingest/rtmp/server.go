@@ -107,6 +107,8 @@ func nextFrame(encoder *Conn) (f codedFrame, err error) {
 	switch f.codec, f.Frame, err = encoder.ReadFrame(); {
 	case errors.Is(err, io.EOF):
 		return f, ingest.ErrFinished
+	case errors.Is(err, io.ErrUnexpectedEOF):
+		return f, ingest.Reword(err, "the encoder's connection closed before it said that it had finished; check whether it crashed")
 	case errors.Is(err, ErrMalformed):
 		return f, ingest.Malformed(err)
 	}

@@ -153,7 +153,7 @@ func BenchmarkSegment(b *testing.B) {
 		decide := open
 		decide.Op, decide.Listing, decide.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000
 		elapsed := Time(l.real-l.began) + Time(i*2000/channels)
-		entry := canon.Marshal(&Batch{Epoch: l.epoch, Elapsed: elapsed, Commands: []Command{open, decide}})
+		entry := canon.Marshal(&Batch{Epoch: l.epoch, Elapsed: elapsed, Hour: 1, Commands: []Command{open, decide}})
 		b.StartTimer()
 		var batch Batch
 		if canon.Unmarshal(entry, &batch) != nil || l.machine.Apply(&batch).Results[1].Entry.Gap() {
