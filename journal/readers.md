@@ -1,0 +1,76 @@
+# Viewers get the CPU that broadcasts leave
+
+## The problem
+
+A gateway serves viewers and broadcasts from one process, and Go has no priorities. A segment waits for a core about ten times on its way
+through, each time behind every request that is ready. So viewers alone could make every channel late.
+
+`crowd` shows it. Two gateways share one core, on which about 1,750 players of a 6.5 Mbit/s rendition fit. 101 channels are on air, and 50 more start
+after a crowd has come for one of them. With 12,000 players, `090a115` lost 2,413 of 3,130 segments, and paid 1.91 times the value of the rest.
+
+Its defence was a line in which new connections waited, after a look at their first bytes. That did nothing about requests on connections that were open already.
+
+## The options
+
+| Option | Verdict |
+|---|---|
+| Refuse viewers when the gateway is late | Not enough. Refusing a playlist costs what serving it does, and a refused player asks the next gateway at once |
+| A limit on requests in progress | Not tried. Most are blocked on a playlist or a slow socket, and use no CPU |
+| A second process, at a lower priority | Not tried. Segments would have to be shared between the two, and the kernel would still have to sort one port's connections |
+| A port for publishers alone | It would need a new address in every publisher and proxy, and viewers' work would still delay each step |
+| **Let answers out a batch at a time, when nothing else is ready** | Chosen |
+
+The queue sends itself a byte through a pipe. The runtime looks at pipes and sockets only when it has run out of goroutines, so the byte
+comes back after all that was ready has run. Then it lets out 1 ms of answers for each core. It needs no threshold, and does nothing to an idle gateway.
+
+An answer waits when it is ready to be written, and not when it is asked for. Otherwise all the blocking reloads of a popular channel would wake in one burst.
+
+## Measured
+
+`crowd`, on four cores of a busy AMD EPYC. Each row adds to the one before, and every run is listed. Segments are those of 3,130 that the observer did not see whole.
+
+| | Players | Gaps and refusals | Incomplete | Wait p50; p99, ms | The crowd loaded | Audit |
+|---|---|---|---|---|---|---|
+| The line (`090a115`) | 12,000 | 2,406 | 2,413 | ∞ | 29,676 | Clean |
+| Batches of at least a third of the last round's time | 12,000 | 624 | 644 | 7,080; ∞ | 19,531 | 3 of P9, 1 of P10 |
+| A third of its CPU time; dearer estimates; channels in rotation | 12,000 | 0 | 30 | 65; 9,990 | 21,767 | 1 of P9 |
+| The same | 2,500 | 0 | 0 of 1,922 | 50; 143 | 72% of what it wanted | Clean |
+| New connections may take 3/4 of a batch, not half; overdue requests take 3/4 of the rest | 7,000 | 0; 0 | 1; 0 | 100; 7,680 and 95; 924 | 11,471; 13,178 | Clean; not read |
+| The same | 12,000 | 0 | 0 | 140; 1,100 | 5,206 | Clean |
+| **Overdue requests take half again; connections stay under the limit on files** | **7,000** | **0; 0** | **0; 0** | **60; 738 and 124; 1,030** | 20,529; 11,480 | Clean |
+| The same | 12,000 | 0 | 0 | 115; 1,810 | 8,183 | Clean |
+
+The crowd itself still does badly. At four times capacity it loads a third to a half of what the core could send, since players that get no answer in 2.5 s dial again,
+and that takes the CPU. New connections then wait in the kernel, which is the tail of the wait: up to 9 s, where the observer or a new publisher needed one.
+
+## Who is served
+
+Sharing equally would stall every player. So the oldest connections go first, which favours a CDN and those who were already watching.
+That alone would let one old connection shut out all others, so half goes in order of arrival. There, a segment that has waited 1 s is refused, before its player gives up.
+
+A refused or late channel's 404 and 503 may be cached for 1 s. A 503 that is one gateway's own trouble may not, since a CDN should try the next.
+A blocking reload still waits its 6 s. Answering it early with an unchanged playlist would spare an impatient reader a new connection, but HLS forbids that, and a cache would keep the answer under the awaited number.
+
+## HTTP/2
+
+The listener takes TLS off itself, and `net/http` finds HTTP/2 by its preface on both ports. Left to `net/http`, TLS would hide the lines of a head from the counter that bounds them.
+A stream takes a slot like a connection, or one client could hold 1,000 blocking reloads for the price of one.
+
+| CPU of a running gateway, µs | HTTP/1.1 | With TLS | HTTP/2 | With TLS |
+|---|---|---|---|---|
+| A playlist | 35 | 32 | 47 | 42 |
+| On a new connection | 74 | 366 | | |
+| A segment of about 740 KiB | 283 | 821 | 1,190 | 1,351 |
+
+That is one run of 2 s for each, on one core. The queue's estimates come from it.
+
+## Wrong guesses
+
+- That a guaranteed share was harmless. A batch was a third of the last round, but its real cost was 1.75 times the estimate, the core was shared, and new connections had a batch of their own.
+  So each round was longer than the last, up to the cap. Counting CPU time and one batch for both leaves a margin of three.
+- That answering overdue requests first would keep players on their connections. The small requests of 7,000 players alone need more than the core had left, so it only took segments from those who were being served.
+- That the limit on connections protected broadcasts. It closed the oldest connection of the origin with the most, and a publisher has more than a viewer. It was also above this machine's limit of 20,000 open files.
+
+## Not solved
+
+Viewers who fill a gateway's uplink still delay its sources on their way to workers.
