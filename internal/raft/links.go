@@ -103,7 +103,7 @@ func (l *links) keep(ctx context.Context, addresses map[string]bool) {
 func (l *links) wait() { l.running.Wait() }
 
 func (l *links) dial(ctx context.Context, address string) (*transport.Conn, error) {
-	return transport.DialDirect(ctx, address, l.tls, limits)
+	return transport.Dial(ctx, address, l.tls, limits)
 }
 
 func (l *links) redial(ctx context.Context, address string) {

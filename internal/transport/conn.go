@@ -99,12 +99,12 @@ func (c *Conn) Abort() {
 
 func (c *Conn) abort(err error) {
 	switch {
-	case c.limits.Linger == 0 || c.socket.direct == nil:
+	case c.limits.Linger == 0 || c.socket.tcp == nil:
 		c.fail(err)
 	case c.aborted == nil:
 		c.aborted, c.queue, c.tail = err, nil, nil
 		// Reads return what the kernel holds, and then no longer wait. Both fail on a link that the peer has reset.
-		_, _ = c.socket.direct.CloseRead(), c.socket.direct.CloseWrite()
+		_, _ = c.socket.tcp.CloseRead(), c.socket.tcp.CloseWrite()
 		time.AfterFunc(c.limits.Linger, c.Close)
 	}
 }
@@ -113,7 +113,7 @@ func (c *Conn) abort(err error) {
 // acknowledges nothing for the timeout, and the kernel stops retransmitting once it is closed.
 func (c *Conn) DropUnacknowledged(timeout time.Duration) error {
 	err := c.setOption(func(fd int) error { return setAckTimeout(fd, timeout) })
-	return errors.Join(err, c.socket.direct.SetLinger(0))
+	return errors.Join(err, c.socket.tcp.SetLinger(0))
 }
 
 func (c *Conn) fail(err error) {

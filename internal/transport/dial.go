@@ -13,26 +13,17 @@ var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interva
 
 // Dial opens a link. The config comes from Identity.ClientTLS, and names one protocol.
 func Dial(ctx context.Context, address string, config *tls.Config, limits Limits) (*Conn, error) {
-	return dial(ctx, address, config, limits, false)
-}
-
-// DialDirect is a Dial whose link costs less, for the processes that package tcp suits.
-func DialDirect(ctx context.Context, address string, config *tls.Config, limits Limits) (*Conn, error) {
-	return dial(ctx, address, config, limits, true)
-}
-
-func dial(ctx context.Context, address string, config *tls.Config, limits Limits, direct bool) (*Conn, error) {
 	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}
 	raw, err := dialer.DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
-	return handshake(ctx, newSocket(raw, direct), config, limits)
+	return handshake(ctx, newSocket(raw), config, limits)
 }
 
 // Client opens a link on a connection that is already made, and closes that if it fails.
 func Client(ctx context.Context, raw net.Conn, config *tls.Config, limits Limits) (*Conn, error) {
-	return handshake(ctx, newSocket(raw, false), config, limits)
+	return handshake(ctx, newSocket(raw), config, limits)
 }
 
 func handshake(ctx context.Context, raw *socket, config *tls.Config, limits Limits) (*Conn, error) {

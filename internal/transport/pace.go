@@ -45,11 +45,11 @@ func (c *Conn) Ready(wake func()) bool {
 
 // hasRoom reports whether the kernel wants more, and may wait until it does.
 func (s *socket) hasRoom(wait bool) bool {
-	if s.direct == nil {
+	if s.tcp == nil {
 		return true
 	}
 	room := true
-	if raw, err := s.direct.SyscallConn(); err == nil {
+	if raw, err := s.tcp.SyscallConn(); err == nil {
 		_ = raw.Write(func(fd uintptr) bool {
 			room = writable(int(fd))
 			return room || !wait
@@ -59,7 +59,7 @@ func (s *socket) hasRoom(wait bool) bool {
 }
 
 func (c *Conn) setOption(set func(fd int) error) error {
-	raw, err := c.socket.direct.SyscallConn()
+	raw, err := c.socket.tcp.SyscallConn()
 	if err != nil {
 		return err
 	}

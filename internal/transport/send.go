@@ -70,7 +70,7 @@ func (c *Conn) flush(inline bool) {
 			c.fail(err)
 			return
 		}
-		if c.socket.expire(c.expiry); c.socket.tryFlush() {
+		if c.socket.expiry = c.expiry; c.socket.tryFlush() {
 			c.wroteAt, c.expiry = time.Since(c.born), time.Time{}
 			return
 		}
@@ -120,7 +120,7 @@ func (c *Conn) write() {
 	defer c.mu.Unlock()
 	for first := true; c.err == nil && c.aborted == nil && (first || c.backlog > 0); first = false {
 		chunks, tail, taken := c.queue, c.tail, c.backlog
-		c.socket.expire(c.expiry)
+		c.socket.expiry = c.expiry
 		c.queue, c.tail, c.expiry = nil, nil, time.Time{}
 		c.mu.Unlock()
 		if tail != nil {

@@ -1,11 +1,13 @@
 package transport
 
 import (
+	"cmp"
+	"errors"
 	"net"
+	"os"
 	"sync"
+	"syscall"
 	"time"
-
-	"github.com/tombola-live/tombola/internal/transport/tcp"
 )
 
 // buffers are shared, because most links are idle most of the time.
@@ -22,8 +24,11 @@ func release(buffer *[]byte) {
 // Once corked, it gathers the records instead, until they are flushed.
 type socket struct {
 	net.Conn
-	direct *tcp.Conn
-	mark   readMark
+	tcp  *net.TCPConn
+	raw  syscall.RawConn
+	mark readMark
+	// expiry, if set, is when flushes begin to fail. It belongs to the goroutine that flushes.
+	expiry time.Time
 
 	mu     sync.Mutex // TLS may also write while it reads.
 	corked bool
@@ -31,12 +36,10 @@ type socket struct {
 }
 
 // newSocket takes a TCP connection, or a test's stand-in for one.
-func newSocket(conn net.Conn, direct bool) *socket {
+func newSocket(conn net.Conn) *socket {
 	s := &socket{Conn: conn}
-	if plain, ok := conn.(*net.TCPConn); ok {
-		if s.direct = tcp.Direct(plain); direct {
-			s.Conn = s.direct
-		}
+	if s.tcp, _ = conn.(*net.TCPConn); s.tcp != nil {
+		s.raw, _ = s.tcp.SyscallConn() // It fails only for a nil connection.
 	}
 	return s
 }
@@ -59,11 +62,28 @@ func (s *socket) Write(p []byte) (int, error) {
 	return len(p), nil
 }
 
-// expire applies to the flushes that follow.
-func (s *socket) expire(at time.Time) {
-	if s.direct != nil {
-		s.direct.Expire(at)
+// write waits for room only if asked to. It looks at the clock before each system call. A deadline
+// would not do: that waits for a timer, which a process that wakes from a pause may fire after the write.
+func (s *socket) write(p []byte, wait bool) (written int, err error) {
+	if s.raw == nil || wait && s.expiry.IsZero() {
+		return s.Conn.Write(p)
 	}
+	closed := s.raw.Write(func(fd uintptr) bool {
+		for written < len(p) && err == nil {
+			if !s.expiry.IsZero() && !time.Now().Before(s.expiry) {
+				err = os.ErrDeadlineExceeded
+				break
+			}
+			switch n, failure := syscall.Write(int(fd), p[written:]); {
+			case errors.Is(failure, syscall.EAGAIN):
+				return !wait
+			case !errors.Is(failure, syscall.EINTR):
+				written, err = written+max(n, 0), os.NewSyscallError("write", failure)
+			}
+		}
+		return true
+	})
+	return written, cmp.Or(closed, err)
 }
 
 // flush writes what was gathered. Only one goroutine at a time may flush.
@@ -76,7 +96,7 @@ func (s *socket) flush() error {
 		return nil
 	}
 	defer release(sealed)
-	_, err := s.Conn.Write(*sealed)
+	_, err := s.write(*sealed, true)
 	return err
 }
 
@@ -84,10 +104,10 @@ func (s *socket) flush() error {
 func (s *socket) tryFlush() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.direct == nil || s.sealed == nil {
+	if s.raw == nil || s.sealed == nil {
 		return s.sealed == nil
 	}
-	n, _ := s.direct.TryWrite(*s.sealed) // An error shows again at the flush that follows.
+	n, _ := s.write(*s.sealed, false) // An error shows again at the flush that follows.
 	if n < len(*s.sealed) {
 		*s.sealed = (*s.sealed)[n:]
 		return false
@@ -105,5 +125,5 @@ func (l sockets) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	return newSocket(conn, true), nil
+	return newSocket(conn), nil
 }

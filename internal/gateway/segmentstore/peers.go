@@ -146,7 +146,7 @@ func (s *Store) keepLink(ctx context.Context, p *peer) {
 func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 	ctx, cancel := context.WithTimeout(ctx, hangUpAfter)
 	defer cancel()
-	conn, err := transport.DialDirect(ctx, p.Address, s.tls, limits)
+	conn, err := transport.Dial(ctx, p.Address, s.tls, limits)
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address s
 	running.Go(func() {
 		for again := true; again; again = listed && ctx.Err() == nil {
 			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
-			conn, err := transport.DialDirect(dialCtx, address, config, clientLimits)
+			conn, err := transport.Dial(dialCtx, address, config, clientLimits)
 			cancel()
 			if err == nil {
 				err = c.use(ctx, l, conn, listed)

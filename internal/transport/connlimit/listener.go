@@ -6,8 +6,6 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
-
-	"github.com/tombola-live/tombola/internal/transport/tcp"
 )
 
 // Listener gives a slot to each connection of a TCP listener. Bytes that arrive renew the slot,
@@ -30,7 +28,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &limitedConn{halfCloser: tcp.Direct(conn), origin: Origin(conn.RemoteAddr())}
+	c := &limitedConn{halfCloser: conn, origin: Origin(conn.RemoteAddr())}
 	if l.config != nil {
 		c.halfCloser = tls.Server(c.halfCloser, l.config)
 	}
