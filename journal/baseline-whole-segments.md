@@ -4,7 +4,7 @@
 The streaming design is measured against it.
 
 In short: a real channel waits 1.2 times what ffmpeg needs for its top rendition, and workers keep 35% of what would fit their cores.
-The cliffs in worker CPU and bandwidth that were measured by hand on `19020d4` show in the lab. **The cliff in gateway CPU does not.**
+All three cliffs that were measured by hand on `19020d4` show in the lab. The one in gateway CPU [needed longer points](#the-cliff-in-gateway-cpu).
 
 ## The machine and the commands
 
@@ -118,10 +118,38 @@ Those were made by hand, with camera footage and on other machines.
 | Bandwidth, at about 1.5 times the knee | 6% whole, `pay_ratio` 7.5, 4.9 sends | 11% whole at 1.09 times, 11.8 and 5.3; none at 1.5 | Yes, and steeper |
 | Promises broken there | P8 and P9 | Neither | No. Cancels are [acknowledged](acknowledged-cancels.md) now, and the audit excuses a fetch that fails on a full link |
 | Gateway CPU: whole a second at the knee | 1,049 | 793 to 950 | Roughly |
-| At 1.2, 1.5, 2 and 3 times it | 39%, 13%, 6% and 0 | Never under 77% | **No** |
-
-The gateway's collapse was mostly readers who timed out and dialled again, from a lab that had run out of ports. The lab's clients now have an address for each
-connection, and the gateway has [a memory budget](memory-budget.md) and only one HTTP server. These runs do not tell the causes apart, and 14 s may be too short for a collapse to grow.
-So `sweep-gateway-cpu` cannot credit a later build with removing that cliff. It can still show `pay_ratio`, the sends of a source and the findings of P10.
+| At 1.2, 1.5, 2 and 3 times it | 39%, 13%, 6% and 0 | Never under 77% in points of 14 s. In points of 50 s, 40% at 1.25 times, 20% at 1.7 and 11% at 2.5 | Yes, in the longer points |
 
 The `uneven-*` scenarios were not run.
+
+## The cliff in gateway CPU
+
+The sweeps above did not show it. The old collapse was mostly readers who timed out and dialled again, from a lab that had run out of ports,
+so it might have been the lab's own. It is the gateway's.
+
+These runs had four cores. So the two gateways shared one, with 1,000 viewers and 20 workers, and the lab had three. That is now `sweep-gateway-cpu`.
+Here it is on `142d7aa`, with priority, `--knee 1000` and points of 50 s:
+
+| Channels | 1,000 | 1,200 | 1,500 | 2,000 | 3,000 |
+|---|---|---|---|---|---|
+| Whole a second | 499 | 585 | 231 | 119 | 66 |
+| Of the most, 585 | | | **40%** | **20%** | **11%** |
+| In the worst 5 s | 493 | 495 | 79 | 42 | 13 |
+| `pay_ratio` | 1.05 | 1.06 | 1.47 | 1.93 | 2.09 |
+| `lab_late_ms` p99 | 3 | 3 | 13 | 13 | 8 |
+| Findings | None | None | None | 11 of P10 | None |
+
+The lab kept up, and each of its connections has an address of its own. The other runs were made without priority, while the machine's other work came and went:
+
+| Build and lab | Point | Channels: whole a second | `lab_late_ms` p99 |
+|---|---|---|---|
+| `19020d4`, on a busy machine | 60 s | 1,000: 385. 2,000: 59. 3,000: 2 | 44; 2,850; 5,380 |
+| `142d7aa`, in turn with those | 60 s | 1,000: 79. 2,000: 4. 3,000: 0.5 | 54; 72; 92 |
+| `142d7aa`, on a quieter one | 60 s | 650: 325. 800: 400. 1,300: 554 | 3; 2; 4 |
+| The same | 14 s | 1,000: 500. 2,000: 363 | 10; 9 |
+| The same, with a core for each gateway and only two for the lab | 60 s | 2,300: 344. 3,800: 491 | 652; 9,730 |
+
+- **Short points hide it.** 1,300 channels were whole for 30 s, and then fell to 54%. At 2,000, a point of 14 s kept three times what one of 50 s did.
+- **The old lab made it look no worse.** It fell seconds behind in overload, yet its build listed more than `142d7aa` did under a lab that kept up.
+- **A lab that falls behind hides it too,** since it then offers less. The last row is no measurement of the gateway.
+- The first scenario, with a core for each gateway and enough for the lab, was not run with long points. So sharing a core may add to the collapse.

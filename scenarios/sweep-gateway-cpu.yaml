@@ -1,6 +1,7 @@
-# Two gateways with one core each, and more workers than they can use. For 10 cores.
-warmup_s: 6
-duration_s: 14
+# Two gateways that share one core, and more workers than they can use. For 4 cores.
+# A collapse can take half a minute to begin, so shorter points would miss it.
+warmup_s: 10
+duration_s: 50
 settle_s: 0
 scratch: /dev/shm
 network:
@@ -9,10 +10,10 @@ network:
 accounts:
   main: {count: 100}
 channels:
-  main: {count: 3000}
+  main: {count: 800}
 workers:
-  normal: {count: 40, slots: 128}
-viewers: {count: 2000}
+  normal: {count: 20, slots: 128}
+viewers: {count: 1000}
 cpus:
-  gateways: {on: [all-gateway], cores: 1}
-sweep: {key: channels.main.count, from: 3000, to: 8000}
+  gateways: {on: [all-gateway], cores: 1, shared: true}
+sweep: {key: channels.main.count, from: 600, to: 3000}
