@@ -41,3 +41,17 @@ So the excess adds up, and 2 s of it stops the stream.
 
 "No worker could transcode it in time" is three times real time, at which a job ends just as its segment is listed without it. A decoder and an encoder have one thread each, so each is held against
 one nominal core, whatever the fleet. The largest worker counts only at a broadcast's start: later, a shrinking fleet is overload, and passes.
+
+## With real encoders
+
+ffmpeg sent each source over RTMP to `tombola dev` on four cores, whose four workers had one core each.
+
+| Source | Segments | Tickets that stood, for each segment |
+|---|---|---|
+| 720p30 | 8 whole | 662, with 11 checks of workers on probation |
+| 1080p60 | 8 whole | 962, with one check |
+| 2160p60 | 4 whole, and 4 without some rendition | 1,464 |
+| 2160p at 120 frames a second | 2 whole. The third had pre-roll, and stopped the stream | |
+| 2160p at 200 | Refused at its first frame | Nothing was issued |
+
+Over each cap, the encoder printed the cause within 1 s, or 2.6 s for the bitrate. SRT and ffmpeg's uploader show no cause, so there it is only in the gateway's log.

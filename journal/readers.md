@@ -73,4 +73,13 @@ That is one run of 2 s for each, on one core. The queue's estimates come from it
 
 ## Not solved
 
+A gateway with too many channels has the same storm of new connections, from its own channels' readers. In `sweep-gateway-cpu` at 2,000 channels, where 1,200 fit on `142d7aa`,
+the kernel's queue was thousands long for some 30 s. Pacing keeps that out of the delay by which broadcasts are admitted, so the gateway is slow to shed enough.
+
+| | Whole, of 50,000 | From the last reply until a reader saw it, p50, ms | `crowd`: wait p50; p99, ms |
+|---|---|---|---|
+| **As it is** | 20,730; 20,232; 20,631; 18,995 | 625; 4,120; 4,110; 2,130 | As above |
+| Readers get half, not a third | 19,487; 16,613 | 2,900; 524 | 58; 889 |
+| Connections are accepted without pacing | 17,736 | 163 | 218; 2,860 |
+
 Viewers who fill a gateway's uplink still delay its sources on their way to workers.

@@ -58,7 +58,9 @@ func TestTheCapOnBitrateAllowsABurst(t *testing.T) {
 		for i, k := range kbps {
 			e := &validate.Expectation{Source: proof.Source{Position: proof.Position(i), DurationMs: 2000, Frames: 60}}
 			e.Info.Video = mpegts.Track{Units: make([]mpegts.AccessUnit, 60+preRoll), Bytes: k * 250 * (60 + preRoll) / 60}
-			if in.checkBitrate(e, 1000) != nil || in.checkBitrate(e, 1000) != nil {
+			err := in.checkBitrate(e, 1000)
+			require.Equal(t, err, in.checkBitrate(e, 1000), "a segment that is sent again counts once")
+			if err != nil {
 				return i
 			}
 		}

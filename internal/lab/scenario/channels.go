@@ -134,7 +134,8 @@ func (p *Plan) planBroadcasts(r *rand.Rand, g Channels, period time.Duration) []
 
 // Basis describes two usual seconds of the channel.
 func (c *Channel) Basis() work.Basis {
-	b, fps := work.Reference, 0
+	var fps int
+	b := work.Reference
 	if b.Width, b.Height, fps = c.Picture(); fps == 0 {
 		frames := filler.Frames(int(c.Bytes.Median()), uint32(c.Period.Milliseconds()))
 		b.Width, b.Height, b.FrameRate = filler.Width, filler.Height, uint32(float64(frames)*1000/c.Period.Seconds())

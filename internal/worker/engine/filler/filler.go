@@ -11,8 +11,11 @@ import (
 // Descriptor marks filler: it is a registration descriptor, on the program.
 const Descriptor = "\x05\x04FILL"
 
-// Width and Height are the picture of a Source.
-const Width, Height = 1920, 1080
+// The picture of a Source.
+const (
+	Width  = 1920
+	Height = 1080
+)
 
 // longestFrameMs gives two seconds 16 frames, if the source has a packet for each.
 const longestFrameMs = 125
