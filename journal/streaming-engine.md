@@ -54,6 +54,8 @@ If such a source's first frame is shown later than it is decoded, the decoder no
 
 ## Rate control
 
+This was the first recipe. [Its successor](rate-control.md) is steered by the header.
+
 The old recipe retimed frames to an even clock, which needs the final length. A constant rate from the header would save x264's one held frame,
 but a source at twice its nominal rate would get twice the bits. So x264 gets the true timestamps, forced to rise. Sources of 5, 30 and 120 frames a second,
 under headers of 1, 30 and 240, came to 178 to 237 kbit/s for a rendition of 200.

@@ -10,7 +10,7 @@ type CPU uint32
 const Core CPU = 1000
 
 const (
-	// These are for a million pixels a second. They give the default ladder 0.6 cores from 720p30, and 1.4 from 1080p60.
+	// These are for a million pixels a second. They give the default ladder 0.6 cores from 720p30, and 1.2 from 1080p60.
 	decodeCost, encodeCost = 2.6, 11.0
 	// leastCost is for the bytes and signatures of a task that has next to no pixels.
 	leastCost CPU = 10
