@@ -19,6 +19,8 @@ const (
 	someShare, squeezeShare = 8, 6
 	// An attempt goes to the best of a few random workers with room, or of more if it has to catch up.
 	fewChoices, moreChoices = 3, 12
+	// Waits this close are a toss-up, or the worker that is a millisecond farther would never have a job.
+	waitNoise = 50 * time.Millisecond
 	// Workers that would end within shortWait are alike. Each waitPerScore more is as bad as a full worker in place of an idle one.
 	shortWait, waitPerScore = 100 * time.Millisecond, 500 * time.Millisecond
 )
@@ -143,7 +145,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			continue
 		}
 		some := w.share(jobs, why, room(w))
-		score := w.score(seg) + float64(len(jobs)-len(some))
+		score := s.score(w, seg) + float64(len(jobs)-len(some))
 		switch {
 		case len(s.engines) > 1 && !s.hasReferee(w.Engine):
 			score += 2 // Only a referee on its engine can convict it.
@@ -159,10 +161,12 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 
 // score is lower for a better worker. It is mostly how busy that is, so idle workers tie.
 // One that overstates its credit or its speed wins no more than the draws that it is in.
-func (w *Worker) score(seg *Segment) float64 {
+func (s *Scheduler) score(w *Worker, seg *Segment) float64 {
 	score := 1 - float64(w.room())/float64(w.load.Capacity) + 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1))
-	score += float64(max(seg.expectedWait(w)-shortWait, 0)) / float64(waitPerScore)
-	if w.accusations > 0 || w.probation > 0 && seg.halfIn() {
+	if over := seg.expectedWait(w) - shortWait; over > 0 {
+		score += max(float64(over)-s.dice.Float64()*float64(waitNoise), 0) / float64(waitPerScore)
+	}
+	if w.accusations > 0 {
 		score += 0.5 // The segment would wait for its check too.
 	}
 	for _, a := range w.attempts {

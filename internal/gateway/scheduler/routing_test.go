@@ -212,3 +212,15 @@ func TestWorkerThatSeemsTooSlowIsStillMeasured(t *testing.T) {
 	w.load(8, measureEvery)
 	require.Equal(t, measuredAfter+1, newcomer.assigns)
 }
+
+func TestNewcomerThatIsALittleFartherGetsWholeSegmentsToo(t *testing.T) {
+	w := warm(t, 2)
+	newcomer := w.join(Member{Operator: "new", Probation: 100}, false)
+	w.run(TickEvery)
+	for range 60 {
+		w.fleet[0].roundTrip, w.fleet[1].roundTrip, newcomer.roundTrip = 0, 0, 5*time.Millisecond
+		w.whole(0)
+		w.run(segmentTime)
+	}
+	require.Greater(t, newcomer.assigns, 10)
+}
