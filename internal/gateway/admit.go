@@ -144,6 +144,8 @@ func (g *gateway) refuseChannel(channel string, refusal *admission.Refusal, enco
 	}
 	err := fmt.Errorf("%w: %w", ingest.ErrOverloaded, refusal)
 	switch {
+	case refusal.Waking:
+		return fmt.Errorf("%w: it is catching up after a pause", ingest.ErrUnavailable)
 	case !encoder:
 		return g.refer(channel, err)
 	case refusal.Established && g.elsewhere(channel) == "":

@@ -124,6 +124,9 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 			if r.hear(e.gateway, e.sign); e.gateway != first {
 				s.settle(e.gateway)
 			}
+			if req.segment != nil {
+				s.answeredBy(e.gateway)
+			}
 			return e.reply, nil
 		}
 		if age := r.age(); err == nil && (age >= giveUpAfter || (age >= resendFor && r.running == 0)) {
@@ -210,7 +213,7 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 	switch {
 	case dropped:
 		return nil
-	case errors.Is(err, ingest.ErrOverloaded) && r.askAnother(ctx, err):
+	case errors.Is(err, ingest.ErrOverloaded) && r.askAnother(ctx, i, err):
 		return nil
 	case errors.Is(err, ingest.ErrOverloaded) && r.running > 0:
 		r.wait(r.quiet) // A slow gateway may still list it.

@@ -10,8 +10,12 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
-// askAgainAfter is how long a refusal for want of room stands without asking.
-const askAgainAfter = 1500 * time.Millisecond
+const (
+	// askAgainAfter is how long a refusal for want of room stands without asking.
+	askAgainAfter = 1500 * time.Millisecond
+	// homeAfter is more segments than are resent after a pause.
+	homeAfter = 5
+)
 
 // An overload is the network's last refusal for want of room.
 type overload struct {
@@ -45,18 +49,52 @@ func (s *Sender) callIfRoom(ctx context.Context, req *request) (got reply, err e
 }
 
 // askAnother follows a refusal for want of room to one more gateway, and reports whether it did. Asking them all would add to an overload.
-func (r *race) askAnother(ctx context.Context, refusal error) bool {
+func (r *race) askAnother(ctx context.Context, refuser int, refusal error) bool {
 	referral, referred := errors.AsType[*ingest.Referral](refusal)
-	if r.askedAnother || len(r.lanes) == 1 || referred && referral.URL == "" {
-		return false
-	}
-	r.askedAnother, r.failure = true, refusal
 	// The stream key goes to no address that the broadcaster did not give.
-	named := slices.IndexFunc(r.gateways, func(g gateway) bool { return referred && g.base == referral.URL })
-	if named >= 0 && r.lanes[named].cancel == nil && r.age() < resendFor {
-		r.launch(ctx, named)
+	next := slices.IndexFunc(r.gateways, func(g gateway) bool { return referred && g.base == referral.URL })
+	switch home := r.leaveHome(); {
+	case home >= 0 && home != refuser:
+		next = home // It still has room set aside for the channel.
+	case r.askedAnother || len(r.lanes) == 1 || referred && referral.URL == "":
+		return false
+	default:
+		r.askedAnother = true
+	}
+	if r.failure = refusal; next >= 0 && r.lanes[next].cancel == nil && r.age() < resendFor {
+		r.launch(ctx, next)
 	} else if r.running == 0 || r.lanes[r.latest].cancel == nil {
 		r.launchNext(ctx)
 	}
 	return true
+}
+
+// A home is the gateway that last took several segments in a row.
+type home struct {
+	known              bool
+	gateway, last, run int
+}
+
+// answeredBy notes which gateway has taken a segment.
+func (s *Sender) answeredBy(gateway int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	h := &s.home
+	if gateway != h.last {
+		h.last, h.run = gateway, 0
+	}
+	if h.run++; h.run >= homeAfter {
+		h.known, h.gateway = true, gateway
+	}
+}
+
+// leaveHome returns the channel's home and forgets it, so that it is tried once. It is -1 if there is none.
+func (s *Sender) leaveHome() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !s.home.known {
+		return -1
+	}
+	s.home.known, s.home.run = false, 0
+	return s.home.gateway
 }

@@ -70,3 +70,20 @@ func TestARefusedPublisherSendsNoMediaUntilThereIsRoom(t *testing.T) {
 		assert.Equal(f.t, []int{1, 0, 0}, f.counts())
 	})
 }
+
+func TestAPublisherThatIsRefusedAfterAFailoverGoesBack(t *testing.T) {
+	withFleet(t, 4, func(f *fleet) {
+		s := f.sender("show.secret")
+		for range 5 {
+			f.listed(s, 100)
+		}
+		f.gateways[0].set(behaviour{refusal: ingest.ErrUnavailable})
+		f.listed(s, 100)
+		f.gateways[0].set(behaviour{})
+		for _, g := range f.gateways[1:] {
+			g.set(referTo(""))
+		}
+		f.listed(s, 100)
+		assert.Equal(f.t, 7, f.counts()[0])
+	})
+}

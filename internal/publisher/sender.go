@@ -67,6 +67,7 @@ type Sender struct {
 
 	mu      sync.Mutex
 	current int
+	home    home
 	// quiet is the silence that is put up with, where that is more than push.Quiet.
 	quiet time.Duration
 }

@@ -61,6 +61,8 @@ type Refusal struct {
 	Established bool
 	// OneSegment says that the channel stays on air.
 	OneSegment bool
+	// Waking says that the gateway has just been paused, and that the sender should ask again in a moment.
+	Waking bool
 }
 
 func (r *Refusal) Error() string {
@@ -75,6 +77,9 @@ type Channel struct {
 	Name     string
 	Priority int32
 }
+
+// A longer time between two readings is a pause of the gateway. With fewer than manyChannels, its backlog is of no account.
+const pause, manyChannels = time.Second, 20
 
 // A Controller holds one gateway's channels and its capacity.
 type Controller struct {
@@ -91,6 +96,9 @@ type Controller struct {
 	typical Load
 	// reduced is the first seat in the order that waits to step up, if any.
 	reduced *seat
+
+	// observedAt is when the last reading was taken, and wokeAt when one last followed a pause.
+	observedAt, wokeAt time.Time
 
 	refusals [Resources]uint64
 	steps    [Levels]uint64
@@ -118,6 +126,8 @@ func (c *Controller) Start(now time.Time, ch Channel) *Refusal {
 // Check returns the refusal that a channel's next segment is sure to get, if any. It needs nothing of the segment.
 func (c *Controller) Check(now time.Time, ch Channel, starting bool) *Refusal {
 	switch s := c.seat(now, ch.Name); {
+	case s == nil && !starting && c.waking(now):
+		return &Refusal{Short: CPU, Waking: true}
 	case s == nil:
 		return c.refuse(now, c.judge(ch.Priority, c.typical, starting))
 	case s.level == Refused:
@@ -197,10 +207,16 @@ func (c *Controller) End(name string) {
 	}
 }
 
+// waking reports whether a gateway with many channels has just been paused. Publishers then have sent the same segments to
+// several gateways, and each would buy them. So for a moment it takes only its own channels.
+func (c *Controller) waking(now time.Time) bool {
+	return len(c.seats) >= manyChannels && (now.Sub(c.observedAt) > pause || now.Sub(c.wokeAt) < pause)
+}
+
 // seat returns a channel's seat, if it has one. A new channel that went away has lost its place.
 func (c *Controller) seat(now time.Time, name string) *seat {
 	s := c.seats[name]
-	if s != nil && s.level != Refused && !s.onAir(now) && !s.established() {
+	if s != nil && s.level != Refused && !s.onAir(c.observedAt) && !s.established() {
 		c.End(name)
 		return nil
 	}

@@ -218,3 +218,17 @@ func TestTrim(t *testing.T) {
 		}
 	}
 }
+
+func TestAGatewayThatWakesTakesOnlyItsOwnChannelsForAMoment(t *testing.T) {
+	w := newWorld(admission.Fleet, 200)
+	own, other := w.add(100, time.Second, 0)[0].Channel, admission.Channel{Name: "other"}
+	w.run(4 * time.Second)
+	w.now = w.now.Add(5 * time.Second)
+	for range 2 {
+		assert.Nil(t, w.Check(w.now, own, false))
+		assert.Equal(t, &admission.Refusal{Short: admission.CPU, Waking: true}, w.Check(w.now, other, false))
+		w.observe(0)
+	}
+	w.run(time.Second)
+	assert.Nil(t, w.Check(w.now, other, false))
+}

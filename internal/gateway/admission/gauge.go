@@ -102,8 +102,8 @@ type gauge struct {
 	cutAt time.Time
 	// nextCut is when the last has had time to work.
 	nextCut time.Time
-	// excessAt is when a shortage was last traced to new channels.
-	excessAt time.Time
+	// excusedUntil ends the time in which a backlog is put down to new channels, or to a pause.
+	excusedUntil time.Time
 	// wantedAt is when the resource last kept a channel out or down.
 	wantedAt time.Time
 }

@@ -11,7 +11,7 @@ const (
 	dwell = 3 * time.Second
 	// A step is worth taking if it saves this share of the channel's cost. A rendition saves a gateway little CPU, for one.
 	worthwhile = 0.1
-	// The backlog that an excess of new channels leaves is no cause to step established ones down, for this long.
+	// The backlog that an excess of new channels leaves is no cause to step established ones down, for this long. That of a pause lasts half as long.
 	backlogLasts = 10 * time.Second
 	// The estimate of memory leaves room for channels to grow. They step down once they have outgrown it by this factor.
 	outgrown = 1.1
@@ -19,12 +19,23 @@ const (
 
 // Observe takes a reading of each resource, and moves channels between levels.
 func (c *Controller) Observe(now time.Time, readings [Resources]Reading) {
+	if gap := now.Sub(c.observedAt); gap > pause && !c.observedAt.IsZero() {
+		c.wokeAt = now
+		// A gateway that is starved of CPU also takes its readings late.
+		for r := 0; r < len(c.gauges) && c.gauges[CPU].lateFor == 0; r++ {
+			c.gauges[r].excusedUntil = now.Add(backlogLasts / 2)
+		}
+		for _, s := range c.order {
+			s.due = s.due.Add(min(gap, max(now.Sub(s.due), 0))) // Its next segment is waiting to be read.
+		}
+	}
+	c.observedAt = now
 	c.review(now)
 	late, probing := false, false
 	for r := range Resources {
 		g := &c.gauges[r]
 		if n := g.observe(now, readings[r], c.demand[r]); n != nothing {
-			c.cut(now, r, g.target(n, c.demand[r]), n == stepDown && now.Sub(g.excessAt) > backlogLasts)
+			c.cut(now, r, g.target(n, c.demand[r]), n == stepDown && now.After(g.excusedUntil))
 		}
 		probing = probing || now.Sub(g.wantedAt) <= forgetLimitAfter
 		late = late || g.lateFor > 0 && c.demand[r] > g.floor
@@ -85,7 +96,7 @@ func (c *Controller) cut(now time.Time, r Resource, target float64, established 
 	target = max(target, g.floor)
 	c.lower(now, r, target, false)
 	if c.demand[r] < before && g.cuts == 0 && (c.demand[r] <= target || before > excess*g.proven) {
-		g.excessAt = now
+		g.excusedUntil = now.Add(backlogLasts)
 	} else if established {
 		c.lower(now, r, target, true)
 	}
