@@ -33,14 +33,26 @@ type tuning struct {
 	// shows is how many readings a new channel takes to show in Busy, and boldness the share by which demand may grow in that time if there is no delay at all.
 	shows    int
 	boldness float64
+	// largestExcess is the most of the demand that is refused at once for being new. A link collapses, where a
+	// gateway that is short of CPU pays for each channel that it puts off the air.
+	largestExcess float64
 	// exact says that its readings estimate the most, and do so even in overload.
 	exact bool
 }
 
 var tunings = [Resources]tuning{
-	Fleet:  {calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 0.95, exact: true},
-	CPU:    {calm: 12 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second, comfortable: 0.9, shows: 3, boldness: 0.4, floor: 120 * channelCPU},
-	Link:   {calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond, comfortable: 1, shows: 9, boldness: 0.1, floor: 25e6},
+	Fleet: {
+		calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond,
+		comfortable: 0.95, exact: true,
+	},
+	CPU: {
+		calm: 12 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second,
+		floor: 120 * channelCPU, comfortable: 0.9, shows: 3, boldness: 0.4, largestExcess: 0.3,
+	},
+	Link: {
+		calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond,
+		floor: 25e6, comfortable: 1, shows: 9, boldness: 0.1, largestExcess: 0.5,
+	},
 	Memory: {calm: 1, late: 1, harmful: 1, exact: true},
 }
 
@@ -57,8 +69,6 @@ const (
 	takesEffect = 2500 * time.Millisecond
 	// A cut takes this share of the demand for each multiple of a harmful delay, and for each earlier cut in the same shortage, up to deepestCut.
 	cutShare, deepestCut = 0.1, 0.4
-	// The estimates let in no excess that is larger than this share of the demand.
-	largestExcess = 0.3
 	// A demand is in excess if it is this many times what was carried before.
 	excess = 1.1
 	// A cut also has a backlog to clear. Once it has, the limit rises by up to this factor.
@@ -226,21 +236,18 @@ func tally(sum *time.Duration, so bool, span, enough time.Duration) {
 
 // target returns the demand to cut to, or the same demand if there is no cause to.
 func (g *gauge) target(n need, demand float64) float64 {
-	safe := max((1-cutShare)*g.proven, (1-largestExcess)*demand)
-	if g.exact {
-		safe = g.Estimate
-	}
 	switch {
-	case n == stepDown && g.exact:
-		return min(safe, demand*(1-cutShare))
+	case g.exact && n == stepDown:
+		return min(g.Estimate, demand*(1-cutShare))
+	case g.exact && demand > 1.05*g.Estimate:
+		return g.Estimate
 	case n == stepDown:
 		return demand * (1 - min(cutShare*(float64(g.cuts)+g.Delay.Seconds()/g.harmful.Seconds()), deepestCut))
-	case g.cuts > 0 && !g.exact && g.harmfulFor == 0:
+	case !g.exact && g.cuts > 0:
 		return demand * (1 - cutShare)
-	case g.exact && demand > 1.05*safe, demand > excess*g.proven && !g.exact && g.harmfulFor > 0:
-		return safe
-	case demand > excess*g.proven && !g.exact:
-		return (safe + demand) / 2 // It may be no more than the cost of many starts.
+	case !g.exact && demand > excess*g.proven:
+		// A slight delay may be no more than the cost of many starts.
+		return max((1-cutShare)*g.proven, demand*(1-g.largestExcess*min(g.Delay.Seconds()/(severe*g.late).Seconds(), 1)))
 	case !g.cutAt.IsZero() && g.cuts == 0:
 		return demand * (1 - cutShare/2) // The probe has gone too far.
 	}
