@@ -39,6 +39,7 @@ An answer waits when it is ready to be written, and not when it is asked for. Ot
 | The same | 12,000 | 0 | 0 | 140; 1,100 | 5,206 | Clean |
 | **Overdue requests take half again; connections stay under the limit on files** | **7,000** | **0; 0** | **0; 0** | **60; 738 and 124; 1,030** | 20,529; 11,480 | Clean |
 | The same | 12,000 | 0 | 0 | 115; 1,810 | 8,183 | Clean |
+| The same, on `a0fa0bd` | 7,000 | 0 | 0 | 57; 841 | 22,887 | Clean |
 
 The crowd itself still does badly. At four times capacity it loads a third to a half of what the core could send, since players that get no answer in 2.5 s dial again,
 and that takes the CPU. New connections then wait in the kernel, which is the tail of the wait: up to 9 s, where the observer or a new publisher needed one.
