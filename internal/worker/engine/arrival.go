@@ -85,7 +85,8 @@ func (a *arrival) extend(p segment.Prefix) (err error) {
 // end takes the whole source, of which extend may not have had the last part, or any.
 func (a *arrival) end(whole *validate.Expectation) error {
 	own := whole.Source.Header()
-	if own.LeadIn != a.header.LeadIn || own.FrameRate != a.header.FrameRate || !bytes.HasPrefix(whole.Data, a.prefix.Data) {
+	if own.LeadIn != a.header.LeadIn || own.FrameRate != a.header.FrameRate || own.KeyframeShare != a.header.KeyframeShare ||
+		!bytes.HasPrefix(whole.Data, a.prefix.Data) {
 		return errors.New("the source is not the one that was begun")
 	}
 	if len(a.prefix.Data) > 0 {

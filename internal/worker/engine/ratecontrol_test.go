@@ -5,6 +5,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -39,4 +40,13 @@ func TestASourceWithoutAShareIsMeasured(t *testing.T) {
 	measured := proof.Sum(run(t, installed(t), still, small))
 	require.Equal(t, proof.Sum(run(t, installed(t), withShare(t, still, 50), small)), measured)
 	require.NotEqual(t, proof.Sum(run(t, installed(t), withShare(t, still, 10), small)), measured)
+}
+
+// A referee goes by the source's share, and would make other bytes.
+func TestAShareThatTheSourceDoesNotRepeatGetsNoOutput(t *testing.T) {
+	source := withShare(t, expect(t, FFmpeg, clip.Segment(0), 0, 5), 10)
+	header := source.Source.Header()
+	header.KeyframeShare = 50
+	_, err := start(t.Context(), installed(t), header, small).finish(source)
+	require.ErrorIs(t, err, ErrBadSource)
 }
