@@ -58,7 +58,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	p := page{t, openBrowser(t, base)}
 	p.shows("body", `Locked Open the link that .tombola console. printed[^.]*\.$`)
 	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(link))
-	p.shows("#state", "Live")
+	p.shows("#state", "Healthy")
 	require.Equal(t, base, p.eval("location.href + document.cookie"), "the token and the cookie must be out of sight")
 
 	// These come after the console's first read, so they reach it as changes.
@@ -93,8 +93,9 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	require.Regexp(t, `Wait p50/p99/p99.9: \d+/\d+/\d+ ms`, n.tombola("status").ok())
 
 	p.openTable("accounts")
-	p.shows("#rows", `^demo \d+ (h|days) 1 .* big not spending 0 0 9,007,199,254,740,993 `)
+	p.shows("#rows", `^demo \d+ (h|days) 1 .* big not spending 0 0 200 9,007,199,254,740,993 `)
 	p.openTable("convictions")
+	p.shows("#rows", "held.* Show")
 	p.click("[data-evidence]")
 	conviction := n.status().Convictions[0]
 	p.shows("#evidence", fmt.Sprintf("worker signed Key %s Output %s The referee signed Key %s Output %s", cheat.Key, conviction.Wrong, n.Referees[0].Key, conviction.Right))
@@ -116,7 +117,8 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 
 	require.NoError(t, cluster.Stop(t.Context(), n.Workers[1:]...))
 	p.matches(`document.querySelectorAll("#gaps rect.bad").length`, "^[1-9]")
-	p.shows("#tiles", "Live channels 1 1 with gaps .* Workers connected 0 of 2 bonded")
+	p.shows("#tiles", "Live channels 1 1 in trouble .* Workers connected 0 of 2 bonded")
+	p.shows("#state", "Down")
 	n.Gateways[2].Kill()
 	p.openTable("gateways")
 	p.shows("#rows", "^gateway-3 (no answer|absent) http://gateway.invalid/"+markup+" .* gateway-1 up ")
@@ -124,11 +126,12 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	n.Ledgers[0].Pause()
 	n.Ledgers[1].Pause()
 	p.openTable("ledger")
-	p.shows("#state", "Ledger not answering")
+	p.shows("#state", "Down")
+	p.shows("#alert", "^The ledger does not answer")
 	p.shows("#rows", "^ledger-1 no answer .* ledger-2 no answer ")
 	p.shows("#tabs", "Channels 6,000")
 	n.Ledgers[1].Resume()
-	p.shows("#state", "Live")
+	p.shows("#alert", "The ledger is one failure from stopping")
 
 	// A page on another port of the same host is the nearest that a stranger's script can get.
 	outsider := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

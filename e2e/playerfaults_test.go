@@ -59,8 +59,8 @@ func TestPlayerSaysWhyNothingPlaysAndGoesBackToLive(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 2})
 	name := "a-channel-with-a-name-that-is-too-long-for-a-phone"
-	p := openPlayer(t, n.Gateways[0].URL()+"/watch/"+name)
-	p.do(chromedp.EmulateViewport(360, 740))
+	p := openPlayer(t, n.Gateways[0].URL())
+	p.do(chromedp.EmulateViewport(360, 740), chromedp.SendKeys(chromedp.CSS("input"), name+"\r"), chromedp.WaitVisible(chromedp.CSS("video")))
 	p.shows("#notice", "^There is no channel of this name")
 	const frame = "JSON.stringify(" + theVideo + ".getBoundingClientRect())"
 	placed := p.eval(frame)
@@ -73,6 +73,7 @@ func TestPlayerSaysWhyNothingPlaysAndGoesBackToLive(t *testing.T) {
 	p.matches(proofIsGreen, "true")
 	p.eval(theVideo + ".pause()")
 	p.shows("#state", "Paused")
+	pausedAt := p.eval(theVideo + ".currentTime")
 
 	wrong := openPlayer(t, c.WatchURL+"#key="+proof.NewSigner().Key().String())
 	wrong.shows("#notice", "^The key in this link is not that of the network")
@@ -85,7 +86,7 @@ func TestPlayerSaysWhyNothingPlaysAndGoesBackToLive(t *testing.T) {
 	p.do(chromedp.EmulateViewport(740, 360))
 	p.matches(`document.getElementById("go-live").getBoundingClientRect().bottom <= innerHeight`, "true")
 	p.do(chromedp.SendKeys(chromedp.CSS("#go-live"), "\r"))
-	p.matches(fmt.Sprintf("%[1]s.played.length > 1 && %[1]s.played.start(%[1]s.played.length - 1) - %[1]s.played.end(0) > 3", theVideo), "true")
+	p.matches(fmt.Sprintf("Array.from({length: %[1]s.played.length}).some((_, i) => %[1]s.played.start(i) > %[2]s + 3)", theVideo, pausedAt), "true")
 	p.shows("#state", "Playing")
 	p.matches(`document.getElementById("go-live").hidden`, "true")
 

@@ -2,8 +2,18 @@
  * @typedef {{p50: number, p99: number, p999: number}} Percentiles
  * @typedef {{segments_per_second: number, listed: number, partial: number, gaps: number, refused: number,
  *   wait_ms: Percentiles | null}} Figures
- * @typedef {Figures & {age: number, gaps_in_playlists: number | null}} Point
+ * @typedef {{position: number, age_ms: number, late_ms: number, wait_ms: number, kbps: number, gap: boolean}} Segment
+ * @typedef {Partial<Figures> & {age: number, gaps_in_playlists?: number | null, segment?: Segment}} Point
+ * @typedef {"down" | "degraded" | "at risk" | "healthy"} State
+ * @typedef {{state: State, what: string, effect: string, action: string, table?: string}} Alert
+ * @typedef {{codecs: string, width: number, height: number, frame_rate: number, kbps: number, level: string,
+ *   segments: number, gaps: number, median_wait_ms: number | null, longest_wait_ms: number | null,
+ *   recent: Segment[]}} Feed
+ * @typedef {{gateway: string, cause: string, count: number, age_ms: number}} Trouble
+ * @typedef {{channel: Row, alerts: Alert[],
+ *   health: {gateway?: string, feed?: Feed, troubles: Trouble[], silent_gateways?: string[]}}} ChannelPage
  * @typedef {{network: string, round: number, trouble: string, age_seconds: number | null, watch: string,
+ *   state: State, alerts: Alert[], reporting: number,
  *   totals: Record<string, number>, rows: Record<string, number>, troubled: Record<string, number>,
  *   last_minute: Figures, points: Point[], step_seconds: number}} Overview
  * @typedef {Record<string, any>} Row

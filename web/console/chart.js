@@ -10,7 +10,7 @@ import { html, patch, svg } from "./dom.js";
 const height = 160;
 const margin = { left: 52, right: 6, top: 8, bottom: 22 };
 
-/** A Chart draws series over time. Its legend shows the newest values, or those under the pointer. */
+/** A Chart draws series over time. Its legend shows the newest values, or those under the pointer, which arrow keys move too. */
 export class Chart {
   /** @type {Data} */
   #data = { points: [], span: 1, step: 1 };
@@ -24,16 +24,24 @@ export class Chart {
   /** @param {Spec} spec */
   constructor(spec) {
     this.#spec = spec;
-    this.#picture = svg("svg", { height, role: "img", "aria-label": spec.title });
+    this.#picture = svg("svg", { height, role: "img", tabindex: 0, "aria-label": spec.title });
     const caption = html("figcaption", {}, html("h2", {}, spec.title), this.#when);
     this.figure = html("figure", { class: "card", id: spec.id }, caption, this.#picture, this.#legend);
-    for (const type of ["pointermove", "pointerleave"]) {
+    for (const type of ["pointermove", "pointerleave", "blur"]) {
       this.#picture.addEventListener(type, (event) => {
         const x = /** @type {PointerEvent} */ (event).clientX - this.#picture.getBoundingClientRect().left;
         this.#pointer = type === "pointermove" ? x : undefined;
         this.show(this.#data);
       });
     }
+    this.#picture.addEventListener("keydown", (event) => {
+      const steps = { ArrowLeft: -1, ArrowRight: 1 }[/** @type {KeyboardEvent} */ (event).key];
+      if (!steps) return;
+      const right = this.#picture.clientWidth - margin.right;
+      const x = (this.#pointer ?? right) + (steps * (right - margin.left) * this.#data.step) / this.#data.span;
+      this.#pointer = Math.min(Math.max(x, margin.left), right);
+      this.show(this.#data);
+    });
     new ResizeObserver(() => this.show(this.#data)).observe(this.#picture);
   }
 
@@ -93,7 +101,8 @@ function axes({ x, y }, top, span, format) {
   ]);
   const times = [0, 1, 2, 3, 4, 5].map((i) => {
     const age = (span * i) / 5;
-    return svg("text", { x: x(age), y: height - 4, "text-anchor": i ? "middle" : "end" }, i ? `−${age / 60}m` : "now");
+    const ago = span < 300 ? `−${age}s` : `−${age / 60}m`;
+    return svg("text", { x: x(age), y: height - 4, "text-anchor": i ? "middle" : "end" }, i ? ago : "now");
   });
   return [...levels, ...times];
 }

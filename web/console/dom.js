@@ -28,8 +28,15 @@ export function patch(parent, children) {
   children.forEach((next, i) => {
     const old = parent.childNodes[i];
     if (!old) parent.appendChild(next);
-    else if (old.cloneNode().isEqualNode(next.cloneNode())) patch(old, [...next.childNodes]);
-    else old.replaceWith(next);
+    else if (old instanceof Element && next instanceof Element && old.tagName === next.tagName) update(old, next);
+    else if (!old.isEqualNode(next)) old.replaceWith(next);
   });
   while (parent.childNodes.length > children.length) parent.lastChild?.remove();
+}
+
+/** @type {(old: Element, next: Element) => void} */
+function update(old, next) {
+  for (const name of old.getAttributeNames()) if (!next.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of next.attributes) if (old.getAttribute(name) !== value) old.setAttribute(name, value);
+  patch(old, [...next.childNodes]);
 }

@@ -1,3 +1,6 @@
+/** Stands for a figure that nobody could give. */
+export const unknown = "–";
+
 /** @param {number | bigint} n */
 export const whole = (n) => n.toLocaleString("en", { maximumFractionDigits: 0 });
 
@@ -6,7 +9,7 @@ export const decimal = (n) => n.toLocaleString("en", { maximumFractionDigits: n 
 
 /** @param {number | undefined} ms */
 export function wait(ms) {
-  if (ms === undefined) return "–";
+  if (ms === undefined) return unknown;
   return ms < 1000 ? `${whole(ms)} ms` : `${(ms / 1000).toLocaleString("en", { maximumFractionDigits: 2 })} s`;
 }
 

@@ -1,7 +1,9 @@
 /** @import { Overview } from "./api.js" */
+import { alertItem, tones } from "./alerts.js";
 import { enter, get, Refusal } from "./api.js";
-import { element } from "./dom.js";
-import { duration } from "./format.js";
+import { showChannel } from "./channel.js";
+import { element, html, patch } from "./dom.js";
+import { duration, whole } from "./format.js";
 import { showOverview } from "./overview.js";
 import { place, showTable } from "./table.js";
 
@@ -10,28 +12,46 @@ const span = /** @type {HTMLSelectElement} */ (element("span"));
 let newest = 0;
 let timer = 0;
 
-/** @type {(tone: string, state: string, alert?: string) => void} */
-function showState(tone, state, alert = "") {
+/** @type {(tone: string, state: string, alerts: Element[]) => void} */
+function showState(tone, state, alerts) {
   element("state").className = `pill ${tone}`;
-  element("state").textContent = state;
-  element("alert").hidden = !alert;
-  if (element("alert").textContent !== alert) element("alert").textContent = alert;
+  if (element("state").textContent !== state) element("state").textContent = state;
+  document.title = `${state} · Tombola console`;
+  patch(element("alert"), alerts);
 }
 
-/** @param {Overview} o */
-function showHealth(o) {
-  if (!o.trouble) return showState("good", "Live");
-  const age = o.age_seconds === null ? "missing" : `${duration(o.age_seconds)} old`;
-  showState("bad", "Ledger not answering", `Channels and balances are ${age}. Nodes' states are current. ${o.trouble}`);
-}
+/** @type {(tone: string, text: string) => Element} */
+const note = (tone, text) => html("li", { class: tone }, html("p", {}, text));
 
-/** @param {unknown} error */
-function showFailure(error) {
-  if (!(error instanceof Refusal)) {
-    return showState("bad", "Offline", `The console does not answer, so what is shown is old. ${error}`);
+/** @type {(o: Overview, inFull: boolean) => void} */
+function showHealth(o, inFull) {
+  const alerts = inFull ? o.alerts.map(alertItem) : [];
+  if (o.trouble) {
+    const age = o.age_seconds === null ? "unknown" : `${duration(o.age_seconds)} old`;
+    alerts.push(note("dim", `Channels and balances are ${age}. Nodes' states are current.`));
   }
-  if (error.status === 401) element("main").hidden = true;
-  showState("gold", error.status === 401 ? "Locked" : "Waiting", `${error.message}.`);
+  showState(tones[o.state], o.state.charAt(0).toUpperCase() + o.state.slice(1), alerts);
+  const round = o.age_seconds === null ? "" : ` · round ${whole(o.round)}`;
+  element("network").textContent = `network ${o.network.slice(0, 8)}${round}`;
+}
+
+/** What was shown is hidden, since it would read as current. @param {unknown} error */
+function showFailure(error) {
+  element("main").hidden = true;
+  if (error instanceof Refusal) {
+    return showState("gold", error.status === 401 ? "Locked" : "Waiting", [note("gold", `${error.message}.`)]);
+  }
+  const text =
+    "The console does not answer, so the network's state is unknown. Check that it runs, and your connection.";
+  showState("bad", "Offline", [note("bad", text)]);
+}
+
+/** Shows one of the two views, and takes the keyboard there if the other had it. @param {boolean} channel */
+function turnTo(channel) {
+  const turned = !element("main").hidden && element("channel").hidden === channel;
+  [element("main").hidden, element("channel").hidden] = [false, !channel];
+  element("overview").hidden = element("span").hidden = channel;
+  if (turned) element(channel ? "channel-name" : "tabs").focus();
 }
 
 async function refresh() {
@@ -40,16 +60,21 @@ async function refresh() {
   try {
     await enter();
     const [at, seconds] = [place(), Number(span.value)];
+    const channel = new URLSearchParams(location.hash.slice(1)).get("channel");
     const [overview, page] = await Promise.all([
       get(`overview?span=${seconds}`),
-      get(`tables/${at.table}?${new URLSearchParams(at)}`),
+      get(channel ? `channels/${encodeURIComponent(channel)}` : `tables/${at.table}?${new URLSearchParams(at)}`),
     ]);
     // A slow answer must not overwrite that to a later question.
     if (turn !== newest) return;
-    element("main").hidden = false;
-    showHealth(overview);
-    showOverview(overview, seconds);
-    showTable(at, page, overview);
+    turnTo(Boolean(channel));
+    showHealth(overview, !channel);
+    if (channel) {
+      showChannel(channel, page, overview);
+    } else {
+      showOverview(overview, seconds);
+      showTable(at, page, overview);
+    }
   } catch (error) {
     if (turn !== newest) return;
     showFailure(error);
@@ -59,5 +84,10 @@ async function refresh() {
 
 addEventListener("hashchange", refresh);
 document.addEventListener("visibilitychange", refresh);
+// The table is far below an alert's link to it.
+element("alert").addEventListener(
+  "click",
+  ({ target }) => target instanceof HTMLAnchorElement && element("tabs").focus(),
+);
 span.addEventListener("change", refresh);
 refresh();

@@ -2,7 +2,7 @@
 /** @import { Overview } from "./api.js" */
 import { Chart } from "./chart.js";
 import { element, html, patch } from "./dom.js";
-import { decimal, wait, whole } from "./format.js";
+import { decimal, unknown, wait, whole } from "./format.js";
 
 const charts = [
   new Chart({
@@ -39,7 +39,7 @@ const charts = [
 element("charts").append(...charts.map((chart) => chart.figure));
 
 /** @type {(label: string, value: string, note: string, tone?: string) => Element} */
-const tile = (label, value, note, tone = "") =>
+export const tile = (label, value, note, tone = "") =>
   html(
     "div",
     { class: "card" },
@@ -55,19 +55,40 @@ const tile = (label, value, note, tone = "") =>
 export function showOverview(o, span) {
   const { totals, rows, troubled, last_minute: minute } = o;
   const up = (/** @type {string} */ table) => `${rows[table] - troubled[table]} of ${rows[table]}`;
-  element("network").textContent = `network ${o.network.slice(0, 8)} · round ${whole(o.round)}`;
+  const read = o.age_seconds !== null;
+  /** @type {(known: unknown, label: string, ...rest: [string, string, string?]) => Element} */
+  const ifKnown = (known, label, ...rest) => (known ? tile(label, ...rest) : tile(label, unknown, "unknown"));
+  const some = o.reporting < rows.gateways ? `, at ${o.reporting} of ${rows.gateways} gateways` : "";
   patch(element("tiles"), [
-    tile("Live channels", whole(totals.live_channels), `${whole(troubled.channels)} with gaps`),
-    tile("Wait p99.9, last minute", wait(minute.wait_ms?.p999), `median ${wait(minute.wait_ms?.p50)}`),
-    tile(
+    ifKnown(!o.trouble, "Live channels", whole(totals.live_channels), `${whole(troubled.channels)} in trouble`),
+    ifKnown(o.reporting, "Wait p99.9, last minute", wait(minute.wait_ms?.p999), `median ${wait(minute.wait_ms?.p50)}`),
+    ifKnown(
+      o.reporting,
       "Gaps, last minute",
       whole(minute.gaps),
-      `${whole(minute.partial)} partial, ${whole(minute.listed)} whole`,
+      `${whole(minute.partial)} partial, ${whole(minute.listed)} whole${some}`,
       minute.gaps ? "bad" : "",
     ),
-    tile("Workers connected", whole(totals.connected_workers), `of ${whole(totals.active_workers)} bonded`),
-    tile("Accounts low", whole(troubled.accounts), "run out within a day", troubled.accounts ? "gold" : ""),
-    tile("Gateways up", up("gateways"), `ledger nodes ${up("ledger")}`, troubled.gateways ? "bad" : ""),
+    ifKnown(
+      o.reporting,
+      "Workers connected",
+      whole(totals.connected_workers),
+      `of ${whole(totals.active_workers)} bonded`,
+      totals.connected_workers ? "" : "bad",
+    ),
+    ifKnown(
+      read,
+      "Accounts low",
+      whole(troubled.accounts),
+      "dry, or dry within a day",
+      troubled.accounts ? "gold" : "",
+    ),
+    tile(
+      "Gateways up",
+      read ? up("gateways") : unknown,
+      `ledger nodes ${up("ledger")}`,
+      troubled.gateways ? "bad" : "",
+    ),
   ]);
   for (const chart of charts) chart.show({ points: o.points, span, step: o.step_seconds });
 }

@@ -3,7 +3,7 @@
 /** @import { Column } from "./tables.js" */
 import { element, html, patch } from "./dom.js";
 import { showEvidence } from "./evidence.js";
-import { whole } from "./format.js";
+import { unknown, whole } from "./format.js";
 import { tables } from "./tables.js";
 
 /** @typedef {{table: string, q: string, sort: string, page: string}} Place */
@@ -25,17 +25,20 @@ const address = (to) => `#${new URLSearchParams(Object.entries(to).filter(([, va
 const go = (change) => location.replace(address({ ...place(), ...change }));
 
 search.addEventListener("input", () => go({ q: search.value, page: "" }));
-element("previous").addEventListener("click", () => go({ page: String(shown.page - 1) }));
-element("next").addEventListener("click", () => go({ page: String(shown.page + 1) }));
+element("previous").addEventListener("click", () => go({ page: String(Math.max(shown.page - 1, 1)) }));
+element("next").addEventListener("click", () => go({ page: String(Math.min(shown.page + 1, shown.pages)) }));
 element("rows").addEventListener("click", ({ target }) => {
   const receipt = /** @type {HTMLElement} */ (target).dataset.evidence;
   const conviction = receipt && shown.rows.find((row) => row.receipt === receipt);
   if (conviction) showEvidence(conviction);
 });
 
+/** All tables but that of its own nodes come from the ledger. @type {(table: string, o: Overview) => boolean} */
+const isKnown = (table, o) => table === "ledger" || o.age_seconds !== null;
+
 /** @type {(name: string, at: Place, o: Overview) => Element} */
 function tab(name, at, o) {
-  const badges = [html("span", { class: "dim" }, whole(o.rows[name]))];
+  const badges = [html("span", { class: "dim" }, isKnown(name, o) ? whole(o.rows[name]) : unknown)];
   if (o.troubled[name])
     badges.push(html("span", { class: "pill bad", title: "Need attention" }, whole(o.troubled[name])));
   const attributes = { href: address({ table: name }), "aria-current": String(name === at.table) };
@@ -72,9 +75,12 @@ export function showTable(at, page, o) {
   const rows = page.rows.map((row) =>
     html("tr", {}, ...columns.map((c) => html("td", { class: c.numeric ? "numeric" : "" }, c.cell(row, o)))),
   );
-  const nothing = html("td", { class: "empty", colspan: columns.length }, at.q ? `Nothing matches ${at.q}` : "None");
+  const why = !isKnown(at.table, o) ? "Unknown" : at.q ? `Nothing matches ${at.q}` : "None";
+  const nothing = html("td", { class: "empty", colspan: columns.length }, why);
   patch(element("rows"), rows.length > 0 ? rows : [html("tr", {}, nothing)]);
+  element("matches").hidden = !isKnown(at.table, o);
   element("matches").textContent = `${whole(page.matches)} found · page ${whole(page.page)} of ${whole(page.pages)}`;
-  element("previous").toggleAttribute("disabled", page.page <= 1);
-  element("next").toggleAttribute("disabled", page.page >= page.pages);
+  // A button that is disabled outright loses the keyboard's focus.
+  element("previous").ariaDisabled = String(page.page <= 1);
+  element("next").ariaDisabled = String(page.page >= page.pages);
 }

@@ -2,7 +2,7 @@
 /** @import { Overview, Row } from "./api.js" */
 /** @import { Child } from "./dom.js" */
 import { html } from "./dom.js";
-import { decimal, duration, wait, whole } from "./format.js";
+import { decimal, duration, unknown, wait, whole } from "./format.js";
 
 /**
  * @typedef {{title: string, sort?: string, numeric?: boolean, cell: (row: Row, o: Overview) => Child}} Column
@@ -13,7 +13,7 @@ import { decimal, duration, wait, whole } from "./format.js";
 const pill = (tone, text) => html("span", { class: `pill ${tone}` }, text);
 
 /** @type {(table: string, name: string, text?: string) => Element} */
-const link = (table, name, text = name) =>
+export const link = (table, name, text = name) =>
   html("a", { href: `#${new URLSearchParams({ table, q: `"${name}"` })}` }, text);
 
 /** @type {(n: number, tone?: string) => Element} */
@@ -35,30 +35,53 @@ const health = { title: "State", cell: (r) => (r.problem ? pill("bad", r.problem
 const operator = { title: "Operator", sort: "operator", cell: (r) => link("operators", r.operator) };
 
 /** @type {Column["cell"]} */
-function watch(r, o) {
+export function watch(r, o) {
   if (!/^https?:\/\//i.test(o.watch)) return "";
   const href = `${o.watch.replace(/\/$/, "")}/watch/${encodeURIComponent(r.name)}#key=${o.network}`;
   return html("a", { href, target: "_blank", rel: "noreferrer" }, "Watch ↗");
 }
 
+/** @type {Column["cell"]} */
+export function channelState(r, o) {
+  if (o.trouble) return pill("dim", "unknown");
+  if (r.suspended) return pill("gold", "suspended");
+  if (r.live && o.state === "down") return pill("bad", "interrupted");
+  if (r.condition) return pill("bad", r.condition);
+  return r.live ? pill("good", "live") : pill("dim", "off air");
+}
+
+/**
+ * Shows a column's figure only where someone could give it.
+ * @type {(known: (row: Row, o: Overview) => unknown, column: Column) => Column}
+ */
+const only = (known, column) => ({
+  ...column,
+  cell: (r, o) => (known(r, o) ? column.cell(r, o) : html("span", { class: "dim", title: "Unknown" }, unknown)),
+});
+
+/** @type {(column: Column) => Column} */
+const fromGateways = (column) => only((_, o) => o.reporting, column);
+
 /** @param {Row} r */
 function trouble(r) {
   if (!r.trouble) return "";
   const ago = `${duration(r.trouble.age_ms / 1000)} ago`;
-  return html("span", { class: "pill bad", title: r.trouble.cause }, `${r.trouble.kind}, ${ago}`);
+  return html("span", { class: "dim", title: r.trouble.cause }, `${r.trouble.kind}, ${ago}`);
 }
 
 /** @param {Row} r */
 function lasts(r) {
+  if (r.dry) return pill("bad", "run dry");
   if (r.lasts_seconds === null) return html("span", { class: "dim" }, "not spending");
   const seconds = Number(r.lasts_seconds);
   return pill(seconds < 3600 ? "bad" : seconds < 86_400 ? "gold" : "good", duration(seconds));
 }
 
-/** @param {Row} r */
-function standing(r) {
+/** @type {Column["cell"]} */
+function standing(r, o) {
   if (r.standing === "banned") return link("convictions", r.key, `banned${r.bond_held ? ", bond held" : ""}: see why`);
   if (r.standing !== "active") return pill("dim", r.standing);
+  if (!o.reporting) return pill("dim", "bonded");
   return r.gateways ? pill("good", "connected") : pill("gold", "not connected");
 }
 
@@ -75,15 +98,26 @@ function leads(groups) {
   return parts.filter(Boolean).join("; ") || "–";
 }
 
+/** @type {Column[]} */
+const gatewayFigures = [
+  number("Workers", "workers"),
+  { title: "Referees", numeric: true, cell: (r) => count(r.referees) },
+  { ...number("Held", "held_bytes"), cell: (r) => `${decimal(r.held_bytes / 2 ** 20)} MiB` },
+  { ...number("Segments/s", "rate"), cell: (r) => decimal(r.last_minute.segments_per_second) },
+  { title: "Wait p50", numeric: true, cell: (r) => wait(r.last_minute.wait_ms?.p50) },
+  { ...number("p99.9", "p999"), cell: (r) => wait(r.last_minute.wait_ms?.p999) },
+  { ...number("Gaps", "gaps"), cell: (r) => count(r.last_minute.gaps, "bad") },
+];
+
 /** @type {Record<string, Table>} */
 export const tables = {
   channels: {
     title: "Channels",
     search: "channel or account",
     columns: [
-      name("Channel"),
+      { ...name("Channel"), cell: (r) => html("a", { href: `#${new URLSearchParams({ channel: r.name })}` }, r.name) },
       { title: "Account", sort: "account", cell: (r) => link("accounts", r.account) },
-      { title: "State", sort: "live", cell: (r) => (r.live ? pill("good", "live") : pill("dim", "off air")) },
+      { title: "State", sort: "live", cell: channelState },
       number("Next position", "next_position"),
       number("In playlist", "listed"),
       number("Gaps", "gaps", "bad"),
@@ -99,6 +133,10 @@ export const tables = {
       { title: "Lasts", sort: "lasts_seconds", cell: lasts },
       number("Live channels", "live_channels"),
       number("Cost an hour", "cost_per_hour"),
+      {
+        ...number("Rate cap", "rate_cap"),
+        cell: (r) => (r.priced_out ? pill("bad", `${whole(r.rate_cap)}, below all workers`) : count(r.rate_cap)),
+      },
       number("Deposit", "deposit"),
       number("Reserve", "reserve"),
       number("Escrow", "escrow"),
@@ -111,7 +149,7 @@ export const tables = {
     columns: [
       { ...name("Operator"), cell: (r) => link("workers", r.name) },
       number("Workers", "active"),
-      number("Connected", "connected"),
+      fromGateways(number("Connected", "connected")),
       number("On probation", "on_probation", "gold"),
       number("Retired", "retired"),
       number("Banned", "banned", "bad"),
@@ -128,7 +166,7 @@ export const tables = {
       { title: "Worker", cell: (r) => shortKey(r.key) },
       operator,
       { title: "Standing", sort: "standing", cell: standing },
-      number("Gateways", "gateways"),
+      fromGateways(number("Gateways", "gateways")),
       {
         ...number("Probation jobs", "probation_jobs"),
         cell: (r) => count(r.probation_jobs, r.standing === "active" ? "gold" : "dim"),
@@ -160,13 +198,7 @@ export const tables = {
       name("Gateway"),
       health,
       { title: "URL", cell: (r) => r.url },
-      number("Workers", "workers"),
-      { title: "Referees", numeric: true, cell: (r) => count(r.referees) },
-      { ...number("Held", "held_bytes"), cell: (r) => `${decimal(r.held_bytes / 2 ** 20)} MiB` },
-      { ...number("Segments/s", "rate"), cell: (r) => decimal(r.last_minute.segments_per_second) },
-      { title: "Wait p50", numeric: true, cell: (r) => wait(r.last_minute.wait_ms?.p50) },
-      { ...number("p99.9", "p999"), cell: (r) => wait(r.last_minute.wait_ms?.p999) },
-      { ...number("Gaps", "gaps"), cell: (r) => count(r.last_minute.gaps, "bad") },
+      ...gatewayFigures.map((column) => only((r) => r.answered, column)),
     ],
   },
   ledger: {
@@ -177,7 +209,7 @@ export const tables = {
       health,
       { title: "Address", cell: (r) => r.address },
       { title: "Leads", cell: (r) => leads(r.leads) },
-      number("Round", "round"),
+      only((r) => r.problem !== "no answer", number("Round", "round")),
     ],
   },
 };

@@ -25,13 +25,18 @@ func (c *Console) handler() http.Handler {
 	mux.HandleFunc("POST /api/session", c.auth.signIn)
 	mux.HandleFunc("GET /api/overview", c.auth.requireSession(c.serveOverview))
 	mux.HandleFunc("GET /api/tables/{name}", c.auth.requireSession(c.serveTable))
+	mux.HandleFunc("GET /api/channels/{name}", c.auth.requireSession(c.serveChannel))
 	return c.auth.guard(mux)
 }
 
 // An overview is all of the page but its table. Its size does not grow with the network.
 type overview struct {
-	Network proof.Key `json:"network"`
-	Round   uint64    `json:"round"`
+	Network proof.Key      `json:"network"`
+	Round   uint64         `json:"round"`
+	State   status.State   `json:"state"`
+	Alerts  []status.Alert `json:"alerts"`
+	// Reporting counts the gateways that answered. Without any, what only they know is unknown.
+	Reporting int `json:"reporting"`
 	// Trouble says why the ledger's figures are old, and AgeSeconds how old; nil if there are none.
 	Trouble    string         `json:"trouble"`
 	AgeSeconds *float64       `json:"age_seconds"`
@@ -57,11 +62,16 @@ func (c *Console) serveOverview(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	o := overview{
-		Network: c.config.Network.Key, Round: s.Round, Totals: s.Totals, LastMinute: s.LastMinute,
+		Network: c.config.Network.Key, Round: s.Round, Totals: s.Totals, LastMinute: s.LastMinute, State: s.State, Alerts: s.Alerts,
 		Rows: map[string]int{}, Troubled: map[string]int{},
 	}
 	for name, t := range tables {
 		o.Rows[name], o.Troubled[name] = t.count(s)
+	}
+	for _, g := range s.Gateways {
+		if g.Answered {
+			o.Reporting++
+		}
 	}
 	if i := slices.IndexFunc(s.Gateways, func(g status.Gateway) bool { return g.Problem == "" }); i >= 0 {
 		o.Watch = s.Gateways[i].URL

@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/status"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/proof"
@@ -50,6 +51,9 @@ type Console struct {
 	trouble string
 	fresh   time.Time
 	history *history
+
+	// gateways is asked only for a channel's page.
+	gateways *vitals.Client
 }
 
 // Open checks the config and takes the port. It does not need the ledger, whose outage the console shows.
@@ -66,7 +70,10 @@ func Open(config Config) (*Console, error) {
 		listener.Close()
 		return nil, err
 	}
-	return &Console{config: config, listener: listener, auth: newAuthenticator(base), history: newHistory(time.Now())}, nil
+	return &Console{
+		config: config, listener: listener, auth: newAuthenticator(base), history: newHistory(time.Now()),
+		gateways: vitals.NewClient(config.Network.Key, config.Admin),
+	}, nil
 }
 
 func baseURL(given string, listening *net.TCPAddr) (*url.URL, error) {
@@ -90,10 +97,11 @@ func (c *Console) Run(ctx context.Context) {
 		IdleTimeout: time.Minute, MaxHeaderBytes: 64 << 10, ErrorLog: crash.ServerLog(),
 	}
 	defer server.Close()
-	go server.Serve(c.listener) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
-
 	reader := status.NewReader(c.config.Network, c.config.Admin)
 	defer reader.Close()
+	defer c.gateways.Close()
+	go server.Serve(c.listener) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+
 	for ticks := time.Tick(period); ; {
 		began := time.Now()
 		summary, err := reader.Read(ctx, ledgerTimeout)

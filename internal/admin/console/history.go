@@ -32,7 +32,8 @@ type sample struct {
 type point struct {
 	// Age is in seconds.
 	Age float64 `json:"age"`
-	vitals.Figures
+	// Figures is nil if no gateway answered.
+	*vitals.Figures
 	Showing *int `json:"gaps_in_playlists"`
 }
 
@@ -95,7 +96,9 @@ func merge(samples []sample, age time.Duration) point {
 			p.Showing = s.showing
 		}
 	}
-	p.Figures = vitals.Combine(traffic...)
-	p.PerSecond /= float64(len(samples)) // These follow one another; they are not side by side.
+	if len(traffic) > 0 {
+		p.Figures = new(vitals.Combine(traffic...))
+		p.PerSecond /= float64(len(samples)) // These follow one another; they are not side by side.
+	}
 	return p
 }

@@ -30,10 +30,10 @@ func TestHistoryCountsEachSegmentOnceThroughSilenceAndARestart(t *testing.T) {
 	}
 	points, _ := h.chart(began.Add(4*period), 5*time.Minute)
 	require.Equal(t, []point{
-		{12, vitals.Figures{PerSecond: 10, Listed: 40}, new(0)},
-		{8, vitals.Figures{}, new(0)},
-		{4, vitals.Figures{PerSecond: 10, Listed: 78, Gaps: 2}, nil},
-		{0, vitals.Figures{PerSecond: 10, Listed: 20}, new(0)},
+		{12, &vitals.Figures{PerSecond: 10, Listed: 40}, new(0)},
+		{8, nil, new(0)},
+		{4, &vitals.Figures{PerSecond: 10, Listed: 78, Gaps: 2}, nil},
+		{0, &vitals.Figures{PerSecond: 10, Listed: 20}, new(0)},
 	}, points)
 }
 

@@ -14,7 +14,7 @@ var tables = map[string]table{
 	"channels": list[status.Channel]{
 		rows:     func(s *status.Summary) []status.Channel { return s.Channels },
 		names:    func(r status.Channel) []string { return []string{r.Name, r.Account} },
-		troubled: func(r status.Channel) bool { return r.Live && r.Gaps > 0 },
+		troubled: func(r status.Channel) bool { return r.Condition != "" },
 		columns: columns[status.Channel]{
 			"name":          by(func(r status.Channel) string { return r.Name }),
 			"account":       by(func(r status.Channel) string { return r.Account }),
@@ -35,6 +35,7 @@ var tables = map[string]table{
 			"reserve":       by(func(r status.Account) uint64 { return r.Reserve }),
 			"escrow":        by(func(r status.Account) uint64 { return r.Escrow }),
 			"paid":          by(func(r status.Account) uint64 { return r.Paid }),
+			"rate_cap":      by(func(r status.Account) uint32 { return r.RateCap }),
 			"cost_per_hour": by(func(r status.Account) uint64 { return r.PerHour }),
 			"lasts_seconds": by(lasts),
 		},
@@ -106,7 +107,9 @@ var tables = map[string]table{
 }
 
 func lasts(a status.Account) float64 {
-	if a.LastsSeconds == nil {
+	if a.Dry {
+		return 0
+	} else if a.LastsSeconds == nil {
 		return math.Inf(1)
 	}
 	return float64(*a.LastsSeconds)

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 )
 
@@ -36,6 +37,13 @@ func (c Client) Health(ctx context.Context, gateways *vitals.Client, account, na
 	if err != nil {
 		return Health{}, err
 	}
+	h := AskHealth(ctx, gateways, all, name)
+	h.State, h.Broadcast = channel.State, channel.Broadcast
+	return h, nil
+}
+
+// AskHealth returns the part of a channel's health that needs no ledger.
+func AskHealth(ctx context.Context, gateways *vitals.Client, all []*pb.Gateway, name string) Health {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	answers := make([]*vitals.Channel, len(all))
@@ -45,7 +53,7 @@ func (c Client) Health(ctx context.Context, gateways *vitals.Client, account, na
 	}
 	asking.Wait()
 
-	h := Health{Channel: name, State: channel.State, Broadcast: channel.Broadcast, Troubles: []Trouble{}}
+	h := Health{Channel: name, Troubles: []Trouble{}}
 	for i, answer := range answers {
 		if answer == nil {
 			h.Silent = append(h.Silent, all[i].Name)
@@ -59,5 +67,5 @@ func (c Client) Health(ctx context.Context, gateways *vitals.Client, account, na
 		}
 	}
 	slices.SortStableFunc(h.Troubles, func(a, b Trouble) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
-	return h, nil
+	return h
 }

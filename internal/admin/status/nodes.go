@@ -17,11 +17,15 @@ type Gateway struct {
 	URL    string `json:"url"`
 	Absent bool   `json:"absent"`
 	// Problem is empty while it serves.
-	Problem    string         `json:"problem"`
+	Problem string `json:"problem"`
+	// Unless it Answered, the figures below are unknown.
+	Answered   bool           `json:"answered"`
 	Workers    int            `json:"workers"`
 	Referees   int            `json:"referees"`
 	HeldBytes  uint64         `json:"held_bytes"`
 	LastMinute vitals.Figures `json:"last_minute"`
+	// Record has its link address.
+	Record *tombolav1.Gateway `json:"-"`
 	// Report is nil if it did not answer.
 	Report *vitals.Report `json:"-"`
 }
@@ -64,10 +68,11 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 			continue
 		}
 		r := g.Report
+		g.Answered = true
 		g.Problem, g.Workers, g.Referees, g.HeldBytes = cmp.Or(r.Problem, g.Problem), r.Workers, r.Referees, r.HeldBytes
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)
-		s.addTroubles(r.Troubles)
+		s.addTroubles(r)
 		for _, key := range r.Linked {
 			links[key]++
 		}
@@ -86,13 +91,15 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	for i := range s.Operators {
 		s.Operators[i].Connected = connected[s.Operators[i].Name]
 	}
+	s.assess()
 }
 
 // addTroubles keeps each channel's newest.
-func (s *Summary) addTroubles(troubles map[string]vitals.Trouble) {
+func (s *Summary) addTroubles(r *vitals.Report) {
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		if t, ok := troubles[c.Name]; ok && (c.Trouble == nil || t.AgeMs < c.Trouble.AgeMs) {
+		c.StallMs = max(c.StallMs, r.Stalls[c.Name])
+		if t, ok := r.Troubles[c.Name]; ok && (c.Trouble == nil || t.AgeMs < c.Trouble.AgeMs) {
 			c.Trouble = &t
 		}
 	}

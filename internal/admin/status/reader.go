@@ -65,6 +65,7 @@ func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, err
 	s := Summarize(r.state, r.playlists)
 	s.Ledgers = nodes
 	s.addReports(reports)
+	s.diagnose(err)
 	return s, err
 }
 
@@ -100,7 +101,7 @@ func (r *Reader) syncChannels(ctx context.Context) error {
 	}
 	r.version = changes.Version
 	for _, c := range changes.Channels {
-		r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account}
+		r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account, Settings: c.Settings, Suspended: c.Suspended, Deleted: c.Deleted}
 	}
 	return nil
 }

@@ -8,8 +8,11 @@ import (
 
 // A Summary describes a network. Each list starts with what most needs attention.
 type Summary struct {
-	Round  uint64 `json:"round"`
-	Totals Totals `json:"totals"`
+	// State is that of the worst alert.
+	State  State   `json:"state"`
+	Alerts []Alert `json:"alerts"`
+	Round  uint64  `json:"round"`
+	Totals Totals  `json:"totals"`
 	// LastMinute covers the gateways that answered.
 	LastMinute  vitals.Figures `json:"last_minute"`
 	Ledgers     []LedgerNode   `json:"ledger_nodes"`
@@ -46,6 +49,13 @@ type Channel struct {
 	Gaps   uint32 `json:"gaps"`
 	// Trouble is nil unless a gateway had a gap or a refusal for it in the last 10 minutes.
 	Trouble *vitals.Trouble `json:"trouble"`
+	// Silent says that it is live to viewers, but that its encoder has sent nothing for 12 s.
+	Silent    bool `json:"silent"`
+	Suspended bool `json:"suspended"`
+	// StallMs is how far its uplink has lately fallen behind, if by a second or more.
+	StallMs int64 `json:"stall_ms"`
+	// Condition says in a few words what is wrong with it now, if anything is.
+	Condition string `json:"condition"`
 }
 
 // An Account is a broadcaster's balances, and how fast they fall.
@@ -60,6 +70,16 @@ type Account struct {
 	PerHour uint64 `json:"cost_per_hour"`
 	// LastsSeconds is how long the deposit covers that. It is nil if nothing is being spent.
 	LastsSeconds *uint64 `json:"lasts_seconds"`
+	// Dry says that it has channels and cannot pay for them, whether or not they are live.
+	Dry     bool   `json:"dry"`
+	RateCap uint32 `json:"rate_cap"`
+	// PricedOut says that every worker asks more than RateCap.
+	PricedOut bool `json:"priced_out"`
+
+	// perSecond is the cost of its live channels, or of an ordinary one. It is 0 if it has no channel.
+	perSecond float64
+	// refused says that a gateway has lately refused a segment of its for lack of funds.
+	refused bool
 }
 
 // An Operator is the sum of its workers. Active says that they are bonded, not that they run.

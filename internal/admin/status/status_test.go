@@ -19,7 +19,7 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 	ladder := []proof.Profile{{Name: "720p", Height: 720}, {Name: "360p", Height: 360}}
 	s := Summarize(&tombolav1.InspectResponse{
 		Accounts: []*tombolav1.Account{
-			{Name: "idle", RateCap: 200, Deposit: 1},
+			{Name: "idle", RateCap: 200, Deposit: 16_000},
 			{Name: "rich", RateCap: 200, Deposit: 1e9},
 			{Name: "short", RateCap: 200, Deposit: 16_300, Reserve: 1e6},
 		},

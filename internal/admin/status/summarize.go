@@ -34,26 +34,40 @@ func orderOf(c *tombolav1.Channel, renditions []proof.Profile) order {
 func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
 	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt}, Gateways: []Gateway{}}
 	for _, g := range state.Gateways {
-		s.Gateways = append(s.Gateways, Gateway{Name: g.Name, URL: g.Url, Absent: g.Absent, Problem: either(g.Absent, "absent", "")})
+		s.Gateways = append(s.Gateways, Gateway{Name: g.Name, URL: g.Url, Record: g, Absent: g.Absent, Problem: either(g.Absent, "absent", "")})
 	}
 	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Absent, b.Absent) })
 	s.addOperators(state)
 	s.addAccounts(state, s.addChannels(state, playlists))
 	s.Convictions = Convictions(state)
+	s.assess()
 	return s
 }
 
-// addChannels returns the orders of each account's live channels.
+// addChannels returns the orders of each account's live channels. Only accounts with channels are keys.
 func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []playlist.Summary) map[string][]order {
 	byName := make(map[string]playlist.Summary, len(playlists))
 	for _, p := range playlists {
 		byName[p.Channel] = p
 	}
 	live := map[string][]order{}
-	s.Channels = make([]Channel, len(state.Channels))
-	for i, c := range state.Channels {
+	suspended := map[string]bool{}
+	for _, a := range state.Accounts {
+		suspended[a.Name] = a.Suspended
+	}
+	s.Channels = make([]Channel, 0, len(state.Channels))
+	for _, c := range state.Channels {
+		if c.Deleted {
+			continue
+		}
 		p := byName[c.Name]
-		s.Channels[i] = Channel{Name: c.Name, Account: c.Account, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps}
+		s.Channels = append(s.Channels, Channel{
+			Name: c.Name, Account: c.Account, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps,
+			Silent: p.Live && !p.OnAir, Suspended: c.Suspended || suspended[c.Account],
+		})
+		if _, ok := live[c.Account]; !ok {
+			live[c.Account] = nil
+		}
 		if p.Live {
 			live[c.Account] = append(live[c.Account], orderOf(c, p.Ladder))
 			s.Totals.Live++
@@ -61,43 +75,40 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 			s.Totals.WithGaps += int(min(p.Gaps, 1))
 		}
 	}
-	slices.SortFunc(s.Channels, func(a, b Channel) int {
-		return cmp.Or(trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))
-	})
 	return live
 }
 
 func (s *Summary) addAccounts(state *tombolav1.InspectResponse, live map[string][]order) {
 	rates := map[uint32]ticket.Rate{}
-	s.Accounts = make([]Account, len(state.Accounts))
-	for i, a := range state.Accounts {
+	s.Accounts = make([]Account, 0, len(state.Accounts))
+	for _, a := range state.Accounts {
+		if s.Totals.Paid += a.Paid; a.Deleted {
+			continue
+		}
 		rate, ok := rates[a.RateCap]
 		if !ok {
 			rate = meanRate(state.Workers, a.RateCap)
 			rates[a.RateCap] = rate
 		}
-		perSecond := 0.0
-		for _, o := range live[a.Name] {
-			ordinary := work.Reference // The ledger does not know a channel's source.
-			ordinary.Jobs = len(o.ladder)
-			all, _ := ordinary.Prices(rate, o.ladder)
-			perSecond += o.factor * float64(all) / 2
+		orders, hasChannels := live[a.Name]
+		account := Account{Name: a.Name, Live: len(orders), Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid, RateCap: a.RateCap}
+		for _, o := range orders {
+			account.perSecond += o.perSecond(rate)
 		}
-		s.Accounts[i] = Account{
-			Name: a.Name, Live: len(live[a.Name]), Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid,
-			PerHour: uint64(perSecond*3600 + 0.5),
+		if account.perSecond > 0 {
+			account.PerHour, account.LastsSeconds = uint64(account.perSecond*3600+0.5), new(uint64(float64(a.Deposit)/account.perSecond))
+		} else if hasChannels && len(orders) == 0 {
+			account.perSecond = order{proof.DefaultLadder(), rerunFactor}.perSecond(rate)
 		}
-		if perSecond > 0 {
-			s.Accounts[i].LastsSeconds = new(uint64(float64(a.Deposit) / perSecond))
-		}
-		s.Totals.Paid += a.Paid
+		s.Accounts = append(s.Accounts, account)
 	}
-	slices.SortFunc(s.Accounts, func(a, b Account) int {
-		if a.LastsSeconds == nil || b.LastsSeconds == nil {
-			return cmp.Or(trueFirst(a.LastsSeconds != nil, b.LastsSeconds != nil), cmp.Compare(a.Name, b.Name))
-		}
-		return cmp.Or(cmp.Compare(*a.LastsSeconds, *b.LastsSeconds), cmp.Compare(a.Name, b.Name))
-	})
+}
+
+func (o order) perSecond(rate ticket.Rate) float64 {
+	ordinary := work.Reference // The ledger does not know a channel's source.
+	ordinary.Jobs = len(o.ladder)
+	all, _ := ordinary.Prices(rate, o.ladder)
+	return o.factor * float64(all) / 2
 }
 
 // meanRate averages the workers that a cap allows. With none, the cap is the only guide.

@@ -18,6 +18,12 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 			overturned++
 		}
 	}
+	if s.State != "" {
+		fmt.Fprintf(w, "The network is %s.\n", s.State)
+	}
+	for _, a := range s.Alerts {
+		fmt.Fprintf(w, "- %s %s %s\n", a.What, a.Effect, a.Action)
+	}
 	fmt.Fprintf(w, "Round %d. Live channels: %d of %d, %d with gaps. Active workers: %d, %d connected. Convictions: %d, %d overturned.\n",
 		s.Round, t.Live, len(s.Channels), t.WithGaps, t.Workers, t.Connected, len(s.Convictions), overturned)
 	m := s.LastMinute
@@ -26,6 +32,9 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 	fmt.Fprintf(w, "Funded %d, paid %d, burnt %d, held from convicts %d.\n", t.Funded, t.Paid, t.Burnt, t.Held)
 
 	table(w, rows, "GATEWAY\tSTATE\tWORKERS\tSEGMENTS/S\tP50/P99/P99.9\tGAPS\tURL", s.Gateways, func(g Gateway) []any {
+		if !g.Answered {
+			return []any{g.Name, cmp.Or(g.Problem, "up"), "-", "-", "-", "-", g.URL}
+		}
 		m := g.LastMinute
 		return []any{g.Name, cmp.Or(g.Problem, "up"), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
 	})
@@ -33,14 +42,14 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		return []any{n.Name, cmp.Or(n.Problem, "up"), n.Round, n.Leads, n.Address}
 	})
 	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
-		return []any{c.Name, c.Account, either(c.Live, "live", "off"), c.Next, c.Listed, c.Gaps}
+		return []any{c.Name, c.Account, either(c.Live, "live", "off") + either(c.Condition == "" || c.Condition == hasGaps, "", ", "+c.Condition), c.Next, c.Listed, c.Gaps}
 	})
 	troubled := slices.DeleteFunc(slices.Clone(s.Channels), func(c Channel) bool { return c.Trouble == nil })
 	table(w, rows, "TROUBLE ON\tAGO\tTIMES\tCAUSE", troubled, func(c Channel) []any {
 		return []any{c.Name, span(new(uint64(c.Trouble.AgeMs / 1000))), c.Trouble.Count, c.Trouble.Cause}
 	})
 	table(w, rows, "ACCOUNT\tLIVE\tDEPOSIT\tRESERVE\tESCROW\tPAID\tPER HOUR\tLASTS", s.Accounts, func(a Account) []any {
-		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, a.PerHour, span(a.LastsSeconds)}
+		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, a.PerHour, either(a.Dry && a.LastsSeconds == nil, "dry", span(a.LastsSeconds))}
 	})
 	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tHELD\tWON\tBALANCE", s.Operators, func(o Operator) []any {
 		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}

@@ -1,0 +1,181 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+)
+
+// A State is the whole network's, or how bad one alert is.
+type State string
+
+// The states, from the worst.
+const (
+	// Down means that no channel can be listed.
+	Down State = "down"
+	// Degraded means that some channels are losing video, for a cause that staff can remove.
+	Degraded State = "degraded"
+	// AtRisk means that none is, but that a safeguard is missing.
+	AtRisk  State = "at risk"
+	Healthy State = "healthy"
+)
+
+var worstFirst = []State{Down, Degraded, AtRisk}
+
+// An Alert is a trouble in three sentences: what is wrong, its effect, and what to do.
+type Alert struct {
+	State  State  `json:"state"`
+	What   string `json:"what"`
+	Effect string `json:"effect"`
+	Action string `json:"action"`
+	// Table names the console's table that has the details.
+	Table string `json:"table,omitempty"`
+}
+
+// diagnose sets the alerts and the state. ledger is why the ledger's figures are old, if they are.
+func (s *Summary) diagnose(ledger error) {
+	s.State, s.Alerts = Healthy, []Alert{}
+	s.diagnoseLedger(ledger)
+	if ledger == nil {
+		// Without the ledger no gateway serves, and what is known of channels and accounts is old.
+		s.diagnoseGateways()
+		s.diagnoseFleet()
+		s.diagnoseAccounts()
+		s.diagnoseChannels()
+	}
+	slices.SortStableFunc(s.Alerts, func(a, b Alert) int {
+		return cmp.Compare(slices.Index(worstFirst, a.State), slices.Index(worstFirst, b.State))
+	})
+	if len(s.Alerts) > 0 {
+		s.State = s.Alerts[0].State
+	}
+}
+
+func (s *Summary) alert(state State, table, what, effect, action string) {
+	s.Alerts = append(s.Alerts, Alert{state, what, effect, action, table})
+}
+
+func (s *Summary) diagnoseLedger(err error) {
+	lost := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
+	all := len(s.Ledgers)
+	quorum := all/2 + 1
+	switch spare := all - len(lost) - quorum; {
+	case err != nil && spare >= 0:
+		s.alert(Degraded, "ledger", fmt.Sprintf("The ledger's nodes are up, but it could not be read: %v.", err),
+			"What is shown of channels and accounts is old.", "If this lasts, check the admin key and the nodes' logs.")
+	case err != nil:
+		s.alert(Down, "ledger", fmt.Sprintf("The ledger does not answer: %d of its %d nodes serve, and it needs %d.", all-len(lost), all, quorum),
+			"No segment is listed and no channel plays.", "Start or reconnect "+list(lost)+".")
+	case len(lost) > 0 && spare <= 0:
+		s.alert(AtRisk, "ledger", "The ledger is one failure from stopping: "+are(lost, "is", "are")+" not serving.",
+			"If another node fails, every channel stops.", "Bring "+list(lost)+" back, and restart no other node until then.")
+	case len(lost) > 0:
+		s.alert(AtRisk, "ledger", "In the ledger, "+are(lost, "is", "are")+" not serving.",
+			fmt.Sprintf("It can lose %d more before every channel stops.", spare), "Start or replace "+list(lost)+".")
+	case spare == 0:
+		s.alert(AtRisk, "ledger", fmt.Sprintf("The ledger is one failure from stopping: it needs %d of its %d nodes.", quorum, all),
+			"If a node fails, every channel stops.", "Run three or five nodes; see `tombola ledger add`.")
+	}
+}
+
+func (s *Summary) diagnoseGateways() {
+	lost := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Problem != "" })
+	const action = "Start it again or read its log. If it is gone for good, run `tombola gateway remove`."
+	switch serving := len(s.Gateways) - len(lost); {
+	case serving == 0:
+		s.alert(Down, "gateways", "No gateway is serving.", "Nobody can broadcast or watch.", "Start the gateways, or read their logs.")
+	case len(lost) > 0 && serving == 1:
+		s.alert(AtRisk, "gateways", "Only one gateway is left: "+are(lost, "is", "are")+" not serving.",
+			"If it fails too, every channel stops.", action)
+	case len(lost) > 0:
+		s.alert(AtRisk, "gateways", "Of the gateways, "+are(lost, "is", "are")+" not serving.",
+			fmt.Sprintf("Encoders and viewers must use the other %d.", serving), action)
+	}
+}
+
+// diagnoseFleet says nothing while no gateway serves, since only gateways know who is connected.
+func (s *Summary) diagnoseFleet() {
+	lacking := func(count func(Gateway) int) []string {
+		return namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Problem == "" && count(g) == 0 })
+	}
+	serving := len(lacking(func(Gateway) int { return 0 }))
+	if serving == 0 {
+		return
+	}
+	t := s.Totals
+	switch idle := lacking(func(g Gateway) int { return g.Workers }); {
+	case len(idle) == serving || t.Connected == 0 && serving == len(s.Gateways):
+		s.alert(Down, "workers", fmt.Sprintf("No worker is connected, of %d bonded.", t.Workers), "Nothing is transcoded, so live channels get only gaps.",
+			"Start the workers, and check that they reach the gateways' link ports and have an approved engine.")
+	case len(idle) > 0:
+		s.alert(AtRisk, "gateways", "No worker is connected to "+list(idle)+".", "Broadcasts there must move to another gateway.",
+			"Check that workers reach its link port, or add workers.")
+	case 2*t.Connected <= t.Workers:
+		s.alert(AtRisk, "operators", fmt.Sprintf("Only %d of %d bonded workers are connected.", t.Connected, t.Workers),
+			"The network carries fewer channels than it was built for.", "Ask their operators to start them, or to retire them.")
+	}
+	if unchecked := lacking(func(g Gateway) int { return g.Referees }); len(unchecked) > 0 {
+		s.alert(AtRisk, "gateways", "No referee is connected to "+either(len(unchecked) == serving, "any gateway", list(unchecked))+".",
+			"A cheat cannot be convicted, and a disputed rendition is not listed.", "Start a referee, and check that it reaches the link ports.")
+	}
+}
+
+func (s *Summary) diagnoseAccounts() {
+	accounts := func(is func(Account) bool) []string {
+		return namesOf(s.Accounts, func(a Account) (string, bool) { return a.Name, is(a) })
+	}
+	if dry := accounts(func(a Account) bool { return a.Dry && a.refused }); len(dry) > 0 {
+		s.alert(Degraded, "accounts", accountsThat(dry, "has", "have")+" run dry.", "Segments are refused, so viewers get nothing new.",
+			"Add to the deposit with `tombola account fund`.")
+	}
+	if capped := accounts(func(a Account) bool { return a.PricedOut && a.Live > 0 }); len(capped) > 0 {
+		s.alert(Degraded, "accounts", accountsThat(capped, "has", "have")+" a rate cap below every worker's rate.", "No worker takes the jobs, so segments become gaps.",
+			fmt.Sprintf("Raise it to %d or more with `tombola account cap`.", s.lowestRate()))
+	}
+	low := accounts(func(a Account) bool {
+		return a.LastsSeconds != nil && *a.LastsSeconds < uint64(time.Hour.Seconds()) && (!a.Dry || !a.refused)
+	})
+	if len(low) > 0 {
+		s.alert(AtRisk, "accounts", accountsThat(low, "runs", "run")+" dry within an hour.", "Its live channels will then stop.",
+			"Add to the deposit with `tombola account fund`.")
+	}
+}
+
+func (s *Summary) diagnoseChannels() {
+	// Among thousands some encoder is always in trouble, and that is none of the network's.
+	ours := []string{hasGaps, overloaded, notServed}
+	if losing := namesOf(s.Channels, func(c Channel) (string, bool) { return c.Name, slices.Contains(ours, c.Condition) }); len(losing) > 0 {
+		s.alert(Degraded, "channels", either(len(losing) == 1, "The channel ", "The channels ")+are(losing, "is", "are")+" losing video.",
+			"Viewers see a stutter, a lower quality or nothing.", "Open a channel's page for the cause.")
+	}
+}
+
+func namesOf[T any](items []T, pick func(T) (name string, ok bool)) (names []string) {
+	for _, item := range items {
+		if name, ok := pick(item); ok {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// list names the first three.
+func list(names []string) string {
+	const most = 3
+	if len(names) > most {
+		return fmt.Sprintf("%s and %d more", strings.Join(names[:most], ", "), len(names)-most)
+	} else if last := len(names) - 1; last > 0 {
+		return strings.Join(names[:last], ", ") + " and " + names[last]
+	}
+	return strings.Join(names, "")
+}
+
+func are(names []string, one, many string) string {
+	return list(names) + " " + either(len(names) == 1, one, many)
+}
+
+func accountsThat(names []string, one, many string) string {
+	return either(len(names) == 1, "The account ", "The accounts ") + are(names, one, many)
+}

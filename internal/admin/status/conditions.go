@@ -1,0 +1,145 @@
+package status
+
+import (
+	"cmp"
+	"fmt"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+)
+
+// A channel's conditions.
+const (
+	noFunds    = "no funds"
+	pricedOut  = "rate cap too low"
+	overloaded = "overloaded"
+	notServed  = "not served"
+	refused    = "refused"
+	noVideo    = "no video"
+	hasGaps    = "gaps"
+	stalls     = "uplink stalls"
+)
+
+const (
+	// A trouble is taken to go on for currentMs after it was last seen. A gateway repeats a lasting one sooner.
+	currentMs = 15_000
+	// A live channel is silent once its next segment is silentMs overdue.
+	silentMs = 4000
+	// A wait of slowMs is about what a player has in hand.
+	slowMs = 1500
+)
+
+// assess works out what is wrong with each account and channel, and puts those first.
+func (s *Summary) assess() {
+	accounts, lowest := make(map[string]*Account, len(s.Accounts)), s.lowestRate()
+	for i := range s.Accounts {
+		a := &s.Accounts[i]
+		accounts[a.Name] = a
+		a.PricedOut, a.Dry = a.RateCap < lowest, float64(a.Deposit) < 2*a.perSecond
+	}
+	for _, c := range s.Channels {
+		if a, t := accounts[c.Account], c.Trouble; a != nil && t != nil && t.Kind == "no-funds" {
+			// Books that lose come back to a deposit, so one that has run dry is seldom at 0.
+			a.refused, a.Dry = true, a.Dry || float64(a.Deposit) < 60*a.perSecond
+		}
+	}
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		c.Condition = c.condition(cmp.Or(accounts[c.Account], &Account{}))
+	}
+	slices.SortFunc(s.Channels, func(a, b Channel) int {
+		return cmp.Or(trueFirst(a.Condition != "", b.Condition != ""), trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))
+	})
+	lasts := func(a Account) uint64 { return *cmp.Or(a.LastsSeconds, new(uint64(math.MaxUint64))) }
+	slices.SortFunc(s.Accounts, func(a, b Account) int {
+		return cmp.Or(trueFirst(a.Dry, b.Dry), trueFirst(a.Dry && a.refused, b.Dry && b.refused), cmp.Compare(lasts(a), lasts(b)), cmp.Compare(a.Name, b.Name))
+	})
+}
+
+// lowestRate is that of the connected workers, or of all that are bonded if none is known to be.
+func (s *Summary) lowestRate() (lowest uint32) {
+	found := false
+	for _, w := range s.Workers {
+		if w.Standing == "active" && (w.Gateways > 0 || s.Totals.Connected == 0) && (!found || w.Rate < lowest) {
+			lowest, found = w.Rate, true
+		}
+	}
+	return lowest
+}
+
+// condition names the cause where it is known, and otherwise the symptom.
+func (c *Channel) condition(a *Account) string {
+	kind := ""
+	if c.Trouble != nil && c.Trouble.AgeMs < currentMs {
+		kind = c.Trouble.Kind
+	}
+	switch {
+	case kind == "no-funds" || c.Silent && a.Dry && a.refused:
+		return noFunds
+	case c.Live && a.PricedOut:
+		return pricedOut
+	case kind == "overloaded":
+		return overloaded
+	case kind == "unavailable" || kind == "no-workers":
+		return notServed
+	case kind != "" && kind != "gap":
+		return refused
+	case !c.Live:
+		return ""
+	case c.Silent:
+		return noVideo
+	case c.StallMs > 0:
+		return stalls
+	case c.Gaps > 0:
+		return hasGaps
+	}
+	return ""
+}
+
+// Explain says why a channel's viewers may not be seeing it whole. The feed is nil if no gateway has had a segment in the last minute.
+func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
+	alerts := slices.DeleteFunc(slices.Clone(s.Alerts), func(a Alert) bool { return a.State != Down })
+	down := len(alerts) > 0
+	add := func(what, effect, action string) { alerts = append(alerts, Alert{Degraded, what, effect, action, ""}) }
+	var account Account
+	if i := slices.IndexFunc(s.Accounts, func(a Account) bool { return a.Name == c.Account }); i >= 0 {
+		account = s.Accounts[i]
+	}
+	if c.Suspended {
+		add("It is suspended, or its account is.", "No encoder is let in.", "Resume it if that is a mistake.")
+	}
+	if account.Dry || c.Condition == noFunds {
+		add(fmt.Sprintf("Its account, %s, has run dry.", c.Account), "Segments are refused, so viewers get nothing new.", "Add to the deposit with `tombola account fund`.")
+	}
+	if account.PricedOut {
+		add(fmt.Sprintf("Its account's rate cap is %d, and the cheapest worker asks %d.", account.RateCap, s.lowestRate()),
+			"No worker takes its jobs, so segments become gaps.", "Raise the cap with `tombola account cap`.")
+	}
+	if len(alerts) == 0 && c.Trouble != nil && c.Trouble.AgeMs < currentMs {
+		add(sentence(c.Trouble.Cause), "Viewers see a stutter, a lower quality or nothing.", "")
+	}
+	if len(alerts) == 0 && c.Live && (feed == nil && c.Silent || feed != nil && feed.AgeMs > 2000+silentMs) {
+		add("Its encoder has stopped sending.", "Viewers are waiting.", "Check the encoder and its uplink.")
+	}
+	if feed != nil && feed.StallMs > 0 && !down {
+		add(fmt.Sprintf("Its uplink stalls: video reached the gateway up to %.1f s late.", float64(feed.StallMs)/1000),
+			"Players stop until it comes.", fmt.Sprintf("Lower the encoder's bitrate from %d kbit/s, or use a steadier link.", feed.Kbps))
+	}
+	if feed != nil && feed.LongestWaitMs != nil && *feed.LongestWaitMs > slowMs {
+		add(fmt.Sprintf("A segment took %.1f s to be transcoded and listed.", float64(*feed.LongestWaitMs)/1000),
+			"Players close to live may have stopped for it.", "If it recurs, add workers or send a smaller picture.")
+	}
+	if len(alerts) == 0 && c.Live && c.Gaps > 0 {
+		add("Its playlist has gaps that no gateway explains.", "Players skip them.", "A gateway may have died, or the segments never came.")
+	}
+	return alerts
+}
+
+func sentence(text string) string {
+	if text == "" {
+		return ""
+	}
+	return strings.ToUpper(text[:1]) + text[1:] + "."
+}

@@ -1,0 +1,89 @@
+// One channel's page: why it stutters, what comes in, and the last minute's segments.
+/** @import { ChannelPage, Feed, Overview, Point } from "./api.js" */
+/** @import { Series } from "./chart.js" */
+/** @import { Child } from "./dom.js" */
+import { alertItem } from "./alerts.js";
+import { Chart } from "./chart.js";
+import { element, html, patch } from "./dom.js";
+import { decimal, duration, unknown, wait, whole } from "./format.js";
+import { tile } from "./overview.js";
+import { channelState, link, watch } from "./tables.js";
+
+/** @type {(id: string, title: string, format: (n: number) => string, least: number, series: Series[]) => Chart} */
+const chart = (id, title, format, least, series) => new Chart({ id, title, format, least, series });
+
+const charts = [
+  chart("lateness", "Uplink: how late each segment came", wait, 1000, [
+    { label: "late by", tone: "gold", shape: "bar", value: (p) => p.segment && Math.max(p.segment.late_ms, 0) },
+  ]),
+  chart("segment-waits", "Network: last byte to decision", wait, 1000, [
+    { label: "listed", tone: "good", shape: "bar", value: (p) => (p.segment?.gap ? undefined : p.segment?.wait_ms) },
+    { label: "gap", tone: "bad", shape: "bar", value: (p) => (p.segment?.gap ? p.segment.wait_ms : undefined) },
+  ]),
+  chart("bitrate", "Source, kbit/s", whole, 100, [
+    { label: "bitrate", tone: "blue", shape: "area", value: (p) => p.segment?.kbps },
+  ]),
+];
+element("channel-charts").append(...charts.map((c) => c.figure));
+
+/** @type {Record<string, string>} */
+const levels = { whole: "Whole", "no-top": "No top rung", "lowest-alone": "Lowest alone" };
+
+/** @type {(feed: Feed | undefined, gateway: string | undefined) => Element[]} */
+function tiles(feed, gateway) {
+  if (!feed)
+    return ["Source", "Bitrate", "Ladder", "Median wait", "Gaps"].map((t) =>
+      tile(t, unknown, "no segment in a minute"),
+    );
+  return [
+    tile("Source", `${feed.width}×${feed.height}`, `${decimal(feed.frame_rate)} frames a second`),
+    tile("Bitrate", `${whole(feed.kbps)} kbit/s`, feed.codecs.replace(",", ", ")),
+    tile("Ladder", levels[feed.level] ?? feed.level, `at ${gateway}`, feed.level === "whole" ? "" : "gold"),
+    tile("Median wait", wait(feed.median_wait_ms ?? undefined), `longest ${wait(feed.longest_wait_ms ?? undefined)}`),
+    tile("Gaps", whole(feed.gaps), `of ${whole(feed.segments)} segments in a minute`, feed.gaps ? "bad" : ""),
+  ];
+}
+
+/** @param {ChannelPage} page */
+function verdict({ alerts, channel, health }) {
+  const items = alerts.map(alertItem);
+  const say = (/** @type {string} */ tone, /** @type {string} */ text) =>
+    items.push(html("li", { class: tone }, html("b", {}, text)));
+  if (items.length === 0 && !channel.live) say("dim", "It is off air.");
+  else if (items.length === 0 && health.feed) say("good", "Its video comes in on time, and is listed on time.");
+  if (health.silent_gateways) say("dim", `What ${health.silent_gateways.join(", ")} saw of it is unknown.`);
+  return items;
+}
+
+/** @type {(name: string, page: ChannelPage | null, o: Overview) => void} */
+export function showChannel(name, page, o) {
+  element("channel-name").textContent = name;
+  element("channel-body").hidden = !page;
+  if (!page) return patch(element("channel-facts"), [html("span", { class: "dim" }, "There is no such channel.")]);
+  const { channel, health } = page;
+  /** @type {Child[]} */
+  const facts = [
+    channelState(channel, o),
+    html("span", {}, "Account ", link("accounts", channel.account)),
+    watch(channel, o),
+  ];
+  patch(
+    element("channel-facts"),
+    facts.map((fact) => html("span", {}, fact)),
+  );
+  patch(element("channel-alerts"), verdict(page));
+  patch(element("channel-tiles"), tiles(health.feed, health.gateway));
+  /** @type {Point[]} */
+  const points = (health.feed?.recent ?? []).map((segment) => ({ age: segment.age_ms / 1000, segment }));
+  for (const c of charts) c.show({ points: points.filter((p) => p.age <= 60), span: 60, step: 2 });
+  const troubles = health.troubles.map((t) =>
+    html(
+      "li",
+      {},
+      html("span", { class: "dim" }, `${duration(t.age_ms / 1000)} ago, ${whole(t.count)}×, at ${t.gateway}`),
+      html("p", {}, t.cause),
+    ),
+  );
+  const none = html("li", { class: "dim" }, o.reporting ? "None" : "Unknown");
+  patch(element("channel-troubles"), troubles.length > 0 ? troubles : [none]);
+}
