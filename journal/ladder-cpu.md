@@ -49,3 +49,9 @@ but only if both layouts give the same bytes for every source, and a wrong guess
 
 Ladders are within 13% of their mean. 60 fps is overestimated, because x264's cost follows bits as well as pixels, and a lone 240p is short by 0.05 cores, which is its start and its scaling.
 Prices rest on the same estimate, so it was left as it is. It does not know that interlaced sources are deinterlaced.
+
+## On running workers
+
+With checks and the worker's own process, a 720p30 channel took 1.0 cores on 5.1, where a continuous ladder takes 0.82. Five channels on six cores were whole in two runs of six,
+and three of 1080p60 in one of three. Other programs shared those cores: in two of the failed runs they were all busy while the workers had 4.3 and 4.9.
+So these runs give the cost of a channel, and not the knee.
