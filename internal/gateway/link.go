@@ -15,6 +15,8 @@ const (
 	cpuWaits = 4
 	// A source may be this late for its sender's own reasons.
 	arrivalSlack = 200 * time.Millisecond
+	// A link with this much delay is full.
+	fullAfter = 500 * time.Millisecond
 	// The time of a smaller copy is mostly its round trip, and says nothing of the link's speed.
 	largeCopy = 128 << 10
 	// Channels can have this many times the speed of a copy. A copy never has the whole link, and a channel's bytes go both ways.
@@ -40,6 +42,8 @@ type linkMeter struct {
 	// last stands until there has been no sample for a segment's time. idle counts those readings.
 	last admission.Reading
 	idle int
+	// fullAt is when the delay was last over fullAfter.
+	fullAt time.Time
 }
 
 // beginCopy times a copy until end is called.
@@ -100,8 +104,17 @@ func (m *linkMeter) read(lag time.Duration, peersSilent bool) admission.Reading 
 		m.least += (typical - m.least) / leastFollowsOver
 		m.idle, m.last.Delay = 0, max(m.last.Delay, typical-m.least)
 	}
-	m.last.Delay = max(m.last.Delay-cpuWaits*lag, 0)
+	if m.last.Delay = max(m.last.Delay-cpuWaits*lag, 0); m.last.Delay > fullAfter && m.speed > 0 && !peersSilent {
+		m.fullAt = time.Now()
+	}
 	return m.last
+}
+
+// full reports whether the link has been far behind in the last few seconds.
+func (m *linkMeter) full() bool {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return time.Since(m.fullAt) < segmentTime
 }
 
 // readSpeed takes the fastest copy for the least that the link can carry. The more that others are slowed, the less room there is beyond the demand.

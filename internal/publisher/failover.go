@@ -124,9 +124,7 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 			if r.hear(e.gateway, e.sign); e.gateway != first {
 				s.settle(e.gateway)
 			}
-			if req.segment != nil {
-				s.answeredBy(e.gateway)
-			}
+			s.answeredBy(e.gateway, req.path)
 			return e.reply, nil
 		}
 		if age := r.age(); err == nil && (age >= giveUpAfter || (age >= resendFor && r.running == 0)) {
@@ -269,7 +267,7 @@ func (r *race) launch(ctx context.Context, i int) {
 // launchNext tries the next gateway that is neither busy with this request nor resting. If there is none, it waits to look again.
 func (r *race) launchNext(ctx context.Context) bool {
 	for step := 1; step <= len(r.lanes) && r.age() < resendFor; step++ {
-		if i := (r.latest + step) % len(r.lanes); r.lanes[i].cancel == nil && time.Until(r.lanes[i].restUntil) <= 0 {
+		if i := (r.latest + step) % len(r.lanes); r.lanes[i].cancel == nil && time.Until(r.lanes[i].restUntil) <= 0 && r.worthTrying(i) {
 			r.launch(ctx, i)
 			return true
 		}
@@ -282,8 +280,10 @@ func (r *race) launchNext(ctx context.Context) bool {
 func (s *Sender) leave(i int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.current == i {
-		s.current = (i + 1) % len(s.gateways)
+	for step := 1; s.current == i && step < len(s.gateways); step++ {
+		if next := (i + step) % len(s.gateways); !s.isFull(next) {
+			s.current = next
+		}
 	}
 }
 

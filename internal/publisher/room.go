@@ -15,6 +15,8 @@ const (
 	askAgainAfter = 1500 * time.Millisecond
 	// homeAfter is more segments than are resent after a pause.
 	homeAfter = 5
+	// A gateway that has no room is sent nothing for fullFor, however slow the channel's own is. Resending would add to a shortage of bandwidth.
+	fullFor = 4 * time.Second
 )
 
 // An overload is the network's last refusal for want of room.
@@ -41,8 +43,7 @@ func (s *Sender) callIfRoom(ctx context.Context, req *request) (got reply, err e
 		s.overload.Store(nil)
 		got, err = s.call(ctx, req)
 	}
-	// A gateway that refers nobody has only just filled up, or refuses this one segment.
-	if errors.As(err, new(*ingest.Referral)) {
+	if errors.Is(err, ingest.ErrOverloaded) {
 		s.overload.Store(&overload{err, time.Now().Add(askAgainAfter)})
 	}
 	return got, err
@@ -53,8 +54,10 @@ func (r *race) askAnother(ctx context.Context, refuser int, refusal error) bool 
 	referral, referred := errors.AsType[*ingest.Referral](refusal)
 	// The stream key goes to no address that the broadcaster did not give.
 	next := slices.IndexFunc(r.gateways, func(g gateway) bool { return referred && g.base == referral.URL })
-	switch home := r.leaveHome(); {
-	case home >= 0 && home != refuser:
+	switch home := r.refusedBy(refuser); {
+	case home >= 0 && r.lanes[home].cancel != nil:
+		return false
+	case home >= 0 && r.age() < resendFor:
 		next = home // It still has room set aside for the channel.
 	case r.askedAnother || len(r.lanes) == 1 || referred && referral.URL == "":
 		return false
@@ -69,32 +72,48 @@ func (r *race) askAnother(ctx context.Context, refuser int, refusal error) bool 
 	return true
 }
 
-// A home is the gateway that last took several segments in a row.
+// A home is the gateway that has room set aside for the channel: the one that started its broadcast, or has since taken several segments in a row.
 type home struct {
 	known              bool
 	gateway, last, run int
 }
 
-// answeredBy notes which gateway has taken a segment.
-func (s *Sender) answeredBy(gateway int) {
+// answeredBy notes which gateway has taken a start or a segment.
+func (s *Sender) answeredBy(gateway int, path string) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	h := &s.home
+	s.gateways[gateway].fullUntil = time.Time{}
 	if gateway != h.last {
 		h.last, h.run = gateway, 0
 	}
-	if h.run++; h.run >= homeAfter {
+	if h.run++; h.run >= homeAfter || path == push.PathStart || !h.known {
 		h.known, h.gateway = true, gateway
 	}
 }
 
-// leaveHome returns the channel's home and forgets it, so that it is tried once. It is -1 if there is none.
-func (s *Sender) leaveHome() int {
+// refusedBy notes that a gateway has no room. It returns the channel's home, or -1 if it has none now.
+func (s *Sender) refusedBy(gateway int) int {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !s.home.known {
+	if s.home.known = s.home.known && s.home.gateway != gateway; !s.home.known {
 		return -1
 	}
-	s.home.known, s.home.run = false, 0
+	s.gateways[gateway].fullUntil = time.Now().Add(fullFor)
+	if s.current == gateway {
+		s.current = s.home.gateway
+	}
 	return s.home.gateway
+}
+
+// isFull reports whether a gateway has lately refused a channel that has its home elsewhere. The caller holds s.mu.
+func (s *Sender) isFull(gateway int) bool {
+	return s.home.known && time.Now().Before(s.gateways[gateway].fullUntil)
+}
+
+// worthTrying reports whether a request may go to a gateway.
+func (s *Sender) worthTrying(gateway int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !s.isFull(gateway)
 }

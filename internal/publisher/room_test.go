@@ -1,6 +1,7 @@
 package publisher_test
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -85,5 +86,27 @@ func TestAPublisherThatIsRefusedAfterAFailoverGoesBack(t *testing.T) {
 		}
 		f.listed(s, 100)
 		assert.Equal(f.t, 7, f.counts()[0])
+	})
+}
+
+func TestASlowGatewaysSegmentsAreNotSentAgainToOneThatIsFull(t *testing.T) {
+	withFleet(t, 2, func(f *fleet) {
+		var sentThere atomic.Int64
+		s, err := publisher.NewSender(publisher.SenderConfig{
+			Client: f.client, Gateways: f.urls, Signer: f.signer, StreamKey: "show.secret",
+			OnAttempt: func(a publisher.Attempt) {
+				if a.Gateway == f.urls[1] {
+					sentThere.Add(1)
+				}
+			},
+		})
+		require.NoError(f.t, err)
+		f.listed(s, 100)
+		f.gateways[1].set(referTo(""))
+		for range 2 {
+			f.gateways[0].set(behaviour{pausedUntil: time.Now().Add(1700 * time.Millisecond)})
+			f.listed(s, 100)
+		}
+		assert.EqualValues(f.t, 1, sentThere.Load())
 	})
 }

@@ -75,6 +75,8 @@ type Sender struct {
 type gateway struct {
 	base  string
 	clock push.RemoteClock // guarded by Sender.mu
+	// fullUntil, which is too, is when its last refusal for want of room is forgotten.
+	fullUntil time.Time
 }
 
 // NewHTTPClient returns a client that keeps a connection for each segment in flight.
