@@ -201,6 +201,8 @@ func TestAPlatformRunsOnTheAPI(t *testing.T) {
 		require.Equal(t, http.StatusOK, n.pushClip(create("show")))
 		require.Equal(t, http.StatusUnauthorized, n.pushClip(key))
 		require.Len(t, n.viewer("show").await(n.Gateways[1], "240p", 2), 2, "its positions go on")
+		root.call(200, "POST /v1/channels/show/rotate-key")
+		require.Equal(t, "stopped", h.await("broadcast.ended/show/2")["reason"])
 	})
 }
 

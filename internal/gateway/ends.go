@@ -42,6 +42,16 @@ func (g *gateway) endBroadcasts(channels []string) {
 	}
 }
 
+// endRotated closes the playlists of broadcasts under old keys. Their senders are refused at their next segments, and are told why.
+func (g *gateway) endRotated(channels []string) {
+	const lastSegment = 3 * time.Second
+	for _, channel := range channels {
+		if broadcast := g.lastBroadcast(channel); broadcast > 0 {
+			time.AfterFunc(lastSegment, func() { g.stopBroadcast(channel, broadcast) })
+		}
+	}
+}
+
 // lastBroadcast returns the newest of a channel's broadcasts that began here or sent a segment here, or 0.
 func (g *gateway) lastBroadcast(channel string) (number uint64) {
 	if started, ok := g.started.Load(channel); ok {

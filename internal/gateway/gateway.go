@@ -167,6 +167,7 @@ func secretRandom() mathrand.Source {
 func (g *gateway) apply(update registry.Update) {
 	g.moneySilence.Store(0)
 	g.endBroadcasts(update.Ended)
+	g.endRotated(update.Rotated)
 	if len(update.GetGateways()) > 0 {
 		var peers []segmentstore.Peer
 		for _, gw := range g.registry.Gateways() {

@@ -99,8 +99,8 @@ func New(ledger Ledger) *Registry {
 type Update struct {
 	*v1.SyncResponse
 	FreshUntil time.Time
-	// Ended names the channels whose broadcasts must stop.
-	Ended []string
+	// Ended names the channels whose broadcasts must stop, and Rotated those that have a new stream key.
+	Ended, Rotated []string
 }
 
 // Sync reads the ledger once. It must not run beside Follow.
@@ -119,7 +119,7 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.freshUntil = asked.Add(MaxAge)
-	ended := d.ended(channels, changes.GetAccounts())
+	ended, rotated := d.compare(channels, changes.GetAccounts())
 	maps.Copy(d.channels, channels)
 	for _, a := range changes.GetAccounts() {
 		d.accounts[a.GetName()] = a
@@ -136,14 +136,16 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	for _, h := range changes.GetRevoked() {
 		d.revoked[holder{h.GetRole(), h.GetName()}] = true
 	}
-	return Update{changes, d.freshUntil, ended}, nil
+	return Update{changes, d.freshUntil, ended, rotated}, nil
 }
 
-// ended compares changed records with those that they are about to replace.
-func (d *Registry) ended(channels map[string]*Channel, accounts []*v1.Account) (names []string) {
+// compare holds changed records against those that they are about to replace.
+func (d *Registry) compare(channels map[string]*Channel, accounts []*v1.Account) (ended, rotated []string) {
 	for name, c := range channels {
 		if old := d.channels[name]; old != nil && old.ends != c.ends {
-			names = append(names, name)
+			ended = append(ended, name)
+		} else if old != nil && old.StreamKeyHash != c.StreamKeyHash {
+			rotated = append(rotated, name)
 		}
 	}
 	for _, a := range accounts {
@@ -152,11 +154,11 @@ func (d *Registry) ended(channels map[string]*Channel, accounts []*v1.Account) (
 		}
 		for name, c := range d.channels {
 			if c.Account == a.GetName() {
-				names = append(names, name)
+				ended = append(ended, name)
 			}
 		}
 	}
-	return names
+	return ended, rotated
 }
 
 func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
