@@ -29,7 +29,7 @@ func TestPrintedURLsHaveTheGatewaysOwnPorts(t *testing.T) {
 	}})
 	var c channel
 	// A broadcaster has no folder of the network's.
-	tombola(t, "channel", "create", "show", "--json", "--network", n.NetworkFile(), "--key", n.AccountKey("demo")).into(&c)
+	tombola(t, "channel", "create", "show", "--account", "demo", "--json", "--network", n.NetworkFile(), "--key", n.AccountKey("demo")).into(&c)
 	require.Equal(t, n.Gateways[0].RTMPURL(c.StreamKey), c.RTMPURL)
 	require.Equal(t, n.Gateways[1].SRTURL(c.StreamKey), c.SRTURL)
 }

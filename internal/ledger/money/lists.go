@@ -60,6 +60,8 @@ func (s *state) channelsFor(caller *moneyv1.Caller, r *pb.ListChannelsRequest) (
 	switch c := s.channels[r.Name]; {
 	case r.Name == "" && r.Account == "" && caller.GetAdmin():
 		return slices.Collect(maps.Values(s.channels)), nil
+	case r.Name == "" && r.Account == "":
+		return nil, Refuse(Denied, "only the admin may list every account's channels; name an account")
 	case r.Name == "":
 		a, err := s.accountFor(caller, r.Account, ownerOrAdmin)
 		if err != nil {
