@@ -32,7 +32,7 @@ var binary string
 func TestMain(m *testing.M) {
 	playPart()
 	// A network with real video needs two cores to keep its deadlines. The -parallel flag still overrides this.
-	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/4)))
+	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/3)))
 	dir, err := os.MkdirTemp("", "tombola-e2e-")
 	if err != nil {
 		panic(err)

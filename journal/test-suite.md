@@ -41,5 +41,5 @@ So the suite's own bursts are the danger, and it now keeps them apart from the t
 
 ## The time
 
-`e2e/lab` ran its scenarios one after another, and one test in `e2e` sent 34 inputs in turn, for 198 s. Both now have a network for every four cores,
+`e2e/lab` ran its scenarios one after another, and one test in `e2e` sent 34 inputs in turn, for 198 s. Both now have a network for every three cores,
 so two cores still run one at a time. Running whole packages side by side, or lint beside the tests, would save about two minutes more. It would also bring the bursts back.

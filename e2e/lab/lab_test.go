@@ -20,8 +20,8 @@ import (
 var bin string
 
 func TestMain(m *testing.M) {
-	// A scenario fits two cores, and gets twice that. The -parallel flag still overrides this.
-	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/4)))
+	// A scenario fits two cores, and gets three. The -parallel flag still overrides this.
+	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/3)))
 	var err error
 	if bin, err = os.MkdirTemp("", "tombola-lab-bin-"); err != nil {
 		panic(err)
