@@ -78,7 +78,9 @@ var squaredError = regexp.MustCompile(`psnr\.mse\.y=([0-9.]+)`)
 
 // measure compares the frames of a whole rendition with the broadcast, scaled once. Each segment begins with a keyframe.
 func (b broadcast) measure(t testing.TB, profile proof.Profile, frames []mpegts.Frame) (q quality) {
-	graph := fmt.Sprintf("[0:v]settb=1,setpts=N[a];[1:v]%s,settb=1,setpts=N[b];[a][b]psnr,metadata=print:file=-", b.filters(profile))
+	// The engine tags an untagged source's colour. From version 7, ffmpeg would convert one of the two before it compared them.
+	const alike = "setparams=colorspace=bt709,settb=1,setpts=N"
+	graph := fmt.Sprintf("[0:v]%[1]s[a];[1:v]%[2]s,%[1]s[b];[a][b]psnr,metadata=print:file=-", alike, b.filters(profile))
 	errors := squaredError.FindAllSubmatch(command(t, mpegts.Write(mpegts.H264, frames, nil), "-i - -i "+b.file+" -lavfi "+graph+" -f null -"), -1)
 	require.Len(t, errors, len(frames))
 	decibels := func(squared float64) float64 { return 10 * math.Log10(255*255/max(squared, 1e-3)) }
@@ -127,17 +129,24 @@ func (b broadcast) continuous(t testing.TB, profile proof.Profile, kbps float64)
 	return b.measure(t, profile, scan(t, output).Video.Frames())
 }
 
-// atSameBits returns the continuous encoder's PSNR at the bitrate that ours really had, from two encodes near it.
+// atSameBits returns the continuous encoder's PSNR at the bitrate that ours really had, between two encodes on either side of it.
 func (b broadcast) atSameBits(t testing.TB, profile proof.Profile, ours, nominal quality) float64 {
-	aim := float64(profile.Kbps) * ours.kbps / nominal.kbps
-	if math.Abs(ours.kbps/nominal.kbps-1) < 0.01 {
-		return nominal.psnr
+	const overshoot, tries = 1.1, 12
+	near, aim := nominal, float64(profile.Kbps)
+	for range tries {
+		more := ours.kbps > near.kbps
+		if aim *= ours.kbps / near.kbps; more {
+			aim *= overshoot
+		} else {
+			aim /= overshoot
+		}
+		far := b.continuous(t, profile, aim)
+		if (ours.kbps > far.kbps) != more {
+			return near.psnr + (far.psnr-near.psnr)*math.Log(ours.kbps/near.kbps)/math.Log(far.kbps/near.kbps)
+		}
+		near = far
 	}
-	other := b.continuous(t, profile, aim)
-	if math.Abs(other.kbps/nominal.kbps-1) < 0.01 {
-		return max(nominal.psnr, other.psnr) // It has no use for more bits.
-	}
-	return other.psnr + (nominal.psnr-other.psnr)*math.Log(ours.kbps/other.kbps)/math.Log(nominal.kbps/other.kbps)
+	return near.psnr // It has no use for more bits.
 }
 
 func TestThePictureIsThatOfAContinuousEncode(t *testing.T) {
