@@ -65,11 +65,17 @@ Reading its `ratecontrol.c` explained most of the failures.
 - For stills, a rate factor of 7 tied with a bitrate while nothing moved, and lost 2 dB more when the page scrolled.
 
 The floors on the quantiser are a choice. Without them the screencast used 84% of its bits and was 2.2 dB below a continuous encode of that size, because its keyframe stayed coarser than the frames after it.
-With them it uses a third, at 56 dB, and matches. When the search was free to move the floor, it went on raising it, since fewer bits are easier to match. So it was fixed by hand.
+With them it uses a third, at 56 dB, and is within 0.63 dB. When the search was free to move the floor, it went on raising it, since fewer bits are easier to match. So it was fixed by hand.
 
 ## Scaling twice
 
 With rate control right, the desktop's 480p still measured 12 dB short. That was the 720p picture on the way, which is only 45 dB from one scaled once. Stills now skip it.
+
+## Two faults in the measure
+
+The benchmark first extrapolated the continuous encoder's PSNR to our bitrate. On stills that encoder hardly follows its setting, and one came out 9 dB below, where it is 4 above.
+It now brackets the bitrate, which also moved the screencast from −0.08 to −0.63 dB. The rows of moving pictures were not measured again, since their second encode was already close.
+And ffmpeg 9 showed a desktop 14 dB worse than 5.1 did, because it converted the colour of one side before comparing. The two now agree to a tenth.
 
 ## What is still wrong
 
