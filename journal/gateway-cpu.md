@@ -105,3 +105,21 @@ It is not below the floor. The bytes that could go are the second copy, 2.8 of 8
 **One core was a mistake.** Whole `kestrel` for 30 s, one run each: on one core when the load allowed, gateways took 6.4 cores and the p99 from the last reply to
 the listing was 53 ms (335 ms in a longer run on a busier host). Never under two, they took 6.1 cores and it was 17 ms. At this load they kept
 moving between one and two anyway, so nothing was saved. Two is now the least.
+
+## Collecting less often
+
+With streaming, a gateway of 600 channels has 8,400 goroutines. At 35% growth it collected once a second, for 100 ms, and the collector's assists took both of its cores meanwhile.
+A fifth of `kestrel`, one run each:
+
+| Growth | Fewest cores | Gateways' cores | Largest, MB | p99 from result to listing, ms |
+|---|---|---|---|---|
+| 35% | 2 | 1.81 | 567 | 56 |
+| **100%, the runtime's own** | **2** | **1.56** | **786** | **21** |
+| 35% | 4 | 1.93 | 573 | 32 |
+| 100% | 4 | 1.75 | 755 | 10 |
+
+`memory_mb` bounds the heap in any case. `kestrel`'s target for a gateway's memory went from 400 MB to 1,200 with this. It had been missed since the lab's outputs took their real share of
+a source's size: whole segments needed 600.
+
+In simulated workers, the runtime's monitor thread was woken by every message. Letting that one thread sleep 50 ms late took 160 workers from 57,000 context switches a second to about 28,000,
+and a tenth off their CPU. That is the lab's own cost, and real workers are left alone.
