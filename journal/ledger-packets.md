@@ -1,5 +1,7 @@
 # A ledger node with a hundred gateways
 
+[One leader and one rule for batches](one-leader.md) have since replaced the spacing and the slower elections below.
+
 ## The problem
 
 [`tenfold` collapsed](scale.md#the-second-run-collapsed) with the ledger nodes' CPU half in the kernel, and elections with no node failing.

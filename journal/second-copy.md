@@ -90,3 +90,33 @@ Only the last was built. Room is now held for a segment's 2 s as well as for its
 
 Not solved: broadcasts that start together while memory is empty are all let in, and then share the gaps. A peer of the first version
 is taken to have room, and a silent one to have what it last said.
+
+## Where the copy goes, and how often bytes cross
+
+Bytes on gateways' sockets for each byte of source, from the kernel's counters over 10 s. `kestrel-real-size` cut to 90 channels on six gateways, one run each.
+
+| The CDN asks | Copy goes | Ingest | To and from workers | Between gateways, both ends | To viewers | In all |
+|---|---|---|---|---|---|---|
+| Any gateway | By the channel's order | 1.00 | 1.24 + 1.00 | 3.12 | 0.97 | 7.3 |
+| | To the last reader | 1.00 | 1.25 + 1.00 | 3.12 | 0.96 | 7.3 |
+| One gateway for each channel | By the channel's order | 1.01 | 1.24 + 1.01 | 3.27 | 0.99 | 7.5 |
+| | **To the last reader** | 1.01 | 1.23 + 0.99 | 1.92 | 0.97 | **6.1** |
+
+Two copies and one reader cannot take less than the last row, but for the sends to workers. A CDN that asks any gateway gains nothing. Only a redirect to a holder would help it,
+and that was not built: a CDN passes redirects on to viewers, who then bypass it, and a popular channel's viewers would all land on two gateways.
+
+A repair still follows the channel's order, since that is where a reader looks when both named holders are gone.
+
+**Sites.** With two gateways in each of three sites 70 ms apart, four copies in five went to another site. The median from the last reply to the listing, at 1.5 MB, was 252 ms.
+With the copy kept within 20 ms of the nearest peer it was 146, all but 6 of it the commit and the observer's own distance. The price is that a site's loss takes both copies of all
+that it had listed, where it took a fifth. The promise covers one gateway, and players fetch a segment as soon as it is listed.
+
+**Streaming the copy was not built.** As a bound, a trial build sent an eighth of the bytes before the listing, and the whole copy later. With 30 channels on three gateways, in one run each:
+
+| Gateways' links | Last reply to listing, p50: whole | An eighth |
+|---|---|---|
+| 1 Gbit/s | 25.5 ms | 14.1 ms |
+| 4 Gbit/s, the first while the machine was busier | 17.3 ms | 8.4 ms |
+
+So it would save about 11 ms at 1 Gbit/s, which is the time of 1.4 MB, and should save 3 at 4 Gbit/s. It moves no fewer bytes, and more when an attempt is replaced. The second holder would
+have to join the parts, and the gateway measures its link's speed by the time of a whole copy. It is worth building if gateways' links are slower than that.

@@ -1,0 +1,78 @@
+# One leader for all groups, and one rule for batches
+
+## The problem
+
+In `kestrel` five ledger nodes took 3.1 cores for 3,000 segments a second. And with ledger nodes in three sites 70 ms apart, the median wait
+grew by 140 ms, against a target of 120.
+
+Both had one cause: each group had its own leader. A profile of a node was flat, with a third in system calls and 5% in the playlist machine.
+Each of five leaders made about 170 batches a second, and each batch cost four packets out, four back and up to five syncs. So every node synced
+700 times a second. And most channels had their leader in another site, which put a round trip before the commit's own.
+
+The lease was suspected, since streaming had just added it. It rides in batches that are made anyway, and [the command that it replaced](leases.md) cost the same.
+
+## Options
+
+| Option | Judgement |
+|---|---|
+| Longer batches | Halves the cost for each doubling, but adds to the one commit that is waited for. Not tried again; see [the first figures](ledger-batching.md) |
+| Send at once only to a majority, and to the others now and then | Not built. It saves at most two followers' 0.2 cores each, and the commit then waits for the slower of two disks, not the second of four |
+| No lease | Not built. It saves bytes and no batches |
+| One playlist group | Not built. The number of groups is fixed when a network is made, and one node cannot lead ten times the load |
+| **Lead all groups from one node, and move only busy ones away** | Chosen. The core already puts all groups in one packet and one sync |
+| Fit the node's threads to its load, as a gateway does | Below. Not kept |
+
+A group is busy from 2 MiB of log a second. `kestrel` writes about a fifth of that in each group, and `tenfold` about twice, so `tenfold` is led as before.
+Each leader decides from its own count, with a lower limit if it is the group's own node. Nodes therefore need not agree on whether a group is busy.
+
+The first live member besides the leader stands 75 ms before the others. Otherwise each group would elect a different node, and then have to move.
+
+## Measured
+
+`BenchmarkLedger` with five nodes, 800 workers and all money traffic, for 12 s on six cores of a very busy AMD EPYC. Each node was allowed 32 threads, or 8 with 100 gateways.
+*Wait* is what the commit and the read add to a segment.
+
+| Channels, gateways | Build | Cores a node | Busiest | Syncs a second | Context switches a second, all five | Wait, p50 ms | p99 |
+|---|---|---|---|---|---|---|---|
+| 6,000, 10 | Before | 0.42 | 0.43 | 746 | 52,700 | 6.1 | 20 |
+| | **After** | 0.28; 0.25 | 0.62; 0.60 | 217; 219 | 29,300; 28,200 | 5.5; 5.4 | 14; 14 |
+| | After, on 4 threads | 0.23 | 0.50 | 227 | 23,400 | 4.8 | 11 |
+| | After, on 2 threads | 0.22 | 0.44 | 211 | 17,100 | 6.4 | 22 |
+| 15,000, 100 | Before | 0.52; 0.55 | 0.75; 0.81 | 435; 429 | 40,700; 42,800 | 17.6; 18.6 | 74; 90 |
+| | **After** | 0.45; 0.44 | 1.26; 1.23 | 107; 107 | 22,600; 23,400 | 15.0; 16.2 | 75; 96 |
+
+The gateway's governor would choose two threads at this load. That saves a further 0.2 cores in all and lengthens the wait, so the ledger does not use it.
+
+**A third run of the last row collapsed**: 21,850 calls failed, with no election. The generator was itself 783 ms late at p99, so the cores were short, but the old
+build was not run in the same conditions. One leader does need more of one machine: twice the CPU of a spread one at this size.
+
+With 20,000 channels in two groups, both moved to nodes of their own, and the wait was 6.2 ms. Nothing here was run on more than one machine.
+
+| `three-sites`, one run each | p50 | p99 |
+|---|---|---|
+| The same load with no delay | 33 ms | 65 ms |
+| Before | 174 | 209 |
+| **After** | 103 | 132 |
+
+## One rule for batches
+
+There were five: 4 ms between batches, more with over ten gateways, the same between a gateway's writes, 4 ms between read index requests, and 10 ms between lodgings.
+The second and third counted gateways that were linked, so a hundred idle ones cost 19 ms.
+
+Now a batch is followed by a rest of 50 µs for each packet that it cost. A follower counts as 16, and so `kestrel` keeps the 4 ms that had been found best.
+A gateway counts as one, if it asked for something in that batch. Gateways space their writes by their share of the same sum. Read index requests and
+lodgings have one in flight, so the node's batches pace them. No other value than 50 µs was measured.
+
+The answers of a batch now wait for all of its groups, and leave in one packet to each gateway. A poll every 20 ms sends them if one group is stuck.
+
+## Slower elections are gone
+
+After a peer's brief silence, a node used to triple its election timeouts for 30 s. Only the simulator ever showed a gain: twenty stalls of 800 ms cost one election in place of twenty.
+But an election ends such a stall after 400 ms, so the count was no harm in itself. The price was certain: a dead leader was replaced after 1.2 to 1.65 s,
+which alone misses the target for failover. No benchmark run above had an election, though the machine's load was often three times its cores.
+
+## What went wrong
+
+- **A clean stop cost 500 ms.** The leader handed its groups on in 30 ms. The next one still took it for fit, began to hand them back, and held all commands until that timed out.
+  A rolling restart in the lab showed it. A leader now says that it is leaving as it does so, and the worst wait through three restarts fell from 605 ms to 110.
+- Two tests relied on groups having different leaders. One failed, and the other passed while testing nothing. `ledger.spread_kb_s: 0` gives them that again.
