@@ -22,7 +22,7 @@ The lease was suspected, since streaming had just added it. It rides in batches 
 | **Lead all groups from one node, and move only busy ones away** | Chosen. The core already puts all groups in one packet and one sync |
 | Fit the node's threads to its load, as a gateway does | Below. Not kept |
 
-A group is busy from 2 MiB of log a second. `kestrel` writes about a fifth of that in each group, and `tenfold` about twice, so `tenfold` is led as before.
+A group is busy from a rate of log that follows the smallest member's cores: about 500 channels a core, over all groups.
 Each leader decides from its own count, with a lower limit if it is the group's own node. Nodes therefore need not agree on whether a group is busy.
 
 The first live member besides the leader stands 75 ms before the others. Otherwise each group would elect a different node, and then have to move.
@@ -59,9 +59,9 @@ With 20,000 channels in two groups, both moved to nodes of their own, and the wa
 There were five: 4 ms between batches, more with over ten gateways, the same between a gateway's writes, 4 ms between read index requests, and 10 ms between lodgings.
 The second and third counted gateways that were linked, so a hundred idle ones cost 19 ms.
 
-Now a batch is followed by a rest of 50 µs for each packet that it cost. A follower counts as 16, and so `kestrel` keeps the 4 ms that had been found best.
-A gateway counts as one, if it asked for something in that batch. Gateways space their writes by their share of the same sum. Read index requests and
-lodgings have one in flight, so the node's batches pace them. No other value than 50 µs was measured.
+Now a batch is followed by a rest of 0.1 ms for each packet that it cost. A follower counts as 8, and so `kestrel` keeps the 4 ms that had been found best.
+A gateway counts as one, if it asked for something in that batch. Gateways space their writes by half the time that requests wait for a batch. Read index requests and
+lodgings have one in flight, so the node's batches pace them. The first table was measured with 50 µs and 16, and with gateways that wrote at once.
 
 The answers of a batch now wait for all of its groups, and leave in one packet to each gateway. A poll every 20 ms sends them if one group is stuck.
 
@@ -73,6 +73,9 @@ which alone misses the target for failover. No benchmark run above had an electi
 
 ## What went wrong
 
+- **The first limit was 2 MiB a second for a group, whatever the machine.** It was chosen on loopback, where packets are cheap. On real machines with two cores, `kestrel`'s one leader used
+  about 1.7 cores with its tunnel, and handled 35,000 TCP segments a second. With the same channels on 40 gateways the network collapsed. So the limit now follows the cores, and a packet counts twice as much.
+  In the benchmark with 40 gateways and two threads a node, the groups now spread, and the first node's segments fell from 29,700 a second to 15,800. A slow ledger still does not slow admission.
 - **A clean stop cost 500 ms.** The leader handed its groups on in 30 ms. The next one still took it for fit, began to hand them back, and held all commands until that timed out.
   A rolling restart in the lab showed it. A leader now says that it is leaving as it does so, and the worst wait through three restarts fell from 605 ms to 110.
 - Two tests relied on groups having different leaders. One failed, and the other passed while testing nothing. `ledger.spread_kb_s: 0` gives them that again.

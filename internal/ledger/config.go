@@ -28,7 +28,7 @@ type Config struct {
 	Dir string `yaml:"dir"`
 	// Listen is the host:port for the API, gateways' playlist links and the other ledger nodes.
 	Listen string `yaml:"listen"`
-	// SpreadKBS is the KiB of log a second from which a playlist group moves to a leader of its own.
+	// SpreadKBS is the KiB of log a second from which a playlist group moves to a leader of its own, or byCores.
 	SpreadKBS int `yaml:"spread_kb_s"`
 
 	// Ready, if set, is called once, when every group can first be served.
@@ -37,11 +37,20 @@ type Config struct {
 	Health func(check func() error) `yaml:"-"`
 }
 
+const byCores = -1
+
+func (c Config) spreadRate() *int {
+	if c.SpreadKBS == byCores {
+		return nil
+	}
+	return new(c.SpreadKBS << 10)
+}
+
 // Defaults returns the settings of a node on loopback, with its files in the current folder.
 func Defaults() Config {
 	return Config{
 		Network: "network.json", Key: "ledger.key", NetworkKey: "network.key", Dir: "ledger-data", Listen: "127.0.0.1:7400",
-		SpreadKBS: raft.DefaultSpreadRate >> 10,
+		SpreadKBS: byCores,
 	}
 }
 
@@ -53,8 +62,8 @@ func (c Config) check() error {
 			return fmt.Errorf("ledger.%s is not set", setting[0])
 		}
 	}
-	if c.SpreadKBS < 0 || c.SpreadKBS > math.MaxInt32 {
-		return fmt.Errorf("ledger.spread_kb_s is %d; give a rate from 0 to %d", c.SpreadKBS, math.MaxInt32)
+	if c.SpreadKBS < byCores || c.SpreadKBS > math.MaxInt32 {
+		return fmt.Errorf("ledger.spread_kb_s is %d; give -1, or a rate from 0 to %d", c.SpreadKBS, math.MaxInt32)
 	}
 	return nil
 }

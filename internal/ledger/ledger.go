@@ -46,7 +46,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	machine, playlists := money.New(), playlink.NewServer(network)
 	node, err := raft.Open(raft.Config{
-		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: new(cfg.SpreadKBS << 10),
+		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(),
 		Machines: append([]raft.Machine{machine}, playlists.Machines()...),
 	})
 	if err != nil {

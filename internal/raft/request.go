@@ -11,11 +11,11 @@ import (
 
 // PacketTime is how long a batch holds up the next for each packet that it costs. So a node spends about the same
 // on packets whatever its load: a busy one makes larger batches, and an idle one adds no wait.
-const PacketTime = 50 * time.Microsecond
+const PacketTime = 100 * time.Microsecond
 
 const (
 	// followerPackets is what a batch costs for each follower, in packets. Most of it is the sync.
-	followerPackets = 16
+	followerPackets = 8
 	maxRest         = 25 * time.Millisecond
 	maxQueued       = 1 << 16
 )

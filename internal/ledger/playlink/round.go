@@ -24,13 +24,13 @@ func (r *round) done() {
 	}
 }
 
-// rounds measures the load on a node: how many gateways ask for something in a round.
+// rounds measures the load on a node: how many gateways ask for something in a round, and how long they wait for it.
 type rounds struct {
 	due    atomic.Bool
 	asking map[*transport.Conn]struct{} // gather's alone
-	// usual is a moving average of the time that a round's packets are worth.
-	usual atomic.Int64
-	// extra is added to the gateways of each round, by tests.
+	// dueAt is when the next round got its first request, and usualWait a moving average of the time from then until it began.
+	dueAt, usualWait atomic.Int64
+	// extra is added to the gateways of each round, and to its wait, by tests.
 	extra atomic.Int64
 }
 
@@ -42,29 +42,33 @@ func (rs *rounds) count(lists ...[]caller) {
 	}
 }
 
-func (rs *rounds) finish() (packets int) {
+func (rs *rounds) finish(wait time.Duration) (packets int) {
 	packets = len(rs.asking) + int(rs.extra.Load())
 	clear(rs.asking)
-	rs.usual.Add((int64(packets)*int64(raft.PacketTime) - rs.usual.Load()) / 8)
+	wait += time.Duration(rs.extra.Load()) * raft.PacketTime
+	rs.usualWait.Add((int64(min(wait, 2*maxSpacing)) - rs.usualWait.Load()) / 8)
 	return packets
 }
 
-// spacing is the time between a gateway's writes that holds them to the rate of the node's own. Less than 1 ms is not worth a timer.
+// spacing is the time between a gateway's writes. More than two for each round would only cost packets, which a node that is
+// short of CPU can least afford. Less than 1 ms is not worth a timer.
 func (rs *rounds) spacing() time.Duration {
-	return min(time.Duration(rs.usual.Load()).Truncate(time.Millisecond), maxSpacing)
+	return min(time.Duration(rs.usualWait.Load()/2).Truncate(time.Millisecond), maxSpacing)
 }
 
 func (s *Server) scheduleRound() {
 	if !s.rounds.due.Swap(true) {
+		s.rounds.dueAt.Store(int64(s.now()))
 		s.node.BeforeBatch(s.gather)
 	}
 }
 
 func (s *Server) gather() (packets int) {
+	wait := s.now() - time.Duration(s.rounds.dueAt.Load())
 	s.rounds.due.Store(false)
 	r := &round{writeBatcher: s.writeBatcher}
 	for _, g := range s.groups {
 		g.proposer.flush(r)
 	}
-	return s.rounds.finish()
+	return s.rounds.finish(wait)
 }

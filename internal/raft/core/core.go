@@ -39,6 +39,7 @@ type Config struct {
 	// SnapshotBytes is the least log between two snapshots of a group.
 	SnapshotBytes int
 	// A group has a leader of its own from SpreadRate bytes of log a second, and until it has fallen to half of that.
+	// The lowest rate of any member counts.
 	SpreadRate int
 }
 
@@ -84,6 +85,7 @@ type peer struct {
 	heard, fitSince int
 	informed, fit   bool
 	followed        uint64
+	spreadRate      int
 }
 
 // A batch is one write, and what may happen only once it is durable.
@@ -142,7 +144,7 @@ func (c *Core) Tick() {
 }
 
 func (c *Core) greet() {
-	c.packetTo("").Hello = &Hello{Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed}
+	c.packetTo("").Hello = &Hello{Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed, SpreadRate: uint64(c.spreadRate)}
 }
 
 // Receive handles a packet from the named node.
@@ -258,6 +260,7 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 		p.fitSince = c.ticks
 	}
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
+	p.spreadRate = int(hello.SpreadRate)
 	c.want(hello.Wanted)
 }
 

@@ -40,8 +40,9 @@ type Hello struct {
 	// Informed says that enough peers have answered the node, and Fit that it could lead.
 	Informed, Fit bool
 	// Wanted is the newest membership that it knows of, and Followed the version that all its groups have on disk.
-	Wanted   Membership
-	Followed uint64
+	Wanted     Membership
+	Followed   uint64
+	SpreadRate uint64
 }
 
 // Fields implements canon.Value.
@@ -50,6 +51,7 @@ func (h *Hello) Fields(c *canon.Codec) {
 	c.Bool(&h.Fit)
 	h.Wanted.Fields(c)
 	canon.U64(c, &h.Followed)
+	canon.U64(c, &h.SpreadRate)
 }
 
 // A Message is one Raft message. The link that carries it says who it is from and for.

@@ -7,11 +7,7 @@ import (
 
 // One node leads all groups, since one packet and one sync then commit for all of them. It is the first member that can,
 // so the order of the members says in which site the leader is. Only a group that is busy enough to be worth a node moves to its own.
-const (
-	loadTicks = 200
-	// DefaultSpreadRate is what about 8,000 channels write.
-	DefaultSpreadRate = 2 << 20
-)
+const loadTicks = 80
 
 // A load is how much log a leader has written lately.
 type load struct {
@@ -31,14 +27,26 @@ func (l *load) tick() {
 func (g *group) candidates() []Member {
 	members, load := g.membership.Members, g.lead.load
 	own := int(g.id) % len(members)
-	busy := load.rate >= g.core.spreadRate
+	limit := g.core.leastSpreadRate()
+	busy := load.rate >= limit
 	if members[own].Name == g.core.name {
-		busy = load.rate >= g.core.spreadRate/2 || g.lead.passedTo && !load.measured
+		busy = load.rate >= limit/2 || g.lead.passedTo && !load.measured
 	}
 	if !busy {
 		return members
 	}
 	return slices.Concat(members[own:], members[:own])
+}
+
+// leastSpreadRate is the lowest of all members', so that unlike machines do not pass a group back and forth.
+func (c *Core) leastSpreadRate() int {
+	least := c.spreadRate
+	for _, m := range c.wanted.Members {
+		if p := c.peers[idOf(m.Name)]; p != nil && c.alive(p) {
+			least = min(least, p.spreadRate)
+		}
+	}
+	return least
 }
 
 // isHeir reports whether this node is the first live member besides the leader. It stands before the others, so all groups elect the same one.

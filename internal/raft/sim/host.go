@@ -56,7 +56,7 @@ func (h *host) start() {
 	w.note("start", h)
 	p := &process{core: core.New(core.Config{
 		Self: h.Name, Disk: clone(h.disk), Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
-		SnapshotBytes: pick(w, 2<<10, 16<<10, 1<<20), SpreadRate: core.DefaultSpreadRate,
+		SnapshotBytes: pick(w, 2<<10, 16<<10, 1<<20), SpreadRate: h.spreadRate(),
 	})}
 	for g := range p.machines {
 		p.machines[g] = newWitness(w, core.GroupID(g))
@@ -198,4 +198,12 @@ func persist(disk *core.Contents, w *core.Write) {
 		require(len(c.Entries) == 0 || c.Entries[0].GetIndex() == last+1, "a write does not join the log on disk at %d", last)
 		g.Entries = append(g.Entries, c.Entries...)
 	}
+}
+
+// spreadRate is that of a small machine for the first member, and of a large one for the rest.
+func (h *host) spreadRate() int {
+	if h.Name == "A" {
+		return 2 << 20
+	}
+	return 16 << 20
 }
