@@ -66,13 +66,16 @@ func (p *pace) observe(ratio float64, on *Worker) {
 func nudge(from, to float64) float64 { return from + (min(max(to, from/2), 2*from)-from)/4 }
 
 // expectedWait is how long after a segment's end a worker would finish an attempt that began now.
-func (seg *Segment) expectedWait(w *Worker) time.Duration {
+func (s *Scheduler) expectedWait(seg *Segment, w *Worker) time.Duration {
 	whole, toCome := float64(seg.input.Ms), 0.0
 	if seg.stage == arriving {
 		whole = max(whole, float64(seg.Header.NominalMs))
 		toCome = whole - float64(seg.input.Ms)
 	}
 	ratio := seg.pace.on(w)
+	if !seg.pace.timed && s.usualPace.timed && seg.halfIn() {
+		ratio = s.usualPace.on(w) // It has probably come from a gateway that failed, and has no time to spare for a slow worker.
+	}
 	return w.roundTrip + time.Duration(max(ratio*whole-toCome, ratio*segment.LongestChunkMs/2)*float64(time.Millisecond))
 }
 
@@ -169,4 +172,5 @@ func (s *Scheduler) learn(a *attempt) {
 		ratio = min(ratio, took.Seconds()*1000/float64(max(a.seg.input.Ms-min(c.fromMs, a.seg.input.Ms), 1)))
 	}
 	a.seg.pace.observe(ratio, a.worker)
+	s.usualPace.observe(ratio, a.worker)
 }

@@ -163,7 +163,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 // One that overstates its credit or its speed wins no more than the draws that it is in.
 func (s *Scheduler) score(w *Worker, seg *Segment) float64 {
 	score := 1 - float64(w.room())/float64(w.load.Capacity) + 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1))
-	if over := seg.expectedWait(w) - shortWait; over > 0 {
+	if over := s.expectedWait(seg, w) - shortWait; over > 0 {
 		score += max(float64(over)-s.dice.Float64()*float64(waitNoise), 0) / float64(waitPerScore)
 	}
 	if w.accusations > 0 {

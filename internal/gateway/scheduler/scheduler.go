@@ -87,9 +87,11 @@ type Scheduler struct {
 	segments []*Segment // those that are not done
 	waiting  []*Segment // those that lack a task, oldest first
 	paces    map[string]*pace
-	noRoomAt time.Time // when a first attempt last found no room
-	hedges   float64
-	disputes int
+	// usualPace is that of all channels together.
+	usualPace pace
+	noRoomAt  time.Time // when a first attempt last found no room
+	hedges    float64
+	disputes  int
 
 	// Counts only ever rise.
 	Counts Counts
