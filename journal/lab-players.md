@@ -45,7 +45,7 @@ The longest silence was 4,015 ms, and 10 players stalled, for 327 ms at most.
 A viewer who comes at the start of a broadcast begins with two segments, and the buffer never grows: it holds 4 s just after each
 load. Leaving a paused gateway takes 2.5 + 1.5 = 4 s. So that viewer stalls for as long as the next load takes, while one who starts
 6 s behind does not. A test shows both. Players come at any time in the first four segments, so that a run has both kinds.
-The player [now hedges](player.md#hedging-in-place-of-waiting), which leaves it a second.
+The player [now hedges](failover-at-peak.md#the-player), which leaves it a second.
 
 The rules come from `web/player` and the source of hls.js 1.7.4. A test fails if the player's own settings change. The model has
 not been compared with a browser. It leaves out switching renditions, decoding, and the loss of the buffer after a fatal error.

@@ -59,7 +59,7 @@ With 20,000 channels in two groups, both moved to nodes of their own, and the wa
 There were five: 4 ms between batches, more with over ten gateways, the same between a gateway's writes, 4 ms between read index requests, and 10 ms between lodgings.
 The second and third counted gateways that were linked, so a hundred idle ones cost 19 ms.
 
-Now a batch is followed by a rest of 0.1 ms for each packet that it cost. A follower counts as 8, and so `kestrel` keeps the 4 ms that had been found best.
+Now a batch is followed by a rest of 0.1 ms for each packet that it cost. A follower counts as 6, and so `kestrel` stays near the 4 ms that had been found best.
 A gateway counts as one, if it asked for something in that batch. Gateways space their writes by half the time that requests wait for a batch. Read index requests and
 lodgings have one in flight, so the node's batches pace them. The first table was measured with 50 µs and 16, and with gateways that wrote at once.
 

@@ -15,7 +15,7 @@ const PacketTime = 100 * time.Microsecond
 
 const (
 	// followerPackets is what a batch costs for each follower, in packets. Most of it is the sync.
-	followerPackets = 8
+	followerPackets = 6
 	maxRest         = 25 * time.Millisecond
 	maxQueued       = 1 << 16
 )
