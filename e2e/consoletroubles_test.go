@@ -42,7 +42,7 @@ func TestConsoleExplainsEachTroubleOnAPhoneAndByKeyboard(t *testing.T) {
 	require.Equal(t, "360", p.eval(width))
 
 	p.do(chromedp.SendKeys(chromedp.CSS(`a[href="#channel=slow"]`), kb.Enter))
-	p.shows("#channel-alerts", `Its uplink stalls: video reached the gateway up to [\d.]+ s late`)
+	p.shows("#channel-alerts", `Its uplink stalls: in the last 30 s, video reached the gateway up to [\d.]+ s late`)
 	p.shows("#channel-tiles", "^Source 160×90 15 frames a second")
 	p.matches(`document.querySelectorAll("#lateness rect").length`, "^[1-9]")
 	require.Equal(t, "channel-name 360", p.eval(`document.activeElement.id + " " + `+width))
@@ -59,6 +59,13 @@ func TestConsoleExplainsEachTroubleOnAPhoneAndByKeyboard(t *testing.T) {
 	p.shows("#rows", "^zero run dry")
 	require.Equal(t, "#table=accounts", p.eval("document.activeElement.hash"), "the focus must outlast a refresh")
 
+	// Frozen workers keep their links.
+	p.openTable("gateways")
+	for _, w := range n.Workers {
+		w.Pause()
+	}
+	p.shows("#alert", "No worker is connected")
+
 	for _, node := range append(n.Workers, n.Gateways...) {
 		node.Kill()
 	}
@@ -66,6 +73,5 @@ func TestConsoleExplainsEachTroubleOnAPhoneAndByKeyboard(t *testing.T) {
 	p.shows("#alert", "^No gateway is serving. Nobody can broadcast or watch")
 	p.shows("#tiles", "Gaps, last minute – unknown Workers connected – unknown")
 	p.shows("#segments .legend", "decided –")
-	p.openTable("gateways")
 	p.shows("#rows", `^gateway-1 (no answer|absent) \S+( –){7} gateway-2`)
 }

@@ -24,3 +24,27 @@ The lab's own observer counted 688 incomplete, 92 of them gaps.
 
 The run with 6,000 live channels overloaded its machine, and 5,554 channels had gaps at once. That was not the plan,
 but it is the case that matters, and the console stayed current through the reading.
+
+## One state, and whose trouble it is
+
+The badge said Live whenever the ledger answered, even with every worker and gateway dead. Now each rule makes an alert, and the state is the worst of them.
+The rules are in Go beside the summary, so that `tombola status` says the same and a table of cases tests them.
+
+Counting every troubled channel was the obvious rule. But among thousands some uplink always stalls, and a state that is always Degraded says nothing.
+So an encoder's own trouble marks only its channel. With no ledger, or with the network down, the alerts that merely follow are left out.
+
+## A stalling uplink
+
+A stall of 3 s makes no gap, so the ledger never sees it, and a read every 4 s misses it too, since the encoder catches up in a burst.
+Only the gateway knows when each segment ended. Lateness is summed, with a floor of 0, because a link that is 25% too slow has no one segment that is a second late.
+
+## What only a running network showed
+
+The rules passed their table, and then each trouble was caused on `tombola dev`.
+
+| Cause | The first version said | Now |
+|---|---|---|
+| A referee or every worker frozen | Connected, since the kernel keeps the link | A gateway leaves out those that have been silent on a job for 2 s. One that has had no job still counts |
+| Only a convict left connected | Degraded | Down |
+| Two of three ledger nodes frozen | That none of three served, and to start all three | It names the two that cannot be reached |
+| A healthy channel's page, in a degraded network | Degraded, beside the channel's name | Network degraded |

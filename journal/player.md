@@ -29,3 +29,42 @@ Asking every gateway would let any made-up URL cost a broadcast. So the playlist
 Rendering was expected to be the hot spot. It is 0.8 µs (1.9 against 1.0 for a read that finds it rendered), in a read
 that takes 24 µs over HTTP with its client. What the remembered page really saves is ledger reads: it shows that a
 blocking reload is not too far ahead, so that costs one read and not two, and it finds most segments with none.
+
+## How far behind to play
+
+hls.js keeps three segments back by default. Once the wait had fallen to tens of ms, that was nearly all of the delay: 6.1 s from glass to glass.
+The delay was measured from pixels, since the signed time leaves out the encoder. ffmpeg drew the clock into each frame as 20 bars, and
+Chromium read them from the frames that it presented. Players with different settings watched one 720p30 broadcast side by side, through a proxy on one gateway.
+
+| Seconds behind the newest listing | Glass to glass | Stall with a worker frozen | With the gateway frozen | The same, after the fix below |
+|---|---|---|---|---|
+| 6, as before | 6.09 | None | None | |
+| 4.1 | 4.18 | None | None | |
+| **3.8** | 3.88 | None | 2.3 s | None, in three players |
+| 3.4 | 3.48 | None | 2.7 s | None |
+| 3.0 | 3.08 | None | 3.1 s | 0.6 s |
+
+Each cell is one player in one run. A frozen gateway should cost a second: the blocking reload is 0.5 s overdue when it gives up, and the hedge comes 0.5 s later.
+The first run lost four. The proxy's origin is also in the page's list under its own name, so a hedge can go to the same frozen gateway, and there
+it waited out another blocking reload. The player at 4.1 presumably drew another gateway. Now a request that is itself a hedge is overdue, and is hedged after 0.5 s like any other.
+
+3.4 held too, but with nothing to spare if the hedge goes wrong once. 3.8 leaves 0.6 s under the aim of 4.5 s for a heavier source and a real network.
+
+A player that joins cannot tell how old the newest listing is, so it starts up to 2 s too far back. The playlist's dates could tell it, but a wrong
+clock would then start it with an empty buffer. A jump after the first blocking reload would be seen. It plays 10% faster, for up to 20 s.
+
+## A session for each set of tracks
+
+A browser fixes its tracks at the first segment, and plays only where it has all of them. A broadcast without sound therefore froze a player that had begun with sound.
+Starting again did not help, because the new player began three segments back, in the old broadcast. In a run with real encoders it stood at one frame for good.
+
+A session now stops loading at a discontinuity where the tracks differ, and plays out what it has. The next session is shown the playlist from that position on.
+Cutting the playlist, where a start position might do, also keeps a reload or a change of rendition from reaching back. The change cost 0.5 s of still picture.
+
+A watchdog covers whatever else leaves the browser with video that it does not play. Its first version timed from when the picture stopped, so
+it fired as soon as the segments after a gap came, and an older test caught the restart. It now times from when there is something to play.
+
+## A wrong key
+
+Stopping at any proof of another network would let one bad cache stop a player that three honest gateways could serve.
+It stops only when the page, too, names another key than the link does.

@@ -2,9 +2,7 @@ package gateway
 
 import (
 	"context"
-	"maps"
 	"net/http"
-	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -34,7 +32,17 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 		report.Stalls = g.stalls()
 		g.mu.Lock()
 		defer g.mu.Unlock()
-		report.Linked = slices.Collect(maps.Keys(g.links))
+		now := time.Now()
+		for key, link := range g.links {
+			if link.worker.Unresponsive(now) {
+				continue
+			}
+			if report.Linked = append(report.Linked, key); link.worker.IsReferee() {
+				report.Referees++
+			} else {
+				report.Workers++
+			}
+		}
 		return report
 	})
 	return vitals.WithChannels(vitals.WithReadiness(reports, g.readiness), g.channelHealth)

@@ -13,10 +13,10 @@ import { channelState, link, watch } from "./tables.js";
 const chart = (id, title, format, least, series) => new Chart({ id, title, format, least, series });
 
 const charts = [
-  chart("lateness", "Uplink: how late each segment came", wait, 1000, [
+  chart("lateness", "Uplink: lateness", wait, 1000, [
     { label: "late by", tone: "gold", shape: "bar", value: (p) => p.segment && Math.max(p.segment.late_ms, 0) },
   ]),
-  chart("segment-waits", "Network: last byte to decision", wait, 1000, [
+  chart("segment-waits", "Network: wait", wait, 1000, [
     { label: "listed", tone: "good", shape: "bar", value: (p) => (p.segment?.gap ? undefined : p.segment?.wait_ms) },
     { label: "gap", tone: "bad", shape: "bar", value: (p) => (p.segment?.gap ? p.segment.wait_ms : undefined) },
   ]),

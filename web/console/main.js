@@ -30,7 +30,9 @@ function showHealth(o, inFull) {
     const age = o.age_seconds === null ? "unknown" : `${duration(o.age_seconds)} old`;
     alerts.push(note("dim", `Channels and balances are ${age}. Nodes' states are current.`));
   }
-  showState(tones[o.state], o.state.charAt(0).toUpperCase() + o.state.slice(1), alerts);
+  // On a channel's page, a bare word would be taken for that channel's state.
+  const state = inFull ? o.state.charAt(0).toUpperCase() + o.state.slice(1) : `Network ${o.state}`;
+  showState(tones[o.state], state, alerts);
   const round = o.age_seconds === null ? "" : ` · round ${whole(o.round)}`;
   element("network").textContent = `network ${o.network.slice(0, 8)}${round}`;
 }

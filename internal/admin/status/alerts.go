@@ -43,6 +43,8 @@ func (s *Summary) diagnose(ledger error) {
 		s.diagnoseGateways()
 		s.diagnoseFleet()
 		s.diagnoseAccounts()
+	}
+	if !slices.ContainsFunc(s.Alerts, func(a Alert) bool { return a.State == Down }) && ledger == nil {
 		s.diagnoseChannels()
 	}
 	slices.SortStableFunc(s.Alerts, func(a, b Alert) int {
@@ -59,6 +61,7 @@ func (s *Summary) alert(state State, table, what, effect, action string) {
 
 func (s *Summary) diagnoseLedger(err error) {
 	lost := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem != "" })
+	dead := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) { return cmp.Or(n.Name, n.Address), n.Problem == noAnswer })
 	all := len(s.Ledgers)
 	quorum := all/2 + 1
 	switch spare := all - len(lost) - quorum; {
@@ -66,8 +69,8 @@ func (s *Summary) diagnoseLedger(err error) {
 		s.alert(Degraded, "ledger", fmt.Sprintf("The ledger's nodes are up, but it could not be read: %v.", err),
 			"What is shown of channels and accounts is old.", "If this lasts, check the admin key and the nodes' logs.")
 	case err != nil:
-		s.alert(Down, "ledger", fmt.Sprintf("The ledger does not answer: %d of its %d nodes serve, and it needs %d.", all-len(lost), all, quorum),
-			"No segment is listed and no channel plays.", "Start or reconnect "+list(lost)+".")
+		s.alert(Down, "ledger", fmt.Sprintf("The ledger does not answer: %d of its %d nodes can be reached, and it needs %d that reach each other.", all-len(dead), all, quorum),
+			"No segment is listed and no channel plays.", either(len(dead) > 0, "Start or reconnect "+list(dead)+".", "Check the links between its nodes, and their logs."))
 	case len(lost) > 0 && spare <= 0:
 		s.alert(AtRisk, "ledger", "The ledger is one failure from stopping: "+are(lost, "is", "are")+" not serving.",
 			"If another node fails, every channel stops.", "Bring "+list(lost)+" back, and restart no other node until then.")

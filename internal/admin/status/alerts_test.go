@@ -67,11 +67,12 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 	}{
 		{func(*answers) {}, Healthy, "", ""},
 		{func(a *answers) { a.reports["g1"].Stalls = map[string]int64{"news": 1500} }, Healthy, "", stalls},
+		{func(a *answers) { a.reports["g1"].Troubles = map[string]vitals.Trouble{"news": {Kind: "damage"}} }, Healthy, "", damaged},
 		{func(a *answers) { a.playlist.OnAir = false }, Healthy, "", noVideo},
 		{func(a *answers) { a.loseLedgerNodes(1) }, AtRisk, "In the ledger, l0 is not serving.", ""},
 		{func(a *answers) { a.loseLedgerNodes(2) }, AtRisk, "one failure from stopping: l0 and l1 are not serving.", ""},
 		{func(a *answers) { a.ledgers = a.ledgers[:1] }, AtRisk, "one failure from stopping", ""},
-		{func(a *answers) { a.loseLedgerNodes(3); a.err = errors.New("timeout") }, Down, "2 of its 5 nodes serve, and it needs 3.", ""},
+		{func(a *answers) { a.loseLedgerNodes(3); a.err = errors.New("timeout") }, Down, "2 of its 5 nodes can be reached, and it needs 3", ""},
 		{func(a *answers) { a.err = errors.New("revoked") }, Degraded, "could not be read: revoked.", ""},
 		{func(a *answers) { delete(a.reports, "g2") }, AtRisk, "g2 is not serving", ""},
 		{func(a *answers) { clear(a.reports) }, Down, "No gateway is serving.", ""},

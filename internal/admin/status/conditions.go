@@ -19,6 +19,7 @@ const (
 	refused    = "refused"
 	noVideo    = "no video"
 	hasGaps    = "gaps"
+	damaged    = "damaged input"
 	stalls     = "uplink stalls"
 )
 
@@ -84,7 +85,7 @@ func (c *Channel) condition(a *Account) string {
 		return overloaded
 	case kind == "unavailable" || kind == "no-workers":
 		return notServed
-	case kind != "" && kind != "gap":
+	case kind != "" && kind != "gap" && kind != "damage":
 		return refused
 	case !c.Live:
 		return ""
@@ -92,8 +93,10 @@ func (c *Channel) condition(a *Account) string {
 		return noVideo
 	case c.StallMs > 0:
 		return stalls
-	case c.Gaps > 0:
+	case c.Gaps > 0 || kind == "gap": // A gap in some renditions is none in the playlist.
 		return hasGaps
+	case kind == "damage":
+		return damaged
 	}
 	return ""
 }
@@ -124,7 +127,7 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 		add("Its encoder has stopped sending.", "Viewers are waiting.", "Check the encoder and its uplink.")
 	}
 	if feed != nil && feed.StallMs > 0 && !down {
-		add(fmt.Sprintf("Its uplink stalls: video reached the gateway up to %.1f s late.", float64(feed.StallMs)/1000),
+		add(fmt.Sprintf("Its uplink stalls: in the last 30 s, video reached the gateway up to %.1f s late.", float64(feed.StallMs)/1000),
 			"Players stop until it comes.", fmt.Sprintf("Lower the encoder's bitrate from %d kbit/s, or use a steadier link.", feed.Kbps))
 	}
 	if feed != nil && feed.LongestWaitMs != nil && *feed.LongestWaitMs > slowMs {

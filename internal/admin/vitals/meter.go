@@ -77,10 +77,6 @@ func (r *Report) take(name string, metric *dto.Metric) {
 		}
 	case "tombola_ingest_refusals_total":
 		r.Total.Refused += count
-	case "tombola_gateway_workers":
-		r.Workers = int(level)
-	case "tombola_gateway_referees":
-		r.Referees = int(level)
 	case "tombola_store_held_bytes":
 		r.HeldBytes = uint64(level)
 	}

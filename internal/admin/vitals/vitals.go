@@ -24,7 +24,7 @@ type Report struct {
 	Incarnation proof.Key `json:"run"`
 	// Problem says why it cannot serve, if it cannot.
 	Problem string `json:"problem"`
-	// Linked has the keys of the workers and referees that are connected.
+	// Linked has the keys of the workers and referees that are connected, less those that have stopped answering.
 	Linked    []proof.Key `json:"linked"`
 	Workers   int         `json:"workers"`
 	Referees  int         `json:"referees"`

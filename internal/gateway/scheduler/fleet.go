@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"time"
+
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -26,6 +28,11 @@ func (s *Scheduler) Fleet() (f Fleet) {
 		}
 	}
 	return f
+}
+
+// Unresponsive reports whether a worker keeps its link, but has long been silent since it was given a job.
+func (w *Worker) Unresponsive(now time.Time) bool {
+	return w.state == silent && !w.silentSince.IsZero() && now.Sub(w.silentSince) > briefSilence
 }
 
 // Cost returns what some rungs of a segment cost on one worker, in nominal cores. Checks past the usual share count too.
