@@ -117,7 +117,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 
 	require.NoError(t, cluster.Stop(t.Context(), n.Workers[1:]...))
 	p.matches(`document.querySelectorAll("#gaps rect.bad").length`, "^[1-9]")
-	p.shows("#tiles", "Live channels 1 1 in trouble .* Workers connected 0 of 2 bonded")
+	p.shows("#tiles", "Live channels 1 1 of all 6,000 in trouble .* Workers connected 0 of 2 bonded")
 	p.shows("#state", "Down")
 	n.Gateways[2].Kill()
 	p.openTable("gateways")

@@ -40,6 +40,7 @@ func TestPlayerFollowsChangesOfTracksAndKeepsItsQuality(t *testing.T) {
 	p := openPlayer(t, c.WatchURL)
 	p.replay("360p")
 	p.shows("#subject", "segment 3, 360p")
+	p.matches(theVideo+".ended", "true")
 	p.shows("#notice", "^The broadcast has ended")
 	p.await("the proof to be put away", func(playerState) bool { return !p.evaluate(proofIsGreen) })
 

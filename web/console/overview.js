@@ -60,7 +60,12 @@ export function showOverview(o, span) {
   const ifKnown = (known, label, ...rest) => (known ? tile(label, ...rest) : tile(label, unknown, "unknown"));
   const some = o.reporting < rows.gateways ? `, at ${o.reporting} of ${rows.gateways} gateways` : "";
   patch(element("tiles"), [
-    ifKnown(!o.trouble, "Live channels", whole(totals.live_channels), `${whole(troubled.channels)} in trouble`),
+    ifKnown(
+      !o.trouble,
+      "Live channels",
+      whole(totals.live_channels),
+      `${whole(troubled.channels)} of all ${whole(rows.channels)} in trouble`,
+    ),
     ifKnown(o.reporting, "Wait p99.9, last minute", wait(minute.wait_ms?.p999), `median ${wait(minute.wait_ms?.p50)}`),
     ifKnown(
       o.reporting,

@@ -290,6 +290,8 @@ export class Session {
       if (starved) return states.buffering;
       return this.#start.soundOnly ? states.soundOnly : states.playing;
     }
+    // With video in hand, it is the browser that is behind.
+    if (!starved && (this.#hls.mainForwardBufferInfo?.len ?? 0) > 1 && !this.#trouble) return states.buffering;
     const caughtUp = playlist && this.#newest?.sn === playlist.endSN;
     return this.#trouble ?? (caughtUp ? (playlist.live ? states.late : states.ended) : states.slow);
   }
