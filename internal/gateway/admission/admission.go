@@ -125,7 +125,7 @@ func (c *Controller) Start(now time.Time, ch Channel) *Refusal {
 
 // Check returns the refusal that a channel's next segment is sure to get, if any. It needs nothing of the segment.
 func (c *Controller) Check(now time.Time, ch Channel, starting bool) *Refusal {
-	switch s := c.seat(now, ch.Name); {
+	switch s := c.seat(ch.Name); {
 	case s == nil && !starting && c.waking(now):
 		return &Refusal{Short: CPU, Waking: true}
 	case s == nil:
@@ -214,7 +214,7 @@ func (c *Controller) waking(now time.Time) bool {
 }
 
 // seat returns a channel's seat, if it has one. A new channel that went away has lost its place.
-func (c *Controller) seat(now time.Time, name string) *seat {
+func (c *Controller) seat(name string) *seat {
 	s := c.seats[name]
 	if s != nil && s.level != Refused && !s.onAir(c.observedAt) && !s.established() {
 		c.End(name)
@@ -225,7 +225,7 @@ func (c *Controller) seat(now time.Time, name string) *seat {
 
 // enter returns a channel's seat, and makes one if there is room. A broadcast that does not start here has moved from another gateway.
 func (c *Controller) enter(now time.Time, ch Channel, starting bool) (*seat, *Refusal) {
-	s := c.seat(now, ch.Name)
+	s := c.seat(ch.Name)
 	if s != nil {
 		s.Priority = ch.Priority
 		if s.level != Refused {

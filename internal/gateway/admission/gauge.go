@@ -33,9 +33,11 @@ type tuning struct {
 	// shows is how many readings a new channel takes to show in Busy, and boldness the share by which demand may grow in that time if there is no delay at all.
 	shows    int
 	boldness float64
-	// largestExcess is the most of the demand that is refused at once for being new. A link collapses, where a
-	// gateway that is short of CPU pays for each channel that it puts off the air.
+	// largestExcess is the most of the demand that is refused at once for being new.
 	largestExcess float64
+	// collapses says that being late makes it later, so that new channels are refused until it is not. For CPU that is
+	// done slowly, since for a while the readers of a channel that is put off the air cost more than the channel did.
+	collapses bool
 	// exact says that its readings estimate the most, and do so even in overload.
 	exact bool
 }
@@ -51,7 +53,7 @@ var tunings = [Resources]tuning{
 	},
 	Link: {
 		calm: 50 * time.Millisecond, late: 150 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 1500 * time.Millisecond,
-		floor: 25e6, comfortable: 1, shows: 9, boldness: 0.1, largestExcess: 0.5,
+		floor: 25e6, comfortable: 1, shows: 9, boldness: 0.1, largestExcess: 0.5, collapses: true,
 	},
 	Memory: {calm: 1, late: 1, harmful: 1, exact: true},
 }
@@ -243,12 +245,12 @@ func (g *gauge) target(n need, demand float64) float64 {
 		return g.Estimate
 	case n == stepDown:
 		return demand * (1 - min(cutShare*(float64(g.cuts)+g.Delay.Seconds()/g.harmful.Seconds()), deepestCut))
-	case !g.exact && g.cuts > 0:
+	case g.cuts > 0 && !g.exact && (g.collapses || g.at.Sub(g.cutAt) > backlogLasts):
 		return demand * (1 - cutShare)
-	case !g.exact && demand > excess*g.proven:
+	case g.cuts == 0 && !g.exact && demand > excess*g.proven:
 		// A slight delay may be no more than the cost of many starts.
 		return max((1-cutShare)*g.proven, demand*(1-g.largestExcess*min(g.Delay.Seconds()/(severe*g.late).Seconds(), 1)))
-	case !g.cutAt.IsZero() && g.cuts == 0:
+	case g.cuts == 0 && g.collapses && !g.cutAt.IsZero():
 		return demand * (1 - cutShare/2) // The probe has gone too far.
 	}
 	return demand

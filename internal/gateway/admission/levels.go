@@ -122,7 +122,7 @@ func (c *Controller) lower(now time.Time, r Resource, target float64, establishe
 		for l := NoTop; l <= Refused && (established || outranked); l++ {
 			for _, s := range slices.Backward(order[begin:end]) {
 				saves := s.level < l && c.cost(s, l)[r] < (1-worthwhile)*s.counted[r]
-				if c.demand[r] > target && saves && !(c.alone(s) && (l == Refused || r == Memory)) {
+				if c.demand[r] > target && saves && (l != Refused && r != Memory || !c.alone(s)) {
 					c.step(now, s, l, r)
 				}
 			}
@@ -139,8 +139,9 @@ func (c *Controller) step(now time.Time, s *seat, l Level, r Resource) {
 
 // stepUp restores established channels in the reverse of the order in which they stepped down, for as long as they fit.
 func (c *Controller) stepUp(now time.Time) {
-	for begin, end := 0, 0; begin < len(c.order); begin = end {
-		for end = begin; end < len(c.order) && c.order[end].Priority == c.order[begin].Priority; {
+	for end := 0; end < len(c.order); {
+		begin := end
+		for end < len(c.order) && c.order[end].Priority == c.order[begin].Priority {
 			end++
 		}
 		for from := Refused; from > Whole; from-- {
@@ -162,7 +163,7 @@ func (c *Controller) raise(now time.Time, s *seat) bool {
 	}
 	for r, cost := range c.cost(s, s.level-1) {
 		g := &c.gauges[r]
-		if cost > s.counted[r] && c.demand[r]-s.counted[r]+cost > g.capacity(Resource(r) == Memory) && !(c.alone(s) && g.calmFor > forgetAfter) {
+		if cost > s.counted[r] && c.demand[r]-s.counted[r]+cost > g.capacity(Resource(r) == Memory) && (g.calmFor <= forgetAfter || !c.alone(s)) {
 			s.short, g.wantedAt = Resource(r), now
 			return false
 		}

@@ -106,10 +106,14 @@ func (w *world) send(c *channel) {
 			level = admission.Refused
 		}
 	}
-	for count, happened := range map[*int]bool{&c.lacking: level != admission.Whole, &c.refused: level == admission.Refused, &c.changes: level != c.level} {
-		if happened {
-			*count++
-		}
+	if level != admission.Whole {
+		c.lacking++
+	}
+	if level == admission.Refused {
+		c.refused++
+	}
+	if level != c.level {
+		c.changes++
 	}
 	c.level, c.due = level, c.due.Add(segmentTime)
 }
