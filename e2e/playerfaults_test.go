@@ -44,7 +44,7 @@ func TestPlayerFollowsChangesOfTracksAndKeepsItsQuality(t *testing.T) {
 	p.shows("#notice", "^The broadcast has ended")
 	p.await("the proof to be put away", func(playerState) bool { return !p.evaluate(proofIsGreen) })
 
-	p.eval(theVideo + ".currentTime -= 1")
+	p.eval("(" + theVideo + ".pause(), " + theVideo + ".currentTime -= 1)") // Without the pause, autoplay may start it again.
 	p.shows("#state", "Paused")
 	broadcast(withAudio)
 	p.shows("#notice", "A new broadcast has begun")
