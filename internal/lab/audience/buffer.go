@@ -11,6 +11,9 @@ type buffer struct {
 	playing bool
 	// dry is when the playhead will reach its end.
 	dry record.Time
+	// extra is what stalls have added to liveSync. The last ended at stalledAt.
+	extra     time.Duration
+	stalledAt record.Time
 }
 
 // add appends media, and returns how long the picture had stood still for want of it.
@@ -20,9 +23,14 @@ func (b *buffer) add(now record.Time, media time.Duration) (stalled time.Duratio
 	} else {
 		b.playing, b.dry = true, now
 	}
+	if stalled > 0 {
+		b.extra, b.stalledAt = min(b.extra+stallIncrease, targetDuration), now
+	} else if now-b.stalledAt > calmAfter {
+		b.extra = 0
+	}
 	b.dry += stalled + media
 	// A player that is too far behind the live edge plays faster, and so gives up the excess.
-	if excess := b.dry - now - liveSync; excess > 0 {
+	if excess := b.dry - now - liveSync - b.extra; excess > 0 {
 		b.dry -= min(excess, time.Duration(float64(media)*(1-1/catchUpRate)))
 	}
 	return stalled

@@ -17,8 +17,11 @@ import (
 const (
 	targetDuration = 2 * time.Second
 	// liveSync is how far behind the live edge it aims to play.
-	liveSync    = 3 * targetDuration
+	liveSync    = 3800 * time.Millisecond
 	catchUpRate = 1.1
+	// Each stall adds stallIncrease to that, up to a target duration, until calmAfter passes without one.
+	stallIncrease = time.Second
+	calmAfter     = 2 * time.Minute
 	// initialSegments must be listed before it starts.
 	initialSegments = 2
 	// It gives up a request after requestSilence, and the plain reload that follows a blocking one after recheckSilence.

@@ -25,7 +25,7 @@ import (
 
 func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 	var source string
-	for _, name := range []string{"main", "loader", "gateways"} {
+	for _, name := range []string{"main", "session", "loader", "gateways"} {
 		text, err := os.ReadFile("../../../web/player/" + name + ".js")
 		require.NoError(t, err)
 		source += string(text)
@@ -35,10 +35,11 @@ func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()), fmt.Sprintf("heldReloads = %d;", heldReloads),
 		fmt.Sprintf("maxAttempts = %d;", maxAttempts), fmt.Sprintf("retryMs = %d;", offAirRetry.Milliseconds()),
 		fmt.Sprintf("initialLiveManifestSize: %d,", initialSegments), fmt.Sprintf("maxLiveSyncPlaybackRate: %v,", catchUpRate),
+		fmt.Sprintf("const liveDelay = %v;", liveSync.Seconds()), "liveSyncDuration: liveDelay,",
+		fmt.Sprintf("liveSyncOnStallIncrease: %v,", stallIncrease.Seconds()), fmt.Sprintf("const calmMs = %v_000;", calmAfter.Seconds()),
 	} {
 		require.True(t, strings.Contains(source, want), "web/player no longer has %q: change the lab's player with it", want)
 	}
-	require.False(t, strings.Contains(source, "liveSyncDuration"), "web/player sets its own latency: change liveSync with it")
 }
 
 func TestBufferStallsWhenDryAndCatchesUpWhenLong(t *testing.T) {
@@ -47,13 +48,13 @@ func TestBufferStallsWhenDryAndCatchesUpWhenLong(t *testing.T) {
 	require.Zero(t, b.add(10*s, 2*s), "starting is no stall")
 	require.Zero(t, b.add(12*s, 2*s))
 	require.Equal(t, 3*s, b.add(17*s, 2*s))
-	require.Zero(t, b.add(17*s, 4*s))
-	require.Equal(t, 23*s, b.dry)
+	require.Zero(t, b.add(17*s, 2800*time.Millisecond))
+	require.Equal(t, 17*s+liveSync+stallIncrease, b.dry, "after a stall it stays further back")
 	b.add(17*s, 2200*time.Millisecond)
-	require.InDelta(t, 25*s, b.dry, 1000, "2.2 s of media last 2 s")
+	require.InDelta(t, 23800*time.Millisecond, b.dry, 1000, "2.2 s of media last 2 s")
 
 	i, offset := syncPoint([]record.Entry{{DurationMs: 2000}, {DurationMs: 2500}, {DurationMs: 2000}, {DurationMs: 2000}})
-	require.Equal(t, []any{1, s / 2}, []any{i, offset})
+	require.Equal(t, []any{2, s / 5}, []any{i, offset})
 }
 
 // twoGateways serve a channel that has some segments at first, and one more every 2 s.
