@@ -170,6 +170,10 @@ Where reading left a doubt, a fault was planted to see whether the test still fa
 | `real-video-small`, once a small source became one job | No: no real ladder met the audit | One of its channels is now 720p |
 | A convict's signed results stand, and the ledger refuses them | Yes | The tests require both sides: signed results stand, and the rest are void |
 | Tasks with no result are paid when a referee finds their source damaged | It follows a new rule | Such tickets are not judged, and are in no count. `e2e` requires that they are paid |
+| RTMP's case of a wrong length, removed when that became damage | No: nothing in the package tried it | A new test requires the frame, marked as damaged, and the next one |
+| Damaged sources, which now play | Stricter | All twelve must be listed, one that cannot be decoded must be a gap, and a streamed run must equal a whole one |
+| Prices by CPU | Looser | Four exact prices became their sum, within 3 of 499, and a ratio to CPU within 1% |
+| Colour, cacheable refusals, signed webhooks | Stricter | Each keeps its old cases, with the new answers, and adds more |
 | Stand-in engines, the tap, planted panics | Yes | Only their interfaces changed. The tap also sees replaced tickets |
 
 The Go tests in `e2e` that predate streaming still push whole segments, and their stand-in engines answer only at the end. So they try what they

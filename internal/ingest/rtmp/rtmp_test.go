@@ -110,6 +110,20 @@ func TestATrackThatCannotBeReadGivesWayToOneThatCan(t *testing.T) {
 	assert.Contains(t, got[0].data, "sound")
 }
 
+func TestALengthThatOverrunsItsFrameIsDamage(t *testing.T) {
+	conn, _, err := open(hello("live", "key"), chunks(
+		message{video, 0, "\x17\x01\x00\x00\x00\x00\x00\x00\x09cut"}, message{video, 10, "\x27\x01\x00\x00\x00\x00\x00\x00\x05whole"},
+	))
+	require.NoError(t, err)
+	require.NoError(t, conn.Accept())
+	for _, want := range []string{"cut", "whole"} {
+		_, f, err := conn.ReadFrame()
+		require.NoError(t, err)
+		assert.Equal(t, "\x00\x00\x00\x01"+want, string(f.Data))
+		assert.Equal(t, want == "cut", f.Damaged)
+	}
+}
+
 func TestEnhancedRTMP(t *testing.T) {
 	got, end := frames(t, chunks(append(enhanced, call("FCUnpublish", 4.0))...))
 	assert.Equal(t, io.EOF, end)
