@@ -76,6 +76,7 @@ which alone misses the target for failover. No benchmark run above had an electi
 - **The first limit was 2 MiB a second for a group, whatever the machine.** It was chosen on loopback, where packets are cheap. On real machines with two cores, `kestrel`'s one leader used
   about 1.7 cores with its tunnel, and handled 35,000 TCP segments a second. With the same channels on 40 gateways the network collapsed. So the limit now follows the cores, and a packet counts twice as much.
   In the benchmark with 40 gateways and two threads a node, the groups now spread, and the first node's segments fell from 29,700 a second to 15,800. A slow ledger still does not slow admission.
+  It is at least spared an Open behind each decision that has waited 300 ms. With all five nodes on one core, and busy loops beside them for 12 s, 800 channels reached a p99 of 1,460 ms and recovered; that was too light to repeat the collapse.
 - **A clean stop cost 500 ms.** The leader handed its groups on in 30 ms. The next one still took it for fit, began to hand them back, and held all commands until that timed out.
   A rolling restart in the lab showed it. A leader now says that it is leaving as it does so, and the worst wait through three restarts fell from 605 ms to 110.
 - Two tests relied on groups having different leaders. One failed, and the other passed while testing nothing. `ledger.spread_kb_s: 0` gives them that again.

@@ -80,6 +80,12 @@ func (c *Client) OpenIfSlow(ctx context.Context, src *proof.Source, ingested, no
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	timer := time.AfterFunc(wait, func() {
+		// Behind a decision that is on its way, an Open would only add to the load of a ledger that is slow.
+		for c.isDeciding(src) {
+			if !pace.Sleep(ctx, clientTick) {
+				return
+			}
+		}
 		slowOpens.Inc()
 		for {
 			// Decide gets any refusal too.
@@ -92,6 +98,11 @@ func (c *Client) OpenIfSlow(ctx context.Context, src *proof.Source, ingested, no
 		timer.Stop()
 		cancel()
 	}
+}
+
+func (c *Client) isDeciding(src *proof.Source) bool {
+	_, deciding := c.deciding.Load(place{src.Channel, src.Position})
+	return deciding
 }
 
 // An Offer is a listing, or a gap if it has no renditions. Its fields are those of a playlist.Command.
@@ -110,6 +121,8 @@ type Offer struct {
 // returns playlist.ErrTakenOver. The caller may then check its outputs, and offer them again. After playlist.ErrDisputed, referees must.
 // A gap gets playlist.ErrTakenOver at once, until it is overdue.
 func (c *Client) Decide(ctx context.Context, src *proof.Source, ingested time.Time, offer Offer) (playlist.Entry, error) {
+	c.deciding.Store(place{src.Channel, src.Position}, nil)
+	defer c.deciding.Delete(place{src.Channel, src.Position})
 	cmd := c.about(playlist.OpDecide, src, ingested)
 	cmd.Listing, cmd.Until, cmd.Checked, cmd.Refereed, cmd.Upload = offer.Listing, offer.Until, offer.Checked, offer.Refereed, offer.Upload
 	cmd.Price = offer.Price
