@@ -232,3 +232,14 @@ func TestAGatewayThatWakesTakesOnlyItsOwnChannelsForAMoment(t *testing.T) {
 	w.run(time.Second)
 	assert.Nil(t, w.Check(w.now, other, false))
 }
+
+func TestAnExcessDoesNotHurtThoseBeforeItBecauseOneChannelOutranksThem(t *testing.T) {
+	w := newWorld(admission.Fleet, 200)
+	w.settled(1, 1)
+	before := w.settled(150, 0)
+	w.add(5, 0, 0)
+	w.run(time.Second)
+	w.stated, w.hiccup = 100, 500*time.Millisecond // Late, but far from harmful.
+	w.run(10 * time.Second)
+	assert.Zero(t, total(before).lacking)
+}

@@ -113,7 +113,8 @@ func (c *Controller) lower(now time.Time, r Resource, target float64, establishe
 	order := c.order
 	for end := len(order); end > 0 && c.demand[r] > target; {
 		begin := slices.IndexFunc(order, func(s *seat) bool { return s.Priority == order[end-1].Priority })
-		outranked := begin > 0
+		// A newcomer of a higher priority takes the room of established channels too.
+		outranked := slices.ContainsFunc(order[:begin], func(s *seat) bool { return s.counted[r] > 0 && !s.established() })
 		for _, s := range slices.Backward(order[begin:end]) {
 			if c.demand[r] > target && s.counted[r] > 0 && !s.established() && !c.alone(s) {
 				c.step(now, s, Refused, r)
