@@ -19,6 +19,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/push"
@@ -162,13 +164,21 @@ func TestOnePlaylistGroupOutOfReachTouchesOnlyItsChannels(t *testing.T) {
 	t.Parallel()
 	relays := map[string]*relay{}
 	n, g := withHeldEngine(startNetwork(t, cluster.Spec{Gateways: 1, Referees: -1, Customize: func(node *cluster.Node) {
-		if node.Role == cluster.Ledger {
-			relays[node.Name] = &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool { return offers(hello, "tombola-playlist/") }}
+		if node.Name == "gateway-1" {
+			node.Env = []string{"GODEBUG=tlsmlkem=0"}
+		} else if node.Role == cluster.Ledger {
+			relays[node.Name] = &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool {
+				return !slices.Contains(hello.SupportedCurves, tls.X25519MLKEM768) && offers(hello, "tombola-playlist/")
+			}}
 			relays[node.Name].front(node)
 			node.Settings["spread_kb_s"] = 0
 		}
 	}}))
 	gateway := n.Gateways[0]
+	// A leader that loses every gateway hands its groups on, so a link that is not cut stands for a second one.
+	id, err := identity.Load(gateway.KeyFile())
+	require.NoError(t, err)
+	go func() { _ = playlink.NewClient(n.Network, id).Run(t.Context()) }()
 	var all, unaffected []*broadcaster
 	for i := range 8 {
 		all = append(all, n.broadcaster(fmt.Sprint("channel-", i), gateway))

@@ -73,6 +73,9 @@ which alone misses the target for failover. No benchmark run above had an electi
 
 ## What went wrong
 
+- **A leader that only its peers could reach stopped every channel.** Raft saw nothing wrong. Spread leaders had the same fault for a share of the channels, and for all if it was the money group's.
+  Each node now tells the others how many gateways it is in touch with, and one with under half of another's count for 500 ms hands on. A gateway in the minority still sends its encoders away.
+  Forwarding through a follower would serve that one too, and was not built. In such an outage a publisher asked each gateway four times a second; it now asks one of those that refused.
 - **The first limit was 2 MiB a second for a group, whatever the machine.** It was chosen on loopback, where packets are cheap. On real machines with two cores, `kestrel`'s one leader used
   about 1.7 cores with its tunnel, and handled 35,000 TCP segments a second. With the same channels on 40 gateways the network collapsed. So the limit now follows the cores, and a packet counts twice as much.
   In the benchmark with 40 gateways and two threads a node, the groups now spread, and the first node's segments fell from 29,700 a second to 15,800. A slow ledger still does not slow admission.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"net/url"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -15,7 +16,7 @@ const (
 	// After resendFor a segment can only be a gap. Requests in flight get until giveUpAfter to say so.
 	resendFor   = 6 * time.Second
 	giveUpAfter = 10 * time.Second
-	// retryPause separates two requests to a gateway that failed.
+	// retryPause separates two requests to a gateway that failed, and any two repeats of one request at gateways that refused it.
 	retryPause = 250 * time.Millisecond
 	// ownStall is how late a timer fires before the silence may have been this process's own.
 	ownStall = 100 * time.Millisecond
@@ -64,6 +65,8 @@ type race struct {
 	left                    int
 	misjudged, askedAnother bool
 	failure                 error
+	// repeated is when a gateway that had refused was last tried again.
+	repeated time.Time
 }
 
 // A lane is a race's dealings with one gateway.
@@ -76,6 +79,8 @@ type lane struct {
 	// openedIn is how long the gateway took to answer the header, which is more than its round trip.
 	openedIn  time.Duration
 	restUntil time.Time
+	// refused says that the gateway itself turned the last attempt down. Unlike a dead one, it has to read each repeat.
+	refused bool
 }
 
 // call makes a request, at as many gateways as it takes to get an answer.
@@ -207,7 +212,7 @@ func (r *race) hear(i int, s sign) {
 func (r *race) fail(ctx context.Context, i int, err error) error {
 	dropped := r.lanes[i].dropped
 	r.running--
-	r.lanes[i] = lane{restUntil: time.Now().Add(retryPause)}
+	r.lanes[i] = lane{restUntil: time.Now().Add(retryPause), refused: !errors.As(err, new(*url.Error))}
 	switch {
 	case dropped:
 		return nil
@@ -268,6 +273,12 @@ func (r *race) launch(ctx context.Context, i int) {
 func (r *race) launchNext(ctx context.Context) bool {
 	for step := 1; step <= len(r.lanes) && r.age() < resendFor; step++ {
 		if i := (r.latest + step) % len(r.lanes); r.lanes[i].cancel == nil && time.Until(r.lanes[i].restUntil) <= 0 && r.worthTrying(i) {
+			if r.lanes[i].refused {
+				if time.Since(r.repeated) < retryPause {
+					continue
+				}
+				r.repeated = time.Now()
+			}
 			r.launch(ctx, i)
 			return true
 		}

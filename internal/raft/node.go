@@ -250,6 +250,9 @@ func (n *Node) reportRecovery() {
 	})
 }
 
+// SetReach says how many gateways the node is in touch with. One that has far fewer than another hands its groups on.
+func (n *Node) SetReach(gateways int) { n.event(func(c *core.Core) { c.SetReach(gateways) }) }
+
 // Status is cheap enough to call for every request.
 func (n *Node) Status(g GroupID) Status { return *n.appliers[g].status.Load() }
 

@@ -19,6 +19,8 @@ import (
 const (
 	// pollInterval bounds how long gateways stay unaware that this node has won an election.
 	pollInterval = 20 * time.Millisecond
+	// A gateway echoes every heartbeat, so one that is silent for inTouchFor is out of touch.
+	inTouchFor = 5 * heartbeatInterval
 	// gatewaySilence is how long a link may carry nothing before its watches are freed.
 	gatewaySilence = 30 * time.Second
 )
@@ -27,6 +29,7 @@ const (
 type Node interface {
 	Propose(g raft.GroupID, cmd []byte, done func(result any, err error))
 	BeforeBatch(gather func() (packets int))
+	SetReach(gateways int)
 	ReadIndex(g raft.GroupID, done func(err error))
 	Status(g raft.GroupID) raft.Status
 }
@@ -126,12 +129,16 @@ func (s *Server) broadcast(b *heartbeat) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	b.Spacing = s.rounds.spacing()
+	inTouch := 0
 	for conn := range s.links {
-		if time.Since(conn.Heard()) > gatewaySilence {
+		if silence := time.Since(conn.Heard()); silence > gatewaySilence {
 			conn.Close()
+		} else if silence < inTouchFor {
+			inTouch++
 		}
 		s.writeBatcher.hold(conn, kindHeartbeat, b)
 	}
+	s.node.SetReach(inTouch)
 	s.writeBatcher.deliver()
 }
 

@@ -63,6 +63,8 @@ type Core struct {
 	groups        []*group
 	ticks         int
 	retiring      bool
+	// reach is how many gateways this node is in touch with, and unreached for how many ticks that has been too few.
+	reach, unreached int
 
 	// incarnation is this start's number, and known holds the highest seen for each node.
 	incarnation uint64
@@ -82,10 +84,10 @@ type Core struct {
 type peer struct {
 	name string
 	// heard is the tick of the last hello; fitSince is when they began to say Fit without a break.
-	heard, fitSince int
-	informed, fit   bool
-	followed        uint64
-	spreadRate      int
+	heard, fitSince   int
+	informed, fit     bool
+	followed          uint64
+	spreadRate, reach int
 }
 
 // A batch is one write, and what may happen only once it is durable.
@@ -137,6 +139,7 @@ func (c *Core) Tick() {
 	if c.ticks%helloTicks == 0 {
 		c.greet()
 	}
+	c.tickReach()
 	for _, g := range c.groups {
 		g.tick()
 	}
@@ -144,7 +147,10 @@ func (c *Core) Tick() {
 }
 
 func (c *Core) greet() {
-	c.packetTo("").Hello = &Hello{Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed, SpreadRate: uint64(c.spreadRate)}
+	c.packetTo("").Hello = &Hello{
+		Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed,
+		SpreadRate: uint64(c.spreadRate), Reach: uint32(c.reach),
+	}
 }
 
 // Receive handles a packet from the named node.
@@ -260,7 +266,7 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 		p.fitSince = c.ticks
 	}
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
-	p.spreadRate = int(hello.SpreadRate)
+	p.spreadRate, p.reach = int(hello.SpreadRate), int(hello.Reach)
 	c.want(hello.Wanted)
 }
 

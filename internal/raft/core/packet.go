@@ -43,6 +43,8 @@ type Hello struct {
 	Wanted     Membership
 	Followed   uint64
 	SpreadRate uint64
+	// Reach is how many gateways it is in touch with.
+	Reach uint32
 }
 
 // Fields implements canon.Value.
@@ -52,6 +54,7 @@ func (h *Hello) Fields(c *canon.Codec) {
 	h.Wanted.Fields(c)
 	canon.U64(c, &h.Followed)
 	canon.U64(c, &h.SpreadRate)
+	canon.U32(c, &h.Reach)
 }
 
 // A Message is one Raft message. The link that carries it says who it is from and for.

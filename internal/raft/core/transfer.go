@@ -52,7 +52,7 @@ func (g *group) chooseTransferee() (transferee uint64) {
 	for _, m := range g.candidates() {
 		id := idOf(m.Name)
 		if id == c.id {
-			if !leaving {
+			if !leaving && c.unreached < unreachedTicks {
 				return 0
 			}
 			continue
@@ -61,7 +61,7 @@ func (g *group) chooseTransferee() (transferee uint64) {
 		if p == nil || !p.fit || !c.alive(p) || !c.wanted.has(id) || pr.State != tracker.StateReplicate {
 			continue
 		}
-		if c.ticks-p.fitSince >= settleTicks && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
+		if c.ticks-p.fitSince >= settleTicks && !c.tooFew(p.reach) && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
 			return id
 		}
 		if leaving && pr.Match > best {

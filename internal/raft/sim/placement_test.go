@@ -80,3 +80,25 @@ func TestScriptGroupsAreNotHandedBackToANodeThatIsStopping(t *testing.T) {
 		hosts[0].crash()
 	})
 }
+
+func TestScriptOnlyANodeThatGatewaysReachLeads(t *testing.T) {
+	script(t, 3, func(w *world, hosts []*host) {
+		reach := func(d time.Duration, counts ...int) {
+			for i, h := range hosts {
+				h.do(func(c *core.Core) { c.SetReach(counts[i]) })
+			}
+			w.runFor(d)
+		}
+		term := hosts[0].status[0].Term
+		reach(2*time.Second, 2, 4, 4)
+		reach(2*time.Second, 0, 0, 0)
+		require(hosts[0].status[0].Term == term, "the groups moved, though no node was much better off")
+		reach(time.Second, 1, 0, 4)
+		require(hosts[2].leadsAll(), "the node that gateways reach does not lead")
+		term = hosts[2].status[0].Term
+		w.runFor(15 * time.Second)
+		require(hosts[2].status[0].Term == term, "the groups did not stay")
+		reach(time.Second, 4, 4, 4)
+		w.await("the groups' return", hosts[0].leadsAll)
+	})
+}
