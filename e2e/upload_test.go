@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
@@ -61,5 +62,39 @@ func TestAnUploadThatIsRetriedAtAnotherGatewayIsListedOnce(t *testing.T) {
 		require.NoError(t, err)
 		require.Len(t, entries, step.listed, "%+v", step)
 		require.Equal(t, step.status, response.StatusCode, "%+v", step)
+	}
+}
+
+func TestAnUploaderMayReturnToAGatewayUnlessItWasReplaced(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 1})
+	const ours, rivals, publishers = 1, 2, 3
+	type step struct{ film, gateway, upload, status, listed int }
+	for name, steps := range map[string][]step{
+		"new":       {{ours, 1, 2, 200, 3}, {ours, 0, 3, 200, 4}, {ours, 1, 4, 200, 5}, {ours, 0, 5, 200, 6}},
+		"retry":     {{ours, 1, 2, 200, 3}, {ours, 1, 3, 200, 4}, {ours, 0, 3, 200, 4}, {ours, 1, 4, 200, 5}, {ours, 0, 5, 200, 6}},
+		"next":      {{ours, 1, 2, 200, 3}, {ours, 0, 2, 200, 3}, {ours, 0, 3, 200, 4}},
+		"restart":   {{ours, 1, 2, 200, 3}, {rivals, 0, 0, 200, 4}},
+		"rival":     {{rivals, 1, 0, 200, 3}, {ours, 0, 2, 409, 3}, {rivals, 1, 1, 200, 4}},
+		"in-step":   {{rivals, 1, 2, 200, 3}, {ours, 0, 2, 409, 3}},
+		"publisher": {{ours, 1, 2, 200, 3}, {film: publishers}, {ours, 0, 3, 409, 3}},
+	} {
+		account := n.addAccount(name, plenty)
+		for _, s := range append([]step{{ours, 0, 0, 200, 1}, {ours, 0, 1, 200, 2}}, steps...) {
+			g := n.Gateways[s.gateway]
+			if s.film == publishers {
+				n.broadcasterOf(account, g)
+				continue
+			}
+			piece, _ := filler.Source(uint64(s.film), uint64(s.upload), 20<<10, 2000)
+			response, err := http.Post(fmt.Sprintf("%s/live/%s/%d.ts", g.URL(), account.StreamKey(name), s.upload), "video/mp2t", bytes.NewReader(piece))
+			require.NoError(t, err)
+			response.Body.Close()
+			entries, err := n.viewer(name).read(g, "720p")
+			require.NoError(t, err)
+			if !assert.Equal(t, []int{s.status, s.listed}, []int{response.StatusCode, len(entries)}, "%s: %+v", name, s) {
+				break
+			}
+		}
 	}
 }

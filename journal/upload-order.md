@@ -48,3 +48,19 @@ The group keeps the last 64 names, with how much of each is listed, so the secon
 
 The price: an encoder that restarts at another gateway loses a segment that was still in flight. One that restarts within 8 uploads, with the same number and the same first picture,
 is taken for a retry until a picture differs.
+
+## Returning to a gateway
+
+A gateway learns that its broadcast was replaced only when it submits a segment, and keeps an idle one for 20 s. So an uploader that came back in that time
+was fenced by its own later broadcast: 20 of 20 such requests got 409, and a new upload was lost.
+
+| Option | Why not |
+|---|---|
+| Start again after any 409 | A broadcaster that really was replaced would take the channel back, and never be told |
+| Start again when the number skips | The next number can have been elsewhere too, and a replaced uploader can have lost one |
+| Judge by what the later broadcast has listed | It may have listed nothing yet, whether it is the uploader's or a rival's |
+| Take the upload again once it is fenced | Its frames would have to be kept, and a remainder has had its 200 by then |
+| **Read the playlist first, which names the upload that the newest broadcast began with** | Chosen |
+
+That broadcast is the uploader's own if it began with the last upload taken here, with this one, or with a number between them.
+The price is one read of the playlist before each whole upload. One that is transcoded while it arrives is new and next in order, and skips the read.

@@ -8,7 +8,15 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-var _ ingest.Lister = (*gateway)(nil)
+var (
+	_ ingest.Lister = (*gateway)(nil)
+	_ ingest.Reader = (*gateway)(nil)
+)
+
+// ReadPlaylist implements ingest.Reader.
+func (g *gateway) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
+	return g.playlists.Read(ctx, channel, nil)
+}
 
 // AwaitListed implements ingest.Lister.
 func (g *gateway) AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error) {

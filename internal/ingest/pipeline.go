@@ -146,6 +146,11 @@ type Pipeline interface {
 	End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error
 }
 
+// A Reader is a Pipeline that can say how a channel's playlist stands now.
+type Reader interface {
+	ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error)
+}
+
 // A Lister is a Pipeline that can read its playlists. A decided segment is listed only once all before it are decided too.
 type Lister interface {
 	// AwaitListed returns a channel's playlist once it has the position, or has ended.

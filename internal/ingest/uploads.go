@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
@@ -33,6 +34,20 @@ func (b *Broadcast) AddUpload(u *segmenter.Upload, name segment.Upload, from int
 		err = context.Cause(b.ctx)
 	}
 	return b.cutter.RemainderMs(), err
+}
+
+// Replaced returns the channel's playlist if a later broadcast has it. It returns nil if none has, or if that is not known within the time.
+func (b *Broadcast) Replaced(within time.Duration) *playlist.View {
+	reader, ok := b.server.Pipeline.(Reader)
+	if !ok {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, within)
+	defer cancel()
+	if view, err := reader.ReadPlaylist(ctx, b.channel); err == nil && view.Broadcast > b.number() {
+		return view
+	}
+	return nil
 }
 
 // InSegment reports whether a segment has been submitted, and has not ended.

@@ -14,6 +14,32 @@ import (
 // A cut can fall this far from an upload's end, since its audio and its video do not end together.
 const cutSlack = 250 * time.Millisecond
 
+// The next upload in order has seldom been elsewhere, and waits only a moment to learn that. Any other waits out an election.
+const nextCheck, otherCheck = 250 * time.Millisecond, 2500 * time.Millisecond
+
+// leaveStale closes a broadcast that its own uploader has replaced at another gateway, so that this upload begins
+// a new one. A broadcast that someone else has replaced stays, and its upload is fenced.
+func (in *incoming) leaveStale(how arrival) {
+	if in.broadcast == nil || in.given != nil {
+		return
+	}
+	within := otherCheck
+	if in.history.expects(in.seq) {
+		within = nextCheck
+	}
+	view := in.broadcast.Replaced(within)
+	if view != nil && (how == renumbered || continues(in.lastName, view.FirstUpload, playlist.Upload(in.name()))) {
+		in.dropHead()
+		in.broadcast.Stop(playlist.ErrFenced)
+		_ = in.close()
+	}
+}
+
+// continues reports whether a broadcast's first upload is of the same run as the last one taken here, and the next.
+func continues(last, first, next playlist.Upload) bool {
+	return first.Sum != 0 && (first == last || first == next || last.Number < first.Number && first.Number < next.Number)
+}
+
 // name rests on the upload's start, because its first segments can be listed before its end has come.
 func (in *incoming) name() segment.Upload {
 	sum, settled := in.opening, true

@@ -35,6 +35,7 @@ type uploader struct {
 	held      *budget.Hold
 	expiry    *time.Timer
 	lastTaken time.Time
+	lastName  playlist.Upload
 }
 
 func (s *Server) holdUploader(key string) *uploader {
@@ -92,6 +93,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	case how == late:
 		return reply{}, tooLate(in.seq, "is not listed whole")
 	}
+	in.leaveStale(how)
 	a, err := u.add(request, in, uploaded)
 	if err != nil {
 		return reply{}, err
@@ -99,7 +101,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	turn.pass()
 	go u.reserve(a, body.bytes)
 	u.history.add(how, pastUpload{id, a})
-	u.lastTaken = time.Now()
+	u.lastTaken, u.lastName = time.Now(), playlist.Upload(in.name())
 	u.boundRemainder()
 	return reply{a, false, a.use()}, nil
 }

@@ -119,7 +119,8 @@ func (ch *channel) advance(now Time) bool {
 	}
 	// A lease alone does not bring a silent broadcast back, since its segment may yet be refused.
 	s.ladder, s.ended = ch.ladder, ch.phase != onAir && (len(ch.pending) == 0 || old.ended && ch.phase == silent)
-	if !moved && s.oldest() == oldest && s.ended == old.ended && slices.Equal(s.ladder, old.ladder) {
+	s.broadcast = ch.broadcast.Number
+	if !moved && s.oldest() == oldest && s.ended == old.ended && s.broadcast == old.broadcast && slices.Equal(s.ladder, old.ladder) {
 		return false
 	}
 	if len(s.listed()) == 0 && len(ch.pending) == 0 {

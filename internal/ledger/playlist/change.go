@@ -12,6 +12,8 @@ type viewHeader struct {
 	discontinuities uint64
 	ladder          []proof.Profile
 	ended           bool
+	broadcast       uint64
+	firstUpload     Upload
 }
 
 // bounds is all of a Change but its entries.
@@ -22,6 +24,12 @@ type bounds struct {
 }
 
 func (b *bounds) Fields(c *canon.Codec) {
+	b.fieldsV1(c)
+	canon.U64(c, &b.broadcast)
+	b.firstUpload.Fields(c)
+}
+
+func (b *bounds) fieldsV1(c *canon.Codec) {
 	canon.U64(c, &b.revision)
 	canon.U64(c, &b.first)
 	canon.U64(c, &b.discontinuities)
@@ -55,6 +63,7 @@ func (ch *Change) next() proof.Position { return ch.from + proof.Position(len(ch
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
 	v := View{Revision: ch.revision, First: ch.first, Discontinuities: ch.discontinuities, Ladder: ch.ladder, Ended: ch.ended}
+	v.Broadcast, v.FirstUpload = ch.broadcast, ch.firstUpload
 	kept := ch.added
 	switch {
 	case !ch.sound():

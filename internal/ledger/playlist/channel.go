@@ -99,6 +99,7 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 	}
 	ch.broadcast = Broadcast{Number: ch.broadcast.Number + 1, Next: ch.next()}
 	ch.ladder, ch.phase, ch.heard = cmd.Ladder, onAir, now
+	ch.shown.firstUpload = cmd.Upload // The View changes with the broadcast's number, in advance.
 	return Result{Broadcast: ch.broadcast}
 }
 

@@ -99,6 +99,7 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	canon.U64(c, &ch.lifetime)
 	if version == 1 {
 		ch.shown.restore(c, decodeChangeV1(c))
+		ch.shown.broadcast = ch.broadcast.Number
 		ch.pending = decodeSlotsV1(c)
 	} else {
 		ch.shown.Fields(c)

@@ -49,7 +49,7 @@ func (old *entryV1) Fields(c *canon.Codec) { (*Entry)(old).fieldsV1(c) }
 func decodeChangeV1(c *canon.Codec) *Change {
 	var change Change
 	var old []entryV1
-	change.bounds.Fields(c)
+	change.fieldsV1(c)
 	canon.List(c, &old, 2*MaxEntries)
 	for i := range old {
 		change.added = append(change.added, Entry(old[i]))

@@ -54,6 +54,9 @@ type View struct {
 	Removed []Entry
 	// Ladder is that of the newest broadcast.
 	Ladder []proof.Profile
+	// Broadcast is its number, and FirstUpload the upload that it began with, if any.
+	Broadcast   uint64
+	FirstUpload Upload
 	// Ended says that the newest broadcast is over, and that all of its positions are decided.
 	Ended bool
 	// Revision counts the channel's changes, so that two views can be ordered.
