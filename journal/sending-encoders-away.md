@@ -64,3 +64,22 @@ Encoders were dropped 2.3 to 2.8 s into the cut. A segment sent after an overdue
 
 The freeze that is left after a cut is 2.5 s to decide, the encoder's reconnection, its first 2 s of video, and the part of a segment that was lost before the cut.
 A publisher never had the problem, since it chooses its own gateway.
+
+## A silent cut from the workers
+
+That last sentence was wrong for one fault. A gateway had workers for as long as it had links, and TCP takes 3 s to give one up. So encoders left after 5.5 s.
+A publisher did not leave at all, since the gateway's signs of life went on until its segment was a gap.
+
+| Option | Judgement |
+|---|---|
+| Give links up sooner | A full link would lose its results. |
+| Wait until every worker has stalled | An idle worker stalls only once it is tried, so the time grows with the fleet. |
+| Ping all the time | It costs most where nothing happens. |
+| **After a stall, if no worker is heard, ping them all** | Chosen. With no answer in 500 ms, the gateway says that it has no workers. |
+
+A gateway that is asked for its readiness calls the roll too. Otherwise an idle one would look healthy while the whole fleet is frozen, and would be sent everyone.
+Publishers are let go once another gateway has been better off for 1 s, and only for segments whose workers have not finished. So nothing is bought again
+where no gateway could do better. The 2 s that encoders get would be too long, since the scheduler can give a segment up 3 s after its end.
+
+With each node in a network namespace and six cuts of 11 s, publishers had no gap and waited at most 2.9 s, where they had lost up to three segments a cut.
+RTMP encoders were dropped after 2.7 to 2.9 s, with two gaps where there had been four.

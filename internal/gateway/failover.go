@@ -18,6 +18,8 @@ const (
 	compareEvery, compareTimeout, comparedPeers = 250 * time.Millisecond, 500 * time.Millisecond, 3
 	// sendAwayAfter is how long others must be able to serve while this gateway is not.
 	sendAwayAfter = 2 * time.Second
+	// A publisher loses nothing by moving, and its segment has little time. passOnAfter outlasts another gateway's roll call.
+	passOnAfter = time.Second
 	// Gateways come back from a shared outage at different times. The time that it lasted is added to the wait, up to this.
 	recoveryGrace = 4 * time.Second
 )
@@ -82,6 +84,7 @@ func (g *gateway) failOver(ctx context.Context, intake *ingest.Server) {
 		// A pause of this process counts as one round.
 		f.compare(min(time.Since(last), compareEvery+compareTimeout), &own, len(others), answers)
 		last = time.Now()
+		g.passingOn.Store(!own.Workers && slices.Max(f.behind) >= passOnAfter)
 
 		if !slices.Equal(f.causes, was) {
 			logFailover(was, f.causes)

@@ -63,6 +63,7 @@ type gateway struct {
 	buyNow, lodgeNow chan struct{}
 	// hasWorkers says that a worker is linked.
 	hasWorkers atomic.Bool
+	rollCall   rollCall
 	// ladders holds a broadcastLadder for each channel of the registry that has sent a segment here.
 	ladders sync.Map
 	// started holds the number of the last broadcast that each channel began here.
@@ -77,6 +78,8 @@ type gateway struct {
 	moneySilence, peerSilence atomic.Int64
 	// sendingAway has a failover's causes, once there has been one.
 	sendingAway atomic.Pointer[[]string]
+	// passingOn says that publishers should take their segments to a gateway that has workers.
+	passingOn atomic.Bool
 
 	// mu orders the events of the two state machines, and guards what follows it.
 	mu        sync.Mutex

@@ -26,6 +26,8 @@ const (
 	retryEvery = 50 * time.Millisecond
 )
 
+var errNoWorkers = fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
+
 var errFull = fmt.Errorf("%w: its memory is full, or that of every gateway that could keep a copy", ingest.ErrUnavailable)
 
 // process is a segment's whole path through the gateway, from its first frame or from its end.
@@ -120,8 +122,8 @@ func (g *gateway) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
 	if g.draining.Load() && !in.Delegated {
 		return errDraining
 	}
-	if !g.hasWorkers.Load() && !in.Delegated && age < passOnFor {
-		return fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
+	if (!g.hasWorkers.Load() || g.passingOn.Load()) && !in.Delegated && age < passOnFor {
+		return errNoWorkers
 	}
 	// A segment that is overdue buys nothing, and opening it makes its gap.
 	if err := g.cannotStart(in.Header.Channel); err != nil && age < playlist.Deadline {

@@ -23,10 +23,11 @@ const (
 	outageTicks = int64(2500 * time.Millisecond / silenceTick)
 )
 
-// countSilence times how long the money group and the other gateways have not answered.
+// countSilence times how long the money group, the other gateways and the workers have not answered.
 func (g *gateway) countSilence(ctx context.Context) {
 	pace.Repeat(ctx, silenceTick, func() {
 		g.moneySilence.Add(1)
+		g.callRoll()
 		if g.peerSilence.Add(1); g.segmentStore.InTouch() {
 			g.peerSilence.Store(0)
 		}
@@ -40,7 +41,7 @@ func (g *gateway) readiness() vitals.Readiness {
 	}
 	return vitals.Readiness{
 		Money: g.moneySilence.Load() <= quietTicks, Groups: g.playlists.InTouch(),
-		Copy: g.peerSilence.Load() == 0, Workers: g.hasWorkers.Load(), Headroom: int(g.headroom.Load()),
+		Copy: g.peerSilence.Load() == 0, Workers: g.hearsWorkers(), Headroom: int(g.headroom.Load()),
 	}
 }
 

@@ -45,7 +45,11 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 		}
 		return report
 	})
-	return vitals.WithChannels(vitals.WithReadiness(reports, g.readiness), g.channelHealth)
+	readiness := func() vitals.Readiness {
+		g.rollCall.wanted.Store(true) // An idle gateway would not know that its workers are silent too.
+		return g.readiness()
+	}
+	return vitals.WithChannels(vitals.WithReadiness(reports, readiness), g.channelHealth)
 }
 
 func describeTrouble(t ingest.Trouble) vitals.Trouble {

@@ -1,0 +1,51 @@
+package e2e
+
+import (
+	"crypto/tls"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func TestSegmentsLeaveAGatewayThatAloneHearsNoWorker(t *testing.T) {
+	t.Parallel()
+	relays := map[string]*relay{}
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Customize: func(node *cluster.Node) {
+		if node.Role == cluster.Gateway {
+			relays[node.Name] = &relay{t: t, doomed: func(hello *tls.ClientHelloInfo) bool { return offers(hello, "tombola-work/") }}
+			relays[node.Name].front(node)
+		}
+	}})
+	cutOff, healthy := n.Gateways[0], n.Gateways[1]
+	b, upload := n.broadcaster("moves", cutOff, healthy), n.createChannel("upload")
+	require.Equal(t, push.Listed, b.push(b.next()).outcome)
+
+	// No gateway would do better, though the idle one has yet to find that out.
+	relays[cutOff.Name].cut.Store(true)
+	relays[healthy.Name].cut.Store(true)
+	require.Equal(t, push.Gap, b.push(b.next()).outcome)
+	require.Zero(t, n.attempts(healthy, "first"))
+	require.NotContains(t, cutOff.LogTail(200), "sending encoders to other gateways")
+
+	for _, r := range relays {
+		r.cut.Store(false)
+	}
+	for _, g := range []*cluster.Node{healthy, cutOff} {
+		b.sender = b.via(g)
+		eventually(t, "workers at "+g.Name, func() bool { return b.push(b.next()).outcome == push.Listed })
+	}
+
+	b.sender = b.via(cutOff, healthy)
+	before := n.attempts(healthy, "first")
+	relays[cutOff.Name].cut.Store(true)
+	require.Equal(t, push.Listed, b.push(b.next()).outcome)
+	require.Equal(t, len(proof.DefaultLadder()), n.attempts(healthy, "first")-before)
+	require.Regexp(t, "no workers; connect to another gateway", uploadClip(bounded(t), cutOff, upload.StreamKey, 0))
+
+	relays[cutOff.Name].cut.Store(false)
+	eventually(t, "the gateway to take encoders again", func() bool { return uploadClip(bounded(t), cutOff, upload.StreamKey, 1) == nil })
+}
