@@ -243,3 +243,14 @@ func TestAnExcessDoesNotHurtThoseBeforeItBecauseOneChannelOutranksThem(t *testin
 	w.run(10 * time.Second)
 	assert.Zero(t, total(before).lacking)
 }
+
+func TestALinkThatWasSlowForAWhileIsSoonTriedAgain(t *testing.T) {
+	w := newWorld(admission.Link, 200)
+	w.settled(100, 0)
+	w.hiccup = 2 * time.Second
+	w.run(5 * time.Second)
+	require.Positive(t, total(w.channels).lacking)
+	w.hiccup = 80 * time.Millisecond // It is never calm, and never late.
+	w.run(8 * time.Second)
+	assert.Equal(t, 100, levels(w.channels)[admission.Whole])
+}

@@ -83,6 +83,8 @@ const (
 	unknownBusy = 0.75
 	// A limit is probed: each calm reading adds this share more than the one before did.
 	probe = 0.0002
+	// A limit is dropped, to see whether it still holds, at most this often.
+	retryEvery = time.Minute
 	// A limit that has kept nobody out for this long is forgotten.
 	forgetLimitAfter = 5 * time.Second
 )
@@ -112,6 +114,10 @@ type gauge struct {
 	limit float64
 	// cutAt is when channels were last put down to the limit. It is zero if none have been since the limit was learned.
 	cutAt time.Time
+	// retry says that the limit is dropped once the delay has passed, as it last was at retriedAt.
+	// Nothing else tells a link that has lost capacity from one that was slow for a while.
+	retry     bool
+	retriedAt time.Time
 	// nextCut is when the last has had time to work.
 	nextCut time.Time
 	// excusedUntil ends the time in which a backlog is put down to new channels, or to a pause.
@@ -190,6 +196,9 @@ func (g *gauge) observe(now time.Time, r Reading, demand float64) need {
 	case g.lateFor == 0 && g.cuts == 0:
 		g.proven = max(min(g.proven, mean), steady)
 	}
+	if g.retry && g.lateFor == 0 {
+		g.limit, g.cutAt, g.cuts, g.retry, g.retriedAt = math.Inf(1), time.Time{}, 0, false, now
+	}
 	if g.lateFor < lateFor || r.Delay < g.late || demand <= g.floor {
 		return nothing
 	}
@@ -239,6 +248,11 @@ func tally(sum *time.Duration, so bool, span, enough time.Duration) {
 // target returns the demand to cut to, or the same demand if there is no cause to.
 func (g *gauge) target(n need, demand float64) float64 {
 	switch {
+	case g.exact && g.cuts > 0 && demand < movingSlack*g.Estimate:
+		// Other gateways' queues take what this one frees, so following the estimate down would never end.
+		if n == stepDown {
+			return demand * (1 - cutShare)
+		}
 	case g.exact && n == stepDown:
 		return min(g.Estimate, demand*(1-cutShare))
 	case g.exact && demand > 1.05*g.Estimate:
@@ -273,7 +287,7 @@ func (g *gauge) raise(now time.Time, steady float64) {
 	g.limit += probe * float64(g.probeFor/ObserveEvery) * g.limit
 	if now.Sub(g.cutAt) >= takesEffect {
 		g.limit = max(g.limit, steady*min(max(g.comfortable/cmp.Or(g.Busy, unknownBusy), math.Sqrt(g.quietGrowth())), growth))
-		if g.exact && g.Busy < plenty {
+		if g.exact && (g.Busy < plenty || g.usualDelay < g.calm/10) {
 			g.limit = max(g.limit, (steady+g.Estimate)/2) // Other gateways see the same room.
 		}
 	}

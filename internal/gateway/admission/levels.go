@@ -35,7 +35,8 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) {
 	for r := range Resources {
 		g := &c.gauges[r]
 		if n := g.observe(now, readings[r], c.demand[r]); n != nothing {
-			c.cut(now, r, g.target(n, c.demand[r]), n == stepDown && now.After(g.excusedUntil))
+			excused := now.Before(g.excusedUntil) && (!g.exact || c.demand[r] < movingSlack*g.Estimate)
+			c.cut(now, r, g.target(n, c.demand[r]), n == stepDown && !excused)
 		}
 		probing = probing || now.Sub(g.wantedAt) <= forgetLimitAfter
 		late = late || g.lateFor > 0 && c.demand[r] > g.floor
@@ -95,10 +96,14 @@ func (c *Controller) cut(now time.Time, r Resource, target float64, established 
 	g, before := &c.gauges[r], c.demand[r]
 	target = max(target, g.floor)
 	c.lower(now, r, target, false)
-	if c.demand[r] < before && g.cuts == 0 && (c.demand[r] <= target || before > excess*g.proven) {
+	switch shed, enough := c.demand[r] < before, c.demand[r] <= target; {
+	case shed && g.cuts == 0 && (enough || before > excess*g.proven):
 		g.excusedUntil = now.Add(backlogLasts)
-	} else if established {
+	case shed && enough:
+		g.excusedUntil = later(g.excusedUntil, now.Add(backlogLasts*2/3))
+	case established:
 		c.lower(now, r, target, true)
+		g.retry = g.collapses && now.Sub(g.retriedAt) > retryEvery
 	}
 	if c.demand[r] < before {
 		g.limit, g.cutAt, g.cuts = c.demand[r], now, g.cuts+1
