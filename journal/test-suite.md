@@ -28,6 +28,7 @@ All packages ran with `GOMAXPROCS` at 2 and at 32. Then those that use real time
 | Empty folders never become a cluster | `require.Never` leaves a call running, which raced with the cleanup | Poll on the test's goroutine |
 | A released folder opens | It took a port from the system and let it go, and something else got it | `cluster.FreeAddress` takes one that the system never hands out |
 | Three tests of leases | They set the leader's table, and a stall of 400 ms elects another | One node. The table is the leader's alone |
+| The largest Raft command | Heartbeats wait behind its 8 MiB. If that takes over 400 ms there is an election, and each retry does the same | The test runs alone. The weakness remains for so large a command on a slow link |
 
 `narrow` was suspected of rare failures, so it ran 120 times at load averages of 80 to 150. It failed 35 times. The 34 of one batch all had the lab
 itself behind, by 27 ms to 3 s at p99, and were nearly all publishers that left a silent gateway. The other was 188 ms behind, and had a task that was

@@ -130,8 +130,8 @@ func TestAFollowerNamesTheLeader(t *testing.T) {
 	})
 }
 
+// It runs alone. Heartbeats wait behind the largest command, so that must cross within an election timeout.
 func TestCommandsUpToTheLimitAreTaken(t *testing.T) {
-	t.Parallel()
 	c := newCluster(t, 3, 1).start()
 	largest := strings.Repeat("x", raft.MaxCommandBytes)
 	require.Equal(t, "", c.commit(0, ""))
