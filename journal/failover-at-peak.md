@@ -4,7 +4,7 @@
 
 `kestrel-failover` had not been run since segments were streamed. Its targets are a p99.9 of 1 s until a segment is listed at a healthy gateway, and no stall.
 All runs here are of that scenario cut to 800 channels, 120 workers and 660 players, still on ten gateways, on six cores of a machine whose load was 35 to 120.
-Runs in which the lab was itself over 30 ms late at p99 are left out; they were two to ten times worse.
+The comparisons leave out runs in which the lab was itself over 30 ms late at p99. Some of those were ten times worse.
 
 The first run had a p99.9 of 1,610 ms, and 16 players stalled.
 
@@ -45,6 +45,20 @@ In Chromium, through a pause of its gateway, the least buffer was 0.28 s before 
 Two still did afterwards, and not at a silent gateway. Their segment was 1.6 s late, and the plain reload had shown nothing new, so they polled once a second and saw it at 2.5 s.
 The player now blocks once more. The longest silence fell from 4.5 s to 3.5, and none stalled.
 
+## Whole runs
+
+The lab's players aimed at 6 s behind live until the last two rows, and then at 3.8 s, as the web player now does. Every audit was clean, and no segment was incomplete.
+
+| Build | The lab's own lateness, p99 | p99.9 until listed | Players that stalled |
+|---|---|---|---|
+| Before | 19 ms | 1,610 ms | 16 |
+| All but the usual pace | 8 | 1,010 | 0 |
+| All | 23 | 1,060 | 0 |
+| All | 20 | 968 | 0 |
+| All, on starved cores | 98 | 2,690 | 545 |
+
+So the target is reached with no margin, and not in every run.
+
 ## Encoders that connect directly
 
 The longest time between two segments at a healthy gateway, when the encoder's own is paused. It is 2 s with no fault. Three channels each, in two runs, with ffmpeg restarted when it exits:
@@ -62,10 +76,11 @@ Neither ffmpeg 5.1 nor 9 knows the request, so it has been tried only with the t
 
 ## Larger failures
 
-`kestrel-outages`, cut likewise, one run before the scheduler's changes. No segment was incomplete, and the audit was clean. Over the run, p99.9 was 2,270 ms and 42 players stalled, so both of its targets were missed.
+`kestrel-outages`, cut likewise, in one run with players 3.8 s behind live. No segment was incomplete, and the audit was clean. Over the run, p99.9 was 2,180 ms and 124 players stalled, so both of its targets were missed.
+A run on starved cores had 4 gaps and a p99.9 of 5,500 ms.
 
 | Fault | p99 of the observer's wait in the worst 5 s |
 |---|---|
-| The largest operator is paused | 1,460 ms |
-| The leader's site is cut off, with a fifth of the gateways and workers | 2,660 ms |
-| A rolling restart | 545 ms when the leader stopped, which led to [a fix](one-leader.md#what-went-wrong) |
+| The largest operator is paused | 1,330 ms |
+| The leader's site is cut off, with a fifth of the gateways and workers | 2,570 ms |
+| A rolling restart | 138 ms when the leader stopped, and 545 before [a fix](one-leader.md#what-went-wrong). At most 446 at a gateway's turn |
