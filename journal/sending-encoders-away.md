@@ -83,3 +83,7 @@ where no gateway could do better. The 2 s that encoders get would be too long, s
 
 With each node in a network namespace and six cuts of 11 s, publishers had no gap and waited at most 2.9 s, where they had lost up to three segments a cut.
 RTMP encoders were dropped after 2.7 to 2.9 s, with two gaps where there had been four.
+
+Letting go of the segments in hand broke P10, so it was taken out, and the publishers' figures above no longer hold. In `one-way`, workers make those
+segments all the same, and the next gateway bought them again: 17 of 17 runs failed the audit, one with 131 cases. A gateway now refuses only new segments.
+That passes 16 of 16 runs, with 4 to 12 gaps in 224 segments where letting go had none. Having both needs the first gateway to cancel its tasks when it lets go.

@@ -193,9 +193,6 @@ func (g *gateway) letGo(s *submission, in *ingest.Segment) error {
 	if err := g.cannotList(in.Header.Channel); err != nil {
 		return err
 	}
-	if g.passingOn.Load() && s.transcoded.Load() == nil {
-		return errNoWorkers
-	}
 	// On a full link, a publisher that sent the segment again would only fill it further.
 	if at := s.transcoded.Load(); at != nil && time.Since(*at) > listTimeout && !g.link.full() {
 		return errStuck
