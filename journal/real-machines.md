@@ -1,0 +1,77 @@
+# Streaming on real machines
+
+## The question
+
+`kestrel` does not fit one 32-core machine that also plays its load. Does the design meet its targets when each part has enough CPU, and what gives way first at real sizes?
+
+## The machines
+
+Virtual machines of 2, 4 and 8 cores of AMD EPYC, on shared hosts. At most 46 could be had. Their traffic goes through a tunnel that has one thread on each machine, with a round trip of 3 ms at best.
+With all sending to all, each received 1.6 to 4.9 Gbit/s, and 3.0 at the median. Every figure is one run, with `settle_s=0` unless it says otherwise.
+Clocks differ by tens of ms, so the report's split of the wait into its parts means little here.
+
+## `kestrel`
+
+| Commit | Gateways | Other hosts | Ledger hosts | Incomplete | p50, p99 and p99.9, ms | Audit |
+|---|---|---|---|---|---|---|
+| `1689a31` | 10 | 9 | 2 cores | 4, in a stall of 3 s | 90, 493, 3,110 | P10, 4 times |
+| `7627215` | 10 | 41 | 2 cores | 0 | 97, 315, 628 | Clean |
+| `091e2a2` | 40 | 41 | 2 cores | **65%** | ∞ | Not run |
+| Ten minutes later, for 90 s | 30 | 36 | 8 cores | 0 | 77, 167, 386 | Clean |
+
+The targets are 80, 177 and 327. In the first run each tunnel took three quarters of its core. I had expected more gateways to cure that, and they moved the limit to the ledger:
+its first node led every group, on two cores, and a leader's packets grow with the number of gateways. Leaders now [spread with the load](one-leader.md). That run was not repeated.
+
+In the last run, 12 sampled segments took over 300 ms. Eight had a worker that froze or died in their last 320 ms, or just after. The other four were waiting for a check, in the seconds when the cheats turned.
+Three of those had an honest worker, probably one that was in a dispute, which has all its other jobs checked.
+
+## Real sizes
+
+`kestrel-real-size`, scaled down, with one gateway on each host. A channel puts about 35 Mbit/s each way on its host's link, since workers and viewers share the hosts.
+
+| Channels | Hosts | Build | Incomplete | p50, p99 and p99.9, ms | Audit |
+|---|---|---|---|---|---|
+| 500 | 9 | `7627215` | 0 | 78, 208, 747 | Clean |
+| 900, past the links | 9 | `0fa772f` | 12.5%, all but three refused | 139, ∞, ∞ | Clean |
+| 800 | 27 | Whole segments, `142d7aa` | 568 of 24,000 | 605, ∞, ∞ | Clean |
+| 800 | The same | `9adcc19` | 96, each a missing rendition | 58, 638, ∞ | Clean |
+| 1,200 | 41 | `091e2a2` | 0 | 105, 257, 1,150 | Clean |
+| 2,000, at the slowest links' limit | 41 | `7627215` | 3% | 167, ∞, ∞ | [Seven findings](#findings) |
+| 1,000, with faults and `settle_s=75` | 36 | `119ae33` | 905 of 50,000, with 125 gaps | 69, ∞, ∞ | Clean |
+
+The last had a site with a fifth of the nodes and the ledger's leader paused for 20 s. Later, three of the five ledger nodes lost power together, and were started 3 s after.
+In it and in the run of 800, channels stayed stepped down after the trouble had passed. [Admission](admission.md) has since been changed for that, and not tried here.
+
+6,000 channels would need about 140 of these machines, and `tenfold` more. Neither was run.
+
+## Findings
+
+The run of 2,000 broke P8 twice and P10 five times, in three segments. In each, tasks or results seem to have spent seconds on a full link, where the audit allows 500 ms unless it is told of a cut.
+One gateway's tasks arrived 3 s after the request that they were for. The record has no time of sending, so this is not shown, and the findings stand.
+
+## One machine
+
+`kestrel` alternately with whole segments, on a 32-core virtual machine with nothing else to do. Neither fits.
+
+| | Incomplete, of 360,000 | Of which gaps | `pay_ratio` | Gateway cores | Findings |
+|---|---|---|---|---|---|
+| Whole segments, `142d7aa` | 40%; 38%; 40% | 14; 1,437; 5 | 1.05; 1.05; 1.05 | 10.7; 11.0; 10.6 | P10: 30; 0; 12 |
+| Streaming, `744f91a` | 27%; 23%; 26% | 17,612; 12,412; 14,002 | 1.21; 1.16; 1.18 | 12.4; 12.5; 12.4 | P10: 456; 252; 226. P8: 7; 25; 2 |
+
+Streaming lists more, and fails worse: admission holds channels that the machine cannot carry, because workers, ledger and load are starved along with the gateways.
+The records were not kept, so the causes of these findings are not known. A fifth of the load on three cores [no longer shows any](buying-in-overload.md#results).
+
+## Uneven loads
+
+Each scenario at a fifth of `kestrel`'s size for 40 s, alternately with whole segments, three times on each of two 8-core machines. `kestrel` and `kestrel-withhold` had one machine. Streaming is `9adcc19`. Every audit was clean.
+
+| p99.9, ms | Whole segments | Streaming | Its median, against theirs |
+|---|---|---|---|
+| `kestrel` | 1,980 to 2,040 | 400 to 550 | 61 against 558 |
+| `kestrel-withhold` | 1,970 to 2,140 | 798 to 847 | 65 against 613 |
+| `uneven-far-workers` | 1,960 to 2,040 | 1,980 to 2,170 | 180 against 630 |
+| `uneven-slow-service` | 3,990 to 4,240 | 2,230 to 3,460 | 307 against 1,830 |
+| `uneven-same-instant` | 2,590 to 2,710, and ∞ once | 2,600 to 2,850, and ∞ three times | 845 against 1,800 |
+
+Both builds lost one segment in two of the six slow runs. The same instant is limited by the machine: the lab itself ran 70 to 280 ms late.
+Among far workers, small ones fall behind on a ladder that has more threads than they have cores. A result that has lagged is sampled again, and then waits for a referee to start from nothing.
