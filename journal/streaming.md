@@ -108,11 +108,10 @@ But streaming falls further than the baseline does, and only streaming bought re
 
 A segment now crosses each link in nine messages where it took one, and costs a gateway 1.5 to 1.75 times the CPU. The good runs made about 500,000 context switches a second.
 In them, 100 to 160 threads were waiting to run while a fifth of the CPU was idle. The machine's kernel packs threads onto few cores, which would explain a long tail beside idle cores, in the released
-build too. That is inferred, not tested. With a third of the channels and no freezes, `cheats` has a p99.9 of 0.42 times the floor. So the next steps are to run `kestrel` on several machines,
-and to find why an overloaded gateway's renditions are bought again.
+build too. That is inferred, not tested. With a third of the channels and no freezes, `cheats` has a p99.9 of 0.42 times the floor. Later pages have [`kestrel` on several machines](real-machines.md), and [why an overloaded gateway bought renditions again](buying-in-overload.md).
 
 The manual's other single runs were at `6d092b2`, and its `uneven-*` figures at `be26ab0`.
 
 One run of a rival [broke P3](streaming-tradeoffs.md#what-the-audit-found) and left no record. To find it again, 180 cheating keys ran among far workers for 100 s, half of them
 slow enough to be hedged. The audit judged 1,276 listings that had a wrong output, and found nothing. One guess is that an overloaded gateway read a hedge's
-receipt after a later result from another link, which the audit does not allow for. That is not shown, so the finding stands open.
+receipt after a later result from another link, which the audit does not allow for. That is not shown. [Two holes that could explain it](failed-checks.md) have since been closed.
