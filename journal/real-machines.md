@@ -2,7 +2,7 @@
 
 ## The question
 
-`kestrel` does not fit one 32-core machine that also plays its load. Does the design meet its targets when each part has enough CPU, and what gives way first at real sizes?
+`kestrel` barely fits one 32-core machine that also plays its load. Does the design meet its targets when each part has enough CPU, and what gives way first at real sizes?
 
 ## The machines
 
@@ -60,6 +60,16 @@ One gateway's tasks arrived 3 s after the request that they were for. The record
 
 Streaming lists more, and fails worse: admission holds channels that the machine cannot carry, because workers, ledger and load are starved along with the gateways.
 The records were not kept, so the causes of these findings are not known. A fifth of the load on three cores [no longer shows any](buying-in-overload.md#results).
+
+Forty minutes later, `1d49eb3` listed everything on another machine of the same size, with clean audits. So the load sits at the edge of what 32 such cores carry. Whole segments were not run beside these.
+
+| Length | p50, p99 and p99.9, ms | p99.9 over the floor | Longest stall, ms |
+|---|---|---|---|
+| 60 s | 54, 162, 383 | 0.70 | 240 |
+| 120 s | 54, 163, 311 | 0.57 | 1,220 |
+| 120 s | 54, 166, 355 | 0.65 | 1,210 |
+
+The 5 s in which the cheats turn have a p99.9 of about 760 ms, and count double in the short run. The long stall was not traced.
 
 ## Uneven loads
 
