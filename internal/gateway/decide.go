@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -77,16 +76,6 @@ func (g *gateway) price(t *transcoding, renditions []rendition) (sum ticket.Amou
 		}
 	}
 	return sum
-}
-
-// review reports whether the scheduler has taken the segment back, to check some of its outputs.
-func (g *gateway) review(t *transcoding, standard scheduler.Standard) (takenBack bool) {
-	g.schedule(func(now time.Time) {
-		if takenBack = g.scheduler.Review(now, &t.Segment, standard); takenBack {
-			t.done = make(chan struct{})
-		}
-	})
-	return takenBack
 }
 
 // recordDispute keeps any other gateway from listing, on workers' word, bytes that have failed a check here.

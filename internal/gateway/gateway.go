@@ -4,10 +4,8 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
-	mathrand "math/rand/v2"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -16,17 +14,14 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
-	"github.com/tombola-live/tombola/internal/gateway/payments"
 	"github.com/tombola-live/tombola/internal/gateway/readers"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
-	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -34,6 +29,8 @@ import (
 )
 
 type gateway struct {
+	fleetState
+
 	config  Config
 	network *identity.Network
 	id      *identity.Identity
@@ -55,15 +52,8 @@ type gateway struct {
 	survey       survey
 	troubles     ingest.Troubles
 	draining     atomic.Bool
-	// lag is how late the gateway is reading its messages, as a time.Duration.
-	lag atomic.Int64
 	// headroom is how many more channels would have been admitted at the last reading.
 	headroom atomic.Int64
-	// buyNow and lodgeNow hurry the next purchase and the next lodging.
-	buyNow, lodgeNow chan struct{}
-	// hasWorkers says that a worker is linked.
-	hasWorkers atomic.Bool
-	rollCall   rollCall
 	// ladders holds a broadcastLadder for each channel of the registry that has sent a segment here.
 	ladders sync.Map
 	// started holds the number of the last broadcast that each channel began here.
@@ -80,17 +70,6 @@ type gateway struct {
 	sendingAway atomic.Pointer[[]string]
 	// passingOn says that publishers should take their segments to a gateway that has workers.
 	passingOn atomic.Bool
-
-	// mu orders the events of the two state machines, and guards what follows it.
-	mu        sync.Mutex
-	scheduler *scheduler.Scheduler
-	payer     *payments.Payer
-	links     map[proof.Key]*workerLink
-	// verdicts counts those against each worker that the registry may not show yet.
-	verdicts map[proof.Key]int
-	// purchase and lodging are closed when the next purchase of books, and the next lodging of tickets, end.
-	purchase, lodging chan struct{}
-	reports           uint64
 }
 
 func open(config Config) (*gateway, error) {
@@ -117,12 +96,6 @@ func open(config Config) (*gateway, error) {
 		auth:      webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},
 		events:    webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
 		readers:   readers.New(),
-		buyNow:    make(chan struct{}, 1),
-		lodgeNow:  make(chan struct{}, 1),
-		lodging:   make(chan struct{}),
-		links:     map[proof.Key]*workerLink{},
-		verdicts:  map[proof.Key]int{},
-		purchase:  make(chan struct{}),
 	}
 	g.registry, g.playlists.Announce = registry.New(g.ledger), config.EventWebhook != ""
 	g.segmentStore = segmentstore.New(segmentstore.Config{
@@ -152,18 +125,10 @@ func (g *gateway) join(ctx context.Context) error {
 		return err
 	}
 	g.rules, g.startedAt = first.GetRules(), time.Now()
-	g.payer = payments.New(g.network.Key, g.incarnation.Signer, g.rules, secretRandom())
-	g.scheduler = scheduler.New(g.payer, secretRandom())
+	g.openFleet()
 	first.Workers = nil // Old convictions are no news.
 	g.apply(first)
 	return nil
-}
-
-// secretRandom returns a cryptographic generator with a secret seed.
-func secretRandom() mathrand.Source {
-	var seed [32]byte
-	rand.Read(seed[:])
-	return mathrand.NewChaCha8(seed)
 }
 
 // apply passes news from the ledger on. Bans take hold before the view that has them counts as fresh.
@@ -178,21 +143,7 @@ func (g *gateway) apply(update registry.Update) {
 		}
 		g.segmentStore.SetPeers(peers)
 	}
-	g.schedule(func(now time.Time) {
-		for _, w := range update.GetWorkers() {
-			m := g.member(proof.Key(w.GetKey()))
-			g.scheduler.Update(now, m)
-			if w.GetHeldUntil() > 0 { // The record changes again when the bond is forfeited, which is no news.
-				g.events.Convicted(m.Key, m.Operator, w.GetOverturned())
-			}
-		}
-		g.drainRetiredEngines(now)
-		for _, account := range update.GetAccounts() {
-			g.payer.Funded(account.GetName())
-		}
-		g.payer.Advance(now, ticket.Round(update.GetRound()))
-		g.scheduler.Fresh(update.FreshUntil)
-	})
+	g.updateFleet(update)
 }
 
 // trust classifies a peer on the link port.
@@ -206,20 +157,6 @@ func (g *gateway) trust(peer identity.Peer) transport.Trust {
 		return transport.Bonded
 	}
 	return transport.Unauthenticated
-}
-
-func (g *gateway) tick(ctx context.Context) {
-	// A link's messages take the lock one after another, so long waits for it add up.
-	var queued time.Duration
-	every(ctx, scheduler.TickEvery, func() {
-		asked := time.Now()
-		g.schedule(func(now time.Time) {
-			queued = min(max(queued+now.Sub(asked)-scheduler.TickEvery, 0), time.Second)
-			lag := max(queued, g.cores.Lag(now))
-			g.lag.Store(int64(lag))
-			g.scheduler.Tick(now, lag)
-		})
-	})
 }
 
 func every(ctx context.Context, period time.Duration, do func()) {

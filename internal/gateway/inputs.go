@@ -33,9 +33,7 @@ func (g *gateway) checkInput(t *transcoding, src *source) error {
 	// A fleet that shrinks later is overload, which passes, so it is no cause to end a broadcast.
 	var largest work.CPU
 	if !in.taken {
-		g.mu.Lock()
-		largest = g.scheduler.LargestCapacity()
-		g.mu.Unlock()
+		largest = g.largestCapacity()
 	}
 	err := checkPicture(basis, caps)
 	if err == nil && g.network.Engine == engine.FFmpeg {

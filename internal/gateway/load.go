@@ -36,9 +36,7 @@ type sampler struct {
 
 // sample waits for the scheduler's lock, which in overload can take longer than a reading should.
 func (s *sampler) sample(g *gateway) {
-	g.mu.Lock()
-	fleet := g.scheduler.Fleet()
-	g.mu.Unlock()
+	fleet := g.fleetLoad()
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	fleet.Waiting += s.fleet.Waiting

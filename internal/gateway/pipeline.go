@@ -100,7 +100,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 		return ingest.Result{}, err
 	}
 	if !entry.Gap() {
-		g.schedule(func(time.Time) { g.scheduler.Listed(&t.Segment) })
+		g.listed(t)
 	}
 	r := result(&entry, channel, renditions)
 	if r.Gap || r.Partial && len(t.Outputs) < len(t.Ladder) {

@@ -60,7 +60,7 @@ func Run(ctx context.Context, config Config) error {
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
-	for _, loop := range []func(context.Context){g.tick, g.buy, g.report, g.lodge, g.countSilence, g.events.Run, g.announceEnds} {
+	for _, loop := range append(g.fleetLoops(), g.countSilence, g.events.Run, g.announceEnds) {
 		core.Go(func() error { loop(life); return nil })
 	}
 	core.Go(func() error { return g.registry.Follow(life, g.apply) })

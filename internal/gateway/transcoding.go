@@ -88,15 +88,6 @@ func (t *transcoding) mostBytes(src *source) (bytes int) {
 	return bytes
 }
 
-// start hands a segment to the scheduler.
-func (g *gateway) start(t *transcoding) {
-	var trailer *segment.Trailer
-	if t.source != nil {
-		trailer = &t.source.Trailer
-	}
-	g.schedule(func(now time.Time) { g.scheduler.Submit(now, &t.Segment, t.input, trailer) })
-}
-
 // follow passes a source on to its workers as it comes, up to its trailer. If there is no good trailer, it closes the segment.
 func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment) (err error) {
 	defer func() {
@@ -128,10 +119,7 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 		case next.Ms > proof.MaxDurationMs:
 			return fmt.Errorf("%w segment: it has gone on past %d ms", ingest.ErrMalformed, proof.MaxDurationMs)
 		case len(next.Data) > len(t.input.Data):
-			g.schedule(func(now time.Time) {
-				t.input = next.Prefix
-				g.scheduler.Input(now, &t.Segment, t.input)
-			})
+			g.feed(t, next.Prefix)
 		}
 		due := slices.MaxFunc([]time.Time{t.began.Add(milliseconds(next.Ms) + senderSlack), excusedUntil}, time.Time.Compare)
 		behind.Reset(time.Until(due))
@@ -162,14 +150,6 @@ func (g *gateway) admitExtra(ctx context.Context, t *transcoding, src *source) (
 	return func() {}
 }
 
-func (g *gateway) end(t *transcoding, src *source, wanted bool) {
-	g.schedule(func(now time.Time) {
-		// If sound came first, the picture was not known until now.
-		t.input, t.source, t.Width, t.Height = src.whole, src, src.expect.Info.Picture.Width, src.expect.Info.Picture.Height
-		g.scheduler.End(now, &t.Segment, src.whole, &src.Trailer, wanted)
-	})
-}
-
 // closeEarly ends a segment that will not be listed, with a statement of the gateway's own for what its
 // workers have had. They sign for that, are sampled as usual, and are paid its price.
 func (g *gateway) closeEarly(t *transcoding) {
@@ -177,14 +157,10 @@ func (g *gateway) closeEarly(t *transcoding) {
 	whole.Ms = max(whole.Ms, 1)
 	src, err := g.signSource(t.Header, whole, segment.Trailer{Source: proof.Source{DurationMs: whole.Ms, Frames: whole.Frames}, Ingested: time.Now()})
 	if err != nil {
-		g.schedule(func(now time.Time) { g.scheduler.Damaged(now, &t.Segment) })
+		g.damaged(t)
 		return
 	}
 	g.end(t, src, false)
-}
-
-func (g *gateway) abandon(t *transcoding) {
-	g.schedule(func(now time.Time) { g.scheduler.Abandon(now, &t.Segment) })
 }
 
 // awaitOutputs returns once the scheduler is done. It abandons the jobs if this gateway cannot list them while others could.
@@ -201,31 +177,5 @@ func (g *gateway) awaitOutputs(t *transcoding) (abandoned bool) {
 				g.abandon(t)
 			}
 		}
-	}
-}
-
-// schedule runs an event under the lock, and carries out the scheduler's actions. Messages are only queued under
-// the lock, which keeps them in order. They are encrypted and written after it.
-func (g *gateway) schedule(event func(now time.Time)) {
-	var sends [8]scheduler.Send
-	g.mu.Lock()
-	event(time.Now())
-	actions := g.scheduler.Take(scheduler.Actions{Sends: sends[:0]})
-	for _, send := range actions.Sends {
-		send.Link.(*workerLink).HoldUntil(send.Expiry, send.Kind, send.Head, send.Payload)
-	}
-	g.mu.Unlock()
-
-	for _, seg := range actions.Done {
-		close(seg.Owner.(*transcoding).done)
-	}
-	for _, send := range actions.Sends {
-		send.Link.(*workerLink).Flush()
-	}
-	for _, seg := range actions.Disputed {
-		go g.recordDispute(seg)
-	}
-	for _, link := range actions.Aborts {
-		link.(*workerLink).Abort()
 	}
 }
