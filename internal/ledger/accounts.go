@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"bytes"
 	"context"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
@@ -51,11 +52,19 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 		Name: r.Name, Account: r.Account, Delegation: r.Delegation, StreamKeyHash: r.StreamKeyHash, Ladder: r.Ladder,
 		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}), Settings: r.Settings,
 	}
-	return change[*pb.Channel](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
+	created, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
+	if err != nil {
+		return nil, err
+	}
+	return s.withPassphrase(created), nil
 }
 
 func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
-	return change[*pb.Channel](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
+	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
+	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
+		c = s.withPassphrase(c)
+	}
+	return c, err
 }
 
 func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (*pb.ListChannelsResponse, error) {
@@ -70,9 +79,9 @@ func (s *service) ListChannels(ctx context.Context, r *pb.ListChannelsRequest) (
 		}
 		a := reply.Activities[i]
 		a.Broadcast, a.OnAir, a.NextPosition, a.Gaps = summary.Broadcast, summary.OnAir, uint64(summary.Next), summary.Gaps
-		if r.Usage {
-			for _, u := range usage.ByHour() {
-				a.Usage = append(a.Usage, &pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price})
+		for _, u := range usage.ByHour() {
+			if a.Latest = (&pb.Activity_Usage{Hour: u.Hour, Ms: u.Ms, Price: u.Price}); r.Usage {
+				a.Usage = append(a.Usage, a.Latest)
 			}
 		}
 	}

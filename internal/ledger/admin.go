@@ -15,6 +15,9 @@ func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.Inspec
 
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	reply := &pb.GetNodeResponse{Name: s.name, Round: s.machine.Stats().Round}
+	if disk := s.disk.Load(); disk != nil {
+		reply.DiskFreeBytes, reply.DiskTotalBytes = disk.AvailBytes, disk.TotalBytes
+	}
 	for _, peer := range s.port.Seen() {
 		reply.Seen = append(reply.Seen, &pb.Holder{Role: peer.Role.String(), Name: peer.Name})
 	}

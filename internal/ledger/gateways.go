@@ -22,7 +22,13 @@ func (s *service) StartRun(ctx context.Context, r *pb.StartRunRequest) (*pb.Star
 }
 
 func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse, error) {
-	return current(ctx, s, func() (*pb.SyncResponse, error) { return s.machine.Sync(r) })
+	reply, err := current(ctx, s, func() (*pb.SyncResponse, error) { return s.machine.Sync(r) })
+	if err == nil && peerOf(ctx).Role == proof.RoleGateway {
+		for i, c := range reply.Channels {
+			reply.Channels[i] = s.withPassphrase(c)
+		}
+	}
+	return reply, err
 }
 
 func (s *service) BuyBooks(ctx context.Context, r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {

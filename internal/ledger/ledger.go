@@ -67,6 +67,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return node.Run(ctx)
 	})
 	tasks.Go(func() error { return playlists.Run(ctx) })
+	go s.watchDisk(ctx, cfg.Dir)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
 			node.Protocol(), playlists.Protocol(), playlists.InspectProtocol())

@@ -12,6 +12,12 @@ var (
 	booksGauge = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_ledger_books", Help: "Books in escrow, and settled ones that are still remembered.",
 	})
+	diskFreeGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_ledger_disk_free_bytes", Help: "Space left on the file system that holds the node's folder.",
+	})
+	diskTotalGauge = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_ledger_disk_total_bytes", Help: "The size of that file system.",
+	})
 	callsTotal = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "tombola_ledger_calls_total", Help: "API calls that this node answered.",
 	}, []string{"method", "code"})

@@ -3,7 +3,9 @@ package ledger
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
@@ -26,6 +28,7 @@ type service struct {
 	playlists *playlink.Server
 	port      *transport.Server
 	voids     voidWait
+	disk      atomic.Pointer[vfs.DiskUsage]
 	// fundings holds locks that invoices share by their hash.
 	fundings [256]sync.Mutex
 }

@@ -26,7 +26,9 @@ type CreateAccountRequest struct {
 	Name  string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
 	Owner []byte                 `protobuf:"bytes,2,opt,name=owner,proto3" json:"owner,omitempty"`
 	// 0 means the default.
-	RateCap       uint32 `protobuf:"varint,3,opt,name=rate_cap,json=rateCap,proto3" json:"rate_cap,omitempty"`
+	RateCap uint32 `protobuf:"varint,3,opt,name=rate_cap,json=rateCap,proto3" json:"rate_cap,omitempty"`
+	// At most 32 random bytes. With one, an account that exists is refused unless this request made it.
+	Nonce         []byte `protobuf:"bytes,4,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -80,6 +82,13 @@ func (x *CreateAccountRequest) GetRateCap() uint32 {
 		return x.RateCap
 	}
 	return 0
+}
+
+func (x *CreateAccountRequest) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
 }
 
 type FundAccountRequest struct {
@@ -505,8 +514,10 @@ type CreateChannelRequest struct {
 	Delegation    []byte                 `protobuf:"bytes,3,opt,name=delegation,proto3" json:"delegation,omitempty"`
 	StreamKeyHash []byte                 `protobuf:"bytes,4,opt,name=stream_key_hash,json=streamKeyHash,proto3" json:"stream_key_hash,omitempty"`
 	// Empty means the default ladder.
-	Ladder        []*Profile       `protobuf:"bytes,5,rep,name=ladder,proto3" json:"ladder,omitempty"`
-	Settings      *ChannelSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	Ladder   []*Profile       `protobuf:"bytes,5,rep,name=ladder,proto3" json:"ladder,omitempty"`
+	Settings *ChannelSettings `protobuf:"bytes,6,opt,name=settings,proto3" json:"settings,omitempty"`
+	// As in UpdateChannelRequest.
+	AsTenant      bool `protobuf:"varint,7,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -583,6 +594,13 @@ func (x *CreateChannelRequest) GetSettings() *ChannelSettings {
 	return nil
 }
 
+func (x *CreateChannelRequest) GetAsTenant() bool {
+	if x != nil {
+		return x.AsTenant
+	}
+	return false
+}
+
 // Empty fields stay as they are.
 type UpdateChannelRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -595,8 +613,11 @@ type UpdateChannelRequest struct {
 	// Only the admin may set it.
 	Suspended *bool `protobuf:"varint,6,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
 	// End the broadcast that is on air.
-	End           bool `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
-	Delete        bool `protobuf:"varint,8,opt,name=delete,proto3" json:"delete,omitempty"`
+	End    bool `protobuf:"varint,7,opt,name=end,proto3" json:"end,omitempty"`
+	Delete bool `protobuf:"varint,8,opt,name=delete,proto3" json:"delete,omitempty"`
+	// The request is a platform's customer's. Whatever the key, it must keep to the channel's limits, and sets none.
+	// Its ladder may be as large as the default one with 1080p added, or as the one that the admin set.
+	AsTenant      bool `protobuf:"varint,9,opt,name=as_tenant,json=asTenant,proto3" json:"as_tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -683,6 +704,13 @@ func (x *UpdateChannelRequest) GetEnd() bool {
 func (x *UpdateChannelRequest) GetDelete() bool {
 	if x != nil {
 		return x.Delete
+	}
+	return false
+}
+
+func (x *UpdateChannelRequest) GetAsTenant() bool {
+	if x != nil {
+		return x.AsTenant
 	}
 	return false
 }
@@ -850,8 +878,10 @@ type Activity struct {
 	Usage []*Activity_Usage `protobuf:"bytes,5,rep,name=usage,proto3" json:"usage,omitempty"`
 	// Its account is suspended.
 	AccountSuspended bool `protobuf:"varint,6,opt,name=account_suspended,json=accountSuspended,proto3" json:"account_suspended,omitempty"`
-	unknownFields    protoimpl.UnknownFields
-	sizeCache        protoimpl.SizeCache
+	// Its newest hour on air, whose price over its ms is what it spends.
+	Latest        *Activity_Usage `protobuf:"bytes,7,opt,name=latest,proto3" json:"latest,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Activity) Reset() {
@@ -924,6 +954,13 @@ func (x *Activity) GetAccountSuspended() bool {
 		return x.AccountSuspended
 	}
 	return false
+}
+
+func (x *Activity) GetLatest() *Activity_Usage {
+	if x != nil {
+		return x.Latest
+	}
+	return nil
 }
 
 type CreateOperatorRequest struct {
@@ -1087,7 +1124,21 @@ type GetOperatorResponse struct {
 	Operator *Operator              `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
 	Workers  []*Worker              `protobuf:"bytes,2,rep,name=workers,proto3" json:"workers,omitempty"`
 	// As in PollResponse.
-	Engines       []*Engine `protobuf:"bytes,3,rep,name=engines,proto3" json:"engines,omitempty"`
+	Engines []*Engine `protobuf:"bytes,3,rep,name=engines,proto3" json:"engines,omitempty"`
+	Rules   *Rules    `protobuf:"bytes,4,opt,name=rules,proto3" json:"rules,omitempty"`
+	// The newest round, and when it was drawn. A later one comes no sooner than round_ms after the one before.
+	Round       uint64 `protobuf:"varint,5,opt,name=round,proto3" json:"round,omitempty"`
+	RoundUnixMs int64  `protobuf:"varint,6,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
+	// Of its workers, oldest first.
+	Convictions []*Conviction `protobuf:"bytes,7,rep,name=convictions,proto3" json:"convictions,omitempty"`
+	// Its last 92 days on which anything happened, oldest first.
+	Days []*Day `protobuf:"bytes,8,rep,name=days,proto3" json:"days,omitempty"`
+	// Its withdrawals and retired workers' bonds, in the order in which they unlock.
+	Unlocking []*Unlocking `protobuf:"bytes,9,rep,name=unlocking,proto3" json:"unlocking,omitempty"`
+	// As in InspectResponse.
+	WithdrawalsHeld bool `protobuf:"varint,10,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
+	// How many active workers the network has at each rate, lowest first.
+	Rates         []*RateCount `protobuf:"bytes,11,rep,name=rates,proto3" json:"rates,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1143,6 +1194,175 @@ func (x *GetOperatorResponse) GetEngines() []*Engine {
 	return nil
 }
 
+func (x *GetOperatorResponse) GetRules() *Rules {
+	if x != nil {
+		return x.Rules
+	}
+	return nil
+}
+
+func (x *GetOperatorResponse) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *GetOperatorResponse) GetRoundUnixMs() int64 {
+	if x != nil {
+		return x.RoundUnixMs
+	}
+	return 0
+}
+
+func (x *GetOperatorResponse) GetConvictions() []*Conviction {
+	if x != nil {
+		return x.Convictions
+	}
+	return nil
+}
+
+func (x *GetOperatorResponse) GetDays() []*Day {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
+func (x *GetOperatorResponse) GetUnlocking() []*Unlocking {
+	if x != nil {
+		return x.Unlocking
+	}
+	return nil
+}
+
+func (x *GetOperatorResponse) GetWithdrawalsHeld() bool {
+	if x != nil {
+		return x.WithdrawalsHeld
+	}
+	return false
+}
+
+func (x *GetOperatorResponse) GetRates() []*RateCount {
+	if x != nil {
+		return x.Rates
+	}
+	return nil
+}
+
+type Unlocking struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Round  uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Amount uint64                 `protobuf:"varint,2,opt,name=amount,proto3" json:"amount,omitempty"`
+	// Set if it is a worker's bond, which goes to the balance.
+	Worker        []byte `protobuf:"bytes,3,opt,name=worker,proto3" json:"worker,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Unlocking) Reset() {
+	*x = Unlocking{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Unlocking) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Unlocking) ProtoMessage() {}
+
+func (x *Unlocking) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Unlocking.ProtoReflect.Descriptor instead.
+func (*Unlocking) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Unlocking) GetRound() uint64 {
+	if x != nil {
+		return x.Round
+	}
+	return 0
+}
+
+func (x *Unlocking) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Unlocking) GetWorker() []byte {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+type RateCount struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Rate          uint32                 `protobuf:"varint,1,opt,name=rate,proto3" json:"rate,omitempty"`
+	Workers       uint32                 `protobuf:"varint,2,opt,name=workers,proto3" json:"workers,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RateCount) Reset() {
+	*x = RateCount{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RateCount) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RateCount) ProtoMessage() {}
+
+func (x *RateCount) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RateCount.ProtoReflect.Descriptor instead.
+func (*RateCount) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
+}
+
+func (x *RateCount) GetRate() uint32 {
+	if x != nil {
+		return x.Rate
+	}
+	return 0
+}
+
+func (x *RateCount) GetWorkers() uint32 {
+	if x != nil {
+		return x.Workers
+	}
+	return 0
+}
+
 type WithdrawEarningsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	RequestId     string                 `protobuf:"bytes,1,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
@@ -1154,7 +1374,7 @@ type WithdrawEarningsRequest struct {
 
 func (x *WithdrawEarningsRequest) Reset() {
 	*x = WithdrawEarningsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1166,7 +1386,7 @@ func (x *WithdrawEarningsRequest) String() string {
 func (*WithdrawEarningsRequest) ProtoMessage() {}
 
 func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[17]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1179,7 +1399,7 @@ func (x *WithdrawEarningsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use WithdrawEarningsRequest.ProtoReflect.Descriptor instead.
 func (*WithdrawEarningsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{17}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
 }
 
 func (x *WithdrawEarningsRequest) GetRequestId() string {
@@ -1218,7 +1438,7 @@ type JoinWorkerRequest struct {
 
 func (x *JoinWorkerRequest) Reset() {
 	*x = JoinWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1230,7 +1450,7 @@ func (x *JoinWorkerRequest) String() string {
 func (*JoinWorkerRequest) ProtoMessage() {}
 
 func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[18]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1243,7 +1463,7 @@ func (x *JoinWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use JoinWorkerRequest.ProtoReflect.Descriptor instead.
 func (*JoinWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{18}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
 }
 
 func (x *JoinWorkerRequest) GetRequestId() string {
@@ -1290,7 +1510,7 @@ type RetireWorkerRequest struct {
 
 func (x *RetireWorkerRequest) Reset() {
 	*x = RetireWorkerRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1302,7 +1522,7 @@ func (x *RetireWorkerRequest) String() string {
 func (*RetireWorkerRequest) ProtoMessage() {}
 
 func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[19]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1315,7 +1535,7 @@ func (x *RetireWorkerRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireWorkerRequest.ProtoReflect.Descriptor instead.
 func (*RetireWorkerRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{19}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
 }
 
 func (x *RetireWorkerRequest) GetWorker() []byte {
@@ -1335,7 +1555,7 @@ type PollRequest struct {
 
 func (x *PollRequest) Reset() {
 	*x = PollRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1347,7 +1567,7 @@ func (x *PollRequest) String() string {
 func (*PollRequest) ProtoMessage() {}
 
 func (x *PollRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[20]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1360,7 +1580,7 @@ func (x *PollRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollRequest.ProtoReflect.Descriptor instead.
 func (*PollRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{20}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
 }
 
 func (x *PollRequest) GetDrawsFrom() uint64 {
@@ -1382,14 +1602,16 @@ type PollResponse struct {
 	// The gateways to dial: a worker's share, or all of them for a referee.
 	Gateways []*Gateway `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// All that are live, by id.
-	Engines       []*Engine `protobuf:"bytes,6,rep,name=engines,proto3" json:"engines,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Engines []*Engine `protobuf:"bytes,6,rep,name=engines,proto3" json:"engines,omitempty"`
+	// For a referee, the ids of the convictions whose bonds are held.
+	HeldConvictions [][]byte `protobuf:"bytes,7,rep,name=held_convictions,json=heldConvictions,proto3" json:"held_convictions,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
 }
 
 func (x *PollResponse) Reset() {
 	*x = PollResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1401,7 +1623,7 @@ func (x *PollResponse) String() string {
 func (*PollResponse) ProtoMessage() {}
 
 func (x *PollResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[21]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1414,7 +1636,7 @@ func (x *PollResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use PollResponse.ProtoReflect.Descriptor instead.
 func (*PollResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{21}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
 }
 
 func (x *PollResponse) GetRules() *Rules {
@@ -1459,6 +1681,13 @@ func (x *PollResponse) GetEngines() []*Engine {
 	return nil
 }
 
+func (x *PollResponse) GetHeldConvictions() [][]byte {
+	if x != nil {
+		return x.HeldConvictions
+	}
+	return nil
+}
+
 type RedeemRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Ticket statement.
@@ -1469,7 +1698,7 @@ type RedeemRequest struct {
 
 func (x *RedeemRequest) Reset() {
 	*x = RedeemRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1481,7 +1710,7 @@ func (x *RedeemRequest) String() string {
 func (*RedeemRequest) ProtoMessage() {}
 
 func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[22]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1494,7 +1723,7 @@ func (x *RedeemRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedeemRequest.ProtoReflect.Descriptor instead.
 func (*RedeemRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{22}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
 }
 
 func (x *RedeemRequest) GetTicket() []byte {
@@ -1518,7 +1747,7 @@ type ConvictRequest struct {
 
 func (x *ConvictRequest) Reset() {
 	*x = ConvictRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1530,7 +1759,7 @@ func (x *ConvictRequest) String() string {
 func (*ConvictRequest) ProtoMessage() {}
 
 func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[23]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1543,7 +1772,7 @@ func (x *ConvictRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ConvictRequest.ProtoReflect.Descriptor instead.
 func (*ConvictRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{23}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
 }
 
 func (x *ConvictRequest) GetReceipt() []byte {
@@ -1577,7 +1806,7 @@ type OverturnRequest struct {
 
 func (x *OverturnRequest) Reset() {
 	*x = OverturnRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1589,7 +1818,7 @@ func (x *OverturnRequest) String() string {
 func (*OverturnRequest) ProtoMessage() {}
 
 func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[24]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1602,7 +1831,7 @@ func (x *OverturnRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OverturnRequest.ProtoReflect.Descriptor instead.
 func (*OverturnRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{24}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
 }
 
 func (x *OverturnRequest) GetId() []byte {
@@ -1621,13 +1850,15 @@ type StartRunRequest struct {
 	RtmpPort      uint32 `protobuf:"varint,40,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
 	SrtPort       uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
 	RtmpsPort     uint32 `protobuf:"varint,42,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
+	IngestHost    string `protobuf:"bytes,43,opt,name=ingest_host,json=ingestHost,proto3" json:"ingest_host,omitempty"`
+	CdnUrl        string `protobuf:"bytes,44,opt,name=cdn_url,json=cdnUrl,proto3" json:"cdn_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1639,7 +1870,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[25]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1652,7 +1883,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{25}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -1697,6 +1928,20 @@ func (x *StartRunRequest) GetRtmpsPort() uint32 {
 	return 0
 }
 
+func (x *StartRunRequest) GetIngestHost() string {
+	if x != nil {
+		return x.IngestHost
+	}
+	return ""
+}
+
+func (x *StartRunRequest) GetCdnUrl() string {
+	if x != nil {
+		return x.CdnUrl
+	}
+	return ""
+}
+
 type StartRunResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Certificate statement for the run key.
@@ -1707,7 +1952,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1719,7 +1964,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[26]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1732,7 +1977,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{26}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -1754,7 +1999,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1766,7 +2011,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1779,7 +2024,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -1810,15 +2055,17 @@ type SyncResponse struct {
 	Workers  []*Worker  `protobuf:"bytes,7,rep,name=workers,proto3" json:"workers,omitempty"`
 	Gateways []*Gateway `protobuf:"bytes,8,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// Retired ones too.
-	Engines       []*Engine `protobuf:"bytes,9,rep,name=engines,proto3" json:"engines,omitempty"`
-	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Engines []*Engine `protobuf:"bytes,9,rep,name=engines,proto3" json:"engines,omitempty"`
+	// When the ledger was last restored from a backup, in ms since 1970, or 0. It differs even between two restores of one backup.
+	RestoredUnixMs int64     `protobuf:"varint,10,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
+	Revoked        []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1830,7 +2077,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1843,7 +2090,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -1909,6 +2156,13 @@ func (x *SyncResponse) GetEngines() []*Engine {
 	return nil
 }
 
+func (x *SyncResponse) GetRestoredUnixMs() int64 {
+	if x != nil {
+		return x.RestoredUnixMs
+	}
+	return 0
+}
+
 func (x *SyncResponse) GetRevoked() []*Holder {
 	if x != nil {
 		return x.Revoked
@@ -1927,7 +2181,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1939,7 +2193,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1952,7 +2206,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -1979,7 +2233,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1991,7 +2245,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2004,7 +2258,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -2027,7 +2281,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2039,7 +2293,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2052,7 +2306,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -2094,7 +2348,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2106,7 +2360,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2119,7 +2373,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -2144,7 +2398,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2156,7 +2410,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2169,27 +2423,28 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 type ReportRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Run   []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
 	// Starts at 1 and rises with each new report of a run.
-	// The passes of one that is not newer are not counted again.
+	// The passes and tallies of one that is not newer are not counted again.
 	Sequence uint64                  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Voids    []*ReportRequest_Voids  `protobuf:"bytes,3,rep,name=voids,proto3" json:"voids,omitempty"`
 	Passed   []*ReportRequest_Passed `protobuf:"bytes,4,rep,name=passed,proto3" json:"passed,omitempty"`
 	// The first round for which a later report may have voids, or 0. The leader puts
 	// that round off for up to 20 s, while the gateway goes on reporting.
-	Unsettled     uint64 `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Unsettled     uint64                       `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Tallies       []*ReportRequest_WorkerTally `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2201,7 +2456,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2214,7 +2469,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -2252,6 +2507,13 @@ func (x *ReportRequest) GetUnsettled() uint64 {
 	return 0
 }
 
+func (x *ReportRequest) GetTallies() []*ReportRequest_WorkerTally {
+	if x != nil {
+		return x.Tallies
+	}
+	return nil
+}
+
 type ReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Books whose voids were refused because they had been drawn.
@@ -2264,7 +2526,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2276,7 +2538,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2289,7 +2551,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -2316,7 +2578,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2328,7 +2590,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2341,7 +2603,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -2375,7 +2637,13 @@ type InspectResponse struct {
 	Funded uint64 `protobuf:"varint,11,opt,name=funded,proto3" json:"funded,omitempty"`
 	Burnt  uint64 `protobuf:"varint,12,opt,name=burnt,proto3" json:"burnt,omitempty"`
 	// Live and retired, by id.
-	Engines       []*Engine `protobuf:"bytes,13,rep,name=engines,proto3" json:"engines,omitempty"`
+	Engines []*Engine `protobuf:"bytes,13,rep,name=engines,proto3" json:"engines,omitempty"`
+	// As in SyncResponse.
+	RestoredUnixMs int64 `protobuf:"varint,14,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
+	// The ledger was restored, and the admin has not released withdrawals since.
+	WithdrawalsHeld bool `protobuf:"varint,15,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
+	// When round was drawn.
+	RoundUnixMs   int64     `protobuf:"varint,16,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
 	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2383,7 +2651,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2395,7 +2663,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2408,7 +2676,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -2502,6 +2770,27 @@ func (x *InspectResponse) GetEngines() []*Engine {
 	return nil
 }
 
+func (x *InspectResponse) GetRestoredUnixMs() int64 {
+	if x != nil {
+		return x.RestoredUnixMs
+	}
+	return 0
+}
+
+func (x *InspectResponse) GetWithdrawalsHeld() bool {
+	if x != nil {
+		return x.WithdrawalsHeld
+	}
+	return false
+}
+
+func (x *InspectResponse) GetRoundUnixMs() int64 {
+	if x != nil {
+		return x.RoundUnixMs
+	}
+	return 0
+}
+
 func (x *InspectResponse) GetRevoked() []*Holder {
 	if x != nil {
 		return x.Revoked
@@ -2521,7 +2810,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2533,7 +2822,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2546,7 +2835,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -2580,7 +2869,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2592,7 +2881,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2605,7 +2894,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -2635,7 +2924,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2647,7 +2936,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2660,7 +2949,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *Member) GetName() string {
@@ -2686,7 +2975,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2698,7 +2987,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2711,7 +3000,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -2729,7 +3018,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2741,7 +3030,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2754,7 +3043,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 type RemoveMemberRequest struct {
@@ -2766,7 +3055,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2778,7 +3067,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2791,7 +3080,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -2809,7 +3098,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2821,7 +3110,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2834,7 +3123,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 type BackupResponse struct {
@@ -2846,7 +3135,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2858,7 +3147,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2871,7 +3160,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -2879,6 +3168,414 @@ func (x *BackupResponse) GetBackup() []byte {
 		return x.Backup
 	}
 	return nil
+}
+
+// A Change is a line of a ledger node's change log: something that a restore must not undo.
+type Change struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The restore that it came after, as in SyncResponse. Serials count from 1 after each.
+	RestoredUnixMs int64  `protobuf:"varint,1,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
+	Serial         uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// In RFC 3339, by the leader's clock.
+	Time string `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
+	// Types that are valid to be assigned to Change:
+	//
+	//	*Change_CreateAccount
+	//	*Change_CreateOperator
+	//	*Change_FundAccount
+	//	*Change_FundOperator
+	//	*Change_WithdrawFunds
+	//	*Change_WithdrawEarnings
+	//	*Change_Payout_
+	//	*Change_Revoke
+	//	*Change_UpdateAccount
+	//	*Change_UpdateChannel
+	Change        isChange_Change `protobuf_oneof:"change"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change) Reset() {
+	*x = Change{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change) ProtoMessage() {}
+
+func (x *Change) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change.ProtoReflect.Descriptor instead.
+func (*Change) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+}
+
+func (x *Change) GetRestoredUnixMs() int64 {
+	if x != nil {
+		return x.RestoredUnixMs
+	}
+	return 0
+}
+
+func (x *Change) GetSerial() uint64 {
+	if x != nil {
+		return x.Serial
+	}
+	return 0
+}
+
+func (x *Change) GetTime() string {
+	if x != nil {
+		return x.Time
+	}
+	return ""
+}
+
+func (x *Change) GetChange() isChange_Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+func (x *Change) GetCreateAccount() *CreateAccountRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_CreateAccount); ok {
+			return x.CreateAccount
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetCreateOperator() *CreateOperatorRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_CreateOperator); ok {
+			return x.CreateOperator
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetFundAccount() *FundAccountRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_FundAccount); ok {
+			return x.FundAccount
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetFundOperator() *FundOperatorRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_FundOperator); ok {
+			return x.FundOperator
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetWithdrawFunds() *WithdrawFundsRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_WithdrawFunds); ok {
+			return x.WithdrawFunds
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetWithdrawEarnings() *WithdrawEarningsRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_WithdrawEarnings); ok {
+			return x.WithdrawEarnings
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetPayout() *Change_Payout {
+	if x != nil {
+		if x, ok := x.Change.(*Change_Payout_); ok {
+			return x.Payout
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetRevoke() *Holder {
+	if x != nil {
+		if x, ok := x.Change.(*Change_Revoke); ok {
+			return x.Revoke
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetUpdateAccount() *UpdateAccountRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_UpdateAccount); ok {
+			return x.UpdateAccount
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetUpdateChannel() *UpdateChannelRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_UpdateChannel); ok {
+			return x.UpdateChannel
+		}
+	}
+	return nil
+}
+
+type isChange_Change interface {
+	isChange_Change()
+}
+
+type Change_CreateAccount struct {
+	CreateAccount *CreateAccountRequest `protobuf:"bytes,4,opt,name=create_account,json=createAccount,proto3,oneof"`
+}
+
+type Change_CreateOperator struct {
+	CreateOperator *CreateOperatorRequest `protobuf:"bytes,5,opt,name=create_operator,json=createOperator,proto3,oneof"`
+}
+
+type Change_FundAccount struct {
+	FundAccount *FundAccountRequest `protobuf:"bytes,6,opt,name=fund_account,json=fundAccount,proto3,oneof"`
+}
+
+type Change_FundOperator struct {
+	FundOperator *FundOperatorRequest `protobuf:"bytes,7,opt,name=fund_operator,json=fundOperator,proto3,oneof"`
+}
+
+type Change_WithdrawFunds struct {
+	WithdrawFunds *WithdrawFundsRequest `protobuf:"bytes,8,opt,name=withdraw_funds,json=withdrawFunds,proto3,oneof"`
+}
+
+type Change_WithdrawEarnings struct {
+	WithdrawEarnings *WithdrawEarningsRequest `protobuf:"bytes,9,opt,name=withdraw_earnings,json=withdrawEarnings,proto3,oneof"`
+}
+
+type Change_Payout_ struct {
+	Payout *Change_Payout `protobuf:"bytes,10,opt,name=payout,proto3,oneof"`
+}
+
+type Change_Revoke struct {
+	Revoke *Holder `protobuf:"bytes,11,opt,name=revoke,proto3,oneof"`
+}
+
+type Change_UpdateAccount struct {
+	UpdateAccount *UpdateAccountRequest `protobuf:"bytes,12,opt,name=update_account,json=updateAccount,proto3,oneof"`
+}
+
+type Change_UpdateChannel struct {
+	// Only what it did to the stream key, the suspension, or the channel's existence.
+	UpdateChannel *UpdateChannelRequest `protobuf:"bytes,13,opt,name=update_channel,json=updateChannel,proto3,oneof"`
+}
+
+func (*Change_CreateAccount) isChange_Change() {}
+
+func (*Change_CreateOperator) isChange_Change() {}
+
+func (*Change_FundAccount) isChange_Change() {}
+
+func (*Change_FundOperator) isChange_Change() {}
+
+func (*Change_WithdrawFunds) isChange_Change() {}
+
+func (*Change_WithdrawEarnings) isChange_Change() {}
+
+func (*Change_Payout_) isChange_Change() {}
+
+func (*Change_Revoke) isChange_Change() {}
+
+func (*Change_UpdateAccount) isChange_Change() {}
+
+func (*Change_UpdateChannel) isChange_Change() {}
+
+type RedoRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedoRequest) Reset() {
+	*x = RedoRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedoRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedoRequest) ProtoMessage() {}
+
+func (x *RedoRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
+func (*RedoRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+}
+
+func (x *RedoRequest) GetChange() *Change {
+	if x != nil {
+		return x.Change
+	}
+	return nil
+}
+
+type RedoResponse struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// False if the ledger had the change already.
+	Redone bool `protobuf:"varint,1,opt,name=redone,proto3" json:"redone,omitempty"`
+	// How much of a withdrawal the restored balance could not cover.
+	Short         uint64 `protobuf:"varint,2,opt,name=short,proto3" json:"short,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedoResponse) Reset() {
+	*x = RedoResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedoResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedoResponse) ProtoMessage() {}
+
+func (x *RedoResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
+func (*RedoResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+}
+
+func (x *RedoResponse) GetRedone() bool {
+	if x != nil {
+		return x.Redone
+	}
+	return false
+}
+
+func (x *RedoResponse) GetShort() uint64 {
+	if x != nil {
+		return x.Short
+	}
+	return 0
+}
+
+type ReleaseWithdrawalsRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseWithdrawalsRequest) Reset() {
+	*x = ReleaseWithdrawalsRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseWithdrawalsRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
+
+func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
+func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+}
+
+type ReleaseWithdrawalsResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReleaseWithdrawalsResponse) Reset() {
+	*x = ReleaseWithdrawalsResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReleaseWithdrawalsResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
+
+func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
+func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 type GetNodeRequest struct {
@@ -2889,7 +3586,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2901,7 +3598,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2914,7 +3611,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 type GetNodeResponse struct {
@@ -2924,14 +3621,17 @@ type GetNodeResponse struct {
 	// The newest round that this node has applied.
 	Round uint64 `protobuf:"varint,3,opt,name=round,proto3" json:"round,omitempty"`
 	// Those who have connected to this node since it started.
-	Seen          []*Holder `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
+	Seen []*Holder `protobuf:"bytes,4,rep,name=seen,proto3" json:"seen,omitempty"`
+	// Of the file system that holds its folder.
+	DiskFreeBytes  uint64 `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
+	DiskTotalBytes uint64 `protobuf:"varint,6,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
+	unknownFields  protoimpl.UnknownFields
+	sizeCache      protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2943,7 +3643,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2956,7 +3656,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -2987,6 +3687,20 @@ func (x *GetNodeResponse) GetSeen() []*Holder {
 	return nil
 }
 
+func (x *GetNodeResponse) GetDiskFreeBytes() uint64 {
+	if x != nil {
+		return x.DiskFreeBytes
+	}
+	return 0
+}
+
+func (x *GetNodeResponse) GetDiskTotalBytes() uint64 {
+	if x != nil {
+		return x.DiskTotalBytes
+	}
+	return 0
+}
+
 type Activity_Usage struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// Hours since 1970. 0 holds the sum of those that are no longer kept apart.
@@ -3000,7 +3714,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3012,7 +3726,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3067,7 +3781,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3079,7 +3793,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3092,7 +3806,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -3151,7 +3865,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3163,7 +3877,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3176,7 +3890,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -3211,7 +3925,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3223,7 +3937,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3236,7 +3950,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -3264,7 +3978,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3276,7 +3990,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3289,7 +4003,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -3302,6 +4016,120 @@ func (x *ReportRequest_Passed) GetWorker() []byte {
 func (x *ReportRequest_Passed) GetJobs() uint32 {
 	if x != nil {
 		return x.Jobs
+	}
+	return 0
+}
+
+type ReportRequest_WorkerTally struct {
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker []byte                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Since its last one.
+	Tally         *Tally `protobuf:"bytes,2,opt,name=tally,proto3" json:"tally,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *ReportRequest_WorkerTally) Reset() {
+	*x = ReportRequest_WorkerTally{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *ReportRequest_WorkerTally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*ReportRequest_WorkerTally) ProtoMessage() {}
+
+func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
+func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 2}
+}
+
+func (x *ReportRequest_WorkerTally) GetWorker() []byte {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+func (x *ReportRequest_WorkerTally) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
+// A Payout is a withdrawal that has unlocked.
+type Change_Payout struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
+	Operator      string                 `protobuf:"bytes,2,opt,name=operator,proto3" json:"operator,omitempty"`
+	Amount        uint64                 `protobuf:"varint,3,opt,name=amount,proto3" json:"amount,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_Payout) Reset() {
+	*x = Change_Payout{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_Payout) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_Payout) ProtoMessage() {}
+
+func (x *Change_Payout) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
+func (*Change_Payout) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 0}
+}
+
+func (x *Change_Payout) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Change_Payout) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Change_Payout) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
 	}
 	return 0
 }
@@ -3321,7 +4149,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3333,7 +4161,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3346,7 +4174,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -3389,11 +4217,12 @@ var File_tombola_v1_ledger_proto protoreflect.FileDescriptor
 const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"\x17tombola/v1/ledger.proto\x12\n" +
-	"tombola.v1\x1a\x18tombola/v1/records.proto\"[\n" +
+	"tombola.v1\x1a\x18tombola/v1/records.proto\"q\n" +
 	"\x14CreateAccountRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
-	"\brate_cap\x18\x03 \x01(\rR\arateCap\"\x81\x01\n" +
+	"\brate_cap\x18\x03 \x01(\rR\arateCap\x12\x14\n" +
+	"\x05nonce\x18\x04 \x01(\fR\x05nonce\"\x81\x01\n" +
 	"\x12FundAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
@@ -3426,7 +4255,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05limit\x18\x02 \x01(\rR\x05limit\"[\n" +
 	"\x14ListAccountsResponse\x12/\n" +
 	"\baccounts\x18\x01 \x03(\v2\x13.tombola.v1.AccountR\baccounts\x12\x12\n" +
-	"\x04next\x18\x02 \x01(\tR\x04next\"\xf2\x01\n" +
+	"\x04next\x18\x02 \x01(\tR\x04next\"\x8f\x02\n" +
 	"\x14CreateChannelRequest\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x1e\n" +
@@ -3435,7 +4264,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"delegation\x12&\n" +
 	"\x0fstream_key_hash\x18\x04 \x01(\fR\rstreamKeyHash\x12+\n" +
 	"\x06ladder\x18\x05 \x03(\v2\x13.tombola.v1.ProfileR\x06ladder\x127\n" +
-	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\"\xb2\x02\n" +
+	"\bsettings\x18\x06 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12\x1b\n" +
+	"\tas_tenant\x18\a \x01(\bR\basTenant\"\xcf\x02\n" +
 	"\x14UpdateChannelRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x12\n" +
@@ -3445,7 +4275,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bsettings\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\bsettings\x12!\n" +
 	"\tsuspended\x18\x06 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12\x10\n" +
 	"\x03end\x18\a \x01(\bR\x03end\x12\x16\n" +
-	"\x06delete\x18\b \x01(\bR\x06deleteB\f\n" +
+	"\x06delete\x18\b \x01(\bR\x06delete\x12\x1b\n" +
+	"\tas_tenant\x18\t \x01(\bR\basTenantB\f\n" +
 	"\n" +
 	"_suspended\"\x85\x01\n" +
 	"\x13ListChannelsRequest\x12\x18\n" +
@@ -3460,14 +4291,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04next\x18\x03 \x01(\tR\x04next\x124\n" +
 	"\n" +
 	"activities\x18\x04 \x03(\v2\x14.tombola.v1.ActivityR\n" +
-	"activities\"\x9a\x02\n" +
+	"activities\"\xce\x02\n" +
 	"\bActivity\x12\x1c\n" +
 	"\tbroadcast\x18\x01 \x01(\x04R\tbroadcast\x12\x15\n" +
 	"\x06on_air\x18\x02 \x01(\bR\x05onAir\x12#\n" +
 	"\rnext_position\x18\x03 \x01(\x04R\fnextPosition\x12\x12\n" +
 	"\x04gaps\x18\x04 \x01(\rR\x04gaps\x120\n" +
 	"\x05usage\x18\x05 \x03(\v2\x1a.tombola.v1.Activity.UsageR\x05usage\x12+\n" +
-	"\x11account_suspended\x18\x06 \x01(\bR\x10accountSuspended\x1aA\n" +
+	"\x11account_suspended\x18\x06 \x01(\bR\x10accountSuspended\x122\n" +
+	"\x06latest\x18\a \x01(\v2\x1a.tombola.v1.Activity.UsageR\x06latest\x1aA\n" +
 	"\x05Usage\x12\x12\n" +
 	"\x04hour\x18\x01 \x01(\rR\x04hour\x12\x0e\n" +
 	"\x02ms\x18\x02 \x01(\x04R\x02ms\x12\x14\n" +
@@ -3481,11 +4313,27 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\"0\n" +
 	"\x12GetOperatorRequest\x12\x1a\n" +
-	"\boperator\x18\x01 \x01(\tR\boperator\"\xa3\x01\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\"\xf2\x03\n" +
 	"\x13GetOperatorResponse\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12,\n" +
 	"\aworkers\x18\x02 \x03(\v2\x12.tombola.v1.WorkerR\aworkers\x12,\n" +
-	"\aengines\x18\x03 \x03(\v2\x12.tombola.v1.EngineR\aengines\"l\n" +
+	"\aengines\x18\x03 \x03(\v2\x12.tombola.v1.EngineR\aengines\x12'\n" +
+	"\x05rules\x18\x04 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
+	"\x05round\x18\x05 \x01(\x04R\x05round\x12\"\n" +
+	"\rround_unix_ms\x18\x06 \x01(\x03R\vroundUnixMs\x128\n" +
+	"\vconvictions\x18\a \x03(\v2\x16.tombola.v1.ConvictionR\vconvictions\x12#\n" +
+	"\x04days\x18\b \x03(\v2\x0f.tombola.v1.DayR\x04days\x123\n" +
+	"\tunlocking\x18\t \x03(\v2\x15.tombola.v1.UnlockingR\tunlocking\x12)\n" +
+	"\x10withdrawals_held\x18\n" +
+	" \x01(\bR\x0fwithdrawalsHeld\x12+\n" +
+	"\x05rates\x18\v \x03(\v2\x15.tombola.v1.RateCountR\x05rates\"Q\n" +
+	"\tUnlocking\x12\x14\n" +
+	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x16\n" +
+	"\x06amount\x18\x02 \x01(\x04R\x06amount\x12\x16\n" +
+	"\x06worker\x18\x03 \x01(\fR\x06worker\"9\n" +
+	"\tRateCount\x12\x12\n" +
+	"\x04rate\x18\x01 \x01(\rR\x04rate\x12\x18\n" +
+	"\aworkers\x18\x02 \x01(\rR\aworkers\"l\n" +
 	"\x17WithdrawEarningsRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x1a\n" +
@@ -3502,14 +4350,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\",\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
-	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\"\x80\x02\n" +
+	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\"\xab\x02\n" +
 	"\fPollResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
 	"\x05draws\x18\x03 \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12*\n" +
 	"\x06worker\x18\x04 \x01(\v2\x12.tombola.v1.WorkerR\x06worker\x12/\n" +
 	"\bgateways\x18\x05 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
-	"\aengines\x18\x06 \x03(\v2\x12.tombola.v1.EngineR\aengines\"'\n" +
+	"\aengines\x18\x06 \x03(\v2\x12.tombola.v1.EngineR\aengines\x12)\n" +
+	"\x10held_convictions\x18\a \x03(\fR\x0fheldConvictions\"'\n" +
 	"\rRedeemRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"u\n" +
 	"\x0eConvictRequest\x12\x18\n" +
@@ -3517,7 +4366,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
 	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"!\n" +
 	"\x0fOverturnRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\xaf\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xe9\x01\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
@@ -3525,13 +4374,16 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\trtmp_port\x18( \x01(\rR\brtmpPort\x12\x19\n" +
 	"\bsrt_port\x18) \x01(\rR\asrtPort\x12\x1d\n" +
 	"\n" +
-	"rtmps_port\x18* \x01(\rR\trtmpsPort\"4\n" +
+	"rtmps_port\x18* \x01(\rR\trtmpsPort\x12\x1f\n" +
+	"\vingest_host\x18+ \x01(\tR\n" +
+	"ingestHost\x12\x17\n" +
+	"\acdn_url\x18, \x01(\tR\x06cdnUrl\"4\n" +
 	"\x10StartRunResponse\x12 \n" +
 	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"F\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\"\xac\x03\n" +
+	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\"\xd6\x03\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -3541,7 +4393,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bchannels\x18\x06 \x03(\v2\x13.tombola.v1.ChannelR\bchannels\x12,\n" +
 	"\aworkers\x18\a \x03(\v2\x12.tombola.v1.WorkerR\aworkers\x12/\n" +
 	"\bgateways\x18\b \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
-	"\aengines\x18\t \x03(\v2\x12.tombola.v1.EngineR\aengines\x12,\n" +
+	"\aengines\x18\t \x03(\v2\x12.tombola.v1.EngineR\aengines\x12(\n" +
+	"\x10restored_unix_ms\x18\n" +
+	" \x01(\x03R\x0erestoredUnixMs\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\xe6\x01\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +
@@ -3567,25 +4421,29 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\fLodgeRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12&\n" +
 	"\x05stubs\x18\x02 \x03(\v2\x10.tombola.v1.StubR\x05stubs\"\x0f\n" +
-	"\rLodgeResponse\"\xca\x02\n" +
+	"\rLodgeResponse\"\xdb\x03\n" +
 	"\rReportRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
 	"\x05voids\x18\x03 \x03(\v2\x1f.tombola.v1.ReportRequest.VoidsR\x05voids\x128\n" +
 	"\x06passed\x18\x04 \x03(\v2 .tombola.v1.ReportRequest.PassedR\x06passed\x12\x1c\n" +
-	"\tunsettled\x18\x05 \x01(\x04R\tunsettled\x1aF\n" +
+	"\tunsettled\x18\x05 \x01(\x04R\tunsettled\x12?\n" +
+	"\atallies\x18\x06 \x03(\v2%.tombola.v1.ReportRequest.WorkerTallyR\atallies\x1aF\n" +
 	"\x05Voids\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12)\n" +
 	"\x06slices\x18\x02 \x03(\v2\x11.tombola.v1.SliceR\x06slices\x1a4\n" +
 	"\x06Passed\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x12\n" +
-	"\x04jobs\x18\x02 \x01(\rR\x04jobs\"E\n" +
+	"\x04jobs\x18\x02 \x01(\rR\x04jobs\x1aN\n" +
+	"\vWorkerTally\x12\x16\n" +
+	"\x06worker\x18\x01 \x01(\fR\x06worker\x12'\n" +
+	"\x05tally\x18\x02 \x01(\v2\x11.tombola.v1.TallyR\x05tally\"E\n" +
 	"\x0eReportResponse\x12\x19\n" +
 	"\btoo_late\x18\x01 \x03(\fR\atooLate\x12\x18\n" +
 	"\arefused\x18\x02 \x03(\fR\arefused\"B\n" +
 	"\x0eInspectRequest\x12\x14\n" +
 	"\x05books\x18\x01 \x01(\bR\x05books\x12\x1a\n" +
-	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xd9\x04\n" +
+	"\bchannels\x18\x02 \x01(\bR\bchannels\"\xd2\x05\n" +
 	"\x0fInspectResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12/\n" +
@@ -3600,7 +4458,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	" \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12\x16\n" +
 	"\x06funded\x18\v \x01(\x04R\x06funded\x12\x14\n" +
 	"\x05burnt\x18\f \x01(\x04R\x05burnt\x12,\n" +
-	"\aengines\x18\r \x03(\v2\x12.tombola.v1.EngineR\aengines\x12,\n" +
+	"\aengines\x18\r \x03(\v2\x12.tombola.v1.EngineR\aengines\x12(\n" +
+	"\x10restored_unix_ms\x18\x0e \x01(\x03R\x0erestoredUnixMs\x12)\n" +
+	"\x10withdrawals_held\x18\x0f \x01(\bR\x0fwithdrawalsHeld\x12\"\n" +
+	"\rround_unix_ms\x18\x10 \x01(\x03R\vroundUnixMs\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"g\n" +
 	"\x14ApproveEngineRequest\x12\x1d\n" +
 	"\n" +
@@ -3621,13 +4482,42 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0f\n" +
 	"\rBackupRequest\"(\n" +
 	"\x0eBackupResponse\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"\x10\n" +
-	"\x0eGetNodeRequest\"\xac\x02\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xfe\x06\n" +
+	"\x06Change\x12(\n" +
+	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
+	"\x04time\x18\x03 \x01(\tR\x04time\x12I\n" +
+	"\x0ecreate_account\x18\x04 \x01(\v2 .tombola.v1.CreateAccountRequestH\x00R\rcreateAccount\x12L\n" +
+	"\x0fcreate_operator\x18\x05 \x01(\v2!.tombola.v1.CreateOperatorRequestH\x00R\x0ecreateOperator\x12C\n" +
+	"\ffund_account\x18\x06 \x01(\v2\x1e.tombola.v1.FundAccountRequestH\x00R\vfundAccount\x12F\n" +
+	"\rfund_operator\x18\a \x01(\v2\x1f.tombola.v1.FundOperatorRequestH\x00R\ffundOperator\x12I\n" +
+	"\x0ewithdraw_funds\x18\b \x01(\v2 .tombola.v1.WithdrawFundsRequestH\x00R\rwithdrawFunds\x12R\n" +
+	"\x11withdraw_earnings\x18\t \x01(\v2#.tombola.v1.WithdrawEarningsRequestH\x00R\x10withdrawEarnings\x123\n" +
+	"\x06payout\x18\n" +
+	" \x01(\v2\x19.tombola.v1.Change.PayoutH\x00R\x06payout\x12,\n" +
+	"\x06revoke\x18\v \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revoke\x12I\n" +
+	"\x0eupdate_account\x18\f \x01(\v2 .tombola.v1.UpdateAccountRequestH\x00R\rupdateAccount\x12I\n" +
+	"\x0eupdate_channel\x18\r \x01(\v2 .tombola.v1.UpdateChannelRequestH\x00R\rupdateChannel\x1aV\n" +
+	"\x06Payout\x12\x18\n" +
+	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
+	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amountB\b\n" +
+	"\x06change\"9\n" +
+	"\vRedoRequest\x12*\n" +
+	"\x06change\x18\x01 \x01(\v2\x12.tombola.v1.ChangeR\x06change\"<\n" +
+	"\fRedoResponse\x12\x16\n" +
+	"\x06redone\x18\x01 \x01(\bR\x06redone\x12\x14\n" +
+	"\x05short\x18\x02 \x01(\x04R\x05short\"\x1b\n" +
+	"\x19ReleaseWithdrawalsRequest\"\x1c\n" +
+	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
+	"\x0eGetNodeRequest\"\xfe\x02\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12&\n" +
-	"\x04seen\x18\x04 \x03(\v2\x12.tombola.v1.HolderR\x04seen\x1a\x8b\x01\n" +
+	"\x04seen\x18\x04 \x03(\v2\x12.tombola.v1.HolderR\x04seen\x12&\n" +
+	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\x12(\n" +
+	"\x10disk_total_bytes\x18\x06 \x01(\x04R\x0ediskTotalBytes\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
@@ -3685,198 +4575,228 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 54)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
 var file_tombola_v1_ledger_proto_goTypes = []any{
-	(*CreateAccountRequest)(nil),    // 0: tombola.v1.CreateAccountRequest
-	(*FundAccountRequest)(nil),      // 1: tombola.v1.FundAccountRequest
-	(*SetRateCapRequest)(nil),       // 2: tombola.v1.SetRateCapRequest
-	(*GetAccountRequest)(nil),       // 3: tombola.v1.GetAccountRequest
-	(*WithdrawFundsRequest)(nil),    // 4: tombola.v1.WithdrawFundsRequest
-	(*UpdateAccountRequest)(nil),    // 5: tombola.v1.UpdateAccountRequest
-	(*ListAccountsRequest)(nil),     // 6: tombola.v1.ListAccountsRequest
-	(*ListAccountsResponse)(nil),    // 7: tombola.v1.ListAccountsResponse
-	(*CreateChannelRequest)(nil),    // 8: tombola.v1.CreateChannelRequest
-	(*UpdateChannelRequest)(nil),    // 9: tombola.v1.UpdateChannelRequest
-	(*ListChannelsRequest)(nil),     // 10: tombola.v1.ListChannelsRequest
-	(*ListChannelsResponse)(nil),    // 11: tombola.v1.ListChannelsResponse
-	(*Activity)(nil),                // 12: tombola.v1.Activity
-	(*CreateOperatorRequest)(nil),   // 13: tombola.v1.CreateOperatorRequest
-	(*FundOperatorRequest)(nil),     // 14: tombola.v1.FundOperatorRequest
-	(*GetOperatorRequest)(nil),      // 15: tombola.v1.GetOperatorRequest
-	(*GetOperatorResponse)(nil),     // 16: tombola.v1.GetOperatorResponse
-	(*WithdrawEarningsRequest)(nil), // 17: tombola.v1.WithdrawEarningsRequest
-	(*JoinWorkerRequest)(nil),       // 18: tombola.v1.JoinWorkerRequest
-	(*RetireWorkerRequest)(nil),     // 19: tombola.v1.RetireWorkerRequest
-	(*PollRequest)(nil),             // 20: tombola.v1.PollRequest
-	(*PollResponse)(nil),            // 21: tombola.v1.PollResponse
-	(*RedeemRequest)(nil),           // 22: tombola.v1.RedeemRequest
-	(*ConvictRequest)(nil),          // 23: tombola.v1.ConvictRequest
-	(*OverturnRequest)(nil),         // 24: tombola.v1.OverturnRequest
-	(*StartRunRequest)(nil),         // 25: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),        // 26: tombola.v1.StartRunResponse
-	(*SyncRequest)(nil),             // 27: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),            // 28: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),         // 29: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),        // 30: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                    // 31: tombola.v1.Stub
-	(*LodgeRequest)(nil),            // 32: tombola.v1.LodgeRequest
-	(*LodgeResponse)(nil),           // 33: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),           // 34: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),          // 35: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),          // 36: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),         // 37: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),    // 38: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),     // 39: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                  // 40: tombola.v1.Member
-	(*Members)(nil),                 // 41: tombola.v1.Members
-	(*ListMembersRequest)(nil),      // 42: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),     // 43: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),           // 44: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),          // 45: tombola.v1.BackupResponse
-	(*GetNodeRequest)(nil),          // 46: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),         // 47: tombola.v1.GetNodeResponse
-	(*Activity_Usage)(nil),          // 48: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),   // 49: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),   // 50: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),     // 51: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),    // 52: tombola.v1.ReportRequest.Passed
-	(*GetNodeResponse_Group)(nil),   // 53: tombola.v1.GetNodeResponse.Group
-	(*Account)(nil),                 // 54: tombola.v1.Account
-	(*Profile)(nil),                 // 55: tombola.v1.Profile
-	(*ChannelSettings)(nil),         // 56: tombola.v1.ChannelSettings
-	(*Channel)(nil),                 // 57: tombola.v1.Channel
-	(*Gateway)(nil),                 // 58: tombola.v1.Gateway
-	(*Operator)(nil),                // 59: tombola.v1.Operator
-	(*Worker)(nil),                  // 60: tombola.v1.Worker
-	(*Engine)(nil),                  // 61: tombola.v1.Engine
-	(*Rules)(nil),                   // 62: tombola.v1.Rules
-	(*Draw)(nil),                    // 63: tombola.v1.Draw
-	(*Holder)(nil),                  // 64: tombola.v1.Holder
-	(*Conviction)(nil),              // 65: tombola.v1.Conviction
-	(*Book)(nil),                    // 66: tombola.v1.Book
-	(*Slice)(nil),                   // 67: tombola.v1.Slice
-	(*Payment)(nil),                 // 68: tombola.v1.Payment
+	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
+	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
+	(*SetRateCapRequest)(nil),          // 2: tombola.v1.SetRateCapRequest
+	(*GetAccountRequest)(nil),          // 3: tombola.v1.GetAccountRequest
+	(*WithdrawFundsRequest)(nil),       // 4: tombola.v1.WithdrawFundsRequest
+	(*UpdateAccountRequest)(nil),       // 5: tombola.v1.UpdateAccountRequest
+	(*ListAccountsRequest)(nil),        // 6: tombola.v1.ListAccountsRequest
+	(*ListAccountsResponse)(nil),       // 7: tombola.v1.ListAccountsResponse
+	(*CreateChannelRequest)(nil),       // 8: tombola.v1.CreateChannelRequest
+	(*UpdateChannelRequest)(nil),       // 9: tombola.v1.UpdateChannelRequest
+	(*ListChannelsRequest)(nil),        // 10: tombola.v1.ListChannelsRequest
+	(*ListChannelsResponse)(nil),       // 11: tombola.v1.ListChannelsResponse
+	(*Activity)(nil),                   // 12: tombola.v1.Activity
+	(*CreateOperatorRequest)(nil),      // 13: tombola.v1.CreateOperatorRequest
+	(*FundOperatorRequest)(nil),        // 14: tombola.v1.FundOperatorRequest
+	(*GetOperatorRequest)(nil),         // 15: tombola.v1.GetOperatorRequest
+	(*GetOperatorResponse)(nil),        // 16: tombola.v1.GetOperatorResponse
+	(*Unlocking)(nil),                  // 17: tombola.v1.Unlocking
+	(*RateCount)(nil),                  // 18: tombola.v1.RateCount
+	(*WithdrawEarningsRequest)(nil),    // 19: tombola.v1.WithdrawEarningsRequest
+	(*JoinWorkerRequest)(nil),          // 20: tombola.v1.JoinWorkerRequest
+	(*RetireWorkerRequest)(nil),        // 21: tombola.v1.RetireWorkerRequest
+	(*PollRequest)(nil),                // 22: tombola.v1.PollRequest
+	(*PollResponse)(nil),               // 23: tombola.v1.PollResponse
+	(*RedeemRequest)(nil),              // 24: tombola.v1.RedeemRequest
+	(*ConvictRequest)(nil),             // 25: tombola.v1.ConvictRequest
+	(*OverturnRequest)(nil),            // 26: tombola.v1.OverturnRequest
+	(*StartRunRequest)(nil),            // 27: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),           // 28: tombola.v1.StartRunResponse
+	(*SyncRequest)(nil),                // 29: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),               // 30: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),            // 31: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),           // 32: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                       // 33: tombola.v1.Stub
+	(*LodgeRequest)(nil),               // 34: tombola.v1.LodgeRequest
+	(*LodgeResponse)(nil),              // 35: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),              // 36: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),             // 37: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),             // 38: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),            // 39: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),       // 40: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),        // 41: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                     // 42: tombola.v1.Member
+	(*Members)(nil),                    // 43: tombola.v1.Members
+	(*ListMembersRequest)(nil),         // 44: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),        // 45: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),              // 46: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),             // 47: tombola.v1.BackupResponse
+	(*Change)(nil),                     // 48: tombola.v1.Change
+	(*RedoRequest)(nil),                // 49: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),               // 50: tombola.v1.RedoResponse
+	(*ReleaseWithdrawalsRequest)(nil),  // 51: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil), // 52: tombola.v1.ReleaseWithdrawalsResponse
+	(*GetNodeRequest)(nil),             // 53: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 54: tombola.v1.GetNodeResponse
+	(*Activity_Usage)(nil),             // 55: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 56: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 57: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 58: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 59: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 60: tombola.v1.ReportRequest.WorkerTally
+	(*Change_Payout)(nil),              // 61: tombola.v1.Change.Payout
+	(*GetNodeResponse_Group)(nil),      // 62: tombola.v1.GetNodeResponse.Group
+	(*Account)(nil),                    // 63: tombola.v1.Account
+	(*Profile)(nil),                    // 64: tombola.v1.Profile
+	(*ChannelSettings)(nil),            // 65: tombola.v1.ChannelSettings
+	(*Channel)(nil),                    // 66: tombola.v1.Channel
+	(*Gateway)(nil),                    // 67: tombola.v1.Gateway
+	(*Operator)(nil),                   // 68: tombola.v1.Operator
+	(*Worker)(nil),                     // 69: tombola.v1.Worker
+	(*Engine)(nil),                     // 70: tombola.v1.Engine
+	(*Rules)(nil),                      // 71: tombola.v1.Rules
+	(*Conviction)(nil),                 // 72: tombola.v1.Conviction
+	(*Day)(nil),                        // 73: tombola.v1.Day
+	(*Draw)(nil),                       // 74: tombola.v1.Draw
+	(*Holder)(nil),                     // 75: tombola.v1.Holder
+	(*Book)(nil),                       // 76: tombola.v1.Book
+	(*Slice)(nil),                      // 77: tombola.v1.Slice
+	(*Tally)(nil),                      // 78: tombola.v1.Tally
+	(*Payment)(nil),                    // 79: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	54, // 0: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	55, // 1: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	56, // 2: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	55, // 3: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	56, // 4: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	57, // 5: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	58, // 6: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	63, // 0: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	64, // 1: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	65, // 2: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	64, // 3: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	65, // 4: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	66, // 5: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	67, // 6: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12, // 7: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	48, // 8: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	59, // 9: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	60, // 10: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	61, // 11: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	62, // 12: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	63, // 13: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	60, // 14: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	58, // 15: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	61, // 16: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	62, // 17: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	63, // 18: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	54, // 19: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	57, // 20: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	60, // 21: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	58, // 22: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	61, // 23: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	64, // 24: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	49, // 25: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	50, // 26: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	31, // 27: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	51, // 28: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	52, // 29: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	62, // 30: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	54, // 31: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	59, // 32: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	60, // 33: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	58, // 34: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	65, // 35: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	57, // 36: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	66, // 37: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	63, // 38: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	61, // 39: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	64, // 40: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	40, // 41: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	53, // 42: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	64, // 43: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	67, // 44: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	40, // 45: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,  // 46: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,  // 47: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,  // 48: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,  // 49: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,  // 50: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,  // 51: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,  // 52: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,  // 53: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,  // 54: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10, // 55: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13, // 56: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14, // 57: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15, // 58: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	17, // 59: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	18, // 60: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	19, // 61: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	20, // 62: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	22, // 63: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	23, // 64: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	24, // 65: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	25, // 66: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	27, // 67: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	29, // 68: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	32, // 69: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	34, // 70: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	36, // 71: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	38, // 72: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	39, // 73: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	64, // 74: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	46, // 75: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	42, // 76: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	40, // 77: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	43, // 78: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	44, // 79: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	54, // 80: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	54, // 81: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	54, // 82: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	54, // 83: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	54, // 84: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	54, // 85: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,  // 86: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	57, // 87: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	57, // 88: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11, // 89: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	59, // 90: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	59, // 91: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16, // 92: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	59, // 93: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	60, // 94: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	60, // 95: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	21, // 96: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	68, // 97: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	65, // 98: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	65, // 99: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	26, // 100: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	28, // 101: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	30, // 102: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	33, // 103: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	35, // 104: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	37, // 105: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	61, // 106: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	61, // 107: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	64, // 108: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	47, // 109: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	41, // 110: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	41, // 111: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	41, // 112: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	45, // 113: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	80, // [80:114] is the sub-list for method output_type
-	46, // [46:80] is the sub-list for method input_type
-	46, // [46:46] is the sub-list for extension type_name
-	46, // [46:46] is the sub-list for extension extendee
-	0,  // [0:46] is the sub-list for field type_name
+	55, // 8: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	55, // 9: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	68, // 10: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	69, // 11: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	70, // 12: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	71, // 13: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	72, // 14: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	73, // 15: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	17, // 16: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
+	18, // 17: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
+	71, // 18: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	74, // 19: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	69, // 20: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	67, // 21: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	70, // 22: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	71, // 23: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	74, // 24: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	63, // 25: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	66, // 26: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	69, // 27: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	67, // 28: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	70, // 29: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	75, // 30: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	56, // 31: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	57, // 32: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	33, // 33: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	58, // 34: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	59, // 35: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	60, // 36: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	71, // 37: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	63, // 38: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	68, // 39: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	69, // 40: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	67, // 41: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	72, // 42: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	66, // 43: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	76, // 44: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	74, // 45: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	70, // 46: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	75, // 47: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	42, // 48: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,  // 49: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13, // 50: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,  // 51: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14, // 52: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,  // 53: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19, // 54: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	61, // 55: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	75, // 56: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	5,  // 57: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,  // 58: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	48, // 59: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	62, // 60: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	75, // 61: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	77, // 62: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	78, // 63: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	42, // 64: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,  // 65: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,  // 66: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,  // 67: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,  // 68: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,  // 69: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,  // 70: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,  // 71: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,  // 72: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,  // 73: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10, // 74: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13, // 75: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14, // 76: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15, // 77: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19, // 78: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20, // 79: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21, // 80: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22, // 81: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24, // 82: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25, // 83: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26, // 84: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27, // 85: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	29, // 86: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	31, // 87: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	34, // 88: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	36, // 89: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	38, // 90: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	40, // 91: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	41, // 92: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	75, // 93: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	53, // 94: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	44, // 95: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	42, // 96: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	45, // 97: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	46, // 98: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	63, // 99: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	63, // 100: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	63, // 101: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	63, // 102: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	63, // 103: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	63, // 104: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,  // 105: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	66, // 106: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	66, // 107: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11, // 108: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	68, // 109: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	68, // 110: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16, // 111: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	68, // 112: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	69, // 113: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	69, // 114: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23, // 115: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	79, // 116: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	72, // 117: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	72, // 118: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28, // 119: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	30, // 120: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	32, // 121: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	35, // 122: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	37, // 123: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	39, // 124: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	70, // 125: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	70, // 126: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	75, // 127: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	54, // 128: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	43, // 129: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	43, // 130: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	43, // 131: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	47, // 132: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	99, // [99:133] is the sub-list for method output_type
+	65, // [65:99] is the sub-list for method input_type
+	65, // [65:65] is the sub-list for extension type_name
+	65, // [65:65] is the sub-list for extension extendee
+	0,  // [0:65] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -3887,13 +4807,25 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
+	file_tombola_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{
+		(*Change_CreateAccount)(nil),
+		(*Change_CreateOperator)(nil),
+		(*Change_FundAccount)(nil),
+		(*Change_FundOperator)(nil),
+		(*Change_WithdrawFunds)(nil),
+		(*Change_WithdrawEarnings)(nil),
+		(*Change_Payout_)(nil),
+		(*Change_Revoke)(nil),
+		(*Change_UpdateAccount)(nil),
+		(*Change_UpdateChannel)(nil),
+	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   54,
+			NumMessages:   63,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -73,7 +73,7 @@ func (x Worker_Standing) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Worker_Standing.Descriptor instead.
 func (Worker_Standing) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7, 0}
 }
 
 type Book_State int32
@@ -127,7 +127,71 @@ func (x Book_State) Number() protoreflect.EnumNumber {
 
 // Deprecated: Use Book_State.Descriptor instead.
 func (Book_State) EnumDescriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11, 0}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12, 0}
+}
+
+// Why a ticket was void.
+type Tally_Cause int32
+
+const (
+	Tally_CAUSE_UNSPECIFIED Tally_Cause = 0
+	// The worker acknowledged a cancel, and had no result.
+	Tally_CAUSE_CANCELLED Tally_Cause = 1
+	// The worker refused the job, or could not do it.
+	Tally_CAUSE_REFUSED Tally_Cause = 2
+	// Its link closed, or it did not answer a cancel.
+	Tally_CAUSE_UNANSWERED Tally_Cause = 3
+	// Its result came after the listing, and past the allowance for those.
+	Tally_CAUSE_LATE Tally_Cause = 4
+	// Its output was malformed, or not the one that the referee made.
+	Tally_CAUSE_REJECTED Tally_Cause = 5
+)
+
+// Enum value maps for Tally_Cause.
+var (
+	Tally_Cause_name = map[int32]string{
+		0: "CAUSE_UNSPECIFIED",
+		1: "CAUSE_CANCELLED",
+		2: "CAUSE_REFUSED",
+		3: "CAUSE_UNANSWERED",
+		4: "CAUSE_LATE",
+		5: "CAUSE_REJECTED",
+	}
+	Tally_Cause_value = map[string]int32{
+		"CAUSE_UNSPECIFIED": 0,
+		"CAUSE_CANCELLED":   1,
+		"CAUSE_REFUSED":     2,
+		"CAUSE_UNANSWERED":  3,
+		"CAUSE_LATE":        4,
+		"CAUSE_REJECTED":    5,
+	}
+)
+
+func (x Tally_Cause) Enum() *Tally_Cause {
+	p := new(Tally_Cause)
+	*p = x
+	return p
+}
+
+func (x Tally_Cause) String() string {
+	return protoimpl.X.EnumStringOf(x.Descriptor(), protoreflect.EnumNumber(x))
+}
+
+func (Tally_Cause) Descriptor() protoreflect.EnumDescriptor {
+	return file_tombola_v1_records_proto_enumTypes[2].Descriptor()
+}
+
+func (Tally_Cause) Type() protoreflect.EnumType {
+	return &file_tombola_v1_records_proto_enumTypes[2]
+}
+
+func (x Tally_Cause) Number() protoreflect.EnumNumber {
+	return protoreflect.EnumNumber(x)
+}
+
+// Deprecated: Use Tally_Cause.Descriptor instead.
+func (Tally_Cause) EnumDescriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16, 0}
 }
 
 // Rules are fixed when a network is created.
@@ -274,8 +338,12 @@ type Account struct {
 	Withdrawn uint64 `protobuf:"varint,11,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// None of its channels may broadcast.
 	Suspended bool `protobuf:"varint,12,opt,name=suspended,proto3" json:"suspended,omitempty"`
-	// The record stays for its totals, and for money that is still on its way. Only the same owner can have the name again.
-	Deleted       bool `protobuf:"varint,13,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// The record stays for its totals, and for money that is still on its way. Nobody can have the name again.
+	Deleted bool `protobuf:"varint,13,opt,name=deleted,proto3" json:"deleted,omitempty"`
+	// That of the request that created it.
+	Nonce []byte `protobuf:"bytes,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
+	// It rises at each suspension, which ends the broadcasts of all its channels.
+	Ends          uint32 `protobuf:"varint,15,opt,name=ends,proto3" json:"ends,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -401,6 +469,20 @@ func (x *Account) GetDeleted() bool {
 	return false
 }
 
+func (x *Account) GetNonce() []byte {
+	if x != nil {
+		return x.Nonce
+	}
+	return nil
+}
+
+func (x *Account) GetEnds() uint32 {
+	if x != nil {
+		return x.Ends
+	}
+	return 0
+}
+
 type Profile struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
 	Name   string                 `protobuf:"bytes,1,opt,name=name,proto3" json:"name,omitempty"`
@@ -488,7 +570,11 @@ type Channel struct {
 	// The record stays, so that gateways learn of it. Only the same account can have the name again.
 	Deleted bool `protobuf:"varint,9,opt,name=deleted,proto3" json:"deleted,omitempty"`
 	// It rises whenever the broadcast on air must end.
-	Ends          uint32 `protobuf:"varint,10,opt,name=ends,proto3" json:"ends,omitempty"`
+	Ends uint32 `protobuf:"varint,10,opt,name=ends,proto3" json:"ends,omitempty"`
+	// A channel from before there were limits has none here, and its settings and ladder count as the admin's.
+	Limits *Limits `protobuf:"bytes,11,opt,name=limits,proto3" json:"limits,omitempty"`
+	// Never stored. It is set for gateways, and in the reply to a request that sets the stream key.
+	SrtPassphrase string `protobuf:"bytes,12,opt,name=srt_passphrase,json=srtPassphrase,proto3" json:"srt_passphrase,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -593,6 +679,99 @@ func (x *Channel) GetEnds() uint32 {
 	return 0
 }
 
+func (x *Channel) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
+}
+
+func (x *Channel) GetSrtPassphrase() string {
+	if x != nil {
+		return x.SrtPassphrase
+	}
+	return ""
+}
+
+// Limits are what the admin last set of a channel. They outlast its deletion.
+type Limits struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The owner may lower these caps and this priority, and raise them back. A cap of 0 is none.
+	MaxPixels    uint32 `protobuf:"varint,1,opt,name=max_pixels,json=maxPixels,proto3" json:"max_pixels,omitempty"`
+	MaxFrameRate uint32 `protobuf:"varint,2,opt,name=max_frame_rate,json=maxFrameRate,proto3" json:"max_frame_rate,omitempty"`
+	MaxKbps      uint32 `protobuf:"varint,3,opt,name=max_kbps,json=maxKbps,proto3" json:"max_kbps,omitempty"`
+	Priority     int32  `protobuf:"zigzag32,4,opt,name=priority,proto3" json:"priority,omitempty"`
+	// The sum of the squares of the ladder's heights.
+	LadderSize    uint64 `protobuf:"varint,5,opt,name=ladder_size,json=ladderSize,proto3" json:"ladder_size,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Limits) Reset() {
+	*x = Limits{}
+	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Limits) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Limits) ProtoMessage() {}
+
+func (x *Limits) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Limits.ProtoReflect.Descriptor instead.
+func (*Limits) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{4}
+}
+
+func (x *Limits) GetMaxPixels() uint32 {
+	if x != nil {
+		return x.MaxPixels
+	}
+	return 0
+}
+
+func (x *Limits) GetMaxFrameRate() uint32 {
+	if x != nil {
+		return x.MaxFrameRate
+	}
+	return 0
+}
+
+func (x *Limits) GetMaxKbps() uint32 {
+	if x != nil {
+		return x.MaxKbps
+	}
+	return 0
+}
+
+func (x *Limits) GetPriority() int32 {
+	if x != nil {
+		return x.Priority
+	}
+	return 0
+}
+
+func (x *Limits) GetLadderSize() uint64 {
+	if x != nil {
+		return x.LadderSize
+	}
+	return 0
+}
+
 // Every field is optional, so that an update can name only what it changes. Zero means the default.
 type ChannelSettings struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -614,7 +793,7 @@ type ChannelSettings struct {
 
 func (x *ChannelSettings) Reset() {
 	*x = ChannelSettings{}
-	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -626,7 +805,7 @@ func (x *ChannelSettings) String() string {
 func (*ChannelSettings) ProtoMessage() {}
 
 func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[4]
+	mi := &file_tombola_v1_records_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -639,7 +818,7 @@ func (x *ChannelSettings) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ChannelSettings.ProtoReflect.Descriptor instead.
 func (*ChannelSettings) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{4}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *ChannelSettings) GetCheckPercent() uint32 {
@@ -707,7 +886,7 @@ type Operator struct {
 
 func (x *Operator) Reset() {
 	*x = Operator{}
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -719,7 +898,7 @@ func (x *Operator) String() string {
 func (*Operator) ProtoMessage() {}
 
 func (x *Operator) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[5]
+	mi := &file_tombola_v1_records_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -732,7 +911,7 @@ func (x *Operator) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Operator.ProtoReflect.Descriptor instead.
 func (*Operator) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{5}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Operator) GetName() string {
@@ -802,7 +981,7 @@ type Worker struct {
 
 func (x *Worker) Reset() {
 	*x = Worker{}
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -814,7 +993,7 @@ func (x *Worker) String() string {
 func (*Worker) ProtoMessage() {}
 
 func (x *Worker) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[6]
+	mi := &file_tombola_v1_records_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -827,7 +1006,7 @@ func (x *Worker) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Worker.ProtoReflect.Descriptor instead.
 func (*Worker) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{6}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Worker) GetKey() []byte {
@@ -919,16 +1098,19 @@ type Gateway struct {
 	// It has not reported for a while, and is assigned no workers.
 	Absent bool `protobuf:"varint,5,opt,name=absent,proto3" json:"absent,omitempty"`
 	// Where encoders reach it, on the host of url. 0 means that it does not take that protocol.
-	RtmpPort      uint32 `protobuf:"varint,40,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
-	SrtPort       uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
-	RtmpsPort     uint32 `protobuf:"varint,42,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
+	RtmpPort  uint32 `protobuf:"varint,40,opt,name=rtmp_port,json=rtmpPort,proto3" json:"rtmp_port,omitempty"`
+	SrtPort   uint32 `protobuf:"varint,41,opt,name=srt_port,json=srtPort,proto3" json:"srt_port,omitempty"`
+	RtmpsPort uint32 `protobuf:"varint,42,opt,name=rtmps_port,json=rtmpsPort,proto3" json:"rtmps_port,omitempty"`
+	// If set, the public name at which encoders reach any gateway, and the base URL at which viewers do.
+	IngestHost    string `protobuf:"bytes,43,opt,name=ingest_host,json=ingestHost,proto3" json:"ingest_host,omitempty"`
+	CdnUrl        string `protobuf:"bytes,44,opt,name=cdn_url,json=cdnUrl,proto3" json:"cdn_url,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Gateway) Reset() {
 	*x = Gateway{}
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -940,7 +1122,7 @@ func (x *Gateway) String() string {
 func (*Gateway) ProtoMessage() {}
 
 func (x *Gateway) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[7]
+	mi := &file_tombola_v1_records_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -953,7 +1135,7 @@ func (x *Gateway) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Gateway.ProtoReflect.Descriptor instead.
 func (*Gateway) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{7}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Gateway) GetName() string {
@@ -1012,6 +1194,20 @@ func (x *Gateway) GetRtmpsPort() uint32 {
 	return 0
 }
 
+func (x *Gateway) GetIngestHost() string {
+	if x != nil {
+		return x.IngestHost
+	}
+	return ""
+}
+
+func (x *Gateway) GetCdnUrl() string {
+	if x != nil {
+		return x.CdnUrl
+	}
+	return ""
+}
+
 // An Engine is one build of a transcoder that the admin has approved.
 type Engine struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1027,7 +1223,7 @@ type Engine struct {
 
 func (x *Engine) Reset() {
 	*x = Engine{}
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1039,7 +1235,7 @@ func (x *Engine) String() string {
 func (*Engine) ProtoMessage() {}
 
 func (x *Engine) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[8]
+	mi := &file_tombola_v1_records_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1052,7 +1248,7 @@ func (x *Engine) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Engine.ProtoReflect.Descriptor instead.
 func (*Engine) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{8}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Engine) GetId() string {
@@ -1088,7 +1284,7 @@ type Holder struct {
 
 func (x *Holder) Reset() {
 	*x = Holder{}
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1100,7 +1296,7 @@ func (x *Holder) String() string {
 func (*Holder) ProtoMessage() {}
 
 func (x *Holder) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[9]
+	mi := &file_tombola_v1_records_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1113,7 +1309,7 @@ func (x *Holder) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Holder.ProtoReflect.Descriptor instead.
 func (*Holder) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{9}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Holder) GetRole() string {
@@ -1141,7 +1337,7 @@ type Slice struct {
 
 func (x *Slice) Reset() {
 	*x = Slice{}
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1153,7 +1349,7 @@ func (x *Slice) String() string {
 func (*Slice) ProtoMessage() {}
 
 func (x *Slice) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[10]
+	mi := &file_tombola_v1_records_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1166,7 +1362,7 @@ func (x *Slice) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Slice.ProtoReflect.Descriptor instead.
 func (*Slice) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{10}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Slice) GetOffset() uint64 {
@@ -1208,7 +1404,7 @@ type Book struct {
 
 func (x *Book) Reset() {
 	*x = Book{}
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1220,7 +1416,7 @@ func (x *Book) String() string {
 func (*Book) ProtoMessage() {}
 
 func (x *Book) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[11]
+	mi := &file_tombola_v1_records_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1233,7 +1429,7 @@ func (x *Book) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Book.ProtoReflect.Descriptor instead.
 func (*Book) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{11}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Book) GetId() []byte {
@@ -1336,7 +1532,7 @@ type Payment struct {
 
 func (x *Payment) Reset() {
 	*x = Payment{}
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1348,7 +1544,7 @@ func (x *Payment) String() string {
 func (*Payment) ProtoMessage() {}
 
 func (x *Payment) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[12]
+	mi := &file_tombola_v1_records_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1361,7 +1557,7 @@ func (x *Payment) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Payment.ProtoReflect.Descriptor instead.
 func (*Payment) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{12}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Payment) GetBook() []byte {
@@ -1409,7 +1605,7 @@ type Draw struct {
 
 func (x *Draw) Reset() {
 	*x = Draw{}
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1421,7 +1617,7 @@ func (x *Draw) String() string {
 func (*Draw) ProtoMessage() {}
 
 func (x *Draw) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[13]
+	mi := &file_tombola_v1_records_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1434,7 +1630,7 @@ func (x *Draw) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Draw.ProtoReflect.Descriptor instead.
 func (*Draw) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{13}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Draw) GetRound() uint64 {
@@ -1468,16 +1664,18 @@ type Conviction struct {
 	// 16 bytes that name the worker and the segment. Empty in convictions from before bonds were held.
 	Id []byte `protobuf:"bytes,9,opt,name=id,proto3" json:"id,omitempty"`
 	// The bond, and the round in which it is forfeited. Both are 0 once it is no longer held.
-	Held          uint64 `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
-	HeldUntil     uint64 `protobuf:"varint,11,opt,name=held_until,json=heldUntil,proto3" json:"held_until,omitempty"`
-	Overturned    bool   `protobuf:"varint,12,opt,name=overturned,proto3" json:"overturned,omitempty"`
+	Held       uint64 `protobuf:"varint,10,opt,name=held,proto3" json:"held,omitempty"`
+	HeldUntil  uint64 `protobuf:"varint,11,opt,name=held_until,json=heldUntil,proto3" json:"held_until,omitempty"`
+	Overturned bool   `protobuf:"varint,12,opt,name=overturned,proto3" json:"overturned,omitempty"`
+	// Milliseconds since 1970, by the leader's clock. 0 in convictions from before they were dated.
+	UnixMs        int64 `protobuf:"varint,13,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Conviction) Reset() {
 	*x = Conviction{}
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1489,7 +1687,7 @@ func (x *Conviction) String() string {
 func (*Conviction) ProtoMessage() {}
 
 func (x *Conviction) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_records_proto_msgTypes[14]
+	mi := &file_tombola_v1_records_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1502,7 +1700,7 @@ func (x *Conviction) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Conviction.ProtoReflect.Descriptor instead.
 func (*Conviction) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_records_proto_rawDescGZIP(), []int{14}
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Conviction) GetWorker() []byte {
@@ -1589,6 +1787,258 @@ func (x *Conviction) GetOverturned() bool {
 	return false
 }
 
+func (x *Conviction) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
+}
+
+// A Tally sums up tickets whose fate a gateway has settled.
+type Tally struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The tickets that were earned, and the sum of their prices.
+	Tickets uint64 `protobuf:"varint,1,opt,name=tickets,proto3" json:"tickets,omitempty"`
+	Value   uint64 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
+	// In order of cause. A ticket that another replaced, at the job's true price, is not among them.
+	Voids         []*Tally_Void `protobuf:"bytes,3,rep,name=voids,proto3" json:"voids,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally) Reset() {
+	*x = Tally{}
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally) ProtoMessage() {}
+
+func (x *Tally) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally.ProtoReflect.Descriptor instead.
+func (*Tally) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16}
+}
+
+func (x *Tally) GetTickets() uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return 0
+}
+
+func (x *Tally) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
+func (x *Tally) GetVoids() []*Tally_Void {
+	if x != nil {
+		return x.Voids
+	}
+	return nil
+}
+
+// A Day is what happened to an operator's money from one midnight to the next, in UTC.
+type Day struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Days since 1970.
+	Day   uint32 `protobuf:"varint,1,opt,name=day,proto3" json:"day,omitempty"`
+	Tally *Tally `protobuf:"bytes,2,opt,name=tally,proto3" json:"tally,omitempty"`
+	// The prizes that were paid.
+	Wins uint64 `protobuf:"varint,3,opt,name=wins,proto3" json:"wins,omitempty"`
+	Won  uint64 `protobuf:"varint,4,opt,name=won,proto3" json:"won,omitempty"`
+	// Prizes that a convict won, and of those from any day, the ones that an overturn paid. The latter are part of won.
+	Held     uint64 `protobuf:"varint,5,opt,name=held,proto3" json:"held,omitempty"`
+	Released uint64 `protobuf:"varint,6,opt,name=released,proto3" json:"released,omitempty"`
+	Funded   uint64 `protobuf:"varint,7,opt,name=funded,proto3" json:"funded,omitempty"`
+	// Withdrawals that were asked for, and those that unlocked.
+	Requested uint64 `protobuf:"varint,8,opt,name=requested,proto3" json:"requested,omitempty"`
+	Withdrawn uint64 `protobuf:"varint,9,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
+	// Bonds that were lost.
+	Forfeited     uint64 `protobuf:"varint,10,opt,name=forfeited,proto3" json:"forfeited,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Day) Reset() {
+	*x = Day{}
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Day) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Day) ProtoMessage() {}
+
+func (x *Day) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[17]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Day.ProtoReflect.Descriptor instead.
+func (*Day) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{17}
+}
+
+func (x *Day) GetDay() uint32 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *Day) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
+func (x *Day) GetWins() uint64 {
+	if x != nil {
+		return x.Wins
+	}
+	return 0
+}
+
+func (x *Day) GetWon() uint64 {
+	if x != nil {
+		return x.Won
+	}
+	return 0
+}
+
+func (x *Day) GetHeld() uint64 {
+	if x != nil {
+		return x.Held
+	}
+	return 0
+}
+
+func (x *Day) GetReleased() uint64 {
+	if x != nil {
+		return x.Released
+	}
+	return 0
+}
+
+func (x *Day) GetFunded() uint64 {
+	if x != nil {
+		return x.Funded
+	}
+	return 0
+}
+
+func (x *Day) GetRequested() uint64 {
+	if x != nil {
+		return x.Requested
+	}
+	return 0
+}
+
+func (x *Day) GetWithdrawn() uint64 {
+	if x != nil {
+		return x.Withdrawn
+	}
+	return 0
+}
+
+func (x *Day) GetForfeited() uint64 {
+	if x != nil {
+		return x.Forfeited
+	}
+	return 0
+}
+
+type Tally_Void struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Cause         Tally_Cause            `protobuf:"varint,1,opt,name=cause,proto3,enum=tombola.v1.Tally_Cause" json:"cause,omitempty"`
+	Tickets       uint64                 `protobuf:"varint,2,opt,name=tickets,proto3" json:"tickets,omitempty"`
+	Value         uint64                 `protobuf:"varint,3,opt,name=value,proto3" json:"value,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Tally_Void) Reset() {
+	*x = Tally_Void{}
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Tally_Void) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Tally_Void) ProtoMessage() {}
+
+func (x *Tally_Void) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_records_proto_msgTypes[18]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Tally_Void.ProtoReflect.Descriptor instead.
+func (*Tally_Void) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_records_proto_rawDescGZIP(), []int{16, 0}
+}
+
+func (x *Tally_Void) GetCause() Tally_Cause {
+	if x != nil {
+		return x.Cause
+	}
+	return Tally_CAUSE_UNSPECIFIED
+}
+
+func (x *Tally_Void) GetTickets() uint64 {
+	if x != nil {
+		return x.Tickets
+	}
+	return 0
+}
+
+func (x *Tally_Void) GetValue() uint64 {
+	if x != nil {
+		return x.Value
+	}
+	return 0
+}
+
 var File_tombola_v1_records_proto protoreflect.FileDescriptor
 
 const file_tombola_v1_records_proto_rawDesc = "" +
@@ -1608,7 +2058,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xd6\x02\n" +
+	"holdRounds\"\x80\x03\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -1623,13 +2073,15 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	" \x01(\x04R\brefunded\x12\x1c\n" +
 	"\twithdrawn\x18\v \x01(\x04R\twithdrawn\x12\x1c\n" +
 	"\tsuspended\x18\f \x01(\bR\tsuspended\x12\x18\n" +
-	"\adeleted\x18\r \x01(\bR\adeleted\"\x87\x01\n" +
+	"\adeleted\x18\r \x01(\bR\adeleted\x12\x14\n" +
+	"\x05nonce\x18\x0e \x01(\fR\x05nonce\x12\x12\n" +
+	"\x04ends\x18\x0f \x01(\rR\x04ends\"\x87\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
 	"\x04kbps\x18\x03 \x01(\rR\x04kbps\x12)\n" +
 	"\x0emax_frame_rate\x18\x04 \x01(\rH\x00R\fmaxFrameRate\x88\x01\x01B\x11\n" +
-	"\x0f_max_frame_rate\"\xd3\x02\n" +
+	"\x0f_max_frame_rate\"\xa6\x03\n" +
 	"\aChannel\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12 \n" +
@@ -1643,7 +2095,17 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\tsuspended\x18\b \x01(\bR\tsuspended\x12\x18\n" +
 	"\adeleted\x18\t \x01(\bR\adeleted\x12\x12\n" +
 	"\x04ends\x18\n" +
-	" \x01(\rR\x04ends\"\xa0\x03\n" +
+	" \x01(\rR\x04ends\x12*\n" +
+	"\x06limits\x18\v \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x12%\n" +
+	"\x0esrt_passphrase\x18\f \x01(\tR\rsrtPassphrase\"\xa5\x01\n" +
+	"\x06Limits\x12\x1d\n" +
+	"\n" +
+	"max_pixels\x18\x01 \x01(\rR\tmaxPixels\x12$\n" +
+	"\x0emax_frame_rate\x18\x02 \x01(\rR\fmaxFrameRate\x12\x19\n" +
+	"\bmax_kbps\x18\x03 \x01(\rR\amaxKbps\x12\x1a\n" +
+	"\bpriority\x18\x04 \x01(\x11R\bpriority\x12\x1f\n" +
+	"\vladder_size\x18\x05 \x01(\x04R\n" +
+	"ladderSize\"\xa0\x03\n" +
 	"\x0fChannelSettings\x12(\n" +
 	"\rcheck_percent\x18\x01 \x01(\rH\x00R\fcheckPercent\x88\x01\x01\x12.\n" +
 	"\x10source_rendition\x18\x02 \x01(\bH\x01R\x0fsourceRendition\x88\x01\x01\x12,\n" +
@@ -1688,7 +2150,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x14STANDING_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fSTANDING_ACTIVE\x10\x01\x12\x14\n" +
 	"\x10STANDING_RETIRED\x10\x02\x12\x13\n" +
-	"\x0fSTANDING_BANNED\x10\x03\"\xd3\x01\n" +
+	"\x0fSTANDING_BANNED\x10\x03\"\x8d\x02\n" +
 	"\aGateway\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03run\x18\x02 \x01(\fR\x03run\x12!\n" +
@@ -1698,7 +2160,10 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\trtmp_port\x18( \x01(\rR\brtmpPort\x12\x19\n" +
 	"\bsrt_port\x18) \x01(\rR\asrtPort\x12\x1d\n" +
 	"\n" +
-	"rtmps_port\x18* \x01(\rR\trtmpsPort\"T\n" +
+	"rtmps_port\x18* \x01(\rR\trtmpsPort\x12\x1f\n" +
+	"\vingest_host\x18+ \x01(\tR\n" +
+	"ingestHost\x12\x17\n" +
+	"\acdn_url\x18, \x01(\tR\x06cdnUrl\"T\n" +
 	"\x06Engine\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\tR\x02id\x12 \n" +
 	"\vdescription\x18\x02 \x01(\tR\vdescription\x12\x18\n" +
@@ -1738,7 +2203,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06offset\x18\x05 \x01(\x04R\x06offset\"0\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\fR\x04seed\"\xb9\x02\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\"\xd2\x02\n" +
 	"\n" +
 	"Conviction\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x1a\n" +
@@ -1756,7 +2221,36 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"held_until\x18\v \x01(\x04R\theldUntil\x12\x1e\n" +
 	"\n" +
 	"overturned\x18\f \x01(\bR\n" +
-	"overturnedB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"overturned\x12\x17\n" +
+	"\aunix_ms\x18\r \x01(\x03R\x06unixMs\"\xcf\x02\n" +
+	"\x05Tally\x12\x18\n" +
+	"\atickets\x18\x01 \x01(\x04R\atickets\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value\x12,\n" +
+	"\x05voids\x18\x03 \x03(\v2\x16.tombola.v1.Tally.VoidR\x05voids\x1ae\n" +
+	"\x04Void\x12-\n" +
+	"\x05cause\x18\x01 \x01(\x0e2\x17.tombola.v1.Tally.CauseR\x05cause\x12\x18\n" +
+	"\atickets\x18\x02 \x01(\x04R\atickets\x12\x14\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\"\x80\x01\n" +
+	"\x05Cause\x12\x15\n" +
+	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
+	"\x0fCAUSE_CANCELLED\x10\x01\x12\x11\n" +
+	"\rCAUSE_REFUSED\x10\x02\x12\x14\n" +
+	"\x10CAUSE_UNANSWERED\x10\x03\x12\x0e\n" +
+	"\n" +
+	"CAUSE_LATE\x10\x04\x12\x12\n" +
+	"\x0eCAUSE_REJECTED\x10\x05\"\x88\x02\n" +
+	"\x03Day\x12\x10\n" +
+	"\x03day\x18\x01 \x01(\rR\x03day\x12'\n" +
+	"\x05tally\x18\x02 \x01(\v2\x11.tombola.v1.TallyR\x05tally\x12\x12\n" +
+	"\x04wins\x18\x03 \x01(\x04R\x04wins\x12\x10\n" +
+	"\x03won\x18\x04 \x01(\x04R\x03won\x12\x12\n" +
+	"\x04held\x18\x05 \x01(\x04R\x04held\x12\x1a\n" +
+	"\breleased\x18\x06 \x01(\x04R\breleased\x12\x16\n" +
+	"\x06funded\x18\a \x01(\x04R\x06funded\x12\x1c\n" +
+	"\trequested\x18\b \x01(\x04R\trequested\x12\x1c\n" +
+	"\twithdrawn\x18\t \x01(\x04R\twithdrawn\x12\x1c\n" +
+	"\tforfeited\x18\n" +
+	" \x01(\x04R\tforfeitedB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_records_proto_rawDescOnce sync.Once
@@ -1770,39 +2264,48 @@ func file_tombola_v1_records_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_records_proto_rawDescData
 }
 
-var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 2)
-var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tombola_v1_records_proto_enumTypes = make([]protoimpl.EnumInfo, 3)
+var file_tombola_v1_records_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tombola_v1_records_proto_goTypes = []any{
 	(Worker_Standing)(0),    // 0: tombola.v1.Worker.Standing
 	(Book_State)(0),         // 1: tombola.v1.Book.State
-	(*Rules)(nil),           // 2: tombola.v1.Rules
-	(*Account)(nil),         // 3: tombola.v1.Account
-	(*Profile)(nil),         // 4: tombola.v1.Profile
-	(*Channel)(nil),         // 5: tombola.v1.Channel
-	(*ChannelSettings)(nil), // 6: tombola.v1.ChannelSettings
-	(*Operator)(nil),        // 7: tombola.v1.Operator
-	(*Worker)(nil),          // 8: tombola.v1.Worker
-	(*Gateway)(nil),         // 9: tombola.v1.Gateway
-	(*Engine)(nil),          // 10: tombola.v1.Engine
-	(*Holder)(nil),          // 11: tombola.v1.Holder
-	(*Slice)(nil),           // 12: tombola.v1.Slice
-	(*Book)(nil),            // 13: tombola.v1.Book
-	(*Payment)(nil),         // 14: tombola.v1.Payment
-	(*Draw)(nil),            // 15: tombola.v1.Draw
-	(*Conviction)(nil),      // 16: tombola.v1.Conviction
+	(Tally_Cause)(0),        // 2: tombola.v1.Tally.Cause
+	(*Rules)(nil),           // 3: tombola.v1.Rules
+	(*Account)(nil),         // 4: tombola.v1.Account
+	(*Profile)(nil),         // 5: tombola.v1.Profile
+	(*Channel)(nil),         // 6: tombola.v1.Channel
+	(*Limits)(nil),          // 7: tombola.v1.Limits
+	(*ChannelSettings)(nil), // 8: tombola.v1.ChannelSettings
+	(*Operator)(nil),        // 9: tombola.v1.Operator
+	(*Worker)(nil),          // 10: tombola.v1.Worker
+	(*Gateway)(nil),         // 11: tombola.v1.Gateway
+	(*Engine)(nil),          // 12: tombola.v1.Engine
+	(*Holder)(nil),          // 13: tombola.v1.Holder
+	(*Slice)(nil),           // 14: tombola.v1.Slice
+	(*Book)(nil),            // 15: tombola.v1.Book
+	(*Payment)(nil),         // 16: tombola.v1.Payment
+	(*Draw)(nil),            // 17: tombola.v1.Draw
+	(*Conviction)(nil),      // 18: tombola.v1.Conviction
+	(*Tally)(nil),           // 19: tombola.v1.Tally
+	(*Day)(nil),             // 20: tombola.v1.Day
+	(*Tally_Void)(nil),      // 21: tombola.v1.Tally.Void
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	4,  // 0: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	6,  // 1: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	0,  // 2: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	12, // 3: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 4: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	14, // 5: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	6,  // [6:6] is the sub-list for method output_type
-	6,  // [6:6] is the sub-list for method input_type
-	6,  // [6:6] is the sub-list for extension type_name
-	6,  // [6:6] is the sub-list for extension extendee
-	0,  // [0:6] is the sub-list for field type_name
+	5,  // 0: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
+	8,  // 1: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	7,  // 2: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	0,  // 3: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	14, // 4: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	1,  // 5: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	16, // 6: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	21, // 7: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	19, // 8: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	2,  // 9: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	10, // [10:10] is the sub-list for method output_type
+	10, // [10:10] is the sub-list for method input_type
+	10, // [10:10] is the sub-list for extension type_name
+	10, // [10:10] is the sub-list for extension extendee
+	0,  // [0:10] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }
@@ -1811,14 +2314,14 @@ func file_tombola_v1_records_proto_init() {
 		return
 	}
 	file_tombola_v1_records_proto_msgTypes[2].OneofWrappers = []any{}
-	file_tombola_v1_records_proto_msgTypes[4].OneofWrappers = []any{}
+	file_tombola_v1_records_proto_msgTypes[5].OneofWrappers = []any{}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
 		File: protoimpl.DescBuilder{
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_records_proto_rawDesc), len(file_tombola_v1_records_proto_rawDesc)),
-			NumEnums:      2,
-			NumMessages:   15,
+			NumEnums:      3,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

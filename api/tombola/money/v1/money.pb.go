@@ -29,6 +29,8 @@ type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Caller  *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
+	// The leader's clock, since version 4. It dates records, and decides nothing.
+	UnixMs int64 `protobuf:"varint,41,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
 	//	*Command_Found
@@ -55,6 +57,10 @@ type Command struct {
 	//	*Command_RetireEngine
 	//	*Command_Overturn
 	//	*Command_UpdateAccount
+	//	*Command_Restore
+	//	*Command_Resume
+	//	*Command_Redo
+	//	*Command_ReleaseWithdrawals
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -102,6 +108,13 @@ func (x *Command) GetCaller() *Caller {
 		return x.Caller
 	}
 	return nil
+}
+
+func (x *Command) GetUnixMs() int64 {
+	if x != nil {
+		return x.UnixMs
+	}
+	return 0
 }
 
 func (x *Command) GetChange() isCommand_Change {
@@ -327,6 +340,42 @@ func (x *Command) GetUpdateAccount() *v1.UpdateAccountRequest {
 	return nil
 }
 
+func (x *Command) GetRestore() *Restore {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Restore); ok {
+			return x.Restore
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetResume() *Resume {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Resume); ok {
+			return x.Resume
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetRedo() *v1.RedoRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Redo); ok {
+			return x.Redo
+		}
+	}
+	return nil
+}
+
+func (x *Command) GetReleaseWithdrawals() *v1.ReleaseWithdrawalsRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_ReleaseWithdrawals); ok {
+			return x.ReleaseWithdrawals
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -432,6 +481,23 @@ type Command_UpdateAccount struct {
 	UpdateAccount *v1.UpdateAccountRequest `protobuf:"bytes,25,opt,name=update_account,json=updateAccount,proto3,oneof"`
 }
 
+type Command_Restore struct {
+	// Since version 4.
+	Restore *Restore `protobuf:"bytes,26,opt,name=restore,proto3,oneof"`
+}
+
+type Command_Resume struct {
+	Resume *Resume `protobuf:"bytes,27,opt,name=resume,proto3,oneof"`
+}
+
+type Command_Redo struct {
+	Redo *v1.RedoRequest `protobuf:"bytes,28,opt,name=redo,proto3,oneof"`
+}
+
+type Command_ReleaseWithdrawals struct {
+	ReleaseWithdrawals *v1.ReleaseWithdrawalsRequest `protobuf:"bytes,29,opt,name=release_withdrawals,json=releaseWithdrawals,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -480,12 +546,22 @@ func (*Command_Overturn) isCommand_Change() {}
 
 func (*Command_UpdateAccount) isCommand_Change() {}
 
+func (*Command_Restore) isCommand_Change() {}
+
+func (*Command_Resume) isCommand_Change() {}
+
+func (*Command_Redo) isCommand_Change() {}
+
+func (*Command_ReleaseWithdrawals) isCommand_Change() {}
+
 type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Key   []byte                 `protobuf:"bytes,1,opt,name=key,proto3" json:"key,omitempty"`
 	Admin bool                   `protobuf:"varint,2,opt,name=admin,proto3" json:"admin,omitempty"`
 	// Its name, if it is a gateway.
-	Gateway       string `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	Gateway string `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
+	// It acts for a platform's customer.
+	Tenant        bool `protobuf:"varint,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -541,6 +617,87 @@ func (x *Caller) GetGateway() string {
 	return ""
 }
 
+func (x *Caller) GetTenant() bool {
+	if x != nil {
+		return x.Tenant
+	}
+	return false
+}
+
+// Restore follows the last command of a backup. Each node adds it by itself, so it can hold no time.
+type Restore struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Restore) Reset() {
+	*x = Restore{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Restore) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Restore) ProtoMessage() {}
+
+func (x *Restore) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Restore.ProtoReflect.Descriptor instead.
+func (*Restore) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
+}
+
+// Resume is the first leader's answer to a Restore, and dates it.
+type Resume struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Resume) Reset() {
+	*x = Resume{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Resume) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Resume) ProtoMessage() {}
+
+func (x *Resume) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
+func (*Resume) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
+}
+
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *v1.JoinWorkerRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -551,7 +708,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -563,7 +720,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[2]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -576,7 +733,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Join) GetRequest() *v1.JoinWorkerRequest {
@@ -607,7 +764,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -619,7 +776,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -632,7 +789,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Claim) GetBook() []byte {
@@ -675,7 +832,7 @@ type Lodging struct {
 
 func (x *Lodging) Reset() {
 	*x = Lodging{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -687,7 +844,7 @@ func (x *Lodging) String() string {
 func (*Lodging) ProtoMessage() {}
 
 func (x *Lodging) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -700,7 +857,7 @@ func (x *Lodging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lodging.ProtoReflect.Descriptor instead.
 func (*Lodging) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Lodging) GetRequest() *v1.LodgeRequest {
@@ -718,7 +875,7 @@ func (x *Lodging) GetEntropy() []byte {
 }
 
 // Version 1 had no sealed seeds and no winners, and its records were in order of version.
-// Version 2 had no engines and no convicts.
+// Version 2 had no engines and no convicts. Version 3 had nothing after convicts.
 type Snapshot struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
@@ -736,16 +893,22 @@ type Snapshot struct {
 	Convictions []*v1.Conviction `protobuf:"bytes,12,rep,name=convictions,proto3" json:"convictions,omitempty"`
 	Requests    []*Requests      `protobuf:"bytes,13,rep,name=requests,proto3" json:"requests,omitempty"`
 	// The secret seeds of rounds to come, and the lodged tickets that they will pick.
-	Sealed        []*v1.Draw `protobuf:"bytes,14,rep,name=sealed,proto3" json:"sealed,omitempty"`
-	Winners       []*v1.Stub `protobuf:"bytes,15,rep,name=winners,proto3" json:"winners,omitempty"`
-	Convicts      []*Convict `protobuf:"bytes,16,rep,name=convicts,proto3" json:"convicts,omitempty"`
+	Sealed   []*v1.Draw `protobuf:"bytes,14,rep,name=sealed,proto3" json:"sealed,omitempty"`
+	Winners  []*v1.Stub `protobuf:"bytes,15,rep,name=winners,proto3" json:"winners,omitempty"`
+	Convicts []*Convict `protobuf:"bytes,16,rep,name=convicts,proto3" json:"convicts,omitempty"`
+	// A command of version 4 has been applied.
+	Upgraded bool `protobuf:"varint,17,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
+	// The ids of fundings and withdrawals. Several may have one scope.
+	Transfers     []*Requests `protobuf:"bytes,18,rep,name=transfers,proto3" json:"transfers,omitempty"`
+	RoundUnixMs   int64       `protobuf:"varint,19,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
+	Lineage       *Lineage    `protobuf:"bytes,20,opt,name=lineage,proto3" json:"lineage,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -757,7 +920,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -770,7 +933,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -885,6 +1048,104 @@ func (x *Snapshot) GetConvicts() []*Convict {
 	return nil
 }
 
+func (x *Snapshot) GetUpgraded() bool {
+	if x != nil {
+		return x.Upgraded
+	}
+	return false
+}
+
+func (x *Snapshot) GetTransfers() []*Requests {
+	if x != nil {
+		return x.Transfers
+	}
+	return nil
+}
+
+func (x *Snapshot) GetRoundUnixMs() int64 {
+	if x != nil {
+		return x.RoundUnixMs
+	}
+	return 0
+}
+
+func (x *Snapshot) GetLineage() *Lineage {
+	if x != nil {
+		return x.Lineage
+	}
+	return nil
+}
+
+// A Lineage says which changes of which change logs a ledger has.
+type Lineage struct {
+	state   protoimpl.MessageState `protogen:"open.v1"`
+	Present *Lineage_Life          `protobuf:"bytes,1,opt,name=present,proto3" json:"present,omitempty"`
+	Earlier []*Lineage_Life        `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	// Between a Restore and its Resume.
+	Resuming        bool `protobuf:"varint,3,opt,name=resuming,proto3" json:"resuming,omitempty"`
+	WithdrawalsHeld bool `protobuf:"varint,4,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Lineage) Reset() {
+	*x = Lineage{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage) ProtoMessage() {}
+
+func (x *Lineage) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
+func (*Lineage) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+}
+
+func (x *Lineage) GetPresent() *Lineage_Life {
+	if x != nil {
+		return x.Present
+	}
+	return nil
+}
+
+func (x *Lineage) GetEarlier() []*Lineage_Life {
+	if x != nil {
+		return x.Earlier
+	}
+	return nil
+}
+
+func (x *Lineage) GetResuming() bool {
+	if x != nil {
+		return x.Resuming
+	}
+	return false
+}
+
+func (x *Lineage) GetWithdrawalsHeld() bool {
+	if x != nil {
+		return x.WithdrawalsHeld
+	}
+	return false
+}
+
 // A Convict is a worker whose bond is held, or whose conviction was overturned.
 type Convict struct {
 	state  protoimpl.MessageState `protogen:"open.v1"`
@@ -901,7 +1162,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -913,7 +1174,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -926,7 +1187,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -976,7 +1237,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -988,7 +1249,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1001,7 +1262,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1116,14 +1377,15 @@ type OperatorState struct {
 	state    protoimpl.MessageState `protogen:"open.v1"`
 	Operator *v1.Operator           `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
 	// Before this round, a conviction adds no probation to the operator's other workers.
-	SuspectedUntil uint64 `protobuf:"varint,2,opt,name=suspected_until,json=suspectedUntil,proto3" json:"suspected_until,omitempty"`
+	SuspectedUntil uint64    `protobuf:"varint,2,opt,name=suspected_until,json=suspectedUntil,proto3" json:"suspected_until,omitempty"`
+	Days           []*v1.Day `protobuf:"bytes,3,rep,name=days,proto3" json:"days,omitempty"`
 	unknownFields  protoimpl.UnknownFields
 	sizeCache      protoimpl.SizeCache
 }
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1135,7 +1397,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1148,7 +1410,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -1165,6 +1427,13 @@ func (x *OperatorState) GetSuspectedUntil() uint64 {
 	return 0
 }
 
+func (x *OperatorState) GetDays() []*v1.Day {
+	if x != nil {
+		return x.Days
+	}
+	return nil
+}
+
 type Runs struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Gateway       string                 `protobuf:"bytes,1,opt,name=gateway,proto3" json:"gateway,omitempty"`
@@ -1175,7 +1444,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1187,7 +1456,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1200,7 +1469,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *Runs) GetGateway() string {
@@ -1228,7 +1497,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1240,7 +1509,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1253,7 +1522,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -1287,7 +1556,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1299,7 +1568,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1312,7 +1581,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -1397,7 +1666,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1409,7 +1678,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1422,7 +1691,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -1439,6 +1708,60 @@ func (x *Requests) GetSeen() []byte {
 	return nil
 }
 
+// A Life lasts from a founding or a restore to the backup that was restored next.
+type Lineage_Life struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RestoredUnixMs int64                  `protobuf:"varint,1,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
+	// The serial of its last change.
+	Changes       uint64 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Lineage_Life) Reset() {
+	*x = Lineage_Life{}
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Lineage_Life) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Lineage_Life) ProtoMessage() {}
+
+func (x *Lineage_Life) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Lineage_Life.ProtoReflect.Descriptor instead.
+func (*Lineage_Life) Descriptor() ([]byte, []int) {
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8, 0}
+}
+
+func (x *Lineage_Life) GetRestoredUnixMs() int64 {
+	if x != nil {
+		return x.RestoredUnixMs
+	}
+	return 0
+}
+
+func (x *Lineage_Life) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
 type Convict_Refund struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Account       string                 `protobuf:"bytes,1,opt,name=account,proto3" json:"account,omitempty"`
@@ -1449,7 +1772,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1461,7 +1784,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1474,7 +1797,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -1504,7 +1827,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1516,7 +1839,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1529,7 +1852,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -1557,10 +1880,11 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xd4\f\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xe1\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
-	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12)\n" +
+	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
+	"\aunix_ms\x18) \x01(\x03R\x06unixMs\x12)\n" +
 	"\x05found\x18\x03 \x01(\v2\x11.tombola.v1.RulesH\x00R\x05found\x12&\n" +
 	"\x04draw\x18\x04 \x01(\v2\x10.tombola.v1.DrawH\x00R\x04draw\x12I\n" +
 	"\x0ecreate_account\x18\x05 \x01(\v2 .tombola.v1.CreateAccountRequestH\x00R\rcreateAccount\x12C\n" +
@@ -1587,12 +1911,19 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x0eapprove_engine\x18\x16 \x01(\v2 .tombola.v1.ApproveEngineRequestH\x00R\rapproveEngine\x12F\n" +
 	"\rretire_engine\x18\x17 \x01(\v2\x1f.tombola.v1.RetireEngineRequestH\x00R\fretireEngine\x129\n" +
 	"\boverturn\x18\x18 \x01(\v2\x1b.tombola.v1.OverturnRequestH\x00R\boverturn\x12I\n" +
-	"\x0eupdate_account\x18\x19 \x01(\v2 .tombola.v1.UpdateAccountRequestH\x00R\rupdateAccountB\b\n" +
-	"\x06change\"J\n" +
+	"\x0eupdate_account\x18\x19 \x01(\v2 .tombola.v1.UpdateAccountRequestH\x00R\rupdateAccount\x125\n" +
+	"\arestore\x18\x1a \x01(\v2\x19.tombola.money.v1.RestoreH\x00R\arestore\x122\n" +
+	"\x06resume\x18\x1b \x01(\v2\x18.tombola.money.v1.ResumeH\x00R\x06resume\x12-\n" +
+	"\x04redo\x18\x1c \x01(\v2\x17.tombola.v1.RedoRequestH\x00R\x04redo\x12X\n" +
+	"\x13release_withdrawals\x18\x1d \x01(\v2%.tombola.v1.ReleaseWithdrawalsRequestH\x00R\x12releaseWithdrawalsB\b\n" +
+	"\x06change\"b\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x18\n" +
-	"\agateway\x18\x03 \x01(\tR\agateway\"S\n" +
+	"\agateway\x18\x03 \x01(\tR\agateway\x12\x16\n" +
+	"\x06tenant\x18\x04 \x01(\bR\x06tenant\"\t\n" +
+	"\aRestore\"\b\n" +
+	"\x06Resume\"S\n" +
 	"\x04Join\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.tombola.v1.JoinWorkerRequestR\arequest\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\"n\n" +
@@ -1603,7 +1934,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x03run\x18\x04 \x01(\fR\x03run\"W\n" +
 	"\aLodging\x122\n" +
 	"\arequest\x18\x01 \x01(\v2\x18.tombola.v1.LodgeRequestR\arequest\x12\x18\n" +
-	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xab\x05\n" +
+	"\aentropy\x18\x02 \x01(\fR\aentropy\"\xda\x06\n" +
 	"\bSnapshot\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -1621,7 +1952,19 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\brequests\x18\r \x03(\v2\x1a.tombola.money.v1.RequestsR\brequests\x12(\n" +
 	"\x06sealed\x18\x0e \x03(\v2\x10.tombola.v1.DrawR\x06sealed\x12*\n" +
 	"\awinners\x18\x0f \x03(\v2\x10.tombola.v1.StubR\awinners\x125\n" +
-	"\bconvicts\x18\x10 \x03(\v2\x19.tombola.money.v1.ConvictR\bconvicts\"\xee\x01\n" +
+	"\bconvicts\x18\x10 \x03(\v2\x19.tombola.money.v1.ConvictR\bconvicts\x12\x1a\n" +
+	"\bupgraded\x18\x11 \x01(\bR\bupgraded\x128\n" +
+	"\ttransfers\x18\x12 \x03(\v2\x1a.tombola.money.v1.RequestsR\ttransfers\x12\"\n" +
+	"\rround_unix_ms\x18\x13 \x01(\x03R\vroundUnixMs\x123\n" +
+	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\"\x90\x02\n" +
+	"\aLineage\x128\n" +
+	"\apresent\x18\x01 \x01(\v2\x1e.tombola.money.v1.Lineage.LifeR\apresent\x128\n" +
+	"\aearlier\x18\x02 \x03(\v2\x1e.tombola.money.v1.Lineage.LifeR\aearlier\x12\x1a\n" +
+	"\bresuming\x18\x03 \x01(\bR\bresuming\x12)\n" +
+	"\x10withdrawals_held\x18\x04 \x01(\bR\x0fwithdrawalsHeld\x1aJ\n" +
+	"\x04Life\x12(\n" +
+	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\x04R\achanges\"\xee\x01\n" +
 	"\aConvict\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12:\n" +
 	"\arefunds\x18\x02 \x03(\v2 .tombola.money.v1.Convict.RefundR\arefunds\x127\n" +
@@ -1638,10 +1981,11 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\agateway\x18\x05 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agateway\x12,\n" +
 	"\x06engine\x18\x06 \x01(\v2\x12.tombola.v1.EngineH\x00R\x06engine\x12.\n" +
 	"\arevoked\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\arevokedB\b\n" +
-	"\x06record\"j\n" +
+	"\x06record\"\x8f\x01\n" +
 	"\rOperatorState\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12'\n" +
-	"\x0fsuspected_until\x18\x02 \x01(\x04R\x0esuspectedUntil\"\xbc\x01\n" +
+	"\x0fsuspected_until\x18\x02 \x01(\x04R\x0esuspectedUntil\x12#\n" +
+	"\x04days\x18\x03 \x03(\v2\x0f.tombola.v1.DayR\x04days\"\xbc\x01\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
 	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1aj\n" +
@@ -1675,113 +2019,129 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 15)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tombola_money_v1_money_proto_goTypes = []any{
-	(*Command)(nil),                    // 0: tombola.money.v1.Command
-	(*Caller)(nil),                     // 1: tombola.money.v1.Caller
-	(*Join)(nil),                       // 2: tombola.money.v1.Join
-	(*Claim)(nil),                      // 3: tombola.money.v1.Claim
-	(*Lodging)(nil),                    // 4: tombola.money.v1.Lodging
-	(*Snapshot)(nil),                   // 5: tombola.money.v1.Snapshot
-	(*Convict)(nil),                    // 6: tombola.money.v1.Convict
-	(*Record)(nil),                     // 7: tombola.money.v1.Record
-	(*OperatorState)(nil),              // 8: tombola.money.v1.OperatorState
-	(*Runs)(nil),                       // 9: tombola.money.v1.Runs
-	(*DueBooks)(nil),                   // 10: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                     // 11: tombola.money.v1.Unlock
-	(*Requests)(nil),                   // 12: tombola.money.v1.Requests
-	(*Convict_Refund)(nil),             // 13: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                   // 14: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                   // 15: tombola.v1.Rules
-	(*v1.Draw)(nil),                    // 16: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),    // 17: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),      // 18: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),       // 19: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),    // 20: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                 // 21: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),    // 22: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),   // 23: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),     // 24: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil), // 25: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),     // 26: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),              // 27: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),         // 28: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),         // 29: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),           // 30: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                  // 31: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),    // 32: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),     // 33: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),         // 34: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),    // 35: tombola.v1.UpdateAccountRequest
-	(*v1.JoinWorkerRequest)(nil),       // 36: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                   // 37: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),            // 38: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                    // 39: tombola.v1.Stub
-	(v1.Worker_Standing)(0),            // 40: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                 // 41: tombola.v1.Account
-	(*v1.Worker)(nil),                  // 42: tombola.v1.Worker
-	(*v1.Gateway)(nil),                 // 43: tombola.v1.Gateway
-	(*v1.Engine)(nil),                  // 44: tombola.v1.Engine
-	(*v1.Operator)(nil),                // 45: tombola.v1.Operator
-	(*v1.Book)(nil),                    // 46: tombola.v1.Book
+	(*Command)(nil),                      // 0: tombola.money.v1.Command
+	(*Caller)(nil),                       // 1: tombola.money.v1.Caller
+	(*Restore)(nil),                      // 2: tombola.money.v1.Restore
+	(*Resume)(nil),                       // 3: tombola.money.v1.Resume
+	(*Join)(nil),                         // 4: tombola.money.v1.Join
+	(*Claim)(nil),                        // 5: tombola.money.v1.Claim
+	(*Lodging)(nil),                      // 6: tombola.money.v1.Lodging
+	(*Snapshot)(nil),                     // 7: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                      // 8: tombola.money.v1.Lineage
+	(*Convict)(nil),                      // 9: tombola.money.v1.Convict
+	(*Record)(nil),                       // 10: tombola.money.v1.Record
+	(*OperatorState)(nil),                // 11: tombola.money.v1.OperatorState
+	(*Runs)(nil),                         // 12: tombola.money.v1.Runs
+	(*DueBooks)(nil),                     // 13: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                       // 14: tombola.money.v1.Unlock
+	(*Requests)(nil),                     // 15: tombola.money.v1.Requests
+	(*Lineage_Life)(nil),                 // 16: tombola.money.v1.Lineage.Life
+	(*Convict_Refund)(nil),               // 17: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 18: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                     // 19: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 20: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 21: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 22: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 23: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 24: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 25: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 26: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 27: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 28: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 29: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 30: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 31: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 32: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 33: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 34: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 35: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 36: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 37: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 38: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 39: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 40: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 41: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.JoinWorkerRequest)(nil),         // 42: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 43: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 44: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 45: tombola.v1.Stub
+	(v1.Worker_Standing)(0),              // 46: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 47: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 48: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 49: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 50: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 51: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 52: tombola.v1.Day
+	(*v1.Book)(nil),                      // 53: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	15, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	16, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	17, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	18, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	19, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	20, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	21, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	22, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	23, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	24, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	25, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	2,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	26, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	3,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	27, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	28, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	29, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	30, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	4,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	31, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	32, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	33, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	34, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	35, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	36, // 25: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	37, // 26: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	38, // 27: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	15, // 28: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	7,  // 29: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	8,  // 30: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	9,  // 31: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	10, // 32: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	11, // 33: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	27, // 34: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	12, // 35: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	16, // 36: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	39, // 37: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	6,  // 38: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	13, // 39: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	40, // 40: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	41, // 41: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	21, // 42: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	42, // 43: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	43, // 44: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	44, // 45: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	31, // 46: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	45, // 47: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	14, // 48: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	46, // 49: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	28, // 50: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	51, // [51:51] is the sub-list for method output_type
-	51, // [51:51] is the sub-list for method input_type
-	51, // [51:51] is the sub-list for extension type_name
-	51, // [51:51] is the sub-list for extension extendee
-	0,  // [0:51] is the sub-list for field type_name
+	19, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	20, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	21, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	22, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	23, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	24, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	25, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	26, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	27, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	28, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	29, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	4,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
+	30, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	5,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	31, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	32, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	33, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	34, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	6,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
+	35, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	36, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	37, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	38, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	39, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	2,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
+	3,  // 26: tombola.money.v1.Command.resume:type_name -> tombola.money.v1.Resume
+	40, // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	41, // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	42, // 29: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	43, // 30: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	44, // 31: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	19, // 32: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	10, // 33: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	11, // 34: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	12, // 35: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	13, // 36: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	14, // 37: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	31, // 38: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	15, // 39: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	20, // 40: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	45, // 41: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	9,  // 42: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	15, // 43: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	8,  // 44: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	16, // 45: tombola.money.v1.Lineage.present:type_name -> tombola.money.v1.Lineage.Life
+	16, // 46: tombola.money.v1.Lineage.earlier:type_name -> tombola.money.v1.Lineage.Life
+	17, // 47: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	46, // 48: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	47, // 49: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	25, // 50: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	48, // 51: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	49, // 52: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	50, // 53: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	35, // 54: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	51, // 55: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	52, // 56: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	18, // 57: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	53, // 58: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	32, // 59: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	60, // [60:60] is the sub-list for method output_type
+	60, // [60:60] is the sub-list for method input_type
+	60, // [60:60] is the sub-list for extension type_name
+	60, // [60:60] is the sub-list for extension extendee
+	0,  // [0:60] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -1814,8 +2174,12 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_RetireEngine)(nil),
 		(*Command_Overturn)(nil),
 		(*Command_UpdateAccount)(nil),
+		(*Command_Restore)(nil),
+		(*Command_Resume)(nil),
+		(*Command_Redo)(nil),
+		(*Command_ReleaseWithdrawals)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[7].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[10].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -1823,7 +2187,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[11].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[14].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -1834,7 +2198,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   15,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
