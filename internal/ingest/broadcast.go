@@ -75,8 +75,8 @@ type Broadcast struct {
 	lastCut  time.Time
 	// uploaded is when the last byte came of the upload that is being cut, if any.
 	uploaded time.Time
-	// upload is the newest that has been added, if any.
-	upload segment.Upload
+	// upload is the newest that has been added, if any, and beganIn the one in which the segment in the making began.
+	upload, beganIn segment.Upload
 	// onFlight, if set, is told of each segment as it ends.
 	onFlight func(*Flight)
 	// trouble is the newest cause that the encoder has not been told of.

@@ -170,7 +170,9 @@ func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
 	// The segment before may have been lost since this one began.
 	f.ingested, f.discontinuity, b.broken = ingested, c.Discontinuity || b.broken, false
 	b.unanswered.Sent(f.name(), ingested)
-	return segment.Trailer{Source: proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}, Ingested: ingested, Upload: b.upload}
+	end := segment.Trailer{Ingested: ingested, BeganIn: b.beganIn, Upload: b.upload}
+	end.Source, b.beganIn = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}, b.upload
+	return end
 }
 
 // ingested returns when a segment's 6 s begin. An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.

@@ -16,7 +16,7 @@ func (b *Broadcast) Follow(onFlight func(*Flight)) { b.onFlight = onFlight }
 
 // AddUploadSoFar adds the frames of an unfinished upload, from an index on, and advances.
 func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, name segment.Upload, from int, pictureBegun bool) {
-	b.upload = name
+	b.enter(name)
 	b.Feed(func() error {
 		if err := b.cutter.AddUploadSoFar(u, from); err != nil {
 			return Malformed(err)
@@ -27,13 +27,21 @@ func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, name segment.Upload, fro
 
 // AddUpload adds the frames, from an index on, of an upload whose last byte came at that time.
 func (b *Broadcast) AddUpload(u *segmenter.Upload, name segment.Upload, from int, whole bool, uploaded time.Time) (remainderMs int, err error) {
-	b.upload, b.uploaded = name, uploaded
+	b.enter(name)
+	b.uploaded = uploaded
 	cut := false
 	b.Feed(func() error { err := b.cutter.AddUpload(u, from, whole); cut = err == nil; return Malformed(err) })
 	if b.uploaded, b.onFlight = (time.Time{}), nil; !cut {
 		err = context.Cause(b.ctx)
 	}
 	return b.cutter.RemainderMs(), err
+}
+
+// enter notes the upload from which frames will now come.
+func (b *Broadcast) enter(name segment.Upload) {
+	if b.upload = name; b.cutter.RemainderMs() == 0 || b.beganIn.Number == name.Number {
+		b.beganIn = name
+	}
 }
 
 // Replaced returns the channel's playlist if a later broadcast has it. It returns nil if none has, or if that is not known within the time.

@@ -48,7 +48,7 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 	f.dts = min(f.dts, f.pts)
 
 	// A transcoder sets itself up by a source's first frame.
-	changed := !v.begun() || in.codec != v.codec || in.Picture != v.picture || in.Key && in.Coding != v.coding
+	changed := !v.begun() || in.codec != v.codec || in.Picture != v.picture || in.Coding != v.coding
 	if changed && !in.Key {
 		return s.skipVideo(f.dts)
 	}

@@ -36,6 +36,8 @@ type Coding struct {
 	Reorder int
 	// Unstated says that the track does not give that number, so Reorder is all that its level allows.
 	Unstated bool
+	// Buffers is the most pictures that a decoder keeps at once, and BufferBytes the samples of one before it is cropped.
+	Buffers, BufferBytes int
 }
 
 // Color holds the code points of ITU-T H.273.

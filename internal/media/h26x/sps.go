@@ -11,7 +11,8 @@ import (
 // An sps is a sequence parameter set.
 type sps struct {
 	Description
-	id int
+	id                      int
+	codedWidth, codedHeight int
 	// These give the layout of a slice's header. orderBits is 0 if that has no picture order count.
 	frameNumberBits, orderBits int
 	separatePlanes             bool
@@ -38,8 +39,16 @@ func readSPS(codec Codec, unit nal) (s sps, err error) {
 	if p := s.Picture; min(p.Width, p.Height) < 1 || max(p.Width, p.Height) > 1<<15 {
 		return s, fmt.Errorf("the %s picture has the impossible size %dx%d", codec, p.Width, p.Height)
 	}
+	if p := s.Picture; max(s.codedWidth-p.Width, s.codedHeight-p.Height) > maxMargin {
+		return s, fmt.Errorf("the %s picture is coded as %dx%d and cropped to %dx%d; crop it before the encoder", codec, s.codedWidth, s.codedHeight, p.Width, p.Height)
+	}
+	halfSamples := [...]int{2, 3, 4, 6}[s.Coding.Chroma]
+	s.Coding.BufferBytes = s.codedWidth * s.codedHeight * halfSamples / 2 * int((s.Coding.Depth+7)/8)
 	return s, nil
 }
+
+// maxMargin bounds the pixels that cropping hides on each axis. They are decoded, but no price or cap counts them.
+const maxMargin = 256
 
 // maxSize bounds a size in pixels or macroblocks, so that no sum overflows.
 const maxSize = 1 << 20
@@ -68,7 +77,7 @@ func (s *sps) readH264(unit nal) error {
 	default:
 		s.inOrder = true
 	}
-	r.golomb() // The reference frames.
+	references := min(r.golomb(), MaxReorder)
 	r.skip(1)
 	columns, rows, fields := 1+r.upTo(maxSize), 1+r.upTo(maxSize), 1
 	if s.Coding.Interlaced = !r.flag(); s.Coding.Interlaced {
@@ -88,6 +97,7 @@ func (s *sps) readH264(unit nal) error {
 		s.readDisplay(r)
 		s.readReorder(r)
 	}
+	s.Coding.Buffers = 1 + min(references+s.Coding.Reorder, MaxReorder)
 	return nil
 }
 
@@ -118,7 +128,7 @@ func skipScalingLists(r *reader, lists int) {
 
 // crop reads the margins, which count chroma samples in that many fields.
 func (s *sps) crop(r *reader, fields int) {
-	if !r.flag() {
+	if s.codedWidth, s.codedHeight = s.Picture.Width, s.Picture.Height; !r.flag() {
 		return
 	}
 	across, down := [...]int{1, 2, 2, 1}[s.Coding.Chroma], [...]int{1, 2, 1, 1}[s.Coding.Chroma]*fields

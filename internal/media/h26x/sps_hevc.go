@@ -24,7 +24,7 @@ func (s *sps) readHEVC(unit nal) error {
 		subLayers = 0 // Only the highest gives its buffer.
 	}
 	for range 1 + subLayers {
-		r.golomb()
+		s.Coding.Buffers = max(s.Coding.Buffers, 1+min(r.golomb(), MaxReorder))
 		s.Coding.Reorder = max(s.Coding.Reorder, min(r.golomb(), MaxReorder))
 		r.golomb()
 	}

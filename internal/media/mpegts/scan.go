@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"iter"
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
@@ -274,16 +275,29 @@ func (t *Track) Head(i, limit int) []byte { return t.appendPrefix(nil, i, limit)
 func (t *Track) appendPrefix(out []byte, i, limit int) []byte {
 	n, size := len(out), min(limit, t.Units[i].bytes)
 	out = slices.Grow(out, size)[:n+size]
-	for at := t.Units[i].offset; n < len(out); at += PacketBytes {
-		p := packet(t.data[at : at+PacketBytes])
-		if p.pid() != t.pid || p[3]&0x10 == 0 {
-			continue
+	for piece := range t.Pieces(i) {
+		if n += copy(out[n:], piece); n == len(out) {
+			break
 		}
-		payload := p.payload()
-		if p.starts() {
-			payload = payload[pesHeaderBytes(payload):]
-		}
-		n += copy(out[n:], payload)
 	}
 	return out
+}
+
+// Pieces yields the i-th unit where it lies, one packet's payload at a time.
+func (t *Track) Pieces(i int) iter.Seq[[]byte] {
+	return func(yield func([]byte) bool) {
+		for at, left := t.Units[i].offset, t.Units[i].bytes; left > 0; at += PacketBytes {
+			p := packet(t.data[at : at+PacketBytes])
+			if p.pid() != t.pid || p[3]&0x10 == 0 {
+				continue
+			}
+			payload := p.payload()
+			if p.starts() {
+				payload = payload[pesHeaderBytes(payload):]
+			}
+			if left -= len(payload); !yield(payload) {
+				return
+			}
+		}
+	}
 }

@@ -29,8 +29,8 @@ type Trailer struct {
 	Source proof.Source
 	// Ingested is when the last byte was in hand, on this machine's monotonic clock. The 6 s count from it.
 	Ingested time.Time
-	// Upload is the file that it ends in, if its stream comes in files.
-	Upload Upload
+	// If its stream comes in files, BeganIn is the one that it begins in, and Upload the one that it ends in.
+	BeganIn, Upload Upload
 }
 
 // An Upload names a file by its number and a checksum that is never 0.

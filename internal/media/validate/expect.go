@@ -18,8 +18,10 @@ const (
 	MaxSide = 4096
 	// MaxFrames bounds the frames of a segment, without its pre-roll: 2.5 s at 240 a second.
 	MaxFrames = 600
-	// OverrunMs is how far frames may run past the duration, which sets the price.
+	// OverrunMs is how far frames may run past the duration.
 	OverrunMs = 1000
+	// In maxCountedMs a cap of 30 keeps all frames.
+	maxCountedMs = MaxFrames * 1000 / 30
 )
 
 // An Expectation is a source that has been read, and so all that its renditions must have in common with it.
@@ -33,6 +35,8 @@ type Expectation struct {
 	Shown   []int
 	PreRoll int
 	Times   []mpegts.Time
+	// WorkMs is the stated duration, or the span of Times if that is longer. Costs go by it.
+	WorkMs uint32
 }
 
 // Expect reads a source and holds its statement against its bytes. The caller checks the statement's hash.
@@ -48,7 +52,7 @@ func Expect(src *proof.Source, data []byte, formOf func(*mpegts.Info) (Form, err
 	if err != nil {
 		return nil, err
 	}
-	e := &Expectation{Source: *src, Data: data, Info: info}
+	e := &Expectation{Source: *src, Data: data, Info: info, WorkMs: src.DurationMs}
 	if e.Form, err = formOf(&e.Info); err != nil {
 		return nil, err
 	}
@@ -61,7 +65,7 @@ func Expect(src *proof.Source, data []byte, formOf func(*mpegts.Info) (Form, err
 	if err := e.keep(src); err != nil {
 		return nil, err
 	}
-	return e, CheckPicture(info.Picture)
+	return e, new(Watch).Extend(&e.Info)
 }
 
 func (e *Expectation) keep(src *proof.Source) error {
@@ -76,10 +80,21 @@ func (e *Expectation) keep(src *proof.Source) error {
 	for i := range e.Times {
 		e.Times[i] = units[e.Shown[e.PreRoll+i]].PTS
 	}
-	if span := e.Times[len(e.Times)-1].Sub(e.Times[0]) / mpegts.TicksPerMs; span < 0 || span > int64(src.DurationMs)+OverrunMs {
-		return fmt.Errorf("the source's frames span %d ms, but it says that it lasts %d", span, src.DurationMs)
+	span, err := Span(units, e.Shown[e.PreRoll:][:src.Frames], src.DurationMs)
+	// A cap on the frame rate may count frames in place of reading their timestamps.
+	counted := e.Form.Decimator(&e.Info, src.Header().FrameRate, proof.Profile{MaxFrameRate: 1}).Interval * int64(src.Frames-1) / mpegts.TicksPerMs
+	e.WorkMs = max(e.WorkMs, span, uint32(min(counted, maxCountedMs)))
+	return err
+}
+
+// Span returns the ms from the first to the last of some frames, which are in display order.
+// It refuses frames that run too far past the time that they are said to cover, since an encoder spends its bits by their timestamps.
+func Span(units []mpegts.AccessUnit, frames []int, statedMs uint32) (uint32, error) {
+	span := units[frames[len(frames)-1]].PTS.Sub(units[frames[0]].PTS) / mpegts.TicksPerMs
+	if span < 0 || span > int64(statedMs)+OverrunMs {
+		return 0, fmt.Errorf("the source's frames span %d ms, but it says that it lasts %d", span, statedMs)
 	}
-	return nil
+	return uint32(span), nil
 }
 
 // DisplayOrder indexes access units by their presentation times.

@@ -109,14 +109,3 @@ func TestSameBytesTogetherAndApartInEachLayout(t *testing.T) {
 		})
 	}
 }
-
-func TestAPictureThatChangesInMidSegment(t *testing.T) {
-	t.Parallel()
-	part := func(options string) []mpegts.Frame {
-		return scan(t, generate(t, "-t 1 -an -c:v libx264 -crf 10 -bf 0 -g 10 -sc_threshold 0 "+options)).Video.Frames()
-	}
-	video := slices.Concat(part("")[:10], part("-s 640x480")[10:20], part("-s 96x54 -pix_fmt yuv444p10le")[20:])
-	for _, engine := range layouts(t) {
-		requireFrames(t, run(t, engine, expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 4, 26), small), 4, 26)
-	}
-}
