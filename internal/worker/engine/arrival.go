@@ -19,6 +19,7 @@ type arrival struct {
 	header proof.Header
 
 	scanner mpegts.Scanner
+	watch   validate.Watch
 	prefix  segment.Prefix
 	info    mpegts.Info
 	form    validate.Form
@@ -68,7 +69,7 @@ func (a *arrival) extend(p segment.Prefix) (err error) {
 		return errors.New("the source has no audio, and keeps no video frame")
 	}
 	if a.hasVideo() {
-		if err := validate.CheckPicture(a.info.Picture); err != nil {
+		if err := a.watch.Extend(&a.info); err != nil {
 			return err
 		}
 	}
@@ -79,7 +80,11 @@ func (a *arrival) extend(p segment.Prefix) (err error) {
 	if !a.hasVideo() || sure > uint64(len(units)) {
 		return fmt.Errorf("the source has %d video frames, too few to skip %d and keep %d", len(units), a.header.LeadIn, p.Frames)
 	}
-	return a.advance(p, validate.DisplayOrder(units)[:sure])
+	shown := validate.DisplayOrder(units)[:sure]
+	if _, err := validate.Span(units, shown[a.header.LeadIn:], p.Ms); err != nil {
+		return err
+	}
+	return a.advance(p, shown)
 }
 
 // end takes the whole source, of which extend may not have had the last part, or any.

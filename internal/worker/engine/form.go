@@ -51,6 +51,7 @@ type Outline struct {
 	form    validate.Form
 	picture h26x.Picture
 	audio   bool
+	source  *arrival
 }
 
 // Begin reads the first chunk of a source, for that kind of engine. It refuses what Expect would surely refuse.
@@ -66,7 +67,7 @@ func Begin(kind string, h *proof.Header, first []byte) (*Outline, error) {
 		return nil, err
 	}
 	// If audio came first, the picture may yet be any.
-	o := &Outline{form: source.form, audio: source.info.ListsAudio}
+	o := &Outline{form: source.form, audio: source.info.ListsAudio, source: &source}
 	o.picture = h26x.Picture{Width: validate.MaxSide, Height: validate.MaxSide, PixelWidth: 1, PixelHeight: 1}
 	if source.hasVideo() {
 		o.picture = source.info.Picture
@@ -75,7 +76,10 @@ func Begin(kind string, h *proof.Header, first []byte) (*Outline, error) {
 	return o, nil
 }
 
-// MaxBytes bounds an honest output of that much of the source. It only grows.
+// Extend reads a longer start of the source, and refuses what a worker would. It is for one goroutine, and others may call MaxBytes meanwhile.
+func (o *Outline) Extend(p segment.Prefix) error { return o.source.extend(p) }
+
+// MaxBytes bounds an honest output of a prefix that Extend has taken. It only grows.
 func (o *Outline) MaxBytes(profile proof.Profile, p segment.Prefix) int {
 	x := validate.Extent{Picture: o.picture, Frames: int(min(p.Frames, validate.MaxFrames)), Bytes: len(p.Data), Ms: min(p.Ms, proof.MaxDurationMs)}
 	if o.audio {
