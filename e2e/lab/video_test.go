@@ -48,7 +48,7 @@ func TestRealVideo(t *testing.T) {
 	require.Len(t, r.Video.Groups, 4)
 	for protocol, g := range r.Video.Groups {
 		require.Equal(t, 3, g.Segments, protocol)
-		require.Less(t, g.Incomplete, g.Segments, protocol)
+		require.Zero(t, g.Incomplete, protocol)
 		require.Positive(t, g.FloorMs, protocol)
 		require.Positive(t, g.Fit, protocol)
 	}

@@ -60,6 +60,13 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P3, an output is not listed before its check"},
 	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: " && (t.unsampled || !j.spot && j.confirms(t)) {", New: " {"}},
 }, {
+	"P3 a check is waived when one of its two copies is lost", "checkers-die",
+	[]string{"P3, an output is not listed before its check"},
+	[]mutant.Edit{{
+		File: "internal/gateway/scheduler/worker.go", Old: "for _, a := range lost {\n\t\ts.advance(a.seg)",
+		New: "for _, a := range lost {\nfor _, j := range a.seg.jobs { for _, t := range j.tasks { t.unsampled = true } }\ns.advance(a.seg)",
+	}},
+}, {
 	"P3 the structural check is ignored", "garbage",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
 	[]mutant.Edit{{File: "internal/gateway/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
@@ -177,7 +184,7 @@ func TestTheAuditPassesTheTrueBuild(t *testing.T) {
 	lab, tombola := mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola")
 	for scenario, promises := range map[string]string{
 		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
-		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8",
+		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
 	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()

@@ -16,13 +16,13 @@ import (
 func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 	judge(t, []line{
 		{"slow playlists explain a timeout, not a refusal", []rule{fetchable}, func(w *world) mend {
-			w.read(2, sec, 2*sec, *w.entry).Blocking = false
+			w.read(1, sec, 2*sec, *w.entry).Blocking = false
 			f := w.fetch(1, sec, http.StatusServiceUnavailable)
 			w.read(1, 4*sec, 4*sec+ms, *w.entry)
 			return func() { f.Status, f.Received = 0, 3*sec }
 		}},
 		{"slow playlists explain a timeout, not a dropped connection", []rule{fetchable}, func(w *world) mend {
-			w.read(2, sec, 2*sec, *w.entry).Blocking = false
+			w.read(1, sec, 2*sec, *w.entry).Blocking = false
 			f := w.fetch(1, sec, 0)
 			w.read(1, 4*sec, 4*sec+ms, *w.entry)
 			return func() { f.Received = 3 * sec }

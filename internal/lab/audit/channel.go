@@ -95,7 +95,8 @@ func (a *audit) checkChannels(dir string) error {
 				}
 			}
 		case *record.Examination:
-			of(e.Channel).noteExamination(e)
+			s := of(e.Channel).slot(e.Position)
+			s.examined = append(s.examined, e)
 		case *record.Playlist:
 			of(e.Channel).notePlaylist(e)
 		case *record.Fetch:
@@ -140,6 +141,9 @@ func (c *channel) check() error {
 	slots := slices.SortedFunc(maps.Values(c.slots), func(x, y *slot) int { return cmp.Compare(x.position, y.position) })
 	for _, s := range slots {
 		slices.SortStableFunc(s.attempts, func(x, y *attempt) int { return cmp.Compare(x.At, y.At) })
+		for _, e := range s.examined {
+			c.dateVideo(s, e)
+		}
 		if err := c.checkSlot(s); err != nil {
 			return err
 		}

@@ -91,7 +91,7 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 		fetchNoLeader: func(w *world) { failFetch(w, 0); w.fault("kill", "ledger-1", sec, 3*sec) },
 		fetchSlow: func(w *world) {
 			failFetch(w, 0).Received = 4 * sec
-			w.read(1, 2*sec, 3*sec, *w.entry).Blocking = false
+			w.read(2, 2*sec, 3*sec, *w.entry).Blocking = false
 		},
 		boughtAsCheck:    func(w *world) { w.work(other, 420*ms, w.right) },
 		boughtAfterLoss:  func(w *world) { w.work(other, 420*ms, w.right); w.cancel(w.task, 415*ms) },

@@ -65,7 +65,7 @@ func (a *audit) arrivedBy(r *attempt) record.Time {
 func (a *audit) mayBeLost(r *attempt) bool {
 	by := a.arrivedBy(r)
 	return !a.before(by, a.linkEnd(r)) &&
-		(by > r.reply.At+transit || a.heldUp(r, r.At-transit, by) || a.sluggish(r.At, by) || !a.honest(r.Worker))
+		(by > r.reply.At+transit || a.heldUp(r, r.At-transit, by) || a.sluggish(r.Gateway, r.At, by) || !a.honest(r.Worker))
 }
 
 // mayBeLate reports whether an attempt's result may have reached the gateway only after the segment's outputs were chosen.

@@ -134,14 +134,18 @@ func (a *audit) noteSpeed(e *record.Playlist) {
 }
 
 // sluggish reports whether a gateway without a fault was slow to serve even a playlist, between two times.
-// The machine was then short of time, and a request that timed out says nothing about the bytes.
-func (a *audit) sluggish(from, to record.Time) bool {
-	for i, node := range a.run.Gateways {
-		for t := (from - time.Second).Truncate(time.Second); t <= to; t += time.Second {
-			if a.slow[moment{uint16(i), t}] && !a.faulted(node, t-recovery, t+recovery) {
-				return true
-			}
+// It was then short of time, and a request that timed out says nothing about the bytes. That excuses no other gateway.
+func (a *audit) sluggish(gateway uint16, from, to record.Time) bool {
+	for t := (from - time.Second).Truncate(time.Second); t <= to; t += time.Second {
+		if a.slow[moment{gateway, t}] && !a.faulted(a.run.Gateways[gateway], t-recovery, t+recovery) {
+			return true
 		}
 	}
 	return false
+}
+
+// takerSluggish reports whether a gateway that was offered the slot's segment was sluggish between two times.
+func (c *channel) takerSluggish(s *slot, from, to record.Time) bool {
+	return slices.ContainsFunc(s.attempts, func(r *attempt) bool { return c.sluggish(r.Gateway, from, to) }) ||
+		slices.ContainsFunc(slices.Concat(s.failed, s.silences), func(try *record.PushAttempt) bool { return c.sluggish(try.Gateway, from, to) })
 }

@@ -77,7 +77,7 @@ func (c *channel) checkFailures() {
 		switch passing := f.Status != http.StatusNotFound && rounds[f.wish].number <= maxRounds; {
 		case passing && c.ledgerShaky(f.Sent, f.Received):
 			c.excuse(fetchNoLeader)
-		case passing && f.Status == 0 && f.Received-f.Sent >= timedOut && c.sluggish(f.Sent, f.Received):
+		case passing && f.Status == 0 && f.Received-f.Sent >= timedOut && (c.sluggish(f.Gateway, f.Sent, f.Received) || c.takerSluggish(s, f.Sent, f.Received)):
 			c.excuse(fetchSlow)
 		default:
 			c.report(fetchable, "%s: %s (proof: %t) had status %d, though %s still listed it",

@@ -109,7 +109,7 @@ func (c *channel) mayHaveFailed(s *slot, r *attempt, by record.Time) bool {
 		return e.Gateway == r.Gateway && e.Received-e.Sent >= push.TrailerQuiet && !c.before(by, e.Received)
 	}) || slices.ContainsFunc(s.failed, func(try *record.PushAttempt) bool {
 		// The gateway that was to keep its second copy may be the one in trouble.
-		return try.Gateway == r.Gateway && (c.countFaulted(c.run.Gateways, from, by) > 0 || c.sluggish(try.Sent, try.Received))
+		return try.Gateway == r.Gateway && (c.countFaulted(c.run.Gateways, from, by) > 0 || c.sluggish(try.Gateway, try.Sent, try.Received))
 	})
 }
 

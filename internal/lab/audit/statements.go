@@ -153,7 +153,7 @@ func (c *channel) checkCause(s *slot) {
 	switch {
 	case slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return e.Lag+transit > senderSlack }):
 		c.excuse(closedInTransit)
-	case c.mayHaveFailed(s, r, r.ended()) || c.sluggish(s.firstBegan(), r.ended()):
+	case c.mayHaveFailed(s, r, r.ended()) || c.sluggish(r.Gateway, s.firstBegan(), r.ended()):
 		c.excuse(closedAfterFault)
 	default:
 		c.report(closedForCause, "%s closed %s position %d at %s, after %d ms, though its sender had kept up",

@@ -12,17 +12,15 @@ import (
 // frame or two, and SRT holds packets back for 120 ms, or 420 at the end of a broadcast.
 const cutWithin = time.Second
 
-// noteExamination follows its Segment in the record. Nothing tells an encoder when its segment was
-// ingested, so the 6 s count from the latest time at which that can have been.
-func (c *channel) noteExamination(e *record.Examination) {
-	s := c.slot(e.Position)
-	s.examined = append(s.examined, e)
+// dateVideo sets when a segment of real video was ingested. Nothing tells an encoder that,
+// so the 6 s count from the latest time at which it can have been.
+func (c *channel) dateVideo(s *slot, e *record.Examination) {
 	for _, segment := range s.segments {
 		if segment.Source.Hash != e.Source {
 			continue
 		}
 		// A stream that was once held up stays behind for as long as its segments are slow.
-		heldUp := len(c.run.Cuts) > 0 || c.countFaulted(c.run.Gateways, -c.run.Warmup, e.IngestedBy) > 0 || c.sluggish(segment.Sent, e.IngestedBy)
+		heldUp := len(c.run.Cuts) > 0 || c.countFaulted(c.run.Gateways, -c.run.Warmup, e.IngestedBy) > 0 || c.takerSluggish(s, segment.Sent, e.IngestedBy)
 		nominalEnd := segment.Due
 		if segment.Due = e.IngestedBy; !heldUp {
 			segment.Due = min(segment.Due, segment.Sent+cutWithin)

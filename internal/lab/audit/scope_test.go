@@ -1,0 +1,69 @@
+package audit
+
+import (
+	"net/http"
+	"testing"
+
+	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Each record has one slow playlist, at a gateway that has no part in its violation. The change moves it to one that has.
+func TestASlowGatewayExcusesNoOther(t *testing.T) {
+	slowAt := func(w *world, gateway uint16, at record.Time) *record.Playlist {
+		slow := w.read(gateway, at, at+sec, *w.entry)
+		slow.Blocking = false
+		return slow
+	}
+	judge(t, []line{
+		{"a fetch times out", []rule{fetchable}, func(w *world) mend {
+			slow := slowAt(w, 2, sec)
+			w.fetch(1, sec, 0).Received = 3 * sec
+			w.read(1, 4*sec, 4*sec+ms, *w.entry)
+			return func() { slow.Gateway = 1 }
+		}},
+		{"a fetch times out, and the holder may be the slow one", []rule{fetchable}, func(w *world) mend {
+			slow := slowAt(w, 2, sec)
+			w.fetch(1, sec, 0).Received = 3 * sec
+			w.read(1, 4*sec, 4*sec+ms, *w.entry)
+			return func() { slow.Gateway = 0 }
+		}},
+		{"a link ends with a result unpaid", []rule{earnedStands}, func(w *world) mend {
+			slow := slowAt(w, 1, 600*ms)
+			w.hedge()
+			w.voidLast()
+			w.disconnect(other, 460*ms)
+			return func() { slow.Gateway = 0 }
+		}},
+		{"a source is closed", []rule{closedForCause}, func(w *world) mend {
+			w.stream()
+			w.closeEarly()
+			slow := w.read(1, -1900*ms, -700*ms)
+			slow.Blocking, slow.Status = false, http.StatusOK
+			return func() { slow.Gateway = 0 }
+		}},
+	})
+}
+
+// A gateway drops what a convict sends, and what it has of it, so that is compared with nothing.
+func TestAConvictsDiscardedResultIsNoCheck(t *testing.T) {
+	differ := func(w *world) *record.Reply {
+		w.falsify()
+		_, reply := w.hedge()
+		reply.Quality, reply.Output = record.Wrong, proof.Hash{8}
+		return reply
+	}
+	judge(t, []line{
+		{"a referee finds it wrong", []rule{passedChecks}, func(w *world) mend {
+			differ(w)
+			found := add(w, &record.Finding{Referee: referee, Cheat: w.run.Workers[other].Key, At: 2 * sec})
+			add(w, &record.Ban{Worker: other, After: 2 * sec, By: 3 * sec})
+			return func() { found.At = 350 * ms }
+		}},
+		{"it is banned between its result and the other", []rule{passedChecks}, func(w *world) mend {
+			differ(w).At = 310 * ms
+			ban := add(w, &record.Ban{Worker: other, After: 2 * sec, By: 3 * sec})
+			return func() { ban.After = 350 * ms }
+		}},
+	})
+}
