@@ -50,6 +50,10 @@ gateway:
   advertise_link: ""
   # The base URL at which others reach http. "" means http:// and that address.
   url: ""
+  # A public name that leads encoders to any gateway. Channels' URLs have it. "" means a gateway's own.
+  ingest_host: ""
+  # The base URL of a cache in front of the gateways. Channels' URLs have it, and the player then names no gateway.
+  cdn_url: ""
   # Bounds the process. Half holds listed segments, and 5/16 media on its way in or out. Past either, ingest is refused.
   # http and https together take 8 connections for each MB past the first 48.
   memory_mb: 4096
@@ -59,7 +63,7 @@ gateway:
   auth_webhook: ""
   # A URL that is told of broadcasts, gaps, low funds and convictions. "" means none.
   event_webhook: ""
-  # Signs the requests to both: 24 to 64 random bytes, in base64. "" leaves them unsigned.
+  # Signs the requests to both: 24 to 64 random bytes, in base64. Either URL needs it.
   webhook_secret: ""
 
 # Referees read this section too.

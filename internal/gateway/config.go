@@ -5,7 +5,9 @@ import (
 	"fmt"
 	"net"
 	"net/url"
+	"regexp"
 	"strconv"
+	"strings"
 	"time"
 )
 
@@ -34,6 +36,10 @@ type Config struct {
 	AdvertiseLink string `yaml:"advertise_link"`
 	// URL is the base URL at which others reach HTTP. Empty means http:// and that address.
 	URL string `yaml:"url"`
+	// IngestHost is a public name that leads encoders to any gateway. Channels' URLs have it, if it is set.
+	IngestHost string `yaml:"ingest_host"`
+	// CDNURL is the base URL of a cache in front of the gateways. Channels' URLs have it, and the player then names no gateway.
+	CDNURL string `yaml:"cdn_url"`
 	// MemoryMB bounds the process. Half holds listed segments, and 5/16 media on its way in or out. Past either, ingest is refused.
 	MemoryMB int `yaml:"memory_mb"`
 	// Window is how long a segment stays listed.
@@ -42,7 +48,7 @@ type Config struct {
 	AuthWebhook string `yaml:"auth_webhook"`
 	// EventWebhook is a URL that is told of broadcasts, gaps, low funds and convictions. Empty means none.
 	EventWebhook string `yaml:"event_webhook"`
-	// WebhookSecret signs the requests to both. Empty leaves them unsigned.
+	// WebhookSecret signs the requests to both, and must be set with either.
 	WebhookSecret string `yaml:"webhook_secret"`
 
 	// Ready is called once the gateway can serve.
@@ -77,11 +83,18 @@ func (c *Config) complete() error {
 	if c.URL == "" {
 		c.URL = "http://" + c.HTTP
 	}
+	if c.AuthWebhook+c.EventWebhook != "" && c.WebhookSecret == "" {
+		return errors.New("a webhook needs gateway.webhook_secret, or your service could not tell its requests from anyone's; make one with `openssl rand -base64 32`")
+	}
+	if c.IngestHost != "" && net.ParseIP(c.IngestHost) == nil && !hostName.MatchString(c.IngestHost) {
+		return fmt.Errorf("gateway.ingest_host is %.80q; give a host alone, with no scheme or port, such as ingest.example.com", c.IngestHost)
+	}
+	c.CDNURL = strings.TrimRight(c.CDNURL, "/")
 	host, _, err := net.SplitHostPort(c.AdvertiseLink)
 	if err != nil || !reachable(host) {
 		return fmt.Errorf("others cannot dial %q; set gateway.advertise_link to this machine's host:port", c.AdvertiseLink)
 	}
-	for key, value := range map[string]string{"url": c.URL, "auth_webhook": c.AuthWebhook, "event_webhook": c.EventWebhook} {
+	for key, value := range map[string]string{"url": c.URL, "cdn_url": c.CDNURL, "auth_webhook": c.AuthWebhook, "event_webhook": c.EventWebhook} {
 		u, err := url.Parse(value)
 		if value != "" && (err != nil || u.Scheme != "http" && u.Scheme != "https" || !reachable(u.Hostname())) {
 			return fmt.Errorf("set gateway.%s to an http or https URL with a host that can be dialled", key)
@@ -89,6 +102,8 @@ func (c *Config) complete() error {
 	}
 	return nil
 }
+
+var hostName = regexp.MustCompile(`^[A-Za-z0-9._-]{1,253}$`)
 
 // portOf returns 0 for an address that is turned off.
 func portOf(address string) uint32 {

@@ -8,14 +8,11 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
-// This file ends the broadcasts that the ledger says must end, and tells the event webhook of every end.
-
-// A gateway asks each playlist group for notices every collectEvery, and less often while the webhook does not take them.
-const collectEvery, slowestCollect = 500 * time.Millisecond, 8 * time.Second
+// This file ends the broadcasts that the ledger says must end, and tells the event webhook of every start and end.
 
 var (
 	errSuspended = fmt.Errorf("%w: the channel is suspended; ask the network's staff", ingest.ErrUnauthorized)
@@ -74,30 +71,21 @@ func (g *gateway) stopBroadcast(channel string, broadcast uint64) {
 
 // announceEnds takes the playlist groups' notices to the event webhook until ctx ends.
 func (g *gateway) announceEnds(ctx context.Context) {
-	if !g.playlists.Announce {
+	if g.config.EventWebhook == "" {
 		return
 	}
 	var groups sync.WaitGroup
 	defer groups.Wait()
-	for group := range g.playlists.InTouch() {
-		groups.Go(func() { g.announceEndsOf(ctx, group) })
+	for number := range g.playlists.InTouch() {
+		groups.Go(func() { g.events.Relay(ctx, playlistGroup{g.playlists, number}) })
 	}
 }
 
-func (g *gateway) announceEndsOf(ctx context.Context, group int) {
-	var delivered uint64
-	for wait := collectEvery; pace.Sleep(ctx, wait); {
-		notices, err := g.playlists.Collect(ctx, group, delivered)
-		if err == nil {
-			delivered = 0 // A ledger that is restored from a backup numbers them afresh.
-		}
-		switch {
-		case len(notices) == 0:
-			wait = collectEvery
-		case g.events.Announce(ctx, notices, g.playlists.Clock(notices[0].Channel)):
-			delivered, wait = notices[len(notices)-1].Number+1, 0
-		default:
-			wait = min(2*wait+collectEvery, slowestCollect)
-		}
-	}
+type playlistGroup struct {
+	*playlink.Client
+	number int
+}
+
+func (p playlistGroup) Collect(ctx context.Context, delivered uint64) ([]playlist.Notice, error) {
+	return p.Client.Collect(ctx, p.number, delivered)
 }

@@ -5,20 +5,20 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
 	maxQueued  = 10000
 	maxBatch   = 500
-	attempts   = 4
-	retryAfter = 500 * time.Millisecond
+	// A batch that the gateway holds is dropped after giveUpAfter, so that one which the service can never take does not block the rest.
+	giveUpAfter = time.Hour
 	// An account's funds are mentioned at most this often.
 	fundsEvery = 10 * time.Minute
 )
@@ -31,15 +31,15 @@ var dropped = promauto.NewCounter(prometheus.CounterOpts{
 type Event struct {
 	// ID is the same wherever and however often one event is reported.
 	ID        string          `json:"id"`
-	Type      string          `json:"type"`
+	Type      string          `json:"type" enum:"broadcast.started,broadcast.ended,broadcast.resumed,segment.gap,funds.low,funds.empty,worker.convicted"`
 	Time      time.Time       `json:"time"`
 	Gateway   string          `json:"gateway"`
 	Channel   string          `json:"channel,omitempty"`
 	Broadcast uint64          `json:"broadcast,omitempty"`
-	Reason    string          `json:"reason,omitempty"`
+	Reason    string          `json:"reason,omitempty" enum:"finished,stopped,replaced,lost"`
 	Position  *proof.Position `json:"position,omitempty"`
 	Account   string          `json:"account,omitempty"`
-	Worker    proof.Key       `json:"worker,omitzero"`
+	Worker    proof.Key       `json:"worker,omitzero" required:"false"`
 	Operator  string          `json:"operator,omitempty"`
 }
 
@@ -48,6 +48,9 @@ type Events struct {
 	endpoint Endpoint
 	gateway  string
 	queue    chan Event
+	pacer    pacer
+	// restored marks the ids of events that follow a restore of the ledger, which uses numbers again.
+	restored atomic.Int64
 
 	mu     sync.Mutex
 	period time.Time
@@ -58,6 +61,9 @@ type Events struct {
 func NewEvents(endpoint Endpoint, gateway string) *Events {
 	return &Events{endpoint: endpoint, gateway: gateway, queue: make(chan Event, maxQueued), told: map[string]bool{}}
 }
+
+// Restored says when the ledger was last restored from a backup, or 0.
+func (e *Events) Restored(unixMs int64) { e.restored.Store(unixMs) }
 
 // Started reports a new broadcast.
 func (e *Events) Started(channel string, broadcast uint64) {
@@ -96,8 +102,16 @@ func (e *Events) LowFunds(account string, empty bool) {
 	}
 }
 
+func (e *Events) id(kind, subject string, instance any) string {
+	id := fmt.Sprintf("%s/%s/%v", kind, subject, instance)
+	if restored := e.restored.Load(); restored != 0 {
+		id += fmt.Sprint("@", restored)
+	}
+	return id
+}
+
 func (e *Events) add(event Event, subject string, instance any) {
-	event.ID, event.Time, event.Gateway = fmt.Sprintf("%s/%s/%v", event.Type, subject, instance), time.Now().UTC(), e.gateway
+	event.ID, event.Time, event.Gateway = e.id(event.Type, subject, instance), time.Now().UTC(), e.gateway
 	slog.Info(event.Type, "id", event.ID)
 	if e.endpoint.URL == "" {
 		return
@@ -118,7 +132,7 @@ func (e *Events) Run(ctx context.Context) {
 			for len(batch) < maxBatch && len(e.queue) > 0 {
 				batch = append(batch, <-e.queue)
 			}
-			if !e.deliver(ctx, batch) && ctx.Err() != nil {
+			if !e.insist(ctx, batch) && ctx.Err() != nil {
 				return
 			}
 		case <-ctx.Done():
@@ -126,17 +140,31 @@ func (e *Events) Run(ctx context.Context) {
 	}
 }
 
-func (e *Events) deliver(ctx context.Context, batch []Event) bool {
-	for attempt := 1; ; attempt++ {
-		status, err := e.endpoint.post(context.WithoutCancel(ctx), batch)
-		if status/100 == 2 {
-			return true
+func (e *Events) insist(ctx context.Context, batch []Event) bool {
+	for began := time.Now(); ; {
+		// A gateway that is stopping makes one more attempt, unless the service has asked it to wait.
+		if e.pacer.await(ctx) || e.pacer.mayHurry() {
+			if e.deliver(context.WithoutCancel(ctx), batch) {
+				return true
+			}
+			if ctx.Err() == nil && time.Since(began) < giveUpAfter {
+				continue
+			}
 		}
-		if err == nil || attempt == attempts || ctx.Err() != nil {
-			slog.Warn("the event webhook did not take events", "events", len(batch), "status", status, "error", err)
-			dropped.Add(float64(len(batch)))
-			return false
-		}
-		pace.Sleep(ctx, retryAfter*time.Duration(attempt))
+		dropped.Add(float64(len(batch)))
+		return false
 	}
+}
+
+// deliver makes one attempt. Its Webhook-Id follows from the events, so it is the same from any gateway, however often.
+func (e *Events) deliver(ctx context.Context, batch []Event) bool {
+	var ids []byte
+	for _, event := range batch {
+		ids = fmt.Appendln(ids, event.ID)
+	}
+	a, err := e.endpoint.post(ctx, proof.Sum(ids).String()[:32], batch)
+	if ctx.Err() == nil {
+		e.pacer.note(a, err)
+	}
+	return err == nil
 }

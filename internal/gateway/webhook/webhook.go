@@ -28,7 +28,7 @@ var client = http.Client{
 // An Endpoint is one of the service's URLs, which may be empty.
 type Endpoint struct {
 	URL string
-	// Signer, unless it is nil, adds the headers of Standard Webhooks.
+	// Signer adds the headers of Standard Webhooks. A URL needs one.
 	Signer *standard.Webhook
 }
 
@@ -44,18 +44,6 @@ func NewSigner(secret string) (*standard.Webhook, error) {
 	return standard.NewWebhookRaw(key)
 }
 
-func (e Endpoint) sign(header http.Header, body []byte) error {
-	if e.Signer == nil {
-		return nil
-	}
-	id, now := "msg_"+rand.Text(), time.Now()
-	signature, err := e.Signer.Sign(id, now, body)
-	header.Set(standard.HeaderWebhookID, id)
-	header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
-	header.Set(standard.HeaderWebhookSignature, signature)
-	return err
-}
-
 // A Broadcast is what the auth webhook is asked about.
 type Broadcast struct {
 	Channel  string `json:"channel"`
@@ -64,42 +52,62 @@ type Broadcast struct {
 	Remote   string `json:"remote"`
 }
 
-// Approve takes 2xx for yes and 4xx for no. Anything else is an error. With no address, all is approved.
+// Approve takes 2xx for yes and 4xx for no, but for 408 and 429. Anything else is an error. With no address, all is approved.
 func (e Endpoint) Approve(ctx context.Context, b Broadcast) (bool, error) {
 	if e.URL == "" {
 		return true, nil
 	}
-	status, err := e.post(ctx, b)
-	if err != nil {
+	a, err := e.post(ctx, rand.Text(), b)
+	if refused := a.status/100 == 4 && a.status != http.StatusRequestTimeout && a.status != http.StatusTooManyRequests; err != nil && !refused {
 		return false, fmt.Errorf("the auth webhook failed: %w", err)
 	}
-	return status/100 == 2, nil
+	return err == nil, nil
 }
 
-// post returns a status of 2xx or 4xx, or an error that does not show the address, which may hold a secret.
-func (e Endpoint) post(ctx context.Context, v any) (int, error) {
+// An answer has a status of 0 if none came.
+type answer struct {
+	status     int
+	retryAfter time.Duration
+}
+
+// post fails unless the status is 2xx. Its error does not show the address, which may hold a secret.
+func (e Endpoint) post(ctx context.Context, id string, v any) (answer, error) {
 	body, err := json.Marshal(v)
 	if err != nil {
-		return 0, err
+		return answer{}, err
 	}
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.URL, bytes.NewReader(body))
 	if err != nil {
-		return 0, errors.New("its URL is invalid")
+		return answer{}, errors.New("its URL is invalid")
+	}
+	id, now := "msg_"+id, time.Now()
+	signature, err := e.Signer.Sign(id, now, body)
+	if err != nil {
+		return answer{}, err
 	}
 	request.Header.Set("Content-Type", "application/json")
-	if err := e.sign(request.Header, body); err != nil {
-		return 0, err
-	}
+	request.Header.Set(standard.HeaderWebhookID, id)
+	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
+	request.Header.Set(standard.HeaderWebhookSignature, signature)
 	response, err := client.Do(request)
 	if failure, ok := errors.AsType[*url.Error](err); ok && failure.Timeout() {
-		return 0, fmt.Errorf("no answer in %s", client.Timeout)
+		return answer{}, fmt.Errorf("no answer in %s", client.Timeout)
 	} else if err != nil {
-		return 0, errors.New("it cannot be reached")
+		return answer{}, errors.New("it cannot be reached")
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096)
-	if class := response.StatusCode / 100; class != 2 && class != 4 {
-		return 0, fmt.Errorf("status %d", response.StatusCode)
+	if response.StatusCode/100 != 2 {
+		err = fmt.Errorf("status %d", response.StatusCode)
 	}
-	return response.StatusCode, nil
+	return answer{response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}, err
+}
+
+// retryAfter reads seconds or a date. It returns 0 or less for anything else.
+func retryAfter(header string) time.Duration {
+	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+		return time.Duration(seconds) * time.Second
+	}
+	date, _ := http.ParseTime(header)
+	return time.Until(date)
 }

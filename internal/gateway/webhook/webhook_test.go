@@ -6,6 +6,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"strconv"
+	"strings"
 	"sync/atomic"
 	"testing"
 
@@ -14,6 +15,12 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 )
+
+func endpoint(t *testing.T, url string) webhook.Endpoint {
+	signer, err := webhook.NewSigner(strings.Repeat("A", 32))
+	require.NoError(t, err)
+	return webhook.Endpoint{URL: url, Signer: signer}
+}
 
 func TestOnlySuccessApproves(t *testing.T) {
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -24,14 +31,14 @@ func TestOnlySuccessApproves(t *testing.T) {
 		w.WriteHeader(status)
 	}))
 	ask := func(status string) (bool, error) {
-		return webhook.Endpoint{URL: server.URL + "/secret"}.Approve(t.Context(), webhook.Broadcast{Channel: status})
+		return endpoint(t, server.URL+"/secret").Approve(t.Context(), webhook.Broadcast{Channel: status})
 	}
 	for status, want := range map[string]bool{"200": true, "204": true, "403": false} {
 		approved, err := ask(status)
 		require.NoError(t, err)
 		require.Equal(t, want, approved)
 	}
-	for _, status := range []string{"302", "500"} {
+	for _, status := range []string{"302", "429", "500"} {
 		_, err := ask(status)
 		require.ErrorContains(t, err, status)
 	}
@@ -54,7 +61,7 @@ func TestEventsAreRetriedAndFundsMentionedOnce(t *testing.T) {
 		got <- batch
 	}))
 	defer server.Close()
-	events := webhook.NewEvents(webhook.Endpoint{URL: server.URL}, "one")
+	events := webhook.NewEvents(endpoint(t, server.URL), "one")
 	events.Gap("news", 0)
 	events.LowFunds("acme", false)
 	events.LowFunds("acme", false)

@@ -4,10 +4,11 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// This file keeps word of each broadcast's end until a gateway has delivered it. Only the group knows of every end,
+// This file keeps word of each broadcast's start and end until a gateway has delivered it. Only the group knows of them all,
 // and only the group outlives the gateway that had the broadcast.
 
 const (
@@ -23,16 +24,29 @@ const (
 // A Turn is what became of a broadcast.
 type Turn uint8
 
-// The turns. Only a broadcast that is Lost can be Resumed, and then it ends once more.
+// The turns. A broadcast has Started once it has listed a segment, or has Resumed if it took the place of one that was on air.
+// One that is Lost can be Resumed too, and then it ends once more.
 const (
 	Finished Turn = iota + 1
 	Stopped
 	Replaced
 	Lost
 	Resumed
+	Started
 )
 
-// A Notice says that a broadcast has ended, or has come back.
+// An Announcement says which notices a broadcast asks for.
+type Announcement uint8
+
+// The announcements.
+const (
+	AnnounceNothing Announcement = iota
+	// announceEnds is in the logs of gateways that reported starts themselves.
+	announceEnds
+	AnnounceAll
+)
+
+// A Notice says that a broadcast has started, has ended, or has come back.
 type Notice struct {
 	// Number counts the group's notices from 0.
 	Number    uint64
@@ -62,6 +76,11 @@ const (
 	announcedOver announced = iota
 	announcedOnAir
 	announcedLost
+	// In the rest, the broadcast has listed nothing yet, and nobody hears of it until it does.
+	unlisted
+	unlistedSuccessor
+	unlistedFinished
+	unlistedStopped
 )
 
 type outbox struct {
@@ -106,6 +125,7 @@ func (ch *channel) sending(now Time) bool { return ch.phase == onAir && now < ch
 
 func (m *Machine) start(ch *channel, cmd *Command) Result {
 	last := ch.broadcast.Number
+	succeeds := ch.announced == announcedOnAir || ch.announced == unlistedSuccessor && ch.sending(m.now)
 	result := ch.start(m.now, cmd)
 	if ch.broadcast.Number == last {
 		return result
@@ -113,8 +133,19 @@ func (m *Machine) start(ch *channel, cmd *Command) Result {
 	if ch.announced == announcedOnAir {
 		m.announce(ch, last, Replaced)
 	}
-	if ch.announced, ch.resumes = announcedOver, 0; cmd.Announce {
+	asks := AnnounceNothing
+	if cmd.Announce {
+		asks = announceEnds
+	}
+	switch ch.resumes = 0; {
+	case asks == AnnounceNothing:
+		ch.announced = announcedOver
+	case asks == announceEnds:
 		ch.announced = announcedOnAir
+	case succeeds:
+		ch.announced = unlistedSuccessor
+	default:
+		ch.announced = unlisted
 	}
 	return result
 }
@@ -124,16 +155,51 @@ func (m *Machine) end(ch *channel, cmd *Command) Result {
 	if result.Refusal != 0 {
 		return result
 	}
-	if ch.announced == announcedOnAir && cmd.Stopped {
-		m.announce(ch, cmd.Broadcast, Stopped)
-	} else if ch.announced == announcedOnAir {
-		m.announce(ch, cmd.Broadcast, Finished)
+	turn, later := Finished, unlistedFinished
+	if cmd.Stopped {
+		turn, later = Stopped, unlistedStopped
 	}
-	ch.announced = announcedOver
+	switch ch.announced {
+	case announcedOnAir:
+		m.announce(ch, cmd.Broadcast, turn)
+		ch.announced = announcedOver
+	case unlisted:
+		ch.announced = later // Its only segment may still be on its way.
+	case announcedOver, announcedLost, unlistedSuccessor:
+		ch.announced = announcedOver
+	case unlistedFinished, unlistedStopped:
+	}
 	return result
 }
 
+// hasListed reports whether the playlist shows video of the newest broadcast.
+func (ch *channel) hasListed() bool {
+	listed := ch.shown.listed()
+	earlier := min(max(ch.broadcast.Next, ch.shown.first)-ch.shown.first, proof.Position(len(listed)))
+	return slices.ContainsFunc(listed[earlier:], func(e entryInfo) bool { return !e.gap })
+}
+
+func (m *Machine) noteFirstListing(ch *channel) {
+	if ch.announced < unlisted || !ch.hasListed() {
+		return
+	}
+	was, turn := ch.announced, Started
+	if was == unlistedSuccessor {
+		turn = Resumed
+	}
+	m.announce(ch, ch.broadcast.Number, turn)
+	switch ch.announced = announcedOver; was {
+	case unlistedFinished:
+		m.announce(ch, ch.broadcast.Number, Finished)
+	case unlistedStopped:
+		m.announce(ch, ch.broadcast.Number, Stopped)
+	default:
+		ch.announced = announcedOnAir
+	}
+}
+
 func (m *Machine) noteSilence(ch *channel) {
+	m.noteFirstListing(ch)
 	switch sending := ch.sending(m.now); {
 	case ch.announced == announcedOnAir && !sending:
 		ch.announced = announcedLost

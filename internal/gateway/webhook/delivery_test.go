@@ -1,0 +1,115 @@
+package webhook_test
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/gateway/webhook"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+type request struct {
+	id     string
+	at     time.Time
+	events []webhook.Event
+}
+
+// service answers with these statuses in turn, and then with 200. A 429 asks for two seconds.
+func service(t *testing.T, statuses ...int) (*webhook.Events, <-chan request) {
+	requests, answers := make(chan request, 100), make(chan int, len(statuses))
+	for _, status := range statuses {
+		answers <- status
+	}
+	close(answers)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		got := request{id: r.Header.Get("Webhook-Id"), at: time.Now()}
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&got.events))
+		requests <- got
+		if status, ok := <-answers; ok {
+			if status == http.StatusTooManyRequests {
+				w.Header().Set("Retry-After", "2")
+			}
+			w.WriteHeader(status)
+		}
+	}))
+	t.Cleanup(server.Close)
+	return webhook.NewEvents(endpoint(t, server.URL), "one"), requests
+}
+
+func next(t *testing.T, requests <-chan request) request {
+	select {
+	case r := <-requests:
+		return r
+	case <-time.After(time.Minute):
+		require.FailNow(t, "no request came")
+		return request{}
+	}
+}
+
+func TestARetryKeepsItsIDAndWaitsAsItIsTold(t *testing.T) {
+	t.Parallel()
+	events, requests := service(t, 429, 404, 500, 500)
+	events.Gap("news", 7)
+	go events.Run(t.Context())
+	first, second := next(t, requests), next(t, requests)
+	require.GreaterOrEqual(t, second.at.Sub(first.at), 2*time.Second)
+	for _, retry := range []request{second, next(t, requests), next(t, requests), next(t, requests)} {
+		require.Equal(t, first.id, retry.id)
+		require.Equal(t, first.events, retry.events)
+	}
+	events.Restored(1234)
+	events.Gap("news", 7)
+	after := next(t, requests)
+	require.NotEqual(t, first.id, after.id)
+	require.Equal(t, "segment.gap/news/7@1234", after.events[0].ID)
+}
+
+// group makes one more notice each time that it is asked.
+type group struct {
+	mu      sync.Mutex
+	notices []playlist.Notice
+	first   uint64
+}
+
+func (g *group) Collect(_ context.Context, delivered uint64) ([]playlist.Notice, error) {
+	g.mu.Lock()
+	defer g.mu.Unlock()
+	n := uint64(len(g.notices))
+	g.notices, g.first = append(g.notices, playlist.Notice{Number: n, Channel: "news", Broadcast: n + 1, Turn: playlist.Started}), max(g.first, delivered)
+	return g.notices[g.first:], nil
+}
+
+func (*group) Clock(string) playlist.Time { return 0 }
+
+func TestNoticesAreOfferedAgainAsTheyWere(t *testing.T) {
+	t.Parallel()
+	events, requests := service(t, 503)
+	go events.Relay(t.Context(), new(group))
+	first, retry := next(t, requests), next(t, requests)
+	require.Equal(t, "broadcast.started/news/1", first.events[0].ID)
+	require.Equal(t, []any{first.id, first.events}, []any{retry.id, retry.events})
+	require.Equal(t, "broadcast.started/news/2", next(t, requests).events[0].ID)
+}
+
+func TestAServiceThatIsGoneGetsNothingMore(t *testing.T) {
+	t.Parallel()
+	events, requests := service(t, 410)
+	ctx, stop := context.WithTimeout(t.Context(), 3*time.Second)
+	defer stop()
+	var running sync.WaitGroup
+	running.Go(func() { events.Relay(ctx, new(group)) })
+	next(t, requests)
+	time.Sleep(time.Second)
+	events.Gap("news", 7)
+	running.Go(func() { events.Run(ctx) })
+	running.Wait()
+	require.Empty(t, requests)
+}
