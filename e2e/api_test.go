@@ -43,7 +43,7 @@ func (n *network) serveAPI() backend {
 	feed.Close()
 	require.NoError(n.t, json.NewDecoder(output).Decode(&served))
 	var made struct{ Token string }
-	n.tombola("token", "create", "root", "--scopes", "read,channels,moderate,accounts,tokens", "--json").into(&made)
+	n.tombola("token", "create", "root", "--scopes", "read,channels,moderate,accounts,money,tokens", "--json").into(&made)
 	return backend{n.t, served.URL, made.Token}
 }
 
@@ -113,7 +113,7 @@ func TestAPlatformRunsOnTheAPI(t *testing.T) {
 	t.Run("tokens", func(t *testing.T) {
 		n.createChannel("theirs")
 		own := root.withToken(`{"name": "own", "scopes": ["read", "channels"], "account": "acme"}`)
-		own.call(200, `PATCH /v1/channels/answered {"max_kbps": 0}`)
+		own.call(200, `PATCH /v1/channels/answered {"max_kbps": 800}`)
 		require.Len(t, own.call(200, "GET /v1/channels")["channels"], 2)
 		require.Len(t, own.call(200, "GET /v1/accounts")["accounts"], 1)
 		for _, line := range []string{

@@ -70,22 +70,38 @@ func (f TokenFolder) with(w io.Writer, do func(api.Tokens) (printable, error)) e
 }
 
 type tokenCreate struct {
-	Name    name     `arg:"" help:"What to call it."`
-	Scopes  []string `help:"Any of read, channels, moderate, accounts and tokens." required:"" placeholder:"SCOPE"`
-	Account name     `help:"The only account that it reaches."`
-	TokenFolder
+	Name    name      `arg:"" help:"What to call it."`
+	Scopes  []string  `help:"Any of read, channels, moderate, accounts, money and tokens." required:"" placeholder:"SCOPE"`
+	Account name      `help:"The only account that it reaches. The ledger is asked whether it exists."`
+	Expires time.Time `help:"Refuse it from this time on, such as 2027-01-05T09:00:00Z." placeholder:"TIME"`
+	Access
 }
 
 type tokenResult api.Token
 
 func (r tokenResult) Print(w io.Writer) {
-	lines(w, "Name", r.Name, "Scopes", strings.Join(r.Scopes, ","), "Account", r.Account, "Token", r.Secret)
+	lines(w, "Name", r.Name, "Scopes", strings.Join(r.Scopes, ","), "Account", r.Account, "Expires", expiry(r.Expires), "Token", r.Secret)
 	fmt.Fprintln(w, "\nThe token is secret, and cannot be shown again.")
 }
 
-func (c tokenCreate) Run(w io.Writer) error {
-	return c.with(w, func(tokens api.Tokens) (printable, error) {
-		token, err := tokens.Create(string(c.Name), string(c.Account), c.Scopes)
+func expiry(t time.Time) string {
+	if t.IsZero() {
+		return "never"
+	}
+	return t.Format(time.RFC3339)
+}
+
+func (c tokenCreate) Run(ctx context.Context, w io.Writer) error {
+	token := api.Token{Name: string(c.Name), Scopes: c.Scopes, Account: string(c.Account), Expires: c.Expires}
+	return TokenFolder{c.Location, c.Output}.with(w, func(tokens api.Tokens) (_ printable, err error) {
+		if c.Account == "" {
+			token, err = tokens.Create(token)
+			return tokenResult(token), err
+		}
+		err = c.asAdmin(ctx, func(ctx context.Context, ledger caller) (err error) {
+			token, err = tokens.Grant(ctx, ledger, token)
+			return err
+		})
 		return tokenResult(token), err
 	})
 }
@@ -95,9 +111,9 @@ type tokenList struct{ TokenFolder }
 type tokensResult api.TokenList
 
 func (r tokensResult) Print(w io.Writer) {
-	fmt.Fprintln(w, "TOKEN\tSCOPES\tACCOUNT\tCREATED")
+	fmt.Fprintln(w, "TOKEN\tSCOPES\tACCOUNT\tCREATED\tEXPIRES")
 	for _, t := range r.Tokens {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Scopes, ","), t.Account, t.Created.Format(time.RFC3339))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%s\n", t.Name, strings.Join(t.Scopes, ","), t.Account, t.Created.Format(time.RFC3339), expiry(t.Expires))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
 )
 
 type channelCommands struct {
@@ -89,7 +90,14 @@ func (c channelCreate) Run(ctx context.Context, w io.Writer) error {
 	}
 	return c.asOwner(ctx, account, func(ctx context.Context, ledger caller) error {
 		request := &tombolav1.CreateChannelRequest{Name: string(c.Name), Account: string(account), Ladder: manage.Profiles(c.Ladder), Settings: c.record()}
-		channel, err := ledger.NewChannel(ctx, request, c.PublisherOnly)
+		admin, err := identity.Load(c.folder().AdminKey())
+		if err != nil || c.Key != "" {
+			channel, err := ledger.NewChannel(ctx, request, c.PublisherOnly)
+			return c.printOrFail(w, channelResult(channel), err)
+		}
+		staff := manage.New(ledger.Network, admin)
+		defer staff.Close()
+		channel, err := staff.NewChannelFor(ctx, ledger, request, c.PublisherOnly)
 		return c.printOrFail(w, channelResult(channel), err)
 	})
 }
@@ -159,6 +167,7 @@ func (c channelDelete) Run(ctx context.Context, w io.Writer) error {
 }
 
 type channelList struct {
+	State string `help:"Only those that are idle, live or suspended." enum:",idle,live,suspended" default:"" placeholder:"STATE"`
 	Paged
 	Owned
 }
@@ -175,7 +184,7 @@ func (r channelsResult) Print(w io.Writer) {
 
 func (c channelList) Run(ctx context.Context, w io.Writer) error {
 	return c.as(ctx, func(ctx context.Context, ledger caller) error {
-		channels, err := ledger.Channels(ctx, string(c.account()), manage.Page(c.Paged))
+		channels, err := ledger.Channels(ctx, string(c.account()), c.State, manage.Page(c.Paged))
 		return c.printOrFail(w, channelsResult(channels), err)
 	})
 }

@@ -20,7 +20,7 @@ func openAPI(c *cluster.Cluster) (*api.Server, ManifestAPI, error) {
 	}
 	tokens := api.Tokens(c.Tokens())
 	_ = tokens.Revoke(tokenName) // If one is left, Create says so.
-	token, err := tokens.Create(tokenName, "", api.Scopes())
+	token, err := tokens.Create(api.Token{Name: tokenName, Scopes: api.Scopes()})
 	if err != nil {
 		return nil, ManifestAPI{}, err
 	}

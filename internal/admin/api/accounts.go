@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"io/fs"
 	"net/http"
@@ -16,25 +17,27 @@ import (
 )
 
 type newAccount struct {
-	Name    string `json:"name" maxLength:"64" doc:"Lower-case letters, digits, '-' and '_'."`
+	Name    name   `json:"name" doc:"No account may ever have had it."`
 	Owner   string `json:"owner,omitempty" maxLength:"64" doc:"A broadcaster's own public key, in hex. Without it, the API makes a key and holds it."`
-	RateCap uint32 `json:"rate_cap,omitempty" doc:"The highest worker's rate that it pays. 0 takes the default."`
+	RateCap uint32 `json:"rate_cap,omitempty" maximum:"4294967295" doc:"The highest worker's rate that it pays. 0 takes the default."`
 }
 
 type accountChange struct {
-	RateCap uint32 `json:"rate_cap" doc:"0 takes the default."`
+	RateCap uint32 `json:"rate_cap" maximum:"4294967295" doc:"0 takes the default."`
 }
 
 type transfer struct {
 	ID      string `json:"id" minLength:"1" maxLength:"128" doc:"Your reference, such as an invoice number. A repeat with the same one moves nothing."`
-	Deposit uint64 `json:"deposit,omitempty"`
-	Reserve uint64 `json:"reserve,omitempty"`
+	Deposit uint64 `json:"deposit,omitempty" maximum:"4611686018427387904"`
+	Reserve uint64 `json:"reserve,omitempty" maximum:"4611686018427387904"`
 }
 
 type namedBody[T any] struct {
 	Named
 	Body T
 }
+
+func (b *namedBody[T]) content() any { return b.Body }
 
 func (s *Server) routeAccounts() {
 	route(s, call{"createAccount", "POST /v1/accounts", ScopeAccounts, "Create an account", http.StatusCreated}, s.createAccount)
@@ -57,12 +60,12 @@ func (s *Server) routeAccounts() {
 		func(ctx context.Context, _ Token, in *namedBody[accountChange]) (manage.Account, error) {
 			return manage.DescribeAccount(s.admin.SetRateCap(ctx, &pb.SetRateCapRequest{Account: in.Name, RateCap: in.Body.RateCap}))
 		})
-	route(s, call{"fundAccount", "POST /v1/accounts/{name}/fund", ScopeAccounts, "Add to the deposit and the reserve", 0},
+	route(s, call{"fundAccount", "POST /v1/accounts/{name}/fund", ScopeMoney, "Add to the deposit and the reserve", 0},
 		func(ctx context.Context, _ Token, in *namedBody[transfer]) (manage.Account, error) {
 			t := in.Body
 			return manage.DescribeAccount(s.admin.FundAccount(ctx, &pb.FundAccountRequest{RequestId: t.ID, Account: in.Name, Deposit: t.Deposit, Reserve: t.Reserve}))
 		})
-	route(s, call{"withdrawFunds", "POST /v1/accounts/{name}/withdraw", ScopeAccounts, "Take money out, after the unlock period", 0}, s.withdraw)
+	route(s, call{"withdrawFunds", "POST /v1/accounts/{name}/withdraw", ScopeMoney, "Take money out, after the unlock period", 0}, s.withdraw)
 	route(s, call{"suspendAccount", "POST /v1/accounts/{name}/suspend", ScopeModerate, "End its channels' broadcasts, and refuse new ones", 0}, s.suspendAccount(true))
 	route(s, call{"resumeAccount", "POST /v1/accounts/{name}/resume", ScopeModerate, "Lift an account's suspension", 0}, s.suspendAccount(false))
 	routeDeletion(s, call{"deleteAccount", "DELETE /v1/accounts/{name}", ScopeAccounts, "Delete an account that has no channels and no money", 0},
@@ -77,13 +80,12 @@ func (s *Server) account(ctx context.Context, name string) (manage.Account, erro
 }
 
 func (s *Server) createAccount(ctx context.Context, _ Token, in *body[newAccount]) (none manage.Account, _ error) {
-	name := in.Body.Name
-	if err := money.CheckName("account", name); err != nil {
-		return none, err
-	}
-	// To the ledger this would be a retry. A platform would take it for a new customer's account.
+	name := string(in.Body.Name)
+	// The ledger refuses these too, but by then a key would have been made for another's account.
 	switch old, err := s.account(ctx, name); {
-	case err == nil && old.State != "deleted":
+	case err == nil && old.State == "deleted":
+		return none, money.Refuse(money.Taken, "account %q was deleted, and its totals keep the name; choose another", name)
+	case err == nil:
 		return none, money.Refuse(money.Taken, "account %q exists; choose another name", name)
 	case err != nil && connect.CodeOf(err) != connect.CodeNotFound:
 		return none, err
@@ -98,7 +100,7 @@ func (s *Server) createAccount(ctx context.Context, _ Token, in *body[newAccount
 	} else if err := owner.UnmarshalText([]byte(in.Body.Owner)); err != nil {
 		return none, money.Refuse(money.Invalid, "owner: %v", err)
 	}
-	return manage.DescribeAccount(s.admin.CreateAccount(ctx, &pb.CreateAccountRequest{Name: name, Owner: owner[:], RateCap: in.Body.RateCap}))
+	return manage.DescribeAccount(s.admin.CreateAccount(ctx, &pb.CreateAccountRequest{Name: name, Owner: owner[:], RateCap: in.Body.RateCap, Nonce: []byte(rand.Text())}))
 }
 
 func (s *Server) withdraw(ctx context.Context, _ Token, in *namedBody[transfer]) (manage.Account, error) {

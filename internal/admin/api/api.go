@@ -50,6 +50,7 @@ type Server struct {
 	admin    manage.Client
 	gateways *vitals.Client
 	api      huma.API
+	metrics  metrics
 	// rates holds a *rate.Limiter for each token's name.
 	rates sync.Map
 }
@@ -68,7 +69,7 @@ func Open(config Config) (*Server, error) {
 		return nil, fmt.Errorf("%s is not loopback, so tokens would travel in the clear; add --tls-cert and --tls-key", config.Listen)
 	}
 	return &Server{
-		config: config, listener: listener,
+		config: config, listener: listener, metrics: newMetrics(),
 		admin: manage.New(config.Network, config.Admin), gateways: vitals.NewClient(config.Network.Key, config.Admin),
 	}, nil
 }
@@ -108,6 +109,8 @@ func (s *Server) handler() http.Handler {
 	s.routeChannels()
 	s.routeReports()
 	s.routeTokens()
+	s.routeProbes()
+	s.describeWebhooks()
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// Every body is JSON, whatever curl calls it. No cookie opens this API, so a foreign form gains nothing by that.
 		r.Header.Set("Content-Type", "application/json")
@@ -130,7 +133,7 @@ func misdirected(mux *http.ServeMux, r *http.Request) (status int, cause string)
 	if err != nil {
 		return http.StatusBadRequest, "the query cannot be read: " + err.Error()
 	}
-	for _, filter := range []string{"account", "channel", "from", "to"} {
+	for _, filter := range []string{"account", "channel", "state", "from", "to"} {
 		if query.Has(filter) && query.Get(filter) == "" {
 			return http.StatusUnprocessableEntity, filter + " is empty; give it a value, or leave it out"
 		}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"net/http"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/ledger/money"
@@ -11,14 +13,21 @@ import (
 
 // ChannelChange holds what can be set on a channel. Whatever is absent stays as it is.
 type ChannelChange struct {
-	Ladder          []string `json:"ladder,omitempty" minItems:"1" doc:"Renditions as NAME:HEIGHT:KBPS[:FPS], highest first, from the next broadcast."`
-	CheckPercent    *uint32  `json:"check_percent,omitempty" doc:"The share of jobs that run again under another operator, from 5 to 100."`
-	SourceRendition *bool    `json:"source_rendition,omitempty" doc:"Also list the source itself, from the next broadcast."`
-	AudioRendition  *bool    `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
-	Priority        *int32   `json:"priority,omitempty" doc:"When capacity is short, lower priorities step down first. To set it above 0, change the channel with a token for all accounts."`
-	MaxPixels       *uint32  `json:"max_pixels,omitempty" doc:"Refuse a source whose width times height is more. 0 is no cap."`
-	MaxFrameRate    *uint32  `json:"max_frame_rate,omitempty" doc:"Refuse a source with more frames a second. 0 is no cap."`
-	MaxKbps         *uint32  `json:"max_kbps,omitempty" doc:"Refuse a source with more kbit/s. 0 is no cap."`
+	Ladder          []rung  `json:"ladder,omitempty" minItems:"1" maxItems:"8" doc:"Renditions as NAME:HEIGHT:KBPS[:FPS], highest first, from the next broadcast. HEIGHT is even, from 16 to 2160. KBPS is 1 to 50000, and FPS at most 240."`
+	CheckPercent    *uint32 `json:"check_percent,omitempty" maximum:"100" doc:"The share of jobs that run again under another operator, from 5 to 100. 0 takes the default."`
+	SourceRendition *bool   `json:"source_rendition,omitempty" doc:"Also list the source itself, from the next broadcast."`
+	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
+	Priority        *int32  `json:"priority,omitempty" minimum:"-2147483648" maximum:"2147483647" doc:"When capacity is short, lower priorities step down first. A token for one account cannot raise it past what staff set."`
+	MaxPixels       *uint32 `json:"max_pixels,omitempty" maximum:"4294967295" doc:"Refuse a source whose width times height is more. 0 is no cap."`
+	MaxFrameRate    *uint32 `json:"max_frame_rate,omitempty" maximum:"4294967295" doc:"Refuse a source with more frames a second. 0 is no cap."`
+	MaxKbps         *uint32 `json:"max_kbps,omitempty" maximum:"4294967295" doc:"Refuse a source with more kbit/s. 0 is no cap."`
+}
+
+type rung string
+
+// Schema implements huma.SchemaProvider.
+func (rung) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeString, Pattern: `^\s*[a-z0-9_-]{1,64}(:\d+){2,3}\s*$`, PatternDescription: "NAME:HEIGHT:KBPS or NAME:HEIGHT:KBPS:FPS, such as 720p:720:3000"}
 }
 
 func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
@@ -35,20 +44,16 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 }
 
 type newChannel struct {
-	Name          string `json:"name" maxLength:"64" doc:"Lower-case letters, digits, '-' and '_'."`
-	Account       string `json:"account" maxLength:"64" doc:"Its key must be held by this API."`
-	PublisherOnly bool   `json:"publisher_only,omitempty" doc:"Take only what a publisher signed with the account's key."`
+	Name          name `json:"name"`
+	Account       name `json:"account" doc:"Its key must be held by this API."`
+	PublisherOnly bool `json:"publisher_only,omitempty" doc:"Take only what a publisher signed with the account's key."`
 	ChannelChange
 }
 
 type channelQuery struct {
 	Account string `query:"account" maxLength:"64"`
+	State   string `query:"state" enum:"idle,live,suspended" doc:"Only the channels in this state."`
 	Paged
-}
-
-type channelPatch struct {
-	Named
-	Body ChannelChange
 }
 
 func (s *Server) routeChannels() {
@@ -59,7 +64,7 @@ func (s *Server) routeChannels() {
 			if err != nil {
 				return manage.Channels{}, err
 			}
-			return s.admin.Channels(ctx, account, manage.Page(in.Paged))
+			return s.admin.Channels(ctx, account, in.State, manage.Page(in.Paged))
 		})
 	route(s, call{"getChannel", "GET /v1/channels/{name}", ScopeRead, "Show a channel and its state", 0},
 		func(ctx context.Context, token Token, in *Named) (manage.Channel, error) {
@@ -95,11 +100,11 @@ func (s *Server) suspendChannel(suspended bool) channelAction {
 }
 
 func (s *Server) createChannel(ctx context.Context, token Token, in *body[newChannel]) (none manage.Channel, _ error) {
-	account, err := token.reach(in.Body.Account)
+	account, err := token.reach(string(in.Body.Account))
 	if err != nil {
 		return none, err
 	}
-	request := &pb.CreateChannelRequest{Name: in.Body.Name, Account: account}
+	request := &pb.CreateChannelRequest{Name: string(in.Body.Name), Account: account, AsTenant: token.Account != ""}
 	if request.Ladder, request.Settings, err = in.Body.record(); err != nil {
 		return none, err
 	}
@@ -108,19 +113,22 @@ func (s *Server) createChannel(ctx context.Context, token Token, in *body[newCha
 		return none, err
 	}
 	defer owner.Close()
-	return owner.NewChannel(ctx, request, in.Body.PublisherOnly)
+	if request.AsTenant {
+		return owner.NewChannel(ctx, request, in.Body.PublisherOnly)
+	}
+	return s.admin.NewChannelFor(ctx, owner, request, in.Body.PublisherOnly)
 }
 
-func (s *Server) changeChannel(ctx context.Context, token Token, in *channelPatch) (none manage.Channel, _ error) {
+func (s *Server) changeChannel(ctx context.Context, token Token, in *namedBody[ChannelChange]) (none manage.Channel, _ error) {
 	old, err := s.admin.Channel(ctx, token.Account, in.Name)
 	if err != nil {
 		return none, err
 	}
-	request := &pb.UpdateChannelRequest{Name: in.Name}
+	request := &pb.UpdateChannelRequest{Name: in.Name, AsTenant: token.Account != ""}
 	if request.Ladder, request.Settings, err = in.Body.record(); err != nil {
 		return none, err
 	}
-	if token.Account != "" && request.Settings.GetPriority() > max(old.Priority, 0) {
+	if request.AsTenant && request.Settings.GetPriority() > max(old.Priority, 0) {
 		return none, money.Refuse(money.Denied, "a token for one account may not raise a priority above 0")
 	}
 	return s.admin.ChangeChannel(ctx, request)

@@ -4,28 +4,35 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 type newToken struct {
-	Name    string   `json:"name" maxLength:"64"`
-	Scopes  []string `json:"scopes" enum:"read,channels,moderate,accounts,tokens" doc:"The calling token must have each of them."`
-	Account string   `json:"account,omitempty" maxLength:"64" doc:"The only account that it reaches. It can then have only read and channels."`
+	Name    name      `json:"name"`
+	Scopes  []string  `json:"scopes" minItems:"1" enum:"read,channels,moderate,accounts,money,tokens" doc:"The calling token must have each of them."`
+	Account name      `json:"account,omitempty" doc:"The only account that it reaches, which must exist. It can then have only read and channels."`
+	Expires time.Time `json:"expires,omitzero" required:"false" doc:"It is refused from then on. It expires no later than the calling token."`
 }
 
 func (s *Server) routeTokens() {
-	route(s, call{"createToken", "POST /v1/tokens", ScopeTokens, "Make a token, and show it once", http.StatusCreated},
-		func(_ context.Context, token Token, in *body[newToken]) (Token, error) {
-			for _, scope := range in.Body.Scopes {
-				if !slices.Contains(token.Scopes, scope) {
-					return Token{}, money.Refuse(money.Denied, "token %q lacks the scope %s, so it cannot give it", token.Name, scope)
-				}
-			}
-			return s.config.Tokens.Create(in.Body.Name, in.Body.Account, in.Body.Scopes)
-		})
+	route(s, call{"createToken", "POST /v1/tokens", ScopeTokens, "Make a token, and show it once", http.StatusCreated}, s.createToken)
 	route(s, call{"listTokens", "GET /v1/tokens", ScopeTokens, "List tokens, without their secrets", 0},
 		func(context.Context, Token, *struct{}) (TokenList, error) { return s.config.Tokens.List() })
 	routeDeletion(s, call{"revokeToken", "DELETE /v1/tokens/{name}", ScopeTokens, "Revoke a token", 0},
 		func(_ context.Context, _ Token, in *Named) error { return s.config.Tokens.Revoke(in.Name) })
+}
+
+func (s *Server) createToken(ctx context.Context, maker Token, in *body[newToken]) (Token, error) {
+	token := Token{Name: string(in.Body.Name), Scopes: in.Body.Scopes, Account: string(in.Body.Account), Expires: in.Body.Expires}
+	for _, scope := range token.Scopes {
+		if !slices.Contains(maker.Scopes, scope) {
+			return Token{}, money.Refuse(money.Denied, "token %q lacks the scope %s, so it cannot give it", maker.Name, scope)
+		}
+	}
+	if token.Expires.IsZero() || !maker.Expires.IsZero() && token.Expires.After(maker.Expires) {
+		token.Expires = maker.Expires
+	}
+	return s.config.Tokens.Grant(ctx, s.admin, token)
 }

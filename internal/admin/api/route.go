@@ -2,6 +2,7 @@ package api
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -9,6 +10,7 @@ import (
 	"net/http"
 	"slices"
 	"strings"
+	"time"
 
 	"connectrpc.com/connect"
 	"github.com/danielgtaylor/huma/v2"
@@ -32,9 +34,18 @@ type call struct {
 	status int
 }
 
-type tokenKey struct{}
+// A visit is one request with a good token.
+type visit struct {
+	token Token
+	// body is set once it has been read and found valid. No call takes a secret.
+	body any
+}
+
+type visitKey struct{}
 
 type body[T any] struct{ Body T }
+
+func (b *body[T]) content() any { return b.Body }
 
 // route serves a call whose answer has a body.
 func route[In, Out any](s *Server, c call, do func(context.Context, Token, *In) (Out, error)) {
@@ -53,12 +64,16 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 	method, path, _ := strings.Cut(c.pattern, " ")
 	operation := huma.Operation{
 		OperationID: c.id, Method: method, Path: path, Summary: c.summary, DefaultStatus: c.status, MaxBodyBytes: maxBodyBytes,
-		Security: []map[string][]string{{"token": {c.scope}}}, Middlewares: huma.Middlewares{s.require(c.scope)},
+		Security: []map[string][]string{{"token": {c.scope}}}, Middlewares: huma.Middlewares{s.require(c)},
 	}
 	huma.Register(s.api, operation, func(ctx context.Context, in *In) (*Out, error) {
 		ctx, cancel := context.WithTimeout(ctx, callTimeout)
 		defer cancel()
-		out, err := do(ctx, ctx.Value(tokenKey{}).(Token), in)
+		v := ctx.Value(visitKey{}).(*visit)
+		if sent, ok := any(in).(interface{ content() any }); ok {
+			v.body = sent.content()
+		}
+		out, err := do(ctx, v.token, in)
 		if err != nil {
 			return nil, explain(err)
 		}
@@ -67,8 +82,9 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 }
 
 // require checks the token before any of the body is read, and logs each change that is tried.
-func (s *Server) require(scope string) func(huma.Context, func(huma.Context)) {
+func (s *Server) require(c call) func(huma.Context, func(huma.Context)) {
 	return func(ctx huma.Context, next func(huma.Context)) {
+		defer func(began time.Time) { s.metrics.count(c.id, ctx.Status(), time.Since(began)) }(time.Now())
 		refuse := func(status int, text string) { _ = huma.WriteErr(s.api, ctx, status, text) }
 		scheme, secret, _ := strings.Cut(ctx.Header("Authorization"), " ")
 		token, err := s.config.Tokens.find(secret)
@@ -78,17 +94,30 @@ func (s *Server) require(scope string) func(huma.Context, func(huma.Context)) {
 			refuse(http.StatusUnauthorized, "send `Authorization: Bearer TOKEN`, with a token that is not revoked")
 		case err != nil:
 			refuse(http.StatusInternalServerError, explain(err).Error())
+		case token.expired():
+			ctx.SetHeader("WWW-Authenticate", "Bearer")
+			refuse(http.StatusUnauthorized, fmt.Sprintf("token %q expired at %s; make another", token.Name, token.Expires.Format(time.RFC3339)))
 		case !s.allow(token.Name):
 			ctx.SetHeader("Retry-After", "1")
 			refuse(http.StatusTooManyRequests, fmt.Sprintf("a token may make %d calls a second; slow down", callsPerSecond))
-		case !slices.Contains(token.Scopes, scope):
-			refuse(http.StatusForbidden, fmt.Sprintf("this call needs the scope %s, which token %q lacks", scope, token.Name))
+		case !slices.Contains(token.Scopes, c.scope):
+			refuse(http.StatusForbidden, fmt.Sprintf("this call needs the scope %s, which token %q lacks", c.scope, token.Name))
 		default:
-			if next(huma.WithValue(ctx, tokenKey{}, token)); ctx.Method() != http.MethodGet {
-				slog.Info("API call", "token", token.Name, "method", ctx.Method(), "path", ctx.URL().Path, "status", ctx.Status())
+			v := &visit{token: token}
+			if next(huma.WithValue(ctx, visitKey{}, v)); ctx.Method() != http.MethodGet {
+				v.log(ctx)
 			}
 		}
 	}
+}
+
+func (v *visit) log(ctx huma.Context) {
+	fields := []any{"token", v.token.Name, "method", ctx.Method(), "path", ctx.URL().Path, "status", ctx.Status()}
+	if v.body != nil {
+		text, _ := json.Marshal(v.body) // It was decoded from JSON.
+		fields = append(fields, "body", string(text))
+	}
+	slog.Info("API call", fields...)
 }
 
 func (s *Server) allow(token string) bool {
@@ -128,6 +157,14 @@ func (t Token) reach(account string) (string, error) {
 		return "", money.Refuse(money.Denied, "token %q reaches only account %q", t.Name, t.Account)
 	}
 	return t.Account, nil
+}
+
+// A name is that of an account, a channel or a token, in a body.
+type name string
+
+// Schema implements huma.SchemaProvider.
+func (name) Schema(huma.Registry) *huma.Schema {
+	return &huma.Schema{Type: huma.TypeString, Pattern: "^[a-z0-9_-]{1,64}$", PatternDescription: "1 to 64 lower-case letters, digits, '-' or '_'"}
 }
 
 // Named is the last part of a path.

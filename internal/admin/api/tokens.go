@@ -1,6 +1,7 @@
 package api
 
 import (
+	"context"
 	"crypto/rand"
 	"crypto/subtle"
 	"encoding/json"
@@ -13,6 +14,8 @@ import (
 	"strings"
 	"time"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/proof"
@@ -24,15 +27,20 @@ const (
 	ScopeChannels = "channels"
 	ScopeModerate = "moderate"
 	ScopeAccounts = "accounts"
+	ScopeMoney    = "money"
 	ScopeTokens   = "tokens"
 )
 
 // Scopes returns them all.
 func Scopes() []string {
-	return []string{ScopeRead, ScopeChannels, ScopeModerate, ScopeAccounts, ScopeTokens}
+	return []string{ScopeRead, ScopeChannels, ScopeModerate, ScopeAccounts, ScopeMoney, ScopeTokens}
 }
 
-const maxTokens = 10_000
+const (
+	maxTokens = 10_000
+	// tokenVersion 2 added the expiry, and took money out of the scope accounts.
+	tokenVersion = 2
+)
 
 // A Token says what its bearer may do.
 type Token struct {
@@ -40,6 +48,7 @@ type Token struct {
 	Scopes  []string  `json:"scopes"`
 	Account string    `json:"account,omitempty" doc:"The only account that it reaches."`
 	Created time.Time `json:"created"`
+	Expires time.Time `json:"expires,omitzero" doc:"It is refused from then on."`
 	Secret  string    `json:"token,omitempty" doc:"It is shown once, when it is made."`
 }
 
@@ -66,15 +75,36 @@ func checkToken(token Token) error {
 			return money.Refuse(money.Invalid, "a token for one account can have only the scopes read and channels, not %s", scope)
 		}
 	}
-	if token.Account != "" {
-		return money.CheckName("account", token.Account)
+	if token.expired() {
+		return money.Refuse(money.Invalid, "the token would have expired at %s; give a time in the future", token.Expires.Format(time.RFC3339))
 	}
 	return nil
 }
 
-// Create returns a new token with its secret.
-func (t Tokens) Create(name, account string, scopes []string) (Token, error) {
-	token := Token{Name: name, Account: account, Scopes: slices.Compact(slices.Sorted(slices.Values(scopes))), Created: time.Now().UTC().Truncate(time.Second)}
+func (t Token) expired() bool { return !t.Expires.IsZero() && !time.Now().Before(t.Expires) }
+
+// Grant is like Create, for a token that may name an account. That must exist, or the token would reach whoever took the name later.
+func (t Tokens) Grant(ctx context.Context, admin manage.Client, token Token) (Token, error) {
+	if token.Account != "" {
+		if err := errors.Join(money.CheckName("account", token.Account), checkToken(token)); err != nil {
+			return Token{}, err
+		}
+		account, err := admin.GetAccount(ctx, &pb.GetAccountRequest{Account: token.Account})
+		if err != nil {
+			return Token{}, err
+		}
+		if account.Deleted {
+			return Token{}, money.Refuse(money.Unknown, "account %q is deleted", token.Account)
+		}
+	}
+	return t.Create(token)
+}
+
+// Create returns the token with its secret.
+func (t Tokens) Create(token Token) (Token, error) {
+	name := token.Name
+	token.Scopes = slices.Compact(slices.Sorted(slices.Values(token.Scopes)))
+	token.Created, token.Expires = time.Now().UTC().Truncate(time.Second), token.Expires.UTC()
 	if err := errors.Join(money.CheckName("token", name), checkToken(token)); err != nil {
 		return Token{}, err
 	}
@@ -82,7 +112,7 @@ func (t Tokens) Create(name, account string, scopes []string) (Token, error) {
 		return Token{}, money.Refuse(money.Full, "the limit is %d tokens; revoke some", maxTokens)
 	}
 	secret := name + "." + strings.ToLower(rand.Text())
-	text, err := json.Marshal(tokenFile{1, token, new(proof.Sum([]byte(secret)))[:]})
+	text, err := json.Marshal(tokenFile{tokenVersion, token, new(proof.Sum([]byte(secret)))[:]})
 	if err == nil {
 		err = durable.Create(t.path(name), func(draft string) error { return durable.WriteFile(draft, text, 0o600) })
 	}
@@ -133,8 +163,11 @@ func (t Tokens) read(name string) (file tokenFile, err error) {
 		return file, fs.ErrNotExist
 	}
 	text, err := os.ReadFile(t.path(name))
-	if err == nil && (json.Unmarshal(text, &file) != nil || file.Version != 1) {
+	if err == nil && (json.Unmarshal(text, &file) != nil || file.Version < 1 || file.Version > tokenVersion) {
 		err = fmt.Errorf("token file %s is damaged or from a newer build; revoke the token", t.path(name))
+	}
+	if file.Version == 1 && slices.Contains(file.Scopes, ScopeAccounts) {
+		file.Scopes = slices.Sorted(slices.Values(append(file.Scopes, ScopeMoney)))
 	}
 	return file, err
 }

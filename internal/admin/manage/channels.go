@@ -3,10 +3,9 @@ package manage
 import (
 	"cmp"
 	"context"
-	"fmt"
-	"net"
-	"net/url"
 	"time"
+
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -44,14 +43,11 @@ type Channel struct {
 	MaxKbps         uint32 `json:"max_kbps"`
 }
 
-func describeChannel(c *pb.Channel, activity *pb.Activity, gateways []*pb.Gateway) Channel {
-	s := c.Settings
+func describeChannel(c *pb.Channel, activity *pb.Activity, gateways addresses) Channel {
 	r := Channel{
 		Name: c.Name, Account: c.Account, State: "idle", Broadcast: activity.GetBroadcast(), PublisherOnly: len(c.Delegation) == 0,
-		CheckPercent: cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent), Priority: s.GetPriority(),
-		SourceRendition: s.GetSourceRendition(), AudioRendition: s.GetAudioRendition(),
-		MaxPixels: s.GetMaxPixels(), MaxFrameRate: s.GetMaxFrameRate(), MaxKbps: s.GetMaxKbps(),
 	}
+	r.describeSettings(c.Settings)
 	if c.Suspended || activity.GetAccountSuspended() {
 		r.State = "suspended"
 	} else if activity.GetOnAir() {
@@ -60,14 +56,17 @@ func describeChannel(c *pb.Channel, activity *pb.Activity, gateways []*pb.Gatewa
 	for _, p := range c.Ladder {
 		r.Ladder = append(r.Ladder, Rung{p}.String())
 	}
-	for _, g := range gateways {
-		r.Gateways = append(r.Gateways, g.Url)
-	}
-	if len(r.Gateways) > 0 {
-		r.Playlist = r.Gateways[0] + "/hls/" + c.Name + "/index.m3u8"
-		r.Watch = r.Gateways[0] + "/watch/" + c.Name
+	if r.Gateways = gateways.all; gateways.viewers != "" {
+		r.Playlist = gateways.viewers + "/hls/" + c.Name + "/index.m3u8"
+		r.Watch = gateways.viewers + "/watch/" + c.Name
 	}
 	return r
+}
+
+func (r *Channel) describeSettings(s *pb.ChannelSettings) {
+	r.CheckPercent, r.Priority = cmp.Or(s.GetCheckPercent(), money.LeastCheckPercent), s.GetPriority()
+	r.SourceRendition, r.AudioRendition = s.GetSourceRendition(), s.GetAudioRendition()
+	r.MaxPixels, r.MaxFrameRate, r.MaxKbps = s.GetMaxPixels(), s.GetMaxFrameRate(), s.GetMaxKbps()
 }
 
 // Channels is one page of them.
@@ -76,14 +75,34 @@ type Channels struct {
 	Next     string    `json:"next,omitempty" doc:"The after of the next page, if there is one."`
 }
 
-// Channels lists an account's channels, or with no account all of them.
-func (c Client) Channels(ctx context.Context, account string, page Page) (Channels, error) {
-	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: account, After: page.After, Limit: page.Limit})
-	result := Channels{Channels: []Channel{}, Next: listed.GetNext()}
-	for i, channel := range listed.GetChannels() {
-		result.Channels = append(result.Channels, describeChannel(channel, listed.Activities[i], listed.Gateways))
+// Channels lists an account's channels, or with no account all of them. With a state, it lists only those that are in it.
+func (c Client) Channels(ctx context.Context, account, state string, page Page) (Channels, error) {
+	request := &pb.ListChannelsRequest{Account: account, After: page.After, Limit: page.Limit}
+	if state != "" && page.Limit > 0 {
+		request.Limit = max(page.Limit, 10_000) // Most channels are idle.
 	}
-	return result, err
+	result := Channels{Channels: []Channel{}}
+	for {
+		listed, err := c.ListChannels(ctx, request)
+		if err != nil {
+			return result, err
+		}
+		gateways := c.addresses(ctx, listed.Gateways)
+		for i, record := range listed.Channels {
+			if channel := describeChannel(record, listed.Activities[i], gateways); state != "" && channel.State != state {
+				continue
+			} else if page.Limit > 0 && len(result.Channels) == int(page.Limit) {
+				result.Next = result.Channels[page.Limit-1].Name
+				return result, nil
+			} else {
+				result.Channels = append(result.Channels, channel)
+			}
+		}
+		if request.After = listed.Next; listed.Next == "" || state == "" {
+			result.Next = listed.Next
+			return result, nil
+		}
+	}
 }
 
 // Channel describes one channel. If an account is named, another's channel is not found.
@@ -97,39 +116,29 @@ func (c Client) channel(ctx context.Context, account, name string) (Channel, []*
 	if err != nil {
 		return Channel{}, nil, err
 	}
-	return describeChannel(listed.Channels[0], listed.Activities[0], listed.Gateways), listed.Gateways, nil
+	return describeChannel(listed.Channels[0], listed.Activities[0], c.addresses(ctx, listed.Gateways)), listed.Gateways, nil
 }
 
 // changed describes a channel after a change. It cannot fail, because a key that has been set must be shown.
 func (c Client) changed(ctx context.Context, record *pb.Channel, key string) Channel {
 	r, gateways, err := c.channel(ctx, "", record.Name)
 	if err != nil {
-		r = describeChannel(record, nil, nil)
+		r = describeChannel(record, nil, addresses{})
 	}
 	if r.StreamKey = key; key == "" || len(r.Gateways) == 0 || r.PublisherOnly {
 		return r
 	}
-	r.Push = r.Gateways[0] + "/live/" + key + "/"
-	if address := encoderAddress(gateways, (*pb.Gateway).GetRtmpPort); address != "" {
-		r.RTMP = "rtmp://" + address + "/live/" + key
+	at := c.addresses(ctx, gateways)
+	if r.Push = at.uploads + "/live/" + key + "/"; at.rtmp != "" {
+		r.RTMP = "rtmp://" + at.rtmp + "/live/" + key
 	}
-	if address := encoderAddress(gateways, (*pb.Gateway).GetRtmpsPort); address != "" {
-		r.RTMPS = "rtmps://" + address + "/live/" + key
+	if at.rtmps != "" {
+		r.RTMPS = "rtmps://" + at.rtmps + "/live/" + key
 	}
-	if address := encoderAddress(gateways, (*pb.Gateway).GetSrtPort); address != "" {
-		r.SRT, r.EncryptedSRT = srt.URL(address, key), srt.EncryptedURL(address, key)
+	if at.srt != "" {
+		r.SRT, r.EncryptedSRT = srt.URL(at.srt, key), srt.EncryptedURL(at.srt, key)
 	}
 	return r
-}
-
-// encoderAddress returns the host:port of the first gateway that has such a port, or nothing.
-func encoderAddress(gateways []*pb.Gateway, port func(*pb.Gateway) uint32) string {
-	for _, g := range gateways {
-		if u, err := url.Parse(g.Url); err == nil && port(g) != 0 {
-			return net.JoinHostPort(u.Hostname(), fmt.Sprint(port(g)))
-		}
-	}
-	return ""
 }
 
 func newKey(channel string) (key string, hash []byte) {
@@ -150,6 +159,24 @@ func (c Client) NewChannel(ctx context.Context, request *pb.CreateChannelRequest
 		return Channel{}, err
 	}
 	return c.changed(ctx, record, key), nil
+}
+
+// NewChannelFor has an owner create a channel, and then sets it up as the admin, so that its caps, priority and ladder are limits.
+func (c Client) NewChannelFor(ctx context.Context, owner Client, request *pb.CreateChannelRequest, publisherOnly bool) (Channel, error) {
+	limits := &pb.UpdateChannelRequest{Name: request.Name, Ladder: request.Ladder, Settings: proto.CloneOf(request.Settings)}
+	// An owner could be refused these, if the name had limits in an earlier life.
+	settings := request.Settings
+	settings.Priority, settings.MaxPixels, settings.MaxFrameRate, settings.MaxKbps = nil, nil, nil, nil
+	channel, err := owner.NewChannel(ctx, request, publisherOnly)
+	if err != nil || len(limits.Ladder) == 0 && proto.Equal(limits.Settings, settings) {
+		return channel, err
+	}
+	record, err := c.UpdateChannel(ctx, limits)
+	if err != nil {
+		return Channel{}, err
+	}
+	channel.describeSettings(record.Settings)
+	return channel, nil
 }
 
 // RotateKey gives a channel a new key. A broadcast under the old one is refused from its next segment.

@@ -15,11 +15,13 @@ type Client struct {
 	*client.Client
 	Network *identity.Network
 	ID      *identity.Identity
+
+	liveness *liveness
 }
 
 // New returns a client that must be closed.
 func New(network *identity.Network, id *identity.Identity) Client {
-	return Client{client.New(network, id), network, id}
+	return Client{client.New(network, id), network, id, new(liveness)}
 }
 
 // A Page asks for the first names after a cursor. A Limit of 0 means all.
