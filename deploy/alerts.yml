@@ -59,6 +59,21 @@ groups:
         for: 10m
         labels: {severity: ticket}
         annotations: {summary: "Syncs on {{ $labels.instance }} are slow. Each segment waits for two."}
+      - alert: TombolaLedgerDiskLow
+        expr: tombola_ledger_disk_free_bytes < 0.2 * tombola_ledger_disk_total_bytes and tombola_ledger_disk_free_bytes < 10 * 2^30
+        for: 1m
+        labels: {severity: page}
+        annotations: {summary: "The disk of {{ $labels.instance }} is nearly full. A node that cannot write stops."}
+      - alert: TombolaLedgerDiskFilling
+        expr: predict_linear(tombola_ledger_disk_free_bytes[1h], 86400) < 0
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "At this rate, the disk of {{ $labels.instance }} is full within a day."}
+      - alert: TombolaWebhookFailing
+        expr: tombola_webhook_failing == 1
+        for: 5m
+        labels: {severity: ticket}
+        annotations: {summary: "The event webhook does not take what {{ $labels.instance }} sends."}
       - alert: TombolaGatewayWithoutWorkers
         expr: tombola_gateway_workers == 0
         for: 1m

@@ -9,6 +9,7 @@ import (
 	"io"
 	"runtime"
 	"runtime/debug"
+	"slices"
 
 	"connectrpc.com/connect"
 	"github.com/alecthomas/kong"
@@ -78,12 +79,20 @@ func Main(ctx context.Context, version Version, args []string, stdout, stderr io
 		return exitUsage
 	}
 	if err := command.Run(); err != nil {
-		return report(stderr, err)
+		return report(stderr, err, !slices.Contains(readers, command.Selected().Name))
 	}
 	return 0
 }
 
-func report(w io.Writer, err error) int {
+// readers names the commands that change nothing.
+var readers = []string{"status", "list", "show", "health", "usage", "members", "statement", "keys", "backup"}
+
+// unanswered reports whether the ledger neither did nor refused what it was asked.
+func unanswered(err error) bool {
+	return slices.Contains([]connect.Code{connect.CodeDeadlineExceeded, connect.CodeCanceled, connect.CodeUnavailable}, connect.CodeOf(err))
+}
+
+func report(w io.Writer, err error, changes bool) int {
 	var refusal *connect.Error
 	switch {
 	case errors.As(err, new(usageError)):
@@ -92,7 +101,10 @@ func report(w io.Writer, err error) int {
 	case !errors.As(err, &refusal):
 		fmt.Fprintln(w, "tombola:", err)
 		return exitFailed
-	case refusal.Code() == connect.CodeDeadlineExceeded, refusal.Code() == connect.CodeCanceled, refusal.Code() == connect.CodeUnavailable:
+	case unanswered(err) && !changes:
+		fmt.Fprintln(w, "tombola:", refusal.Message())
+		return exitUnknown
+	case unanswered(err):
 		fmt.Fprintf(w, "tombola: %v\nA change may or may not have been made. It is safe to run the same command again.\n", err)
 		return exitUnknown
 	default:

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"io"
@@ -9,6 +10,7 @@ import (
 	"time"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/status"
 )
 
 type memberResult struct {
@@ -27,7 +29,7 @@ type membersResult struct {
 func (r membersResult) Print(w io.Writer) {
 	fmt.Fprintln(w, "NAME\tADDRESS\tSTATE\tROUND\tLEADS GROUPS")
 	for _, m := range r.Members {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", m.Name, m.Address, m.State, m.Round, strings.Trim(fmt.Sprint(m.Leads), "[]"))
+		fmt.Fprintf(w, "%s\t%s\t%s\t%d\t%s\n", cmp.Or(m.Name, "-"), m.Address, m.State, m.Round, strings.Trim(fmt.Sprint(m.Leads), "[]"))
 	}
 }
 
@@ -38,22 +40,26 @@ func (a Access) members(ctx context.Context, w io.Writer, call func(context.Cont
 		if err != nil {
 			return err
 		}
-		ctx, cancel := context.WithTimeout(ctx, 2*time.Second)
-		defer cancel()
-		result := membersResult{make([]memberResult, len(list.Members))}
-		var asking sync.WaitGroup
-		for i, m := range list.Members {
-			asking.Go(func() { result.Members[i] = askMember(ctx, ledger, m) })
-		}
-		asking.Wait()
-		return a.print(w, result)
+		return a.print(w, askMembers(ctx, ledger, list.Members))
 	})
+}
+
+func askMembers(ctx context.Context, ledger caller, members []*tombolav1.Member) membersResult {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 2*time.Second)
+	defer cancel()
+	result := membersResult{make([]memberResult, len(members))}
+	var asking sync.WaitGroup
+	for i, m := range members {
+		asking.Go(func() { result.Members[i] = askMember(ctx, ledger, m) })
+	}
+	asking.Wait()
+	return result
 }
 
 func askMember(ctx context.Context, ledger caller, m *tombolav1.Member) memberResult {
 	r := memberResult{Name: m.Name, Address: m.Address, State: "unreachable", Leads: []uint32{}}
 	if node, err := ledger.Node(m.Address).GetNode(ctx, &tombolav1.GetNodeRequest{}); err == nil {
-		r.State, r.Round = "serving", node.Round
+		r.Name, r.State, r.Round = cmp.Or(r.Name, node.Name), "serving", node.Round
 		for _, g := range node.Groups {
 			if !g.Serving {
 				r.State = "waiting"
@@ -68,9 +74,21 @@ func askMember(ctx context.Context, ledger caller, m *tombolav1.Member) memberRe
 
 type ledgerMembers struct{ Access }
 
+// Run shows the nodes of the network file if the ledger cannot say who its members are.
 func (c ledgerMembers) Run(ctx context.Context, w io.Writer) error {
-	return c.members(ctx, w, func(ctx context.Context, ledger caller) (*tombolav1.Members, error) {
-		return ledger.ListMembers(ctx, &tombolav1.ListMembersRequest{})
+	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
+		members := status.MembersOf(ledger.Network)
+		err := status.WithQuorum(ctx, ledger.Client, members, func(ctx context.Context) error {
+			list, err := ledger.ListMembers(ctx, &tombolav1.ListMembersRequest{})
+			if err == nil {
+				members = list.Members
+			}
+			return err
+		})
+		if err != nil && !unanswered(err) {
+			return err
+		}
+		return cmp.Or(c.print(w, askMembers(ctx, ledger, members)), err)
 	})
 }
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"io"
 
@@ -24,9 +25,9 @@ func (c statusCommand) Run(ctx context.Context, w io.Writer) error {
 		reader := status.NewReader(ledger.Network, ledger.ID)
 		defer reader.Close()
 		summary, err := reader.Read(ctx, c.Timeout)
-		if err != nil {
+		if err != nil && !unanswered(err) {
 			return err
 		}
-		return c.print(w, statusResult{summary, int(c.Rows)})
+		return cmp.Or(c.print(w, statusResult{summary, int(c.Rows)}), err)
 	})
 }

@@ -7,6 +7,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -34,6 +36,7 @@ type recentSegment struct {
 	decided           time.Time
 	wait              time.Duration
 	bytes, ms, frames uint32
+	price             uint64
 	gap               bool
 }
 
@@ -44,11 +47,16 @@ func (g *gateway) noteHealth(t *transcoding, gap bool) {
 		return
 	}
 	in, src, now := stored.(*input), t.source, time.Now()
+	var made []rendition
+	for i := range t.Outputs {
+		made = append(made, rendition{receipt: &t.Outputs[i].Receipt})
+	}
+	price := uint64(g.price(t, made))
 	info, r := &src.expect.Info, &in.recent
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	r.video, r.audio, r.width, r.height, r.level = info.Video.Name, info.Audio.Name, info.Picture.Width, info.Picture.Height, t.room.level
-	r.ring[r.next] = recentSegment{t.Header.Broadcast, t.Header.Position, now, now.Sub(src.Ingested), uint32(freshBytes(src.expect)), src.Source.DurationMs, src.Source.Frames, gap}
+	r.ring[r.next] = recentSegment{t.Header.Broadcast, t.Header.Position, now, now.Sub(src.Ingested), uint32(freshBytes(src.expect)), src.Source.DurationMs, src.Source.Frames, price, gap}
 	r.next = (r.next + 1) % len(r.ring)
 }
 
@@ -60,7 +68,9 @@ func (g *gateway) channelHealth(channel string) (health vitals.Channel) {
 		in := stored.(*input)
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		health.Feed = in.recent.feed()
+		if health.Feed = in.recent.feed(); health.Feed != nil && g.heldBack(channel) {
+			health.Feed.StallMs = 0
+		}
 	}
 	return health
 }
@@ -133,16 +143,52 @@ func stallMs(segments []vitals.Segment) (most int64) {
 	return most
 }
 
-// stalls returns the channels whose uplinks stall, and by how many ms.
-func (g *gateway) stalls() map[string]int64 {
-	stalls, now := map[string]int64{}, time.Now()
-	for channel, stored := range g.inputs.Range {
-		in := stored.(*input)
+// heldBack reports whether the channel has lately been refused here. Its segments are then late through no fault of its uplink.
+func (g *gateway) heldBack(channel string) bool {
+	return slices.ContainsFunc(g.troubles.Of(channel), func(t ingest.Trouble) bool {
+		return time.Since(t.At) < stallSpan+playlist.Deadline && !slices.Contains([]string{"gap", "damage", "broke-off"}, t.Kind)
+	})
+}
+
+// pulses describes every channel that has had a segment in the last minute.
+func (g *gateway) pulses() map[string]vitals.Pulse {
+	pulses, now := map[string]vitals.Pulse{}, time.Now()
+	for key, stored := range g.inputs.Range {
+		channel, in := key.(string), stored.(*input)
 		in.mu.Lock()
-		if ms := stallMs(in.recent.segments(now)); ms > 0 {
-			stalls[channel.(string)] = ms
-		}
+		p := in.recent.pulse(now)
 		in.mu.Unlock()
+		if p.StallMs > 0 && g.heldBack(channel) {
+			p.StallMs = 0
+		}
+		if p.Next > 0 {
+			pulses[channel] = p
+		}
 	}
-	return stalls
+	return pulses
+}
+
+func (r *recentSegments) pulse(now time.Time) vitals.Pulse {
+	p := vitals.Pulse{StallMs: stallMs(r.segments(now))}
+	for _, s := range r.ring {
+		// A channel stays live for a minute after its last segment, and is known here for all of that.
+		if now.Sub(s.decided) < playlist.Silence+playlist.Deadline {
+			if p.Next = max(p.Next, s.position+1); !s.gap {
+				p.Price, p.Ms = p.Price+s.price, p.Ms+uint64(s.ms)
+			}
+		}
+	}
+	return p
+}
+
+// describeChannels adds each channel's newest trouble and its pulse to a report.
+func (g *gateway) describeChannels(report *vitals.Report) {
+	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, g.pulses()
+	for channel, t := range g.troubles.Recent() {
+		report.Troubles[channel] = describeTrouble(t)
+	}
+}
+
+func describeTrouble(t ingest.Trouble) vitals.Trouble {
+	return vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
 }

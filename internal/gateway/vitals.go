@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
-	"github.com/tombola-live/tombola/internal/ingest"
 )
 
 // vitals answers `tombola status`, the console and other gateways until ctx ends.
@@ -25,11 +24,7 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 		} else if !g.playlists.Ready() {
 			report.Problem = "out of touch with some of the ledger's playlist groups"
 		}
-		report.Troubles = map[string]vitals.Trouble{}
-		for channel, t := range g.troubles.Recent() {
-			report.Troubles[channel] = describeTrouble(t)
-		}
-		report.Stalls = g.stalls()
+		g.describeChannels(&report)
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		now := time.Now()
@@ -50,8 +45,4 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 		return g.readiness()
 	}
 	return vitals.WithChannels(vitals.WithReadiness(reports, readiness), g.channelHealth)
-}
-
-func describeTrouble(t ingest.Trouble) vitals.Trouble {
-	return vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
 }

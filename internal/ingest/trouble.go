@@ -53,7 +53,7 @@ var troubleLog = rate.NewLimiter(20, 200)
 
 // A Trouble is the newest cause of a channel's gaps or refusals.
 type Trouble struct {
-	// Kind is "gap", "damage", or the code of a refusal.
+	// Kind is "gap", "damage", "broke-off", or the code of a refusal.
 	Kind, Cause string
 	// Count is how often it has happened since the cause was another, and At when it last did.
 	Count int
@@ -101,10 +101,13 @@ var refusalLog = rate.Sometimes{First: 20, Interval: time.Second}
 // note keeps a cause, and logs it if it is news, which it reports.
 func (t *Troubles) note(channel string, cause error, message string, details ...any) (news bool) {
 	now, text, kind := time.Now(), fmt.Sprintf("%.*s", maxCauseBytes, cause), kindOf(cause).code
-	if errors.Is(cause, ErrGap) {
+	switch {
+	case errors.Is(cause, ErrGap):
 		kind = "gap"
-	} else if errors.Is(cause, ErrDamage) {
+	case errors.Is(cause, ErrDamage):
 		kind = "damage"
+	case !errors.Is(cause, kindOf(cause).err):
+		kind = "broke-off" // Nobody refused it: the sender's connection failed.
 	}
 	t.mu.Lock()
 	if t.channels == nil {

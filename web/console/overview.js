@@ -79,10 +79,10 @@ export function showOverview(o, span) {
       "Workers connected",
       whole(totals.connected_workers),
       `of ${whole(totals.active_workers)} bonded`,
-      totals.connected_workers ? "" : "bad",
+      totals.connected_workers ? (totals.connected_workers < totals.active_workers ? "gold" : "") : "bad",
     ),
     ifKnown(
-      read,
+      !o.trouble,
       "Accounts low",
       whole(troubled.accounts),
       "dry, or dry within a day",

@@ -58,6 +58,18 @@ function heading({ title, sort, numeric }, at) {
   return html("th", { ...attributes, "aria-sort": direction }, html("a", { href }, title));
 }
 
+/** The keyboard's focus follows its row. If that has left the page, it goes to the table. @param {Element[]} rows */
+function showRows(rows) {
+  const body = element("rows");
+  const cell = document.activeElement?.closest("td");
+  const [key, column] = [cell?.parentElement?.dataset.key, cell?.cellIndex];
+  patch(body, rows);
+  if (column === undefined) return;
+  const row = [...body.querySelectorAll("tr")].find((tr) => tr.dataset.key === key);
+  const target = row?.cells[column]?.querySelector("a, button") ?? body.closest(".scroll");
+  if (target instanceof HTMLElement) target.focus({ preventScroll: true });
+}
+
 /** @type {(at: Place, page: Page, o: Overview) => void} */
 export function showTable(at, page, o) {
   shown = page;
@@ -73,11 +85,15 @@ export function showTable(at, page, o) {
     columns.map((column) => heading(column, at)),
   );
   const rows = page.rows.map((row) =>
-    html("tr", {}, ...columns.map((c) => html("td", { class: c.numeric ? "numeric" : "" }, c.cell(row, o)))),
+    html(
+      "tr",
+      { "data-key": row.receipt ?? row.key ?? (row.name || row.address) },
+      ...columns.map((c) => html("td", { class: c.numeric ? "numeric" : "" }, c.cell(row, o))),
+    ),
   );
   const why = !isKnown(at.table, o) ? "Unknown" : at.q ? `Nothing matches ${at.q}` : "None";
   const nothing = html("td", { class: "empty", colspan: columns.length }, why);
-  patch(element("rows"), rows.length > 0 ? rows : [html("tr", {}, nothing)]);
+  showRows(rows.length > 0 ? rows : [html("tr", {}, nothing)]);
   element("matches").hidden = !isKnown(at.table, o);
   element("matches").textContent = `${whole(page.matches)} found · page ${whole(page.page)} of ${whole(page.pages)}`;
   // A button that is disabled outright loses the keyboard's focus.

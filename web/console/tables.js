@@ -12,9 +12,11 @@ import { decimal, duration, unknown, wait, whole } from "./format.js";
 /** @type {(tone: string, text: string) => Element} */
 const pill = (tone, text) => html("span", { class: `pill ${tone}` }, text);
 
+/** A long name is cut short, so that it cannot push the state off the screen. @type {(to: Record<string, string>, text: string) => Element} */
+const anchor = (to, text) => html("a", { class: "name", title: text, href: `#${new URLSearchParams(to)}` }, text);
+
 /** @type {(table: string, name: string, text?: string) => Element} */
-export const link = (table, name, text = name) =>
-  html("a", { href: `#${new URLSearchParams({ table, q: `"${name}"` })}` }, text);
+export const link = (table, name, text = name) => anchor({ table, q: `"${name}"` }, text);
 
 /** @type {(n: number, tone?: string) => Element} */
 const count = (n, tone = "") => html("span", { class: n ? tone : "dim" }, whole(n));
@@ -23,13 +25,22 @@ const count = (n, tone = "") => html("span", { class: n ? tone : "dim" }, whole(
 const number = (title, key, tone) => ({ title, sort: key, numeric: true, cell: (r) => count(r[key], tone) });
 
 /** @type {(title: string) => Column} */
-const name = (title) => ({ title, sort: "name", cell: (r) => html("b", {}, r.name) });
+const name = (title) => ({ title, sort: "name", cell: (r) => html("b", { class: "name", title: r.name }, r.name) });
 
 /** @type {(key: string) => Element} */
 const shortKey = (key) => html("code", { title: key }, key.slice(0, 16));
 
+/** @param {Row} r */
+function nodeState(r) {
+  if (r.problem) return pill("bad", r.problem);
+  return r.disk_low ? pill("gold", "disk nearly full") : pill("good", "up");
+}
+
+/** @param {number} bytes */
+const size = (bytes) => (bytes < 2 ** 30 ? `${whole(bytes / 2 ** 20)} MiB` : `${decimal(bytes / 2 ** 30)} GiB`);
+
 /** @type {Column} */
-const health = { title: "State", cell: (r) => (r.problem ? pill("bad", r.problem) : pill("good", "up")) };
+const health = { title: "State", cell: nodeState };
 
 /** @type {Column} */
 const operator = { title: "Operator", sort: "operator", cell: (r) => link("operators", r.operator) };
@@ -69,8 +80,10 @@ function trouble(r) {
   return html("span", { class: "dim", title: r.trouble.cause }, `${r.trouble.kind}, ${ago}`);
 }
 
-/** @param {Row} r */
-function lasts(r) {
+/** @type {Column["cell"]} */
+function lasts(r, o) {
+  // Without the ledger a balance is old, and without a gateway nothing is spent.
+  if (o.trouble || (!o.reporting && !r.dry)) return pill("dim", "unknown");
   if (r.dry) return pill("bad", "run dry");
   if (r.lasts_seconds === null) return html("span", { class: "dim" }, "not spending");
   const seconds = Number(r.lasts_seconds);
@@ -115,7 +128,7 @@ export const tables = {
     title: "Channels",
     search: "channel or account",
     columns: [
-      { ...name("Channel"), cell: (r) => html("a", { href: `#${new URLSearchParams({ channel: r.name })}` }, r.name) },
+      { ...name("Channel"), cell: (r) => anchor({ channel: r.name }, r.name) },
       { title: "Account", sort: "account", cell: (r) => link("accounts", r.account) },
       { title: "State", sort: "live", cell: channelState },
       number("Next position", "next_position"),
@@ -131,8 +144,8 @@ export const tables = {
     columns: [
       { ...name("Account"), cell: (r) => link("channels", r.name) },
       { title: "Lasts", sort: "lasts_seconds", cell: lasts },
-      number("Live channels", "live_channels"),
-      number("Cost an hour", "cost_per_hour"),
+      only((_, o) => !o.trouble, number("Live channels", "live_channels")),
+      only((_, o) => o.reporting && !o.trouble, number("Cost an hour", "cost_per_hour")),
       {
         ...number("Rate cap", "rate_cap"),
         cell: (r) => (r.priced_out ? pill("bad", `${whole(r.rate_cap)}, below all workers`) : count(r.rate_cap)),
@@ -210,6 +223,10 @@ export const tables = {
       { title: "Address", cell: (r) => r.address },
       { title: "Leads", cell: (r) => leads(r.leads) },
       only((r) => r.problem !== "no answer", number("Round", "round")),
+      only((r) => r.disk_total_bytes, {
+        ...number("Disk free", "disk_free_bytes"),
+        cell: (r) => size(r.disk_free_bytes),
+      }),
     ],
   },
 };

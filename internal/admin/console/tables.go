@@ -57,8 +57,9 @@ var tables = map[string]table{
 		},
 	},
 	"workers": list[status.Worker]{
-		rows:  func(s *status.Summary) []status.Worker { return s.Workers },
-		names: func(r status.Worker) []string { return []string{r.Key.String(), r.Operator, r.Standing} },
+		troubled: func(r status.Worker) bool { return r.Standing == "active" && r.Gateways == 0 },
+		rows:     func(s *status.Summary) []status.Worker { return s.Workers },
+		names:    func(r status.Worker) []string { return []string{r.Key.String(), r.Operator, r.Standing} },
 		columns: columns[status.Worker]{
 			"operator":       by(func(r status.Worker) string { return r.Operator }),
 			"standing":       by(func(r status.Worker) string { return r.Standing }),
@@ -100,8 +101,9 @@ var tables = map[string]table{
 		names:    func(r status.LedgerNode) []string { return []string{r.Name, r.Address} },
 		troubled: func(r status.LedgerNode) bool { return r.Problem != "" },
 		columns: columns[status.LedgerNode]{
-			"name":  by(func(r status.LedgerNode) string { return r.Name }),
-			"round": by(func(r status.LedgerNode) uint64 { return r.Round }),
+			"name":            by(func(r status.LedgerNode) string { return r.Name }),
+			"round":           by(func(r status.LedgerNode) uint64 { return r.Round }),
+			"disk_free_bytes": by(func(r status.LedgerNode) uint64 { return r.DiskFreeBytes }),
 		},
 	},
 }

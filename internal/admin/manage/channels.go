@@ -89,14 +89,15 @@ func (c Client) Channels(ctx context.Context, account, state string, page Page) 
 		}
 		gateways := c.addresses(ctx, listed.Gateways)
 		for i, record := range listed.Channels {
-			if channel := describeChannel(record, listed.Activities[i], gateways); state != "" && channel.State != state {
+			channel := describeChannel(record, listed.Activities[i], gateways)
+			if state != "" && channel.State != state {
 				continue
-			} else if page.Limit > 0 && len(result.Channels) == int(page.Limit) {
+			}
+			if page.Limit > 0 && len(result.Channels) == int(page.Limit) {
 				result.Next = result.Channels[page.Limit-1].Name
 				return result, nil
-			} else {
-				result.Channels = append(result.Channels, channel)
 			}
+			result.Channels = append(result.Channels, channel)
 		}
 		if request.After = listed.Next; listed.Next == "" || state == "" {
 			result.Next = listed.Next

@@ -22,6 +22,9 @@ const (
 	Healthy State = "healthy"
 )
 
+// In a large fleet some worker is always away, so an alert needs one in missingShare of them.
+const missingShare = 20
+
 var worstFirst = []State{Down, Degraded, AtRisk}
 
 // An Alert is a trouble in three sentences: what is wrong, its effect, and what to do.
@@ -38,6 +41,7 @@ type Alert struct {
 func (s *Summary) diagnose(ledger error) {
 	s.State, s.Alerts = Healthy, []Alert{}
 	s.diagnoseLedger(ledger)
+	s.diagnoseStorage()
 	if ledger == nil {
 		// Without the ledger no gateway serves, and what is known of channels and accounts is old.
 		s.diagnoseGateways()
@@ -83,6 +87,20 @@ func (s *Summary) diagnoseLedger(err error) {
 	}
 }
 
+func (s *Summary) diagnoseStorage() {
+	low := namesOf(s.Ledgers, func(n LedgerNode) (string, bool) {
+		return fmt.Sprintf("%s (%s left)", n.Name, size(n.DiskFreeBytes)), n.DiskLow
+	})
+	if len(low) > 0 {
+		s.alert(AtRisk, "ledger", "The disk is nearly full on "+list(low)+".",
+			"A node that cannot write stops, and without most of the nodes every channel does.", "Free some space there, or enlarge the disk.")
+	}
+	if s.withdrawalsHeld {
+		s.alert(AtRisk, "", "Withdrawals are held, because the ledger was restored from a backup.", "Nobody can take money out.",
+			"Redo what the backup lacks with `tombola ledger redo`, and then run `tombola ledger release`.")
+	}
+}
+
 func (s *Summary) diagnoseGateways() {
 	lost := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Problem != "" })
 	const action = "Start it again or read its log. If it is gone for good, run `tombola gateway remove`."
@@ -115,8 +133,8 @@ func (s *Summary) diagnoseFleet() {
 	case len(idle) > 0:
 		s.alert(AtRisk, "gateways", "No worker is connected to "+list(idle)+".", "Broadcasts there must move to another gateway.",
 			"Check that workers reach its link port, or add workers.")
-	case 2*t.Connected <= t.Workers:
-		s.alert(AtRisk, "operators", fmt.Sprintf("Only %d of %d bonded workers are connected.", t.Connected, t.Workers),
+	case missingShare*(t.Workers-t.Connected) >= t.Workers && t.Connected < t.Workers:
+		s.alert(AtRisk, "workers", fmt.Sprintf("Only %d of %d bonded workers are connected.", t.Connected, t.Workers),
 			"The network carries fewer channels than it was built for.", "Ask their operators to start them, or to retire them.")
 	}
 	if unchecked := lacking(func(g Gateway) int { return g.Referees }); len(unchecked) > 0 {
@@ -148,7 +166,7 @@ func (s *Summary) diagnoseAccounts() {
 
 func (s *Summary) diagnoseChannels() {
 	// Among thousands some encoder is always in trouble, and that is none of the network's.
-	ours := []string{hasGaps, overloaded, notServed}
+	ours := []string{hasGaps, overloaded, notServed, stranded}
 	if losing := namesOf(s.Channels, func(c Channel) (string, bool) { return c.Name, slices.Contains(ours, c.Condition) }); len(losing) > 0 {
 		s.alert(Degraded, "channels", either(len(losing) == 1, "The channel ", "The channels ")+are(losing, "is", "are")+" losing video.",
 			"Viewers see a stutter, a lower quality or nothing.", "Open a channel's page for the cause.")

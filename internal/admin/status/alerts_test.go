@@ -37,7 +37,7 @@ func healthy() *answers {
 	for i := range 3 {
 		name := fmt.Sprint("g", i)
 		a.state.Gateways = append(a.state.Gateways, &tombolav1.Gateway{Name: name})
-		a.reports[name] = &vitals.Report{Workers: 1, Referees: 1, Linked: []proof.Key{worker}}
+		a.reports[name] = &vitals.Report{Workers: 1, Referees: 1, Linked: []proof.Key{worker}, Total: vitals.Traffic{Seconds: 3600}}
 	}
 	for i := range 5 {
 		a.ledgers = append(a.ledgers, LedgerNode{Name: fmt.Sprint("l", i)})
@@ -59,6 +59,55 @@ func (a *answers) loseLedgerNodes(count int) {
 	}
 }
 
+func (a *answers) trouble(kind string, ageMs int64) {
+	a.reports["g0"].Troubles = map[string]vitals.Trouble{"news": {Kind: kind, AgeMs: ageMs}}
+}
+
+// addWorkers connects more to g0 alone, and puts them first in its list.
+func (a *answers) addWorkers(count int) {
+	for i := range count {
+		key := proof.Key{2, byte(i)}
+		a.state.Workers = append(a.state.Workers, &tombolav1.Worker{Key: key[:], Operator: "o", Standing: tombolav1.Worker_STANDING_ACTIVE, Rate: 100})
+		a.reports["g0"].Linked = append([]proof.Key{key}, a.reports["g0"].Linked...)
+	}
+}
+
+func (a *answers) disk(free, total uint64) {
+	a.ledgers[0] = ledgerNode(&tombolav1.Member{Name: "l0"}, &tombolav1.GetNodeResponse{DiskFreeBytes: free, DiskTotalBytes: total})
+}
+
+func TestAChannelsPageBlamesWhoeverFailed(t *testing.T) {
+	blame := func(a *answers, feed *vitals.Feed) string {
+		s := a.summary()
+		return fmt.Sprint(s.Explain(s.Channels[0], feed))
+	}
+	a := healthy()
+	a.playlist.Next, a.playlist.OnAir = 20, false
+	delete(a.reports, "g2")
+	require.Regexp(t, `^\[{degraded The gateway that had its encoder has failed: g2 [^{]*$`, blame(a, nil))
+	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 10}}
+	require.Contains(t, blame(a, &vitals.Feed{AgeMs: 32_000}), "has failed: g2", "it had moved there from g0")
+	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 19}}
+	require.Regexp(t, `^\[{degraded Its encoder has stopped sending[^{]*$`, blame(a, &vitals.Feed{AgeMs: 13_000}))
+
+	a = healthy()
+	a.state.Accounts[1].Deposit = 0
+	a.trouble("no-funds", 0)
+	require.Regexp(t, `^\[{degraded Its account, z, has run dry[^{]*$`, blame(a, &vitals.Feed{StallMs: 4000}))
+}
+
+func TestTheAccountThatSpendsFastestRunsDryFirst(t *testing.T) {
+	a := healthy()
+	a.state.Accounts[0].Deposit, a.state.Accounts[1].Deposit, a.state.Channels[1].Deleted = 6000, 9000, false
+	s := Summarize(a.state, []playlist.Summary{a.playlist, {Channel: "gone", Live: true, OnAir: true, Ladder: proof.DefaultLadder()}})
+	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 5, Price: 1000, Ms: 10_000}, "gone": {Next: 5, Price: 250, Ms: 10_000}}
+	a.reports["g1"].Feeds = map[string]vitals.Pulse{"news": {Next: 9, Price: 800, Ms: 8000}}
+	s.addReports(a.reports)
+	require.Equal(t, "z", s.Accounts[0].Name)
+	require.EqualValues(t, 108*3600, s.Accounts[0].PerHour)
+	require.EqualValues(t, []uint64{83, 222}, []uint64{*s.Accounts[0].LastsSeconds, *s.Accounts[1].LastsSeconds})
+}
+
 func TestEachTroubleHasOneAlert(t *testing.T) {
 	for _, c := range []struct {
 		cause           func(*answers)
@@ -66,7 +115,7 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 		what, condition string
 	}{
 		{func(*answers) {}, Healthy, "", ""},
-		{func(a *answers) { a.reports["g1"].Stalls = map[string]int64{"news": 1500} }, Healthy, "", stalls},
+		{func(a *answers) { a.reports["g1"].Feeds = map[string]vitals.Pulse{"news": {StallMs: 1500}} }, Healthy, "", stalls},
 		{func(a *answers) { a.reports["g1"].Troubles = map[string]vitals.Trouble{"news": {Kind: "damage"}} }, Healthy, "", damaged},
 		{func(a *answers) { a.playlist.OnAir = false }, Healthy, "", noVideo},
 		{func(a *answers) { a.loseLedgerNodes(1) }, AtRisk, "In the ledger, l0 is not serving.", ""},
@@ -80,7 +129,17 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 		{func(a *answers) { a.reports["g0"].Referees = 0 }, AtRisk, "No referee is connected to g0.", ""},
 		{func(a *answers) { a.state.Accounts[1].RateCap = 99 }, Degraded, "The account z has a rate cap below", pricedOut},
 		{func(a *answers) { a.state.Accounts[1].Deposit = 50_000 }, AtRisk, "The account z runs dry within an hour.", ""},
-		{func(a *answers) { a.playlist.Gaps = 1 }, Degraded, "The channel news is losing video.", hasGaps},
+		{func(a *answers) { a.playlist.Gaps = 1; a.trouble("gap", 0) }, Degraded, "The channel news is losing video.", hasGaps},
+		{func(a *answers) { a.playlist.Gaps = 1 }, Healthy, "", inputGaps},
+		{func(a *answers) { a.playlist.Gaps = 1; a.trouble("broke-off", 0) }, Healthy, "", brokeOff},
+		{func(a *answers) {
+			a.playlist.Next, a.playlist.OnAir, a.reports["g0"].Total.Seconds = 9, false, 5
+		}, Degraded, "The channel news is losing video.", stranded},
+		{func(a *answers) { a.addWorkers(3); a.reports["g0"].Linked = a.reports["g0"].Linked[1:] }, AtRisk, "Only 3 of 4 bonded workers", ""},
+		{func(a *answers) { a.addWorkers(99); a.reports["g0"].Linked = a.reports["g0"].Linked[1:] }, Healthy, "", ""},
+		{func(a *answers) { a.disk(900<<20, 5<<30) }, AtRisk, "The disk is nearly full on l0 (900 MiB left).", ""},
+		{func(a *answers) { a.disk(11<<30, 1<<40) }, Healthy, "", ""},
+		{func(a *answers) { a.state.WithdrawalsHeld = true }, AtRisk, "Withdrawals are held", ""},
 		{func(a *answers) {
 			a.state.Accounts[1].Deposit = 0
 			a.reports["g0"].Troubles = map[string]vitals.Trouble{"news": {Kind: "no-funds"}}

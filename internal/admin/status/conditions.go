@@ -18,6 +18,9 @@ const (
 	notServed  = "not served"
 	refused    = "refused"
 	noVideo    = "no video"
+	stranded   = "gateway lost"
+	brokeOff   = "encoder broke off"
+	inputGaps  = "input has gaps"
 	hasGaps    = "gaps"
 	damaged    = "damaged input"
 	stalls     = "uplink stalls"
@@ -36,8 +39,10 @@ const (
 func (s *Summary) assess() {
 	accounts, lowest := make(map[string]*Account, len(s.Accounts)), s.lowestRate()
 	for i := range s.Accounts {
-		a := &s.Accounts[i]
-		accounts[a.Name] = a
+		accounts[s.Accounts[i].Name] = &s.Accounts[i]
+	}
+	s.addSpending(accounts)
+	for _, a := range accounts {
 		a.PricedOut, a.Dry = a.RateCap < lowest, float64(a.Deposit) < 2*a.perSecond
 	}
 	for _, c := range s.Channels {
@@ -46,9 +51,10 @@ func (s *Summary) assess() {
 			a.refused, a.Dry = true, a.Dry || float64(a.Deposit) < 60*a.perSecond
 		}
 	}
+	failed := slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return !g.Answered && !g.Absent })
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		c.Condition = c.condition(cmp.Or(accounts[c.Account], &Account{}))
+		c.Condition = c.condition(cmp.Or(accounts[c.Account], &Account{}), failed)
 	}
 	slices.SortFunc(s.Channels, func(a, b Channel) int {
 		return cmp.Or(trueFirst(a.Condition != "", b.Condition != ""), trueFirst(a.Live, b.Live), cmp.Compare(b.Gaps, a.Gaps), cmp.Compare(a.Name, b.Name))
@@ -71,7 +77,7 @@ func (s *Summary) lowestRate() (lowest uint32) {
 }
 
 // condition names the cause where it is known, and otherwise the symptom.
-func (c *Channel) condition(a *Account) string {
+func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 	kind := ""
 	if c.Trouble != nil && c.Trouble.AgeMs < currentMs {
 		kind = c.Trouble.Kind
@@ -85,16 +91,22 @@ func (c *Channel) condition(a *Account) string {
 		return overloaded
 	case kind == "unavailable" || kind == "no-workers":
 		return notServed
-	case kind != "" && kind != "gap" && kind != "damage":
+	case kind != "" && kind != "gap" && kind != "damage" && kind != "broke-off":
 		return refused
 	case !c.Live:
 		return ""
+	case c.stranded && (c.Silent || c.Gaps > 0):
+		return stranded
 	case c.Silent:
 		return noVideo
 	case c.StallMs > 0:
 		return stalls
-	case c.Gaps > 0 || kind == "gap": // A gap in some renditions is none in the playlist.
+	case kind == "gap", c.Gaps > 0 && kind == "" && gatewayFailed: // A gap in some renditions is none in the playlist.
 		return hasGaps
+	case kind == "broke-off":
+		return brokeOff
+	case c.Gaps > 0: // A gateway that makes a gap says why.
+		return inputGaps
 	case kind == "damage":
 		return damaged
 	}
@@ -120,13 +132,18 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 		add(fmt.Sprintf("Its account's rate cap is %d, and the cheapest worker asks %d.", account.RateCap, s.lowestRate()),
 			"No worker takes its jobs, so segments become gaps.", "Raise the cap with `tombola account cap`.")
 	}
-	if len(alerts) == 0 && c.Trouble != nil && c.Trouble.AgeMs < currentMs {
+	quiet := c.Live && (feed == nil || feed.AgeMs > 2000+silentMs)
+	if len(alerts) == 0 && c.stranded && quiet {
+		add(fmt.Sprintf("The gateway that had its encoder has failed: %s stopped answering or restarted in the last minute.", list(s.failedGateways())),
+			"Viewers are waiting.", "The encoder must connect again, to a gateway that serves.")
+	}
+	if len(alerts) == 0 && c.Trouble != nil && c.Trouble.AgeMs < currentMs && c.Trouble.Kind != "broke-off" {
 		add(sentence(c.Trouble.Cause), "Viewers see a stutter, a lower quality or nothing.", "")
 	}
-	if len(alerts) == 0 && c.Live && (feed == nil && c.Silent || feed != nil && feed.AgeMs > 2000+silentMs) {
+	if len(alerts) == 0 && quiet && (feed != nil || c.Silent || c.Condition == brokeOff) {
 		add("Its encoder has stopped sending.", "Viewers are waiting.", "Check the encoder and its uplink.")
 	}
-	if feed != nil && feed.StallMs > 0 && !down {
+	if feed != nil && feed.StallMs > 0 && !down && !account.Dry {
 		add(fmt.Sprintf("Its uplink stalls: in the last 30 s, video reached the gateway up to %.1f s late.", float64(feed.StallMs)/1000),
 			"Players stop until it comes.", fmt.Sprintf("Lower the encoder's bitrate from %d kbit/s, or use a steadier link.", feed.Kbps))
 	}
@@ -135,7 +152,8 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 			"Players close to live may have stopped for it.", "If it recurs, add workers or send a smaller picture.")
 	}
 	if len(alerts) == 0 && c.Live && c.Gaps > 0 {
-		add("Its playlist has gaps that no gateway explains.", "Players skip them.", "A gateway may have died, or the segments never came.")
+		add(either(c.Condition == hasGaps, "Its playlist has gaps from a gateway that failed.", "Some of its segments never reached a gateway."),
+			"Players skip them.", either(c.Condition == hasGaps, "", "Check the encoder and its uplink."))
 	}
 	return alerts
 }

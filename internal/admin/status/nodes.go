@@ -6,6 +6,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -39,10 +40,19 @@ type LedgerNode struct {
 	Round   uint64 `json:"round"`
 	// Leads has the numbers of groups; 0 is money.
 	Leads []uint32 `json:"leads"`
+	// Both are 0 unless it answered. DiskLow says that it should be given more room.
+	DiskFreeBytes  uint64 `json:"disk_free_bytes"`
+	DiskTotalBytes uint64 `json:"disk_total_bytes"`
+	DiskLow        bool   `json:"disk_low"`
 }
+
+// A disk is low once it has less than a fifth of its size left, and less than ampleDisk. deploy/alerts.yml has the same rule.
+const ampleDisk = 10 << 30
 
 func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) LedgerNode {
 	node := LedgerNode{Name: cmp.Or(member.Name, answer.GetName()), Address: member.Address, Round: answer.GetRound(), Leads: []uint32{}}
+	node.DiskFreeBytes, node.DiskTotalBytes = answer.GetDiskFreeBytes(), answer.GetDiskTotalBytes()
+	node.DiskLow = node.DiskFreeBytes < min(node.DiskTotalBytes/5, ampleDisk)
 	if answer == nil {
 		node.Problem = noAnswer
 	}
@@ -72,7 +82,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		g.Problem, g.Workers, g.Referees, g.HeldBytes = cmp.Or(r.Problem, g.Problem), r.Workers, r.Referees, r.HeldBytes
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)
-		s.addTroubles(r)
+		s.addFeeds(r)
 		for _, key := range r.Linked {
 			links[key]++
 		}
@@ -91,14 +101,37 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	for i := range s.Operators {
 		s.Operators[i].Connected = connected[s.Operators[i].Name]
 	}
+	s.findStranded()
 	s.assess()
 }
 
-// addTroubles keeps each channel's newest.
-func (s *Summary) addTroubles(r *vitals.Report) {
+// failedGateways names those that no longer know what they had in the last minute.
+func (s *Summary) failedGateways() []string {
+	return namesOf(s.Gateways, func(g Gateway) (string, bool) {
+		return g.Name, !g.Answered || g.Report.Total.Seconds < playlist.Silence.Seconds()
+	})
+}
+
+// findStranded marks the live channels whose last segments no gateway knows of, while one has failed.
+func (s *Summary) findStranded() {
+	// A sender that breaks off leaves a gap that its gateway did not decide.
+	const undecided = 2
+	if len(s.failedGateways()) == 0 {
+		return
+	}
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		c.StallMs = max(c.StallMs, r.Stalls[c.Name])
+		c.stranded = c.Live && c.Next > 0 && (c.pulse.Next == 0 && c.Trouble == nil || c.pulse.Next > 0 && c.pulse.Next+undecided < c.Next)
+	}
+}
+
+// addFeeds keeps each channel's newest trouble.
+func (s *Summary) addFeeds(r *vitals.Report) {
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		p := r.Feeds[c.Name]
+		c.StallMs = max(c.StallMs, p.StallMs)
+		c.pulse = vitals.Pulse{Next: max(c.pulse.Next, p.Next), Price: c.pulse.Price + p.Price, Ms: c.pulse.Ms + p.Ms}
 		if t, ok := r.Troubles[c.Name]; ok && (c.Trouble == nil || t.AgeMs < c.Trouble.AgeMs) {
 			c.Trouble = &t
 		}

@@ -42,9 +42,7 @@ func NewReader(network *identity.Network, admin *identity.Identity) *Reader {
 		ledger: client.New(network, admin), gateways: vitals.NewClient(network.Key, admin), network: network, admin: admin,
 		channels: map[string]*tombolav1.Channel{}, state: &tombolav1.InspectResponse{},
 	}
-	for _, address := range network.Ledgers {
-		r.members = append(r.members, &tombolav1.Member{Address: address})
-	}
+	r.members = MembersOf(network)
 	return r
 }
 
@@ -57,13 +55,13 @@ func (r *Reader) Close() {
 // Read gives the ledger so long to answer. With an error it still returns a summary:
 // the ledger's last answers, and what each node says of itself now.
 func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, error) {
-	err := r.readMoney(ctx, timeout)
+	err := WithQuorum(ctx, r.ledger, r.members, func(ctx context.Context) error { return r.readMoney(ctx, timeout) })
 	nodes, reports := r.probe(ctx)
 	if err == nil {
 		err = r.readPlaylists(ctx, timeout, nodes)
 	}
 	s := Summarize(r.state, r.playlists)
-	s.Ledgers = nodes
+	s.Ledgers, s.Unread = nodes, err != nil && r.state.Rules == nil
 	s.addReports(reports)
 	s.diagnose(err)
 	return s, err

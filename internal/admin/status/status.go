@@ -3,6 +3,7 @@ package status
 
 import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -11,8 +12,10 @@ type Summary struct {
 	// State is that of the worst alert.
 	State  State   `json:"state"`
 	Alerts []Alert `json:"alerts"`
-	Round  uint64  `json:"round"`
-	Totals Totals  `json:"totals"`
+	// Unread says that the ledger has not answered, so only the states of its nodes are known.
+	Unread bool   `json:"ledger_unread,omitempty"`
+	Round  uint64 `json:"round"`
+	Totals Totals `json:"totals"`
 	// LastMinute covers the gateways that answered.
 	LastMinute  vitals.Figures `json:"last_minute"`
 	Ledgers     []LedgerNode   `json:"ledger_nodes"`
@@ -22,6 +25,8 @@ type Summary struct {
 	Operators   []Operator     `json:"operators"`
 	Workers     []Worker       `json:"workers"`
 	Convictions []Conviction   `json:"convictions"`
+
+	withdrawalsHeld bool
 }
 
 // Totals are counts over the whole network.
@@ -56,6 +61,12 @@ type Channel struct {
 	StallMs int64 `json:"stall_ms"`
 	// Condition says in a few words what is wrong with it now, if anything is.
 	Condition string `json:"condition"`
+
+	// order is what it buys, and pulse the sum of what the gateways that answered say of it.
+	order order
+	pulse vitals.Pulse
+	// stranded says that its newest segments were at a gateway that has failed since.
+	stranded bool
 }
 
 // An Account is a broadcaster's balances, and how fast they fall.
@@ -66,7 +77,7 @@ type Account struct {
 	Reserve uint64 `json:"reserve"`
 	Escrow  uint64 `json:"escrow"`
 	Paid    uint64 `json:"paid"`
-	// PerHour is the expected cost of the live channels. Prizes are too lumpy to measure it by.
+	// PerHour is the price of what its channels listed in the last minute, with their re-runs. Prizes are too lumpy to measure it by.
 	PerHour uint64 `json:"cost_per_hour"`
 	// LastsSeconds is how long the deposit covers that. It is nil if nothing is being spent.
 	LastsSeconds *uint64 `json:"lasts_seconds"`
@@ -78,6 +89,8 @@ type Account struct {
 
 	// perSecond is the cost of its live channels, or of an ordinary one. It is 0 if it has no channel.
 	perSecond float64
+	// rate is the mean of the workers that it can afford.
+	rate ticket.Rate
 	// refused says that a gateway has lately refused a segment of its for lack of funds.
 	refused bool
 }

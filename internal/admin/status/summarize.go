@@ -32,25 +32,24 @@ func orderOf(c *tombolav1.Channel, renditions []proof.Profile) order {
 
 // Summarize joins the money group's state, channels included, with the playlist groups'.
 func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *Summary {
-	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt}, Gateways: []Gateway{}}
+	s := &Summary{Round: state.Round, Totals: Totals{Funded: state.Funded, Burnt: state.Burnt}, Gateways: []Gateway{}, withdrawalsHeld: state.WithdrawalsHeld}
 	for _, g := range state.Gateways {
 		s.Gateways = append(s.Gateways, Gateway{Name: g.Name, URL: g.Url, Record: g, Absent: g.Absent, Problem: either(g.Absent, "absent", "")})
 	}
 	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Absent, b.Absent) })
 	s.addOperators(state)
-	s.addAccounts(state, s.addChannels(state, playlists))
+	s.addChannels(state, playlists)
+	s.addAccounts(state)
 	s.Convictions = Convictions(state)
 	s.assess()
 	return s
 }
 
-// addChannels returns the orders of each account's live channels. Only accounts with channels are keys.
-func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []playlist.Summary) map[string][]order {
+func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []playlist.Summary) {
 	byName := make(map[string]playlist.Summary, len(playlists))
 	for _, p := range playlists {
 		byName[p.Channel] = p
 	}
-	live := map[string][]order{}
 	suspended := map[string]bool{}
 	for _, a := range state.Accounts {
 		suspended[a.Name] = a.Suspended
@@ -63,22 +62,17 @@ func (s *Summary) addChannels(state *tombolav1.InspectResponse, playlists []play
 		p := byName[c.Name]
 		s.Channels = append(s.Channels, Channel{
 			Name: c.Name, Account: c.Account, Live: p.Live, Next: p.Next, Listed: uint64(p.Next - p.First), Gaps: p.Gaps,
-			Silent: p.Live && !p.OnAir, Suspended: c.Suspended || suspended[c.Account],
+			Silent: p.Live && !p.OnAir, Suspended: c.Suspended || suspended[c.Account], order: orderOf(c, p.Ladder),
 		})
-		if _, ok := live[c.Account]; !ok {
-			live[c.Account] = nil
-		}
 		if p.Live {
-			live[c.Account] = append(live[c.Account], orderOf(c, p.Ladder))
 			s.Totals.Live++
 			s.Totals.Gaps += int(p.Gaps)
 			s.Totals.WithGaps += int(min(p.Gaps, 1))
 		}
 	}
-	return live
 }
 
-func (s *Summary) addAccounts(state *tombolav1.InspectResponse, live map[string][]order) {
+func (s *Summary) addAccounts(state *tombolav1.InspectResponse) {
 	rates := map[uint32]ticket.Rate{}
 	s.Accounts = make([]Account, 0, len(state.Accounts))
 	for _, a := range state.Accounts {
@@ -90,18 +84,38 @@ func (s *Summary) addAccounts(state *tombolav1.InspectResponse, live map[string]
 			rate = meanRate(state.Workers, a.RateCap)
 			rates[a.RateCap] = rate
 		}
-		orders, hasChannels := live[a.Name]
-		account := Account{Name: a.Name, Live: len(orders), Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid, RateCap: a.RateCap}
-		for _, o := range orders {
-			account.perSecond += o.perSecond(rate)
-		}
-		if account.perSecond > 0 {
-			account.PerHour, account.LastsSeconds = uint64(account.perSecond*3600+0.5), new(uint64(float64(a.Deposit)/account.perSecond))
-		} else if hasChannels && len(orders) == 0 {
-			account.perSecond = order{proof.DefaultLadder(), rerunFactor}.perSecond(rate)
-		}
-		s.Accounts = append(s.Accounts, account)
+		s.Accounts = append(s.Accounts, Account{Name: a.Name, Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Paid: a.Paid, RateCap: a.RateCap, rate: rate})
 	}
+}
+
+// addSpending works out how fast each deposit falls.
+func (s *Summary) addSpending(accounts map[string]*Account) {
+	for _, a := range accounts {
+		a.Live, a.perSecond, a.PerHour, a.LastsSeconds = 0, 0, 0, nil
+	}
+	for _, c := range s.Channels {
+		if a := accounts[c.Account]; a != nil && c.Live {
+			a.Live, a.perSecond = a.Live+1, a.perSecond+c.perSecond(a.rate)
+		}
+	}
+	for _, a := range accounts {
+		if a.perSecond > 0 {
+			a.PerHour, a.LastsSeconds = uint64(a.perSecond*3600+0.5), new(uint64(float64(a.Deposit)/a.perSecond))
+		}
+	}
+	for _, c := range s.Channels {
+		if a := accounts[c.Account]; a != nil && a.Live == 0 && a.perSecond == 0 {
+			a.perSecond = order{proof.DefaultLadder(), rerunFactor}.perSecond(a.rate)
+		}
+	}
+}
+
+// perSecond is what a live channel spends. Only if it has listed nothing lately is that a guess.
+func (c *Channel) perSecond(rate ticket.Rate) float64 {
+	if c.pulse.Ms == 0 {
+		return c.order.perSecond(rate)
+	}
+	return c.order.factor * 1000 * float64(c.pulse.Price) / float64(c.pulse.Ms)
 }
 
 func (o order) perSecond(rate ticket.Rate) float64 {

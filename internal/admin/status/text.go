@@ -24,6 +24,10 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 	for _, a := range s.Alerts {
 		fmt.Fprintf(w, "- %s %s %s\n", a.What, a.Effect, a.Action)
 	}
+	if s.Unread {
+		s.writeLedgers(w, rows)
+		return
+	}
 	fmt.Fprintf(w, "Round %d. Live channels: %d of %d, %d with gaps. Active workers: %d, %d connected. Convictions: %d, %d overturned.\n",
 		s.Round, t.Live, len(s.Channels), t.WithGaps, t.Workers, t.Connected, len(s.Convictions), overturned)
 	m := s.LastMinute
@@ -38,9 +42,7 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		m := g.LastMinute
 		return []any{g.Name, cmp.Or(g.Problem, "up"), g.Workers, fmt.Sprintf("%.1f", m.PerSecond), waits(m.Wait), m.Gaps, g.URL}
 	})
-	table(w, rows, "LEDGER NODE\tSTATE\tROUND\tLEADS GROUPS\tADDRESS", s.Ledgers, func(n LedgerNode) []any {
-		return []any{n.Name, cmp.Or(n.Problem, "up"), n.Round, n.Leads, n.Address}
-	})
+	s.writeLedgers(w, rows)
 	table(w, rows, "CHANNEL\tACCOUNT\tSTATE\tNEXT\tLISTED\tGAPS", s.Channels, func(c Channel) []any {
 		return []any{c.Name, c.Account, either(c.Live, "live", "off") + either(c.Condition == "" || c.Condition == hasGaps, "", ", "+c.Condition), c.Next, c.Listed, c.Gaps}
 	})
@@ -55,6 +57,22 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}
 	})
 	WriteConvictions(w, rows, s.Convictions)
+}
+
+func (s *Summary) writeLedgers(w io.Writer, rows int) {
+	table(w, rows, "LEDGER NODE\tSTATE\tROUND\tLEADS GROUPS\tADDRESS\tDISK FREE", s.Ledgers, func(n LedgerNode) []any {
+		if n.Problem == noAnswer {
+			return []any{cmp.Or(n.Name, "-"), n.Problem, "-", "-", n.Address, "-"}
+		}
+		return []any{n.Name, cmp.Or(n.Problem, "up"), n.Round, n.Leads, n.Address, size(n.DiskFreeBytes)}
+	})
+}
+
+func size(bytes uint64) string {
+	if bytes < 1<<30 {
+		return fmt.Sprintf("%d MiB", bytes>>20)
+	}
+	return fmt.Sprintf("%.1f GiB", float64(bytes)/(1<<30))
 }
 
 // WriteConvictions prints a table of at most so many rows.

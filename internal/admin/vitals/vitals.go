@@ -34,13 +34,23 @@ type Report struct {
 	Recent Traffic `json:"recent"`
 	// Troubles has the channels that had a gap or a refusal here in the last 10 minutes.
 	Troubles map[string]Trouble `json:"troubles,omitempty"`
-	// Stalls has Feed.StallMs of each channel for which it is not 0.
-	Stalls map[string]int64 `json:"stalls,omitempty"`
+	// Feeds has the channels that had a segment decided here in the last minute.
+	Feeds map[string]Pulse `json:"feeds,omitempty"`
+}
+
+// A Pulse is as much of a Feed as a summary of every channel needs.
+type Pulse struct {
+	// Next is the position after the newest that was decided here.
+	Next    proof.Position `json:"next"`
+	StallMs int64          `json:"stall_ms,omitempty"`
+	// Price is that of what was listed, and Ms its length.
+	Price uint64 `json:"price"`
+	Ms    uint64 `json:"ms"`
 }
 
 // A Trouble is the newest cause of a channel's gaps or refusals.
 type Trouble struct {
-	// Kind is "gap", "damage", or the code of a refusal.
+	// Kind is "gap", "damage", "broke-off", or the code of a refusal.
 	Kind  string `json:"kind"`
 	Cause string `json:"cause"`
 	// Count is how often it has happened since the cause was another.

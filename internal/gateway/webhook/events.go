@@ -15,8 +15,8 @@ import (
 )
 
 const (
-	maxQueued  = 10000
-	maxBatch   = 500
+	maxQueued = 10000
+	maxBatch  = 500
 	// A batch that the gateway holds is dropped after giveUpAfter, so that one which the service can never take does not block the rest.
 	giveUpAfter = time.Hour
 	// An account's funds are mentioned at most this often.

@@ -65,7 +65,8 @@ func (p *pacer) waiting() bool { return p.left() > 0 }
 
 // await reports whether the time has come, as it has not if ctx ended first.
 func (p *pacer) await(ctx context.Context) bool {
-	for p.waiting() && pace.Sleep(ctx, p.left()) {
+	for p.waiting() && ctx.Err() == nil {
+		pace.Sleep(ctx, p.left())
 	}
 	return ctx.Err() == nil
 }
