@@ -32,9 +32,9 @@ var (
 	errOutOfTouch = fmt.Errorf("%w: it is out of touch with the ledger", ingest.ErrUnavailable)
 )
 
-// passing marks a playlist group's outage as one that a caller should ride out.
+// passing marks a playlist group's outage as one that a caller should ride out. So is a suspension that the registry does not show.
 func passing(err error) error {
-	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playlist.ErrTakenOver) {
+	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playlist.ErrTakenOver) || errors.Is(err, playlist.ErrSuspended) {
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	return err
@@ -57,7 +57,8 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 		g.registry.Refresh(ctx)
 	}
 	switch {
-	case !g.registry.Fresh():
+	case !g.registry.Fresh() && (!opens() || g.registry.Suspended(name)):
+		// A key that was good goes on, so that the playlist group hears of its segments. They are refused then.
 		return "", errOutOfTouch
 	case !opens():
 		return "", fmt.Errorf("%w: no channel has this stream key", ingest.ErrUnauthorized)
@@ -150,6 +151,8 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 	c, err := g.channel(s.Channel, s.Delegated)
 	if err != nil {
 		return err
+	} else if !g.registry.Fresh() {
+		return errOutOfTouch
 	}
 	if s.Delegated && !c.Adds(proof.SourceRendition) {
 		if err := g.awaitWorkers(ctx); err != nil {
@@ -191,6 +194,9 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast
 
 // End implements ingest.Pipeline.
 func (g *gateway) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
+	if !g.registry.Fresh() && g.lastBroadcast(channel) != broadcast {
+		return errOutOfTouch // The key may have been rotated.
+	}
 	err := g.playlists.End(ctx, channel, broadcast, next)
 	if err == nil {
 		g.admission.end(channel)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
@@ -19,16 +20,20 @@ var disputesRecorded = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "tombola_gateway_disputes_recorded_total", Help: "Failed checks that this gateway has told a playlist group of.",
 })
 
+// A listing that the ledger has not taken up within reviewLasts is reviewed again, since a maker may have been convicted or a late result have differed.
+const reviewLasts = 300 * time.Millisecond
+
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
-func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) (playlist.Entry, []rendition, error) {
+func (g *gateway) list(ctx context.Context, t *transcoding, delegated, resent bool, renditions []rendition) (playlist.Entry, []rendition, error) {
 	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
 	defer cancel()
-	standard := scheduler.Sampled
-	if t.Resent {
+	standard, lasts := scheduler.Sampled, reviewLasts
+	if resent {
 		standard = scheduler.Checked
 	}
 	for offer := g.offer(timely, t, delegated, renditions); ; {
+		reviewed := time.Now()
 		if timely.Err() != nil {
 			offer = playlink.Offer{}
 		} else if !offer.Listing.Gap() && g.review(t, standard) {
@@ -38,8 +43,11 @@ func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, rend
 			continue
 		}
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
-		entry, err := g.playlists.Decide(ctx, &t.source.Source, t.source.Ingested, offer)
+		offer.Expires = reviewed.Add(lasts)
+		entry, err := t.claim.Decide(ctx, offer)
 		switch {
+		case errors.Is(err, playlist.ErrStale):
+			lasts *= 2 // Or a slow ledger would list nothing.
 		case errors.Is(err, playlist.ErrDisputed):
 			standard = scheduler.Refereed
 		case errors.Is(err, playlist.ErrTakenOver) && !offer.Listing.Gap():
@@ -58,7 +66,7 @@ func (g *gateway) list(ctx context.Context, t *transcoding, delegated bool, rend
 
 // offer makes a listing of renditions once their tickets are lodged and their bytes copied. It is a gap if ctx ends first.
 func (g *gateway) offer(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) playlink.Offer {
-	offer := playlink.Offer{Upload: playlist.Upload(t.source.Upload)}
+	offer := playlink.Offer{Uploads: t.source.uploads()}
 	if len(renditions) > 0 && g.awaitLodged(ctx, t.Tickets) == nil {
 		offer.Listing, offer.Until = g.hold(ctx, t.source, renditions, g.seal(t, delegated, renditions))
 		offer.Price = uint64(g.price(t, renditions))
@@ -82,7 +90,7 @@ func (g *gateway) price(t *transcoding, renditions []rendition) (sum ticket.Amou
 func (g *gateway) recordDispute(seg *scheduler.Segment) {
 	ctx, cancel := context.WithTimeout(context.Background(), playlist.Deadline)
 	defer cancel()
-	for g.playlists.Dispute(ctx, seg.Header) != nil {
+	for g.playlists.Dispute(ctx, seg.Header, seg.Owner.(*transcoding).source.uploads()) != nil {
 		if !pace.Sleep(ctx, retryEvery) {
 			return
 		}

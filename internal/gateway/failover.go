@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -22,6 +23,8 @@ const (
 	passOnAfter = time.Second
 	// Gateways come back from a shared outage at different times. The time that it lasted is added to the wait, up to this.
 	recoveryGrace = 4 * time.Second
+	// The network is split if a gateway has been silent for splitSilence, since within splitWithin of when the ledger was lost.
+	splitSilence, splitWithin = 1700 * time.Millisecond, 3 * time.Second
 )
 
 // A failover decides, for each playlist group, when its channels' encoders would do better at another gateway.
@@ -44,7 +47,8 @@ func (f *failover) undecided(own *vitals.Readiness) bool {
 }
 
 // compare takes in a stretch of time, and the answers of some of the network's other gateways.
-func (f *failover) compare(elapsed time.Duration, own *vitals.Readiness, others int, answers []*vitals.Readiness) {
+// split says that some fell silent when the trouble began.
+func (f *failover) compare(elapsed time.Duration, own *vitals.Readiness, others int, split bool, answers []*vitals.Readiness) {
 	// With no peer to ask, it is likelier that this gateway is cut off than that all the others are. But if its
 	// only peer is silent while the ledger answers, that peer has nobody to take its copies either.
 	isolated := !own.Copy && (others > 1 || others == 1 && !own.Money)
@@ -54,6 +58,8 @@ func (f *failover) compare(elapsed time.Duration, own *vitals.Readiness, others 
 		case lack == "":
 			f.behind[group], f.causes[group] = 0, ""
 			continue
+		case split && (!own.Money || !own.Groups[group]): // Those that still answer are on the same side of the cut.
+			f.behind[group] += elapsed
 		case isolated || slices.ContainsFunc(answers, func(r *vitals.Readiness) bool { return r.Lacks(group) == "" }):
 			f.behind[group] += elapsed
 		default:
@@ -72,17 +78,25 @@ func (g *gateway) failOver(ctx context.Context, intake *ingest.Server) {
 	groups := len(g.playlists.InTouch())
 	f := failover{behind: make([]time.Duration, groups), causes: make([]string, groups)}
 	last, hasWorkers, was := time.Now(), false, slices.Clone(f.causes)
+	hadLedger, split := last, false
 	pace.Repeat(ctx, compareEvery, func() {
-		own, others := g.readiness(), g.peerAddresses()
+		own, others := g.readiness(), g.otherGateways()
+		if own.Money && !slices.Contains(own.Groups, false) {
+			hadLedger, split = time.Now(), false
+		}
 		// Workers take a moment to find a gateway that has just started.
 		hasWorkers = hasWorkers || own.Workers || time.Since(g.startedAt) >= startupGrace
 		own.Workers = own.Workers || !hasWorkers
 		var answers []*vitals.Readiness
 		if f.undecided(&own) {
 			answers = askSome(ctx, client, others)
+			split = slices.ContainsFunc(others, func(peer *v1.Gateway) bool {
+				heard := g.segmentStore.Heard(peer.GetName())
+				return time.Since(heard) > splitSilence && heard.Sub(hadLedger).Abs() < splitWithin
+			})
 		}
 		// A pause of this process counts as one round.
-		f.compare(min(time.Since(last), compareEvery+compareTimeout), &own, len(others), answers)
+		f.compare(min(time.Since(last), compareEvery+compareTimeout), &own, len(others), split, answers)
 		last = time.Now()
 		g.passingOn.Store(!own.Workers && slices.Max(f.behind) >= passOnAfter)
 
@@ -109,23 +123,23 @@ func logFailover(was, causes []string) {
 	}
 }
 
-func (g *gateway) peerAddresses() (addresses []string) {
+func (g *gateway) otherGateways() (others []*v1.Gateway) {
 	for _, peer := range g.registry.Gateways() {
 		if peer.GetName() != g.id.Certificate.Name {
-			addresses = append(addresses, peer.GetLinkAddress())
+			others = append(others, peer)
 		}
 	}
-	return addresses
+	return others
 }
 
 // askSome returns the answers that a few gateways, picked at random, give in time.
-func askSome(ctx context.Context, client *vitals.Client, addresses []string) (answers []*vitals.Readiness) {
+func askSome(ctx context.Context, client *vitals.Client, others []*v1.Gateway) (answers []*vitals.Readiness) {
 	ctx, cancel := context.WithTimeout(ctx, compareTimeout)
 	defer cancel()
-	picked, replies := rand.Perm(len(addresses))[:min(len(addresses), comparedPeers)], make(chan *vitals.Readiness)
+	picked, replies := rand.Perm(len(others))[:min(len(others), comparedPeers)], make(chan *vitals.Readiness)
 	for _, i := range picked {
 		go func() {
-			answer, _ := client.AskReadiness(ctx, addresses[i]) // No encoder is sent to a gateway that does not answer.
+			answer, _ := client.AskReadiness(ctx, others[i].GetLinkAddress()) // No encoder is sent to a gateway that does not answer.
 			replies <- answer
 		}()
 	}

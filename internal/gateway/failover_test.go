@@ -51,7 +51,7 @@ func TestEncodersAreSentAwayOnlyIfAnotherGatewayCanDoBetter(t *testing.T) {
 				answers = append(answers, s.peer)
 			}
 			for range s.lasts / compareEvery {
-				f.compare(compareEvery, s.own, c.others, answers)
+				f.compare(compareEvery, s.own, c.others, false, answers)
 			}
 		}
 		require.Equal(t, c.away, []bool{f.causes[0] != "", f.causes[1] != ""}, name)

@@ -3,6 +3,7 @@ package gateway
 import (
 	"fmt"
 	"sync"
+	"sync/atomic"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -97,6 +98,7 @@ func checkCost(b work.Basis, ladder []proof.Profile, largest work.CPU) error {
 type input struct {
 	mu sync.Mutex
 	inputState
+	noted  atomic.Pointer[notedSegment]
 	recent recentSegments
 }
 

@@ -61,10 +61,13 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	if err != nil {
 		return ingest.Result{}, err
 	}
+	t.claim = g.playlists.Claim(ctx, t.Header, t.nominalEnd(), in.SentMs)
+	defer t.claim.Close()
 	opened, err := g.takePosition(ctx, s, t, in)
 	if err == nil && opened.Entry == nil {
 		// The sender may have left during the waits above. The position is this gateway's to yield all the same.
-		if t.Resent, err = opened.Reopened, in.Stream.Snapshot().Err; err == nil {
+		if err = in.Stream.Snapshot().Err; err == nil {
+			t.Resent = opened.Reopened && t.source != nil && !sole(in)
 			g.start(t)
 		} else {
 			s.open()
@@ -84,9 +87,6 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	if err := g.follow(s.arriving, t, in); err != nil {
 		return ingest.Result{}, err
 	}
-	if first.Trailer == nil {
-		defer g.playlists.OpenIfSlow(ctx, &t.source.Source, t.source.Ingested, t.nominalEnd(), in.SentMs)()
-	}
 	abandoned := g.awaitOutputs(t)
 	s.transcoded.Store(new(time.Now()))
 	renditions := g.renditions(t)
@@ -95,7 +95,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 		renditions = nil
 		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
 	}
-	entry, renditions, err := g.list(ctx, t, in.Delegated, renditions)
+	entry, renditions, err := g.list(ctx, t, in.Delegated, opened.Reopened && !sole(in), renditions)
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -132,11 +132,47 @@ func (g *gateway) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
 	return nil
 }
 
+// Note implements ingest.Noter. It tells the playlist group of a segment that this gateway does not take now, so that its gap is on time if no other does.
+func (g *gateway) Note(ctx context.Context, in *ingest.Segment) {
+	now, header := in.Stream.Snapshot(), in.Header
+	channel, err := g.channel(header.Channel, in.Delegated)
+	if err != nil || now.Err != nil {
+		return
+	}
+	noted, end := notedSegment{header.Broadcast, header.Position, now.Trailer != nil}, beginning(in, now).Add(milliseconds(header.NominalMs))
+	if noted.whole {
+		end = now.Trailer.Ingested
+	}
+	stored, _ := g.inputs.LoadOrStore(header.Channel, new(input))
+	last := &stored.(*input).noted
+	if was := last.Load(); was != nil && *was == noted {
+		return
+	}
+	// A stream key alone must not be enough to make a gap.
+	signer, key := &channel.Certificate.Broadcaster, g.network.Key
+	if in.Delegated || signer.Signs(key, &header) || noted.whole && now.Trailer.Source.Follows(&header) && signer.Signs(key, &now.Trailer.Source) {
+		go func() {
+			if g.playlists.Note(context.WithoutCancel(ctx), &header, end) == nil {
+				last.Store(&noted)
+			}
+		}()
+	}
+}
+
+type notedSegment struct {
+	broadcast uint64
+	position  proof.Position
+	whole     bool
+}
+
+func sole(in *ingest.Segment) bool { return in.Sole != nil && in.Sole() }
+
 // takePosition opens the position of a whole source, and leases that of one that is arriving.
 // A lease waits for any other gateway that has the position, but no longer than the segment takes to end.
 func (g *gateway) takePosition(ctx context.Context, s *submission, t *transcoding, in *ingest.Segment) (playlink.Opened, error) {
 	if t.source != nil {
-		return g.playlists.Open(ctx, &t.source.Source, t.source.Ingested, in.SentMs)
+		t.claim.End(&t.source.Source, t.source.Ingested, sole(in))
+		return t.claim.Take(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
@@ -147,7 +183,7 @@ func (g *gateway) takePosition(ctx context.Context, s *submission, t *transcodin
 		_, _ = in.Await(ctx) // Whatever ends the stream ends the wait.
 		cancel()
 	}).Stop()
-	leased, err := g.playlists.Lease(ctx, t.Header, t.nominalEnd(), in.SentMs)
+	leased, err := t.claim.Take(ctx)
 	if leased.Entry != nil || errors.Is(ctx.Err(), context.Canceled) && err != nil {
 		return leased, errWantsWhole
 	}

@@ -26,15 +26,28 @@ func (g *gateway) reserve(t *transcoding, encoder bool) error {
 	return g.takeRoom(t, max(t.mostBytes(t.source)+t.addedBytes(t.source), lastBound))
 }
 
-// reserveRest sets more aside for a segment that has turned out much larger. The bound is loose enough for one that is a little so.
+// reserveRest judges a segment that has ended. What is refused then is refused from the next, if this one is mostly paid for.
 func (g *gateway) reserveRest(t *transcoding, src *source) error {
-	bytes := t.mostBytes(src) + t.addedBytes(src)
-	if err := g.admitSize(t, src); err != nil || bytes <= t.room.bytes*5/4 {
+	if err := g.admitSize(t, src); err != nil && !t.mostlyBought() {
 		return err
 	}
-	g.releaseRoom(t)
-	return g.takeRoom(t, bytes)
+	return g.reserveMore(t, t.mostBytes(src)+t.addedBytes(src))
 }
+
+// reserveMore sets more aside for a segment that turns out much larger, before its workers are given more.
+// The bound is loose enough for one that is a little so.
+func (g *gateway) reserveMore(t *transcoding, bytes int) error {
+	if bytes <= t.room.bytes*5/4 {
+		return nil
+	}
+	if g.releaseRoom(t); !t.mostlyBought() {
+		return g.takeRoom(t, bytes)
+	}
+	t.room.bytes, t.room.reserved = bytes, g.segmentStore.Overdraw(bytes)
+	return nil
+}
+
+func (t *transcoding) mostlyBought() bool { return 2*t.input.Ms >= t.Header.NominalMs }
 
 func (g *gateway) takeRoom(t *transcoding, bytes int) error {
 	reserved, ok := g.segmentStore.Reserve(bytes)

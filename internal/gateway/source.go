@@ -5,6 +5,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker/engine"
@@ -62,4 +64,9 @@ func (g *gateway) readSource(whole segment.Prefix, trailer segment.Trailer) (src
 		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
 	}
 	return src, nil
+}
+
+func (src *source) uploads() playlink.Uploads {
+	earlier := src.Upload.Number - min(src.BeganIn.Number, src.Upload.Number)
+	return playlink.Uploads{Last: playlist.Upload(src.Upload), Earlier: uint8(min(earlier, playlist.ReplayUploads))}
 }

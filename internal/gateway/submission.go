@@ -94,6 +94,9 @@ func (g *gateway) run(ctx context.Context, s *submission, in *ingest.Segment) (i
 			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
 		}
 	}
+	if errors.Is(err, ingest.ErrUnavailable) && s.transcoded.Load() == nil {
+		g.Note(ctx, in)
+	}
 	// If these fail, the lease runs out. They do nothing to a position that has its source.
 	switch {
 	case err == nil || !closed(s.opened) || errors.Is(context.Cause(s.arriving), errSuperseded):

@@ -4,22 +4,20 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A sender that falls senderSlack behind real time loses its workers, and its segment starts again once it is whole.
-const senderSlack = time.Second
-
-// A timer that fires ownPause late shows that this process was paused, and the sender's frames may be waiting to be read.
-const ownPause = 50 * time.Millisecond
+// A sender that is silent for senderSilence loses its workers, and its segment starts again once it is whole. One that is merely slow keeps them.
+const senderSilence = 3 * time.Second
 
 // errWantsWhole says that a segment cannot be followed as it arrives, and should be tried again at its end.
 var errWantsWhole = errors.New("the segment can be taken only whole")
@@ -30,6 +28,7 @@ type transcoding struct {
 	channel *registry.Channel
 	outline *engine.Outline
 	room    room
+	claim   *playlink.Claim
 	// began is when its first frame would have left a sender in real time.
 	began time.Time
 	done  chan struct{}
@@ -43,7 +42,7 @@ type transcoding struct {
 
 // newTranscoding checks what has come of a segment, and works out its jobs.
 func (g *gateway) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
-	t = &transcoding{channel: channel, began: time.Now().Add(-milliseconds(first.Ms)), done: make(chan struct{}), input: first.Prefix}
+	t = &transcoding{channel: channel, began: beginning(in, first), done: make(chan struct{}), input: first.Prefix}
 	header := &in.Header
 	if first.Trailer == nil {
 		err = g.checkHeader(channel, in)
@@ -63,6 +62,16 @@ func (g *gateway) newTranscoding(channel *registry.Channel, in *ingest.Segment, 
 	return t, nil
 }
 
+func beginning(in *ingest.Segment, now segment.Snapshot) time.Time {
+	switch {
+	case now.Trailer != nil:
+		return now.Trailer.Ingested.Add(-milliseconds(now.Ms))
+	case !in.Began.IsZero():
+		return in.Began
+	}
+	return time.Now().Add(-milliseconds(now.Ms))
+}
+
 func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
 
 func (t *transcoding) nominalEnd() time.Time { return t.began.Add(milliseconds(t.Header.NominalMs)) }
@@ -73,6 +82,14 @@ func (t *transcoding) maxBytes(profile proof.Profile) int {
 		return t.source.expect.MaxBytes(profile)
 	}
 	return t.outline.MaxBytes(profile, t.input)
+}
+
+// bytesSoFar bounds all renditions of a prefix.
+func (t *transcoding) bytesSoFar(prefix segment.Prefix) (bytes int) {
+	for _, profile := range t.Ladder {
+		bytes += t.outline.MaxBytes(profile, prefix)
+	}
+	return bytes
 }
 
 // mostBytes bounds all renditions. Without a source, it is an estimate from the header and the first chunk.
@@ -95,9 +112,9 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 			g.closeEarly(t)
 		}
 	}()
-	behind := time.NewTimer(senderSlack)
-	defer behind.Stop()
-	var excusedUntil time.Time
+	silence := time.NewTimer(senderSilence)
+	defer silence.Stop()
+	heard := g.cores.Awake()
 	for t.source == nil {
 		next := in.Stream.Snapshot()
 		switch {
@@ -113,27 +130,31 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 			}
 			if err == nil {
 				defer g.admitExtra(ctx, t, src)()
+				t.claim.End(&src.Source, src.Ingested, sole(in))
 				g.end(t, src, true)
 			}
 			return err
 		case next.Ms > proof.MaxDurationMs:
 			return fmt.Errorf("%w segment: it has gone on past %d ms", ingest.ErrMalformed, proof.MaxDurationMs)
 		case len(next.Data) > len(t.input.Data):
+			if err := g.reserveMore(t, t.bytesSoFar(next.Prefix)); err != nil {
+				return err
+			}
 			g.feed(t, next.Prefix)
+			heard = g.cores.Awake()
 		}
-		due := slices.MaxFunc([]time.Time{t.began.Add(milliseconds(next.Ms) + senderSlack), excusedUntil}, time.Time.Compare)
-		behind.Reset(time.Until(due))
+		left := min(senderSilence-(g.cores.Awake()-heard), time.Until(t.nominalEnd().Add(playlist.Deadline)))
+		if left <= 0 {
+			return errWantsWhole
+		}
+		silence.Reset(left)
 		select {
 		case <-next.Changed:
+		case <-silence.C:
+		case <-t.claim.Lost():
+			return errWantsWhole
 		case <-ctx.Done():
 			return context.Cause(ctx)
-		case <-behind.C:
-			if time.Since(due) <= ownPause {
-				return errWantsWhole
-			}
-		}
-		if time.Since(due) > ownPause {
-			excusedUntil = time.Now().Add(senderSlack / 2)
 		}
 	}
 	return nil
@@ -167,10 +188,13 @@ func (g *gateway) closeEarly(t *transcoding) {
 func (g *gateway) awaitOutputs(t *transcoding) (abandoned bool) {
 	check := time.NewTicker(checkEvery)
 	defer check.Stop()
-	for {
+	for lost := t.claim.Lost(); ; {
 		select {
 		case <-t.done:
 			return abandoned && len(t.Outputs) < len(t.Ladder)
+		case <-lost:
+			lost = nil
+			g.abandon(t)
 		case <-check.C:
 			if channel := t.Header.Channel; g.sentAway(channel) != nil && g.cannotList(channel) != nil {
 				abandoned = true

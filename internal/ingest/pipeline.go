@@ -73,6 +73,10 @@ type Segment struct {
 	Overdue proof.Position
 	// SentMs is when a publisher made this request, counted from the segment's start. It is 0 if the segment is Delegated.
 	SentMs uint32
+	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Delegated, or the publisher did not say.
+	Began time.Time
+	// Sole, if set, may be called once the stream has ended. It gives the publisher's word that no other gateway was sent the trailer.
+	Sole func() bool
 	// Opened, if set, is called on Submit's goroutine once the position is leased or open.
 	Opened func()
 }
@@ -144,6 +148,12 @@ type Pipeline interface {
 	Submit(ctx context.Context, s Segment) (Result, error)
 	// End closes the playlist once the positions before next are decided.
 	End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error
+}
+
+// A Noter is a Pipeline that can start the deadline of a segment without taking it.
+type Noter interface {
+	// Note does not block. The segment becomes a gap on time, unless it is submitted somewhere.
+	Note(ctx context.Context, s *Segment)
 }
 
 // A Reader is a Pipeline that can say how a channel's playlist stands now.

@@ -11,6 +11,7 @@ import (
 	"net/textproto"
 	"strconv"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -108,9 +109,10 @@ func (s *Sender) observeClock(g *gateway, header http.Header) {
 func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report func(sign)) (reply, error) {
 	sending, endBody := context.WithCancel(ctx)
 	defer endBody()
+	var reached atomic.Bool
 	req, err := s.newRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(conn httptrace.GotConnInfo) {
-			if !conn.WasIdle {
+			if reached.Store(true); !conn.WasIdle {
 				report(sign{kind: connected})
 			}
 		},
@@ -133,6 +135,9 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 	}
 	resp, err := s.cfg.Client.Do(req)
 	if err != nil {
+		if r.segment != nil && req.ContentLength > 0 && !reached.Load() {
+			r.segment.returnTrailer()
+		}
 		return reply{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	defer resp.Body.Close()
@@ -144,9 +149,10 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request) (*http.Request, error) {
 	o, whole, arriving := r.segment, r.body, false
 	if o != nil {
+		o.addTry(sending)
 		now := o.stream.Snapshot()
 		if arriving = now.Trailer == nil; !arriving {
-			whole = o.appendRecords(make([]byte, 0, 512+len(now.Data)), g, 0, &now)
+			whole = o.appendRecords(sending, make([]byte, 0, 512+len(now.Data)), g, 0, &now)
 		}
 	}
 	req, err := http.NewRequestWithContext(ctx, http.MethodPost, g.base+r.path, bytes.NewReader(whole))

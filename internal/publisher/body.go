@@ -3,6 +3,7 @@ package publisher
 import (
 	"context"
 	"io"
+	"slices"
 	"sync"
 	"time"
 
@@ -24,6 +25,35 @@ type outgoing struct {
 
 	signing sync.Once
 	source  proof.Source
+
+	// tries has the context of each request so far, and trailers counts those that may have carried the trailer.
+	triesMu  sync.Mutex
+	tries    []context.Context
+	trailers int
+}
+
+func (o *outgoing) addTry(ctx context.Context) {
+	o.triesMu.Lock()
+	defer o.triesMu.Unlock()
+	o.tries = append(o.tries, ctx)
+}
+
+// takeTrailer reports whether a try may still carry the trailer, and whether it follows others of which none has or will.
+func (o *outgoing) takeTrailer(ctx context.Context) (ok, sole bool) {
+	o.triesMu.Lock()
+	defer o.triesMu.Unlock()
+	if ctx.Err() != nil {
+		return false, false
+	}
+	o.trailers++
+	return true, o.trailers == 1 && len(o.tries) > 1 && !slices.ContainsFunc(o.tries, func(try context.Context) bool { return try != ctx && try.Err() == nil })
+}
+
+// returnTrailer is for a try that never had a connection.
+func (o *outgoing) returnTrailer() {
+	o.triesMu.Lock()
+	defer o.triesMu.Unlock()
+	o.trailers--
 }
 
 func (s *Sender) newOutgoing(header proof.Header, stream *segment.Stream, opened func()) *outgoing {
@@ -38,12 +68,16 @@ func (s *Sender) newOutgoing(header proof.Header, stream *segment.Stream, opened
 
 // appendRecords adds to buffer the records that take a gateway from the first sent bytes to a snapshot.
 // A gateway that already has the header's jobs knows them by it, so a streamed segment keeps its header when it is sent again.
-func (o *outgoing) appendRecords(buffer []byte, g *gateway, sent int, now *segment.Snapshot) []byte {
+func (o *outgoing) appendRecords(ctx context.Context, buffer []byte, g *gateway, sent int, now *segment.Snapshot) []byte {
 	if sent == 0 && o.streamed {
 		buffer = push.AppendRecord(buffer, &o.header, nil)
 	}
 	if now.Trailer == nil {
 		return push.AppendRecord(buffer, &push.Chunk{Frames: now.Frames, Ms: now.Ms}, now.Data[sent:])
+	}
+	ok, sole := o.takeTrailer(ctx)
+	if !ok {
+		return nil
 	}
 	o.signing.Do(func() {
 		o.lastBytes.Store(uint32(len(now.Data)))
@@ -53,7 +87,7 @@ func (o *outgoing) appendRecords(buffer []byte, g *gateway, sent int, now *segme
 		}
 	})
 	age := max(0, time.Since(now.Trailer.Ingested)) + time.Millisecond - 1
-	trailer := push.Trailer{Source: o.source, AgeMs: uint32(age.Milliseconds())}
+	trailer := push.Trailer{Source: o.source, AgeMs: uint32(age.Milliseconds()), Sole: sole}
 	trailer.Ingested, _ = o.reading(g, now.Trailer.Ingested)
 	return push.AppendRecord(buffer, &trailer, now.Data[sent:])
 }
@@ -86,7 +120,9 @@ func (b *body) fill() error {
 	if now.Err != nil {
 		return io.EOF
 	}
-	b.buffer = b.appendRecords(b.buffer[:0], b.gateway, b.sent, &now)
+	if b.buffer = b.appendRecords(b.ctx, b.buffer[:0], b.gateway, b.sent, &now); b.buffer == nil {
+		return io.EOF
+	}
 	b.sent, b.changed, b.unread = len(now.Data), now.Changed, b.buffer
 	return nil
 }

@@ -21,12 +21,23 @@ type reading struct {
 	at  time.Time
 	lag time.Duration
 	use Use
+	// awake is what Awake was then.
+	awake time.Duration
 }
 
 // Lag returns how long messages have been waiting unread in the process's sockets.
 func (g *Governor) Lag(now time.Time) time.Duration {
 	if last := g.last.Load(); last != nil {
 		return max(last.lag, now.Sub(last.at)-sampleEvery)
+	}
+	return 0
+}
+
+// Awake is a clock that stands still while the process is paused, or cannot read its sockets. Others' silence is timed by it,
+// so that a gateway which wakes reads what has come before it blames anyone.
+func (g *Governor) Awake() time.Duration {
+	if last := g.last.Load(); last != nil {
+		return last.awake + min(time.Since(last.at), 2*sampleEvery)
 	}
 	return 0
 }
@@ -53,7 +64,7 @@ func (g *Governor) Run(ctx context.Context) error {
 		s := m.sample()
 		p.observe(s)
 		use.observe(s)
-		g.last.Store(&reading{m.at, s.lag, use.Use})
+		g.last.Store(&reading{m.at, s.lag, use.Use, g.Awake()})
 		runtime.GOMAXPROCS(p.cores)
 	})
 	return nil

@@ -42,6 +42,13 @@ func (s *Store) Reserve(bytes int) (reserved int64, ok bool) {
 	return reserved, true
 }
 
+// Overdraw is Reserve for a segment that is mostly paid for, and so is worth a try at the room that others' reservations leave.
+func (s *Store) Overdraw(bytes int) (reserved int64) {
+	reserved = s.reservation(bytes)
+	s.reserved.Add(reserved)
+	return reserved
+}
+
 // reservation trims the loose bound on a large segment, which might shut it out of an empty store.
 // Half of the bound still covers its outputs, since roomFor counts each reservation twice.
 func (s *Store) reservation(bytes int) int64 {

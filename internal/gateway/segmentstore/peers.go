@@ -37,6 +37,8 @@ type peer struct {
 	Peer
 	seed uint64
 	link atomic.Pointer[link] // nil while there is none
+	// lastHeard is that of the last link that has ended.
+	lastHeard atomic.Pointer[time.Time]
 }
 
 // SetPeers replaces the list of gateways, which may include this one.
@@ -189,6 +191,9 @@ func use(ctx context.Context, p *peer, l *link) error {
 	}()
 	l.send(request{kind: kindPing}, nil) // The answer says how full the peer is.
 	p.link.Store(l)
-	defer p.link.Store(nil)
+	defer func() {
+		p.lastHeard.Store(new(l.conn.Heard()))
+		p.link.Store(nil)
+	}()
 	return l.read()
 }

@@ -1,6 +1,9 @@
 package segmentstore
 
-import "slices"
+import (
+	"slices"
+	"time"
+)
 
 // InTouch reports whether this gateway is alone, or another answers it just now. CanHold is slower to turn false.
 func (s *Store) InTouch() bool {
@@ -9,4 +12,16 @@ func (s *Store) InTouch() bool {
 		l := p.link.Load()
 		return l != nil && l.answering()
 	})
+}
+
+// Heard returns when another gateway last sent anything on its link, or zero. An idle link is pinged every second.
+func (s *Store) Heard(name string) time.Time {
+	for _, p := range s.others() {
+		if l, last := p.link.Load(), p.lastHeard.Load(); p.Name == name && l != nil {
+			return l.conn.Heard()
+		} else if p.Name == name && last != nil {
+			return *last
+		}
+	}
+	return time.Time{}
 }

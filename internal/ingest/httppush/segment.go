@@ -73,15 +73,27 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 	if trailer != nil {
 		err = b.addTrailer(trailer, mediaBytes)
 	}
-	for stale := s.stale(r); err == nil && !b.whole && (b.chunks == 0 || stale); {
+	if trailer == nil {
 		err = b.next()
 	}
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	result, err = b.submit(r.Context(), progress, ingest.Segment{
+	seg := ingest.Segment{
 		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), SentMs: b.sentMs, Opened: progress.open,
-	})
+		Began: b.firstFrame(r), Sole: func() bool { return b.sole },
+	}
+	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(seg.SentMs)*time.Millisecond > staleAfter {
+		if noter, ok := s.Pipeline.(ingest.Noter); ok {
+			noter.Note(r.Context(), &seg)
+		}
+		for !b.whole {
+			if err := b.next(); err != nil {
+				return ingest.Result{}, err
+			}
+		}
+	}
+	result, err = b.submit(r.Context(), progress, seg)
 	if err == nil && b.whole {
 		s.Reserve(channel, len(b.data), 0)
 	}
@@ -131,9 +143,12 @@ func (b *body) first(r *http.Request) (push.Record, uint32, error) {
 	return t, uint32(min(r.ContentLength, proof.MaxSourceBytes+1)), nil
 }
 
-func (s *server) stale(r *http.Request) bool {
-	sent, ok := push.ParseReading(r.Header.Get(push.HeaderClock))
-	return ok && sent.Run == s.incarnation && time.Since(s.began)-sent.Since > staleAfter
+// firstFrame dates a segment by its publisher's reading of our clock, since a full link may have held its first chunk up for seconds.
+func (b *body) firstFrame(r *http.Request) time.Time {
+	if sent, ok := push.ParseReading(r.Header.Get(push.HeaderClock)); ok && sent.Run == b.incarnation && !b.whole {
+		return b.began.Add(min(sent.Since, time.Since(b.began)) - time.Duration(b.sentMs)*time.Millisecond)
+	}
+	return time.Time{}
 }
 
 // submit reads the rest of the body while the pipeline has the segment.

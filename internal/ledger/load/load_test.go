@@ -121,33 +121,33 @@ func (t *traffic) channel(i int) {
 	l := listing()
 	for p := proof.Position(0); t.ctx.Err() == nil; p++ {
 		src := &proof.Source{Channel: name, Broadcast: 1, Position: p, Hash: l.Renditions[0].Hash, DurationMs: 2000}
+		claim := home.Claim(t.ctx, new(src.Header()), due(p), 0)
 		if !*whole {
 			// The segment before it is still to be decided.
 			go func() {
 				began := time.Now()
-				if _, err := home.Lease(t.ctx, new(src.Header()), due(p), 0); t.ok(err) {
+				if _, err := claim.Take(t.ctx); t.ok(err) {
 					t.opens.since(began)
 				}
 			}()
 		}
 		time.Sleep(time.Until(due(p)))
 		t.late.since(due(p))
-		go t.finish(home, src, due(p), l)
+		go t.finish(home, claim, src, due(p), l)
 	}
 }
 
 // finish decides a segment that has just ended.
-func (t *traffic) finish(home *playlink.Client, src *proof.Source, ended time.Time, l playlist.Listing) {
-	if *whole {
-		if _, err := home.Open(t.ctx, src, ended, 0); !t.ok(err) {
+func (t *traffic) finish(home *playlink.Client, claim *playlink.Claim, src *proof.Source, ended time.Time, l playlist.Listing) {
+	defer claim.Close()
+	if claim.End(src, ended, false); *whole {
+		if _, err := claim.Take(t.ctx); !t.ok(err) {
 			return
 		}
 		t.opens.since(ended)
-	} else {
-		defer home.OpenIfSlow(t.ctx, src, ended, ended, 0)()
 	}
 	time.Sleep(*work)
-	_, err := home.Decide(t.ctx, src, ended, playlink.Offer{Listing: l, Until: home.Clock(src.Channel).Add(kept**period - playlist.Afterlife)})
+	_, err := claim.Decide(t.ctx, playlink.Offer{Listing: l, Until: home.Clock(src.Channel).Add(kept**period - playlist.Afterlife)})
 	t.ok(err)
 }
 

@@ -39,8 +39,6 @@ type Client struct {
 	born         time.Time
 	groups       []*remote
 	writeBatcher *writeBatcher
-	// deciding has the places for which a Decide is under way.
-	deciding sync.Map
 
 	mu    sync.Mutex
 	links map[string]*link // by address

@@ -21,9 +21,15 @@ const (
 // Times are on this node's monotonic clock.
 type clocks struct {
 	mu    sync.Mutex
-	known map[uint64]echo // the one that gives the lowest bound
+	known map[uint64]timedEcho // the one that gives the lowest bound
 	// learned counts the clocks ever added, so that a leader can tell when it knows more.
 	learned uint64
+}
+
+// A timedEcho knows how loose its bound may be.
+type timedEcho struct {
+	echo
+	roundTrip time.Duration
 }
 
 // bound returns the most that the gateway's clock can read at now.
@@ -39,7 +45,7 @@ func (c *clocks) observe(now time.Duration, e echo) bool {
 	defer c.mu.Unlock()
 	best, ok := c.known[e.Received.Clock]
 	if !ok {
-		maps.DeleteFunc(c.known, func(_ uint64, old echo) bool { return now-old.Sent > clockMemory })
+		maps.DeleteFunc(c.known, func(_ uint64, old timedEcho) bool { return now-old.Sent > clockMemory })
 		if len(c.known) >= playlist.MaxReadings {
 			return false
 		}
@@ -47,7 +53,7 @@ func (c *clocks) observe(now time.Duration, e echo) bool {
 	}
 	// An echo that is past the bound means that this node's clock stood still.
 	if !ok || e.bound(now) <= best.bound(now) || e.Received.Ms > best.bound(now) || now-best.Sent > clockMemory/2 {
-		c.known[e.Received.Clock] = e
+		c.known[e.Received.Clock] = timedEcho{e, now - e.Sent}
 	}
 	return true
 }
@@ -58,7 +64,7 @@ func (c *clocks) count() uint64 {
 	return c.learned
 }
 
-// stamp fills in a batch's ages, and its readings if it begins an epoch.
+// stamp fills in a batch's ages, which listings are stale, and its readings if it begins an epoch.
 func (c *clocks) stamp(now time.Duration, b *playlist.Batch) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -69,9 +75,10 @@ func (c *clocks) stamp(now time.Duration, b *playlist.Batch) {
 	}
 	for i := range b.Commands {
 		cmd := &b.Commands[i]
-		cmd.AgeMs = math.MaxUint32
+		cmd.AgeMs, cmd.Stale = math.MaxUint32, false
 		if e, ok := c.known[cmd.Ingested.Clock]; ok {
 			cmd.AgeMs = uint32(min(max(e.bound(now)-cmd.Ingested.Ms, 0), math.MaxUint32))
+			cmd.Stale = cmd.Expires != 0 && e.bound(now)-e.roundTrip.Milliseconds() > cmd.Expires
 		}
 	}
 }

@@ -20,7 +20,7 @@ func (c *clocks) age(now time.Duration, ingested playlist.Reading) time.Duration
 
 func TestNoDelayOrDriftMakesASegmentLookYoung(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		c := clocks{known: map[uint64]echo{}}
+		c := clocks{known: map[uint64]timedEcho{}}
 		offset, drift := rapid.Int64Range(0, 1e15).Draw(t, "offset"), rapid.Float64Range(-0.001, 0.001).Draw(t, "drift")
 		gateway := func(now time.Duration) playlist.Reading {
 			return playlist.Reading{Clock: 1, Ms: (time.Duration(offset) + now + time.Duration(float64(now)*drift)).Milliseconds()}
@@ -41,14 +41,14 @@ func TestNoDelayOrDriftMakesASegmentLookYoung(t *testing.T) {
 }
 
 func TestAnUnknownClockProvesNothing(t *testing.T) {
-	c := clocks{known: map[uint64]echo{}}
+	c := clocks{known: map[uint64]timedEcho{}}
 	require.Equal(t, math.MaxUint32*time.Millisecond, c.age(0, playlist.Reading{Clock: 7}))
 }
 
 func TestTheTableOfClocksIsBounded(t *testing.T) {
-	c := clocks{known: map[uint64]echo{}}
+	c := clocks{known: map[uint64]timedEcho{}}
 	for id := range uint64(playlist.MaxReadings) {
-		c.known[id] = echo{}
+		c.known[id] = timedEcho{}
 	}
 	late := echo{Sent: 2 * clockMemory, Received: playlist.Reading{Clock: 1 << 40}}
 	require.False(t, c.observe(0, echo{Received: late.Received}))

@@ -107,6 +107,24 @@ func listingBy(holder string) playlist.Listing {
 	return l
 }
 
+func (g *gateway) whole(ctx context.Context, src *proof.Source, ingested time.Time, sentMs uint32) *Claim {
+	claim := g.Claim(ctx, new(src.Header()), ingested, sentMs)
+	claim.End(src, ingested, false)
+	return claim
+}
+
+func (g *gateway) Lease(ctx context.Context, h *proof.Header, nominalEnd time.Time, sentMs uint32) (Opened, error) {
+	return g.Claim(ctx, h, nominalEnd, sentMs).Take(ctx)
+}
+
+func (g *gateway) Open(ctx context.Context, src *proof.Source, ingested time.Time, sentMs uint32) (Opened, error) {
+	return g.whole(ctx, src, ingested, sentMs).Take(ctx)
+}
+
+func (g *gateway) Decide(ctx context.Context, src *proof.Source, ingested time.Time, offer Offer) (playlist.Entry, error) {
+	return g.whole(ctx, src, ingested, 0).Decide(ctx, offer)
+}
+
 func (g *gateway) decide(ctx context.Context, src *proof.Source, ingested time.Time) (playlist.Entry, error) {
 	return g.Decide(ctx, src, ingested, Offer{Listing: listingBy(g.name), Until: g.Clock(src.Channel).Add(testWindow), Checked: true})
 }

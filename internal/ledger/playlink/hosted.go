@@ -14,7 +14,7 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// A caller is where an answer goes.
+// A caller is where an answer goes. The zero value is the node itself, which wants none.
 type caller struct {
 	writeBatcher *writeBatcher
 	conn         *transport.Conn
@@ -23,7 +23,9 @@ type caller struct {
 
 // tell leaves a frame for the write batcher's next round.
 func (c *caller) tell(kind transport.Kind, payload ...[]byte) {
-	c.writeBatcher.hold(c.conn, kind, &c.ref, payload...)
+	if c.conn != nil {
+		c.writeBatcher.hold(c.conn, kind, &c.ref, payload...)
+	}
 }
 
 // A subscription is the gateways that watch one channel.

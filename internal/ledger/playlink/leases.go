@@ -9,8 +9,10 @@ import (
 )
 
 const (
-	// leaseTerm bounds the wait, after a segment's end, behind a gateway that is alive but does not get the work done.
-	leaseTerm = 2 * time.Second
+	// leaseTerm is how long after its nominal end a live gateway has to open a segment. One that does not is cut off from its sender.
+	leaseTerm = openAfter + 400*time.Millisecond
+	// openTerm bounds the wait behind a gateway that has all of a segment, and has stopped asking to keep it.
+	openTerm = 2 * time.Second
 	// leaseSilence has passed by the time that a publisher gives up on a paused gateway.
 	leaseSilence = 300 * time.Millisecond
 	// askAgainAfter keeps a wait within the client's timeout.
@@ -35,8 +37,8 @@ type lease struct {
 	until time.Time
 	// A later broadcast may be given the position, and then waits for nobody.
 	broadcast uint64
-	// opened says that the gateway has the whole segment.
-	opened bool
+	// opened says that the gateway has the whole segment, and wanted that it has not and that another has.
+	opened, wanted bool
 }
 
 func (l lease) holds(now time.Time) bool {
@@ -57,7 +59,7 @@ type queue struct {
 }
 
 // leases lets one gateway at a time pay for a position. The first to ask is answered, and the rest wait until it is decided
-// or the lease lapses, and are then told to ask again. Only an Open does not wait behind a gateway that has yet to send one.
+// or the lease lapses, and are then told to ask again. A holder that asks again has a new term.
 //
 // The group records who holds a position. Only its leader can tell who is alive, so it says which commands
 // take over. A mistake here, or a new leader's empty table, costs a second transcode, and no promise.
@@ -81,13 +83,17 @@ func (ls *leases) grant(now time.Time, by holder, cmd *playlist.Command) {
 	}
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
-	at, next := place{cmd.Channel, cmd.Position}, lease{by, now.Add(leaseTerm), cmd.Broadcast, cmd.Op == playlist.OpOpen}
+	at, next := place{cmd.Channel, cmd.Position}, lease{by: by, until: now.Add(openTerm), broadcast: cmd.Broadcast, opened: cmd.Op == playlist.OpOpen}
 	if !next.opened {
-		next.until = next.until.Add(time.Duration(cmd.DurationMs) * time.Millisecond)
+		next.until = now.Add(time.Duration(cmd.DurationMs-min(cmd.AgeMs, cmd.DurationMs))*time.Millisecond + leaseTerm)
 	}
 	switch old, ok := ls.held[at]; {
-	case old.holds(now) && (old.broadcast > next.broadcast || old.broadcast == next.broadcast && (old.opened || !next.opened)):
-		cmd.Waits = old.by != by // The holder's repeat does not lengthen its term.
+	case old.holds(now) && old.by != by && old.broadcast >= next.broadcast:
+		cmd.Waits, old.wanted = true, old.wanted || next.opened && !old.opened && old.broadcast == next.broadcast
+		ls.held[at] = old
+	case old.wanted && !next.opened && old.broadcast == next.broadcast:
+		cmd.Waits = true // The position is kept for the gateway that has the whole segment.
+	case old.holds(now) && old.by == by && (old.broadcast > next.broadcast || old.opened && !next.opened):
 	case ok || len(ls.held) < maxLeases:
 		ls.held[at] = next
 	}
@@ -130,17 +136,17 @@ func (ls *leases) lapse(now time.Time) (freed []caller) {
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	for at, q := range ls.waiting {
-		if !ls.held[at].holds(now) {
+		if held := ls.held[at]; !held.holds(now) && !held.wanted {
 			freed = append(freed, ls.end(at)...)
-		} else if now.Sub(q.since) >= askAgainAfter {
+		} else if !held.holds(now) || now.Sub(q.since) >= askAgainAfter {
 			freed = append(freed, q.callers...)
 			delete(ls.waiting, at)
 		}
 	}
-	if now.Sub(ls.swept) >= leaseTerm {
+	if now.Sub(ls.swept) >= openTerm {
 		ls.swept = now
 		for at, l := range ls.held {
-			if !now.Before(l.until) {
+			if now.Sub(l.until) >= leaseTerm {
 				delete(ls.held, at)
 			}
 		}

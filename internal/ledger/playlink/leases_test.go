@@ -32,7 +32,7 @@ func ask(ls *leases, now time.Time, by *fakeLink, id uint64, op playlist.Op) (wa
 
 func TestALeaseEnds(t *testing.T) {
 	began := time.Now()
-	for op, term := range map[playlist.Op]time.Duration{playlist.OpOpen: leaseTerm, playlist.OpLease: 2*time.Second + leaseTerm} {
+	for op, term := range map[playlist.Op]time.Duration{playlist.OpOpen: openTerm, playlist.OpLease: 2*time.Second + leaseTerm} {
 		with := func(op playlist.Op) func(*leases, *fakeLink) []caller {
 			return func(ls *leases, first *fakeLink) []caller {
 				_, freed := ask(ls, began, first, 0, op)
@@ -46,9 +46,8 @@ func TestALeaseEnds(t *testing.T) {
 				return ls.lapse(began)
 			},
 			"when its gateway goes quiet": func(ls *leases, _ *fakeLink) []caller { return ls.lapse(began.Add(leaseSilence)) },
-			"after its term, though repeated": func(ls *leases, first *fakeLink) []caller {
+			"after its term": func(ls *leases, first *fakeLink) []caller {
 				first.heard = began.Add(term)
-				ask(ls, began.Add(term/2), first, 0, op)
 				require.True(t, ls.held[place{"c", 7}].holds(began.Add(term-1)))
 				return ls.lapse(began.Add(term))
 			},
@@ -76,20 +75,33 @@ func TestALeaseEnds(t *testing.T) {
 	}
 }
 
-func TestAnOpenTakesALeaseOverAndKeepsIt(t *testing.T) {
-	ls, now := newLeases(), time.Now()
-	a, b := &fakeLink{heard: now.Add(time.Hour)}, &fakeLink{heard: now.Add(time.Hour)}
-	waits := func(by *fakeLink, op playlist.Op) bool {
-		wait, _ := ask(ls, now, by, 0, op)
+func TestAHolderKeepsItsPositionOnlyWhileItMakesProgress(t *testing.T) {
+	var ls *leases
+	end := time.Now().Add(2 * time.Second)
+	a, b := &fakeLink{heard: end.Add(time.Hour)}, &fakeLink{heard: end.Add(time.Hour)}
+	waits := func(afterEnd time.Duration, by *fakeLink, op playlist.Op) bool {
+		wait, _ := ask(ls, end.Add(afterEnd), by, 0, op)
 		return wait
 	}
-	require.False(t, waits(a, playlist.OpLease))
-	require.False(t, waits(b, playlist.OpOpen))
-	require.False(t, waits(b, playlist.OpLease))
-	require.False(t, waits(a, playlist.OpYield))
-	require.True(t, waits(a, playlist.OpOpen))
-	require.Len(t, ls.lapse(now.Add(askAgainAfter)), 1, "a long wait must not look like an outage")
-	require.True(t, waits(a, playlist.OpLease))
+	ls = newLeases()
+	require.False(t, waits(-2*time.Second, a, playlist.OpLease))
+	require.True(t, waits(leaseTerm-1, b, playlist.OpOpen), "a short pause costs no second purchase")
+	require.False(t, waits(leaseTerm-1, a, playlist.OpOpen))
+	require.False(t, waits(openTerm, a, playlist.OpOpen))
+	require.True(t, waits(2*openTerm-1, b, playlist.OpOpen), "the holder has asked again")
+	require.False(t, waits(2*openTerm, b, playlist.OpOpen))
+
+	// A gateway that is cut off from its sender never opens the position, however often it asks to keep it.
+	ls = newLeases()
+	require.False(t, waits(-2*time.Second, a, playlist.OpLease))
+	require.True(t, waits(0, b, playlist.OpOpen))
+	require.True(t, waits(leaseTerm, a, playlist.OpLease))
+	require.False(t, waits(leaseTerm, b, playlist.OpOpen))
+	require.False(t, waits(leaseTerm, b, playlist.OpLease))
+	require.False(t, waits(leaseTerm, a, playlist.OpYield))
+	require.True(t, waits(leaseTerm, a, playlist.OpOpen))
+	require.NotEmpty(t, ls.lapse(end.Add(leaseTerm+askAgainAfter)), "a long wait must not look like an outage")
+	require.True(t, waits(leaseTerm, a, playlist.OpLease))
 }
 
 func TestALaterBroadcastWaitsForNoLease(t *testing.T) {

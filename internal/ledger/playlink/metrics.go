@@ -25,7 +25,7 @@ var (
 		Name: "tombola_playlist_barriers_total", Help: "Read index requests that this gateway sent.",
 	})
 	slowOpens = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "tombola_playlist_slow_opens_total", Help: "Leased segments that needed a third command, because they ended off time or were slow to be decided.",
+		Name: "tombola_playlist_slow_opens_total", Help: "Further commands for a leased segment, because it ended off time, was slow to be decided, or its lease was in doubt.",
 	})
 	decisionsRefused = promauto.NewCounter(prometheus.CounterOpts{
 		Name: "tombola_playlist_taken_over_total", Help: "Decisions of this gateway that were refused, because another had taken the segment over.",

@@ -160,12 +160,12 @@ func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, c
 	}
 	e.last = now
 	granted := time.Now()
-	for i, c := range callers {
-		p.leases.grant(granted, c.conn, &commands[i])
-	}
 	batch := playlist.Batch{Epoch: e.id, Begins: begins, Elapsed: playlist.Time(0).Add(now - e.began), Commands: commands}
 	batch.Hour = uint32(granted.Unix() / 3600)
 	p.server.clocks.stamp(now, &batch)
+	for i, c := range callers {
+		p.leases.grant(granted, c.conn, &commands[i])
+	}
 
 	id := e.id
 	p.inFlight.Add(1)
@@ -189,6 +189,9 @@ func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, c
 func (p *proposer) answer(commands []playlist.Command, callers []caller, results []playlist.Result) {
 	now := time.Now()
 	for i, c := range callers {
+		if c.conn == nil {
+			continue
+		}
 		wait, freed := p.leases.note(now, c.conn, c, &commands[i], &results[i])
 		tellAll(freed, kindRetry)
 		if wait {

@@ -16,6 +16,8 @@ import (
 
 const (
 	maxCalls = 1 << 14
+	// longestLapse leaves an echo time to reach the leader within leaseSilence.
+	longestLapse = leaseSilence - 2*maxSpacing
 	// hintTicks is how many ticks without a leader make a gateway look beyond its network file.
 	hintTicks = int(500 * time.Millisecond / clientTick)
 )
@@ -26,6 +28,8 @@ type remote struct {
 	writeBatcher *writeBatcher
 	clock        atomic.Uint64
 	ready        atomic.Bool
+	// beat is when the leader's last heartbeat was echoed, and steadySince when the last was that followed a lapse or an election.
+	beat, steadySince atomic.Pointer[time.Time]
 
 	mu         sync.Mutex
 	leader     *transport.Conn // nil while there is none
@@ -44,8 +48,10 @@ type remote struct {
 type call struct {
 	request
 	bounced bool
-	result  playlist.Result
-	done    chan error
+	// sent is when its last try was.
+	sent   time.Time
+	result playlist.Result
+	done   chan error
 }
 
 func newRemote(index int, writeBatcher *writeBatcher) *remote {
@@ -68,18 +74,24 @@ func (g *remote) send(kind transport.Kind, head canon.Value) {
 }
 
 func (g *remote) call(ctx context.Context, cmd *playlist.Command) (playlist.Result, error) {
+	result, _, err := g.timedCall(ctx, cmd)
+	return result, err
+}
+
+// timedCall also returns when the try that was answered had been sent.
+func (g *remote) timedCall(ctx context.Context, cmd *playlist.Command) (playlist.Result, time.Time, error) {
 	c := &call{request: request{Command: *cmd}, done: make(chan error, 1)}
 	if err := g.begin(c); err != nil {
-		return playlist.Result{}, err
+		return playlist.Result{}, time.Time{}, err
 	}
 	select {
 	case err := <-c.done:
-		return c.result, err
+		return c.result, c.sent, err
 	case <-ctx.Done():
 		g.mu.Lock()
 		defer g.mu.Unlock()
 		delete(g.calls, c.ID)
-		return playlist.Result{}, ctx.Err()
+		return playlist.Result{}, time.Time{}, ctx.Err()
 	}
 }
 
@@ -99,7 +111,7 @@ func (g *remote) begin(c *call) error {
 // issue sends a call under a new id, so that an answer to an earlier try is ignored.
 func (g *remote) issue(c *call) {
 	delete(g.calls, c.ID)
-	c.ref, c.bounced = g.nextRef(), false
+	c.ref, c.bounced, c.sent = g.nextRef(), false, time.Now()
 	g.calls[c.ID] = c
 	g.send(kindCommand, &c.request)
 }
@@ -167,7 +179,18 @@ func (g *remote) observe(conn *transport.Conn, s *groupStatus) {
 	if conn == g.leader {
 		g.silent, g.down = 0, false
 		g.ready.Store(true)
+		now := time.Now()
+		if last := g.beat.Load(); last == nil || now.Sub(*last) >= longestLapse {
+			g.steadySince.Store(&now)
+		}
+		g.beat.Store(&now)
 	}
+}
+
+// heardSince reports whether the leader has had no cause since then to take this gateway for silent.
+func (g *remote) heardSince(since, now time.Time) bool {
+	beat := g.beat.Load()
+	return beat != nil && (now.Sub(since) < longestLapse || now.Sub(*beat) < longestLapse && !g.steadySince.Load().After(since))
 }
 
 func (g *remote) lost(conn *transport.Conn) {
@@ -182,6 +205,7 @@ func (g *remote) lost(conn *transport.Conn) {
 // every answer from the new leader covers them.
 func (g *remote) follow(conn *transport.Conn) {
 	g.send(kindLeave, &ref{Group: g.index})
+	g.beat.Store(nil)
 	if g.leader = conn; conn == nil {
 		return
 	}

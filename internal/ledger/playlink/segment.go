@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -19,33 +20,234 @@ const (
 	// that much too late, or more than lateLimit after, since its lease will soon make one.
 	earlyLimit = 100 * time.Millisecond
 	lateLimit  = playlist.Deadline / 2
+	// A gateway trusts a term until termMargin before its end, since the leader takes a segment for a little older than it is.
+	termMargin = 200 * time.Millisecond
 )
 
-// Opened answers Lease and Open.
+// A Claim is this gateway's hold on one position, from its segment's first frame to its decision.
+// Any goroutine may call it. All times must come from time.Now in this process.
+type Claim struct {
+	client     *Client
+	group      *remote
+	header     *proof.Header
+	nominalEnd time.Time
+	sentMs     uint32
+	// ctx ends the calls that are made in the background.
+	ctx    context.Context
+	cancel context.CancelFunc
+	lost   chan struct{}
+
+	mu sync.Mutex
+	// whole is the Open of a segment that has ended.
+	whole *playlist.Command
+	slow  *time.Timer
+	// The leader granted a request that was sent at asked, for a term that can be trusted up to until.
+	asked, until         time.Time
+	confirming, deciding bool
+	// mustOpen says that an Open is owed.
+	mustOpen bool
+}
+
+// Claim makes no request. sentMs is as in a playlist.Command. Call Close when the position is decided or given up.
+func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, sentMs uint32) *Claim {
+	claim := &Claim{client: c, group: c.group(h.Channel), header: h, nominalEnd: nominalEnd, sentMs: sentMs, lost: make(chan struct{})}
+	claim.ctx, claim.cancel = context.WithCancel(ctx)
+	return claim
+}
+
+// Close ends what the claim does in the background.
+func (cl *Claim) Close() {
+	cl.cancel()
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	if cl.slow != nil {
+		cl.slow.Stop()
+	}
+}
+
+// Opened answers Take.
 type Opened struct {
 	// Entry is set if the position is already decided.
 	Entry *playlist.Entry
-	// Reopened says that a check may have rejected outputs of this segment, so every job must be checked.
+	// Reopened says that the position was opened before, or that another gateway has held it.
 	Reopened bool
 }
 
-// Lease takes a position at its segment's first frame, and binds no source. The position becomes a gap if it is
-// neither opened nor decided 6 s after nominalEnd. While another gateway works on it, Lease waits for that one to
-// decide it or to fail. If the segment ends meanwhile, cancel ctx and call Open. Either returns playlist.ErrTakenOver if the other's sentMs is later.
+// Take leases the position of a segment that is arriving, which becomes a gap if it is neither opened nor decided 6 s after
+// its nominal end. After End it opens the position, which binds the source and starts the 6 s.
 //
-// Follow it with OpenIfSlow and Decide, or with Yield or Abort. All times must come from time.Now in this process.
-func (c *Client) Lease(ctx context.Context, h *proof.Header, nominalEnd time.Time, sentMs uint32) (Opened, error) {
-	cmd := c.aboutHeader(playlist.OpLease, h)
-	cmd.SentMs = sentMs
-	cmd.DurationMs = min(max(h.NominalMs, 1), proof.MaxDurationMs)
-	cmd.Ingested = c.reading(nominalEnd.Add(-time.Duration(cmd.DurationMs) * time.Millisecond))
-	result, err := c.call(ctx, cmd)
+// While another gateway works on the position, Take waits for that one to decide it or to fail. It returns playlist.ErrTakenOver
+// if the other's sentMs is later. Every Open but the first is Reopened, even after a try of this call whose answer was lost.
+func (cl *Claim) Take(ctx context.Context) (Opened, error) {
+	cl.mu.Lock()
+	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd)
+	if cl.mustOpen = false; cl.whole != nil {
+		cmd = *cl.whole
+	}
+	cl.mu.Unlock()
+	if cmd.SentMs = cl.sentMs; !cmd.Valid() {
+		return Opened{}, playlist.ErrInvalid
+	}
+	result, asked, err := cl.group.timedCall(ctx, &cmd)
+	if err == nil && result.Entry == nil {
+		until := asked.Add(openTerm)
+		if cmd.Op == playlist.OpLease {
+			until = asked.Add(max(cl.nominalEnd.Sub(asked), 0) + leaseTerm)
+		}
+		cl.mu.Lock()
+		defer cl.mu.Unlock()
+		cl.asked, cl.until = asked, until.Add(-termMargin)
+	}
 	return Opened{result.Entry, result.Reopened}, err
 }
 
-// Dispute records that an output has failed a check here. Any other gateway may then list the position only as referees made it.
-func (c *Client) Dispute(ctx context.Context, h *proof.Header) error {
-	_, err := c.call(ctx, c.aboutHeader(playlist.OpDispute, h))
+// End takes the segment's source, and its publisher's word on the trailer. A position that is leased is then opened in the
+// background, unless it is decided soon and the lease's expiry is close enough to the true deadline.
+func (cl *Claim) End(src *proof.Source, ingested time.Time, sole bool) {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	cl.whole = &playlist.Command{
+		Op: playlist.OpOpen, Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position,
+		Source: proof.Digest(cl.client.network.Key, src), DurationMs: src.DurationMs, Discontinuity: src.Discontinuity,
+		Ingested: cl.client.reading(ingested), Sole: sole,
+	}
+	if cl.asked.IsZero() {
+		return
+	}
+	wait := time.Until(ingested.Add(openAfter))
+	if late := ingested.Sub(cl.nominalEnd); late < -earlyLimit || late > lateLimit {
+		wait = 0
+	}
+	cl.slow = time.AfterFunc(wait, func() {
+		cl.mu.Lock()
+		defer cl.mu.Unlock()
+		cl.mustOpen = true
+		cl.confirm()
+	})
+}
+
+// Sure reports whether no other gateway can have taken the position. If one may have, it asks the group in the background.
+func (cl *Claim) Sure() bool {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	now := time.Now()
+	if now.Before(cl.until) && cl.group.heardSince(cl.asked, now) {
+		return true
+	}
+	cl.confirm()
+	return false
+}
+
+// Lost is closed once the group has said, in the background, that the position is decided or is not this gateway's to take.
+func (cl *Claim) Lost() <-chan struct{} { return cl.lost }
+
+// confirm needs cl.mu.
+func (cl *Claim) confirm() {
+	if cl.confirming {
+		return
+	}
+	cl.confirming = true
+	go func() {
+		for cl.awaitNoDecision() {
+			slowOpens.Inc()
+			switch opened, err := cl.Take(cl.ctx); {
+			case errors.Is(err, ErrUnavailable):
+				pace.Sleep(cl.ctx, clientTick)
+			case cl.ctx.Err() != nil:
+			case err != nil || opened.Entry != nil:
+				cl.mu.Lock()
+				defer cl.mu.Unlock()
+				cl.until = time.Time{}
+				close(cl.lost)
+				return
+			case cl.confirmed():
+				return
+			}
+		}
+	}()
+}
+
+func (cl *Claim) confirmed() bool {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	cl.confirming = cl.mustOpen
+	return !cl.confirming
+}
+
+// awaitNoDecision reports false once the claim is closed. Behind a decision that is on its way, an Open would only add to the load of a ledger that is slow.
+func (cl *Claim) awaitNoDecision() bool {
+	for {
+		cl.mu.Lock()
+		deciding := cl.deciding
+		cl.mu.Unlock()
+		if !deciding || !pace.Sleep(cl.ctx, clientTick) {
+			return cl.ctx.Err() == nil
+		}
+	}
+}
+
+func (cl *Claim) setDeciding(deciding bool) (open playlist.Command) {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	cl.deciding = deciding
+	return *cl.whole
+}
+
+// Uploads are the files of an HTTP broadcast that a segment has a part of: the last, and how many before it.
+type Uploads struct {
+	Last    playlist.Upload
+	Earlier uint8
+}
+
+// An Offer is a listing, or a gap if it has no renditions. Its fields are those of a playlist.Command.
+type Offer struct {
+	Listing           playlist.Listing
+	Until             playlist.Time
+	Checked, Refereed bool
+	Uploads           Uploads
+	Price             uint64
+	// Expires, if set, is when the listing gets playlist.ErrStale if the leader has not yet proposed it.
+	Expires time.Time
+}
+
+// Decide follows End. It makes an offer, and returns the decision that stands. It needs no Take before it.
+//
+// Once two gateways may have had the trailer, a listing stands only if checked: every output was compared with another
+// worker's. Otherwise Decide waits for the other's decision. If that gateway fails, it takes the position back and
+// returns playlist.ErrTakenOver. The caller may then check its outputs, and offer them again. After playlist.ErrDisputed, referees must.
+// A gap gets playlist.ErrTakenOver at once, until it is overdue.
+func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error) {
+	open := cl.setDeciding(true)
+	defer cl.setDeciding(false)
+	cmd := open
+	cmd.Op, cmd.Listing, cmd.Until, cmd.Checked, cmd.Refereed = playlist.OpDecide, offer.Listing, offer.Until, offer.Checked, offer.Refereed
+	cmd.Upload, cmd.EarlierUploads, cmd.Price = offer.Uploads.Last, offer.Uploads.Earlier, offer.Price
+	if !offer.Expires.IsZero() {
+		cmd.Expires = cl.client.reading(offer.Expires).Ms
+	}
+	result, err := cl.client.call(ctx, cmd)
+	if errors.Is(err, playlist.ErrTakenOver) {
+		if decisionsRefused.Inc(); !offer.Listing.Gap() {
+			result, err = cl.client.call(ctx, open)
+		}
+	}
+	if result.Entry == nil {
+		return playlist.Entry{}, cmp.Or[error](err, playlist.ErrTakenOver)
+	}
+	return *result.Entry, nil
+}
+
+// Note tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
+func (c *Client) Note(ctx context.Context, h *proof.Header, end time.Time) error {
+	_, err := c.call(ctx, c.aboutNominal(playlist.OpNote, h, end))
+	return err
+}
+
+// Dispute records that an output has failed a check here. Any other gateway may then list the position, or its uploads, only as referees made it.
+func (c *Client) Dispute(ctx context.Context, h *proof.Header, uploads Uploads) error {
+	cmd := c.aboutHeader(playlist.OpDispute, h)
+	cmd.Upload, cmd.EarlierUploads = uploads.Last, uploads.Earlier
+	_, err := c.call(ctx, cmd)
 	return err
 }
 
@@ -61,83 +263,6 @@ func (c *Client) Abort(ctx context.Context, h *proof.Header) error {
 	return err
 }
 
-// Open binds a source to its position, and starts the 6 s from ingested. It takes over any lease at once. While another
-// gateway that has opened the position works on it, Open waits for that one to decide it or to fail.
-// Every Open but the first is Reopened, even after a try of this call whose answer was lost. So is the first, after another gateway's Lease.
-func (c *Client) Open(ctx context.Context, src *proof.Source, ingested time.Time, sentMs uint32) (Opened, error) {
-	cmd := c.about(playlist.OpOpen, src, ingested)
-	cmd.SentMs = sentMs
-	result, err := c.call(ctx, cmd)
-	return Opened{result.Entry, result.Reopened}, err
-}
-
-// OpenIfSlow is for the end of a leased segment. It opens the position in the background, unless stop
-// is called soon, and the lease's expiry is close enough to the true deadline. Call stop when Decide has returned.
-func (c *Client) OpenIfSlow(ctx context.Context, src *proof.Source, ingested, nominalEnd time.Time, sentMs uint32) (stop func()) {
-	wait := time.Until(ingested.Add(openAfter))
-	if late := ingested.Sub(nominalEnd); late < -earlyLimit || late > lateLimit {
-		wait = 0
-	}
-	ctx, cancel := context.WithCancel(ctx)
-	timer := time.AfterFunc(wait, func() {
-		// Behind a decision that is on its way, an Open would only add to the load of a ledger that is slow.
-		for c.isDeciding(src) {
-			if !pace.Sleep(ctx, clientTick) {
-				return
-			}
-		}
-		slowOpens.Inc()
-		for {
-			// Decide gets any refusal too.
-			if _, err := c.Open(ctx, src, ingested, sentMs); !errors.Is(err, ErrUnavailable) || !pace.Sleep(ctx, clientTick) {
-				return
-			}
-		}
-	})
-	return func() {
-		timer.Stop()
-		cancel()
-	}
-}
-
-func (c *Client) isDeciding(src *proof.Source) bool {
-	_, deciding := c.deciding.Load(place{src.Channel, src.Position})
-	return deciding
-}
-
-// An Offer is a listing, or a gap if it has no renditions. Its fields are those of a playlist.Command.
-type Offer struct {
-	Listing           playlist.Listing
-	Until             playlist.Time
-	Checked, Refereed bool
-	Upload            playlist.Upload
-	Price             uint64
-}
-
-// Decide makes an offer, and returns the decision that stands. It needs no Open before it.
-//
-// Once a second gateway has taken the position over, a listing stands only if checked: every output was compared with another
-// worker's. Otherwise Decide waits for the other's decision. If that gateway fails, it takes the position back and
-// returns playlist.ErrTakenOver. The caller may then check its outputs, and offer them again. After playlist.ErrDisputed, referees must.
-// A gap gets playlist.ErrTakenOver at once, until it is overdue.
-func (c *Client) Decide(ctx context.Context, src *proof.Source, ingested time.Time, offer Offer) (playlist.Entry, error) {
-	c.deciding.Store(place{src.Channel, src.Position}, nil)
-	defer c.deciding.Delete(place{src.Channel, src.Position})
-	cmd := c.about(playlist.OpDecide, src, ingested)
-	cmd.Listing, cmd.Until, cmd.Checked, cmd.Refereed, cmd.Upload = offer.Listing, offer.Until, offer.Checked, offer.Refereed, offer.Upload
-	cmd.Price = offer.Price
-	result, err := c.call(ctx, cmd)
-	if errors.Is(err, playlist.ErrTakenOver) {
-		if decisionsRefused.Inc(); !offer.Listing.Gap() {
-			result, err = c.call(ctx, c.about(playlist.OpOpen, src, ingested))
-		}
-	}
-	if result.Entry == nil {
-		return playlist.Entry{}, cmp.Or[error](err, playlist.ErrTakenOver)
-	}
-	return *result.Entry, nil
-}
-
 func (c *Client) aboutHeader(op playlist.Op, h *proof.Header) playlist.Command {
 	return playlist.Command{
 		Op: op, Channel: h.Channel, Broadcast: h.Broadcast, Position: h.Position,
@@ -145,10 +270,9 @@ func (c *Client) aboutHeader(op playlist.Op, h *proof.Header) playlist.Command {
 	}
 }
 
-func (c *Client) about(op playlist.Op, src *proof.Source, ingested time.Time) playlist.Command {
-	return playlist.Command{
-		Op: op, Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position,
-		Source: proof.Digest(c.network.Key, src), DurationMs: src.DurationMs, Discontinuity: src.Discontinuity,
-		Ingested: c.reading(ingested),
-	}
+func (c *Client) aboutNominal(op playlist.Op, h *proof.Header, end time.Time) playlist.Command {
+	cmd := c.aboutHeader(op, h)
+	cmd.DurationMs = min(max(h.NominalMs, 1), proof.MaxDurationMs)
+	cmd.Ingested = c.reading(end.Add(-time.Duration(cmd.DurationMs) * time.Millisecond))
+	return cmd
 }

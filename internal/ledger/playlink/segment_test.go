@@ -65,9 +65,8 @@ func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
 	takeOver := func(p proof.Position) (*proof.Source, time.Time) {
 		src, ended := source("c", 1, p), time.Now()
 		a.lease(src, ended)
-		c.pin(p)
 		opened, err := b.Open(b.ctx(), src, ended, 0)
-		require.NoError(t, err, "the whole segment takes a lease over at once")
+		require.NoError(t, err, "the whole segment takes a lease over once its term is up")
 		require.True(t, opened.Reopened)
 		return src, ended
 	}
@@ -106,8 +105,8 @@ func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
 		{-openAfter, 0, true},
 	} {
 		src, ended := source("c", 1, proof.Position(p)), time.Now().Add(test.endsIn)
-		a.lease(src, time.Now())
-		stop := a.OpenIfSlow(a.ctx(), src, ended, ended.Add(-test.late), 0)
+		claim := a.claim(src, ended.Add(-test.late))
+		claim.End(src, ended, false)
 		// A repeated lease is a resend only once the position is open.
 		opened := func() bool { return a.lease(src, time.Now()) }
 		if test.opens {
@@ -116,7 +115,63 @@ func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
 			require.False(t, opened())
 			require.False(t, opened(), "nor after a whole commit")
 		}
-		stop()
+		claim.Close()
 		require.True(t, a.list(src, time.Now()))
 	}
+}
+
+func (g *gateway) claim(src *proof.Source, nominalEnd time.Time) *Claim {
+	claim := g.Claim(g.ctx(), new(src.Header()), nominalEnd, 0)
+	_, err := claim.Take(g.ctx())
+	require.NoError(g.cluster.t, err)
+	return claim
+}
+
+func TestAClaimIsInDoubtAfterAPauseUntilTheGroupConfirmsIt(t *testing.T) {
+	c, a, b := underOneLeader(t)
+	a.start("c", 1)
+	later := time.Now().Add(time.Minute)
+	kept, taken := a.claim(source("c", 1, 0), later), a.claim(source("c", 1, 1), later)
+	c.until("the claims are sure", func() bool { return kept.Sure() && taken.Sure() })
+
+	a.freeze(true, c.hosts...)
+	b.open(source("c", 1, 1), time.Now())
+	require.False(t, taken.Sure(), "another gateway has the position")
+	require.True(t, b.list(source("c", 1, 1), time.Now()))
+	a.freeze(false, c.hosts...)
+	<-taken.Lost()
+	require.False(t, taken.Sure())
+	c.until("the other is confirmed", kept.Sure)
+}
+
+func TestAListingThatWaitedForTheLedgerIsRefusedUntilItIsReviewed(t *testing.T) {
+	c, a, _ := underOneLeader(t)
+	a.start("c", 1)
+	src, offer := source("c", 1, 0), Offer{Listing: listingBy("a"), Until: a.Clock("c").Add(testWindow), Expires: time.Now().Add(100 * time.Millisecond)}
+	a.freeze(true, c.hosts...)
+	time.AfterFunc(time.Second, func() { a.freeze(false, c.hosts...) })
+	_, err := a.Decide(a.ctx(), src, time.Now(), offer)
+	require.ErrorIs(t, err, playlist.ErrStale)
+
+	offer.Expires = time.Now().Add(testTimeout)
+	entry, err := a.Decide(a.ctx(), src, time.Now(), offer)
+	require.NoError(t, err)
+	require.False(t, entry.Gap())
+}
+
+func TestABarEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
+	c, a, b := twoGateways(t)
+	a.start("c", 1)
+	require.True(t, a.list(source("c", 1, 0), time.Now()))
+	a.stop()
+	c.until("every node has the bar", func() (all bool) {
+		all = true
+		for _, h := range c.hosts {
+			all = h.run.Load().server.Bar("c", 1, true) && all
+		}
+		return all
+	})
+	require.Equal(t, "0 END", b.playlist(nil))
+	_, err := b.Start(b.ctx(), "c", [16]byte{2}, proof.DefaultLadder(), playlist.Upload{})
+	require.ErrorIs(t, err, playlist.ErrSuspended)
 }

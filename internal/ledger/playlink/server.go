@@ -50,7 +50,7 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		born: time.Now(), clocks: clocks{known: map[uint64]echo{}}, writeBatcher: newWriteBatcher(),
+		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]struct{}{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	for i := range network.PlaylistGroups {
@@ -70,6 +70,19 @@ func (s *Server) Machines() []raft.Machine {
 
 // Attach gives the server the node that replicates its machines.
 func (s *Server) Attach(node Node) { s.node = node }
+
+// Bar reports whether this node's replica has applied the money group's word on a channel, or a later one.
+// If not, and the node leads the channel's group, it proposes that. It does not block, so call it until it is true.
+func (s *Server) Bar(channel string, ends uint64, suspended bool) (applied bool) {
+	g, bar := s.groups[groupOf(channel, len(s.groups))], playlist.Bar{Ends: ends, Suspended: suspended}
+	g.mu.Lock()
+	applied = g.machine.Barred(channel, bar)
+	g.mu.Unlock()
+	if !applied && leadingTerm(s.node.Status(g.id)) != 0 {
+		g.proposer.submit(caller{}, &playlist.Command{Op: playlist.OpBar, Channel: channel, Bar: bar})
+	}
+	return applied
+}
 
 // Protocol serves gateways' links.
 func (s *Server) Protocol() transport.Protocol {
@@ -185,6 +198,9 @@ func (s *Server) handle(conn *transport.Conn, frame transport.Frame) error {
 		g, err := s.route(frame.Decode(&r), &r.ref)
 		if err != nil {
 			return err
+		}
+		if r.Command.Op == playlist.OpBar {
+			return errors.New("only a ledger node may bar a channel")
 		}
 		if r.Command.Op != playlist.OpCollect && groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
 			return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", r.Command.Channel, g.id)

@@ -22,9 +22,12 @@ func TestASlowLedgerIsSentNoOpenBehindADecision(t *testing.T) {
 			defer c.groups[0].mu.Unlock()
 			return len(c.groups[0].calls)
 		}
-		defer c.OpenIfSlow(t.Context(), src, ended, ended, 0)()
+		claim := c.Claim(t.Context(), new(src.Header()), ended, 0)
+		defer claim.Close()
+		claim.asked = ended // As if it were leased.
+		claim.End(src, ended, false)
 		deciding, giveUp := context.WithCancel(t.Context())
-		go func() { _, _ = c.Decide(deciding, src, ended, Offer{}) }()
+		go func() { _, _ = claim.Decide(deciding, Offer{}) }()
 		require.Equal(t, 1, waiting(), "only the decision waits")
 		giveUp()
 		require.Equal(t, 1, waiting(), "the position is opened once no decision is on its way")

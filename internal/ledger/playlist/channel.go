@@ -36,10 +36,14 @@ type channel struct {
 	announced announced
 	resumes   uint32 // how often the broadcast has come back after it was announced as lost
 	usage     History
+	// beganUnderBar is false for a broadcast from before there were bars, which any old order would otherwise end.
+	bar           Bar
+	beganUnderBar bool
 
 	shown   window
 	pending []slot         // the positions from shown.next() on
 	uploads []ListedUpload // the last few, oldest first
+	doubts  []doubt        // likewise
 
 	due   Time
 	place int // in the timer heap, from 1; 0 if not on it
@@ -61,6 +65,8 @@ type slot struct {
 	// holder is the clock of the gateway that works on the position, or zero. contested says that it is not the first.
 	holder    uint64
 	contested bool
+	// exposed says that two gateways may have had the trailer.
+	exposed bool
 	// sentMs is the latest SentMs of a holder.
 	sentMs uint32
 	// disputer is the clock of the gateway at which an output failed a check, or zero.
@@ -81,6 +87,9 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		}
 		return Result{Broadcast: ch.broadcast}
 	}
+	if ch.bar.Suspended {
+		return Result{Refusal: ErrSuspended}
+	}
 	if refusal, taken := ch.takeUpload(now, cmd.Upload); !taken {
 		return refusal
 	}
@@ -88,8 +97,14 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		ch.nonces = ch.nonces[1:]
 	}
 	ch.nonces = append(ch.nonces, cmd.Nonce)
+	if !cmd.released {
+		ch.doubtRetries(cmd.Upload)
+	}
 	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
-	ch.dropArriving()
+	// One that should have ended by now was lost with its gateway, unless this is its upload again.
+	if cmd.released || ch.resumesWith(cmd.Upload) || !ch.lastShouldHaveEnded(now) {
+		ch.dropArriving()
+	}
 	for i := range ch.pending {
 		if s := &ch.pending[i]; s.leased() {
 			s.lease.expires = min(s.lease.expires, now.Add(fenceGrace))
@@ -98,9 +113,15 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		}
 	}
 	ch.broadcast = Broadcast{Number: ch.broadcast.Number + 1, Next: ch.next()}
-	ch.ladder, ch.phase, ch.heard = cmd.Ladder, onAir, now
+	ch.ladder, ch.phase, ch.heard, ch.beganUnderBar = cmd.Ladder, onAir, now, !cmd.released
 	ch.shown.firstUpload = cmd.Upload // The View changes with the broadcast's number, in advance.
 	return Result{Broadcast: ch.broadcast}
+}
+
+// lastShouldHaveEnded reports whether the last position is leased, and its segment is past its nominal end.
+func (ch *channel) lastShouldHaveEnded(now Time) bool {
+	s := ch.slot(ch.next() - 1)
+	return s != nil && s.expires() < now.Add(Deadline)
 }
 
 // dropArriving frees the position of the newest broadcast's segment that has yet to end.
@@ -184,8 +205,12 @@ func (ch *channel) segment(now Time, hour uint32, cmd *Command) Result {
 		return Result{Refusal: ErrTakenOver}
 	case cmd.Listing.Gap():
 		ch.gap(now, i)
-	case s.needsReferees(cmd):
+	case s.needsReferees(cmd), ch.doubted(cmd, true) && !cmd.Refereed:
 		return Result{Refusal: ErrDisputed}
+	case ch.doubted(cmd, false) && !cmd.Checked:
+		return Result{Refusal: ErrTakenOver}
+	case cmd.Stale:
+		return Result{Refusal: ErrStale}
 	case cmd.Until <= now:
 		return Result{Refusal: ErrExpired}
 	default:

@@ -28,10 +28,10 @@ const (
 	// MaxNameBytes bounds the name of a channel, a rendition or a holder, and a list of codecs.
 	MaxNameBytes = 255
 
-	// snapshotVersion 2 added leases, holders, uploads and the details of a listing.
-	snapshotVersion = 2
-	// logVersion 2 added OpSkip, and 3 the same as snapshot 2. An older entry means what it always did.
-	logVersion = 3
+	// snapshotVersion 2 added leases, holders, uploads and the details of a listing, and 3 bars and doubted uploads.
+	snapshotVersion = 3
+	// logVersion 2 added OpSkip, and 3 and 4 the same as snapshots 2 and 3. An older entry means what it always did.
+	logVersion = 4
 )
 
 // An Op is what a Command asks for.
@@ -59,6 +59,10 @@ const (
 	OpAbort
 	// OpCollect asks for the group's notices, and says that those numbered below Position are delivered. It names no channel.
 	OpCollect
+	// OpBar passes on the money group's word that a channel's broadcast must end, or that the channel is suspended or no longer is.
+	OpBar
+	// OpNote is a Lease by a gateway that refuses the segment. It starts the deadline, and takes nothing.
+	OpNote
 )
 
 // EndsLease reports whether the operation says that a leased segment will not be decided by its gateway.
@@ -91,8 +95,12 @@ type Command struct {
 	// End only. Stopped says that the broadcaster did not ask for it.
 	Stopped bool
 
-	// Start and Decide. The upload that the broadcast begins with, or that the segment ends in.
+	// Start, Decide and Dispute. The upload that the broadcast begins with, or that the segment ends in.
 	Upload Upload
+	// Decide and Dispute. EarlierUploads is how many before that one have a part of the segment.
+	EarlierUploads uint8
+	// Bar only.
+	Bar Bar
 
 	// All but Start.
 	Broadcast uint64
@@ -110,6 +118,9 @@ type Command struct {
 	Waits bool
 	// SentMs is when a publisher made the request behind a Lease or an Open, counted from the segment's start, or else 0.
 	SentMs uint32
+	// Sole is a publisher's word, in an Open or a Decide, that no other gateway had been sent the trailer.
+	// No worker signs for an output before the trailer, so nothing of this segment can have failed a check elsewhere.
+	Sole bool
 
 	// Decide only. A gap needs no Until.
 	Listing Listing
@@ -118,10 +129,34 @@ type Command struct {
 	Price uint64
 	// Checked says that every output was compared with another worker's, and Refereed that referees made them all.
 	Checked, Refereed bool
+	// Expires is the reading of Ingested's clock after which a listing must be reviewed again, or 0.
+	// Stale is the leader's word that it had passed when the Batch was made.
+	Expires int64
+	Stale   bool
+
+	// released marks a command of log 3 or earlier.
+	released bool
 }
 
 // Fields implements canon.Value.
 func (cmd *Command) Fields(c *canon.Codec) {
+	switch cmd.fieldsV3(c); cmd.Op {
+	case OpBar:
+		cmd.Bar.Fields(c)
+	case OpOpen:
+		c.Bool(&cmd.Sole)
+	case OpDispute:
+		cmd.Upload.Fields(c)
+		canon.U8(c, &cmd.EarlierUploads)
+	case OpDecide:
+		canon.U8(c, &cmd.EarlierUploads)
+		c.Bool(&cmd.Sole)
+		canon.U64(c, &cmd.Expires)
+		c.Bool(&cmd.Stale)
+	}
+}
+
+func (cmd *Command) fieldsV3(c *canon.Codec) {
 	cmd.fieldsV2(c)
 	c.Bool(&cmd.Waits)
 	c.Bool(&cmd.Checked)
@@ -189,10 +224,10 @@ func (cmd *Command) Valid() bool {
 		return len(cmd.Ladder) > 0
 	case OpDispute, OpYield, OpAbort:
 		return cmd.Source != proof.Hash{}
-	case OpLease, OpOpen, OpDecide:
+	case OpLease, OpNote, OpOpen, OpDecide:
 		return cmd.Source != proof.Hash{} && cmd.DurationMs > 0 && cmd.DurationMs <= proof.MaxDurationMs
 	}
-	return cmd.Op == OpEnd || cmd.Op == OpSkip
+	return cmd.Op == OpEnd || cmd.Op == OpSkip || cmd.Op == OpBar
 }
 
 // A Batch is one entry of a group's log. With no commands it is a tick.
@@ -222,11 +257,14 @@ func (b *Batch) Fields(c *canon.Codec) {
 	c.Bool(&b.Begins)
 	canon.List(c, &b.Readings, MaxReadings)
 	canon.U64(c, &b.Elapsed)
-	if version < logVersion {
-		b.Commands = decodeCommandsV2(c)
+	if version < 3 {
+		b.Commands = decodeCommands[commandV2](c)
 		return
 	}
-	canon.U32(c, &b.Hour)
+	if canon.U32(c, &b.Hour); version == 3 {
+		b.Commands = decodeCommands[commandV3](c)
+		return
+	}
 	canon.List(c, &b.Commands, MaxCommands)
 }
 

@@ -39,6 +39,7 @@ func (s *slot) hold(cmd *Command) {
 		s.holder = gateway
 	case s.holder != gateway && cmd.Op != OpDecide && !cmd.Waits:
 		s.holder, s.contested = gateway, true
+		s.exposed = s.exposed || cmd.released || cmd.Op == OpOpen && !cmd.Sole
 	}
 	if s.holder == cmd.Ingested.Clock {
 		s.sentMs = max(s.sentMs, cmd.SentMs)
@@ -55,7 +56,8 @@ func (s *slot) outdates(cmd *Command) bool {
 // the check of one may have rejected the very bytes that the other did not sample. And while one has nothing, the other may have outputs.
 func (s *slot) accepts(cmd *Command) bool {
 	if s.contested {
-		return cmd.Checked && !cmd.Listing.Gap()
+		sole := cmd.Sole && !s.exposed && s.holder == cmd.Ingested.Clock
+		return (cmd.Checked || sole) && !cmd.Listing.Gap()
 	}
 	return cmd.Checked || s.holder == cmd.Ingested.Clock
 }
@@ -64,6 +66,9 @@ func (s *slot) accepts(cmd *Command) bool {
 const severalGateways = math.MaxUint64
 
 func (ch *channel) dispute(cmd *Command) Result {
+	if cmd.Upload.Sum != 0 {
+		ch.addDoubt(doubt{cmd.firstUpload(), cmd.Upload.Number, cmd.Broadcast, true})
+	}
 	switch s, gateway := ch.slot(cmd.Position), cmd.Ingested.Clock; {
 	case s == nil, s.disputer == gateway:
 	case s.disputer == 0:
@@ -108,6 +113,28 @@ func (ch *channel) lease(now Time, cmd *Command) Result {
 	}
 	ch.gap(now, i)
 	return Result{Entry: new(s.entry)}
+}
+
+// note starts the deadline of a position that a gateway has refused, so that it becomes a gap on time if no other takes it.
+func (ch *channel) note(now Time, cmd *Command) Result {
+	if cmd.Broadcast != ch.broadcast.Number {
+		return Result{Refusal: ErrFenced}
+	}
+	if refusal := ch.checkPosition(cmd.Position); refusal != 0 || cmd.Position < ch.shown.next() {
+		return Result{Refusal: refusal}
+	}
+	s := &ch.pending[ch.reach(cmd.Position)]
+	if !s.decided && !s.opened() && !s.leased() {
+		s.lease = lease{cmd.Source, cmd.Broadcast, never}
+	}
+	expires := deadlineAt(now, time.Duration(cmd.DurationMs)*time.Millisecond, int64(cmd.AgeMs))
+	if !s.decided && s.lease.header == cmd.Source && expires < s.lease.expires {
+		s.lease.expires, s.ingested, s.entry.DurationMs = expires, cmd.Ingested, cmd.DurationMs
+	}
+	if ch.phase == onAir {
+		ch.heard = now
+	}
+	return Result{}
 }
 
 // expireLeases makes gaps of the leases that have run out, and of the positions before them of which nothing has come.

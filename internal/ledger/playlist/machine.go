@@ -37,7 +37,7 @@ func (m *Machine) Now() Time { return m.now }
 // returns the first that it will then lack. It returns nil if the channel has never broadcast.
 func (m *Machine) Since(channel string, next proof.Position) ([]byte, proof.Position) {
 	ch := m.channels[channel]
-	if ch == nil {
+	if ch == nil || ch.broadcast.Number == 0 {
 		return nil, next
 	}
 	const typicalBytes = 512
@@ -86,10 +86,10 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		return Result{Notices: m.outbox.collect(m.now, cmd)}
 	}
 	ch := m.channels[cmd.Channel]
+	if (ch == nil || ch.broadcast.Number == 0) && cmd.Op != OpStart && cmd.Op != OpBar {
+		return Result{Refusal: ErrUnknownChannel}
+	}
 	if ch == nil {
-		if cmd.Op != OpStart {
-			return Result{Refusal: ErrUnknownChannel}
-		}
 		if len(m.channels) >= MaxChannels {
 			return Result{Refusal: ErrInvalid}
 		}
@@ -106,6 +106,10 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		return ch.skip(m.now, cmd)
 	case OpLease:
 		return ch.lease(m.now, cmd)
+	case OpNote:
+		return ch.note(m.now, cmd)
+	case OpBar:
+		return m.bar(ch, cmd.Bar)
 	case OpDispute:
 		return ch.dispute(cmd)
 	case OpYield, OpAbort:
@@ -117,6 +121,9 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
+	if ch.broadcast.Number == 0 {
+		return // It has only a bar.
+	}
 	if ch.advance(m.now) {
 		out.Changed = append(out.Changed, ch.name)
 	}

@@ -16,6 +16,8 @@ const (
 	ErrInvalid
 	ErrTakenOver
 	ErrDisputed
+	ErrSuspended
+	ErrStale
 )
 
 func (r Refusal) Error() string {
@@ -38,6 +40,10 @@ func (r Refusal) Error() string {
 		return "another gateway has taken the segment over; send it again if that one does not answer"
 	case ErrDisputed:
 		return "an output of the segment failed a check at another gateway, so referees must make them all; send it again"
+	case ErrSuspended:
+		return "the channel is suspended; ask the network's staff"
+	case ErrStale:
+		return "the listing waited too long for the ledger; review its outputs, and offer it again"
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

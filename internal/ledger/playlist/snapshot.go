@@ -19,7 +19,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	for _, ch := range m.channels {
 		ch.shown.frozen = true
 		frozen := *ch
-		frozen.pending, frozen.uploads = slices.Clone(ch.pending), slices.Clone(ch.uploads)
+		frozen.pending, frozen.uploads, frozen.doubts = slices.Clone(ch.pending), slices.Clone(ch.uploads), slices.Clone(ch.doubts)
 		channels = append(channels, frozen)
 	}
 	return func(w io.Writer) error {
@@ -100,14 +100,22 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	if version == 1 {
 		ch.shown.restore(c, decodeChangeV1(c))
 		ch.shown.broadcast = ch.broadcast.Number
-		ch.pending = decodeSlotsV1(c)
+		ch.pending = decodeSlots[slotV1](c)
 	} else {
-		ch.shown.Fields(c)
-		canon.List(c, &ch.pending, MaxAhead)
+		if ch.shown.Fields(c); version == 2 {
+			ch.pending = decodeSlots[slotV2](c)
+		} else {
+			canon.List(c, &ch.pending, MaxAhead)
+		}
 		canon.List(c, &ch.uploads, rememberedUploads)
 		canon.U8(c, &ch.announced)
 		canon.U32(c, &ch.resumes)
 		ch.usage.Fields(c)
+	}
+	if version >= 3 {
+		ch.bar.Fields(c)
+		c.Bool(&ch.beganUnderBar)
+		canon.List(c, &ch.doubts, maxDoubts)
 	}
 	c.Require(ch.phase <= ended)
 }
@@ -115,6 +123,11 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 func (n *nonce) Fields(c *canon.Codec) { c.Fixed(n[:]) }
 
 func (s *slot) Fields(c *canon.Codec) {
+	s.fieldsV2(c)
+	c.Bool(&s.exposed)
+}
+
+func (s *slot) fieldsV2(c *canon.Codec) {
 	s.fieldsV1(c)
 	s.entry.details(c)
 	canon.U64(c, &s.holder)

@@ -39,7 +39,9 @@ func (s *Summary) Fields(c *canon.Codec) {
 func (m *Machine) Summaries() []Summary {
 	all := make([]Summary, 0, len(m.channels))
 	for _, ch := range m.channels {
-		all = append(all, ch.summary(m.now))
+		if ch.broadcast.Number > 0 {
+			all = append(all, ch.summary(m.now))
+		}
 	}
 	return all
 }
@@ -47,7 +49,7 @@ func (m *Machine) Summaries() []Summary {
 // Describe returns one channel's summary and usage. Both are empty if it has never broadcast.
 func (m *Machine) Describe(channel string) (Summary, History) {
 	ch := m.channels[channel]
-	if ch == nil {
+	if ch == nil || ch.broadcast.Number == 0 {
 		return Summary{Channel: channel}, History{}
 	}
 	return ch.summary(m.now), ch.usage

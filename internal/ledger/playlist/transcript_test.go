@@ -20,10 +20,12 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
-//	skip BROADCAST NEXT            lease, dispute, yield or abort BROADCAST POSITION HEADER
+//	skip BROADCAST NEXT            lease, note, dispute, yield or abort BROADCAST POSITION HEADER
+//	bar ENDS
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
-// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, sent=MS, waits=1, checked=1 (or 2, by referees), upload=NUMBER, sum=N, and for elect, lost=GATEWAY.
+// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, sent=MS, waits=1, checked=1 (or 2, by referees), upload=NUMBER, sum=N,
+// earlier=UPLOADS, sole=1, stale=1, suspended=1, and for elect, lost=GATEWAY.
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -78,6 +80,8 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		return fmt.Sprint("void=", l.machine.Apply(&Batch{Epoch: l.epoch - 1, Elapsed: 1 << 30}).Void)
 	case "start":
 		cmd = startOf("c", words[1])
+	case "bar":
+		cmd = Command{Op: OpBar, Channel: "c", Bar: Bar{uint64(number(words[1])), option["suspended"] == 1}}
 	case "end", "skip":
 		op := map[string]Op{"end": OpEnd, "skip": OpSkip}[words[0]]
 		cmd = Command{Op: op, Channel: "c", Broadcast: uint64(number(words[1])), Position: proof.Position(number(words[2]))}
@@ -85,8 +89,9 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		cmd = l.openOf("c", uint64(number(words[1])), proof.Position(number(words[2])), words[3], uint64(option["via"]), option["age"])
 		cmd.DurationMs, cmd.SentMs, cmd.Discontinuity = uint32(option["ms"]), uint32(option["sent"]), option["break"] == 1
 		cmd.Waits, cmd.Checked, cmd.Refereed = option["waits"] == 1, option["checked"] >= 1, option["checked"] == 2
+		cmd.Sole, cmd.Stale, cmd.EarlierUploads = option["sole"] == 1, option["stale"] == 1, uint8(option["earlier"])
 		cmd.Op = map[string]Op{
-			"open": OpOpen, "list": OpDecide, "gap": OpDecide, "lease": OpLease, "dispute": OpDispute, "yield": OpYield, "abort": OpAbort,
+			"open": OpOpen, "list": OpDecide, "gap": OpDecide, "lease": OpLease, "dispute": OpDispute, "yield": OpYield, "abort": OpAbort, "note": OpNote,
 		}[words[0]]
 		if words[0] == "list" {
 			cmd.Listing, cmd.Until = listingBy(fmt.Sprint("gw", option["via"])), l.machine.Now()+Time(option["hold"])
@@ -97,7 +102,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 	}
 	switch r := l.apply(cmd).Results[0]; {
 	case r.Refusal != 0:
-		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED"}[r.Refusal]
+		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE"}[r.Refusal]
 	case r.Listed != nil:
 		return fmt.Sprintf("%d ms to %d", r.Listed.Ms, r.Listed.Position)
 	case cmd.Op == OpStart:

@@ -13,12 +13,25 @@ func (old *commandV2) Fields(c *canon.Codec) {
 	if cmd.Op > OpSkip {
 		cmd.Op = 0 // It was refused as invalid.
 	}
-	cmd.Waits, cmd.Checked = cmd.Op == OpOpen, cmd.Op == OpDecide
+	cmd.Waits, cmd.Checked, cmd.released = cmd.Op == OpOpen, cmd.Op == OpDecide, true
 }
 
-func decodeCommandsV2(c *canon.Codec) []Command {
-	var old []commandV2
-	canon.List(c, &old, MaxCommands)
+type commandV3 Command
+
+func (old *commandV3) Fields(c *canon.Codec) {
+	cmd := (*Command)(old)
+	cmd.fieldsV3(c)
+	if cmd.released = true; cmd.Op > OpCollect {
+		cmd.Op = 0
+	}
+}
+
+func decodeCommands[T commandV2 | commandV3, P interface {
+	*T
+	canon.Value
+}](c *canon.Codec) []Command {
+	var old []T
+	canon.List[T, P](c, &old, MaxCommands)
 	commands := make([]Command, len(old))
 	for i := range old {
 		commands[i] = Command(old[i])
@@ -33,9 +46,19 @@ func (old *slotV1) Fields(c *canon.Codec) {
 	old.holder = old.ingested.Clock
 }
 
-func decodeSlotsV1(c *canon.Codec) (slots []slot) {
-	var old []slotV1
-	canon.List(c, &old, MaxAhead)
+type slotV2 slot
+
+func (old *slotV2) Fields(c *canon.Codec) {
+	(*slot)(old).fieldsV2(c)
+	old.exposed = old.contested
+}
+
+func decodeSlots[T slotV1 | slotV2, P interface {
+	*T
+	canon.Value
+}](c *canon.Codec) (slots []slot) {
+	var old []T
+	canon.List[T, P](c, &old, MaxAhead)
 	for i := range old {
 		slots = append(slots, slot(old[i]))
 	}

@@ -43,11 +43,19 @@ type Trailer struct {
 	// AgeMs is how long ago the last byte was in hand, and Ingested is that moment on the gateway's clock.
 	AgeMs    uint32
 	Ingested Reading
+	// Sole says that the segment was begun at another gateway, which was not sent its trailer. It then needs only the usual checks.
+	Sole bool
 }
 
-func (*Header) kind() byte  { return 'H' }
-func (*Chunk) kind() byte   { return 'C' }
-func (*Trailer) kind() byte { return 'T' }
+func (*Header) kind() byte { return 'H' }
+func (*Chunk) kind() byte  { return 'C' }
+
+func (t *Trailer) kind() byte {
+	if t.Sole {
+		return 'S'
+	}
+	return 'T'
+}
 
 // Fields implements canon.Value.
 func (h *Header) Fields(c *canon.Codec) {
@@ -103,8 +111,8 @@ func (r *Reader) Next() (record Record, mediaBytes uint32, err error) {
 		record = &r.chunk
 	case kind == (*Header).kind(nil) && mediaBytes == 0:
 		record = new(Header)
-	case kind == (*Trailer).kind(nil):
-		record = new(Trailer)
+	case kind == 'T', kind == 'S':
+		record = &Trailer{Sole: kind == 'S'}
 	}
 	if record == nil {
 		return nil, 0, fmt.Errorf("%w: kind %q, with %d bytes of fields and %d of media", ErrBadRecord, kind, length, mediaBytes)

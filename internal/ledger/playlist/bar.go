@@ -1,0 +1,40 @@
+package playlist
+
+import "github.com/tombola-live/tombola/proof/canon"
+
+// A Bar is what the money group has ordered for a channel. The playlist group enforces it, since a gateway may be paused or dead.
+type Bar struct {
+	// Ends rises whenever the broadcast on air must end, as it does at each suspension.
+	Ends      uint64
+	Suspended bool
+}
+
+// Fields implements canon.Value.
+func (b *Bar) Fields(c *canon.Codec) {
+	canon.U64(c, &b.Ends)
+	c.Bool(&b.Suspended)
+}
+
+func (b Bar) follows(other Bar) bool {
+	return b.Ends > other.Ends || b.Ends == other.Ends && other.Suspended && !b.Suspended
+}
+
+// Barred reports whether a channel has this bar or a later one.
+func (m *Machine) Barred(channel string, bar Bar) bool {
+	var has Bar
+	if ch := m.channels[channel]; ch != nil {
+		has = ch.bar
+	}
+	return !bar.follows(has)
+}
+
+func (m *Machine) bar(ch *channel, bar Bar) Result {
+	if !bar.follows(ch.bar) {
+		return Result{}
+	}
+	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended) {
+		m.end(ch, &Command{Broadcast: ch.broadcast.Number, Stopped: true})
+	}
+	ch.bar = bar
+	return Result{}
+}

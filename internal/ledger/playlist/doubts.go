@@ -1,0 +1,70 @@
+package playlist
+
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// An upload that is retried at another gateway gets a new position, so what is known of its checks must follow the upload.
+
+const maxDoubts = 16
+
+// A doubt covers uploads whose outputs may have failed a check in one broadcast. In any other they must be checked.
+type doubt struct {
+	first, last uint64
+	broadcast   uint64
+	// failed says that one did. Colluders can pass a check, so only referees may then make them.
+	failed bool
+}
+
+func (d *doubt) Fields(c *canon.Codec) {
+	canon.U64(c, &d.first)
+	canon.U64(c, &d.last)
+	canon.U64(c, &d.broadcast)
+	c.Bool(&d.failed)
+}
+
+func (cmd *Command) firstUpload() uint64 {
+	return cmd.Upload.Number - min(uint64(cmd.EarlierUploads), cmd.Upload.Number)
+}
+
+func (ch *channel) addDoubt(d doubt) {
+	if !slices.Contains(ch.doubts, d) {
+		ch.doubts = append(slices.Delete(ch.doubts, 0, max(0, len(ch.doubts)+1-maxDoubts)), d)
+	}
+}
+
+// doubted reports whether a listing has a part of an upload that failed a check in another broadcast, or else that may have.
+func (ch *channel) doubted(cmd *Command, failed bool) bool {
+	return cmd.Upload.Sum != 0 && slices.ContainsFunc(ch.doubts, func(d doubt) bool {
+		return d.failed == failed && d.broadcast != cmd.Broadcast && d.first <= cmd.Upload.Number && cmd.firstUpload() <= d.last
+	})
+}
+
+// doubtRetries is for a broadcast that begins with an upload. The last one's gateway may have been cut off, or have died, before it
+// could tell of a failed check. So there is a doubt for each position that it took and did not list.
+func (ch *channel) doubtRetries(u Upload) {
+	// After an end the next encoder numbers afresh. The last failed checks still count, in case it sends the same files.
+	ch.doubts = slices.DeleteFunc(ch.doubts, func(d doubt) bool { return !d.failed || ch.phase == ended && d.broadcast != ch.broadcast.Number })
+	if ch.phase == ended {
+		return
+	}
+	unlisted := uint64(0)
+	for i := range ch.pending {
+		if s := &ch.pending[i]; !s.decided || s.entry.Gap() {
+			unlisted++
+		}
+	}
+	for i := len(ch.shown.infos) - 1; i >= 0 && ch.shown.infos[i].gap; i-- {
+		unlisted++
+	}
+	if u.Sum != 0 && unlisted > 0 {
+		ch.addDoubt(doubt{u.Number, u.Number + min(unlisted, ReplayUploads) - 1, ch.broadcast.Number, false})
+	}
+}
+
+// resumesWith reports whether no upload is missing between those that are listed and this one.
+func (ch *channel) resumesWith(u Upload) bool {
+	return u.Sum != 0 && (len(ch.uploads) == 0 || u.Number <= ch.uploads[len(ch.uploads)-1].Number+1)
+}
