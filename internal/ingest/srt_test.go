@@ -3,6 +3,7 @@ package ingest_test
 import (
 	"encoding/binary"
 	"net"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -11,6 +12,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
@@ -30,8 +32,7 @@ func TestFFmpegSendsAllOfABurstToTheSRTURL(t *testing.T) {
 	assert.Equal(t, key, config.StreamId, "a sender that has no linger still finds the key")
 }
 
-// gosrt does not follow a sender's clock. One that gains 50 ppm is two seconds ahead within twelve hours,
-// and its packets then wait that much longer than the latency.
+// gosrt follows a sender's clock only slowly. When one leaps ahead, its packets wait that much longer than the latency.
 func TestSRTKeepsTheLastFramesOfAFastClock(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{})
@@ -41,13 +42,36 @@ func TestSRTKeepsTheLastFramesOfAFastClock(t *testing.T) {
 	assert.Equal(t, 120, w.frames())
 }
 
-// clockAhead returns the address of a UDP relay that adds to the timestamps of its caller's data packets.
+// clockAhead returns the address of a UDP relay that adds to the timestamps of its caller's data packets, from the second on.
 func clockAhead(t *testing.T, server string, by time.Duration) string {
+	var ahead time.Duration
 	return relay(t, server, func(datagram []byte) {
 		if control := datagram[0]&0x80 != 0; !control {
-			binary.BigEndian.PutUint32(datagram[8:], binary.BigEndian.Uint32(datagram[8:])+uint32(by.Microseconds()))
+			binary.BigEndian.PutUint32(datagram[8:], binary.BigEndian.Uint32(datagram[8:])+uint32(ahead.Microseconds()))
+			ahead = by
 		}
 	})
+}
+
+// A caller's timestamps count from when it began to dial, and not from when it was heard.
+func TestASlowSRTHandshakeAddsNoDelay(t *testing.T) {
+	t.Parallel()
+	const lostFor = 2400 * time.Millisecond
+	var firstData, firstHeader atomic.Pointer[time.Time]
+	w := newWorld(t, &pipeline{header: func(ingest.Segment) error { firstHeader.CompareAndSwap(nil, new(time.Now())); return nil }})
+	dialled := sync.OnceValue(time.Now)
+	lossy := relay(t, w.srt, func(datagram []byte) {
+		if time.Since(dialled()) < lostFor {
+			clear(datagram) // It is now for no socket.
+		} else if control := datagram[0]&0x80 != 0; !control {
+			firstData.CompareAndSwap(nil, new(time.Now()))
+		}
+	})
+	path, _ := samples.Named("hevc.ts").Make(t)
+	samples.FFmpeg(t, "-i", path, "-c", "copy", "-f", "mpegts", srt.URL(lossy, key)+"&connect_timeout=30000")
+	await(t, "the end", w.ended)
+	assert.Equal(t, 120, w.frames())
+	assert.Less(t, firstHeader.Load().Sub(*firstData.Load()), lostFor-200*time.Millisecond)
 }
 
 // relay returns the address of a UDP relay that changes what its caller sends.

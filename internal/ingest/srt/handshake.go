@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"regexp"
+	"strconv"
 	"strings"
 	"sync"
 	"time"
@@ -21,6 +22,7 @@ import (
 var (
 	errMode       = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ingest.ErrMalformed)
 	errPassphrase = fmt.Errorf("%w request: only a gateway takes SRT with a passphrase", ingest.ErrMalformed)
+	errPacketSize = fmt.Errorf("%w request: its SRT has an mss under %d", ingest.ErrMalformed, gosrt.MIN_MSS_SIZE)
 	errSameMedia  = errors.New("its last two connections were dropped for this")
 )
 
@@ -44,27 +46,39 @@ func rejection(cause error) gosrt.RejectionReason {
 // playerPrefix starts the stream id of a player, as other servers spell it.
 var playerPrefix = regexp.MustCompile(`^(read:|request:|play[:/])`)
 
-// keyIn reads a stream id that has the key anywhere in it, or in any field of SRT's access control syntax.
+// A streamID is what a caller says that it wants.
+type streamID struct {
+	// key is the stream key, if there is one. channel is the name that an encrypted caller gives in its place.
+	key, channel string
+}
+
+// parseStreamID finds the key anywhere in an id, or in any field of SRT's access control syntax.
 // It refuses any mode but publish. That syntax takes a missing mode for a player's, but encoders often leave it out.
-func keyIn(id string) (key string, err error) {
+func parseStreamID(id string) (streamID, error) {
 	// ffmpeg before 5.1 does not undo the escapes of a URL.
 	if plain, err := url.PathUnescape(id); err == nil {
 		id = plain
 	}
-	fields, structured := strings.CutPrefix(id, "#!::")
+	text, structured := strings.CutPrefix(id, "#!::")
 	if !structured && playerPrefix.MatchString(id) {
-		return "", errMode
+		return streamID{}, errMode
 	}
-	resource := ""
-	for field := range strings.SplitSeq(fields, ",") {
-		switch name, value, _ := strings.Cut(field, "="); {
-		case name == "r" && strings.Contains(value, "."):
-			resource = cmp.Or(resource, value)
-		case name == "m" && value != "publish":
-			return "", errMode
+	fields := map[string]string{}
+	for field := range strings.SplitSeq(text, ",") {
+		name, value, _ := strings.Cut(field, "=")
+		if name == "m" && value != "publish" {
+			return streamID{}, errMode
 		}
+		fields[name] = cmp.Or(fields[name], value)
 	}
-	return ingest.KeyIn(resource + "?" + fields), nil
+	resource := text
+	if structured {
+		resource = cmp.Or(fields["r"], fields["u"], fields["s"], fields["h"])
+	}
+	path, _, _ := strings.Cut(resource, "?")
+	path = strings.TrimRight(path, "/ ")
+	name := path[strings.LastIndexAny(path, "/:")+1:]
+	return streamID{key: ingest.KeyIn(fields["r"] + "?" + text), channel: cmp.Or(ingest.ChannelOf(name), name)}, nil
 }
 
 // relapses counts each channel's connections in a row that were dropped for the same fault in their media.
@@ -120,7 +134,35 @@ var libraryCauses = map[string]string{
 	"only HSv4 and HSv5 are sup": "its SRT handshake is of an unknown version",
 }
 
-var streamIDLine = regexp.MustCompile(`streamId : (.*)`)
+// A handshake is gosrt's description of one, which has what its ConnRequest does not show.
+type handshake string
+
+// The stream id comes after the other two, so it cannot pass for them.
+var (
+	packetSizeLine = regexp.MustCompile(`maxTransmissionUnitSize: (0x[0-9a-f]+)`)
+	saltLine       = regexp.MustCompile(`salt: 0x[0-9a-f]{16}([0-9a-f]{16})`)
+	streamIDLine   = regexp.MustCompile(`streamId : (.*)`)
+)
+
+func (h handshake) find(line *regexp.Regexp) string {
+	if match := line.FindStringSubmatch(string(h)); match != nil {
+		return match[1]
+	}
+	return ""
+}
+
+func (h handshake) number(line *regexp.Regexp) uint64 {
+	n, _ := strconv.ParseUint(strings.TrimPrefix(h.find(line), "0x"), 16, 64)
+	return n
+}
+
+// checkSize refuses a packet size that has no room for the headers. gosrt would let it wrap, and allocate 4 GiB.
+func (h handshake) checkSize() error {
+	if h.number(packetSizeLine) < gosrt.MIN_MSS_SIZE {
+		return errPacketSize
+	}
+	return nil
+}
 
 // A rejected is a handshake that gosrt has turned down, and shown only to its logger.
 type rejected struct{ streamID, cause string }
@@ -136,12 +178,8 @@ func (g *eavesdropper) overhear(topic string, message func() string) {
 			if !strings.HasPrefix(text, start) {
 				continue
 			}
-			r := rejected{cause: cause}
-			if match := streamIDLine.FindStringSubmatch(g.handshake()); match != nil {
-				r.streamID = match[1]
-			}
 			select {
-			case g.rejections <- r:
+			case g.rejections <- rejected{handshake(g.handshake()).find(streamIDLine), cause}:
 			default: // Strangers can send these as fast as they like.
 			}
 		}
@@ -156,7 +194,8 @@ func (g *eavesdropper) reportRejections(ctx context.Context, s *ingest.Server) {
 			return
 		case rejected := <-g.rejections:
 			r := ingest.Request{Protocol: ingest.ProtocolSRT, Remote: "unknown"}
-			r.StreamKey, _ = keyIn(rejected.streamID)
+			id, _ := parseStreamID(rejected.streamID)
+			r.StreamKey = id.key
 			r.Channel, _ = s.Pipeline.Authorize(ctx, r)
 			s.TurnAway(r, fmt.Errorf("%w request: %s", ingest.ErrMalformed, rejected.cause))
 		}

@@ -3,6 +3,7 @@ package srt
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -37,6 +38,7 @@ type Listener struct {
 	gosrt.Listener
 	log      *eavesdropper
 	relapses relapses
+	salts    salts
 }
 
 // Listen binds a UDP address.
@@ -48,7 +50,7 @@ func Listen(address string) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("SRT on %s: %w", address, err)
 	}
-	return &Listener{Listener: listener, log: g, relapses: relapses{last: map[string]relapse{}}}, nil
+	return &Listener{Listener: listener, log: g, relapses: relapses{last: map[string]relapse{}}, salts: salts{used: map[string][]uint64{}}}, nil
 }
 
 // widenSocket asks for room that gosrt does not. All channels share the socket, and Linux's default
@@ -84,7 +86,8 @@ func Serve(ctx context.Context, s *ingest.Server, listener *Listener) error {
 		case err != nil:
 			return fmt.Errorf("SRT: %w", err)
 		case request != nil:
-			conns.Go(func() { serve(ctx, s, listener, request) })
+			h := handshake(listener.log.handshake())
+			conns.Go(func() { serve(ctx, s, listener, request, h) })
 		}
 	}
 }
@@ -95,7 +98,7 @@ func nextRequest(listener *Listener) (request gosrt.ConnRequest, err error) {
 	return request, err
 }
 
-func serve(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest) {
+func serve(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest, h handshake) {
 	r := ingest.Request{Protocol: ingest.ProtocolSRT, Remote: request.RemoteAddr().String()}
 	reject := func(err error) {
 		s.TurnAway(r, err)
@@ -109,19 +112,24 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 		return
 	}
 	defer peer.Leave()
-	if r.StreamKey, err = keyIn(request.StreamId()); err == nil && request.IsEncrypted() {
-		r.StreamKey, err = decrypt(ctx, s.Pipeline, request, r.StreamKey)
+	id, err := parseStreamID(request.StreamId())
+	if r.StreamKey = id.key; err == nil && request.IsEncrypted() {
+		r.StreamKey, err = decrypt(ctx, s.Pipeline, request, id.channel)
 	}
 	if err == nil {
 		err = s.Admit(ctx, &r)
 	}
 	if err == nil {
-		err = listener.relapses.refusal(r.Channel)
+		err = cmp.Or(h.checkSize(), listener.relapses.refusal(r.Channel))
 	}
 	held := s.Memory.Hold(ingest.ChannelOf(r.StreamKey))
 	defer held.Release()
 	if err == nil {
 		err = held.Resize(queueBytes)
+	}
+	// This comes last, since a caller that missed its rejection sends the same handshake again.
+	if err == nil && request.IsEncrypted() {
+		err = listener.salts.spend(r.Channel, h.number(saltLine))
 	}
 	if err != nil {
 		reject(err)
