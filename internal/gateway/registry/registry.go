@@ -293,3 +293,14 @@ func (d *Registry) Engines() []*v1.Engine {
 	slices.SortFunc(live, func(a, b *v1.Engine) int { return strings.Compare(a.GetId(), b.GetId()) })
 	return live
 }
+
+// Spares returns the base URLs to which a player may move. Behind a CDN there are none, since viewers must not learn of its origins.
+func (d *Registry) Spares() (urls []string) {
+	for _, g := range d.Gateways() {
+		if g.GetCdnUrl() != "" {
+			return nil
+		}
+		urls = append(urls, g.GetUrl())
+	}
+	return urls
+}
