@@ -28,13 +28,15 @@ type ledgerCommands struct {
 	Add     ledgerAdd     `cmd:"" help:"Add a ledger node, which runs on an empty folder."`
 	Remove  ledgerRemove  `cmd:"" help:"Remove a ledger node."`
 	Backup  ledgerBackup  `cmd:"" help:"Save the whole ledger to a file."`
+	Redo    ledgerRedo    `cmd:"" help:"After a restore, make again the transfers, revocations and suspensions that came after the backup."`
+	Release ledgerRelease `cmd:"" help:"After a restore, let withdrawals go on."`
 }
 
 type ledgerCreate struct {
 	Configured
 	Member     map[string]address `help:"A first ledger node, this one included. Give the same ones on each." required:"" placeholder:"NAME=HOST:PORT" mapsep:","`
 	Rule       map[string]uint64  `help:"A rule to change from its default, for good. Give the same ones on each." placeholder:"NAME=N" mapsep:"," xor:"origin"`
-	FromBackup string             `help:"Carry on from a backup, rules included. All that came after it is lost." placeholder:"FILE" xor:"origin"`
+	FromBackup string             `help:"Carry on from a backup, rules included. Withdrawals are then held." placeholder:"FILE" xor:"origin"`
 	Output
 }
 

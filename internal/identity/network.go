@@ -36,8 +36,8 @@ func LoadNetwork(path string) (*Network, error) {
 	if err := readFile(path, "network", &n, &n.Version); err != nil {
 		return nil, err
 	}
-	if n.Key == (proof.Key{}) {
-		return nil, fmt.Errorf("network file %s has no key", path)
+	if n.Key.Weak() {
+		return nil, fmt.Errorf("network file %s has no key, or one that anybody can sign for", path)
 	}
 	return &n, nil
 }

@@ -53,6 +53,8 @@ func (id *Identity) tls(network proof.Key, want proof.Role, protocols []string) 
 			switch {
 			case err != nil:
 				return err
+			case peer.Key.Weak():
+				return errors.New("the peer's key is of small order, so anybody could sign for it")
 			case cert != nil && !network.Signs(network, cert):
 				return errors.New("the peer belongs to another network; check the network file")
 			case want != proof.RoleNone && peer.Role != want:

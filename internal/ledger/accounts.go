@@ -16,7 +16,7 @@ func (s *service) CreateAccount(ctx context.Context, r *pb.CreateAccountRequest)
 }
 
 func (s *service) FundAccount(ctx context.Context, r *pb.FundAccountRequest) (*pb.Account, error) {
-	return fund[*pb.Account](ctx, s, r.Account, r.RequestId, &moneyv1.Command{Change: &moneyv1.Command_FundAccount{FundAccount: r}})
+	return change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_FundAccount{FundAccount: r}})
 }
 
 func (s *service) SetRateCap(ctx context.Context, r *pb.SetRateCapRequest) (*pb.Account, error) {
@@ -52,7 +52,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 		Name: r.Name, Account: r.Account, Delegation: r.Delegation, StreamKeyHash: r.StreamKeyHash, Ladder: r.Ladder,
 		Certificate: s.sign(&proof.Channel{Name: r.Name, Broadcaster: broadcaster}), Settings: r.Settings,
 	}
-	created, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
+	created, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_CreateChannel{CreateChannel: channel}})
 	if err != nil {
 		return nil, err
 	}
@@ -60,7 +60,7 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 }
 
 func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
-	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
+	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
 		c = s.withPassphrase(c)
 	}

@@ -3,6 +3,7 @@ package ledger
 import (
 	"context"
 
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -55,6 +56,14 @@ func (s *service) RemoveMember(ctx context.Context, r *pb.RemoveMemberRequest) (
 func (s *service) Backup(ctx context.Context, _ *pb.BackupRequest) (*pb.BackupResponse, error) {
 	backup, err := current(ctx, s, s.node.Backup)
 	return &pb.BackupResponse{Backup: backup}, err
+}
+
+func (s *service) Redo(ctx context.Context, r *pb.RedoRequest) (*pb.RedoResponse, error) {
+	return change[*pb.RedoResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_Redo{Redo: r}})
+}
+
+func (s *service) ReleaseWithdrawals(ctx context.Context, r *pb.ReleaseWithdrawalsRequest) (*pb.ReleaseWithdrawalsResponse, error) {
+	return change[*pb.ReleaseWithdrawalsResponse](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_ReleaseWithdrawals{ReleaseWithdrawals: r}})
 }
 
 func (s *service) members() *pb.Members {

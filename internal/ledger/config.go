@@ -26,6 +26,8 @@ type Config struct {
 	NetworkKey string `yaml:"network_key"`
 	// Dir is the folder of this node's data. With an empty one, the node copies all from the others.
 	Dir string `yaml:"dir"`
+	// ChangeLog is the path of the file of changes to redo after a restore. Empty means changes.jsonl in Dir.
+	ChangeLog string `yaml:"-"`
 	// Listen is the host:port for the API, gateways' playlist links and the other ledger nodes.
 	Listen string `yaml:"listen"`
 	// SpreadKBS is the KiB of log a second from which a playlist group moves to a leader of its own, or byCores.
@@ -94,12 +96,12 @@ func Create(dir, self string, members []raft.Member, network *identity.Network, 
 	return durable.WriteFile(rulesFile(dir), text, 0o600)
 }
 
-// Restore is like Create, but the network carries on from what the Backup call returned.
+// Restore is like Create, but the network carries on from what the Backup call returned, with withdrawals held.
 func Restore(dir, self string, members []raft.Member, backup []byte) error {
 	if err := os.MkdirAll(logDir(dir), 0o700); err != nil {
 		return err
 	}
-	return raft.Restore(logDir(dir), self, members, backup)
+	return raft.Restore(logDir(dir), self, members, backup, money.RestoreCommand())
 }
 
 func foundingRules(dir string) (*pb.Rules, error) {

@@ -2,17 +2,21 @@
 package ledger
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"net"
 	"os"
+	"path/filepath"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/changelog"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -44,10 +48,16 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := os.MkdirAll(logDir(cfg.Dir), 0o700); err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
+	changes, err := changelog.Open(cmp.Or(cfg.ChangeLog, filepath.Join(cfg.Dir, "changes.jsonl")))
+	if err != nil {
+		return fmt.Errorf("ledger.change_log: %w", err)
+	}
+	defer changes.Close()
 	machine, playlists := money.New(), playlink.NewServer(network)
+	machine.Hook(money.Hooks{Log: changes.Append})
 	node, err := raft.Open(raft.Config{
 		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(),
-		Machines: append([]raft.Machine{machine}, playlists.Machines()...),
+		Machines: append([]raft.Machine{logged{machine, changes}}, playlists.Machines()...),
 	})
 	if err != nil {
 		return err
@@ -90,6 +100,20 @@ func Run(ctx context.Context, cfg Config) error {
 		return nil
 	})
 	return tasks.Wait()
+}
+
+// logged is the money machine with its change log. Until a snapshot, a crash only makes the node write a change again.
+type logged struct {
+	*money.Machine
+	changes *changelog.Log
+}
+
+func (m logged) Freeze() func(io.Writer) error {
+	write := m.Machine.Freeze()
+	return func(w io.Writer) error {
+		m.changes.Sync()
+		return write(w)
+	}
 }
 
 func loadKeys(cfg Config) (*identity.Network, *identity.Identity, *proof.Signer, error) {

@@ -62,7 +62,9 @@ func newNetwork(t testing.TB) *network {
 }
 
 // layOut writes a network's files.
-func layOut(t testing.TB) *network {
+func layOut(t testing.TB) *network { return layOutWith(t, func(*pb.Rules) {}) }
+
+func layOutWith(t testing.TB, adjust func(*pb.Rules)) *network {
 	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
 	t.Cleanup(cancel)
 	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), secret: identity.New(), stops: map[string]func(){}, incarnation: proof.NewSigner()}
@@ -75,6 +77,7 @@ func layOut(t testing.TB) *network {
 	require.NoError(t, n.secret.Save(n.path("network.key")))
 	rules := money.DefaultRules()
 	rules.RoundMs = 50
+	adjust(rules)
 	for _, m := range n.members {
 		require.NoError(t, ledger.Create(n.path(m.Name), m.Name, n.members, n.public, rules))
 	}

@@ -3,10 +3,12 @@ package ledger_test
 import (
 	"archive/zip"
 	"context"
+	"encoding/json"
 	"os"
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/encoding/prototext"
 	"google.golang.org/protobuf/proto"
@@ -15,15 +17,16 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// eachRelease runs a test on the data of every release: money versions 1 and 2.
+// eachRelease runs a test on the data of every release: money versions 1 to 3.
 func eachRelease(t *testing.T, test func(*network)) {
-	for _, commit := range []string{"71b815b", "19020d4"} {
+	for _, commit := range []string{"71b815b", "19020d4", "586289e"} {
 		t.Run(commit, func(t *testing.T) {
 			t.Parallel()
 			test(released(t, commit))
@@ -66,6 +69,25 @@ func TestAReleasedBackupRestoresWhole(t *testing.T) {
 	})
 }
 
+func TestAReleasedLedgerKeepsItsInvoicesAndCaps(t *testing.T) {
+	t.Parallel()
+	n := released(t, "586289e")
+	n.start(n.members...)
+	id := must(identity.Load(n.path("owner.key")))
+	n.owner = party{id, client.New(n.public, id)}
+	defer n.owner.Close()
+	before := n.account()
+	for _, part := range []string{"snapshot", "log"} {
+		must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{RequestId: part + "-invoice", Account: "acme", Deposit: 1000, Reserve: 50}))
+		must(n.owner.WithdrawFunds(n.ctx, &pb.WithdrawFundsRequest{RequestId: part + "-payout", Account: "acme", Deposit: 70}))
+		uncap := &pb.UpdateChannelRequest{Name: part + "-capped", Settings: &pb.ChannelSettings{MaxKbps: new(uint32(0))}}
+		require.Equal(t, connect.CodePermissionDenied, code(n.owner.UpdateChannel(n.ctx, uncap)))
+	}
+	require.Equal(t, prototext.Format(before), prototext.Format(n.account()))
+	funded := must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{RequestId: "log-payout", Account: "acme", Deposit: 1})).Funded
+	require.Equal(t, before.Funded+1, funded, "a withdrawal's id is free for a funding")
+}
+
 func (n *network) requireReleasedState() {
 	// The second start reads whatever the first one wrote.
 	for range 2 {
@@ -93,6 +115,12 @@ func (n *network) requireReleasedMoney() {
 	require.GreaterOrEqual(n, got.Round, want.Round)
 	// Rounds go on, and in them the gateway is missed.
 	want.Round, want.Gateways[0].Absent = got.Round, got.Gateways[0].Absent
+	want.RoundUnixMs, want.RestoredUnixMs, want.WithdrawalsHeld = got.RoundUnixMs, got.RestoredUnixMs, got.RestoredUnixMs > 0
+	for i, a := range want.Accounts {
+		if a.Suspended { // The first new command counts its suspension.
+			a.Ends = got.Accounts[i].Ends
+		}
+	}
 	require.Equal(n, prototext.Format(&want), prototext.Format(got))
 }
 
@@ -102,6 +130,23 @@ func (n *network) requireReleasedPlaylists() {
 	playlists := playlink.NewClient(n.public, n.gateway.Identity)
 	go func() { _ = playlists.Run(ctx) }()
 	n.until(playlists.Ready)
+	// From 586289e on, the archive has what that build read, of playlists with leases, disputes and takeovers.
+	if text, err := os.ReadFile(n.path("playlists.json")); err == nil {
+		var views map[string]*playlist.View
+		require.NoError(n, json.Unmarshal(text, &views))
+		require.Len(n, views, 8)
+		for channel, want := range views {
+			got := must(playlists.Read(ctx, channel, nil))
+			require.Equal(n, []any{want.Broadcast, want.Ladder, want.Entries, want.Ended}, []any{got.Broadcast, got.Ladder, got.Entries, got.Ended}, channel)
+		}
+		var want pb.ListChannelsResponse
+		require.NoError(n, proto.Unmarshal(must(os.ReadFile(n.path("channels.pb"))), &want))
+		for i, got := range must(n.admin.ListChannels(ctx, &pb.ListChannelsRequest{Usage: true})).Activities {
+			got.Latest = nil
+			require.Equal(n, prototext.Format(want.Activities[i]), prototext.Format(got), want.Channels[i].Name)
+		}
+		return
+	}
 	for _, channel := range []string{"news", "sport", "music", "film"} {
 		view := must(playlists.Read(ctx, channel, nil))
 		// A broadcast keeps the ladder that it began with, which had no caps on frame rates.

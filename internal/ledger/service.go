@@ -2,8 +2,8 @@ package ledger
 
 import (
 	"context"
-	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -29,8 +29,6 @@ type service struct {
 	port      *transport.Server
 	voids     voidWait
 	disk      atomic.Pointer[vfs.DiskUsage]
-	// fundings holds locks that invoices share by their hash.
-	fundings [256]sync.Mutex
 }
 
 func callerOf(ctx context.Context) *moneyv1.Caller {
@@ -61,6 +59,7 @@ func (s *service) readIndex(ctx context.Context) error {
 }
 
 func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Message, error) {
+	cmd.UnixMs = time.Now().UnixMilli()
 	done := make(chan money.Result, 1)
 	s.node.Propose(moneyGroup, money.Encode(cmd), func(result any, err error) {
 		if err != nil {
@@ -95,7 +94,9 @@ func optimistic[T any](ctx context.Context, s *service, read func() (T, error)) 
 
 // permit makes a command the caller's, and says whether it may go to the log.
 func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
+	tenant := cmd.Caller.GetTenant()
 	cmd.Caller = callerOf(ctx)
+	cmd.Caller.Tenant = tenant
 	_, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.Permit(cmd) })
 	return err
 }

@@ -19,7 +19,7 @@ func (s *service) CreateOperator(ctx context.Context, r *pb.CreateOperatorReques
 }
 
 func (s *service) FundOperator(ctx context.Context, r *pb.FundOperatorRequest) (*pb.Operator, error) {
-	return fund[*pb.Operator](ctx, s, r.Operator, r.RequestId, &moneyv1.Command{Change: &moneyv1.Command_FundOperator{FundOperator: r}})
+	return change[*pb.Operator](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_FundOperator{FundOperator: r}})
 }
 
 func (s *service) WithdrawEarnings(ctx context.Context, r *pb.WithdrawEarningsRequest) (*pb.Operator, error) {

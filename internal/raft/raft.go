@@ -58,13 +58,17 @@ func Create(dir, self string, members []Member, groups int) error {
 
 // Restore is like Create, but the cluster carries on from what Node.Backup returned. All that came
 // after the backup is lost, so this is only for when more than one ledger disk is gone.
-func Restore(dir, self string, members []Member, backup []byte) error {
+// The commands follow the backup's last in group 0.
+func Restore(dir, self string, members []Member, backup []byte, commands ...[]byte) error {
 	if err := checkMembers(self, members); err != nil {
 		return err
 	}
 	b, err := storage.DecodeBackup(backup)
 	if err != nil {
 		return err
+	}
+	for _, cmd := range commands {
+		b.Groups[0].Commit(cmd)
 	}
 	owner := storage.Owner{Network: b.Network, Name: self, Groups: uint32(len(b.Groups))}
 	return storage.Create(vfs.Default, dir, owner, core.FromBackup(b.Groups, members))

@@ -3190,6 +3190,7 @@ type Change struct {
 	//	*Change_Revoke
 	//	*Change_UpdateAccount
 	//	*Change_UpdateChannel
+	//	*Change_Overturn
 	Change        isChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3343,6 +3344,15 @@ func (x *Change) GetUpdateChannel() *UpdateChannelRequest {
 	return nil
 }
 
+func (x *Change) GetOverturn() *OverturnRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_Overturn); ok {
+			return x.Overturn
+		}
+	}
+	return nil
+}
+
 type isChange_Change interface {
 	isChange_Change()
 }
@@ -3388,6 +3398,10 @@ type Change_UpdateChannel struct {
 	UpdateChannel *UpdateChannelRequest `protobuf:"bytes,13,opt,name=update_channel,json=updateChannel,proto3,oneof"`
 }
 
+type Change_Overturn struct {
+	Overturn *OverturnRequest `protobuf:"bytes,14,opt,name=overturn,proto3,oneof"`
+}
+
 func (*Change_CreateAccount) isChange_Change() {}
 
 func (*Change_CreateOperator) isChange_Change() {}
@@ -3407,6 +3421,8 @@ func (*Change_Revoke) isChange_Change() {}
 func (*Change_UpdateAccount) isChange_Change() {}
 
 func (*Change_UpdateChannel) isChange_Change() {}
+
+func (*Change_Overturn) isChange_Change() {}
 
 type RedoRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
@@ -3454,8 +3470,8 @@ func (x *RedoRequest) GetChange() *Change {
 
 type RedoResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// False if the ledger had the change already.
-	Redone bool `protobuf:"varint,1,opt,name=redone,proto3" json:"redone,omitempty"`
+	// The backup had all changes up to this serial, of those with the same restored_unix_ms. Those are not made again.
+	Had uint64 `protobuf:"varint,1,opt,name=had,proto3" json:"had,omitempty"`
 	// How much of a withdrawal the restored balance could not cover.
 	Short         uint64 `protobuf:"varint,2,opt,name=short,proto3" json:"short,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -3492,11 +3508,11 @@ func (*RedoResponse) Descriptor() ([]byte, []int) {
 	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
-func (x *RedoResponse) GetRedone() bool {
+func (x *RedoResponse) GetHad() uint64 {
 	if x != nil {
-		return x.Redone
+		return x.Had
 	}
-	return false
+	return 0
 }
 
 func (x *RedoResponse) GetShort() uint64 {
@@ -4482,7 +4498,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0f\n" +
 	"\rBackupRequest\"(\n" +
 	"\x0eBackupResponse\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xfe\x06\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xb9\a\n" +
 	"\x06Change\x12(\n" +
 	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
@@ -4497,16 +4513,17 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	" \x01(\v2\x19.tombola.v1.Change.PayoutH\x00R\x06payout\x12,\n" +
 	"\x06revoke\x18\v \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revoke\x12I\n" +
 	"\x0eupdate_account\x18\f \x01(\v2 .tombola.v1.UpdateAccountRequestH\x00R\rupdateAccount\x12I\n" +
-	"\x0eupdate_channel\x18\r \x01(\v2 .tombola.v1.UpdateChannelRequestH\x00R\rupdateChannel\x1aV\n" +
+	"\x0eupdate_channel\x18\r \x01(\v2 .tombola.v1.UpdateChannelRequestH\x00R\rupdateChannel\x129\n" +
+	"\boverturn\x18\x0e \x01(\v2\x1b.tombola.v1.OverturnRequestH\x00R\boverturn\x1aV\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amountB\b\n" +
 	"\x06change\"9\n" +
 	"\vRedoRequest\x12*\n" +
-	"\x06change\x18\x01 \x01(\v2\x12.tombola.v1.ChangeR\x06change\"<\n" +
-	"\fRedoResponse\x12\x16\n" +
-	"\x06redone\x18\x01 \x01(\bR\x06redone\x12\x14\n" +
+	"\x06change\x18\x01 \x01(\v2\x12.tombola.v1.ChangeR\x06change\"6\n" +
+	"\fRedoResponse\x12\x10\n" +
+	"\x03had\x18\x01 \x01(\x04R\x03had\x12\x14\n" +
 	"\x05short\x18\x02 \x01(\x04R\x05short\"\x1b\n" +
 	"\x19ReleaseWithdrawalsRequest\"\x1c\n" +
 	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
@@ -4523,7 +4540,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\xa0\x12\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term2\xc0\x13\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -4561,7 +4578,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\vListMembers\x12\x1e.tombola.v1.ListMembersRequest\x1a\x13.tombola.v1.Members\x124\n" +
 	"\tAddMember\x12\x12.tombola.v1.Member\x1a\x13.tombola.v1.Members\x12D\n" +
 	"\fRemoveMember\x12\x1f.tombola.v1.RemoveMemberRequest\x1a\x13.tombola.v1.Members\x12?\n" +
-	"\x06Backup\x12\x19.tombola.v1.BackupRequest\x1a\x1a.tombola.v1.BackupResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
+	"\x06Backup\x12\x19.tombola.v1.BackupRequest\x1a\x1a.tombola.v1.BackupResponse\x129\n" +
+	"\x04Redo\x12\x17.tombola.v1.RedoRequest\x1a\x18.tombola.v1.RedoResponse\x12c\n" +
+	"\x12ReleaseWithdrawals\x12%.tombola.v1.ReleaseWithdrawalsRequest\x1a&.tombola.v1.ReleaseWithdrawalsResponseB:Z8github.com/tombola-live/tombola/api/tombola/v1;tombolav1b\x06proto3"
 
 var (
 	file_tombola_v1_ledger_proto_rawDescOnce sync.Once
@@ -4659,144 +4678,149 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Payment)(nil),                    // 79: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	63, // 0: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	64, // 1: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	65, // 2: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	64, // 3: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	65, // 4: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	66, // 5: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	67, // 6: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	12, // 7: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	55, // 8: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	55, // 9: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	68, // 10: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	69, // 11: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	70, // 12: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	71, // 13: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	72, // 14: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	73, // 15: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
-	17, // 16: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
-	18, // 17: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	71, // 18: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	74, // 19: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	69, // 20: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	67, // 21: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	70, // 22: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	71, // 23: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	74, // 24: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	63, // 25: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	66, // 26: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	69, // 27: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	67, // 28: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	70, // 29: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	75, // 30: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	56, // 31: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	57, // 32: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	33, // 33: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	58, // 34: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	59, // 35: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	60, // 36: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	71, // 37: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	63, // 38: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	68, // 39: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	69, // 40: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	67, // 41: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	72, // 42: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	66, // 43: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	76, // 44: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	74, // 45: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	70, // 46: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	75, // 47: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	42, // 48: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,  // 49: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13, // 50: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,  // 51: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14, // 52: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,  // 53: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19, // 54: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	61, // 55: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	75, // 56: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	5,  // 57: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,  // 58: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	48, // 59: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	62, // 60: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	75, // 61: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	77, // 62: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	78, // 63: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	42, // 64: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,  // 65: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,  // 66: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,  // 67: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,  // 68: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,  // 69: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,  // 70: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,  // 71: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,  // 72: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,  // 73: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10, // 74: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13, // 75: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14, // 76: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15, // 77: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19, // 78: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20, // 79: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21, // 80: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22, // 81: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24, // 82: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25, // 83: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26, // 84: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27, // 85: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	29, // 86: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	31, // 87: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	34, // 88: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	36, // 89: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	38, // 90: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	40, // 91: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	41, // 92: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	75, // 93: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	53, // 94: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	44, // 95: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	42, // 96: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	45, // 97: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	46, // 98: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	63, // 99: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	63, // 100: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	63, // 101: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	63, // 102: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	63, // 103: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	63, // 104: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,  // 105: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	66, // 106: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	66, // 107: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11, // 108: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	68, // 109: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	68, // 110: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16, // 111: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	68, // 112: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	69, // 113: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	69, // 114: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23, // 115: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	79, // 116: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	72, // 117: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	72, // 118: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28, // 119: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	30, // 120: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	32, // 121: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	35, // 122: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	37, // 123: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	39, // 124: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	70, // 125: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	70, // 126: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	75, // 127: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	54, // 128: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	43, // 129: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	43, // 130: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	43, // 131: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	47, // 132: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	99, // [99:133] is the sub-list for method output_type
-	65, // [65:99] is the sub-list for method input_type
-	65, // [65:65] is the sub-list for extension type_name
-	65, // [65:65] is the sub-list for extension extendee
-	0,  // [0:65] is the sub-list for field type_name
+	63,  // 0: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	64,  // 1: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	65,  // 2: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	64,  // 3: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	65,  // 4: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	66,  // 5: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	67,  // 6: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	12,  // 7: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
+	55,  // 8: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	55,  // 9: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	68,  // 10: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	69,  // 11: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	70,  // 12: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	71,  // 13: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	72,  // 14: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	73,  // 15: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	17,  // 16: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
+	18,  // 17: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
+	71,  // 18: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	74,  // 19: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	69,  // 20: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	67,  // 21: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	70,  // 22: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	71,  // 23: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	74,  // 24: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	63,  // 25: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	66,  // 26: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	69,  // 27: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	67,  // 28: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	70,  // 29: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	75,  // 30: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	56,  // 31: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	57,  // 32: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	33,  // 33: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	58,  // 34: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	59,  // 35: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	60,  // 36: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	71,  // 37: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	63,  // 38: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	68,  // 39: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	69,  // 40: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	67,  // 41: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	72,  // 42: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	66,  // 43: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	76,  // 44: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	74,  // 45: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	70,  // 46: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	75,  // 47: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	42,  // 48: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 49: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 50: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 51: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 52: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 53: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 54: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	61,  // 55: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	75,  // 56: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	5,   // 57: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 58: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	26,  // 59: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	48,  // 60: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	62,  // 61: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	75,  // 62: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	77,  // 63: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	78,  // 64: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	42,  // 65: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 66: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 67: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 68: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 69: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 70: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 71: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 72: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,   // 73: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 74: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 75: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 76: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 77: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 78: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 79: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 80: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 81: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 82: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 83: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 84: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 85: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 86: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	29,  // 87: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	31,  // 88: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	34,  // 89: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	36,  // 90: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	38,  // 91: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	40,  // 92: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	41,  // 93: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	75,  // 94: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	53,  // 95: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	44,  // 96: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	42,  // 97: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	45,  // 98: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	46,  // 99: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	49,  // 100: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	51,  // 101: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	63,  // 102: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	63,  // 103: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	63,  // 104: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	63,  // 105: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	63,  // 106: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	63,  // 107: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 108: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	66,  // 109: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	66,  // 110: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 111: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	68,  // 112: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	68,  // 113: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 114: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	68,  // 115: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	69,  // 116: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	69,  // 117: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 118: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	79,  // 119: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	72,  // 120: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	72,  // 121: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 122: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	30,  // 123: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	32,  // 124: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	35,  // 125: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	37,  // 126: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	39,  // 127: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	70,  // 128: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	70,  // 129: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	75,  // 130: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	54,  // 131: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	43,  // 132: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	43,  // 133: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	43,  // 134: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	47,  // 135: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	50,  // 136: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	52,  // 137: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	102, // [102:138] is the sub-list for method output_type
+	66,  // [66:102] is the sub-list for method input_type
+	66,  // [66:66] is the sub-list for extension type_name
+	66,  // [66:66] is the sub-list for extension extendee
+	0,   // [0:66] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -4818,6 +4842,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_Revoke)(nil),
 		(*Change_UpdateAccount)(nil),
 		(*Change_UpdateChannel)(nil),
+		(*Change_Overturn)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{

@@ -696,7 +696,7 @@ func (x *Channel) GetSrtPassphrase() string {
 // Limits are what the admin last set of a channel. They outlast its deletion.
 type Limits struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The owner may lower these caps and this priority, and raise them back. A cap of 0 is none.
+	// The owner may not raise the channel's caps or its priority past these. A cap of 0 is none.
 	MaxPixels    uint32 `protobuf:"varint,1,opt,name=max_pixels,json=maxPixels,proto3" json:"max_pixels,omitempty"`
 	MaxFrameRate uint32 `protobuf:"varint,2,opt,name=max_frame_rate,json=maxFrameRate,proto3" json:"max_frame_rate,omitempty"`
 	MaxKbps      uint32 `protobuf:"varint,3,opt,name=max_kbps,json=maxKbps,proto3" json:"max_kbps,omitempty"`

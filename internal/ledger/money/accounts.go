@@ -17,6 +17,8 @@ const (
 	maxFunded = 1 << 62
 	// maxWithdrawals is how many can wait at once, for one account or operator.
 	maxWithdrawals = 64
+	maxNonce       = 32
+	accountScope   = "account "
 )
 
 type account struct {
@@ -25,13 +27,20 @@ type account struct {
 	withdrawals int
 }
 
-func (a *account) scope() string { return "account " + a.Name }
+func (a *account) scope() string { return accountScope + a.Name }
 
 func (s *state) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error) {
-	if err := cmp.Or(CheckName("account", r.Name), checkKey("owner", r.Owner)); err != nil {
+	if err := cmp.Or(CheckName("account", r.Name), s.checkNewKey("owner", r.Owner)); err != nil {
 		return nil, err
 	}
 	switch a := s.accounts[r.Name]; {
+	case len(r.Nonce) > maxNonce:
+		return nil, Refuse(Invalid, "the nonce has %d bytes; the most is %d", len(r.Nonce), maxNonce)
+	case a != nil && a.Deleted && s.upgraded:
+		// Its tokens, totals and channels' usage would all pass to whoever had the name next.
+		return nil, Refuse(Taken, "account %q was deleted, and a name is never used again; choose another", r.Name)
+	case a != nil && len(r.Nonce) > 0 && !bytes.Equal(a.Nonce, r.Nonce):
+		return nil, Refuse(Taken, "account %q exists; choose another name", r.Name)
 	case a != nil && bytes.Equal(a.Owner, r.Owner):
 		if a.Deleted {
 			a.Deleted, a.RateCap = false, cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))
@@ -43,9 +52,10 @@ func (s *state) createAccount(r *pb.CreateAccountRequest) (*pb.Account, error) {
 	case len(s.accounts) >= maxAccounts:
 		return nil, Refuse(Full, "the ledger has its limit of %d accounts", maxAccounts)
 	}
-	a := &pb.Account{Name: r.Name, Owner: r.Owner, RateCap: cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))}
+	a := &pb.Account{Name: r.Name, Owner: r.Owner, Nonce: r.Nonce, RateCap: cmp.Or(r.RateCap, uint32(ticket.DefaultRateCap))}
 	s.accounts[a.Name] = &account{Account: a}
 	s.feed.touch(a)
+	s.log(&pb.Change{Change: &pb.Change_CreateAccount{CreateAccount: r}})
 	return a, nil
 }
 
@@ -67,13 +77,14 @@ func (s *state) bringIn(amounts ...uint64) error {
 
 func (s *state) fundAccount(caller *moneyv1.Caller, r *pb.FundAccountRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
-	return a.Account, s.once(caller, a.scope(), r, func() error {
+	return a.Account, s.transfer(caller, inward, a.scope(), r, func() error {
 		if err := s.bringIn(r.Deposit, r.Reserve); err != nil {
 			return err
 		}
 		a.Deposit += r.Deposit
 		a.Reserve += r.Reserve
 		a.Funded += r.Deposit + r.Reserve
+		s.log(&pb.Change{Change: &pb.Change_FundAccount{FundAccount: r}})
 		s.feed.touch(a.Account)
 		return nil
 	})
@@ -100,6 +111,11 @@ func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest
 		if a.Deleted = a.Deleted || r.Delete; r.Suspended != nil {
 			a.Suspended = *r.Suspended
 		}
+		if r.GetSuspended() && s.upgraded {
+			a.Ends++
+		}
+		s.orderChannels(a)
+		s.log(&pb.Change{Change: &pb.Change_UpdateAccount{UpdateAccount: r}})
 		s.feed.touch(a.Account)
 		return nil
 	})
@@ -107,20 +123,24 @@ func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest
 
 func (s *state) withdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest) (*pb.Account, error) {
 	a := s.accounts[r.Account]
-	return a.Account, s.once(caller, a.scope(), r, func() error {
+	return a.Account, s.transfer(caller, outward, a.scope(), r, func() error {
 		if r.Deposit > a.Deposit || r.Reserve > a.Reserve {
 			return Refuse(Unmet, "account %q has a deposit of %d and a reserve of %d; the %d in escrow cannot be withdrawn",
 				a.Name, a.Deposit, a.Reserve, a.Escrow)
 		}
-		amount := r.Deposit + r.Reserve
-		if err := checkWithdrawal(amount, a.withdrawals); err != nil {
+		if err := s.checkWithdrawal(r.Deposit+r.Reserve, a.withdrawals); err != nil {
 			return err
 		}
-		a.Deposit -= r.Deposit
-		a.Reserve -= r.Reserve
-		a.Unlocking += amount
-		s.lock(&moneyv1.Unlock{Amount: amount, Holder: &moneyv1.Unlock_Account{Account: a.Name}})
-		s.feed.touch(a.Account)
+		s.lockFunds(a, r.Deposit, r.Reserve)
+		s.log(&pb.Change{Change: &pb.Change_WithdrawFunds{WithdrawFunds: r}})
 		return nil
 	})
+}
+
+func (s *state) lockFunds(a *account, deposit, reserve uint64) {
+	a.Deposit -= deposit
+	a.Reserve -= reserve
+	a.Unlocking += deposit + reserve
+	s.lock(&moneyv1.Unlock{Amount: deposit + reserve, Holder: &moneyv1.Unlock_Account{Account: a.Name}})
+	s.feed.touch(a.Account)
 }

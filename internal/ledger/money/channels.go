@@ -32,18 +32,13 @@ func checkChannel(c *pb.Channel) error {
 	return checkAddedRenditions(c)
 }
 
-func (s *state) createChannel(c *pb.Channel) (*pb.Channel, error) {
+func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channel, error) {
 	if err := cmp.Or(CheckName("channel", c.Name), checkChannel(c)); err != nil {
 		return nil, err
 	}
-	if len(c.Ladder) == 0 {
-		c.Ladder = Profiles(proof.DefaultLadder())
-	}
-	switch old := s.channels[c.Name]; {
+	old := s.channels[c.Name]
+	switch {
 	case old.GetDeleted() && old.Account == c.Account:
-		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
-		s.replaceChannel(old, c)
-		return c, nil
 	case old.GetDeleted():
 		return nil, Refuse(Taken, "channel %q was another account's, and viewers may still have its links; choose another name", c.Name)
 	case old != nil && old.Account == c.Account && bytes.Equal(old.StreamKeyHash, c.StreamKeyHash):
@@ -53,8 +48,23 @@ func (s *state) createChannel(c *pb.Channel) (*pb.Channel, error) {
 	case len(s.channels) >= maxChannels || len(s.accounts[c.Account].channels) >= maxChannelsPerAccount:
 		return nil, Refuse(Full, "the limit is %d channels in an account and %d in all", maxChannelsPerAccount, maxChannels)
 	}
-	s.addChannel(c)
-	s.feed.touch(c)
+	if s.upgraded {
+		var err error
+		if c.Limits, err = limit(caller, old, c.Settings, c.Ladder); err != nil {
+			return nil, err
+		}
+		inherit(c)
+	}
+	if len(c.Ladder) == 0 {
+		c.Ladder = Profiles(proof.DefaultLadder())
+	}
+	if old != nil {
+		c.Suspended, c.Ends = old.Suspended, old.Ends // Deleting a channel is no way out of a suspension.
+		s.replaceChannel(old, c)
+	} else {
+		s.addChannel(c)
+		s.feed.touch(c)
+	}
 	return c, nil
 }
 
@@ -62,11 +72,12 @@ func (s *state) addChannel(c *pb.Channel) {
 	s.channels[c.Name] = c
 	a := s.accounts[c.Account]
 	a.channels = append(a.channels, c)
+	s.order(c)
 }
 
 func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
 	c := s.channels[r.Name]
-	err := s.once(caller, s.accounts[c.Account].scope(), r, func() error {
+	err := s.once(caller, s.accounts[c.Account].scope(), r, func() (err error) {
 		changed := proto.CloneOf(c)
 		if len(r.Ladder) > 0 {
 			changed.Ladder = nil
@@ -75,6 +86,11 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 		if err := checkChannel(changed); err != nil {
 			return err
 		}
+		if s.upgraded {
+			if changed.Limits, err = limit(caller, c, r.Settings, r.Ladder); err != nil {
+				return err
+			}
+		}
 		if changed.Deleted = c.Deleted || r.Delete; r.Suspended != nil {
 			changed.Suspended = *r.Suspended
 		}
@@ -82,6 +98,10 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 			changed.Ends++
 		}
 		s.replaceChannel(c, changed)
+		if len(r.StreamKeyHash) > 0 || r.Suspended != nil || r.Delete {
+			access := &pb.UpdateChannelRequest{Name: r.Name, StreamKeyHash: r.StreamKeyHash, Suspended: r.Suspended, Delete: r.Delete}
+			s.log(&pb.Change{Change: &pb.Change_UpdateChannel{UpdateChannel: access}})
+		}
 		return nil
 	})
 	return s.channels[r.Name], err
@@ -92,4 +112,5 @@ func (s *state) replaceChannel(old, changed *pb.Channel) {
 	s.channels[old.Name], siblings[slices.Index(siblings, old)] = changed, changed
 	s.feed.drop(old)
 	s.feed.touch(changed)
+	s.order(changed)
 }

@@ -50,7 +50,7 @@ func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 	}
 	convict := s.convicts[string(w.Key)]
 	convict.Standing, convict.Refunds = w.Standing, refunds(w)
-	c.Operator, c.Round = w.Operator, s.round
+	c.Operator, c.Round, c.UnixMs = w.Operator, s.round, s.now
 	w.Standing = pb.Worker_STANDING_BANNED
 	if hold {
 		s.holdBond(c, w)
@@ -111,6 +111,7 @@ func (s *state) forfeit(c *pb.Conviction, w *worker) {
 	delete(s.convicts, string(w.Key))
 	c.Burnt = w.Bond - c.Refunded
 	s.burnt += c.Burnt
+	s.today(s.operators[w.Operator]).Forfeited += w.Bond
 	w.Bond = 0
 	s.feed.touch(w.Worker)
 }

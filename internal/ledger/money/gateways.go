@@ -57,7 +57,7 @@ func checkAddresses(r *pb.StartRunRequest) error {
 }
 
 func (s *state) startIncarnation(name string, r *pb.StartRunRequest) error {
-	if err := cmp.Or(checkKey("run", r.Run), checkAddresses(r)); err != nil {
+	if err := cmp.Or(s.checkNewKey("run", r.Run), checkAddresses(r)); err != nil {
 		return err
 	}
 	g := s.gateways[name]
@@ -121,6 +121,7 @@ func (s *state) report(name string, r *pb.ReportRequest) *pb.ReportResponse {
 	}
 	if r.Sequence > incarnation.Sequence {
 		incarnation.Sequence = r.Sequence
+		s.tally(r.Tallies)
 		for _, passed := range r.Passed {
 			if w, err := s.worker(passed.Worker); err == nil && w.Probation > 0 {
 				w.Probation -= min(passed.Jobs, w.Probation)

@@ -38,6 +38,7 @@ func (s *state) holdWin(b *book, w *worker, offset uint64) {
 	b.Seed, b.Voids, b.winner = slices.Clone(s.seed(b.Draw)), nil, &pb.Stub{Book: b.Id, Offset: offset, Worker: w.Key}
 	s.refile(b, w.HeldUntil)
 	w.HeldWins += b.Prize
+	s.today(s.operators[w.Operator]).Held += b.Prize
 	s.feed.touch(w.Worker)
 }
 
@@ -65,6 +66,7 @@ func (s *state) overturn(r *pb.OverturnRequest) (*pb.Conviction, error) {
 		case c.HeldUntil == 0:
 			return nil, Refuse(Unmet, "the bond of worker %x has been forfeited, so it is too late to overturn; fund its operator instead", c.Worker)
 		default:
+			s.log(&pb.Change{Change: &pb.Change_Overturn{Overturn: r}})
 			return s.acquit(c), nil
 		}
 	}
@@ -82,6 +84,7 @@ func (s *state) acquit(held *pb.Conviction) *pb.Conviction {
 	}
 	for _, b := range slices.Clone(s.due[held.HeldUntil]) {
 		if b.isHeld() && bytes.Equal(b.winner.Worker, w.Key) {
+			s.today(s.operators[w.Operator]).Released += b.Prize
 			s.payLodged(b, b.winner)
 		}
 	}

@@ -17,9 +17,11 @@ import (
 
 const (
 	// formatVersion marks snapshots and commands. An older command keeps the meaning that it had.
-	formatVersion = 3
+	formatVersion = 4
 	// A conviction of an earlier version forfeits the bond at once.
 	firstHoldingVersion = 3
+	// The first command of this version upgrades the state.
+	upgradingVersion = 4
 )
 
 // A Machine is the money group's state. Its reads are safe beside Apply. Books, channels and convictions
@@ -30,8 +32,17 @@ type Machine struct {
 }
 
 type state struct {
-	rules *pb.Rules
-	round uint64
+	hooks Hooks
+	// upgraded says that the rules of version 4 hold: for names, weak keys, limits and the ids of transfers.
+	upgraded bool
+	lineage  *moneyv1.Lineage
+	// now is the date of the command that is being applied, and redoing says that it is a change from a log.
+	now     int64
+	redoing bool
+
+	rules       *pb.Rules
+	round       uint64
+	roundUnixMs int64
 	// seeds ends with the seed of round. Its bytes are never overwritten, so replies can share them.
 	seeds         []byte
 	funded, burnt uint64
@@ -57,10 +68,9 @@ type state struct {
 	// held lists the convictions whose bonds are held. All holds are equally long, so the first ends first.
 	held     []*pb.Conviction
 	convicts map[string]*moneyv1.Convict
-	requests map[string][]byte
-	// callers has, for each record, the keys with requests on it, in order.
-	callers map[string][]string
-	feed    *feed
+	// The bytes of these two are never overwritten, so snapshots can share them.
+	requests, transfers map[string][]byte
+	feed                *feed
 }
 
 func newState() state {
@@ -77,7 +87,8 @@ func newState() state {
 		books:     map[ticket.BookID]*book{},
 		due:       map[uint64][]*book{},
 		requests:  map[string][]byte{},
-		callers:   map[string][]string{},
+		transfers: map[string][]byte{},
+		lineage:   &moneyv1.Lineage{Present: &moneyv1.Lineage_Life{}},
 		feed:      newFeed(),
 	}
 }
@@ -87,7 +98,7 @@ func New() *Machine { return &Machine{state: newState()} }
 
 // Encode turns a command into an entry for the log.
 func Encode(cmd *moneyv1.Command) []byte {
-	return encode(&moneyv1.Command{Version: formatVersion, Caller: cmd.Caller, Change: cmd.Change})
+	return encode(&moneyv1.Command{Version: formatVersion, Caller: cmd.Caller, UnixMs: cmd.UnixMs, Change: cmd.Change})
 }
 
 func readable(version uint32) bool { return version >= 1 && version <= formatVersion }
@@ -117,6 +128,9 @@ func (m *Machine) Apply(entry []byte) any {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
+	if m.now = cmd.UnixMs; cmd.Version >= upgradingVersion && !m.upgraded {
+		m.upgrade()
+	}
 	if err := m.permit(&cmd); err != nil {
 		return Result{Err: err}
 	}
@@ -145,7 +159,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_UpdateAccount:
 		return s.updateAccount(cmd.Caller, c.UpdateAccount)
 	case *moneyv1.Command_CreateChannel:
-		return s.createChannel(c.CreateChannel)
+		return s.createChannel(cmd.Caller, c.CreateChannel)
 	case *moneyv1.Command_UpdateChannel:
 		return s.updateChannel(cmd.Caller, c.UpdateChannel)
 	case *moneyv1.Command_CreateOperator:
@@ -170,6 +184,14 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return s.retireEngine(cmd.Caller, c.RetireEngine)
 	case *moneyv1.Command_Revoke:
 		return s.revoke(c.Revoke)
+	case *moneyv1.Command_Restore:
+		s.lineage.Resuming, s.lineage.WithdrawalsHeld = true, true
+		return nil, nil
+	case *moneyv1.Command_Redo:
+		return s.redo(c.Redo.Change)
+	case *moneyv1.Command_ReleaseWithdrawals:
+		s.lineage.WithdrawalsHeld = false
+		return &pb.ReleaseWithdrawalsResponse{}, nil
 	case *moneyv1.Command_StartRun:
 		return nil, s.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_BuyBooks:

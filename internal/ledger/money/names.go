@@ -85,6 +85,15 @@ func Profiles(ladder []proof.Profile) []*pb.Profile {
 	return profiles
 }
 
+// checkNewKey is for a key that is being registered.
+func (s *state) checkNewKey(what string, key []byte) error {
+	err := checkKey(what, key)
+	if err == nil && s.upgraded && proof.Key(key).Weak() {
+		return Refuse(Invalid, "%s key %x is of small order, so anybody could sign for it; make one with `tombola key new`", what, key)
+	}
+	return err
+}
+
 func checkKey(what string, key []byte) error {
 	if _, err := proof.KeyFrom(key); err != nil {
 		return Refuse(Invalid, "%s: %v", what, err)

@@ -8,7 +8,10 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 )
 
-const maxOperators = 100_000
+const (
+	maxOperators  = 100_000
+	operatorScope = "operator "
+)
 
 type operator struct {
 	*pb.Operator
@@ -16,12 +19,13 @@ type operator struct {
 	// workers is in order of key, which a snapshot can restore.
 	workers     []*worker
 	withdrawals int
+	days        []*pb.Day
 }
 
-func (o *operator) scope() string { return "operator " + o.Name }
+func (o *operator) scope() string { return operatorScope + o.Name }
 
 func (s *state) createOperator(r *pb.CreateOperatorRequest) (*pb.Operator, error) {
-	if err := cmp.Or(CheckName("operator", r.Name), checkKey("operator", r.Key)); err != nil {
+	if err := cmp.Or(CheckName("operator", r.Name), s.checkNewKey("operator", r.Key)); err != nil {
 		return nil, err
 	}
 	switch o := s.operators[r.Name]; {
@@ -34,33 +38,42 @@ func (s *state) createOperator(r *pb.CreateOperatorRequest) (*pb.Operator, error
 	}
 	o := &pb.Operator{Name: r.Name, Key: r.Key}
 	s.operators[o.Name] = &operator{Operator: o}
+	s.log(&pb.Change{Change: &pb.Change_CreateOperator{CreateOperator: r}})
 	return o, nil
 }
 
 func (s *state) fundOperator(caller *moneyv1.Caller, r *pb.FundOperatorRequest) (*pb.Operator, error) {
 	o := s.operators[r.Operator]
-	return o.Operator, s.once(caller, o.scope(), r, func() error {
+	return o.Operator, s.transfer(caller, inward, o.scope(), r, func() error {
 		if err := s.bringIn(r.Amount); err != nil {
 			return err
 		}
 		o.Balance += r.Amount
 		o.Funded += r.Amount
+		s.today(o).Funded += r.Amount
+		s.log(&pb.Change{Change: &pb.Change_FundOperator{FundOperator: r}})
 		return nil
 	})
 }
 
 func (s *state) withdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsRequest) (*pb.Operator, error) {
 	o := s.operators[r.Operator]
-	return o.Operator, s.once(caller, o.scope(), r, func() error {
+	return o.Operator, s.transfer(caller, outward, o.scope(), r, func() error {
 		if r.Amount > o.Balance {
 			return Refuse(Unmet, "operator %q has a balance of %d; to withdraw a bond, retire its worker first", o.Name, o.Balance)
 		}
-		if err := checkWithdrawal(r.Amount, o.withdrawals); err != nil {
+		if err := s.checkWithdrawal(r.Amount, o.withdrawals); err != nil {
 			return err
 		}
-		o.Balance -= r.Amount
-		o.Unlocking += r.Amount
-		s.lock(&moneyv1.Unlock{Amount: r.Amount, Holder: &moneyv1.Unlock_Operator{Operator: o.Name}})
+		s.lockEarnings(o, r.Amount)
+		s.log(&pb.Change{Change: &pb.Change_WithdrawEarnings{WithdrawEarnings: r}})
 		return nil
 	})
+}
+
+func (s *state) lockEarnings(o *operator, amount uint64) {
+	o.Balance -= amount
+	o.Unlocking += amount
+	s.today(o).Requested += amount
+	s.lock(&moneyv1.Unlock{Amount: amount, Holder: &moneyv1.Unlock_Operator{Operator: o.Name}})
 }

@@ -34,6 +34,9 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	if s.rules == nil && cmd.GetFound() == nil {
 		return errUnfounded
 	}
+	if s.lineage.Resuming && cmd.GetDraw() == nil {
+		return errResuming
+	}
 	caller := cmd.Caller
 	// A call that was let in just before a revocation must not bring its gateway back.
 	if s.removed(caller.GetGateway()) {
@@ -59,7 +62,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 		if channel == nil || channel.Deleted && !c.UpdateChannel.Delete {
 			return errNoChannel(c.UpdateChannel.Name)
 		}
-		if c.UpdateChannel.Suspended != nil && !caller.GetAdmin() {
+		if c.UpdateChannel.Suspended != nil && !isStaff(caller) {
 			return Refuse(Denied, "only the admin may suspend or resume a channel")
 		}
 		_, err = s.accountFor(caller, channel.Account, ownerOrAdmin)
@@ -145,7 +148,7 @@ func (s *state) book(id []byte) *book {
 
 // permitPriority keeps an owner from putting its channel ahead of other accounts'.
 func permitPriority(caller *moneyv1.Caller, old, asked *pb.ChannelSettings) error {
-	if asked.GetPriority() > max(old.GetPriority(), 0) && !caller.GetAdmin() {
+	if asked.GetPriority() > max(old.GetPriority(), 0) && !isStaff(caller) {
 		return Refuse(Denied, "only the admin may raise a channel's priority above 0; ask them to run `tombola channel set`")
 	}
 	return nil

@@ -34,6 +34,9 @@ func read[M proto.Message](m *Machine, build func() (M, error)) (none M, err err
 	if m.rules == nil {
 		return none, errUnfounded
 	}
+	if m.lineage.Resuming {
+		return none, errResuming
+	}
 	reply, err := build()
 	if err != nil {
 		return none, err
@@ -59,8 +62,43 @@ func (m *Machine) Operator(caller *moneyv1.Caller, name string) (*pb.GetOperator
 		if err != nil {
 			return nil, err
 		}
-		return &pb.GetOperatorResponse{Operator: o.Operator, Workers: o.appendWorkers(nil), Engines: m.liveEngines()}, nil
+		reply := &pb.GetOperatorResponse{
+			Operator: o.Operator, Workers: o.appendWorkers(nil), Engines: m.liveEngines(), Rules: m.rules, Rates: m.rates(),
+			Round: m.round, RoundUnixMs: m.roundUnixMs, Days: o.days, Unlocking: m.unlocking(o), WithdrawalsHeld: m.lineage.WithdrawalsHeld,
+		}
+		for _, c := range m.convictions {
+			if c.Operator == name {
+				reply.Convictions = append(reply.Convictions, c)
+			}
+		}
+		return reply, nil
 	})
+}
+
+func (s *state) unlocking(o *operator) (all []*pb.Unlocking) {
+	for _, u := range s.unlocks {
+		if u.GetOperator() == o.Name {
+			all = append(all, &pb.Unlocking{Round: u.Round, Amount: u.Amount})
+		} else if key := u.GetWorker(); key != nil {
+			if w := s.workers[proof.Key(key)]; w.Operator == o.Name && w.Standing == pb.Worker_STANDING_RETIRED {
+				all = append(all, &pb.Unlocking{Round: u.Round, Amount: w.Bond, Worker: key})
+			}
+		}
+	}
+	return all
+}
+
+func (s *state) rates() (all []*pb.RateCount) {
+	counts := map[uint32]uint32{}
+	for _, w := range s.workers {
+		if w.Standing == pb.Worker_STANDING_ACTIVE {
+			counts[w.Rate]++
+		}
+	}
+	for _, rate := range keys(counts) {
+		all = append(all, &pb.RateCount{Rate: rate, Workers: counts[rate]})
+	}
+	return all
 }
 
 func (o *operator) appendWorkers(to []*pb.Worker) []*pb.Worker {
@@ -84,6 +122,9 @@ func (m *Machine) Poll(key proof.Key, referee bool, drawsFrom uint64) (*pb.PollR
 		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.liveEngines()}
 		if referee {
 			reply.Gateways = m.gatewaysNamed(m.present)
+			for _, c := range m.held {
+				reply.HeldConvictions = append(reply.HeldConvictions, c.Id)
+			}
 		} else {
 			w, err := m.worker(key[:])
 			if err != nil {
@@ -107,6 +148,7 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; restart this gateway", r.Version, m.feed.version)
 		}
 		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.draws(r.DrawsFrom)}
+		reply.RestoredUnixMs = m.lineage.Present.RestoredUnixMs
 		for change := range m.feed.since(r.Version) {
 			switch record := change.record.(type) {
 			case *pb.Account:
@@ -143,7 +185,8 @@ func (m *Machine) Inspect(r *pb.InspectRequest) (*pb.InspectResponse, error) {
 	reply, err := read(m, func() (*pb.InspectResponse, error) {
 		convictions, seeds = slices.Clone(m.convictions), m.seeds
 		reply := &pb.InspectResponse{
-			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt,
+			Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, RoundUnixMs: m.roundUnixMs,
+			RestoredUnixMs: m.lineage.Present.RestoredUnixMs, WithdrawalsHeld: m.lineage.WithdrawalsHeld,
 			Gateways: m.gatewaysNamed(slices.DeleteFunc(keys(m.gateways), m.removed)),
 			Revoked:  m.allRevoked(),
 			Engines:  m.allEngines(),

@@ -78,7 +78,10 @@ func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 	}
 	s.settle(b, pb.Book_STATE_PAID).Paid += b.Prize
 	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: offset}
-	s.operators[w.Operator].Balance += b.Prize
+	o := s.operators[w.Operator]
+	o.Balance += b.Prize
+	today := s.today(o)
+	today.Wins, today.Won = today.Wins+1, today.Won+b.Prize
 	w.Won += b.Prize
 	w.paidBy[b.Account] += b.Prize
 	s.feed.touch(w.Worker)

@@ -26,7 +26,10 @@ func (s *state) advance(draw *pb.Draw) error {
 	if draw.Round != s.round+1 || len(draw.Seed) != seedBytes {
 		return Refuse(Unmet, "round %d does not follow round %d", draw.Round, s.round)
 	}
-	s.round++
+	s.round, s.roundUnixMs = s.round+1, s.now
+	if s.lineage.Resuming {
+		s.resume()
+	}
 	seed, sealed := s.sealed[s.round]
 	if !sealed {
 		seed = ticket.Seed(draw.Seed)

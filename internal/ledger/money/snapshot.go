@@ -32,6 +32,9 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	live := &moneyv1.Snapshot{Version: formatVersion, Rules: m.rules, Round: m.round, Funded: m.funded, Burnt: m.burnt, Unlocks: m.unlocks}
+	if m.upgraded {
+		live.Upgraded, live.Lineage, live.RoundUnixMs = true, m.lineage, m.roundUnixMs
+	}
 	channels := make([]change, 0, len(m.channels))
 	for change := range m.feed.since(0) {
 		if _, fixed := change.record.(*pb.Channel); fixed {
@@ -42,7 +45,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	}
 	for _, name := range keys(m.operators) {
 		o := m.operators[name]
-		live.Operators = append(live.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil})
+		live.Operators = append(live.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil, Days: o.days})
 	}
 	for _, name := range keys(m.gateways) {
 		live.Runs = append(live.Runs, &moneyv1.Runs{Gateway: name, Runs: m.gateways[name].incarnations})
@@ -54,7 +57,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 		live.Convicts = append(live.Convicts, m.convicts[worker])
 	}
 	books, winners := m.dueBooks()
-	head, requests := encode(live), maps.Clone(m.requests)
+	head, requests, transfers := encode(live), maps.Clone(m.requests), maps.Clone(m.transfers)
 	rest := &moneyv1.Snapshot{Seeds: m.seeds, Convictions: slices.Clone(m.convictions), Winners: winners}
 
 	// Encoded messages in a row read as one, so the whole is never in memory.
@@ -78,12 +81,11 @@ func (m *Machine) Freeze() func(io.Writer) error {
 		for _, due := range books {
 			write(&moneyv1.Snapshot{Books: []*moneyv1.DueBooks{due}})
 		}
-		for scopes := range slices.Chunk(keys(requests), partRecords) {
-			part := &moneyv1.Snapshot{}
-			for _, scope := range scopes {
-				part.Requests = append(part.Requests, &moneyv1.Requests{Scope: []byte(scope), Seen: requests[scope]})
-			}
-			write(part)
+		for _, scope := range keys(requests) {
+			write(&moneyv1.Snapshot{Requests: []*moneyv1.Requests{{Scope: []byte(scope), Seen: requests[scope]}}})
+		}
+		for _, scope := range keys(transfers) {
+			write(&moneyv1.Snapshot{Transfers: []*moneyv1.Requests{{Scope: []byte(scope), Seen: transfers[scope]}}})
 		}
 		return err
 	}
@@ -132,6 +134,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		return fmt.Errorf("the money snapshot has version %d; this build reads up to version %d, so upgrade this node", snap.Version, formatVersion)
 	}
 	s := newState()
+	s.hooks, s.upgraded, s.lineage, s.roundUnixMs = m.hooks, snap.Upgraded, cmp.Or(snap.Lineage, s.lineage), snap.RoundUnixMs
 	s.rules, s.round, s.seeds = snap.Rules, snap.Round, snap.Seeds
 	s.funded, s.burnt, s.convictions = snap.Funded, snap.Burnt, snap.Convictions
 	for _, c := range snap.Convictions {
@@ -143,7 +146,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.convicts[string(c.Worker)] = c
 	}
 	for _, o := range snap.Operators {
-		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil}
+		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days}
 	}
 	s.restoreRecords(snap.Records)
 	for _, runs := range snap.Runs {
@@ -169,7 +172,10 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.enqueue(u)
 	}
 	for _, requests := range snap.Requests {
-		s.keepRequests(string(requests.Scope), requests.Seen)
+		s.requests[string(requests.Scope)] = requests.Seen
+	}
+	for _, transfers := range snap.Transfers {
+		s.transfers[string(transfers.Scope)] = transfers.Seen
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()

@@ -5,11 +5,14 @@ import (
 	"slices"
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
-func checkWithdrawal(amount uint64, waiting int) error {
+func (s *state) checkWithdrawal(amount uint64, waiting int) error {
 	switch {
+	case s.lineage.WithdrawalsHeld:
+		return errHeld
 	case amount == 0:
 		return Refuse(Invalid, "the amount to withdraw is 0")
 	case waiting >= maxWithdrawals:
@@ -35,30 +38,35 @@ func (s *state) enqueue(u *moneyv1.Unlock) {
 }
 
 func (s *state) unlockDue() {
-	for len(s.unlocks) > 0 && s.unlocks[0].Round <= s.round {
-		u := s.unlocks[0]
+	for !s.lineage.WithdrawalsHeld && len(s.unlocks) > 0 && s.unlocks[0].Round <= s.round {
+		s.unlock(s.unlocks[0])
 		s.unlocks = s.unlocks[1:]
-		switch h := u.Holder.(type) {
-		case *moneyv1.Unlock_Account:
-			a := s.accounts[h.Account]
-			a.withdrawals--
-			a.Unlocking -= u.Amount
-			a.Withdrawn += u.Amount
-		case *moneyv1.Unlock_Operator:
-			o := s.operators[h.Operator]
-			o.withdrawals--
-			o.Unlocking -= u.Amount
-			o.Withdrawn += u.Amount
-		case *moneyv1.Unlock_Worker:
-			w := s.workers[proof.Key(h.Worker)]
-			if w.HeldUntil > 0 {
-				continue // An overturn starts the unlock period again.
-			}
+	}
+}
+
+func (s *state) unlock(u *moneyv1.Unlock) {
+	switch h := u.Holder.(type) {
+	case *moneyv1.Unlock_Account:
+		a := s.accounts[h.Account]
+		a.withdrawals--
+		a.Unlocking -= u.Amount
+		a.Withdrawn += u.Amount
+	case *moneyv1.Unlock_Operator:
+		o := s.operators[h.Operator]
+		o.withdrawals--
+		o.Unlocking -= u.Amount
+		o.Withdrawn += u.Amount
+		s.today(o).Withdrawn += u.Amount
+	case *moneyv1.Unlock_Worker:
+		// A convict's bond stays, and an overturn starts its unlock period again.
+		if w := s.workers[proof.Key(h.Worker)]; w.HeldUntil == 0 {
 			s.operators[w.Operator].Balance += w.Bond
 			w.Bond = 0
 			s.feed.touch(w.Worker)
 		}
+		return
 	}
+	s.log(&pb.Change{Change: &pb.Change_Payout_{Payout: &pb.Change_Payout{Account: u.GetAccount(), Operator: u.GetOperator(), Amount: u.Amount}}})
 }
 
 func (s *state) lockBond(w *worker) {

@@ -33,7 +33,7 @@ func errBanned(w *worker) error {
 
 func (s *state) joinWorker(caller *moneyv1.Caller, join *moneyv1.Join) (*pb.Worker, error) {
 	r := join.Request
-	if err := checkKey("worker", r.Worker); err != nil {
+	if err := s.checkNewKey("worker", r.Worker); err != nil {
 		return nil, err
 	}
 	o, w := s.operators[r.Operator], s.workers[proof.Key(r.Worker)]

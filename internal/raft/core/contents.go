@@ -67,6 +67,12 @@ func (s *Saved) Fields(c *canon.Codec) {
 	entryFields(c, &s.Entries, s.Snapshot.Index)
 }
 
+// Commit adds a command to a backup's group, all of whose entries are committed.
+func (s *Saved) Commit(cmd []byte) {
+	s.State.Commit = s.Snapshot.Index + uint64(len(s.Entries)) + 1
+	s.Entries = append(s.Entries, &pb.Entry{Index: new(s.State.Commit), Term: new(s.State.Term), Data: appendCommand(nil, cmd)})
+}
+
 // A Write changes a disk's Contents.
 type Write struct {
 	// Known is nil if it is unchanged.

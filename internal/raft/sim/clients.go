@@ -24,7 +24,7 @@ const (
 
 var (
 	// One caller plays every part.
-	callerKey, runKey = proof.Key{1}, proof.Key{2}
+	callerKey, runKey = proof.Key{6}, proof.Key{2}
 	caller            = &moneyv1.Caller{Key: callerKey[:], Admin: true, Gateway: "gateway"}
 	workers           = [...]proof.Key{{3}, {4}, suspect}
 	// Only this worker is convicted, so the others go on winning once its ban is for good.

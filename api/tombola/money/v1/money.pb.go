@@ -29,7 +29,7 @@ type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Caller  *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
-	// The leader's clock, since version 4. It dates records, and decides nothing.
+	// The leader's clock, since version 4. It only dates records.
 	UnixMs int64 `protobuf:"varint,41,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
@@ -58,7 +58,6 @@ type Command struct {
 	//	*Command_Overturn
 	//	*Command_UpdateAccount
 	//	*Command_Restore
-	//	*Command_Resume
 	//	*Command_Redo
 	//	*Command_ReleaseWithdrawals
 	Change        isCommand_Change `protobuf_oneof:"change"`
@@ -349,15 +348,6 @@ func (x *Command) GetRestore() *Restore {
 	return nil
 }
 
-func (x *Command) GetResume() *Resume {
-	if x != nil {
-		if x, ok := x.Change.(*Command_Resume); ok {
-			return x.Resume
-		}
-	}
-	return nil
-}
-
 func (x *Command) GetRedo() *v1.RedoRequest {
 	if x != nil {
 		if x, ok := x.Change.(*Command_Redo); ok {
@@ -486,16 +476,12 @@ type Command_Restore struct {
 	Restore *Restore `protobuf:"bytes,26,opt,name=restore,proto3,oneof"`
 }
 
-type Command_Resume struct {
-	Resume *Resume `protobuf:"bytes,27,opt,name=resume,proto3,oneof"`
-}
-
 type Command_Redo struct {
-	Redo *v1.RedoRequest `protobuf:"bytes,28,opt,name=redo,proto3,oneof"`
+	Redo *v1.RedoRequest `protobuf:"bytes,27,opt,name=redo,proto3,oneof"`
 }
 
 type Command_ReleaseWithdrawals struct {
-	ReleaseWithdrawals *v1.ReleaseWithdrawalsRequest `protobuf:"bytes,29,opt,name=release_withdrawals,json=releaseWithdrawals,proto3,oneof"`
+	ReleaseWithdrawals *v1.ReleaseWithdrawalsRequest `protobuf:"bytes,28,opt,name=release_withdrawals,json=releaseWithdrawals,proto3,oneof"`
 }
 
 func (*Command_Found) isCommand_Change() {}
@@ -547,8 +533,6 @@ func (*Command_Overturn) isCommand_Change() {}
 func (*Command_UpdateAccount) isCommand_Change() {}
 
 func (*Command_Restore) isCommand_Change() {}
-
-func (*Command_Resume) isCommand_Change() {}
 
 func (*Command_Redo) isCommand_Change() {}
 
@@ -624,7 +608,7 @@ func (x *Caller) GetTenant() bool {
 	return false
 }
 
-// Restore follows the last command of a backup. Each node adds it by itself, so it can hold no time.
+// Restore follows the last command of a backup. Each node adds it by itself, so it can hold no time: the next draw dates it.
 type Restore struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -661,43 +645,6 @@ func (*Restore) Descriptor() ([]byte, []int) {
 	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{2}
 }
 
-// Resume is the first leader's answer to a Restore, and dates it.
-type Resume struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	unknownFields protoimpl.UnknownFields
-	sizeCache     protoimpl.SizeCache
-}
-
-func (x *Resume) Reset() {
-	*x = Resume{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
-	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-	ms.StoreMessageInfo(mi)
-}
-
-func (x *Resume) String() string {
-	return protoimpl.X.MessageStringOf(x)
-}
-
-func (*Resume) ProtoMessage() {}
-
-func (x *Resume) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
-	if x != nil {
-		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
-		if ms.LoadMessageInfo() == nil {
-			ms.StoreMessageInfo(mi)
-		}
-		return ms
-	}
-	return mi.MessageOf(x)
-}
-
-// Deprecated: Use Resume.ProtoReflect.Descriptor instead.
-func (*Resume) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
-}
-
 type Join struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	Request       *v1.JoinWorkerRequest  `protobuf:"bytes,1,opt,name=request,proto3" json:"request,omitempty"`
@@ -708,7 +655,7 @@ type Join struct {
 
 func (x *Join) Reset() {
 	*x = Join{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -720,7 +667,7 @@ func (x *Join) String() string {
 func (*Join) ProtoMessage() {}
 
 func (x *Join) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[3]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -733,7 +680,7 @@ func (x *Join) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Join.ProtoReflect.Descriptor instead.
 func (*Join) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{3}
 }
 
 func (x *Join) GetRequest() *v1.JoinWorkerRequest {
@@ -764,7 +711,7 @@ type Claim struct {
 
 func (x *Claim) Reset() {
 	*x = Claim{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -776,7 +723,7 @@ func (x *Claim) String() string {
 func (*Claim) ProtoMessage() {}
 
 func (x *Claim) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[4]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -789,7 +736,7 @@ func (x *Claim) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Claim.ProtoReflect.Descriptor instead.
 func (*Claim) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{4}
 }
 
 func (x *Claim) GetBook() []byte {
@@ -832,7 +779,7 @@ type Lodging struct {
 
 func (x *Lodging) Reset() {
 	*x = Lodging{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -844,7 +791,7 @@ func (x *Lodging) String() string {
 func (*Lodging) ProtoMessage() {}
 
 func (x *Lodging) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[5]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -857,7 +804,7 @@ func (x *Lodging) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lodging.ProtoReflect.Descriptor instead.
 func (*Lodging) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{5}
 }
 
 func (x *Lodging) GetRequest() *v1.LodgeRequest {
@@ -898,7 +845,7 @@ type Snapshot struct {
 	Convicts []*Convict `protobuf:"bytes,16,rep,name=convicts,proto3" json:"convicts,omitempty"`
 	// A command of version 4 has been applied.
 	Upgraded bool `protobuf:"varint,17,opt,name=upgraded,proto3" json:"upgraded,omitempty"`
-	// The ids of fundings and withdrawals. Several may have one scope.
+	// The ids of fundings and withdrawals.
 	Transfers     []*Requests `protobuf:"bytes,18,rep,name=transfers,proto3" json:"transfers,omitempty"`
 	RoundUnixMs   int64       `protobuf:"varint,19,opt,name=round_unix_ms,json=roundUnixMs,proto3" json:"round_unix_ms,omitempty"`
 	Lineage       *Lineage    `protobuf:"bytes,20,opt,name=lineage,proto3" json:"lineage,omitempty"`
@@ -908,7 +855,7 @@ type Snapshot struct {
 
 func (x *Snapshot) Reset() {
 	*x = Snapshot{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -920,7 +867,7 @@ func (x *Snapshot) String() string {
 func (*Snapshot) ProtoMessage() {}
 
 func (x *Snapshot) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[6]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -933,7 +880,7 @@ func (x *Snapshot) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Snapshot.ProtoReflect.Descriptor instead.
 func (*Snapshot) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{6}
 }
 
 func (x *Snapshot) GetVersion() uint32 {
@@ -1081,7 +1028,7 @@ type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Present *Lineage_Life          `protobuf:"bytes,1,opt,name=present,proto3" json:"present,omitempty"`
 	Earlier []*Lineage_Life        `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"`
-	// Between a Restore and its Resume.
+	// Between a Restore and the next draw.
 	Resuming        bool `protobuf:"varint,3,opt,name=resuming,proto3" json:"resuming,omitempty"`
 	WithdrawalsHeld bool `protobuf:"varint,4,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
 	unknownFields   protoimpl.UnknownFields
@@ -1090,7 +1037,7 @@ type Lineage struct {
 
 func (x *Lineage) Reset() {
 	*x = Lineage{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1102,7 +1049,7 @@ func (x *Lineage) String() string {
 func (*Lineage) ProtoMessage() {}
 
 func (x *Lineage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[7]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1115,7 +1062,7 @@ func (x *Lineage) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage.ProtoReflect.Descriptor instead.
 func (*Lineage) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
 func (x *Lineage) GetPresent() *Lineage_Life {
@@ -1162,7 +1109,7 @@ type Convict struct {
 
 func (x *Convict) Reset() {
 	*x = Convict{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1174,7 +1121,7 @@ func (x *Convict) String() string {
 func (*Convict) ProtoMessage() {}
 
 func (x *Convict) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[8]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1187,7 +1134,7 @@ func (x *Convict) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict.ProtoReflect.Descriptor instead.
 func (*Convict) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8}
 }
 
 func (x *Convict) GetWorker() []byte {
@@ -1237,7 +1184,7 @@ type Record struct {
 
 func (x *Record) Reset() {
 	*x = Record{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1249,7 +1196,7 @@ func (x *Record) String() string {
 func (*Record) ProtoMessage() {}
 
 func (x *Record) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[9]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1262,7 +1209,7 @@ func (x *Record) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Record.ProtoReflect.Descriptor instead.
 func (*Record) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9}
 }
 
 func (x *Record) GetVersion() uint64 {
@@ -1385,7 +1332,7 @@ type OperatorState struct {
 
 func (x *OperatorState) Reset() {
 	*x = OperatorState{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1397,7 +1344,7 @@ func (x *OperatorState) String() string {
 func (*OperatorState) ProtoMessage() {}
 
 func (x *OperatorState) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[10]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1410,7 +1357,7 @@ func (x *OperatorState) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use OperatorState.ProtoReflect.Descriptor instead.
 func (*OperatorState) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{10}
 }
 
 func (x *OperatorState) GetOperator() *v1.Operator {
@@ -1444,7 +1391,7 @@ type Runs struct {
 
 func (x *Runs) Reset() {
 	*x = Runs{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1456,7 +1403,7 @@ func (x *Runs) String() string {
 func (*Runs) ProtoMessage() {}
 
 func (x *Runs) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[11]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1469,7 +1416,7 @@ func (x *Runs) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs.ProtoReflect.Descriptor instead.
 func (*Runs) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11}
 }
 
 func (x *Runs) GetGateway() string {
@@ -1497,7 +1444,7 @@ type DueBooks struct {
 
 func (x *DueBooks) Reset() {
 	*x = DueBooks{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1509,7 +1456,7 @@ func (x *DueBooks) String() string {
 func (*DueBooks) ProtoMessage() {}
 
 func (x *DueBooks) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[12]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1522,7 +1469,7 @@ func (x *DueBooks) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use DueBooks.ProtoReflect.Descriptor instead.
 func (*DueBooks) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12}
 }
 
 func (x *DueBooks) GetRound() uint64 {
@@ -1556,7 +1503,7 @@ type Unlock struct {
 
 func (x *Unlock) Reset() {
 	*x = Unlock{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1568,7 +1515,7 @@ func (x *Unlock) String() string {
 func (*Unlock) ProtoMessage() {}
 
 func (x *Unlock) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[13]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1581,7 +1528,7 @@ func (x *Unlock) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Unlock.ProtoReflect.Descriptor instead.
 func (*Unlock) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{13}
 }
 
 func (x *Unlock) GetRound() uint64 {
@@ -1666,7 +1613,7 @@ type Requests struct {
 
 func (x *Requests) Reset() {
 	*x = Requests{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1678,7 +1625,7 @@ func (x *Requests) String() string {
 func (*Requests) ProtoMessage() {}
 
 func (x *Requests) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[14]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1691,7 +1638,7 @@ func (x *Requests) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Requests.ProtoReflect.Descriptor instead.
 func (*Requests) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{15}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{14}
 }
 
 func (x *Requests) GetScope() []byte {
@@ -1720,7 +1667,7 @@ type Lineage_Life struct {
 
 func (x *Lineage_Life) Reset() {
 	*x = Lineage_Life{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1732,7 +1679,7 @@ func (x *Lineage_Life) String() string {
 func (*Lineage_Life) ProtoMessage() {}
 
 func (x *Lineage_Life) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1745,7 +1692,7 @@ func (x *Lineage_Life) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Lineage_Life.ProtoReflect.Descriptor instead.
 func (*Lineage_Life) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7, 0}
 }
 
 func (x *Lineage_Life) GetRestoredUnixMs() int64 {
@@ -1772,7 +1719,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1784,7 +1731,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1797,7 +1744,7 @@ func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Convict_Refund.ProtoReflect.Descriptor instead.
 func (*Convict_Refund) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{9, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{8, 0}
 }
 
 func (x *Convict_Refund) GetAccount() string {
@@ -1827,7 +1774,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1839,7 +1786,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1852,7 +1799,7 @@ func (x *Runs_Run) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Runs_Run.ProtoReflect.Descriptor instead.
 func (*Runs_Run) Descriptor() ([]byte, []int) {
-	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{12, 0}
+	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{11, 0}
 }
 
 func (x *Runs_Run) GetStart() *v1.StartRunRequest {
@@ -1880,7 +1827,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xe1\x0e\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xad\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -1912,18 +1859,16 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\rretire_engine\x18\x17 \x01(\v2\x1f.tombola.v1.RetireEngineRequestH\x00R\fretireEngine\x129\n" +
 	"\boverturn\x18\x18 \x01(\v2\x1b.tombola.v1.OverturnRequestH\x00R\boverturn\x12I\n" +
 	"\x0eupdate_account\x18\x19 \x01(\v2 .tombola.v1.UpdateAccountRequestH\x00R\rupdateAccount\x125\n" +
-	"\arestore\x18\x1a \x01(\v2\x19.tombola.money.v1.RestoreH\x00R\arestore\x122\n" +
-	"\x06resume\x18\x1b \x01(\v2\x18.tombola.money.v1.ResumeH\x00R\x06resume\x12-\n" +
-	"\x04redo\x18\x1c \x01(\v2\x17.tombola.v1.RedoRequestH\x00R\x04redo\x12X\n" +
-	"\x13release_withdrawals\x18\x1d \x01(\v2%.tombola.v1.ReleaseWithdrawalsRequestH\x00R\x12releaseWithdrawalsB\b\n" +
+	"\arestore\x18\x1a \x01(\v2\x19.tombola.money.v1.RestoreH\x00R\arestore\x12-\n" +
+	"\x04redo\x18\x1b \x01(\v2\x17.tombola.v1.RedoRequestH\x00R\x04redo\x12X\n" +
+	"\x13release_withdrawals\x18\x1c \x01(\v2%.tombola.v1.ReleaseWithdrawalsRequestH\x00R\x12releaseWithdrawalsB\b\n" +
 	"\x06change\"b\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x16\n" +
 	"\x06tenant\x18\x04 \x01(\bR\x06tenant\"\t\n" +
-	"\aRestore\"\b\n" +
-	"\x06Resume\"S\n" +
+	"\aRestore\"S\n" +
 	"\x04Join\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.tombola.v1.JoinWorkerRequestR\arequest\x12\x12\n" +
 	"\x04salt\x18\x02 \x01(\x04R\x04salt\"n\n" +
@@ -2019,129 +1964,127 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
 	(*Caller)(nil),                       // 1: tombola.money.v1.Caller
 	(*Restore)(nil),                      // 2: tombola.money.v1.Restore
-	(*Resume)(nil),                       // 3: tombola.money.v1.Resume
-	(*Join)(nil),                         // 4: tombola.money.v1.Join
-	(*Claim)(nil),                        // 5: tombola.money.v1.Claim
-	(*Lodging)(nil),                      // 6: tombola.money.v1.Lodging
-	(*Snapshot)(nil),                     // 7: tombola.money.v1.Snapshot
-	(*Lineage)(nil),                      // 8: tombola.money.v1.Lineage
-	(*Convict)(nil),                      // 9: tombola.money.v1.Convict
-	(*Record)(nil),                       // 10: tombola.money.v1.Record
-	(*OperatorState)(nil),                // 11: tombola.money.v1.OperatorState
-	(*Runs)(nil),                         // 12: tombola.money.v1.Runs
-	(*DueBooks)(nil),                     // 13: tombola.money.v1.DueBooks
-	(*Unlock)(nil),                       // 14: tombola.money.v1.Unlock
-	(*Requests)(nil),                     // 15: tombola.money.v1.Requests
-	(*Lineage_Life)(nil),                 // 16: tombola.money.v1.Lineage.Life
-	(*Convict_Refund)(nil),               // 17: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 18: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                     // 19: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 20: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 21: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 22: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 23: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 24: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 25: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 26: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 27: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 28: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 29: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 30: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 31: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 32: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 33: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 34: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 35: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 36: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 37: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 38: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 39: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 40: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 41: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.JoinWorkerRequest)(nil),         // 42: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 43: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 44: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 45: tombola.v1.Stub
-	(v1.Worker_Standing)(0),              // 46: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 47: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 48: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 49: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 50: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 51: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 52: tombola.v1.Day
-	(*v1.Book)(nil),                      // 53: tombola.v1.Book
+	(*Join)(nil),                         // 3: tombola.money.v1.Join
+	(*Claim)(nil),                        // 4: tombola.money.v1.Claim
+	(*Lodging)(nil),                      // 5: tombola.money.v1.Lodging
+	(*Snapshot)(nil),                     // 6: tombola.money.v1.Snapshot
+	(*Lineage)(nil),                      // 7: tombola.money.v1.Lineage
+	(*Convict)(nil),                      // 8: tombola.money.v1.Convict
+	(*Record)(nil),                       // 9: tombola.money.v1.Record
+	(*OperatorState)(nil),                // 10: tombola.money.v1.OperatorState
+	(*Runs)(nil),                         // 11: tombola.money.v1.Runs
+	(*DueBooks)(nil),                     // 12: tombola.money.v1.DueBooks
+	(*Unlock)(nil),                       // 13: tombola.money.v1.Unlock
+	(*Requests)(nil),                     // 14: tombola.money.v1.Requests
+	(*Lineage_Life)(nil),                 // 15: tombola.money.v1.Lineage.Life
+	(*Convict_Refund)(nil),               // 16: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 17: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                     // 18: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 19: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 20: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 21: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 22: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 23: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 24: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 25: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 26: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 27: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 28: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 29: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 30: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 31: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 32: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 33: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 34: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 35: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 36: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 37: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 38: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 39: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 40: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.JoinWorkerRequest)(nil),         // 41: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 42: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 43: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 44: tombola.v1.Stub
+	(v1.Worker_Standing)(0),              // 45: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 46: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 47: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 48: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 49: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 50: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 51: tombola.v1.Day
+	(*v1.Book)(nil),                      // 52: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	19, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	20, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	21, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	22, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	23, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	24, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	25, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	26, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	27, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	28, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	29, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	4,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	30, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
-	5,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	31, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	32, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	33, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	34, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
-	6,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	35, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	36, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	37, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	38, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	39, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	18, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	19, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	20, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	21, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	22, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	23, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	24, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	25, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	26, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	27, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	28, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	3,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
+	29, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	4,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
+	30, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	31, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	32, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	33, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	5,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
+	34, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	35, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	36, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	37, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	38, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	2,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	3,  // 26: tombola.money.v1.Command.resume:type_name -> tombola.money.v1.Resume
-	40, // 27: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	41, // 28: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	42, // 29: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	43, // 30: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	44, // 31: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	19, // 32: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	10, // 33: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	11, // 34: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	12, // 35: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	13, // 36: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	14, // 37: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	31, // 38: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	15, // 39: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	20, // 40: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	45, // 41: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	9,  // 42: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	15, // 43: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	8,  // 44: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	16, // 45: tombola.money.v1.Lineage.present:type_name -> tombola.money.v1.Lineage.Life
-	16, // 46: tombola.money.v1.Lineage.earlier:type_name -> tombola.money.v1.Lineage.Life
-	17, // 47: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	46, // 48: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	47, // 49: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	25, // 50: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	48, // 51: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	49, // 52: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	50, // 53: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	35, // 54: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	51, // 55: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	52, // 56: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	18, // 57: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	53, // 58: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	32, // 59: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	60, // [60:60] is the sub-list for method output_type
-	60, // [60:60] is the sub-list for method input_type
-	60, // [60:60] is the sub-list for extension type_name
-	60, // [60:60] is the sub-list for extension extendee
-	0,  // [0:60] is the sub-list for field type_name
+	39, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	40, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	41, // 28: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	42, // 29: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	43, // 30: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	18, // 31: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	9,  // 32: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	10, // 33: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	11, // 34: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	12, // 35: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	13, // 36: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	30, // 37: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	14, // 38: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	19, // 39: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	44, // 40: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	8,  // 41: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	14, // 42: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	7,  // 43: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	15, // 44: tombola.money.v1.Lineage.present:type_name -> tombola.money.v1.Lineage.Life
+	15, // 45: tombola.money.v1.Lineage.earlier:type_name -> tombola.money.v1.Lineage.Life
+	16, // 46: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	45, // 47: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	46, // 48: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	24, // 49: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	47, // 50: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	48, // 51: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	49, // 52: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	34, // 53: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	50, // 54: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	51, // 55: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	17, // 56: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	52, // 57: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	31, // 58: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	59, // [59:59] is the sub-list for method output_type
+	59, // [59:59] is the sub-list for method input_type
+	59, // [59:59] is the sub-list for extension type_name
+	59, // [59:59] is the sub-list for extension extendee
+	0,  // [0:59] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2175,11 +2118,10 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_Overturn)(nil),
 		(*Command_UpdateAccount)(nil),
 		(*Command_Restore)(nil),
-		(*Command_Resume)(nil),
 		(*Command_Redo)(nil),
 		(*Command_ReleaseWithdrawals)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[10].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[9].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),
 		(*Record_Worker)(nil),
@@ -2187,7 +2129,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Record_Engine)(nil),
 		(*Record_Revoked)(nil),
 	}
-	file_tombola_money_v1_money_proto_msgTypes[14].OneofWrappers = []any{
+	file_tombola_money_v1_money_proto_msgTypes[13].OneofWrappers = []any{
 		(*Unlock_Account)(nil),
 		(*Unlock_Operator)(nil),
 		(*Unlock_Worker)(nil),
@@ -2198,7 +2140,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   19,
+			NumMessages:   18,
 			NumExtensions: 0,
 			NumServices:   0,
 		},

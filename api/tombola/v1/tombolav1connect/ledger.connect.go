@@ -121,6 +121,11 @@ const (
 	LedgerServiceRemoveMemberProcedure = "/tombola.v1.LedgerService/RemoveMember"
 	// LedgerServiceBackupProcedure is the fully-qualified name of the LedgerService's Backup RPC.
 	LedgerServiceBackupProcedure = "/tombola.v1.LedgerService/Backup"
+	// LedgerServiceRedoProcedure is the fully-qualified name of the LedgerService's Redo RPC.
+	LedgerServiceRedoProcedure = "/tombola.v1.LedgerService/Redo"
+	// LedgerServiceReleaseWithdrawalsProcedure is the fully-qualified name of the LedgerService's
+	// ReleaseWithdrawals RPC.
+	LedgerServiceReleaseWithdrawalsProcedure = "/tombola.v1.LedgerService/ReleaseWithdrawals"
 )
 
 // LedgerServiceClient is a client for the tombola.v1.LedgerService service.
@@ -200,6 +205,10 @@ type LedgerServiceClient interface {
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.Members, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
+	// Admin, after a restore. Makes a change again that a node's change log has and the backup lacked.
+	Redo(context.Context, *v1.RedoRequest) (*v1.RedoResponse, error)
+	// Admin, after a restore. Until then withdrawals are refused, and those that were waiting do not unlock.
+	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
 }
 
 // NewLedgerServiceClient constructs a client for the tombola.v1.LedgerService service. By default,
@@ -417,45 +426,59 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Backup")),
 			connect.WithClientOptions(opts...),
 		),
+		redo: connect.NewClient[v1.RedoRequest, v1.RedoResponse](
+			httpClient,
+			baseURL+LedgerServiceRedoProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("Redo")),
+			connect.WithClientOptions(opts...),
+		),
+		releaseWithdrawals: connect.NewClient[v1.ReleaseWithdrawalsRequest, v1.ReleaseWithdrawalsResponse](
+			httpClient,
+			baseURL+LedgerServiceReleaseWithdrawalsProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("ReleaseWithdrawals")),
+			connect.WithClientOptions(opts...),
+		),
 	}
 }
 
 // ledgerServiceClient implements LedgerServiceClient.
 type ledgerServiceClient struct {
-	createAccount    *connect.Client[v1.CreateAccountRequest, v1.Account]
-	fundAccount      *connect.Client[v1.FundAccountRequest, v1.Account]
-	setRateCap       *connect.Client[v1.SetRateCapRequest, v1.Account]
-	getAccount       *connect.Client[v1.GetAccountRequest, v1.Account]
-	withdrawFunds    *connect.Client[v1.WithdrawFundsRequest, v1.Account]
-	updateAccount    *connect.Client[v1.UpdateAccountRequest, v1.Account]
-	listAccounts     *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
-	createChannel    *connect.Client[v1.CreateChannelRequest, v1.Channel]
-	updateChannel    *connect.Client[v1.UpdateChannelRequest, v1.Channel]
-	listChannels     *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
-	createOperator   *connect.Client[v1.CreateOperatorRequest, v1.Operator]
-	fundOperator     *connect.Client[v1.FundOperatorRequest, v1.Operator]
-	getOperator      *connect.Client[v1.GetOperatorRequest, v1.GetOperatorResponse]
-	withdrawEarnings *connect.Client[v1.WithdrawEarningsRequest, v1.Operator]
-	joinWorker       *connect.Client[v1.JoinWorkerRequest, v1.Worker]
-	retireWorker     *connect.Client[v1.RetireWorkerRequest, v1.Worker]
-	poll             *connect.Client[v1.PollRequest, v1.PollResponse]
-	redeem           *connect.Client[v1.RedeemRequest, v1.Payment]
-	convict          *connect.Client[v1.ConvictRequest, v1.Conviction]
-	overturn         *connect.Client[v1.OverturnRequest, v1.Conviction]
-	startRun         *connect.Client[v1.StartRunRequest, v1.StartRunResponse]
-	sync             *connect.Client[v1.SyncRequest, v1.SyncResponse]
-	buyBooks         *connect.Client[v1.BuyBooksRequest, v1.BuyBooksResponse]
-	lodge            *connect.Client[v1.LodgeRequest, v1.LodgeResponse]
-	report           *connect.Client[v1.ReportRequest, v1.ReportResponse]
-	inspect          *connect.Client[v1.InspectRequest, v1.InspectResponse]
-	approveEngine    *connect.Client[v1.ApproveEngineRequest, v1.Engine]
-	retireEngine     *connect.Client[v1.RetireEngineRequest, v1.Engine]
-	revoke           *connect.Client[v1.Holder, v1.Holder]
-	getNode          *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
-	listMembers      *connect.Client[v1.ListMembersRequest, v1.Members]
-	addMember        *connect.Client[v1.Member, v1.Members]
-	removeMember     *connect.Client[v1.RemoveMemberRequest, v1.Members]
-	backup           *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	createAccount      *connect.Client[v1.CreateAccountRequest, v1.Account]
+	fundAccount        *connect.Client[v1.FundAccountRequest, v1.Account]
+	setRateCap         *connect.Client[v1.SetRateCapRequest, v1.Account]
+	getAccount         *connect.Client[v1.GetAccountRequest, v1.Account]
+	withdrawFunds      *connect.Client[v1.WithdrawFundsRequest, v1.Account]
+	updateAccount      *connect.Client[v1.UpdateAccountRequest, v1.Account]
+	listAccounts       *connect.Client[v1.ListAccountsRequest, v1.ListAccountsResponse]
+	createChannel      *connect.Client[v1.CreateChannelRequest, v1.Channel]
+	updateChannel      *connect.Client[v1.UpdateChannelRequest, v1.Channel]
+	listChannels       *connect.Client[v1.ListChannelsRequest, v1.ListChannelsResponse]
+	createOperator     *connect.Client[v1.CreateOperatorRequest, v1.Operator]
+	fundOperator       *connect.Client[v1.FundOperatorRequest, v1.Operator]
+	getOperator        *connect.Client[v1.GetOperatorRequest, v1.GetOperatorResponse]
+	withdrawEarnings   *connect.Client[v1.WithdrawEarningsRequest, v1.Operator]
+	joinWorker         *connect.Client[v1.JoinWorkerRequest, v1.Worker]
+	retireWorker       *connect.Client[v1.RetireWorkerRequest, v1.Worker]
+	poll               *connect.Client[v1.PollRequest, v1.PollResponse]
+	redeem             *connect.Client[v1.RedeemRequest, v1.Payment]
+	convict            *connect.Client[v1.ConvictRequest, v1.Conviction]
+	overturn           *connect.Client[v1.OverturnRequest, v1.Conviction]
+	startRun           *connect.Client[v1.StartRunRequest, v1.StartRunResponse]
+	sync               *connect.Client[v1.SyncRequest, v1.SyncResponse]
+	buyBooks           *connect.Client[v1.BuyBooksRequest, v1.BuyBooksResponse]
+	lodge              *connect.Client[v1.LodgeRequest, v1.LodgeResponse]
+	report             *connect.Client[v1.ReportRequest, v1.ReportResponse]
+	inspect            *connect.Client[v1.InspectRequest, v1.InspectResponse]
+	approveEngine      *connect.Client[v1.ApproveEngineRequest, v1.Engine]
+	retireEngine       *connect.Client[v1.RetireEngineRequest, v1.Engine]
+	revoke             *connect.Client[v1.Holder, v1.Holder]
+	getNode            *connect.Client[v1.GetNodeRequest, v1.GetNodeResponse]
+	listMembers        *connect.Client[v1.ListMembersRequest, v1.Members]
+	addMember          *connect.Client[v1.Member, v1.Members]
+	removeMember       *connect.Client[v1.RemoveMemberRequest, v1.Members]
+	backup             *connect.Client[v1.BackupRequest, v1.BackupResponse]
+	redo               *connect.Client[v1.RedoRequest, v1.RedoResponse]
+	releaseWithdrawals *connect.Client[v1.ReleaseWithdrawalsRequest, v1.ReleaseWithdrawalsResponse]
 }
 
 // CreateAccount calls tombola.v1.LedgerService.CreateAccount.
@@ -764,6 +787,24 @@ func (c *ledgerServiceClient) Backup(ctx context.Context, req *v1.BackupRequest)
 	return nil, err
 }
 
+// Redo calls tombola.v1.LedgerService.Redo.
+func (c *ledgerServiceClient) Redo(ctx context.Context, req *v1.RedoRequest) (*v1.RedoResponse, error) {
+	response, err := c.redo.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// ReleaseWithdrawals calls tombola.v1.LedgerService.ReleaseWithdrawals.
+func (c *ledgerServiceClient) ReleaseWithdrawals(ctx context.Context, req *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error) {
+	response, err := c.releaseWithdrawals.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // LedgerServiceHandler is an implementation of the tombola.v1.LedgerService service.
 type LedgerServiceHandler interface {
 	// Admin.
@@ -841,6 +882,10 @@ type LedgerServiceHandler interface {
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.Members, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
+	// Admin, after a restore. Makes a change again that a node's change log has and the backup lacked.
+	Redo(context.Context, *v1.RedoRequest) (*v1.RedoResponse, error)
+	// Admin, after a restore. Until then withdrawals are refused, and those that were waiting do not unlock.
+	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
 }
 
 // NewLedgerServiceHandler builds an HTTP handler from the service implementation. It returns the
@@ -1054,6 +1099,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Backup")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceRedoHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceRedoProcedure,
+		svc.Redo,
+		connect.WithSchema(ledgerServiceMethods.ByName("Redo")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceReleaseWithdrawalsHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceReleaseWithdrawalsProcedure,
+		svc.ReleaseWithdrawals,
+		connect.WithSchema(ledgerServiceMethods.ByName("ReleaseWithdrawals")),
+		connect.WithHandlerOptions(opts...),
+	)
 	return "/tombola.v1.LedgerService/", http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		switch r.URL.Path {
 		case LedgerServiceCreateAccountProcedure:
@@ -1124,6 +1181,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceRemoveMemberHandler.ServeHTTP(w, r)
 		case LedgerServiceBackupProcedure:
 			ledgerServiceBackupHandler.ServeHTTP(w, r)
+		case LedgerServiceRedoProcedure:
+			ledgerServiceRedoHandler.ServeHTTP(w, r)
+		case LedgerServiceReleaseWithdrawalsProcedure:
+			ledgerServiceReleaseWithdrawalsHandler.ServeHTTP(w, r)
 		default:
 			http.NotFound(w, r)
 		}
@@ -1267,4 +1328,12 @@ func (UnimplementedLedgerServiceHandler) RemoveMember(context.Context, *v1.Remov
 
 func (UnimplementedLedgerServiceHandler) Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Backup is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) Redo(context.Context, *v1.RedoRequest) (*v1.RedoResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Redo is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.ReleaseWithdrawals is not implemented"))
 }

@@ -1,0 +1,102 @@
+package ledger_test
+
+import (
+	"bytes"
+	"os"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/encoding/prototext"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/cli"
+	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// restore moves the nodes' folders to their names with a suffix, and starts them from a backup.
+func (n *network) restore(backup []byte, suffix string) {
+	for _, m := range n.members {
+		n.stops[m.Name]()
+	}
+	for _, m := range n.members {
+		require.NoError(n, os.Rename(n.path(m.Name), n.path(m.Name+suffix)))
+		require.NoError(n, ledger.Restore(n.path(m.Name), m.Name, n.members, backup))
+	}
+	n.start(n.members...)
+}
+
+// run runs a command of `tombola ledger` as the admin.
+func (n *network) run(status int, args ...string) string {
+	require.NoError(n, n.admin.Save(n.path("admin.key")))
+	var out bytes.Buffer
+	args = append(append([]string{"ledger"}, args...), "--network", n.path("network.json"), "--key", n.path("admin.key"))
+	require.Equal(n, status, cli.Main(n.ctx, "", args, &out, &out), &out)
+	return out.String()
+}
+
+func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
+	t.Parallel()
+	n := layOutWith(t, func(rules *pb.Rules) { rules.BookRounds, rules.UnlockRounds = 9, 10 })
+	n.start(n.members...)
+	n.populate()
+	ctx := n.ctx
+	inspect := func() *pb.InspectResponse { return must(n.admin.Inspect(ctx, &pb.InspectRequest{Channels: true})) }
+	// books is all that the changes below touch.
+	books := func() string {
+		all := inspect()
+		return prototext.Format(&pb.InspectResponse{Accounts: all.Accounts, Operators: all.Operators, Channels: all.Channels, Revoked: all.Revoked, Funded: all.Funded})
+	}
+	withdraw := func(id string, amount uint64) (*pb.Account, error) {
+		return n.owner.WithdrawFunds(ctx, &pb.WithdrawFundsRequest{RequestId: id, Account: "acme", Deposit: amount})
+	}
+	must(n.owner.CreateChannel(ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
+	must(withdraw("before", 1000))
+	backup := must(n.admin.Backup(ctx, &pb.BackupRequest{})).Backup
+
+	must(withdraw("after", 999_000))
+	must(n.operator.WithdrawEarnings(ctx, &pb.WithdrawEarningsRequest{Operator: "op", Amount: 500}))
+	must(n.admin.CreateAccount(ctx, &pb.CreateAccountRequest{Name: "late", Owner: bytesOf(n.owner.Key())}))
+	must(n.admin.FundAccount(ctx, &pb.FundAccountRequest{Account: "late", Deposit: 7}))
+	must(n.admin.UpdateAccount(ctx, &pb.UpdateAccountRequest{Account: "late", Suspended: new(true)}))
+	must(n.owner.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: "news", StreamKeyHash: bytesOf(proof.Sum(nil))}))
+	must(n.admin.Revoke(ctx, &pb.Holder{Role: "referee", Name: "referee"}))
+	n.until(func() bool { return inspect().Operators[0].Withdrawn == 500 })
+	want := books()
+	// A node that starts applies its log again.
+	for _, m := range n.members {
+		n.stops[m.Name]()
+	}
+	n.start(n.members...)
+
+	lives := map[int64]bool{inspect().RestoredUnixMs: true}
+	for _, suffix := range []string{".lost", ".lost-again"} {
+		n.restore(backup, suffix)
+		restored := inspect()
+		require.True(t, restored.WithdrawalsHeld)
+		require.NotContains(t, lives, restored.RestoredUnixMs)
+		lives[restored.RestoredUnixMs] = true
+		require.Equal(t, restored.RestoredUnixMs, must(n.gateway.Sync(ctx, &pb.SyncRequest{})).RestoredUnixMs)
+		require.Equal(t, connect.CodeFailedPrecondition, code(withdraw("again", 999_000)))
+		n.until(func() bool { return n.round() > restored.Round+10 })
+		require.Equal(t, restored.Accounts[0].Unlocking, n.account().Unlocking, "what was waiting does not unlock")
+
+		log := must(os.ReadFile(n.path("ledger-0.lost/changes.jsonl")))
+		lines := bytes.SplitAfter(log, []byte("\n"))
+		require.Len(t, lines, 16, "each change once: %s", log)
+		require.NoError(t, os.WriteFile(n.path("torn"), append(lines[13][:20:20], append([]byte("\n"), lines[14]...)...), 0o600))
+		require.Contains(t, n.run(1, "redo", n.path("torn")), "the files lack changes")
+		require.Contains(t, n.run(0, "redo", n.path("torn"), "--skip-missing"), "Problems: 2.", "the gap, and a payout without its withdrawal")
+		for range 2 {
+			require.Contains(t, n.run(0, "redo", n.path("ledger-0.lost/changes.jsonl"), n.path("ledger-1.lost/changes.jsonl")), "Problems: 0.")
+			require.Equal(t, want, books())
+		}
+		n.run(0, "release")
+		require.ErrorContains(t, second(withdraw("again", 999_000)), "has a deposit of 0")
+		must(n.operator.WithdrawEarnings(ctx, &pb.WithdrawEarningsRequest{Operator: "op", Amount: 1}))
+		n.until(func() bool { return inspect().Operators[0].Withdrawn == 501 })
+	}
+}
+
+func second[T any](_ T, err error) error { return err }
