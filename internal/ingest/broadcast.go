@@ -3,7 +3,6 @@ package ingest
 import (
 	"cmp"
 	"context"
-	"crypto/rand"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -65,16 +64,21 @@ type Broadcast struct {
 	// last is the newest of the launched flights. growing is the same, until its stream ends, and has written bytes.
 	last, growing     *Flight
 	launched, written int
-	// lastTime is the newest header's Time, and lastBytes the size of the last segment that ended.
-	lastTime  uint64
+	// lastBytes is the size of the last segment that ended.
 	lastBytes int
+	clock     captureClock
+	stall     stallWatch
+	// onAir says that the broadcast has started, and rivalled that another was on air when its encoder came.
+	onAir, rivalled bool
+	// startRefused, if set, is why it never will.
+	startRefused error
 	// A whole segment leaves when the last is done, or when it would be due in real time.
 	due time.Time
 	// realTime says that the segment which ended at lastCut took about its own duration to arrive.
 	realTime bool
 	lastCut  time.Time
-	// uploaded is when the last byte came of the upload that is being cut, if any.
-	uploaded time.Time
+	// uploaded is when the last byte came of the upload that is being cut, if any, and uploadedBefore of the one before.
+	uploaded, uploadedBefore time.Time
 	// upload is the newest that has been added, if any, and beganIn the one in which the segment in the making began.
 	upload, beganIn segment.Upload
 	// onFlight, if set, is told of each segment as it ends.
@@ -94,12 +98,13 @@ type Broadcast struct {
 	refused bool
 }
 
-// Begin authorizes an encoder and starts its broadcast, in place of any other on the channel.
+// Begin authorizes an encoder. Its broadcast takes the place of any other on the channel with its first segment.
 func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 	channel, err := s.Pipeline.Authorize(ctx, r)
 	if err != nil {
 		return nil, err
 	}
+	r.Channel = channel
 	b := &Broadcast{
 		server: s, request: r, channel: channel,
 		log:  slog.With("channel", channel, "protocol", r.Protocol, "remote", r.Remote),
@@ -109,12 +114,15 @@ func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 	if err := b.held.Resize(broadcastBytes); err != nil {
 		return nil, err
 	}
-	if b.current, err = b.start(ctx); err != nil {
-		b.held.Release()
-		return nil, err
-	}
-	b.request.Admitted, b.request.Upload = false, segment.Upload{} // A restart is judged afresh.
 	b.ctx, b.stop = context.WithCancelCause(ctx)
+	// An upload has been read already, and the playlist must say first whether it is a retry.
+	if r.Protocol == ProtocolHTTP {
+		if err := b.goOnAir(); err != nil {
+			b.stop(err)
+			b.held.Release()
+			return nil, err
+		}
+	}
 	b.idle = time.AfterFunc(IdleTimeout, func() {
 		// Nobody reconnects a pipe, and nothing is gained by closing one.
 		if r.Protocol != ProtocolPipe {
@@ -122,31 +130,8 @@ func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 		}
 	})
 	b.cutter, b.lastCut = b.newCutter(), time.Now()
-	b.log.Info("broadcast started", "position", b.current.Next)
-	broadcasts.WithLabelValues(r.Protocol).Inc()
-
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if stale := s.onAir[channel]; stale == nil {
-		s.onAir[channel] = b
-	} else if stale.number() < b.number() {
-		stale.stop(playlist.ErrFenced)
-		s.onAir[channel] = b
-	}
+	b.rivalled = !b.onAir && b.hasRival()
 	return b, nil
-}
-
-func (b *Broadcast) start(ctx context.Context) (started playlist.Broadcast, err error) {
-	if err := b.server.Limits.AllowStart(b.channel, time.Now()); err != nil {
-		return started, err
-	}
-	start := Start{Request: b.request, Channel: b.channel, Delegated: true}
-	rand.Read(start.Nonce[:])
-	err = Persist(ctx, func(ctx context.Context) (err error) {
-		started, err = b.server.Pipeline.Start(ctx, start)
-		return err
-	})
-	return started, err
 }
 
 func (b *Broadcast) number() uint64 {
@@ -210,7 +195,11 @@ func Malformed(err error) error {
 // Only an encoder that finished closes the playlist. Any other may be back.
 func (b *Broadcast) Finish() error {
 	cause := context.Cause(b.ctx)
-	b.Feed(b.cutter.Flush)
+	var unflushed error
+	// A stream that is refused must not take the channel over with the little that came before.
+	if b.onAir || !errors.Is(cause, ErrMalformed) && !OutOfMemory(cause) {
+		b.Feed(func() error { unflushed = Malformed(b.cutter.Flush()); return unflushed })
+	}
 	undecodable := Malformed(b.cutter.Undecodable())
 	b.abandon(errAbandoned)
 	b.cutter = b.newCutter() // This drops the frames of the last.
@@ -224,13 +213,21 @@ func (b *Broadcast) Finish() error {
 		delete(s.onAir, b.channel)
 	}
 	s.mu.Unlock()
-	broadcasts.WithLabelValues(b.request.Protocol).Dec()
 
-	if errors.Is(cause, ErrFinished) {
+	switch finished := errors.Is(cause, ErrFinished); {
+	case !b.onAir && finished:
+		cause = cmp.Or(b.startRefused, unflushed, undecodable)
+	case finished:
 		cause = Persist(context.WithoutCancel(b.ctx), func(ctx context.Context) error {
 			return s.Pipeline.End(ctx, b.channel, b.current.Number, b.current.Next)
 		})
 		cause = cmp.Or(cause, undecodable)
+	}
+	if b.onAir {
+		broadcasts.WithLabelValues(b.request.Protocol).Dec()
+	} else if cause != nil {
+		s.TurnAway(b.request, cause)
+		return cause
 	}
 	if cause == nil {
 		b.log.Info("broadcast ended")

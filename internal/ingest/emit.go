@@ -44,6 +44,9 @@ func (b *Broadcast) Advance(pictureBegun bool) error {
 // mayLeaveEarly reports whether a segment may take a position before it is whole.
 func (b *Broadcast) mayLeaveEarly() bool {
 	waited := time.Since(b.lastCut)
+	if b.rivalled && !b.onAir {
+		return false
+	}
 	if b.last == nil || closed(b.last.Done) {
 		return b.realTime || waited >= slowedAfter
 	}
@@ -55,6 +58,8 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	switch cause := context.Cause(b.ctx); {
 	case errors.Is(cause, playlist.ErrFenced), errors.Is(cause, ErrUnauthorized):
 		err = cause
+	case b.startRefused != nil:
+		err = b.startRefused
 	case c.Header != nil:
 		b.abandon(errAbandoned)
 		err = b.launch(c)
@@ -75,6 +80,12 @@ func (b *Broadcast) launch(c segmenter.Chunk) error {
 	arrived := time.Now()
 	b.idle.Stop()
 	defer b.expectMore()
+	if !b.onAir {
+		if b.startRefused = b.goOnAir(); b.startRefused != nil {
+			b.stop(b.startRefused)
+			return b.startRefused
+		}
+	}
 	_ = b.pace.WaitN(b.ctx, int(max(c.Header.NominalMs, minCostMs))) // A stopped broadcast has little left.
 	if c.Last && b.last != nil {
 		select {
@@ -88,8 +99,9 @@ func (b *Broadcast) launch(c segmenter.Chunk) error {
 	b.launched++
 	ctx, timeOut := context.WithCancelCause(context.WithoutCancel(b.ctx))
 	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header}
-	b.lastTime = max(b.lastTime+1, uint64(arrived.UnixMilli())-uint64(c.Ms))
-	f.header.Channel, f.header.Time = b.channel, b.lastTime
+	date, setBack := b.clock.date(arrived.UnixMilli()-int64(c.Ms), !c.Header.Discontinuity)
+	// A playlist's dates can go back only at a discontinuity.
+	f.header.Channel, f.header.Time, f.header.Discontinuity = b.channel, date, f.header.Discontinuity || setBack
 	if c.Last {
 		f.memory = b.held.Split(len(c.Data))
 		b.place(f)
@@ -162,7 +174,10 @@ func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
 // trailer starts a segment's 6 s.
 func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
 	now, ingested := time.Now(), b.ingested()
-	b.realTime, b.lastCut = now.Sub(b.lastCut) >= time.Duration(c.Ms)*time.Millisecond*3/4, now
+	if b.realTime, b.lastCut = inRealTime(now.Sub(b.lastCut), time.Duration(c.Ms)*time.Millisecond), now; b.realTime {
+		b.due = ingested // Any lead that it had was a backlog.
+	}
+	b.clock.end(c.Ms)
 	b.due = ingested.Add(max(0, b.due.Sub(ingested)) + time.Duration(max(c.Ms, minCostMs))*time.Millisecond)
 
 	b.mu.Lock()
@@ -174,6 +189,9 @@ func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
 	end.Source, b.beganIn = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}, b.upload
 	return end
 }
+
+// inRealTime reports whether media of some length took about that long to come.
+func inRealTime(took, length time.Duration) bool { return took >= length*3/4 }
 
 // ingested returns when a segment's 6 s begin. An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.
 func (b *Broadcast) ingested() time.Time {

@@ -41,3 +41,12 @@ func TestAnUploadWithNoRoomIsRedirectedBeforeItsBodyIsRead(t *testing.T) {
 		assert.Equal(t, "overloaded", w.Header().Get(push.HeaderRefusal))
 	}
 }
+
+func TestAnUploadByTLSIsNeverRedirectedToPlainHTTP(t *testing.T) {
+	path := "/live/" + key + "/7.ts"
+	for url, location := range map[string]string{"http://roomy.test": "", "https://roomy.test": "https://roomy.test" + path} {
+		u := &uploads{server: upload.New(ingest.NewServer(&referrer{url: url}))}
+		assert.Equal(t, location, u.request(http.MethodPut, "https://full.test"+path, nil).Header().Get("Location"))
+		assert.Equal(t, location, u.request(http.MethodPut, path, nil, "X-Forwarded-Proto", "https").Header().Get("Location"))
+	}
+}

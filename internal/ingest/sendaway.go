@@ -22,8 +22,8 @@ func (s *Server) SendAway(cause func(channel string) error) {
 
 // A Successor is a gateway that can go on with a channel of one that is stopping.
 type Successor struct {
-	// URL is its base URL, or "" if there is none. RTMP is its host:port for that, if it has one.
-	URL, RTMP string
+	// URL is its base URL, or "" if there is none. RTMP and RTMPS are its host:port for those, if it has them.
+	URL, RTMP, RTMPS string
 	// OwnHost is the name of the gateway that is stopping.
 	OwnHost string
 }

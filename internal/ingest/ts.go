@@ -1,6 +1,7 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -81,22 +82,25 @@ func (b *Broadcast) ReadTS(head []byte, pieces <-chan []byte, end *error) error 
 		return Malformed(err)
 	}
 	for {
-		select {
-		case <-b.ctx.Done():
+		var piece []byte
+		more := true
+		b.Await(func() {
+			select {
+			case <-b.ctx.Done():
+			case piece, more = <-pieces:
+			}
+		})
+		switch {
+		case !more:
+			return cmp.Or(Malformed(reader.Flush()), *end)
+		case piece == nil && b.ctx.Err() != nil:
 			return nil
-		case piece, more := <-pieces:
-			if !more {
-				if err := reader.Flush(); err != nil {
-					return Malformed(err)
-				}
-				return *end
-			}
-			if _, err := reader.Write(piece); err != nil {
-				return Malformed(err)
-			}
-			if err := b.Advance(reader.PictureBegun()); err != nil {
-				return Malformed(err)
-			}
+		}
+		if _, err := reader.Write(piece); err != nil {
+			return Malformed(err)
+		}
+		if err := b.Advance(reader.PictureBegun()); err != nil {
+			return Malformed(err)
 		}
 	}
 }

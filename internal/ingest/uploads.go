@@ -28,7 +28,10 @@ func (b *Broadcast) AddUploadSoFar(u *segmenter.Upload, name segment.Upload, fro
 // AddUpload adds the frames, from an index on, of an upload whose last byte came at that time.
 func (b *Broadcast) AddUpload(u *segmenter.Upload, name segment.Upload, from int, whole bool, uploaded time.Time) (remainderMs int, err error) {
 	b.enter(name)
-	b.uploaded = uploaded
+	if inRealTime(uploaded.Sub(b.uploadedBefore), u.Span()) && b.due.After(uploaded) {
+		b.due = uploaded // Any lead that it had was a backlog.
+	}
+	b.uploaded, b.uploadedBefore = uploaded, uploaded
 	cut := false
 	b.Feed(func() error { err := b.cutter.AddUpload(u, from, whole); cut = err == nil; return Malformed(err) })
 	if b.uploaded, b.onFlight = (time.Time{}), nil; !cut {
@@ -46,13 +49,7 @@ func (b *Broadcast) enter(name segment.Upload) {
 
 // Replaced returns the channel's playlist if a later broadcast has it. It returns nil if none has, or if that is not known within the time.
 func (b *Broadcast) Replaced(within time.Duration) *playlist.View {
-	reader, ok := b.server.Pipeline.(Reader)
-	if !ok {
-		return nil
-	}
-	ctx, cancel := context.WithTimeout(b.ctx, within)
-	defer cancel()
-	if view, err := reader.ReadPlaylist(ctx, b.channel); err == nil && view.Broadcast > b.number() {
+	if view := b.readPlaylist(within); view != nil && view.Broadcast > b.number() {
 		return view
 	}
 	return nil
@@ -68,7 +65,7 @@ func (b *Broadcast) EndSegment() {
 	}
 }
 
-// InterruptSegment is EndSegment in the middle of an upload, whose rest may yet come.
+// InterruptSegment is EndSegment for a stream that has stalled or broken off, and whose rest may yet come.
 func (b *Broadcast) InterruptSegment() {
 	if b.InSegment() {
 		b.Feed(func() error { return Malformed(b.cutter.Interrupt()) })

@@ -50,6 +50,8 @@ type Conn struct {
 	// request is a reconnect request, which any goroutine may leave here. leaving says that it was sent.
 	request atomic.Pointer[amf0.Object]
 	leaving bool
+	// await, if set, runs each read of the connection.
+	await func(read func())
 }
 
 // A meter counts what a peer sends, and stops it at a limit.

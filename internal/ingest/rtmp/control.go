@@ -37,13 +37,17 @@ func (c *Conn) control(msg *rawmessage.Message) error {
 // An acknowledger reads the connection. Before it waits, it sends any acknowledgement that the peer may be waiting for.
 type acknowledger struct{ *Conn }
 
-func (a acknowledger) Read(p []byte) (int, error) {
+func (a acknowledger) Read(p []byte) (n int, err error) {
 	if count := a.source.count; a.window > 0 && count-a.acknowledged >= a.window {
 		a.acknowledged = count
 		// An encoder that has gone may still have frames in our buffers.
 		_ = a.writer.Write(&message.Acknowledge{Value: uint32(count)})
 	}
-	return a.source.Read(p)
+	if a.await == nil {
+		return a.source.Read(p)
+	}
+	a.await(func() { n, err = a.source.Read(p) })
+	return n, err
 }
 
 type command struct {

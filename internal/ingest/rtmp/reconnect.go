@@ -23,6 +23,8 @@ const (
 type caller struct {
 	app, tcURL string
 	reconnects bool
+	// secure says that it came by TLS to this gateway itself.
+	secure bool
 }
 
 // whileWelcome returns the context of an encoder's broadcast. When ctx ends, an encoder that can reconnect
@@ -51,10 +53,14 @@ func (c caller) reconnectRequest(next ingest.Successor) amf0.Object {
 		return nil
 	case err != nil || !strings.EqualFold(to.Hostname(), next.OwnHost):
 		return request
-	case next.RTMP == "":
+	case c.secure || to.Scheme == "rtmps": // Its key must not travel in the clear.
+		to.Scheme, to.Host = "rtmps", next.RTMPS
+	default:
+		to.Scheme, to.Host = "rtmp", next.RTMP
+	}
+	if to.Host == "" {
 		return nil
 	}
-	to.Scheme, to.Host = "rtmp", next.RTMP
 	return append(request, amf0.ObjectEntry{Key: "tcUrl", Value: to.String()})
 }
 

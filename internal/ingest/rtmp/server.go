@@ -2,6 +2,7 @@ package rtmp
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"log/slog"
@@ -60,6 +61,9 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	if release(); err != nil {
 		slog.Debug("no RTMP broadcast", "remote", conn.RemoteAddr(), "error", err)
 		return
+	}
+	if _, direct := conn.(*tls.Conn); direct {
+		encoder.caller.secure = true
 	}
 	var b *ingest.Broadcast
 	var first codedFrame
@@ -132,6 +136,7 @@ func awaitFirst(ctx context.Context, conn net.Conn, encoder *Conn) (first codedF
 }
 
 func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
+	encoder.await = b.Await
 	encoder.OnPicture(func() {
 		if err := b.Advance(true); err != nil {
 			b.Stop(ingest.Malformed(err))

@@ -40,7 +40,13 @@ var (
 )
 
 func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
-	if err := s.serveUpload(w, r); err != nil {
+	err := s.serveUpload(w, r)
+	// The path holds the key, which must not travel in the clear if it did not come so.
+	secure := r.TLS != nil || strings.EqualFold(r.Header.Get("X-Forwarded-Proto"), "https")
+	if referral, ok := errors.AsType[*ingest.Referral](err); ok && secure && !strings.HasPrefix(referral.URL, "https://") {
+		err = &ingest.Referral{Err: referral.Err}
+	}
+	if err != nil {
 		ingest.RefuseOrRedirect(w, err, r.URL.RequestURI())
 	}
 }

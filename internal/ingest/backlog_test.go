@@ -1,0 +1,104 @@
+package ingest_test
+
+import (
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/publisher"
+)
+
+func TestAStallEndsItsSegmentAndTheBacklogIsDatedByItsCapture(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, leads := watched()
+		stream, feed := io.Pipe()
+		began := time.Now()
+		go func() {
+			defer feed.Close()
+			for i, packet := range slices.Collect(slices.Chunk(piece(0, 24_000), mpegts.PacketBytes)) {
+				if time.Sleep(time.Until(began.Add(time.Duration(i-2) * frameTime))); i == 152 {
+					time.Sleep(9 * time.Second)
+				}
+				_, _ = feed.Write(packet)
+			}
+		}()
+		require.NoError(t, publisher.ServePipe(t.Context(), ingest.NewServer(p), key, stream))
+		assert.Equal(t, 720, p.frames())
+		assert.LessOrEqual(t, slices.Max(leads()), 3500*time.Millisecond, "the longest that a segment was open")
+		captured := began.UnixMilli()
+		for _, s := range p.listed() {
+			assert.InDelta(t, captured, s.Header.Time, 500, "the date of position %d", s.Source.Position)
+			assert.False(t, s.Source.Discontinuity)
+			captured += int64(s.Source.DurationMs)
+		}
+	})
+}
+
+func TestAnUploaderThatHasCaughtUpIsNoLongerAhead(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.submit = func(submitted) error { time.Sleep(5500 * time.Millisecond); return nil }
+		var requests sync.WaitGroup
+		sent := make([]time.Time, 10)
+		for seq := range sent {
+			// The first four come together, as after a retry.
+			if time.Sleep(time.Millisecond); seq > 3 {
+				time.Sleep(2 * time.Second)
+			}
+			sent[seq] = time.Now()
+			requests.Go(func() { assert.Equal(u.t, http.StatusOK, u.put(seq, piece(seq, 2000)).Code) })
+		}
+		requests.Wait()
+		for seq, s := range u.listed()[4:] {
+			assert.WithinDuration(u.t, sent[4+seq], s.Ingested, 0, "when the 6 s of upload %d began", 4+seq)
+		}
+	})
+}
+
+func TestANewcomerTakesOverOnlyOnceItCanBePlayed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := watched()
+		server := ingest.NewServer(p)
+		var encoders sync.WaitGroup
+		encoders.Go(func() {
+			assert.NoError(t, publisher.ServePipe(t.Context(), server, key, captured(piece(0, 10_000), nil)))
+		})
+		time.Sleep(3 * time.Second)
+		info, _ := mpegts.Scan(piece(0, 3000))
+		keyless := mpegts.Write(mpegts.H264, info.Video.Frames()[1:], nil)
+		require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, captured(keyless, nil)), "before its first keyframe")
+		encoders.Wait()
+		assert.Equal(t, 300, p.frames())
+		assert.Len(t, p.ends, 1)
+	})
+}
+
+// Each comes back a second after it is dropped.
+func TestEncodersThatKeepReplacingEachOtherLoseNoneOfTheShow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := watched()
+		server, end := ingest.NewServer(p), time.Now().Add(30*time.Second)
+		var encoders sync.WaitGroup
+		for range 2 {
+			encoders.Go(func() {
+				for ; time.Until(end) > 0; time.Sleep(time.Second) {
+					stream := captured(piece(0, int(time.Until(end).Milliseconds())+100), nil)
+					_ = publisher.ServePipe(t.Context(), server, key, stream)
+					stream.Close()
+				}
+			})
+			time.Sleep(3 * time.Second)
+		}
+		encoders.Wait()
+		assert.Greater(t, p.current.Number, uint64(5))
+		assert.InDelta(t, 900, p.frames(), 320)
+	})
+}

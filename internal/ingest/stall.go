@@ -1,0 +1,52 @@
+package ingest
+
+import (
+	"sync"
+	"time"
+)
+
+// stallAfter is how long a segment that has begun waits for input. It then ends with what it has, before
+// its gateway would give up on it, and the rest goes in the next. A relay that sends 2 s at a time has not stalled.
+const stallAfter = 2500 * time.Millisecond
+
+// A stallWatch lends the cutter to a timer while the goroutine that feeds it waits for input.
+type stallWatch struct {
+	mu sync.Mutex
+	// since is when that wait began, or zero.
+	since time.Time
+	// timer is nil unless it is set.
+	timer *time.Timer
+}
+
+// Await runs wait, which blocks until there is more input and leaves the broadcast alone. Call it inside Feed.
+func (b *Broadcast) Await(wait func()) {
+	if !b.InSegment() {
+		wait()
+		return
+	}
+	w := &b.stall
+	w.mu.Lock()
+	if w.since = time.Now(); w.timer == nil {
+		w.timer = time.AfterFunc(stallAfter, b.checkStall)
+	}
+	w.mu.Unlock()
+	wait()
+	w.mu.Lock()
+	w.since = time.Time{}
+	w.mu.Unlock()
+}
+
+func (b *Broadcast) checkStall() {
+	w := &b.stall
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	switch left := stallAfter - time.Since(w.since); {
+	case w.since.IsZero():
+	case left > 0:
+		w.timer.Reset(left)
+		return
+	default:
+		b.InterruptSegment()
+	}
+	w.timer = nil
+}

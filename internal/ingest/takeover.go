@@ -1,0 +1,90 @@
+package ingest
+
+import (
+	"context"
+	"crypto/rand"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
+)
+
+// This file starts a broadcast, which fences the channel's last one. A stream does that only once it can be played.
+
+const (
+	// A channel whose newest segment ended within rivalWithin has an encoder on air. rivalCheck bounds the wait to learn that.
+	rivalWithin = 2500 * time.Millisecond
+	rivalCheck  = 250 * time.Millisecond
+)
+
+// goOnAir starts the broadcast, in place of any other on the channel.
+func (b *Broadcast) goOnAir() error {
+	// A stream may have ended before its first segment has left.
+	started, err := b.start(context.WithoutCancel(b.ctx))
+	if err != nil {
+		return err
+	}
+	b.mu.Lock()
+	b.current = started
+	b.mu.Unlock()
+	b.onAir, b.request.Admitted, b.request.Upload = true, false, segment.Upload{} // A restart is judged afresh.
+	b.log.Info("broadcast started", "position", started.Next)
+	broadcasts.WithLabelValues(b.request.Protocol).Inc()
+
+	s := b.server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if stale := s.onAir[b.channel]; stale == nil {
+		s.onAir[b.channel] = b
+	} else if stale.number() < b.number() {
+		stale.stop(playlist.ErrFenced)
+		s.onAir[b.channel] = b
+	}
+	return nil
+}
+
+func (b *Broadcast) start(ctx context.Context) (started playlist.Broadcast, err error) {
+	if err := b.server.Limits.AllowStart(b.channel, time.Now()); err != nil {
+		return started, err
+	}
+	start := Start{Request: b.request, Channel: b.channel, Delegated: true}
+	rand.Read(start.Nonce[:])
+	err = Persist(ctx, func(ctx context.Context) (err error) {
+		started, err = b.server.Pipeline.Start(ctx, start)
+		return err
+	})
+	return started, err
+}
+
+// hasRival reports whether another encoder is on air, here or at another gateway. The takeover then waits for a whole segment,
+// which covers the time of the one that it cuts off. Two encoders that keep replacing each other would otherwise finish none.
+func (b *Broadcast) hasRival() bool {
+	s := b.server
+	s.mu.Lock()
+	local := s.onAir[b.channel]
+	s.mu.Unlock()
+	if local != nil {
+		return local.ctx.Err() == nil
+	}
+	view := b.readPlaylist(rivalCheck)
+	if view == nil || view.Ended || len(view.Entries) == 0 {
+		return false
+	}
+	newest := &view.Entries[len(view.Entries)-1]
+	return time.Since(time.UnixMilli(int64(newest.Time)+int64(newest.DurationMs))) < rivalWithin
+}
+
+// readPlaylist returns nil if it cannot be read within the time.
+func (b *Broadcast) readPlaylist(within time.Duration) *playlist.View {
+	reader, ok := b.server.Pipeline.(Reader)
+	if !ok {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(b.ctx, within)
+	defer cancel()
+	view, err := reader.ReadPlaylist(ctx, b.channel)
+	if err != nil {
+		return nil
+	}
+	return view
+}
