@@ -46,7 +46,7 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 	opens := func() bool {
 		c := g.registry.Channel(name)
 		return c != nil && (subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1 ||
-			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.StreamKeyHash))
+			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.SRTPassphrase))
 	}
 	// A publisher chooses its gateway by itself.
 	if err := g.sentAway(name); err != nil && r.Protocol != ingest.ProtocolPush && opens() {
@@ -69,16 +69,16 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 	return name, nil
 }
 
-// KeyHash implements srt.KeyHolder.
-func (g *gateway) KeyHash(ctx context.Context, channel string) (proof.Hash, error) {
+// Passphrase implements srt.KeyHolder.
+func (g *gateway) Passphrase(ctx context.Context, channel string) (string, error) {
 	g.registry.Refresh(ctx) // The channel or its key may be moments old.
 	switch c := g.registry.Channel(channel); {
 	case !g.registry.Fresh():
-		return proof.Hash{}, errOutOfTouch
+		return "", errOutOfTouch
 	case c == nil:
-		return proof.Hash{}, fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)
+		return "", fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)
 	default:
-		return c.StreamKeyHash, nil
+		return c.SRTPassphrase, nil
 	}
 }
 

@@ -19,23 +19,22 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
-	"github.com/tombola-live/tombola/proof"
 )
 
-var passphrase = srt.Passphrase(proof.Sum([]byte(key)))
+const passphrase = "opensesame-by-srt"
 
 // A keyHolder is a pipeline that takes encrypted SRT, as a gateway does.
 type keyHolder struct{ *pipeline }
 
-func (p keyHolder) KeyHash(_ context.Context, channel string) (proof.Hash, error) {
+func (p keyHolder) Passphrase(_ context.Context, channel string) (string, error) {
 	if channel != ingest.ChannelOf(key) {
-		return proof.Hash{}, fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)
+		return "", fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)
 	}
-	return proof.Sum([]byte(key)), nil
+	return passphrase, nil
 }
 
 func (p keyHolder) Authorize(ctx context.Context, r ingest.Request) (string, error) {
-	if srt.Opens(r.StreamKey, proof.Sum([]byte(key))) {
+	if srt.Opens(r.StreamKey, passphrase) {
 		r.StreamKey = key
 	}
 	return p.pipeline.Authorize(ctx, r)

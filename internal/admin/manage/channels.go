@@ -137,7 +137,7 @@ func (c Client) changed(ctx context.Context, record *pb.Channel, key string) Cha
 		r.RTMPS = "rtmps://" + at.rtmps + "/live/" + key
 	}
 	if at.srt != "" {
-		r.SRT, r.EncryptedSRT = srt.URL(at.srt, key), srt.EncryptedURL(at.srt, key)
+		r.SRT, r.EncryptedSRT = srt.URL(at.srt, key), srt.EncryptedURL(at.srt, record.Name, record.SrtPassphrase)
 	}
 	return r
 }

@@ -40,6 +40,7 @@ type Channel struct {
 	Delegation    *proof.Delegation
 	Account       string
 	StreamKeyHash proof.Hash
+	SRTPassphrase string
 	// Renditions are for the next broadcast. One that is on air keeps those that it began with.
 	// Ladder has those of them that workers make.
 	Renditions, Ladder []proof.Profile
@@ -167,6 +168,7 @@ func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
 		c := &Channel{Account: record.GetAccount(), Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()), Settings: record.GetSettings()}
 		c.suspended, c.deleted, c.ends = record.GetSuspended(), record.GetDeleted(), record.GetEnds()
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
+		c.SRTPassphrase = record.GetSrtPassphrase()
 		err := canon.Unmarshal(record.GetCertificate(), &c.Certificate)
 		if err == nil && len(record.GetDelegation()) > 0 {
 			c.Delegation = new(proof.Delegation)

@@ -3,7 +3,6 @@ package srt
 import (
 	"context"
 	"crypto/subtle"
-	"encoding/hex"
 	"fmt"
 	"slices"
 	"sync"
@@ -11,7 +10,6 @@ import (
 	gosrt "github.com/datarhei/gosrt"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // SRT sends its stream id in the clear. So an encrypted caller puts only the channel's name there, and its passphrase is its credential.
@@ -21,28 +19,22 @@ var (
 	errReplay          = fmt.Errorf("%w: the SRT handshake is a copy of an earlier one; someone may be overhearing the encoder", ingest.ErrUnauthorized)
 )
 
-// A KeyHolder is a Pipeline that knows the hashes of stream keys.
+// A KeyHolder is a Pipeline that knows each channel's passphrase.
 type KeyHolder interface {
-	KeyHash(ctx context.Context, channel string) (proof.Hash, error)
-}
-
-// Passphrase follows from the hash of a stream key, which is all that gateways have of it.
-func Passphrase(keyHash proof.Hash) string {
-	sum := proof.Sum(append([]byte("tombola/srt-passphrase/1"), keyHash[:]...))
-	return hex.EncodeToString(sum[:16])
+	Passphrase(ctx context.Context, channel string) (string, error)
 }
 
 // EncryptedURL is like URL, but nothing secret travels in the clear.
-func EncryptedURL(address, streamKey string) string {
-	return URL(address, ingest.ChannelOf(streamKey)) + "&passphrase=" + Passphrase(proof.Sum([]byte(streamKey)))
+func EncryptedURL(address, channel, passphrase string) string {
+	return URL(address, channel) + "&passphrase=" + passphrase
 }
 
 // Opens reports whether key is what stands for a stream key once a caller has shown its passphrase.
-func Opens(key string, keyHash proof.Hash) bool {
-	return subtle.ConstantTimeCompare([]byte(key), []byte(standIn(ingest.ChannelOf(key), keyHash))) == 1
+func Opens(key, passphrase string) bool {
+	return passphrase != "" && subtle.ConstantTimeCompare([]byte(key), []byte(standIn(ingest.ChannelOf(key), passphrase))) == 1
 }
 
-func standIn(channel string, keyHash proof.Hash) string { return channel + "." + Passphrase(keyHash) }
+func standIn(channel, passphrase string) string { return channel + "." + passphrase }
 
 // decrypt checks an encrypted caller's passphrase, and returns what stands for its stream key.
 func decrypt(ctx context.Context, p ingest.Pipeline, request gosrt.ConnRequest, channel string) (string, error) {
@@ -50,14 +42,14 @@ func decrypt(ctx context.Context, p ingest.Pipeline, request gosrt.ConnRequest, 
 	if !ok {
 		return "", errPassphrase
 	}
-	hash, err := holder.KeyHash(ctx, channel)
+	passphrase, err := holder.Passphrase(ctx, channel)
 	if err != nil {
 		return "", err
 	}
-	if ingest.Parse(func() error { return request.SetPassphrase(Passphrase(hash)) }) != nil {
+	if passphrase == "" || ingest.Parse(func() error { return request.SetPassphrase(passphrase) }) != nil {
 		return "", errWrongPassphrase
 	}
-	return standIn(channel, hash), nil
+	return standIn(channel, passphrase), nil
 }
 
 // salts remembers each channel's latest encrypted handshakes. A listener gives a caller no challenge, so a copy of a
