@@ -112,6 +112,7 @@ func (g *gateway) join(ctx context.Context) error {
 	started, err := g.ledger.StartRun(ctx, &v1.StartRunRequest{
 		Run: key[:], LinkAddress: g.config.AdvertiseLink, Url: g.config.URL,
 		RtmpPort: portOf(g.config.RTMP), SrtPort: portOf(g.config.SRT), RtmpsPort: portOf(g.config.RTMPS),
+		IngestHost: g.config.IngestHost, CdnUrl: g.config.CDNURL,
 	})
 	if err == nil {
 		g.incarnation.Certificate = new(proof.Certificate)
@@ -134,6 +135,7 @@ func (g *gateway) join(ctx context.Context) error {
 // apply passes news from the ledger on. Bans take hold before the view that has them counts as fresh.
 func (g *gateway) apply(update registry.Update) {
 	g.moneySilence.Store(0)
+	g.events.Restored(update.GetRestoredUnixMs())
 	g.endBroadcasts(update.Ended)
 	g.endRotated(update.Rotated)
 	if len(update.GetGateways()) > 0 {

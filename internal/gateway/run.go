@@ -143,12 +143,7 @@ func (g *gateway) routes(uploads, pushes http.Handler, memory *budget.Budget) ht
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", pushes)
 	mux.Handle("/hls/", g.readers.Handler(hls.NewHandler(g.playlists, g.segmentStore, g.mayExist, memory)))
-	player := g.readers.Handler(web.Player(g.network.Key, func() (urls []string) {
-		for _, gw := range g.registry.Gateways() {
-			urls = append(urls, gw.GetUrl())
-		}
-		return urls
-	}))
+	player := g.readers.Handler(web.Player(g.network.Key, g.registry.Spares))
 	mux.Handle("/watch/", player)
 	mux.Handle("/{$}", player)
 	return mux
