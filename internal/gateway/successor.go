@@ -23,11 +23,19 @@ func (g successors) Of(ctx context.Context, channel string) ingest.Successor {
 	}
 	next := ingest.Successor{URL: base, OwnHost: hostOf(g.config.URL)}
 	for _, peer := range g.registry.Gateways() {
-		if peer.GetUrl() == base && peer.GetRtmpPort() != 0 {
-			next.RTMP = net.JoinHostPort(hostOf(base), fmt.Sprint(peer.GetRtmpPort()))
+		if peer.GetUrl() == base {
+			next.RTMP, next.RTMPS = addressOf(base, peer.GetRtmpPort()), addressOf(base, peer.GetRtmpsPort())
 		}
 	}
 	return next
+}
+
+// addressOf returns "" for a port that is turned off.
+func addressOf(base string, port uint32) string {
+	if port == 0 {
+		return ""
+	}
+	return net.JoinHostPort(hostOf(base), fmt.Sprint(port))
 }
 
 func hostOf(base string) string {

@@ -52,7 +52,10 @@ func (g *gateway) newTranscoding(channel *registry.Channel, in *ingest.Segment, 
 	if err != nil {
 		return nil, err
 	}
-	if t.outline, err = engine.Begin(g.network.Engine, header, first.Data); err != nil {
+	if t.outline, err = engine.Begin(g.network.Engine, header, first.Data); err == nil && first.Trailer == nil {
+		err = t.outline.Extend(first.Prefix)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
 	}
 	t.Segment = scheduler.Segment{
@@ -137,6 +140,9 @@ func (g *gateway) follow(ctx context.Context, t *transcoding, in *ingest.Segment
 		case next.Ms > proof.MaxDurationMs:
 			return fmt.Errorf("%w segment: it has gone on past %d ms", ingest.ErrMalformed, proof.MaxDurationMs)
 		case len(next.Data) > len(t.input.Data):
+			if err := t.outline.Extend(next.Prefix); err != nil {
+				return fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
+			}
 			if err := g.reserveMore(t, t.bytesSoFar(next.Prefix)); err != nil {
 				return err
 			}
