@@ -142,7 +142,7 @@ var brokenBuilds = []brokenBuild{{
 		"P10, a ticket that was replaced, or has no result, is not paid",
 	},
 	[]mutant.Edit{
-		{File: "internal/gateway/transcoding.go", Old: "const senderSlack = time.Second", New: "const senderSlack = 100 * time.Millisecond"},
+		{File: "internal/gateway/transcoding.go", Old: "const senderSilence = 3 * time.Second", New: "const senderSilence = 100 * time.Millisecond"},
 		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
 	},
 }, {
@@ -150,7 +150,7 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
 		File: "internal/gateway/pipeline.go", Old: "abandoned := g.awaitOutputs(t)",
-		New: "g.awaitOutputs(t)\nt, _ = g.newTranscoding(channel, in, in.Stream.Snapshot())\ng.start(t)\nabandoned := g.awaitOutputs(t)",
+		New: "g.awaitOutputs(t)\nclaim := t.claim\nt, _ = g.newTranscoding(channel, in, in.Stream.Snapshot())\nt.claim = claim\ng.start(t)\nabandoned := g.awaitOutputs(t)",
 	}},
 }, {
 	"P10 a gateway drops what it bought, and the next buys it again", "base",
