@@ -1,5 +1,6 @@
 # The reference load, while gateways and ledger nodes fail in turn.
 extends: kestrel.yaml
+observer: {redial_s: 1}
 faults:
   gateway-killed: {do: [kill], on: [gateway-2], at_s: 10, for_s: 10}
   gateway-paused: {do: [pause], on: [gateway-5], at_s: 30, for_s: 15}

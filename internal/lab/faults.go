@@ -93,7 +93,7 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 	case scenario.Pause:
 		n.Pause()
 		defer n.Resume()
-		if h.Plan.RealVideo() {
+		if h.Plan.RunsFFmpeg() {
 			defer freezeChildren(n.Process().PID())()
 		}
 		wait()

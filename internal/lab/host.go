@@ -134,7 +134,7 @@ func (h *Host) start(ctx context.Context) error {
 		if err := fleet.NewPart(h.Dir, h.Plan, h.Cluster, n, i).Save(part); err != nil {
 			return err
 		}
-		if n.Binary, n.Args = h.Self, []string{"worker", part}; !h.Plan.RealVideo() {
+		if n.Binary, n.Args = h.Self, []string{"worker", part}; !h.Plan.RunsFFmpeg() {
 			n.Env = []string{"GOMAXPROCS=1"}
 		}
 	}

@@ -34,7 +34,10 @@ func (h *Host) openNetwork(ctx context.Context) (err error) {
 		n.SysProcAttr = &syscall.SysProcAttr{Credential: &syscall.Credential{Gid: end.Group(), NoSetGroups: true}}
 		nodes = append(nodes, end)
 	}
-	if h.network, err = network.Open(ctx, nodes); err != nil || len(h.Plan.Links) == 0 {
+	if h.network, err = network.Open(ctx, nodes); err == nil && h.Plan.Network.Congestion != "" {
+		err = h.network.UseCongestion(ctx, h.Plan.Network.Congestion)
+	}
+	if err != nil || len(h.Plan.Links) == 0 {
 		return err
 	}
 	for i := range h.Plan.Workers {

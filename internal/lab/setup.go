@@ -63,7 +63,7 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 		PlaylistGroups: n.PlaylistGroups, Rules: rules,
 		Settings: map[cluster.Role]cluster.Settings{cluster.Gateway: plan.Gateway, cluster.Ledger: plan.Ledger},
 	}
-	if plan.RealVideo() {
+	if plan.RunsFFmpeg() {
 		spec.Engine = engine.FFmpeg
 	}
 	if len(hosts) > 0 {

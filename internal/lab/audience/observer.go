@@ -1,6 +1,7 @@
 package audience
 
 import (
+	"cmp"
 	"context"
 	"net/http"
 	"slices"
@@ -79,18 +80,18 @@ func (a *audience) newObserver(c *scenario.Channel, rendition int) *observer {
 }
 
 // observe follows one media playlist with blocking reloads.
-// It moves on from a gateway that fails, or that is silent well past the time that the work should take.
+// It moves on from a gateway that fails, or that is silent for as long as a player would bear.
 func (a *audience) observe(ctx context.Context, c *scenario.Channel, rendition int, schedule *schedule) {
 	r := a.newObserver(c, rendition)
-	timeout := 200*time.Millisecond + 2*a.Plan.Service.Median(0, c.Cost, c.Period)
+	patience, redial := max(requestSilence, 2*a.Plan.Service.Median(0, c.Cost, c.Period)), scenario.Seconds(a.Plan.Observer.RedialS)
 	var next proof.Position
 	for failures := 0; ctx.Err() == nil; {
 		want, ok := schedule.next(next, a.Clock.Now())
 		if !ok {
 			return
 		}
-		// The timeout grows, or a network that is slow everywhere would also face a storm of new connections.
-		deadline := max(want.due+timeout, a.Clock.Now()+timeout/2<<min(failures/2, 3))
+		// Its patience grows, or a network that is slow everywhere would also face a storm of new connections.
+		deadline := max(want.due, a.Clock.Now()) + cmp.Or(redial, patience<<min(failures/2, 1))
 		if r.await(min(next, want.position), deadline) == http.StatusOK && r.end > next {
 			next, failures = r.end, 0
 			continue

@@ -57,6 +57,9 @@ func (a *agent) startHonest(h *proof.Header, jobs []job, renditions []engine.Ren
 	if a.network.Engine == engine.FFmpeg {
 		return a.builtin.Start(h, renditions, progress)
 	}
+	if a.scenario.RealVideo() {
+		progress = thin(renditions, progress)
+	}
 	p := &poisoner{poison: a.poison}
 	for i, r := range renditions {
 		renditions[i].Done = func(output []byte, err error) {

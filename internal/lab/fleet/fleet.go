@@ -67,7 +67,7 @@ func Run(ctx context.Context, part Part) (err error) {
 	if m.scenario, err = scenario.Saved(part.RunDir); err != nil {
 		return err
 	}
-	if !m.scenario.RealVideo() {
+	if !m.scenario.RunsFFmpeg() {
 		calmMonitor()
 	}
 	m.costs, m.poison = m.scenario.Costs(), m.scenario.Poison()

@@ -10,7 +10,6 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
-	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
@@ -42,7 +41,7 @@ type message struct {
 func (a *agent) tapLink(gateway string, conn *transport.Conn) worker.Link {
 	l := &link{Conn: conn, agent: a, gateway: gateway, serials: rand.Uint64()}
 	a.dropIntents(gateway)
-	if a.network.Engine == engine.FFmpeg {
+	if a.scenario.RealVideo() {
 		l.recorder = &recorder{recordings: map[work.TaskID]*recording{}}
 	}
 	if a.Strategy == scenario.Endless {

@@ -1,6 +1,7 @@
 package network
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -57,4 +58,19 @@ func TestALinkIsFullOnlyWhileItIsBusy(t *testing.T) {
 		s.down.carry(time.Duration(second)*time.Second, 1000*load.down)
 	}
 	require.Equal(t, [][2]time.Duration{{time.Second, 3 * time.Second}, {4 * time.Second, 5 * time.Second}}, s.fullSpans())
+}
+
+func TestALossyLineLosesItsShareEachWay(t *testing.T) {
+	const packets = 40_000
+	lossy, sound := newStation(scenario.Link{Loss: 0.25}), newStation(scenario.Link{})
+	for _, way := range [][2]*station{{lossy, sound}, {sound, lossy}} {
+		var m model
+		for id := range uint32(packets) {
+			m.send(packet{id: id}, way[0], way[1])
+		}
+		arrived := slices.DeleteFunc(fates(&m), func(at time.Duration) bool { return at < 0 })
+		require.InDelta(t, 0.75*packets, len(arrived), 0.02*packets) // Nine standard deviations.
+	}
+	require.Equal(t, [][2]time.Duration{{0, time.Second}}, lossy.fullSpans())
+	require.Empty(t, sound.fullSpans())
 }

@@ -82,6 +82,17 @@ func Open(ctx context.Context, nodes []Node) (*Network, error) {
 	return &Network{nodes: nodes, cuts: map[*cut]bool{}}, nil
 }
 
+// UseCongestion makes new connections use one of TCP's algorithms, unless a program chooses another once it is connected.
+func (n *Network) UseCongestion(ctx context.Context, algorithm string) error {
+	for _, to := range []string{"127.0.0.0/8", "127.0.0.1"} {
+		err := command(ctx, "", "ip", "route", "change", "table", "local", "local", to, "dev", "lo", "src", "127.0.0.1", "congctl", algorithm)
+		if err != nil {
+			return fmt.Errorf("network.congestion must be one of net.ipv4.tcp_available_congestion_control: %w", err)
+		}
+	}
+	return nil
+}
+
 // Cut drops packets between two sides until heal is called: both ways, or only those that the first sends.
 // With no second side, that is everyone. Packets are dropped as they arrive, so the sender sees only silence.
 func (n *Network) Cut(ctx context.Context, side, others []Node, oneWay bool) (heal func() error, err error) {

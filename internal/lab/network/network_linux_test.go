@@ -27,6 +27,7 @@ var (
 	narrow   = Node{Ops: 10010, Link: 10011, Shape: scenario.Link{Up: 20e6, Down: 40e6, Queue: 50 * time.Millisecond}}
 	distant  = Node{Ops: 10012, Link: 10013, Shape: scenario.Link{RoundTrip: 80 * time.Millisecond}}
 	abroad   = Node{Ops: 10014, Link: 10015, Shape: scenario.Link{Site: "west", SiteRoundTrip: 70 * time.Millisecond}}
+	lossy    = Node{Ops: 10016, Link: 10017, Shape: scenario.Link{RoundTrip: 40 * time.Millisecond, Loss: 0.03}}
 	loopback *Network
 	shaper   *Shaper
 )
@@ -39,7 +40,7 @@ func TestMain(m *testing.M) {
 	case !Isolated():
 		err = Isolate(ctx)
 	default:
-		loopback, err = Open(ctx, []Node{ledger, gateway, worker, referee, narrow, distant, abroad})
+		loopback, err = Open(ctx, []Node{ledger, gateway, worker, referee, narrow, distant, abroad, lossy})
 		if err == nil {
 			shaper, err = loopback.Shape(ctx, 1500)
 		}

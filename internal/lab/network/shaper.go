@@ -102,8 +102,12 @@ func (n *Network) Shape(ctx context.Context, mtu int) (*Shaper, error) {
 	// With the loopback's own 64 kB packets, TCP would start with a window of 640 kB. It still hands over
 	// many packets as one, but now only as many as it sends in a millisecond.
 	_ = sysctl("ipv4/tcp_tso_rtt_log", "0") // Before Linux 5.18 there is no such setting, and no need for it.
+	link := []string{"link", "set", "lo", "mtu", strconv.Itoa(mtu)}
+	if slices.ContainsFunc(n.nodes, func(node Node) bool { return node.Shape.Loss > 0 }) {
+		link = append(link, "gso_max_segs", "1") // A line loses packets one by one, and not by the bundle.
+	}
 	err := errors.Join(
-		command(ctx, "", "ip", "link", "set", "lo", "mtu", strconv.Itoa(mtu)),
+		command(ctx, "", "ip", link...),
 		nft(ctx, strings.Join(rules, "\n")),
 		command(ctx, queueRules(), "iptables-restore"))
 	if err != nil {
@@ -196,7 +200,7 @@ func (s *Shaper) Close() (record.Packets, error) {
 	return s.packets, s.err
 }
 
-// Full returns when a node's link was over 80% busy, in either direction, as times since zero. The Shaper must be closed.
+// Full returns when a node's link was over 80% busy, in either direction, or lost packets, as times since zero. The Shaper must be closed.
 func (s *Shaper) Full(n Node, zero time.Time) (spans [][2]time.Duration) {
 	for _, span := range s.byMark[uint32(n.Ops)].fullSpans() {
 		spans = append(spans, [2]time.Duration{s.start.Add(span[0]).Sub(zero), s.start.Add(span[1]).Sub(zero)})

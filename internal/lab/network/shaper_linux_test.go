@@ -5,6 +5,7 @@ import (
 	"net"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -127,4 +128,25 @@ func TestAnotherLinksCutLosesNoPacketInFlight(t *testing.T) {
 	shaper.mu.Lock()
 	defer shaper.mu.Unlock()
 	require.NoError(t, shaper.err)
+}
+
+// CUBIC slows down at each loss, which holds it near 1.22 packets a round trip over the root of the loss: 2 Mbit/s here.
+func TestCongestionControlFeelsALossyLine(t *testing.T) {
+	if loopback == nil {
+		t.Skip("a network namespace needs root")
+	}
+	before, err := os.ReadFile("/proc/sys/net/ipv4/tcp_congestion_control")
+	require.NoError(t, err)
+	require.NoError(t, loopback.UseCongestion(t.Context(), "cubic"))
+	defer func() { require.NoError(t, loopback.UseCongestion(t.Context(), strings.TrimSpace(string(before)))) }()
+	require.ErrorContains(t, loopback.UseCongestion(t.Context(), "fastest"), "network.congestion")
+
+	up, atGateway := connect(t, lossy, gateway.Link)
+	atLossy, down := connect(t, lossy, ledger.Link)
+	for _, ends := range [][2]*net.TCPConn{{up, atGateway}, {down, atLossy}} {
+		overall, _ := flood(t, []net.Conn{ends[0]}, []net.Conn{ends[1]})
+		t.Logf("%.1f Mbit/s", overall/1e6)
+		require.Less(t, overall, 15e6)
+		require.Positive(t, tcpInfo(t, ends[0]).Total_retrans)
+	}
 }

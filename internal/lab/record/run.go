@@ -53,7 +53,7 @@ type Run struct {
 // Packets counts what crossed links that had a bandwidth or a delay, in the whole run.
 type Packets struct {
 	Shaped int `json:"shaped"`
-	// Dropped packets found a link's queue full, as they would in life.
+	// Dropped packets found a link's queue full or were lost on it, as they would in life.
 	Dropped int `json:"dropped"`
 	// Late packets were held over 5 ms too long, since the lab lacked CPU.
 	Late int `json:"late"`

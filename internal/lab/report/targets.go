@@ -125,7 +125,7 @@ func (r *Report) Summarize(w io.Writer) {
 	line("others", "ledger %.2f cores, workers %.2f, audience %.2f; %d of %d viewer requests failed",
 		r.LedgerCores, r.WorkerCores, r.AudienceCores, r.ViewerFailures, r.ViewerRequests)
 	if p := r.Packets; p.Shaped > 0 {
-		line("packets", "%d shaped, %d dropped by full links, %d held too long by the lab", p.Shaped, p.Dropped, p.Late)
+		line("packets", "%d shaped, %d dropped by links, %d held too long by the lab", p.Shaped, p.Dropped, p.Late)
 	}
 	r.Video.summarize(line)
 	if c := r.Cheats; c.Total+c.HonestConvicted > 0 {

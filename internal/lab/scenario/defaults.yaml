@@ -18,6 +18,7 @@ network:
   referee_slots: 64
   gateway_cores: 0 # Each gateway's GOMAXPROCS, for gateways that share a machine. 0 is all of its cores.
   mtu: 1500        # The largest packet, where links are shaped. Fast links need 9000, or the lab falls behind.
+  congestion: ""   # TCP's algorithm, such as cubic, which is Linux's default. Empty leaves it to the machine.
   rules: {}        # Fields of the ledger's rules, such as round_ms and book_rounds.
 
 gateway: {}        # Goes into the gateway section of each gateway's config.
@@ -40,6 +41,7 @@ service:
 video:
   clip_segments: 4     # The length of the clip that a channel plays in a loop.
   remake_share: 0.03   # Of the listed segments, whose outputs the audit makes again and decodes.
+  transcode: true      # With false, simulated workers pass on each rendition's share of the bytes, as a load for gateways.
   reference: true      # After the load, measure ffmpeg alone on the workers' cores.
 
 operators: {count: 10, skew: 1}   # Workers are shared out by Zipf's law.
@@ -57,6 +59,7 @@ viewers:
 
 observer:
   scatter: false     # Follow a channel's renditions through four gateways, not through one.
+  redial_s: 0        # Hang up this often while a segment is overdue, and dial the next gateway. 0 is as patient as a player.
 
 # For tombola-lab sweep. A run ignores it.
 sweep:
@@ -149,6 +152,7 @@ links:
     down_mbit_s: 0    # dist; what it can be sent.
     round_trip_ms: 0  # dist; half is added each way.
     queue_ms: 50      # A packet that would wait longer for the link is dropped.
+    loss_percent: 0   # dist; of the packets each way, lost at random.
 
 # Puts nodes away from the audience, and from all nodes that are in no site.
 sites:

@@ -13,6 +13,7 @@ type Links struct {
 	DownMbitS   Dist     `yaml:"down_mbit_s"`
 	RoundTripMs Dist     `yaml:"round_trip_ms"`
 	QueueMs     float64  `yaml:"queue_ms"`
+	LossPercent Dist     `yaml:"loss_percent"`
 }
 
 // sitePrefix and a site's name stand for all of its nodes.
@@ -33,6 +34,8 @@ type Link struct {
 	Queue time.Duration
 	// RoundTrip is added half to what the node sends, and half to what it is sent.
 	RoundTrip time.Duration
+	// Loss is the share of packets that are lost at random, each way.
+	Loss float64
 	// Site is "" for the audience's own. A round trip between two sites takes the larger SiteRoundTrip more.
 	Site          string
 	SiteRoundTrip time.Duration
@@ -51,6 +54,9 @@ func (p *Plan) planLinks() error {
 		if min(g.UpMbitS.low, g.DownMbitS.low, g.RoundTripMs.low) < 0 || g.QueueMs <= 0 {
 			return fmt.Errorf("scenario %s: links.%s needs queue_ms above 0, and no rate or round trip below", p.Name, name)
 		}
+		if g.LossPercent.low < 0 || g.LossPercent.high >= 100 {
+			return fmt.Errorf("scenario %s: links.%s.loss_percent must be from 0 to under 100; a fault of cut-off loses all", p.Name, name)
+		}
 		nodes, err := p.members("links."+name, g.On, taken)
 		if err != nil {
 			return err
@@ -59,7 +65,7 @@ func (p *Plan) planLinks() error {
 			r := p.Rand("links/"+name, i)
 			p.Links[node] = Link{
 				Up: 1e6 * g.UpMbitS.Draw(r), Down: 1e6 * g.DownMbitS.Draw(r), Queue: Seconds(g.QueueMs / 1000),
-				RoundTrip: p.Links[node].RoundTrip + Seconds(g.RoundTripMs.Draw(r)/1000),
+				RoundTrip: p.Links[node].RoundTrip + Seconds(g.RoundTripMs.Draw(r)/1000), Loss: g.LossPercent.Draw(r) / 100,
 			}
 		}
 	}
@@ -125,5 +131,5 @@ func (p *Plan) NeedsPackets() bool {
 			return true
 		}
 	}
-	return p.Has(CutOff) || p.Has(Cut) || len(p.Scenario.Links) > 0
+	return p.Has(CutOff) || p.Has(Cut) || len(p.Scenario.Links) > 0 || p.Network.Congestion != ""
 }

@@ -48,6 +48,8 @@ type Network struct {
 	GatewayCores int `yaml:"gateway_cores"`
 	// MTU is the largest packet, where links are shaped.
 	MTU int `yaml:"mtu"`
+	// Congestion is TCP's algorithm, such as cubic. Empty leaves it to the machine.
+	Congestion string `yaml:"congestion"`
 	// Rules has fields of the ledger's Rules message.
 	Rules map[string]any `yaml:"rules"`
 }
@@ -158,6 +160,8 @@ type Viewers struct {
 // Observer is how the lab follows playlists.
 type Observer struct {
 	Scatter bool `yaml:"scatter"`
+	// RedialS is how long it bears a gateway's silence once a segment is due. With 0 it is as patient as a player.
+	RedialS float64 `yaml:"redial_s"`
 }
 
 // Faults is one fault, or a series of them.

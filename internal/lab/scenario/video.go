@@ -15,6 +15,7 @@ type Video struct {
 	ClipSegments int     `yaml:"clip_segments"`
 	RemakeShare  float64 `yaml:"remake_share"`
 	Reference    bool    `yaml:"reference"`
+	Transcode    bool    `yaml:"transcode"`
 }
 
 // An Encoder is what a channel of real video sends, and how. One without a Format sends filler.
@@ -72,8 +73,11 @@ func (s *Scenario) Clips() (clips []Clip) {
 	return clips
 }
 
-// RealVideo reports whether channels carry real video, and so whether the network's engine is ffmpeg.
+// RealVideo reports whether channels carry real video.
 func (s *Scenario) RealVideo() bool { return len(s.Clips()) > 0 }
+
+// RunsFFmpeg reports whether the network's engine is ffmpeg. If not, workers spend simulated cores.
+func (s *Scenario) RunsFFmpeg() bool { return s.RealVideo() && s.Video.Transcode }
 
 func (s *Scenario) checkVideo(need func(ok bool, format string, args ...any)) {
 	if !s.RealVideo() {
@@ -81,6 +85,7 @@ func (s *Scenario) checkVideo(need func(ok bool, format string, args ...any)) {
 	}
 	need(s.Video.ClipSegments >= 1 && s.Video.ClipSegments <= 60, "video.clip_segments must be from 1 to 60")
 	need(s.Video.RemakeShare >= 0 && s.Video.RemakeShare <= 1, "video.remake_share must be from 0 to 1")
+	need(s.Video.Transcode || s.Video.RemakeShare == 0 && !s.Video.Reference, "without video.transcode no output can be decoded; set remake_share: 0 and reference: false")
 	period := float64(VideoPeriod.Milliseconds())
 	for name, g := range s.Channels {
 		if g.Format == "" {
