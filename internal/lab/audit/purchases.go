@@ -117,7 +117,7 @@ func (c *channel) mayHaveFailed(s *slot, r *attempt, by record.Time) bool {
 // A check begins as soon as a result calls for it, and does not wait for the next push.
 func (c *channel) startedOver(s *slot, r *attempt) bool {
 	// No push brings a source that is already closed.
-	if r.closed && r.ended()-r.At < senderSlack/2 {
+	if r.closed && r.ended()-r.At < transit {
 		return false
 	}
 	return slices.ContainsFunc(s.failed, func(try *record.PushAttempt) bool {

@@ -11,10 +11,10 @@ import (
 )
 
 const (
-	// senderSlack is how far a sender may fall behind before it loses its workers.
-	senderSlack = time.Second
+	// senderSilence is how long a sender may say nothing before it loses its workers.
+	senderSilence = 3 * time.Second
 	// arrival is the longest from a header until a gateway has ended its source, with a trailer or a statement of its own.
-	arrival = proof.MaxDurationMs*time.Millisecond + senderSlack
+	arrival = proof.MaxDurationMs*time.Millisecond + senderSilence
 	// longestFrame is more than any frame of the lab lasts. An encoder sends a frame at its start.
 	longestFrame = 50 * time.Millisecond
 )
@@ -145,13 +145,13 @@ func (c *channel) sentBy(e *record.Segment, t record.Time) time.Duration {
 func (c *channel) checkCause(s *slot) {
 	r := slices.MinFunc(s.attempts, func(x, y *attempt) int { return int(x.ended() - y.ended()) })
 	bySender := slices.ContainsFunc(s.segments, func(e *record.Segment) bool {
-		return c.unsigned(e) || e.Lag >= senderSlack
+		return c.unsigned(e) || silenceOf(e) >= senderSilence
 	})
 	if !c.breaks(closedForCause, !bySender && c.vanishedIn(s, r) == nil) {
 		return
 	}
 	switch {
-	case slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return e.Lag+transit > senderSlack }):
+	case slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return silenceOf(e)+transit > senderSilence }):
 		c.excuse(closedInTransit)
 	case c.mayHaveFailed(s, r, r.ended()) || c.sluggish(r.Gateway, s.firstBegan(), r.ended()):
 		c.excuse(closedAfterFault)
@@ -159,6 +159,11 @@ func (c *channel) checkCause(s *slot) {
 		c.report(closedForCause, "%s closed %s position %d at %s, after %d ms, though its sender had kept up",
 			c.run.Gateways[r.Gateway], c.Name, s.position, at(r.ended()), r.trailer.DurationMs)
 	}
+}
+
+// silenceOf is the longest that a segment's sender can have gone without handing over a frame.
+func silenceOf(e *record.Segment) time.Duration {
+	return e.Lag + milliseconds(e.Source.DurationMs/max(1, e.Source.Frames))
 }
 
 // checkClosed judges a segment that had no good trailer. Its workers can only be paid if the gateway closes it.

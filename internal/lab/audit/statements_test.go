@@ -64,14 +64,14 @@ func TestOnlyWhatTheBroadcasterSignedIsListed(t *testing.T) {
 		{"the output of a closed source is listed", []rule{signedOutput}, func(w *world) mend {
 			w.stream()
 			_, _, reply := w.closeEarly()
-			w.segment.Lag, reply.Quality, w.entry.Hash = sec, record.Wrong, reply.Output
+			w.segment.Lag, reply.Quality, w.entry.Hash = 3*sec, record.Wrong, reply.Output
 			return func() { w.entry.Hash = w.right }
 		}},
 		{"a differing result is a check, unless it was for a closed source", []rule{passedChecks}, func(w *world) mend {
 			w.stream()
 			w.falsify()
 			_, trailer, _ := w.closeEarly()
-			w.segment.Lag, trailer.Source = sec, w.segment.Source.Hash
+			w.segment.Lag, trailer.Source = 3*sec, w.segment.Source.Hash
 			return func() { trailer.Source = proof.Hash{8} }
 		}},
 		{"a check that began at the header is cancelled", []rule{checkAwaited}, func(w *world) mend {
@@ -190,8 +190,8 @@ func TestOnlyItsSenderCanCostASegmentTwice(t *testing.T) {
 		{"a source is closed though its sender kept up", []rule{closedForCause}, func(w *world) mend {
 			w.stream()
 			w.closeEarly()
-			w.segment.Lag = 400 * ms
-			return func() { w.segment.Lag = 600 * ms }
+			w.segment.Lag = 2300 * ms
+			return func() { w.segment.Lag = 2600 * ms }
 		}},
 		{"a source is closed, and its sender had vanished at another position", []rule{closedForCause}, func(w *world) mend {
 			w.stream()

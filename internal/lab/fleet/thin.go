@@ -12,7 +12,7 @@ const (
 	thinnedKbps = 5893
 	// A picture's headers fit headPackets, and the first picture's fit firstPackets more.
 	headPackets, firstPackets = 2, 16
-	videoPID    = 0x100
+	videoPID                  = 0x100
 )
 
 // A thinner cuts the pictures of real video that the builtin engine has passed through, so that a rendition has the size
