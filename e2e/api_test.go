@@ -178,6 +178,7 @@ func TestAPlatformRunsOnTheAPI(t *testing.T) {
 		require.ErrorIs(t, b.push(b.next()).err, playlist.ErrFenced)
 
 		b = n.broadcasterOf(b.account, n.Gateways...)
+		require.Equal(t, push.Listed, b.push(b.next()).outcome)
 		root.call(200, "POST /v1/accounts/loud/suspend")
 		require.Equal(t, "stopped", h.await("broadcast.ended/loud/2")["reason"])
 		root.awaitState("loud", "suspended")
