@@ -17,7 +17,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const protocolName = "tombola-replica/1"
+const protocolName = "tombola-replica/2"
 
 const (
 	// kindOpen begins a link that carries packets both ways.

@@ -78,7 +78,7 @@ type Core struct {
 	out Actions
 	// next gathers while writing is at the disk.
 	writing, next *batch
-	writeBegan    int
+	disk          diskSpeed
 }
 
 type peer struct {
@@ -88,6 +88,7 @@ type peer struct {
 	informed, fit     bool
 	followed          uint64
 	spreadRate, reach int
+	writeTicks        int
 }
 
 // A batch is one write, and what may happen only once it is durable.
@@ -119,7 +120,7 @@ func New(cfg Config) *Core {
 // Take returns the actions that have gathered since it was last called.
 func (c *Core) Take() Actions {
 	if c.writing == nil && !c.next.empty() {
-		c.writing, c.next, c.writeBegan = c.next, new(batch), c.ticks
+		c.writing, c.next, c.disk.began = c.next, new(batch), c.ticks
 		c.out.Write = &c.writing.Write
 	}
 	for _, p := range c.out.Packets {
@@ -140,6 +141,7 @@ func (c *Core) Tick() {
 		c.greet()
 	}
 	c.tickReach()
+	c.tickDisk()
 	for _, g := range c.groups {
 		g.tick()
 	}
@@ -148,8 +150,8 @@ func (c *Core) Tick() {
 
 func (c *Core) greet() {
 	c.packetTo("").Hello = &Hello{
-		Informed: c.informed(), Fit: c.Recovered() && c.willing(), Wanted: c.wanted, Followed: c.followed,
-		SpreadRate: uint64(c.spreadRate), Reach: uint32(c.reach),
+		Informed: c.informed(), Fit: c.Recovered() && c.willing() && !c.disk.lagging, Wanted: c.wanted, Followed: c.followed,
+		SpreadRate: uint64(c.spreadRate), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest),
 	}
 }
 
@@ -184,7 +186,7 @@ func (c *Core) Receive(from string, p *Packet) {
 // Written reports that the last Write is durable.
 func (c *Core) Written() {
 	done := c.writing
-	c.writing = nil
+	c.writing, c.disk.last = nil, c.ticks-c.disk.began
 	c.release(done.held)
 	c.settle()
 }
@@ -239,7 +241,7 @@ func (c *Core) whenDurable(f func()) { c.next.held = append(c.next.held, held{th
 
 // willing reports whether this node should lead.
 func (c *Core) willing() bool {
-	return !c.retiring && (c.writing == nil || c.ticks-c.writeBegan < stallTicks)
+	return !c.retiring && (c.writing == nil || c.ticks-c.disk.began < stallTicks)
 }
 
 func (c *Core) packetTo(name string) *Packet {
@@ -266,7 +268,7 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 		p.fitSince = c.ticks
 	}
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
-	p.spreadRate, p.reach = int(hello.SpreadRate), int(hello.Reach)
+	p.spreadRate, p.reach, p.writeTicks = int(hello.SpreadRate), int(hello.Reach), int(hello.WriteTicks)
 	c.want(hello.Wanted)
 }
 

@@ -51,6 +51,8 @@ type leadership struct {
 	proposed              []pending
 	// confirming waits for a quorum to confirm this leader; confirmed, for the machine to catch up.
 	confirming, confirmed []pending
+	// reads numbers the rounds of confirming, where each has its number for an index.
+	reads uint64
 	// open counts all of the above.
 	open int
 
@@ -97,9 +99,11 @@ func (g *group) serve() {
 	if !g.leading() {
 		return
 	}
-	if len(l.readIndexes) > 0 {
-		l.confirming, l.readIndexes = append(l.confirming, pending{requests: l.readIndexes}), nil
-		g.raft.ReadIndex(binaryTerm(g.state.Term))
+	// A leader that has just become the only member asks again for the reads that were waiting.
+	if len(l.readIndexes) > 0 || len(l.confirming) > 0 && len(g.membership.Members) == 1 {
+		l.reads++
+		l.confirming, l.readIndexes = append(l.confirming, pending{l.reads, l.readIndexes}), nil
+		g.raft.ReadIndex(g.readContext(l.reads))
 	}
 	for len(l.commands) > 0 && l.transferee == 0 && g.lead == l {
 		g.propose()
@@ -155,17 +159,24 @@ func (l *leadership) take(queue *[]pending) []Request {
 	return requests
 }
 
-// confirmReads relies on Raft confirming a term's reads in the order in which they were asked.
+// confirmReads takes the confirmation of a round for that of all before it. Raft never answers
+// one that waits for a member whose removal leaves the leader alone.
 func (g *group) confirmReads(states []raft.ReadState) {
 	for _, s := range states {
-		if l := g.lead; l != nil && slices.Equal(s.RequestCtx, binaryTerm(g.state.Term)) {
+		l := g.lead
+		if l == nil || binary.BigEndian.Uint64(s.RequestCtx) != g.state.Term {
+			continue
+		}
+		for len(l.confirming) > 0 && l.confirming[0].index <= binary.BigEndian.Uint64(s.RequestCtx[8:]) {
 			l.confirmed = append(l.confirmed, pending{s.Index, l.confirming[0].requests})
 			l.confirming = slices.Delete(l.confirming, 0, 1)
 		}
 	}
 }
 
-func binaryTerm(term uint64) []byte { return binary.BigEndian.AppendUint64(nil, term) }
+func (g *group) readContext(round uint64) []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(make([]byte, 0, 16), g.state.Term), round)
+}
 
 // resign fails all open requests, so that their callers can try the next leader at once.
 func (g *group) resign() {

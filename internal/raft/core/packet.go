@@ -45,6 +45,8 @@ type Hello struct {
 	SpreadRate uint64
 	// Reach is how many gateways it is in touch with.
 	Reach uint32
+	// WriteTicks is the longest of its writes of late.
+	WriteTicks uint32
 }
 
 // Fields implements canon.Value.
@@ -55,6 +57,7 @@ func (h *Hello) Fields(c *canon.Codec) {
 	canon.U64(c, &h.Followed)
 	canon.U64(c, &h.SpreadRate)
 	canon.U32(c, &h.Reach)
+	canon.U32(c, &h.WriteTicks)
 }
 
 // A Message is one Raft message. The link that carries it says who it is from and for.

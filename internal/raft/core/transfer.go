@@ -32,7 +32,7 @@ func (g *group) tickLeader() {
 		if now >= l.notUntil || g.core.retiring {
 			l.transferee, l.began = g.chooseTransferee(), now
 		}
-		if l.transferee != 0 && !g.core.willing() {
+		if l.transferee != 0 && (!g.core.willing() || g.core.disk.lagging) {
 			g.core.greet() // Or the next leader would try to hand the group back.
 		}
 		g.followWanted()
@@ -52,7 +52,7 @@ func (g *group) chooseTransferee() (transferee uint64) {
 	for _, m := range g.candidates() {
 		id := idOf(m.Name)
 		if id == c.id {
-			if !leaving && c.unreached < unreachedTicks {
+			if !leaving && !c.disk.lagging && c.unreached < unreachedTicks {
 				return 0
 			}
 			continue
@@ -61,7 +61,7 @@ func (g *group) chooseTransferee() (transferee uint64) {
 		if p == nil || !p.fit || !c.alive(p) || !c.wanted.has(id) || pr.State != tracker.StateReplicate {
 			continue
 		}
-		if c.ticks-p.fitSince >= settleTicks && !c.tooFew(p.reach) && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
+		if c.ticks-p.fitSince >= settleTicks && !c.tooFew(p.reach) && !c.outrun(p) && pr.RecentActive && pr.Match+closeEntries >= g.state.Commit {
 			return id
 		}
 		if leaving && pr.Match > best {

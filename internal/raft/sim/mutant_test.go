@@ -42,12 +42,12 @@ func TestDeliberateFaultsAreCaught(t *testing.T) {
 			File: core + "incarnation.go", Old: "case g.role == raft.StateCandidate:", New: "case false:",
 		}}},
 		"reading without a quorum": {"TestSeeds", "not linearizable", []mutant.Edit{{
-			File: core + "lead.go", Old: "g.raft.ReadIndex(binaryTerm(g.state.Term))", New: "g.confirmReads([]raft.ReadState{{RequestCtx: binaryTerm(g.state.Term)}})",
+			File: core + "lead.go", Old: "g.raft.ReadIndex(g.readContext(l.reads))", New: "g.confirmReads([]raft.ReadState{{RequestCtx: g.readContext(l.reads)}})",
 		}}},
 		"paying a book twice": {"TestSeeds", "paid twice|overspent", []mutant.Edit{{
 			File: "internal/ledger/money/redeem.go", Old: "if b.State == pb.Book_STATE_PAID {", New: "if false {",
 		}}},
-		"leaving lodged winners out of a snapshot": {"TestSeeds", "different money|lodged win was not paid|win of book .* is gone|wrong holder of its winner|paid a convict's win", []mutant.Edit{{
+		"leaving lodged winners out of a snapshot": {"TestSeeds", "different money|lodged win was not paid|win of book .* is gone|wrong holder of its winner|paid a convict's win|paid twice", []mutant.Edit{{
 			File: "internal/ledger/money/snapshot.go", Old: "s.book(winner.Book).winner = winner", New: "_ = winner",
 		}}},
 		"dropping stubs before their seed is sealed": {"TestSeeds", "lodged win was not paid", []mutant.Edit{{
