@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"sync/atomic"
 	"testing"
 
@@ -10,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A rogueLink sends a bad message when its worker is given an attempt, unless another link has.
@@ -49,7 +51,9 @@ func TestWorkerThatBreaksTheStreamingProtocolLosesItsLink(t *testing.T) {
 		"a result before the trailer": func(conn *transport.Conn, id work.TaskID) error {
 			return conn.Send(work.KindResult, &work.Result{ID: id})
 		},
-		"too much output":              func(conn *transport.Conn, id work.TaskID) error { return progress(conn, id, id, 4*streamedBytes) },
+		"more output than any source gives": func(conn *transport.Conn, id work.TaskID) error {
+			return errors.Join(progress(conn, id, id, 188), progress(conn, id, id, proof.MaxOutputBytes))
+		},
 		"a task that it does not hold": func(conn *transport.Conn, id work.TaskID) error { return progress(conn, id, id+100, 188) },
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -75,5 +79,34 @@ func TestWorkerThatBreaksTheStreamingProtocolLosesItsLink(t *testing.T) {
 			n.requireListed(<-answer)
 			require.True(t, n.Gateways[0].Running())
 		})
+	}
+}
+
+// The source may be at fault, so the worker keeps its link, and with it its tasks for other channels.
+func TestOutputOverItsBoundCostsOnlyItsTask(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1})
+	deed, next := &misdeed{lost: make(chan struct{})}, new(atomic.Pointer[misdeed])
+	deed.send = func(conn *transport.Conn, id work.TaskID) error {
+		const bytes = 4 * streamedBytes
+		return conn.Send(work.KindProgress, &work.Progress{Attempt: id, Parts: []work.Part{{Task: id, Bytes: bytes}}}, make([]byte, bytes))
+	}
+	next.Store(deed)
+	for _, w := range n.Workers {
+		n.impersonate(w, func(cfg *worker.Config) {
+			cfg.WrapLink = func(_ string, conn *transport.Conn) worker.Link { return &rogueLink{Conn: conn, next: next} }
+		})
+	}
+	b := n.broadcaster("large", n.Gateways[0])
+	a := b.arriving(streamedBytes)
+	answer := a.sendBy(b.sender)
+	a.writeUntil(a.DurationMs)
+	a.finish()
+	n.requireListed(<-answer)
+	require.Nil(t, next.Load())
+	select {
+	case <-deed.lost:
+		t.Error("the worker lost its link")
+	default:
 	}
 }

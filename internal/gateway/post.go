@@ -2,179 +2,99 @@ package gateway
 
 import (
 	"context"
-	"crypto/rand"
-	mathrand "math/rand/v2"
-	"sync"
-	"sync/atomic"
-	"time"
 
-	"github.com/tombola-live/tombola/internal/gateway/payments"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/media/segment"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file is how the rest of the gateway reaches the scheduler.
+// This file only forwards to the fleet, and goes once its callers use that directly.
 
-// fleetState is what the gateway knows of its workers and their pay.
 type fleetState struct {
-	// lag is how late the gateway is reading its messages, as a time.Duration.
-	lag atomic.Int64
-	// buyNow and lodgeNow hurry the next purchase and the next lodging.
-	buyNow, lodgeNow chan struct{}
-	// hasWorkers says that a worker is linked.
-	hasWorkers atomic.Bool
-	rollCall   rollCall
-
-	// mu orders the events of the two state machines, and guards what follows it.
-	mu        sync.Mutex
-	scheduler *scheduler.Scheduler
-	payer     *payments.Payer
-	links     map[proof.Key]*workerLink
-	// verdicts counts those against each worker that the registry may not show yet.
-	verdicts map[proof.Key]int
-	// purchase and lodging are closed when the next purchase of books, and the next lodging of tickets, end.
-	purchase, lodging chan struct{}
-	reports           uint64
+	fleet      *fleet.Fleet
+	lag        loader[int64]
+	hasWorkers loader[bool]
 }
 
-// openFleet needs the network's rules.
+type loader[T any] func() T
+
+func (l loader[T]) Load() T { return l() }
+
+var _, _, _ = every, (*transcoding).maxBytes, transcoding{}.declined
+
 func (g *gateway) openFleet() {
-	g.buyNow, g.lodgeNow = make(chan struct{}, 1), make(chan struct{}, 1)
-	g.purchase, g.lodging = make(chan struct{}), make(chan struct{})
-	g.links, g.verdicts = map[proof.Key]*workerLink{}, map[proof.Key]int{}
-	g.payer = payments.New(g.network.Key, g.incarnation.Signer, g.rules, secretRandom())
-	g.scheduler = scheduler.New(g.payer, secretRandom())
-}
-
-// fleetLoops run for as long as the gateway does.
-func (g *gateway) fleetLoops() []func(context.Context) {
-	return []func(context.Context){g.tick, g.buy, g.report, g.lodge}
-}
-
-// secretRandom returns a cryptographic generator with a secret seed.
-func secretRandom() mathrand.Source {
-	var seed [32]byte
-	rand.Read(seed[:])
-	return mathrand.NewChaCha8(seed)
-}
-
-func (g *gateway) updateFleet(update registry.Update) {
-	g.schedule(func(now time.Time) {
-		for _, w := range update.GetWorkers() {
-			m := g.member(proof.Key(w.GetKey()))
-			g.scheduler.Update(now, m)
-			if w.GetHeldUntil() > 0 { // The record changes again when the bond is forfeited, which is no news.
-				g.events.Convicted(m.Key, m.Operator, w.GetOverturned())
-			}
-		}
-		g.drainRetiredEngines(now)
-		for _, account := range update.GetAccounts() {
-			g.payer.Funded(account.GetName())
-		}
-		g.payer.Advance(now, ticket.Round(update.GetRound()))
-		g.scheduler.Fresh(update.FreshUntil)
+	g.fleet = fleet.New(fleet.Config{
+		Network: g.network.Key, Name: g.id.Certificate.Name, Incarnation: &g.incarnation, Rules: g.rules,
+		Registry: g.registry, Ledger: g.ledger, Events: g.events, Lag: g.cores.Lag,
 	})
+	g.lag, g.hasWorkers = func() int64 { return int64(g.fleet.Load().Lag) }, g.fleet.HasWorkers
 }
 
-func (g *gateway) tick(ctx context.Context) {
-	// A link's messages take the lock one after another, so long waits for it add up.
-	var queued time.Duration
-	every(ctx, scheduler.TickEvery, func() {
-		asked := time.Now()
-		g.schedule(func(now time.Time) {
-			queued = min(max(queued+now.Sub(asked)-scheduler.TickEvery, 0), time.Second)
-			lag := max(queued, g.cores.Lag(now))
-			g.lag.Store(int64(lag))
-			g.scheduler.Tick(now, lag)
-		})
-	})
+func (g *gateway) fleetLoops() []func(context.Context)  { return []func(context.Context){g.fleet.Run} }
+func (g *gateway) updateFleet(update registry.Update)   { g.fleet.Apply(update) }
+func (g *gateway) callRoll()                            {}
+func (g *gateway) hearsWorkers() bool                   { return g.fleet.HearsWorkers() }
+func (g *gateway) largestCapacity() work.CPU            { return g.fleet.Load().Largest }
+func (g *gateway) fleetLoad() scheduler.Fleet           { return g.fleet.Load().Fleet }
+func (g *gateway) buyAhead(c *registry.Channel)         { g.fleet.BuyAhead(c.Account, c.Ladder) }
+func (g *gateway) closeBooks(ctx context.Context) error { return g.fleet.CloseBooks(ctx) }
+func (g *gateway) abandon(t *transcoding)               { g.fleet.Abandon(t.posted()) }
+func (g *gateway) damaged(t *transcoding)               { g.fleet.Damaged(t.posted()) }
+func (g *gateway) listed(t *transcoding)                { g.fleet.Listed(t.posted()) }
+
+func (g *gateway) serveWorker(ctx context.Context, conn *transport.Conn) error {
+	return g.fleet.Protocol().Serve(ctx, conn)
 }
 
-// start hands a segment to the scheduler.
-func (g *gateway) start(t *transcoding) {
-	var trailer *segment.Trailer
-	if t.source != nil {
-		trailer = &t.source.Trailer
+func (g *gateway) admit(ctx context.Context, t *transcoding, basis work.Basis) (release func(), err error) {
+	return g.fleet.Fund(ctx, t.Account, t.Ladder, basis)
+}
+
+func (g *gateway) awaitLodged(ctx context.Context, jobs []proof.Hash) error {
+	return g.fleet.AwaitLodged(ctx, jobs)
+}
+
+func (t *transcoding) posted() *fleet.Segment { return t.Owner.(*fleet.Segment) }
+
+func (src *source) posted() *fleet.Source {
+	if src == nil {
+		return nil
 	}
-	g.schedule(func(now time.Time) { g.scheduler.Submit(now, &t.Segment, t.input, trailer) })
+	return &fleet.Source{Trailer: src.Trailer, Whole: src.whole, Digest: src.digest, Expect: src.expect}
+}
+
+func (t *transcoding) collect() {
+	seg := t.posted()
+	<-seg.Done()
+	t.Outputs, t.Tickets = seg.Outputs, seg.Tickets
+	close(t.done)
+}
+
+func (g *gateway) start(t *transcoding) {
+	own := t.Segment
+	t.Owner = &fleet.Segment{Segment: own, Outline: t.outline, Disputed: func() { g.recordDispute(&own) }}
+	g.fleet.Start(t.posted(), t.input, t.source.posted())
+	go t.collect()
+}
+
+func (g *gateway) feed(t *transcoding, input segment.Prefix) {
+	t.input = input
+	g.fleet.Feed(t.posted(), input)
 }
 
 func (g *gateway) end(t *transcoding, src *source, wanted bool) {
-	g.schedule(func(now time.Time) {
-		// If sound came first, the picture was not known until now.
-		t.input, t.source, t.Width, t.Height = src.whole, src, src.expect.Info.Picture.Width, src.expect.Info.Picture.Height
-		g.scheduler.End(now, &t.Segment, src.whole, &src.Trailer, wanted)
-	})
+	t.input, t.source, t.Width, t.Height = src.whole, src, src.expect.Info.Picture.Width, src.expect.Info.Picture.Height
+	g.fleet.End(t.posted(), src.posted(), wanted)
 }
 
-func (g *gateway) abandon(t *transcoding) {
-	g.schedule(func(now time.Time) { g.scheduler.Abandon(now, &t.Segment) })
-}
-
-// schedule runs an event under the lock, and carries out the scheduler's actions. Messages are only queued under
-// the lock, which keeps them in order. They are encrypted and written after it.
-func (g *gateway) schedule(event func(now time.Time)) {
-	var sends [8]scheduler.Send
-	g.mu.Lock()
-	event(time.Now())
-	actions := g.scheduler.Take(scheduler.Actions{Sends: sends[:0]})
-	for _, send := range actions.Sends {
-		send.Link.(*workerLink).HoldUntil(send.Expiry, send.Kind, send.Head, send.Payload)
-	}
-	g.mu.Unlock()
-
-	for _, seg := range actions.Done {
-		close(seg.Owner.(*transcoding).done)
-	}
-	for _, send := range actions.Sends {
-		send.Link.(*workerLink).Flush()
-	}
-	for _, seg := range actions.Disputed {
-		go g.recordDispute(seg)
-	}
-	for _, link := range actions.Aborts {
-		link.(*workerLink).Abort()
-	}
-}
-
-// review reports whether the scheduler has taken the segment back, to check some of its outputs.
 func (g *gateway) review(t *transcoding, standard scheduler.Standard) (takenBack bool) {
-	g.schedule(func(now time.Time) {
-		if takenBack = g.scheduler.Review(now, &t.Segment, standard); takenBack {
-			t.done = make(chan struct{})
-		}
-	})
+	if takenBack = g.fleet.Review(t.posted(), standard); takenBack {
+		t.done = make(chan struct{})
+		go t.collect()
+	}
 	return takenBack
-}
-
-// feed passes on what has come of a source.
-func (g *gateway) feed(t *transcoding, input segment.Prefix) {
-	g.schedule(func(now time.Time) {
-		t.input = input
-		g.scheduler.Input(now, &t.Segment, input)
-	})
-}
-
-func (g *gateway) damaged(t *transcoding) {
-	g.schedule(func(now time.Time) { g.scheduler.Damaged(now, &t.Segment) })
-}
-
-func (g *gateway) listed(t *transcoding) {
-	g.schedule(func(time.Time) { g.scheduler.Listed(&t.Segment) })
-}
-
-func (g *gateway) largestCapacity() work.CPU {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.scheduler.LargestCapacity()
-}
-
-func (g *gateway) fleetLoad() scheduler.Fleet {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	return g.scheduler.Fleet()
 }

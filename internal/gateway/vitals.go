@@ -3,7 +3,7 @@ package gateway
 import (
 	"context"
 	"net/http"
-	"time"
+	"slices"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,24 +25,9 @@ func (g *gateway) vitals(ctx context.Context) http.Handler {
 			report.Problem = "out of touch with some of the ledger's playlist groups"
 		}
 		g.describeChannels(&report)
-		g.mu.Lock()
-		defer g.mu.Unlock()
-		now := time.Now()
-		for key, link := range g.links {
-			if link.worker.Unresponsive(now) {
-				continue
-			}
-			if report.Linked = append(report.Linked, key); link.worker.IsReferee() {
-				report.Referees++
-			} else {
-				report.Workers++
-			}
-		}
+		workers, referees := g.fleet.Linked()
+		report.Linked, report.Workers, report.Referees = slices.Concat(workers, referees), len(workers), len(referees)
 		return report
 	})
-	readiness := func() vitals.Readiness {
-		g.rollCall.wanted.Store(true) // An idle gateway would not know that its workers are silent too.
-		return g.readiness()
-	}
-	return vitals.WithChannels(vitals.WithReadiness(reports, readiness), g.channelHealth)
+	return vitals.WithChannels(vitals.WithReadiness(reports, g.readiness), g.channelHealth)
 }

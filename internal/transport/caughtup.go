@@ -28,7 +28,7 @@ func (s *socket) Read(p []byte) (int, error) {
 }
 
 // CaughtUp reports whether this process owes the link nothing as of t: what was sent has been written, or
-// waits for the peer, and whatever came by then has been read and dealt with. It is for accepted links.
+// waits for the peer, and whatever came by then has been read and dealt with. It is for links that a port from Listen accepted.
 // While bytes keep coming, only a later call can find that, and t must stay the same.
 func (c *Conn) CaughtUp(t time.Time) bool {
 	c.mu.Lock()
@@ -67,3 +67,16 @@ func writable(fd int) bool {
 	n, err := unix.Poll([]unix.PollFd{{Fd: int32(fd), Events: unix.POLLOUT}}, 0)
 	return n > 0 || err != nil
 }
+
+// Arrived returns how many bytes of an accepted link have reached this machine, read or not.
+func (c *Conn) Arrived() (bytes uint64) {
+	_ = c.setOption(func(fd int) error { // Nothing more comes of a closed socket.
+		bytes = arrived(fd, &c.socket.mark.taken)
+		return nil
+	})
+	return bytes
+}
+
+// Consumed returns how many had been read before the socket's latest read. So if it is less than
+// an earlier Arrived, that read began with bytes which had come by then.
+func (c *Conn) Consumed() uint64 { return c.socket.mark.done.Load() }

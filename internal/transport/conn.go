@@ -182,6 +182,13 @@ func (c *Conn) ReadPayload(part []byte) error {
 	return err
 }
 
+// SkipPayload drops the next bytes of the current frame's payload, up to its end.
+func (c *Conn) SkipPayload(bytes int) error {
+	n, err := c.reader.Discard(min(bytes, c.unread))
+	c.unread -= n
+	return err
+}
+
 // listening notes the time of each read.
 type listening struct{ *Conn }
 

@@ -6,7 +6,10 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/process/crash"
@@ -22,6 +25,15 @@ type Protocol struct {
 	Limits Limits
 	// Serve runs one link, which is closed when it returns. It must check the peer's role.
 	Serve func(ctx context.Context, conn *Conn) error
+}
+
+// Listen opens a port whose links can be judged by CaughtUp. TCP's urgent bytes stay in their streams. Otherwise the kernel
+// would count bytes that no read returns, and a link that sent one would never catch up.
+func Listen(address string) (net.Listener, error) {
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return setOption(raw, func(fd int) error { return unix.SetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_OOBINLINE, 1) })
+	}}
+	return config.Listen(context.Background(), "tcp", address)
 }
 
 // Serve is Server.Serve for a port that trusts every peer.

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"errors"
+	"syscall"
 
 	"golang.org/x/sys/unix"
 )
@@ -63,7 +64,11 @@ func (c *Conn) setOption(set func(fd int) error) error {
 	if err != nil {
 		return err
 	}
+	return setOption(raw, set)
+}
+
+func setOption(raw syscall.RawConn, set func(fd int) error) error {
 	var refused error
-	err = raw.Control(func(fd uintptr) { refused = set(int(fd)) })
+	err := raw.Control(func(fd uintptr) { refused = set(int(fd)) })
 	return errors.Join(err, refused)
 }

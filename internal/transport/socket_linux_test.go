@@ -70,3 +70,32 @@ func TestFrameSentIntoAPartitionDoesNotArriveAfterIt(t *testing.T) {
 		})
 	}
 }
+
+// A peer that sends an urgent byte either has it read like any other, or loses its link.
+func TestUrgentDataCannotKeepALinkFromCatchingUp(t *testing.T) {
+	conns, ended := make(chan *transport.Conn), make(chan struct{})
+	s := serve(t, func(_ context.Context, conn *transport.Conn) (err error) {
+		defer close(ended)
+		for conns <- conn; err == nil; {
+			_, err = conn.Next()
+		}
+		return err
+	})
+	raw, err := net.Dial("tcp", s.address)
+	require.NoError(t, err)
+	client, err := transport.Client(t.Context(), raw, identity.New().ClientTLS(s.network.Key(), proof.RoleGateway, protocol), limits)
+	require.NoError(t, err)
+	t.Cleanup(client.Close)
+	server := <-conns
+	before := server.Arrived()
+
+	socket, err := raw.(*net.TCPConn).SyscallConn()
+	require.NoError(t, err)
+	require.NoError(t, socket.Control(func(fd uintptr) { require.NoError(t, unix.Sendto(int(fd), []byte{1}, unix.MSG_OOB, nil)) }))
+	require.Eventually(t, func() bool { return server.Arrived() > before }, 5*time.Second, time.Millisecond)
+	asOf := time.Now()
+	require.Eventually(t, func() bool { return server.CaughtUp(asOf) }, 5*time.Second, time.Millisecond)
+
+	require.NoError(t, client.Send(1, nil))
+	<-ended
+}

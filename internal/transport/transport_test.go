@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"net"
 	"testing"
 	"time"
 
@@ -25,7 +24,7 @@ type server struct {
 }
 
 func serve(t testing.TB, handle func(context.Context, *transport.Conn) error) server {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	listener, err := transport.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	network, done := proof.NewSigner(), make(chan error)
 	config := identity.Issue(network, proof.RoleGateway, "gateway").ServerTLS(network.Key())

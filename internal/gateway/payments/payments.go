@@ -1,5 +1,5 @@
 // Package payments holds one gateway incarnation's books: it issues their tickets, notes the void
-// ones, and works out what to buy, lodge and report. It does no I/O and reads no clock.
+// ones, and works out what to buy, lodge and report. A Payer does no I/O and reads no clock. An Office does both for it.
 package payments
 
 import (
@@ -20,9 +20,7 @@ const keptEnds = 4
 
 // A Payer is not safe for concurrent use.
 type Payer struct {
-	network     proof.Key
-	incarnation *proof.Signer
-	random      *rand.Rand
+	random *rand.Rand
 
 	rules *v1.Rules
 	round ticket.Round
@@ -44,10 +42,10 @@ type Payer struct {
 	Issued, Voided ticket.Amount
 }
 
-// New returns an empty payer for a gateway's incarnation key. Workers must not be able to predict random.
-func New(network proof.Key, incarnation *proof.Signer, rules *v1.Rules, random rand.Source) *Payer {
+// New returns an empty payer. Workers must not be able to predict random.
+func New(rules *v1.Rules, random rand.Source) *Payer {
 	return &Payer{
-		network: network, incarnation: incarnation, rules: rules, random: rand.New(random),
+		rules: rules, random: rand.New(random),
 		accounts: map[string]*account{}, short: map[string]*account{},
 		books: map[ticket.BookID]*book{}, byDraw: map[ticket.Round][]*book{}, unsaid: map[*book][]ticket.Slice{},
 	}
@@ -88,7 +86,7 @@ func (p *Payer) Admit(now time.Time, name string, need Need) Answer {
 // Release follows Admit, once the segment's tickets are issued or it has failed.
 func (p *Payer) Release(name string, need Need) { p.accounts[name].promised -= need.All }
 
-// Issue implements scheduler.Purse.
+// Issue returns a ticket that has yet to be signed, or nil if the account has no book with room for it.
 func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
 	a := p.accounts[name]
 	if a == nil || len(p.unlodged) >= maxUnlodged {
@@ -111,14 +109,13 @@ func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof
 		pool.spent += price
 		p.Issued += price
 		pay := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}
-		p.incarnation.Sign(p.network, &pay.Ticket)
 		p.unlodged = append(p.unlodged, stub{Ticket: &pay.Ticket})
 		return pay
 	}
 	return nil
 }
 
-// Void implements scheduler.Purse. It is called at most once for a ticket, and is too late once the book is drawn.
+// Void is called at most once for a ticket, and is too late once the book is drawn.
 func (p *Payer) Void(pay *work.Pay) {
 	if i := slices.Index(p.unlodged, stub{Ticket: &pay.Ticket}); i >= 0 {
 		p.unlodged[i].void = true

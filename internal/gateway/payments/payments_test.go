@@ -31,7 +31,7 @@ type shop struct {
 
 func newShop(funds ticket.Amount) *shop {
 	return &shop{
-		Payer: New(proof.Key{1}, proof.NewSigner(), money.DefaultRules(), rand.NewPCG(1, 2)), now: time.Unix(1e9, 0), funds: funds,
+		Payer: New(money.DefaultRules(), rand.NewPCG(1, 2)), now: time.Unix(1e9, 0), funds: funds,
 		sold: map[ticket.BookID]ticket.Book{}, voids: map[ticket.BookID][]ticket.Slice{},
 	}
 }

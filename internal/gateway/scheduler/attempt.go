@@ -6,6 +6,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -23,7 +24,8 @@ type attempt struct {
 	worker  *Worker
 	purpose purpose
 	engine  string
-	// tasks holds those that are running.
+	// tasks holds those that are running, and profiles the renditions of all.
+	profiles  []proof.Profile
 	tasks     []*task
 	sentBytes int
 	progress
@@ -50,7 +52,10 @@ type task struct {
 	state taskState
 	// answerBy is when the answer to its cancel is overdue.
 	answerBy time.Time
-	output   *Output
+	// Once its rendition is listed, fetchable is set, and fetchableAt is how much of its link's stream had come by then.
+	fetchable   bool
+	fetchableAt uint64
+	output      *Output
 
 	// unsampled says that its own coins asked for no check. Those of a later hedge do not hold it up.
 	unsampled bool
@@ -62,6 +67,9 @@ type task struct {
 	accused bool
 	claims  []*task
 }
+
+// hasAll reports whether the attempt has been sent the whole source. No result can come before.
+func (a *attempt) hasAll() bool { return a.chunks[len(a.chunks)-1].last }
 
 func (t *task) onTime() bool { return t.state == running && t.lag == keepingUp }
 
@@ -99,8 +107,12 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 				t.claims, offered.Claims = append(t.claims, o), append(offered.Claims, o.output.Receipt)
 			}
 		}
+		if why == purposeDispute {
+			offered.Beside = j.beside()
+		}
 		w.lastTask, w.held, w.tasks[t.id] = t.id, w.held+t.cost, t
 		a.tasks, j.tasks, assign.Tasks = append(a.tasks, t), append(j.tasks, t), append(assign.Tasks, offered)
+		a.profiles = append(a.profiles, j.profile)
 		s.Counts.Tasks[why]++
 	}
 	if len(a.tasks) == 0 {
@@ -110,7 +122,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		w.busyFrom(s.now, len(seg.input.Data))
 	}
 	w.attempts, seg.attempts = append(w.attempts, a), append(seg.attempts, a)
-	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin)})
+	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Segment: seg})
 	for _, t := range a.tasks {
 		s.sample(t)
 	}
@@ -179,12 +191,18 @@ func (s *Scheduler) stop(t *task, state taskState) {
 
 // cancel stops a running task. If the worker has been sent the whole source, the ticket stands until it answers.
 func (s *Scheduler) cancel(t *task) {
-	w := t.worker
-	if s.stop(t, cancelled); !t.chunks[len(t.chunks)-1].last {
+	if s.stop(t, cancelled); !t.hasAll() {
 		s.void(t)
+	} else {
+		t.seg.cancelled = append(t.seg.cancelled, t)
 	}
 	t.job.tasks = remove(t.job.tasks, t)
-	t.answerBy, w.cancelled = s.now.Add(cancelTimeout), append(w.cancelled, t)
+	s.demandAnswer(t)
+}
+
+func (s *Scheduler) demandAnswer(t *task) {
+	w := t.worker
+	t.answerBy, w.tasks[t.id], w.cancelled = s.now.Add(cancelTimeout), t, append(w.cancelled, t)
 	if w.state < closing {
 		s.send(w, work.KindCancel, &work.Cancel{ID: t.id}, nil)
 	}

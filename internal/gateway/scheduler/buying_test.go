@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -39,4 +40,83 @@ func TestNoCheckOrHedgeStartsThatCannotBeListed(t *testing.T) {
 		require.True(t, o.done)
 		require.Equal(t, before, w.Counts.Tasks)
 	}
+}
+
+func TestHedgeThatWaitedForRoomFirstReadsWhatHasComeSince(t *testing.T) {
+	w := warm(t, 20)
+	mayBuy := true
+	o := w.whole(0, func(o *outcome) { o.MayBuy = func() bool { return mayBuy } })
+	holder, _ := w.holder(o)
+	for _, task := range holder.running {
+		task.ready = w.clock.Add(1200 * time.Millisecond)
+	}
+	mayBuy = false
+	w.run(1100 * time.Millisecond)
+	require.Equal(t, behind, holder.attempts[0].lag)
+	holder.unread = true
+	w.run(200 * time.Millisecond)
+	mayBuy = true
+	w.run(500 * time.Millisecond)
+	holder.unread = false
+	w.run(time.Second)
+	requireComplete(t, o)
+	require.Zero(t, w.Counts.Tasks[purposeHedge])
+}
+
+func TestNothingIsBoughtOnADoubtfulLease(t *testing.T) {
+	w := warm(t, 20)
+	mayBuy, before := false, len(w.tickets)
+	o := w.stream(0, func(o *outcome) { o.MayBuy = func() bool { return mayBuy } })
+	w.run(300 * time.Millisecond)
+	require.Len(t, w.tickets, before)
+	mayBuy = true
+	w.run(segmentTime + time.Second)
+	requireComplete(t, o)
+}
+
+func TestResultThatArrivedBeforeItsListingIsEarnedHoweverLateItIsRead(t *testing.T) {
+	w := warm(t, 20)
+	o, holder, task := w.silenced()
+	w.until(t, func() bool { return !task.cancelled.IsZero() })
+	holder.onTime, holder.unread, task.ready = 0, true, w.clock
+	w.until(t, func() bool { return o.done })
+	require.True(t, o.Unread(w.clock))
+	w.run(time.Second)
+	holder.deliver(task)
+	require.False(t, w.void[task.Pay])
+}
+
+func TestFrozenWorkerIsFoundWithNoJobAtIt(t *testing.T) {
+	w := warm(t, 2)
+	w.fleet[0].frozen, w.fleet[2].frozen = true, true
+	w.run(time.Second)
+	require.False(t, w.fleet[0].usable())
+	require.True(t, w.Fleet().Heard)
+	w.fleet[1].frozen = true
+	w.run(1700 * time.Millisecond)
+	require.False(t, w.Fleet().Heard)
+	workers, referees := w.Responsive()
+	require.Len(t, workers, 1)
+	require.Empty(t, referees)
+	w.fleet[0].frozen = false
+	w.run(2 * TickEvery)
+	require.True(t, w.fleet[0].usable())
+}
+
+func TestOutputThatOverrunsEverywhereBlamesNobody(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0)
+	for !o.done {
+		for _, a := range slices.Clone(o.attempts) {
+			w.Overran(w.clock, a.worker, a.tasks[0].id)
+		}
+		w.act()
+		w.run(TickEvery)
+	}
+	w.run(cancelTimeout + time.Second)
+	w.everyWorker(func(f *fakeWorker) {
+		require.Zero(t, f.failures)
+		require.False(t, f.aborted)
+		require.True(t, f.Idle())
+	})
 }

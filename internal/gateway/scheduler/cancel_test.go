@@ -53,8 +53,7 @@ func TestAcknowledgedCancelVoidsItsTicketAndEndsTheTask(t *testing.T) {
 	holder.frozen = false
 	w.run(TickEvery)
 	require.True(t, w.void[task.Pay])
-	_, wanted := holder.Assignment(task.ID)
-	require.False(t, wanted)
+	require.NotContains(t, holder.tasks, task.ID)
 }
 
 func TestUnansweredCancelAbortsTheLinkAndWhatHadComeStillCounts(t *testing.T) {

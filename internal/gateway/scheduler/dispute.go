@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -57,6 +58,11 @@ func (s *Scheduler) accuse(t *task) {
 		}
 		s.enqueue(a.seg)
 	}
+}
+
+// beside returns the other renditions of the attempt that made the job's first disputed output.
+func (j *job) beside() []proof.Profile {
+	return remove(slices.Clone(j.tasks[slices.IndexFunc(j.tasks, (*task).isAccused)].profiles), j.profile)
 }
 
 func (s *Scheduler) acquit(t *task) {

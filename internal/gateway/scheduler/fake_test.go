@@ -30,7 +30,7 @@ type fakeWorker struct {
 	running, history []*fakeTask
 	declines         []work.Decline
 	assigns          int
-	heard            time.Time
+	heard, pingedAt  time.Time
 	pinged           bool
 }
 
@@ -85,6 +85,14 @@ func (f *fakeWorker) CaughtUp(t time.Time) bool {
 	return !f.unread && !f.flooding || !t.After(f.drained)
 }
 
+// Arrived counts a byte for each ms, since an output's offset is when it was ready. Only an unread link has any waiting.
+func (f *fakeWorker) Arrived() uint64 {
+	if !f.unread {
+		return 0
+	}
+	return uint64(f.world.clock.UnixMilli())
+}
+
 var serviceTime = map[uint16]float64{720: 400, 480: 250, 360: 150, 240: 100}
 
 func (f *fakeWorker) receive(send Send) {
@@ -109,7 +117,7 @@ func (f *fakeWorker) receive(send Send) {
 	case *work.Cancel:
 		f.cancel(m.ID)
 	default:
-		f.pinged = true
+		f.pinged, f.pingedAt = true, f.world.clock
 	}
 }
 
@@ -152,7 +160,7 @@ func (f *fakeWorker) say(message func(now time.Time)) {
 func (f *fakeWorker) step() {
 	w := f.world
 	for ; len(f.declines) > 0; f.declines = f.declines[1:] {
-		f.say(func(now time.Time) { w.Declined(now, f.Worker, f.declines[0].ID, f.declines[0].Cause) })
+		f.say(func(now time.Time) { w.Declined(now, f.Worker, f.declines[0].ID, f.declines[0].Cause, "") })
 	}
 	for _, t := range slices.Clone(f.running) {
 		behind := func(o *fakeTask) bool {
@@ -170,7 +178,8 @@ func (f *fakeWorker) step() {
 			f.say(func(now time.Time) { w.Progress(now, f.Worker, t.attempt, ms) })
 		}
 	}
-	if f.pinged || len(f.running) > 0 && w.clock.Sub(f.heard) >= work.HeartbeatEvery {
+	// The answer to a ping takes a tick, like every other.
+	if f.pinged && w.clock.After(f.pingedAt) || len(f.running) > 0 && w.clock.Sub(f.heard) >= work.HeartbeatEvery {
 		f.say(func(time.Time) {})
 	}
 	if f.drained = w.clock; f.flooding {
@@ -189,7 +198,7 @@ func (f *fakeWorker) deliver(t *fakeTask) {
 	}
 	f.say(func(now time.Time) {
 		if t.decline != 0 {
-			w.Declined(now, f.Worker, t.ID, t.decline)
+			w.Declined(now, f.Worker, t.ID, t.decline, "")
 			return
 		}
 		for _, claim := range t.Claims {
@@ -197,11 +206,7 @@ func (f *fakeWorker) deliver(t *fakeTask) {
 				w.ban(claim.Worker)
 			}
 		}
-		task, wanted := f.Assignment(t.ID)
-		t.signed = true
-		if out.AfterListing = task.Listed; !wanted {
-			out = nil
-		}
+		t.signed, out.Offset = true, uint64(t.ready.UnixMilli())
 		w.Delivered(now, f.Worker, t.ID, out)
 	})
 }

@@ -1,8 +1,7 @@
 package scheduler
 
 import (
-	"time"
-
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -13,11 +12,22 @@ type Fleet struct {
 	Capacity, Credit, Free float64
 	// Waiting counts the segments that have a job for which no worker has room.
 	Waiting int
+	// Workers counts all that are linked, and Heard says that any has spoken in the last second.
+	Workers int
+	Heard   bool
+	// Largest is the capacity of the largest, or 0 if none has told.
+	Largest             work.CPU
+	LowestRate, TopRate ticket.Rate
 }
 
 // Fleet reports on the workers, and on the queue for them.
 func (s *Scheduler) Fleet() (f Fleet) {
-	for _, w := range s.workers {
+	for i, w := range s.workers {
+		if i == 0 || w.Rate < f.LowestRate {
+			f.LowestRate = w.Rate
+		}
+		f.Workers, f.Largest, f.TopRate = i+1, max(f.Largest, w.load.Capacity), max(f.TopRate, w.Rate)
+		f.Heard = f.Heard || s.silence(w) < 2*pingAfter
 		if w.usable() {
 			f.Capacity, f.Credit, f.Free = f.Capacity+cores(w.load.Capacity), f.Credit+cores(w.load.Credit), f.Free+cores(w.room())
 		}
@@ -30,9 +40,17 @@ func (s *Scheduler) Fleet() (f Fleet) {
 	return f
 }
 
-// Unresponsive reports whether a worker keeps its link, but has long been silent since it was given a job.
-func (w *Worker) Unresponsive(now time.Time) bool {
-	return w.state == silent && !w.silentSince.IsZero() && now.Sub(w.silentSince) > briefSilence
+// Responsive returns the workers and referees that are linked, but for those that have long been silent.
+func (s *Scheduler) Responsive() (workers, referees []proof.Key) {
+	keys := func(all []*Worker) (keys []proof.Key) {
+		for _, w := range all {
+			if s.silence(w) < pingAfter+briefSilence {
+				keys = append(keys, w.Key)
+			}
+		}
+		return keys
+	}
+	return keys(s.workers), keys(s.referees)
 }
 
 // Cost returns what some rungs of a segment cost on one worker, in nominal cores. Checks past the usual share count too.

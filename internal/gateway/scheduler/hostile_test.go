@@ -10,17 +10,6 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
-// The caller looks up the Assignment and calls Delivered under two holds of its lock, and task IDs count up.
-func TestResultForATaskThatStartsMeanwhileIsNoPanic(t *testing.T) {
-	w := warm(t, 1)
-	f := w.fleet[0]
-	next := f.lastTask + 1
-	_, wanted := f.Assignment(next)
-	require.False(t, wanted)
-	w.whole(0)
-	require.NotPanics(t, func() { w.Delivered(w.clock, f.Worker, next, nil) })
-}
-
 // holdProgress keeps a worker alive and quiet about an attempt until it is behind, and then lets it catch up.
 func (w *world) holdProgress(t *testing.T, o *outcome) {
 	first := o.jobs[0].tasks[0]

@@ -12,7 +12,7 @@ func (seg *Segment) Nominal() work.Basis {
 }
 
 func (seg *Segment) final() work.Basis {
-	return work.Final(&seg.trailer.Source, seg.Width, seg.Height, len(seg.Ladder))
+	return work.Worked(seg.trailer.Source, seg.WorkMs, seg.Width, seg.Height, len(seg.Ladder))
 }
 
 // firstPrice is for the ticket that goes with a new attempt. Its worker asks at least the nominal price until it has the trailer.
@@ -22,22 +22,4 @@ func (seg *Segment) firstPrice(rate ticket.Rate, profile proof.Profile) ticket.A
 		price = max(price, seg.final().Price(rate, profile))
 	}
 	return price
-}
-
-// LargestCapacity returns that of the largest worker, or 0 if none has told.
-func (s *Scheduler) LargestCapacity() (largest work.CPU) {
-	for _, w := range s.workers {
-		largest = max(largest, w.load.Capacity)
-	}
-	return largest
-}
-
-// PricedOut reports whether there are workers, and every one asks more than a rate.
-func (s *Scheduler) PricedOut(rate ticket.Rate) bool {
-	for _, w := range s.workers {
-		if w.Rate <= rate {
-			return false
-		}
-	}
-	return len(s.workers) > 0
 }

@@ -138,7 +138,7 @@ func (a *attempt) expected() time.Time {
 func (a *attempt) reach(now time.Time, ms uint32) {
 	for a.finished < len(a.chunks) && a.chunks[a.finished].toMs <= ms && !a.chunks[a.finished].last {
 		// The round trip may have been timed at a busy moment.
-		a.worker.roundTrip = min(a.worker.roundTrip, now.Sub(a.chunks[a.finished].sentAt))
+		a.worker.roundTrip = min(a.worker.roundTrip, max(now.Sub(a.chunks[a.finished].sentAt), 0))
 		if a.finishedAt = a.expected(); now.Before(a.finishedAt) {
 			a.finishedAt = now
 		}

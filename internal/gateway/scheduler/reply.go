@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/validate"
@@ -15,26 +16,6 @@ const (
 	fullFailure = 1.0 / 16
 )
 
-// An Assignment is what a task's output is checked against.
-type Assignment struct {
-	Segment *Segment
-	Profile proof.Profile
-	Engine  string
-	// Pay is the ticket in force, unless it is void.
-	Pay *work.Pay
-	// Listed says that the rendition can already be fetched.
-	Listed bool
-}
-
-// Assignment looks up a task that the worker has yet to answer.
-func (w *Worker) Assignment(id work.TaskID) (Assignment, bool) {
-	t := w.tasks[id]
-	if t == nil || w.Banned {
-		return Assignment{}, false
-	}
-	return Assignment{t.seg, t.job.profile, t.engine, t.pay, t.job.handedOver && t.seg.stage == listed}, true
-}
-
 // An Output is a task's result, bound to its job by a valid receipt.
 type Output struct {
 	Receipt proof.Receipt
@@ -44,8 +25,8 @@ type Output struct {
 	Malformed bool
 	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.
 	Missing bool
-	// AfterListing says that the receipt came once the rendition could be fetched, so the output may be a copy.
-	AfterListing bool
+	// Offset is how much of its link's stream had been read before the read that brought the receipt.
+	Offset uint64
 }
 
 // Progress takes a worker's word that an attempt has finished its chunks up to ms.
@@ -62,19 +43,18 @@ func (s *Scheduler) Progress(now time.Time, w *Worker, id work.TaskID, ms uint32
 func (w *Worker) answered(id work.TaskID) *task {
 	t := w.tasks[id]
 	delete(w.tasks, id)
-	w.cancelled = remove(w.cancelled, t)
+	if t != nil {
+		w.cancelled, t.seg.cancelled = remove(w.cancelled, t), remove(t.seg.cancelled, t)
+	}
 	return t
 }
 
-// Delivered takes a task's output. It is nil if there was no Assignment to check it against.
+// Delivered takes a task's output.
 func (s *Scheduler) Delivered(now time.Time, w *Worker, id work.TaskID, out *Output) {
 	s.at(now)
-	if t := w.tasks[id]; t == nil || t.state == running && out == nil {
-		return
-	}
 	t := w.answered(id)
-	if t.state == cancelled && (w.Banned || out == nil) {
-		return // Its ticket is held with the convict's others.
+	if t == nil || t.state == cancelled && w.Banned {
+		return // A convict's ticket is held with its others.
 	}
 	j, wasCancelled := t.job, t.state == cancelled
 	if wasCancelled {
@@ -114,7 +94,7 @@ func (s *Scheduler) takeFlawed(t *task) {
 func (s *Scheduler) takeLate(t *task) {
 	t.state = late
 	switch w := t.worker; {
-	case !t.output.AfterListing:
+	case !t.fetchable || t.output.Offset < t.fetchableAt:
 	case w.onTime >= onTimePerLate:
 		w.onTime -= onTimePerLate
 	default:
@@ -139,7 +119,7 @@ func (s *Scheduler) takeOnTime(t *task) {
 }
 
 // Declined takes a worker's word that a task will have no output.
-func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause work.Cause) {
+func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause work.Cause, detail string) {
 	s.at(now)
 	t := w.answered(id)
 	if t == nil {
@@ -156,7 +136,9 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	if t.state == cancelled {
 		return
 	}
-	s.Counts.Declined++
+	if s.Counts.Declined++; engineFailed {
+		j.seg.Failure = cmp.Or(detail, "nothing")
+	}
 	s.stop(t, cancelled)
 	j.tasks = remove(j.tasks, t)
 	switch {
@@ -180,6 +162,15 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	s.enqueue(j.seg)
 	if len(t.tasks) == 0 {
 		s.advance(j.seg)
+	}
+}
+
+// Overran ends a task whose output has passed its bound. As when an engine fails, the source may be at fault.
+func (s *Scheduler) Overran(now time.Time, w *Worker, id work.TaskID) {
+	if t := w.tasks[id]; t != nil && t.state == running {
+		s.Declined(now, w, id, work.Failed, "the output is larger than any that the source should give")
+		// Its ticket now follows the job's fate. The worker still owes an answer, and a receipt in that is evidence.
+		s.demandAnswer(&task{attempt: t.attempt, id: id, job: t.job, state: cancelled})
 	}
 }
 

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -58,23 +59,41 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if why == purposeFirst && s.shed(jobs) {
 		return true
 	}
-	if s.now.After(s.freshUntil) || why != purposeDispute && jobs[0].seg.tooLate(s.now) {
+	seg := jobs[0].seg
+	if s.now.After(s.freshUntil) || why != purposeDispute && seg.tooLate(s.now) || why <= purposeHedge && seg.MayBuy != nil && !seg.MayBuy() {
 		return false
 	}
 	for i := range jobs {
-		if w, taken := s.choose(jobs[i:], why); w != nil && s.start(w, taken, why) {
+		if w, taken := s.choose(jobs[i:], why); w != nil && s.awaitsReading(taken) {
+			return false
+		} else if w != nil && s.start(w, taken, why) {
 			return true
 		}
 		if why == purposeFirst && s.noRoomFor > 0 && cost(jobs[i:], why) >= s.noRoomFor {
-			s.noRoomAt, jobs[0].seg.noRoomAt = s.now, s.now
+			s.noRoomAt, seg.noRoomAt = s.now, s.now
 			return s.leaveStranded(jobs[:i], why)
 		}
 	}
+	seg.readBy = time.Time{}
 	// What no worker can be found or paid for is checked by a referee.
 	if why == purposeCheck && s.place(jobs, purposeReferee) {
 		return true
 	}
 	return s.leaveStranded(jobs, why)
+}
+
+// awaitsReading reports whether a job would be bought again for lagging, though its result may lie unread.
+// The time to read up to is fixed when the purchase is first possible, so no worker can put it off.
+func (s *Scheduler) awaitsReading(jobs []*job) bool {
+	seg := jobs[0].seg
+	seg.readBy = cmp.Or(seg.readBy, s.now)
+	for _, j := range jobs {
+		if s.hedging(j) && j.has(func(t *task) bool { return t.state == running && t.hasAll() && !t.worker.link.CaughtUp(seg.readBy) }) {
+			return true
+		}
+	}
+	seg.readBy = time.Time{}
+	return false
 }
 
 // leaveStranded moves the first job that cannot go on with its engine to another, and reports whether there was one.
@@ -206,9 +225,12 @@ func cost(jobs []*job, why purpose) (total work.CPU) {
 		if total += work.EncodeCost(seg.Header, seg.Width, seg.Height, j.profile); i == 0 {
 			total += work.DecodeCost(seg.Header, seg.Width, seg.Height)
 		}
-	}
-	if why == purposeDispute {
-		return 2 * total
+		if why == purposeDispute {
+			total += work.DecodeCost(seg.Header, seg.Width, seg.Height)
+			for _, profile := range append(j.beside(), j.profile) {
+				total += work.EncodeCost(seg.Header, seg.Width, seg.Height, profile)
+			}
+		}
 	}
 	return total
 }

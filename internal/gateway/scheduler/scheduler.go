@@ -33,11 +33,13 @@ type Link interface {
 	// CaughtUp reports whether the gateway has written all that it sent, and passed on all that came by t.
 	// Until then, silence and lateness may be its own. What comes after t does not put that off.
 	CaughtUp(t time.Time) bool
+	// Arrived returns how many bytes have reached this machine, read or not.
+	Arrived() uint64
 }
 
 // A Payer pays for tasks.
 type Payer interface {
-	// Issue returns a signed ticket, or nil if the account has no book with room for it.
+	// Issue returns a ticket, which the caller signs as it sends it, or nil if the account has no book with room for it.
 	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
 	Void(*work.Pay)
 	// Trim voids what a ticket has beyond a price.
@@ -63,6 +65,8 @@ type Send struct {
 	Head    canon.Value
 	Payload []byte
 	Expiry  time.Time
+	// Segment is set for an Assign.
+	Segment *Segment
 }
 
 // A Scheduler holds one gateway's segments and its view of its workers. It is not safe for concurrent use.
@@ -80,7 +84,6 @@ type Scheduler struct {
 	known             map[proof.Key]*Worker
 	workers, referees []*Worker      // those that are linked
 	engines           map[string]int // how many of them use each
-	topRate           ticket.Rate
 	// noRoomFor is a cost that no worker has room for, until one's room grows. It is 0 if none is known.
 	noRoomFor work.CPU
 
@@ -127,12 +130,6 @@ func (s *Scheduler) send(w *Worker, kind transport.Kind, head canon.Value, paylo
 // Fresh allows new attempts until the given time, when the gateway's view of bans goes stale.
 func (s *Scheduler) Fresh(until time.Time) { s.freshUntil = until }
 
-// TopRate returns the highest rate among linked workers.
-func (s *Scheduler) TopRate() ticket.Rate { return s.topRate }
-
-// Linked returns how many workers and referees are connected.
-func (s *Scheduler) Linked() (workers, referees int) { return len(s.workers), len(s.referees) }
-
 // Tick acts on whatever has become overdue. The lag is how late the gateway is reading its messages.
 func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
 	if s.at(now); lag > ownStallAfter {
@@ -164,7 +161,7 @@ func (s *Scheduler) at(now time.Time) {
 			w.excuse(pause)
 		}
 	}
-	s.now = now
+	s.now = later(s.now, now)
 }
 
 // overdue reports whether a time has passed, and not only for a message that waits unread.
@@ -173,13 +170,11 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 }
 
 func (s *Scheduler) sweep() {
-	s.topRate = 0
-	for _, w := range s.workers {
-		s.topRate = max(s.topRate, w.Rate)
-	}
 	for _, w := range slices.Concat(s.workers, s.referees) {
 		w.extraSilence -= w.extraSilence / 20
-		s.poll(w)
+		if len(w.attempts) == 0 && s.now.Sub(w.idleAt) > measureEvery {
+			w.unmeasured = max(w.unmeasured, 1)
+		}
 	}
 	for _, w := range s.referees {
 		s.dropStuckDisputes(w)

@@ -31,8 +31,10 @@ type Segment struct {
 	Header *proof.Header
 	// Digest is the header's.
 	Digest proof.Hash
-	// Width and Height are the source's picture. They alone may be set again, just before End.
+	// Width and Height are the source's picture. WorkMs is how long the frames of a whole source last.
+	// They alone may be set again, just before End.
 	Width, Height int
+	WorkMs        uint32
 	// Ladder has the highest rendition first.
 	Ladder  []proof.Profile
 	Account string
@@ -43,12 +45,16 @@ type Segment struct {
 	CheckPercent uint32
 	// StandsAlone says that its channel has a rendition that needs no worker, so it is listed in time with no output at all.
 	StandsAlone bool
+	// MayBuy, if set, is asked before each purchase that is no check or dispute. While it says no, the segment waits.
+	MayBuy func() bool
 	// Owner is for the caller's own state.
 	Owner any
 
 	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
 	Outputs []Output
 	Tickets []proof.Hash
+	// Failure is the last reason that a worker gave for failing on it.
+	Failure string
 
 	stage   stage
 	began   time.Time
@@ -58,10 +64,14 @@ type Segment struct {
 	// oldJobs hold outputs on engines that its jobs have left.
 	oldJobs  []*job
 	attempts []*attempt
-	pace     *pace
+	// cancelled holds the tasks whose result may yet cross their cancel.
+	cancelled []*task
+	pace      *pace
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
 	unwanted bool
 	queued   bool
+	// readBy is how far its links must be read before a hedge starts, or zero.
+	readBy time.Time
 	// noRoomAt is when no worker last had room for its first attempt.
 	noRoomAt time.Time
 	// suspects are the workers whose engines failed on it. That is their fault only if others make every rendition.
@@ -125,7 +135,19 @@ func (s *Scheduler) Damaged(now time.Time, seg *Segment) {
 }
 
 // Listed says that the segment's position is decided, so workers can fetch its outputs.
-func (s *Scheduler) Listed(seg *Segment) { seg.stage = listed }
+func (s *Scheduler) Listed(seg *Segment) {
+	seg.stage = listed
+	for _, t := range seg.cancelled {
+		if t.fetchable = t.job.handedOver; t.fetchable {
+			t.fetchableAt = t.worker.link.Arrived()
+		}
+	}
+}
+
+// Unread reports whether a result that reached this machine by a time, and crossed its cancel, may not have been delivered yet.
+func (seg *Segment) Unread(by time.Time) bool {
+	return slices.ContainsFunc(seg.cancelled, func(t *task) bool { return !t.worker.link.CaughtUp(by) })
+}
 
 // advance follows every change to a segment. It accepts the outputs that have passed
 // their checks, and starts the tasks that are missing, or queues the segment until it can.

@@ -15,6 +15,8 @@ const (
 	// A full link loses packets, and is silent until they are sent again. Moving its segments would only fill others.
 	// So a worker that speaks again within briefSilence is allowed twice that silence from then on, less a twentieth each second.
 	briefSilence = 2 * time.Second
+	// An idle link is pinged after this much silence. The answer has the worker's credit, of which it tells only large changes unasked.
+	pingAfter = 500 * time.Millisecond
 	// A worker's first sign of life cannot come before the start of the source has reached it.
 	slowestBytesPerSecond = 50 << 20
 	maxRoundTrip          = 400 * time.Millisecond
@@ -120,6 +122,7 @@ func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
 	s.reassign(w)
 	for _, t := range w.cancelled {
 		s.void(t)
+		t.seg.cancelled = remove(t.seg.cancelled, t)
 	}
 	w.link, w.cancelled, w.congested = nil, nil, false
 	clear(w.tasks)
@@ -138,16 +141,16 @@ func (s *Scheduler) Update(now time.Time, m Member) {
 	}
 	newlyBanned := m.Banned && !w.Banned
 	m.Engine, m.Cores = w.Engine, w.Cores
-	w.Member, s.topRate = m, max(s.topRate, m.Rate)
+	w.Member = m
 	if newlyBanned {
 		s.distrust(w)
 	}
 }
 
-// Heard takes the Load in any message from a worker. It comes before what the message says.
+// Heard takes the Load in any message from a worker. It comes before what the message says. The time is when it was read.
 func (s *Scheduler) Heard(now time.Time, w *Worker, load work.Load) {
 	s.at(now)
-	if !w.timedFrom.IsZero() {
+	if !w.timedFrom.IsZero() && !now.Before(w.timedFrom) {
 		w.roundTrip, w.timedFrom = min(now.Sub(w.timedFrom), maxRoundTrip), time.Time{}
 	}
 	if w.state == silent {
@@ -216,6 +219,22 @@ func (w *Worker) busyFrom(now time.Time, sourceBytes int) {
 	w.quietFrom, w.excused = now.Add(w.roundTrip+time.Duration(sourceBytes)*time.Second/slowestBytesPerSecond), 0
 }
 
+// Delayed says that what the worker was sent from one time on left the gateway only at another.
+func (w *Worker) Delayed(from, to time.Time) {
+	from = from.Add(-TickEvery) // The turn that sent it began earlier.
+	if w.quietFrom.After(from) {
+		w.quietFrom = later(w.quietFrom, to.Add(w.roundTrip))
+	}
+	for _, a := range w.attempts {
+		for i := len(a.chunks) - 1; i >= a.finished && a.chunks[i].sentAt.After(from); i-- {
+			a.chunks[i].sentAt = later(a.chunks[i].sentAt, to)
+		}
+	}
+}
+
+// silence is how long the worker has not been heard, less the gateway's own pauses.
+func (s *Scheduler) silence(w *Worker) time.Duration { return s.now.Sub(w.link.Heard()) - w.excused }
+
 func (w *Worker) excuse(pause time.Duration) {
 	w.excused += pause
 	for _, a := range w.attempts {
@@ -242,6 +261,7 @@ func (s *Scheduler) watch(w *Worker) {
 	case len(w.attempts) > 0 && quiet() && w.link.CaughtUp(s.now) && quiet():
 		s.stalled(w)
 	default:
+		s.poll(w)
 		var changed []*Segment
 		var lagging *pace
 		w.congested = len(w.cancelled) > 0 && w.cancelled[0].answerBy.Sub(s.now) < cancelTimeout-progressGrace-w.roundTrip
@@ -276,14 +296,15 @@ func (s *Scheduler) stalled(w *Worker) {
 
 func (s *Scheduler) ping(w *Worker) { s.send(w, work.KindPing, nil, nil) }
 
-// poll asks an idle worker for news. It tells only of large changes in its credit, and one slow answer must not cost it all its work.
+// poll pings an idle worker, so that one that has frozen is found before it is given a job.
 func (s *Scheduler) poll(w *Worker) {
-	if len(w.attempts) == 0 && s.now.Sub(w.idleAt) > measureEvery {
-		w.unmeasured = max(w.unmeasured, 1)
-	}
-	if w.state == serving && len(w.tasks) == 0 && w.timedFrom.IsZero() && (w.load.Credit < w.load.Capacity || w.roundTrip > shortWait/2) {
+	switch {
+	case w.state != serving || len(w.attempts) > 0:
+	case w.timedFrom.IsZero() && s.silence(w) >= pingAfter:
 		w.timedFrom = s.now
 		s.ping(w)
+	case !w.timedFrom.IsZero() && s.overdue(w, w.timedFrom.Add(stallAfter+w.roundTrip+w.extraSilence+w.excused)):
+		w.state = silent
 	}
 }
 

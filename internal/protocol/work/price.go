@@ -45,6 +45,12 @@ func Final(src *proof.Source, width, height, jobs int) Basis {
 	return b
 }
 
+// Worked is Final for a source whose frames last workMs, which may be more than it states. Workers go by the frames.
+func Worked(src proof.Source, workMs uint32, width, height, jobs int) Basis {
+	src.FrameRate, src.DurationMs = src.Header().FrameRate, max(src.DurationMs, workMs)
+	return Final(&src, width, height, jobs)
+}
+
 // Lasting returns the basis of that much of the segment.
 func (b Basis) Lasting(ms uint32) Basis {
 	b.Ms = ms

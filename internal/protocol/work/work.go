@@ -128,6 +128,8 @@ type Task struct {
 	Pay *Pay
 	// Claims makes the task a dispute: the referee runs the job twice, and convicts each signer of a wrong output.
 	Claims []proof.Receipt
+	// Beside holds the other renditions of the attempt that made the first claim, so that one of those runs can replay it.
+	Beside []proof.Profile
 }
 
 // Fields implements canon.Value.
@@ -137,6 +139,9 @@ func (m *Task) Fields(c *canon.Codec) {
 	canon.U32(c, &m.Cost)
 	canon.Optional(c, &m.Pay)
 	canon.List(c, &m.Claims, MaxClaims)
+	if len(m.Claims) > 0 {
+		canon.List(c, &m.Beside, proof.MaxRenditions)
+	}
 }
 
 // Assign begins an attempt: one or more renditions of one segment, from one copy of its source.

@@ -1,4 +1,4 @@
-package gateway
+package fleet
 
 import (
 	"context"
@@ -14,18 +14,19 @@ import (
 )
 
 // takeVerdict bans a cheat here at once, and files its conviction, in case the referee cannot reach the ledger.
-func (g *gateway) takeVerdict(ctx context.Context, link *workerLink, verdict *work.Verdict) error {
-	if link.Peer().Role != proof.RoleReferee {
+func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
+	if l.Peer().Role != proof.RoleReferee {
 		return errors.New("only a referee may send a verdict")
 	}
-	cheat := verdict.Claim.Worker
-	if g.registry.Worker(cheat).GetStanding() == v1.Worker_STANDING_BANNED {
+	f, cheat := l.fleet, verdict.Claim.Worker
+	if f.config.Registry.Worker(cheat).GetStanding() == v1.Worker_STANDING_BANNED {
+		f.countVerdict(cheat, 0) // The referee's result follows, and must find the ban applied.
 		return nil
 	}
-	g.countVerdict(cheat, 1)
+	f.countVerdict(cheat, 1)
 	go func() {
-		defer g.countVerdict(cheat, -1)
-		if _, err := g.ledger.Convict(ctx, verdict.Request()); err != nil {
+		defer f.countVerdict(cheat, -1)
+		if _, err := f.config.Ledger.Convict(ctx, verdict.Request()); err != nil {
 			slog.Warn("could not file a referee's verdict", "worker", cheat, "error", err)
 			return
 		}
@@ -35,11 +36,11 @@ func (g *gateway) takeVerdict(ctx context.Context, link *workerLink, verdict *wo
 	return nil
 }
 
-func (g *gateway) countVerdict(cheat proof.Key, change int) {
-	g.schedule(func(now time.Time) {
-		if g.verdicts[cheat] += change; g.verdicts[cheat] == 0 {
-			delete(g.verdicts, cheat)
+func (f *Fleet) countVerdict(cheat proof.Key, change int) {
+	f.post(func(now time.Time) {
+		if f.verdicts[cheat] += change; f.verdicts[cheat] == 0 {
+			delete(f.verdicts, cheat)
 		}
-		g.scheduler.Update(now, g.member(cheat))
+		f.scheduler.Update(now, f.member(cheat))
 	})
 }

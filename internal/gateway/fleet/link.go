@@ -1,0 +1,180 @@
+package fleet
+
+import (
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// The scheduler is told of messages that the gateway wrote this late, so that it does not hold the delay against their worker.
+const lateWrite = 2 * scheduler.TickEvery
+
+// A link implements scheduler.Link. A failed send ends it, which its reader then reports.
+type link struct {
+	*transport.Conn
+	fleet   *Fleet
+	key     proof.Key
+	engine  string
+	chatter *rate.Limiter
+	wake    chan struct{}
+	// ended is closed once the scheduler has had its last message.
+	ended chan struct{}
+	// posted counts its events.
+	posted atomic.Uint64
+
+	mu     sync.Mutex
+	outbox []scheduler.Send
+	// These are the times of the oldest message in the outbox, and of the oldest that the writer has taken, or zero.
+	queuedAt, takenAt time.Time
+	// tasks holds those that were written and are not yet answered. The reader needs nothing else to check an output.
+	tasks map[work.TaskID]*task
+
+	// The rest belongs to the goroutine that owns the scheduler.
+	worker *scheduler.Worker
+	// draining says that its engine has been retired.
+	draining bool
+	// All that came by caughtUp has been handled. All that came by readTo is among the first readPosted events.
+	caughtUp, readTo    time.Time
+	handled, readPosted uint64
+}
+
+// A task is what a link's reader knows of one.
+type task struct {
+	seg     *Segment
+	attempt work.TaskID
+	profile proof.Profile
+	// The link's lock guards these. paid names the ticket in force, and ended says that the trailer was sent.
+	paid  proof.Hash
+	ended bool
+	// The reader keeps the output here, unless it overran its bound.
+	parts   [][]byte
+	bytes   int
+	overran bool
+}
+
+// leave posts one of the link's events, and wakes nobody.
+func (l *link) leave(e event) {
+	l.posted.Add(1)
+	l.fleet.leave(func(now time.Time) {
+		l.handled++
+		e(now)
+	})
+}
+
+// CaughtUp follows the link's bytes through the kernel, the reader and the mailbox. Each stage is passed by a count
+// that was fixed beforehand, so nothing that the worker sends can put it off.
+func (l *link) CaughtUp(t time.Time) bool {
+	if l.pass() && l.caughtUp.Before(t) && l.wrote(t) && l.Conn.CaughtUp(t) {
+		l.readTo, l.readPosted = t, l.posted.Load()
+		l.pass()
+	}
+	return !l.caughtUp.Before(t)
+}
+
+func (l *link) pass() bool {
+	if l.handled < l.readPosted {
+		return false
+	}
+	l.caughtUp = l.readTo
+	return true
+}
+
+// wrote reports whether the writer is done with all that was queued by t.
+func (l *link) wrote(t time.Time) bool {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return (l.takenAt.IsZero() || l.takenAt.After(t)) && (l.queuedAt.IsZero() || l.queuedAt.After(t))
+}
+
+func (l *link) queue(now time.Time, send scheduler.Send) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.outbox = append(l.outbox, send); len(l.outbox) == 1 {
+		l.queuedAt = now
+	}
+}
+
+// write sends all that is queued with one system call, each time that it is woken, until the link has ended.
+func (l *link) write() {
+	var sends []scheduler.Send
+	for {
+		select {
+		case <-l.wake:
+		case <-l.Done():
+			return
+		}
+		l.mu.Lock()
+		queuedAt := l.queuedAt
+		sends, l.outbox, l.takenAt, l.queuedAt = l.outbox, sends[:0], queuedAt, time.Time{}
+		l.mu.Unlock()
+		for _, send := range sends {
+			l.prepare(send)
+			l.HoldUntil(send.Expiry, send.Kind, send.Head, send.Payload)
+		}
+		if wroteAt := time.Now(); len(sends) > 0 && wroteAt.Sub(queuedAt) > lateWrite {
+			l.leave(func(time.Time) { l.worker.Delayed(queuedAt, wroteAt) })
+		}
+		l.Flush()
+		clear(sends)
+		l.mu.Lock()
+		l.takenAt = time.Time{}
+		l.mu.Unlock()
+	}
+}
+
+// prepare signs a message's tickets, and tells the reader what answers to expect.
+func (l *link) prepare(send scheduler.Send) {
+	switch m := send.Head.(type) {
+	case *work.Assign:
+		for _, offered := range m.Tasks {
+			t := &task{seg: send.Segment.Owner.(*Segment), attempt: m.Tasks[0].ID, profile: offered.Profile, paid: l.sign(offered.Pay)}
+			l.mu.Lock()
+			l.tasks[offered.ID] = t
+			l.mu.Unlock()
+		}
+	case *work.Trailer:
+		var paid [proof.MaxRenditions]proof.Hash
+		for i := range m.Repays {
+			paid[i] = l.sign(&m.Repays[i].Pay)
+		}
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		for i, repay := range m.Repays {
+			if t := l.tasks[repay.Task]; t != nil {
+				t.paid = paid[i]
+			}
+		}
+		for id := m.Attempt; id < m.Attempt+proof.MaxRenditions; id++ {
+			if t := l.tasks[id]; t != nil && t.attempt == m.Attempt {
+				t.ended = true
+			}
+		}
+	}
+}
+
+// sign returns the digest by which a receipt names the ticket. A referee has none.
+func (l *link) sign(pay *work.Pay) (digest proof.Hash) {
+	if config := &l.fleet.config; pay != nil {
+		config.Incarnation.Sign(config.Network, &pay.Ticket)
+		digest = proof.Digest(config.Network, &pay.Ticket)
+	}
+	return digest
+}
+
+// task returns nil unless the worker has yet to answer it. If this is its answer, the link forgets it.
+func (l *link) task(id work.TaskID, answer bool) *task {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	t := l.tasks[id]
+	if answer {
+		delete(l.tasks, id)
+	}
+	return t
+}

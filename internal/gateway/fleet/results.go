@@ -1,0 +1,172 @@
+package fleet
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// A link may carry this much that the gateway did not ask for: all but wanted results. Each 16 KiB of unwanted output counts as a message.
+	messagesPerSecond, messageBurst, messageBytes = 5000, 10_000, 16 << 10
+	// maxParts is more than the frames of the longest segment.
+	maxParts = 1000
+)
+
+var errChatter = fmt.Errorf("the worker sent over %d messages a second", messagesPerSecond)
+
+// allow counts a message, and any bytes of it that were not wanted.
+func (l *link) allow(unwanted int) error {
+	if !l.chatter.AllowN(time.Now(), 1+unwanted/messageBytes) {
+		return errChatter
+	}
+	return nil
+}
+
+// receive handles one message. An error ends the link.
+func (l *link) receive(ctx context.Context) error {
+	defer crash.OnPanic() // net/http would recover.
+	frame, err := l.Next()
+	switch {
+	case err != nil:
+		return err
+	case frame.Kind == work.KindProgress:
+		return l.receiveProgress(frame)
+	case frame.Kind == work.KindResult:
+		return l.receiveResult(frame)
+	case frame.PayloadBytes > 0:
+		return errors.New("only progress and results may have a payload")
+	}
+	switch frame.Kind {
+	case work.KindHeartbeat:
+		var load work.Load
+		if err = frame.Decode(&load); err == nil {
+			l.hear(load)
+		}
+	case work.KindDecline:
+		var m work.Decline
+		if err = frame.Decode(&m); err == nil && l.task(m.ID, true) != nil {
+			l.answer(m.Load, func(now time.Time) { l.fleet.scheduler.Declined(now, l.worker, m.ID, m.Cause, m.Detail) })
+		}
+	case work.KindVerdict:
+		var m work.Verdict
+		if err = frame.Decode(&m); err == nil {
+			err = l.takeVerdict(ctx, &m)
+		}
+	default:
+		err = fmt.Errorf("unexpected message of kind %d", frame.Kind)
+	}
+	return cmp.Or(err, l.allow(0))
+}
+
+func (l *link) hear(load work.Load) {
+	came := l.Heard()
+	l.leave(func(time.Time) { l.fleet.scheduler.Heard(came, l.worker, load) })
+}
+
+// answer posts the end of a task, for which a segment may be waiting.
+func (l *link) answer(load work.Load, e event) {
+	l.hear(load)
+	l.leave(e)
+	signal(l.fleet.wake)
+}
+
+func (l *link) receiveProgress(frame transport.Frame) error {
+	var m work.Progress
+	if err := frame.Decode(&m); err != nil {
+		return err
+	}
+	total, unwanted, came := 0, 0, l.Heard()
+	for _, part := range m.Parts {
+		total += int(part.Bytes)
+	}
+	if total != frame.PayloadBytes {
+		return errors.New("the payload is not the sum of its parts")
+	}
+	l.leave(func(time.Time) {
+		l.fleet.scheduler.Heard(came, l.worker, m.Load)
+		l.fleet.scheduler.Progress(came, l.worker, m.Attempt, m.Ms)
+	})
+	for _, part := range m.Parts {
+		t := l.task(part.Task, false)
+		if t == nil {
+			// Even a cancelled task is held until the worker has answered it.
+			return errors.New("it sent output for a task that it does not hold")
+		}
+		overran := t.overran
+		if err := l.readPart(t, int(part.Bytes)); err != nil {
+			return err
+		}
+		if t.overran {
+			unwanted += int(part.Bytes)
+		}
+		if t.overran != overran {
+			l.answer(m.Load, func(now time.Time) { l.fleet.scheduler.Overran(now, l.worker, part.Task) })
+		}
+	}
+	return l.allow(unwanted)
+}
+
+// readPart adds the next bytes of the frame to a task's output. An output that passes its bound is dropped, and
+// costs only its task, since the source may be at fault. No source explains one that passes the protocol's limit.
+func (l *link) readPart(t *task, size int) error {
+	if t.bytes += size; t.bytes > proof.MaxOutputBytes {
+		return fmt.Errorf("an output is over the limit of %d bytes", proof.MaxOutputBytes)
+	}
+	if t.overran = t.overran || t.bytes > t.seg.maxBytes(t.profile) || len(t.parts) > maxParts; t.overran {
+		t.parts = nil
+		return l.SkipPayload(size)
+	}
+	part := make([]byte, size)
+	t.parts = append(t.parts, part)
+	return l.ReadPayload(part)
+}
+
+func (l *link) receiveResult(frame transport.Frame) error {
+	var m work.Result
+	if err := frame.Decode(&m); err != nil {
+		return err
+	}
+	t := l.task(m.ID, true)
+	if t == nil {
+		return l.allow(frame.PayloadBytes)
+	}
+	if !l.binds(&m.Receipt, t) {
+		return errors.New("the receipt is not for this job and ticket")
+	}
+	// From here the receipt is evidence, even if the bytes are too many to read or are not the ones that it names.
+	out := &scheduler.Output{Receipt: m.Receipt, Missing: true, Offset: l.Consumed()}
+	err := l.readPart(t, frame.PayloadBytes)
+	if err != nil && t.bytes <= proof.MaxOutputBytes {
+		return err
+	}
+	if data := t.join(); err == nil && !t.overran && proof.Sum(data) == m.Receipt.Output {
+		var flaw error
+		out.Shape, flaw = t.seg.source.Load().Expect.Check(t.profile, data)
+		out.Data, out.Missing, out.Malformed = data, false, flaw != nil
+	}
+	l.answer(m.Load, func(now time.Time) { l.fleet.scheduler.Delivered(now, l.worker, m.ID, out) })
+	return err
+}
+
+func (t *task) join() []byte {
+	if len(t.parts) == 1 {
+		return t.parts[0]
+	}
+	return bytes.Join(t.parts, nil)
+}
+
+// binds reports whether the worker signed the receipt for this very task.
+func (l *link) binds(receipt *proof.Receipt, t *task) bool {
+	return t.ended && receipt.Job == work.JobOf(t.seg.Header, t.seg.source.Load().Digest, t.profile, l.engine) &&
+		receipt.Ticket == t.paid && receipt.Worker == l.key && l.key.Signs(l.fleet.config.Network, receipt)
+}

@@ -1,0 +1,134 @@
+package fleet
+
+import (
+	"fmt"
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A Source is a whole segment whose signed statement has been held against its bytes.
+type Source struct {
+	segment.Trailer
+	Whole  segment.Prefix
+	Digest proof.Hash
+	Expect *validate.Expectation
+}
+
+// A Segment is one that workers transcode. One goroutine makes the calls about it, and leaves its Owner alone.
+type Segment struct {
+	scheduler.Segment
+	// Outline bounds its outputs while it arrives.
+	Outline *engine.Outline
+	// Disputed is called, on a goroutine of its own, when an output that is not yet listed has failed a check.
+	Disputed func()
+
+	// Readers need these before the scheduler has heard of them. source is nil until the trailer.
+	input  atomic.Pointer[segment.Prefix]
+	source atomic.Pointer[Source]
+	done   chan struct{}
+}
+
+// Done is closed once Outputs is ready. After Review has taken the segment back, it must be called again.
+func (seg *Segment) Done() <-chan struct{} { return seg.done }
+
+// maxBytes bounds a rendition of what has come.
+func (seg *Segment) maxBytes(profile proof.Profile) int {
+	if src := seg.source.Load(); src != nil {
+		return src.Expect.MaxBytes(profile)
+	}
+	return seg.Outline.MaxBytes(profile, *seg.input.Load())
+}
+
+// Start begins a segment's jobs on what has come of it. The source is nil unless that is all of it.
+func (f *Fleet) Start(seg *Segment, input segment.Prefix, src *Source) {
+	seg.Owner, seg.done = seg, make(chan struct{})
+	seg.input.Store(&input)
+	var trailer *segment.Trailer
+	if seg.source.Store(src); src != nil {
+		trailer, seg.WorkMs = &src.Trailer, src.Expect.WorkMs
+	}
+	f.post(func(now time.Time) { f.scheduler.Submit(now, &seg.Segment, input, trailer) })
+}
+
+// Feed passes on more of a source.
+func (f *Fleet) Feed(seg *Segment, input segment.Prefix) {
+	seg.input.Store(&input)
+	f.post(func(now time.Time) { f.scheduler.Input(now, &seg.Segment, input) })
+}
+
+// End passes on the rest of a source, and sets Width and Height, which the caller must not read again until Done.
+// If the segment is not wanted, its trailer is the gateway's own, and only lets the workers sign for what they have done.
+func (f *Fleet) End(seg *Segment, src *Source, wanted bool) {
+	seg.source.Store(src)
+	f.post(func(now time.Time) {
+		// If sound came first, the picture was not known until now.
+		seg.Width, seg.Height, seg.WorkMs = src.Expect.Info.Picture.Width, src.Expect.Info.Picture.Height, src.Expect.WorkMs
+		f.scheduler.End(now, &seg.Segment, src.Whole, &src.Trailer, wanted)
+	})
+}
+
+// Abandon cancels a segment's tasks. It is then done, with the outputs that it has.
+func (f *Fleet) Abandon(seg *Segment) {
+	f.post(func(now time.Time) { f.scheduler.Abandon(now, &seg.Segment) })
+}
+
+// Damaged abandons a segment whose source the gateway itself cannot read, and pays for what its workers have had of it.
+func (f *Fleet) Damaged(seg *Segment) {
+	f.post(func(now time.Time) { f.scheduler.Damaged(now, &seg.Segment) })
+}
+
+// Listed says that workers can now fetch the segment's outputs.
+func (f *Fleet) Listed(seg *Segment) {
+	f.leave(func(time.Time) { f.scheduler.Listed(&seg.Segment) })
+}
+
+// A review waits until all that had come by its time, on the links that may still answer for its segment, has been read.
+type review struct {
+	seg       *Segment
+	standard  scheduler.Standard
+	asked     time.Time
+	takenBack chan bool
+}
+
+// Review comes before each try to list a segment, and reports whether it was taken back to have some outputs checked.
+func (f *Fleet) Review(seg *Segment, standard scheduler.Standard) (takenBack bool) {
+	r := review{seg, standard, time.Now(), make(chan bool, 1)}
+	f.post(func(time.Time) { f.reviews = append(f.reviews, r) })
+	select {
+	case takenBack = <-r.takenBack:
+	case <-f.stopped:
+	}
+	return takenBack
+}
+
+func (f *Fleet) finishReview(r review) (finished bool) {
+	if r.seg.Unread(r.asked) {
+		return false
+	}
+	takenBack := f.scheduler.Review(time.Now(), &r.seg.Segment, r.standard)
+	if takenBack {
+		r.seg.done = make(chan struct{})
+	}
+	r.takenBack <- takenBack
+	return true
+}
+
+// Cause says why workers did not make all of a segment that is done, in words for its broadcaster.
+func (f *Fleet) Cause(seg *Segment) string {
+	const maxDetailBytes = 120 // The words are a stranger's.
+	switch load := f.Load(); {
+	case seg.Failure != "":
+		return fmt.Sprintf("workers could not transcode it; the last said %.*q", maxDetailBytes, seg.Failure)
+	case load.Workers == 0:
+		return "the gateway has no workers"
+	case load.LowestRate > seg.RateCap:
+		return fmt.Sprintf("every worker asks more than the account's rate cap of %d; raise it with `tombola account cap`", seg.RateCap)
+	}
+	return "no worker made the rendition in time"
+}

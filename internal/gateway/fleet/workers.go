@@ -1,0 +1,139 @@
+package fleet
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const helloTimeout = 5 * time.Second
+
+// Protocol serves workers and referees on the gateway's link port.
+func (f *Fleet) Protocol() transport.Protocol {
+	return transport.Protocol{Name: work.Protocol, Limits: work.Limits, Serve: f.serve}
+}
+
+// member joins the ledger's record of a worker with the verdicts that it may not show yet.
+func (f *Fleet) member(key proof.Key) scheduler.Member {
+	w := f.config.Registry.Worker(key)
+	return scheduler.Member{
+		Key: key, Operator: w.GetOperator(), Rate: ticket.Rate(w.GetRate()), Probation: w.GetProbation(),
+		Retired: w.GetStanding() == v1.Worker_STANDING_RETIRED, Banned: w.GetStanding() == v1.Worker_STANDING_BANNED || f.verdicts[key] > 0,
+	}
+}
+
+// serve runs one link to a worker or a referee.
+func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
+	helloTimer := time.AfterFunc(helloTimeout, conn.Close)
+	defer helloTimer.Stop()
+	var hello work.Hello
+	frame, err := conn.Next()
+	if err == nil && frame.Kind != work.KindHello {
+		err = errors.New("the first message was not a hello")
+	}
+	if err == nil {
+		err = frame.Decode(&hello)
+	}
+	if err != nil {
+		return err
+	}
+	peer := conn.Peer()
+	refusal := f.vet(peer, &hello)
+	if refusal != nil {
+		// The worker may have heard of its joining, its engine or this gateway first.
+		f.config.Registry.Refresh(ctx)
+		refusal = f.vet(peer, &hello)
+	}
+	if refusal != nil {
+		_ = conn.Send(work.KindRefusal, &work.Refusal{Reason: refusal.Error()})
+		conn.Finish()
+		_, _ = conn.Next() // Closing first could drop the refusal.
+		return refusal
+	}
+	helloTimer.Stop()
+	if err := conn.DropUnacknowledged(work.AckTimeout); err != nil {
+		return err
+	}
+
+	l := &link{
+		Conn: conn, fleet: f, key: peer.Key, engine: hello.Engine, chatter: rate.NewLimiter(messagesPerSecond, messageBurst),
+		tasks: map[work.TaskID]*task{}, wake: make(chan struct{}, 1), ended: make(chan struct{}),
+	}
+	// The link that this one replaces may hold results that are earned.
+	for old := f.connect(l, peer, &hello); old != nil; old = f.connect(l, peer, &hello) {
+		old.Abort()
+		<-old.ended
+	}
+	defer f.disconnect(l)
+	_ = l.Send(work.KindWelcome, &work.Welcome{Incarnation: *f.config.Incarnation.Certificate})
+	go l.write()
+	for {
+		if err := l.receive(ctx); err != nil {
+			return err
+		}
+	}
+}
+
+func (f *Fleet) vet(peer identity.Peer, hello *work.Hello) error {
+	if !includes(f.config.Registry.Engines(), hello.Engine) {
+		return fmt.Errorf("engine %.64s is not approved, or has been retired", hello.Engine)
+	}
+	if peer.Role == proof.RoleReferee {
+		return nil
+	}
+	w := f.config.Registry.Worker(peer.Key)
+	switch w.GetStanding() {
+	case v1.Worker_STANDING_ACTIVE:
+	case v1.Worker_STANDING_BANNED:
+		return errors.New("this worker is banned")
+	default:
+		return errors.New("this worker has not joined, or has retired; see `tombola worker join`")
+	}
+	var names []string
+	for _, gw := range f.config.Registry.Gateways() {
+		names = append(names, gw.GetName())
+	}
+	if !slices.Contains(money.Assigned(w.GetSalt(), names, int(f.config.Rules.GetGatewaysPerWorker())), f.config.Name) {
+		return errors.New("the ledger has assigned this worker to other gateways")
+	}
+	return nil
+}
+
+// connect adds a link, or returns the one that its worker still has.
+func (f *Fleet) connect(l *link, peer identity.Peer, hello *work.Hello) (old *link) {
+	f.ask(func(now time.Time) {
+		if old = f.links[l.key]; old != nil {
+			return
+		}
+		m, referee := scheduler.Member{Key: l.key}, peer.Role == proof.RoleReferee
+		if !referee {
+			m = f.member(l.key) // A ban is either in this record, or in an event that follows.
+		}
+		m.Engine, m.Cores = hello.Engine, int(hello.Cores)
+		f.links[l.key], l.worker = l, f.scheduler.Connect(now, m, referee, l)
+		f.publish()
+	})
+	return old
+}
+
+func (f *Fleet) disconnect(l *link) {
+	f.ask(func(now time.Time) {
+		delete(f.links, l.key)
+		f.scheduler.Disconnect(now, l.worker)
+		f.publish()
+	})
+	close(l.ended)
+}
