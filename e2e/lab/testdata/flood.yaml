@@ -1,0 +1,9 @@
+# Newcomers ask for twice the room that is left, and their readers redial.
+extends: small.yaml
+channels:
+  flood: {count: 100, arrive_s: {min: 2, max: 2.3}, life_s: 4}
+observer: {redial_s: 1}
+targets:
+  incomplete: null
+  gaps: {max: 0}
+  on-air-whole: {field: incomplete, max: 0, channels: main}

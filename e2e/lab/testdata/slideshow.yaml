@@ -1,0 +1,4 @@
+extends: small.yaml
+duration_s: 8
+channels:
+  main: {bytes: 800}
