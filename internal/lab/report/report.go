@@ -22,6 +22,7 @@ type Report struct {
 	WaitMs        Quantiles      `json:"wait_ms"`
 	FloorMs       Quantiles      `json:"floor_ms"`
 	WaitOverFloor Quantiles      `json:"wait_over_floor"`
+	StagesMs      Stages         `json:"stages_ms"`
 	LabLateMs     Quantiles      `json:"lab_late_ms"`
 	Packets       record.Packets `json:"packets"`
 
@@ -98,7 +99,7 @@ func figures(dir string) (*Report, error) {
 		Work: f.work(scenario.Scope{}), Cheats: f.cheats(), Funds: f.funds(), Overload: overload(f.plan, t), Slowest: f.slowest(),
 		ViewerRequests: t.Asked, ViewerFailures: t.Failed, Errors: t.Errors, Crashes: []string{},
 	}
-	r.Video, r.Scopes = f.video(), f.scopes(t)
+	r.Video, r.Scopes, r.StagesMs = f.video(), f.scopes(t), f.stages()
 	r.Audience = t.Audience.figures()
 	r.WaitOverFloor = r.WaitMs.over(r.FloorMs)
 	for i, w := range t.Windows {

@@ -115,6 +115,7 @@ func (r *Report) Summarize(w io.Writer) {
 	line("scenario", "%s, seed %d", r.Scenario, r.Seed)
 	line("segments", "%d, of which %d incomplete (%d gaps, %d refused); %.0f jobs/s", r.Segments, r.Incomplete, r.Gaps, r.Refused, r.JobsPerS)
 	line("wait ms", "%v", r.WaitMs)
+	r.StagesMs.summarize(line)
 	r.summarizeAudience(line)
 	line("floor ms", "%v", r.FloorMs)
 	line("path ms", "to dispatch p50 %v, p99 %v; to listing p50 %v, p99 %v; lab late p99 %v",
