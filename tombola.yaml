@@ -22,6 +22,8 @@ ledger:
   network_key: network.key
   # This node's disk. On an empty folder, the node copies everything from the others.
   dir: ledger-data
+  # The file of changes to redo after a restore. Put it on another disk. Empty means changes.jsonl in dir.
+  change_log: ""
   # The one port for the API, for gateways and for the other ledger nodes.
   listen: 127.0.0.1:7400
   # A playlist group that writes this many KiB of log a second moves to a leader of its own.

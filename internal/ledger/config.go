@@ -27,7 +27,7 @@ type Config struct {
 	// Dir is the folder of this node's data. With an empty one, the node copies all from the others.
 	Dir string `yaml:"dir"`
 	// ChangeLog is the path of the file of changes to redo after a restore. Empty means changes.jsonl in Dir.
-	ChangeLog string `yaml:"-"`
+	ChangeLog string `yaml:"change_log"`
 	// Listen is the host:port for the API, gateways' playlist links and the other ledger nodes.
 	Listen string `yaml:"listen"`
 	// SpreadKBS is the KiB of log a second from which a playlist group moves to a leader of its own, or byCores.
