@@ -120,16 +120,13 @@ func (s *Server) createChannel(ctx context.Context, token Token, in *body[newCha
 }
 
 func (s *Server) changeChannel(ctx context.Context, token Token, in *namedBody[ChannelChange]) (none manage.Channel, _ error) {
-	old, err := s.admin.Channel(ctx, token.Account, in.Name)
+	_, err := s.admin.Channel(ctx, token.Account, in.Name)
 	if err != nil {
 		return none, err
 	}
 	request := &pb.UpdateChannelRequest{Name: in.Name, AsTenant: token.Account != ""}
 	if request.Ladder, request.Settings, err = in.Body.record(); err != nil {
 		return none, err
-	}
-	if request.AsTenant && request.Settings.GetPriority() > max(old.Priority, 0) {
-		return none, money.Refuse(money.Denied, "a token for one account may not raise a priority above 0")
 	}
 	return s.admin.ChangeChannel(ctx, request)
 }
