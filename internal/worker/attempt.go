@@ -162,8 +162,16 @@ func (a *attempt) abandon(cause work.Cause, detail string) {
 
 // measureCancelled comes before a task is cancelled. A machine that is too slow to finish anything must learn that too.
 func (a *attempt) measureCancelled() {
-	if a.unanswered == 1 && a.delivered == 0 && len(a.streamed) == len(a.tasks) && a.madeMs >= leastMeasuredMs {
-		a.link.w.measure(a.cost(), time.Duration(a.madeMs)*time.Millisecond, a.transcoder.Used())
+	if a.unanswered == 1 && a.delivered == 0 && len(a.streamed) == len(a.tasks) && a.madeMs > 0 {
+		a.measure(a.madeMs, a.transcoder.Used())
+	}
+}
+
+// measure corrects the capacity by an attempt that made that much of all of its outputs. Audio is only copied, and says nothing of the cores.
+func (a *attempt) measure(ms uint32, used time.Duration) {
+	if w := a.link.w; a.header.FrameRate > 0 {
+		w.meter.observe(a.cost(), time.Duration(ms)*time.Millisecond, used)
+		w.setCapacity()
 	}
 }
 

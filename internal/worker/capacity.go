@@ -1,6 +1,8 @@
 package worker
 
 import (
+	"cmp"
+	"math"
 	"slices"
 	"time"
 
@@ -10,10 +12,12 @@ import (
 const (
 	// usableShare of the cores is offered. The rest is for links, hashes and the unevenness of video.
 	usableShare = 0.9
-	// meterWindow is how many of the latest attempts set the capacity.
-	meterWindow = 24
-	// An attempt that is cancelled counts once it has made this much. Less would be mostly the engine's start.
-	leastMeasuredMs = 500
+	// meterWindow is how many of the latest attempts set the capacity, if they are alike. Light ones make it longer, up to mostSamples.
+	meterWindow, mostSamples = 24, 512
+	// heaviestSample is about the default ladder from 1080p60, so that no one attempt outweighs the rest.
+	heaviestSample = 2.5
+	// An attempt counts once it has made this much. Less would be mostly the engine's start.
+	leastMeasured = 500 * time.Millisecond
 	// An attempt counts as at most outlierFactor dearer or cheaper than the median one.
 	outlierFactor = 3.0
 	// The ratio of used to stated CPU stays within this factor of 1, so even an engine that costs nothing has a capacity.
@@ -26,16 +30,28 @@ type meter struct {
 	samples []sample
 }
 
-// A sample has the stated CPU time of an attempt, in seconds, and how many times that it used.
-type sample struct{ stated, ratio float64 }
+// A sample has how many times its stated CPU an attempt used. Its weight is that stated time, in seconds.
+type sample struct{ weight, ratio float64 }
 
 // observe takes an attempt that made that much of all of its outputs.
 func (m *meter) observe(cost work.CPU, media, used time.Duration) {
+	if media < leastMeasured {
+		return
+	}
 	stated := float64(cost) / float64(work.Core) * media.Seconds()
-	if len(m.samples) == meterWindow {
+	m.samples = append(m.samples, sample{min(stated, heaviestSample), used.Seconds() / stated})
+	for len(m.samples) > mostSamples || worth(m.samples[1:]) > meterWindow-0.5 {
 		m.samples = slices.Delete(m.samples, 0, 1)
 	}
-	m.samples = append(m.samples, sample{stated, used.Seconds() / stated})
+}
+
+// worth is how many samples of one weight would say as much as these. Light ones add little, so they push few out.
+func worth(samples []sample) float64 {
+	var sum, squares float64
+	for _, s := range samples {
+		sum, squares = sum+s.weight, squares+s.weight*s.weight
+	}
+	return sum * sum / max(squares, math.SmallestNonzeroFloat64)
 }
 
 func (m *meter) capacity() work.CPU {
@@ -46,18 +62,28 @@ func (m *meter) ratio() float64 {
 	if len(m.samples) == 0 {
 		return 1
 	}
-	// Until there are three samples, the nominal ratio stands in for the rest, so the first cannot set the median.
-	ratios := append(make([]float64, 0, meterWindow), 1, 1, 1)[:max(3-len(m.samples), 0)]
+	var total, used float64
 	for _, s := range m.samples {
-		ratios = append(ratios, s.ratio)
+		total += s.weight
 	}
-	slices.Sort(ratios)
-	median := within(ratios[len(ratios)/2], 1, ratioLimit)
-	var stated, used float64
+	median := within(m.median(total), 1, ratioLimit)
 	for _, s := range m.samples {
-		stated, used = stated+s.stated, used+s.stated*within(s.ratio, median, outlierFactor)
+		used += s.weight * within(s.ratio, median, outlierFactor)
 	}
-	return within(used/stated, 1, ratioLimit)
+	return within(used/total, 1, ratioLimit)
+}
+
+// median goes by weight. Until there are three samples, the nominal ratio stands in for the rest, so the first cannot set it.
+func (m *meter) median(total float64) float64 {
+	count := len(m.samples)
+	nominal := sample{total / float64(count) * float64(max(3-count, 0)), 1}
+	sorted := append(slices.Clone(m.samples), nominal)
+	slices.SortFunc(sorted, func(a, b sample) int { return cmp.Compare(a.ratio, b.ratio) })
+	half := (total + nominal.weight) / 2
+	for half -= sorted[0].weight; half >= 0; half -= sorted[0].weight {
+		sorted = sorted[1:]
+	}
+	return sorted[0].ratio
 }
 
 // within keeps x within a factor of the centre.

@@ -1,8 +1,6 @@
 package worker
 
 import (
-	"time"
-
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -42,12 +40,6 @@ func (l *link) release(cost work.CPU) {
 	l.held, l.w.held = l.held-cost, l.w.held-cost
 	tasksInHand.Dec()
 	heldCores.Sub(float64(cost) / float64(work.Core))
-}
-
-// measure corrects the capacity by an attempt that made all of its outputs.
-func (w *worker) measure(cost work.CPU, media, used time.Duration) {
-	w.meter.observe(cost, media, used)
-	w.setCapacity()
 }
 
 func (w *worker) setCapacity() {

@@ -120,7 +120,7 @@ func (t *task) deliver(receipt proof.Receipt, output []byte) {
 	}
 	t.answer(func() {
 		if a.delivered++; a.delivered == len(a.tasks) && len(a.streamed) == len(a.tasks) {
-			l.w.measure(a.cost(), time.Duration(a.statement.DurationMs)*time.Millisecond, used)
+			a.measure(a.statement.DurationMs, used)
 		}
 		t.output, t.receipt = output, &receipt
 		l.post(a)
