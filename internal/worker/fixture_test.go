@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"net"
@@ -124,6 +125,9 @@ func (g gatedEngine) transcode(source *validate.Expectation, renditions []engine
 }
 
 type fakeLedger struct {
+	// conviction, if set, answers every verdict.
+	conviction *pb.Conviction
+
 	redeemed  chan ticket.Ticket
 	convicted chan *pb.ConvictRequest
 
@@ -180,7 +184,7 @@ func (l *fakeLedger) Convict(_ context.Context, request *pb.ConvictRequest) (*pb
 		return nil, err
 	}
 	l.convicted <- request
-	return &pb.Conviction{}, nil
+	return cmp.Or(l.conviction, &pb.Conviction{}), nil
 }
 
 func (l *fakeLedger) ApproveEngine(_ context.Context, request *pb.ApproveEngineRequest) (*pb.Engine, error) {

@@ -6,11 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -23,15 +25,31 @@ const refileWait = 250 * time.Millisecond
 // settle decides a dispute. Any doubt convicts nobody, and damage in the source is one. The referee's output is listed all the same.
 func (t *task) settle(source *validate.Expectation) {
 	l, w := t.attempt.link, t.attempt.link.w
+	searching, stop := context.WithCancel(w.alive)
+	defer stop()
+	search := sync.OnceValue(func() error { return engine.Doubt(searching, l.engine.installed, source) })
+	if claims := t.Task.Claims; slices.ContainsFunc(claims, func(c proof.Receipt) bool { return c.Output != claims[0].Output }) {
+		go search() //nolint:errcheck // One of them is wrong, so the answer will be asked for.
+	}
+	doubt := func(output []byte) error {
+		if validate.Concealed(output) {
+			return errors.New("its decoder reports damage")
+		}
+		return search()
+	}
 	var finding proof.Receipt
-	mayDiffer := sync.OnceValue(func() bool { return engine.MayDiffer(w.alive, l.engine.installed, source) })
-	damaged := func(output []byte) bool { return validate.Concealed(output) || mayDiffer() }
-	output, err := t.runTwice(source, damaged)
+	output, err := t.runTwice(source, doubt)
 	if err == nil {
 		finding, err = t.sign(output)
 	}
 	for _, claim := range t.Task.Claims {
-		if err == nil && claim.Job == finding.Job && claim.Output != finding.Output && claim.Worker.Signs(w.network.Key, &claim) && !damaged(output) {
+		if err != nil || claim.Job != finding.Job || claim.Output == finding.Output || !claim.Worker.Signs(w.network.Key, &claim) {
+			continue
+		}
+		if reason := doubt(output); reason != nil {
+			slog.Warn("an output differs, but honest runs may differ on its source, so nobody is convicted",
+				"worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "reason", reason)
+		} else {
 			w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
 		}
 	}
@@ -44,20 +62,21 @@ func (t *task) settle(source *validate.Expectation) {
 	}
 }
 
-func (t *task) runTwice(source *validate.Expectation, damaged func(output []byte) bool) ([]byte, error) {
+// runTwice makes the rendition alone, and beside those that the accused made with it.
+func (t *task) runTwice(source *validate.Expectation, doubt func(output []byte) error) ([]byte, error) {
 	l := t.attempt.link
 	var outputs [2][]byte
 	runs, ctx := errgroup.WithContext(t.into(l.w.alive))
-	for i := range outputs {
+	for i, beside := range [][]proof.Profile{nil, nil} {
 		runs.Go(func() (err error) {
-			outputs[i], err = engine.Run(ctx, l.engine, source, t.Job.Profile)
+			outputs[i], err = engine.Run(ctx, l.engine, source, t.Job.Profile, beside...)
 			return err
 		})
 	}
 	if err := runs.Wait(); err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(outputs[0], outputs[1]) && !damaged(outputs[0]) {
+	if !bytes.Equal(outputs[0], outputs[1]) && doubt(outputs[0]) == nil {
 		return nil, errors.New("the referee's two runs differ")
 	}
 	if _, err := source.Check(t.Job.Profile, outputs[0]); err != nil {
@@ -91,16 +110,27 @@ func (w *worker) convict(verdict *work.Verdict) {
 	claim := &verdict.Claim
 	for {
 		ctx, cancel := context.WithTimeout(w.alive, callTimeout)
-		_, err := w.ledger.Convict(ctx, verdict.Request())
+		conviction, err := w.ledger.Convict(ctx, verdict.Request())
 		cancel()
 		switch {
 		case err == nil:
-			slog.Info("convicted a worker", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position)
-			convictions.Inc()
+			if w.isNewConviction(claim.Worker, conviction) {
+				slog.Info("convicted a worker", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position)
+				convictions.Inc()
+			}
 			return
 		case refused(err) || !pace.Sleep(w.alive, refileWait):
 			slog.Error("could not convict a worker of a wrong output", "worker", claim.Worker, "error", err)
 			return
 		}
 	}
+}
+
+// isNewConviction reports whether the ledger's answer is this referee's, and new. Each further verdict on a convict gets the same answer.
+func (w *worker) isNewConviction(convict proof.Key, c *pb.Conviction) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	last, known := w.convicted[convict]
+	w.convicted[convict] = c.Id
+	return c.Referee == w.id.Certificate.Name && (!known || !bytes.Equal(last, c.Id))
 }

@@ -6,8 +6,10 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/prometheus/client_golang/prometheus"
 	"github.com/stretchr/testify/require"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
@@ -155,4 +157,51 @@ func TestADamagedSourceConvictsNobody(t *testing.T) {
 	stop()
 	require.NoError(t, wait())
 	require.Empty(t, w.ledger.convicted)
+}
+
+// It counts in a metric that the package's tests share, so it runs alone.
+func TestAConvictionIsCountedOnceHoweverManyVerdictsItHas(t *testing.T) {
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.ledger.conviction = &pb.Conviction{Id: []byte{1}, Referee: w.id.Certificate.Name}
+	g, before := w.gateway("gateway-1"), counted(t, "tombola_referee_convictions_total")
+	stop, wait := w.start()
+	s, cheat := g.welcome(), identity.New()
+	for range 2 {
+		o := s.offer(1)
+		claim := proof.Receipt{Job: s.job(o, 0), Output: proof.Hash{1}, Worker: cheat.Key()}
+		cheat.Sign(s.network.Key, &claim)
+		o.Tasks[0].Claims = []proof.Receipt{claim}
+		s.whole(o)
+		s.expect(work.KindVerdict, nil)
+		s.result()
+	}
+	stop()
+	require.NoError(t, wait())
+	require.Len(t, w.ledger.convicted, 2)
+	require.InDelta(t, 1, counted(t, "tombola_referee_convictions_total")-before, 0)
+}
+
+func TestACheatOnSoundGreyOrRGBVideoIsConvicted(t *testing.T) {
+	t.Parallel()
+	s := newWorld(t, proof.RoleReferee, engine.FFmpeg).link()
+	for _, format := range []string{"gray", "gbrp"} {
+		data := samples.FFmpeg(t, strings.Fields("-f lavfi -i testsrc2=s=160x120,pad=160:180 -frames 2 -c:v libx265 -x265-params log-level=none -pix_fmt "+format+" -f mpegts -")...)
+		o := s.offer(1)
+		o.data, o.trailer.Source.Hash, o.trailer.Source.Frames = data, proof.Sum(data), 2
+		o.Tasks[0].Claims = []proof.Receipt{s.claim(o, proof.Hash{1})}
+		s.whole(o)
+		s.expect(work.KindVerdict, nil)
+		s.result()
+	}
+}
+
+func counted(t *testing.T, name string) (count float64) {
+	families, err := prometheus.DefaultGatherer.Gather()
+	require.NoError(t, err)
+	for _, family := range families {
+		if family.GetName() == name {
+			count = family.GetMetric()[0].GetCounter().GetValue()
+		}
+	}
+	return count
 }

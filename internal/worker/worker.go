@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
+	"github.com/tombola-live/tombola/proof"
 )
 
 type worker struct {
@@ -46,14 +47,16 @@ type worker struct {
 	links          map[*link]struct{}
 	// unfiled holds a referee's verdicts until the ledger has them.
 	unfiled map[*work.Verdict]struct{}
-	terms   terms
+	// convicted has the ID of each convict's last conviction.
+	convicted map[proof.Key][]byte
+	terms     terms
 }
 
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
 // engine fails its self-test, the disk fails, or the worker is banned.
 func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.sourceTimeout = cmp.Or(cfg.sourceTimeout, defaultSourceTimeout)
-	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}}
+	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
 	if w.network, w.id, err = cfg.load(); err != nil {
 		return err
 	}

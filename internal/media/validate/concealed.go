@@ -3,6 +3,7 @@ package validate
 import (
 	"bytes"
 
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -10,5 +11,7 @@ import (
 // buffers held, so honest workers can differ on such a source, and a referee whose own output has it convicts nobody.
 var ConcealedStamp = proof.Hash([]byte("the source's damage is concealed"))
 
-// Concealed reports whether a rendition that has passed Check ends with that stamp.
-func Concealed(output []byte) bool { return bytes.HasSuffix(output, ConcealedStamp[:]) }
+var concealedPacket = mpegts.Stamp(nil, ConcealedStamp)
+
+// Concealed reports whether a rendition that has passed Check ends with that stamp's packet. The stamp alone could be the source's audio.
+func Concealed(output []byte) bool { return bytes.HasSuffix(output, concealedPacket) }

@@ -28,10 +28,11 @@ func (f Form) Decimator(info *mpegts.Info, frameRate uint32, profile proof.Profi
 		return Decimator{}
 	}
 	d := Decimator{Period: second / int64(profile.MaxFrameRate)}
-	d.Burst = d.Period * 3 / 4
+	// A source that is within the cap on average loses no frame, though they come four at a time.
+	d.Burst = d.Period * 13 / 4
 	interval := max(1000*second/int64(max(frameRate, 1)), MinInterval)
 	if step := int64(profile.FrameStep(frameRate)); step > 1 {
-		d.Gap = min(step*interval-interval/2, d.Period*proof.CapTolerance/100)
+		d.Gap, d.Burst = min(step*interval-interval/2, d.Period*proof.CapTolerance/100), d.Period*3/4
 	}
 	// Some encoders reorder frames and stamp them in decoding order. A decoder then shows those timestamps shuffled.
 	if first := info.Video.Units[0]; first.PTS == first.DTS && info.Coding.Reorder > 0 && !info.Coding.Unstated {

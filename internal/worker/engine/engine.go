@@ -87,9 +87,9 @@ func StartWhole(engine Engine, source *validate.Expectation, renditions []Rendit
 	return t
 }
 
-// Run makes one rendition and waits for it.
-func Run(ctx context.Context, engine Engine, source *validate.Expectation, profile proof.Profile) ([]byte, error) {
-	outputs, err := runAll(ctx, engine, source, profile)
+// Run makes one rendition, beside any others, and waits for it.
+func Run(ctx context.Context, engine Engine, source *validate.Expectation, profile proof.Profile, beside ...proof.Profile) ([]byte, error) {
+	outputs, err := runAll(ctx, engine, source, append([]proof.Profile{profile}, beside...)...)
 	if err != nil {
 		return nil, err
 	}

@@ -24,6 +24,8 @@ type ffmpeg struct {
 	// memoryBytes bounds a process's heap, for each of its outputs and once more for its input.
 	memoryBytes uint64
 	layout      layout
+	// tunables are added to glibc's.
+	tunables string
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
 	inspect func(pid int) error
 }
@@ -32,6 +34,9 @@ func newFFmpeg() (*ffmpeg, error) {
 	path, err := exec.LookPath("ffmpeg")
 	if err != nil {
 		return nil, fmt.Errorf("this network's engine is ffmpeg; install version 5.1 or later, with libx264: %w", err)
+	}
+	if err := checkAllocations(); err != nil {
+		return nil, fmt.Errorf("%w; ffmpeg would take a refused allocation for damage, and its output could convict this worker", err)
 	}
 	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes}
 	if f.hasThreads() {
@@ -48,7 +53,7 @@ func (f *ffmpeg) hasThreads() bool {
 	ctx, cancel := context.WithTimeout(context.Background(), f.timeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, f.path, "-version")
-	cmd.Env = environment()
+	cmd.Env = f.environment()
 	output, _ := cmd.Output() // A program that does not run is reported when it is traced.
 	match := formatVersion.FindSubmatch(output)
 	if match == nil {
@@ -144,7 +149,8 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 			if !e.ended || len(encoded[i]) == 0 {
 				return 0, false, fmt.Errorf("%w: %d of its %d frames could be decoded", ErrBadSource, len(encoded[i]), due)
 			}
-			if p.concealed || len(encoded[i]) != due {
+			// Where timestamps disagree with the bitstream's order, a cap may leave ffmpeg a frame more or less. That is no damage.
+			if p.concealed || len(encoded[i]) != due && due == e.due(source, proof.Profile{}) {
 				o.stamp = &validate.ConcealedStamp
 			}
 		}
@@ -207,9 +213,7 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 		frame := track.Frame(e.fed)
 		e.captions = append(e.captions, h26x.Captions(h26x.Codec(track.Codec), frame.Data))
 		if !slices.Contains(e.undecodable, e.fed) {
-			// ffmpeg would start its filters again wherever the message comes or goes, and lose their count of frames.
-			plain := h26x.WithoutOrientation(h26x.Codec(track.Codec), frame.Data)
-			e.writes = p.write(inputFrame(frame.PTS.Sub(track.Units[0].PTS), plain)...)
+			e.writes = p.write(inputFrame(track, frame)...)
 		}
 	}
 	if len(source.shown) > 0 && slices.Max(source.shown) >= e.fed {

@@ -68,7 +68,9 @@ func TestACapDropsFramesEvenlyAcrossSegments(t *testing.T) {
 		"30 with jitter": {31, shaky(30_000, 20), every(1, 3, 63)},
 		"60 that slows to 20": {60, func(frame int) int64 { return steady(60_000)(frame + 2*max(frame-43, 0)) },
 			slices.Concat(every(2, 3, 43), every(1, 43, 63))},
-		"60 that is said to be 30": {30, steady(60_000), slices.Concat([]int{3}, every(2, 4, 33), []int{33}, every(2, 34, 63))},
+		"60 that is said to be 30": {30, steady(60_000), slices.Concat(every(1, 3, 9), every(2, 9, 33), every(1, 33, 39), every(2, 39, 63))},
+		"30 that comes in pairs":   {30, func(frame int) int64 { return steady(15_000)((frame+1)/2) + int64((frame+1)%2*5) }, every(1, 3, 63)},
+		"30 that comes in fours":   {30, func(frame int) int64 { return steady(7_500)((frame+1)/4) + int64((frame+1)%4) }, every(1, 3, 63)},
 		"pairs with one timestamp": {60, func(frame int) int64 { return steady(30_000)((frame + 1) / 2) }, every(2, 3, 63)},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -125,4 +127,25 @@ func TestTheCheckHoldsAnOutputToItsCap(t *testing.T) {
 	require.ErrorContains(t, err, fmt.Sprintf("%d video frames, not %d", frames, frames/3))
 	_, err = e.Check(small, third)
 	require.ErrorContains(t, err, fmt.Sprintf("%d video frames, not %d", frames/3, frames))
+}
+
+// GStreamer's FLV has such timestamps: it moves a B-frame's up to its decoding time, and so past its neighbour's.
+func TestTimestampsThatDisagreeWithTheBitstreamAreNoDamage(t *testing.T) {
+	t.Parallel()
+	data := generate(t, "-frames:v 60 -an -c:v libx264 -crf 10 -x264-params scenecut=0:b-adapt=0")
+	for _, rate := range []int64{30, 60} {
+		late := retimed(t, data, 2, func(frame int) int64 { return int64(frame)*1000/rate + 1250/rate*int64(frame%8/7) })
+		output := run(t, installed(t), atRate(t, expect(t, FFmpeg, late, 0, 60), uint32(rate)), capped)
+		require.False(t, validate.Concealed(output), "%d frames a second", rate)
+		if rate == 30 {
+			require.Equal(t, every(1, 0, 60), frameNumbers(t, output))
+		}
+	}
+}
+
+func TestTheLevelCoversARateThatRises(t *testing.T) {
+	t.Parallel()
+	data := generate(t, "-frames:v 5 -an -s 640x360 -c:v libx264")
+	output := run(t, installed(t), atRate(t, expect(t, FFmpeg, data, 0, 5), 15), proof.Profile{Height: 360, Kbps: 700})
+	require.Equal(t, "avc1.64001f", scan(t, output).Video.Name, "360p at 60 frames a second needs level 3.1")
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"io"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -14,6 +15,9 @@ import (
 
 // inputMagic begins an IVF file. The pipeline writes it first, to see when a process has started.
 const inputMagic = "DKIF"
+
+// inputOrigin is the time of the first frame. No other is earlier by as much.
+const inputOrigin int64 = 1 << 32
 
 // inputHeader returns the rest of the file's header.
 func (r *recipe) inputHeader() []byte {
@@ -24,11 +28,12 @@ func (r *recipe) inputHeader() []byte {
 	return header[:headerBytes]
 }
 
-// inputFrame frames an access unit that is shown that many ticks after the first.
-func inputFrame(ticks int64, data []byte) [][]byte {
-	const origin = 1 << 32 // No frame is earlier than this before the first.
+// inputFrame frames one of a track's access units.
+func inputFrame(track *mpegts.Track, frame mpegts.Frame) [][]byte {
+	// ffmpeg would start its filters again wherever the message comes or goes, and lose their count of frames.
+	data, ticks := h26x.WithoutOrientation(h26x.Codec(track.Codec), frame.Data), frame.PTS.Sub(track.Units[0].PTS)
 	header := binary.LittleEndian.AppendUint32(make([]byte, 0, 12), uint32(len(data)))
-	return [][]byte{binary.LittleEndian.AppendUint64(header, uint64(origin+ticks)), data}
+	return [][]byte{binary.LittleEndian.AppendUint64(header, uint64(inputOrigin+ticks)), data}
 }
 
 // readFLV hands on each H.264 frame in Annex B form, without its timestamps. It stops at the end of r, even inside a frame.

@@ -1,6 +1,7 @@
 package engine
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -41,7 +42,11 @@ func (n *node) chains(from, name string) []string {
 		label := fmt.Sprint(name, "_", i)
 		labels, rest = append(labels, label), append(rest, child.chains(label, label)...)
 	}
-	filters := strings.TrimPrefix(fmt.Sprintf("%s,split=%d", n.filter, len(labels)), ",")
+	// A split passes on one picture at a time, so none is put where it is not needed.
+	filters := cmp.Or(n.filter, "null")
+	if len(labels) > 1 {
+		filters += fmt.Sprint(",split=", len(labels))
+	}
 	return append([]string{fmt.Sprintf("[%s]%s[%s]", from, filters, strings.Join(labels, "]["))}, rest...)
 }
 

@@ -17,7 +17,7 @@ import (
 )
 
 // recipeVersion must rise with any change to this program that can change an output's bytes. The flags are counted already.
-const recipeVersion = 2
+const recipeVersion = 3
 
 // A Build is an engine as it is installed. Two with one ID make the same bytes of every job.
 type Build struct {
@@ -113,7 +113,7 @@ func (in *installation) describe(ctx context.Context) string {
 	ctx, cancel := context.WithTimeout(ctx, in.timeout)
 	defer cancel()
 	cmd := exec.CommandContext(ctx, in.path, "-nostdin", "-f", "rawvideo", "-s", "16x16", "-i", "/dev/zero", "-frames:v", "1", "-c:v", "libx264", "-f", "h264", "-")
-	cmd.Env = environment()
+	cmd.Env = in.environment()
 	output, _ := cmd.CombinedOutput()
 	release, _ := os.ReadFile("/etc/os-release")
 	find := func(pattern *regexp.Regexp, text []byte, otherwise string) string {

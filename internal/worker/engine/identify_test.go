@@ -17,7 +17,7 @@ func identified(t testing.TB, kind string, cost uint32) (Engine, Build) {
 
 func TestBuiltinHasOneIDOnEveryMachine(t *testing.T) {
 	_, free := identified(t, Builtin, 0)
-	require.Equal(t, "builtin-26632380a4036fbf", free.ID, "staff would have to approve a new engine; say so in the changelog")
+	require.Equal(t, "builtin-9ca90ac5998cae9d", free.ID, "staff would have to approve a new engine; say so in the changelog")
 	_, costly := identified(t, Builtin, 1)
 	require.NotEqual(t, free.ID, costly.ID)
 	require.Contains(t, costly.Description, "engine_cost 1,")

@@ -17,13 +17,17 @@ import (
 const (
 	firstOutputFD = 3
 	maxLogBytes   = 1 << 20
+
+	watchMemoryEvery = 250 * time.Millisecond
+	// unseenBytes is how far a process may pass its allowance while nobody watches. No source that is accepted can take it so far.
+	unseenBytes = 4 << 30
 )
 
 // plainMath keeps glibc from choosing, by the processor, versions of pow and others that round differently.
 const plainMath = "GLIBC_TUNABLES=glibc.cpu.hwcaps=-FMA,-FMA4"
 
-func environment() []string {
-	return []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH"), plainMath}
+func (f *ffmpeg) environment() []string {
+	return []string{"LD_LIBRARY_PATH=" + os.Getenv("LD_LIBRARY_PATH"), plainMath + f.tunables}
 }
 
 // A process is one ffmpeg. It has only pipes.
@@ -59,7 +63,7 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 		ours, theirs = append(ours, r), append(theirs, w)
 	}
 	cmd := exec.CommandContext(ctx, f.path, args...)
-	cmd.Env, cmd.SysProcAttr = environment(), childAttributes()
+	cmd.Env, cmd.SysProcAttr = f.environment(), childAttributes()
 	cmd.ExtraFiles, cmd.Stderr, cmd.Stdin = slices.Concat(theirs[:count], extra), theirs[count], theirs[count+1]
 	p, started := &process{stdin: ours[count+1], exited: make(chan struct{})}, make(chan error)
 	go p.live(cmd, ours[count], kill, started)
@@ -67,10 +71,30 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 		closeAll(ours)
 		return nil, nil, err
 	}
-	if err := confine(p.pid, f.memoryBytes*uint64(1+count)); err != nil {
+	allowed := f.memoryBytes * uint64(1+count+len(extra))
+	if err := confine(p.pid, allowed+unseenBytes); err != nil {
 		kill(fmt.Errorf("limit ffmpeg's memory: %w", err))
 	}
+	go p.watchMemory(allowed, kill)
 	return p, ours[:count], nil
+}
+
+// watchMemory ends a run that takes too much. A limit of the kernel's would refuse an allocation instead,
+// and a decoder treats that as it does damage: it leaves a picture out, and goes on.
+func (p *process) watchMemory(allowed uint64, kill context.CancelCauseFunc) {
+	ticker := time.NewTicker(watchMemoryEvery)
+	defer ticker.Stop()
+	for {
+		select {
+		case <-p.exited:
+			return
+		case <-ticker.C:
+		}
+		if heapBytes(p.pid) > allowed {
+			kill(fmt.Errorf("ffmpeg took more than %d MiB of memory", allowed>>20))
+			return
+		}
+	}
 }
 
 func closeAll(files []*os.File) {
@@ -117,6 +141,8 @@ func (p *process) note(spent time.Duration) {
 
 var (
 	decoderLine = regexp.MustCompile(`\[(h264|hevc|NULL|extract_extradata) @|while decoding|corrupt decoded frame|Invalid data found`)
+	// shortageLine is about the machine, whatever else the decoder made of it.
+	shortageLine = regexp.MustCompile(`(?i)allocat|out of memory|get_buffer\(\) failed`)
 	// harmlessLine is about something that no picture depends on. A source that begins with an open group of pictures drops references that it never had.
 	harmlessLine = regexp.MustCompile(`mmco: unref short failure|Last message repeated|^If you want to help|\bSEI\b|\bVUI\b`)
 )
@@ -135,7 +161,7 @@ func (p *process) complaint(decodes bool) (concealed bool, err error) {
 			first = line[:min(len(line), 200)]
 		}
 	}
-	concealed = concealed && !bytes.Contains(p.log, []byte("allocate"))
+	concealed = concealed && !shortageLine.Match(p.log)
 	switch {
 	case concealed && p.exit != nil:
 		return false, fmt.Errorf("%w: it cannot be decoded: %q", ErrBadSource, first)

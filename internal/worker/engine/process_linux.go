@@ -2,6 +2,7 @@ package engine
 
 import (
 	"errors"
+	"fmt"
 	"os"
 	"syscall"
 	"time"
@@ -30,6 +31,35 @@ func confine(pid int, memoryBytes uint64) error {
 		unix.Prlimit(pid, unix.RLIMIT_FSIZE, &unix.Rlimit{}, nil),
 		unix.Prlimit(pid, unix.RLIMIT_CORE, &unix.Rlimit{}, nil),
 	)
+}
+
+// heapBytes returns how much memory a process has touched, without its files. It is 0 if it has gone.
+func heapBytes(pid int) uint64 {
+	var mapped, resident, files uint64
+	pages, _ := os.ReadFile(fmt.Sprintf("/proc/%d/statm", pid))
+	_, _ = fmt.Sscan(string(pages), &mapped, &resident, &files)
+	return (resident - min(files, resident)) * uint64(os.Getpagesize())
+}
+
+// machineBytes returns how much memory this machine has.
+func machineBytes() uint64 {
+	var info unix.Sysinfo_t
+	_ = unix.Sysinfo(&info)                          // It fails only for a bad address.
+	return uint64(info.Totalram) * uint64(info.Unit) //nolint:unconvert // It has 32 bits on some processors.
+}
+
+// checkAllocations fails on a machine that answers a shortage of memory by refusing an allocation, and not by killing a process.
+func checkAllocations() error {
+	if policy, _ := os.ReadFile("/proc/sys/vm/overcommit_memory"); string(policy) == "2\n" {
+		return errors.New("vm.overcommit_memory is 2; set it to 0")
+	}
+	for flag, resource := range map[string]int{"v": unix.RLIMIT_AS, "d": unix.RLIMIT_DATA} {
+		var limit unix.Rlimit
+		if unix.Getrlimit(resource, &limit) == nil && limit.Cur != unix.RLIM_INFINITY {
+			return fmt.Errorf("`ulimit -%s` limits this process's memory; remove that limit, and use a control group's, such as systemd's MemoryMax", flag)
+		}
+	}
+	return nil
 }
 
 // killGroup also ends the ffmpeg behind a wrapper script.

@@ -52,9 +52,9 @@ func TestTimeAndMemoryLimits(t *testing.T) {
 	require.ErrorContains(t, err, "took more than 50ms")
 
 	cramped := installed(t)
-	cramped.memoryBytes = 1 << 20
+	cramped.path, cramped.memoryBytes = script(t, "printf -v hoard %4000000s; while :; do sleep 1; done"), 1<<20
 	_, err = Run(t.Context(), cramped, e, small)
-	require.Error(t, err)
+	require.ErrorContains(t, err, "took more than 2 MiB of memory")
 	require.NotErrorIs(t, err, ErrBadSource)
 }
 
@@ -154,4 +154,17 @@ func TestCancelInMidSegmentLeavesNoProcessOrPipe(t *testing.T) {
 		requireEnds(t, "/proc/"+proc.Name())
 	}
 	require.LessOrEqual(t, openFiles(), before)
+}
+
+func TestAMachineThatWouldRefuseAnAllocationHasNoEngine(t *testing.T) {
+	const variable = "TOMBOLA_TEST_LIMITED"
+	if os.Getenv(variable) != "" {
+		_, err := newFFmpeg()
+		require.ErrorContains(t, err, "`ulimit -d` limits")
+		return
+	}
+	limited := exec.Command("bash", "-c", `ulimit -d 1000000000; exec "$0" -test.run=`+t.Name(), os.Args[0])
+	limited.Env = append(os.Environ(), variable+"=1")
+	output, err := limited.CombinedOutput()
+	require.NoError(t, err, string(output))
 }

@@ -18,6 +18,13 @@ func inputPipe() (r, w *os.File, err error) { return os.Pipe() }
 // confine does nothing, since only Linux can set the limits of another process.
 func confine(int, uint64) error { return nil }
 
+func heapBytes(int) uint64 { return 0 }
+
+// machineBytes is a guess.
+func machineBytes() uint64 { return 8 << 30 }
+
+func checkAllocations() error { return nil }
+
 func killGroup(leader *os.Process) error { return leader.Kill() }
 
 // cpuTime returns 0, so a process's time counts only once it has exited.

@@ -24,7 +24,8 @@ const (
 	hevcFlags = `-flags +output_corrupt `
 
 	// keepFilter drops the pre-roll, and makes the timestamps rise by at least 1 ms. Rate control follows them.
-	keepFilter = `trim=start_frame=%d,setpts='if(N,max(PTS-STARTPTS,PREV_OUTPTS+%d),0)'`
+	// Before version 7, once two are out of order, ffmpeg puts times of its own in their place, from 0. Those count as a nominal interval each.
+	keepFilter = `trim=start_frame=%d,setpts='if(N,if(lt(PTS,%d),PREV_OUTPTS+%d,max(PTS-STARTPTS,PREV_OUTPTS+%d)),0)'`
 	// decimateFilter is validate.Decimator. Variable 0 is the earliest time for the next frame, and 1 is its turn.
 	decimateFilter = `select='if(gte(%[1]s,ld(0)),1+0*st(0,max(%[1]s+%[3]d,st(1,max(ld(1),%[1]s)+%[2]d)-%[4]d)))'`
 	scaleFilter    = `scale=%d:%d:out_range=tv:flags=bicubic+accurate_rnd+bitexact,format=yuv420p,setsar=1`
@@ -36,9 +37,10 @@ const (
 	// Without fps, x264 takes its level and its first frame's budget from a rate that the source's headers may have wrong.
 	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -a53cc 0
 		%sscenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
+	leastLevel = `level=3.1:`
 
 	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags +
-		x264Flags + bitrateFlags + movingParams + stillParams
+		x264Flags + leastLevel + bitrateFlags + movingParams + stillParams
 )
 
 // A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
@@ -138,7 +140,8 @@ type route struct{ shared, own []string }
 
 func (r *recipe) route(profile proof.Profile) route {
 	scale := func(s size) string { return fmt.Sprintf(scaleFilter, s.width, s.height) }
-	keep, color, sizes := fmt.Sprintf(keepFilter, r.skip, validate.MinInterval), r.color(), r.sizes(profile)
+	keep := fmt.Sprintf(keepFilter, r.skip, inputOrigin/2, 1000*1000*mpegts.TicksPerMs/r.frameRate, validate.MinInterval)
+	color, sizes := r.color(), r.sizes(profile)
 	to := route{shared: slices.Concat([]string{keep}, r.prepare(), []string{scale(sizes[0])})}
 	if d := r.decimator(profile); d.Period > 0 {
 		now := "pts"
@@ -210,7 +213,18 @@ func (r *recipe) stages(profiles []proof.Profile) []stage {
 
 func (r *recipe) encoderFlags(profile proof.Profile) string {
 	frameRate := max(r.rate(profile), leastFrameRate)
-	return fmt.Sprintf(x264Flags, rateFlags(int(profile.Kbps), r.keyframeShare, frameRate), frameRate)
+	return fmt.Sprintf(x264Flags, rateFlags(int(profile.Kbps), r.keyframeShare, frameRate)+r.levelParam(profile), frameRate)
+}
+
+// levelParam gives a slow source's rendition a higher level than its nominal rate needs, since the rate may rise. Every player takes that level.
+func (r *recipe) levelParam(profile proof.Profile) string {
+	const slowRate, mostAcross, mostMacroblocks, mostKbps = 29_000, 169, 3600, 10_000
+	s := r.size(profile.Height)
+	columns, rows := (s.width+15)/16, (s.height+15)/16
+	if r.frameRate >= slowRate || max(columns, rows) > mostAcross || columns*rows > mostMacroblocks || profile.Kbps > mostKbps {
+		return ""
+	}
+	return leastLevel
 }
 
 func (r *recipe) inputFlags() string {

@@ -1,0 +1,158 @@
+package engine
+
+import (
+	"bytes"
+	"math/bits"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func doubtOf(t *testing.T, codec mpegts.Codec, video []mpegts.Frame) error {
+	return Doubt(t.Context(), installed(t), expect(t, FFmpeg, mpegts.Write(codec, video, nil), 0, uint32(len(video))))
+}
+
+// Each picture fades from black, which in grey and RGB looks like a hole. Its lowest third stays black.
+func TestOnlyASourceWithAHoleIsInDoubt(t *testing.T) {
+	const (
+		picture    = "-f lavfi -i testsrc2=s=192x122:r=30,fade=in:2:6,pad=192:188 -frames 20 -threads 1 "
+		x264, x265 = " -x264-params slices=3:keyint=10", " -c:v libx265 -preset ultrafast -x265-params log-level=none:slices=3:keyint=10:bframes=2:b-adapt=0:scenecut=0:repeat-headers=1"
+	)
+	for name, options := range map[string]string{
+		"H.264":                 "-c:v libx264" + x264,
+		"H.264 in full range":   "-pix_fmt yuvj420p -c:v libx264" + x264,
+		"H.264 in grey":         "-pix_fmt gray -c:v libx264" + x264,
+		"H.264 in RGB":          "-c:v libx264rgb" + x264,
+		"H.264 in 10-bit 4:2:2": "-pix_fmt yuv422p10le -c:v libx264" + x264,
+		"H.264, interlaced":     "-flags +ildct+ilme -c:v libx264" + x264,
+		"H.264 in open groups":  "-c:v libx264" + x264 + ":open-gop=1:b-adapt=0:scenecut=0",
+		"HEVC":                  x265,
+		"HEVC in full range":    "-pix_fmt yuvj420p" + x265,
+		"HEVC in grey":          "-pix_fmt gray" + x265,
+		"HEVC in 10-bit grey":   "-pix_fmt gray10le" + x265,
+		"HEVC in RGB":           "-pix_fmt gbrp" + x265,
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			track := scan(t, command(t, nil, picture+options+" -f mpegts -")).Video
+			require.NoError(t, doubtOf(t, track.Codec, track.Frames()))
+
+			later := track.Frames()
+			later = later[1+slices.IndexFunc(later[1:], func(f mpegts.Frame) bool { return f.Key }):]
+			first := later[0].PTS
+			require.NoError(t, doubtOf(t, track.Codec, slices.DeleteFunc(later, func(f mpegts.Frame) bool { return f.PTS < first })), "from its second keyframe")
+
+			// The buffer would have held the same black, so only dye shows this hole. The copy keeps H.264's count of macroblocks right.
+			video := track.Frames()
+			data := video[15].Data[:bytes.LastIndex(video[15].Data, []byte{0, 0, 1})]
+			if video[15].Data = data; track.Codec == mpegts.H264 {
+				video[15].Data = slices.Concat(data, data[bytes.LastIndex(data, []byte{0, 0, 1}):])
+			}
+			require.Error(t, doubtOf(t, track.Codec, video))
+		})
+	}
+}
+
+// A fieldWriter writes H.264 whose fields are pictures of their own, which x264 cannot. Its macroblocks are not compressed.
+type fieldWriter struct {
+	data []byte
+	used int
+}
+
+func (w *fieldWriter) bits(count, value int) {
+	for count--; count >= 0; count-- {
+		if w.used%8 == 0 {
+			w.data = append(w.data, 0)
+		}
+		w.data[len(w.data)-1] |= byte(value>>count&1) << (7 - w.used%8)
+		w.used++
+	}
+}
+
+func (w *fieldWriter) golombs(values ...int) {
+	for _, v := range values {
+		w.bits(2*bits.Len(uint(v+1))-1, v+1)
+	}
+}
+
+func (w *fieldWriter) unit(header byte, body func()) {
+	w.data, w.used = append(w.data, 0, 0, 0, 1, header), 0
+	body()
+	w.bits(1, 1)
+}
+
+// inFields returns frames of two macroblocks a field, each a slice of its own. That frame's bottom field lacks its second.
+func inFields(frames, lacking int) (video []mpegts.Frame) {
+	const intra, uncompressed = 7, 25
+	for frame := range frames {
+		var w fieldWriter
+		if frame == 0 {
+			w.unit(0x67, func() {
+				w.bits(24, 77<<16|10)
+				w.golombs(0, 4, 2, 1)
+				w.bits(1, 0)
+				w.golombs(1, 0)
+				w.bits(5, 0b00100)
+			})
+			w.unit(0x68, func() {
+				for _, flags := range []int{2, 3, 3} {
+					w.golombs(make([]int, flags)...)
+					w.bits(flags, 0)
+				}
+			})
+		}
+		for slice := range 4 {
+			bottom, header := slice/2, byte(0x61)
+			if frame == lacking && slice == 3 {
+				break
+			} else if frame+bottom == 0 {
+				header = 0x65
+			}
+			w.unit(header, func() {
+				w.golombs(slice%2, intra, 0)
+				w.bits(8, frame)
+				if w.bits(2, 2+bottom); header == 0x65 {
+					w.golombs(0)
+					w.bits(1, 0)
+				}
+				w.bits(1, 0)
+				w.golombs(0, uncompressed)
+				w.data, w.used = slices.Concat(w.data, bytes.Repeat([]byte{byte(20 + 3*frame)}, 256), bytes.Repeat([]byte{128}, 128)), 0
+			})
+		}
+		at := mpegts.Time(0).Add(int64(3000 * frame))
+		video = append(video, mpegts.Frame{PTS: at, DTS: at, Key: frame == 0, Data: w.data})
+	}
+	return video
+}
+
+func TestAFieldThatLacksASliceIsInDoubt(t *testing.T) {
+	t.Parallel()
+	require.NoError(t, doubtOf(t, mpegts.H264, inFields(40, -1)))
+	for _, lacking := range []int{0, 30} {
+		video := inFields(40, lacking)
+		e := expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 40)
+		require.False(t, validate.Concealed(run(t, installed(t), e, small)), "the decoder says nothing of it")
+		require.Error(t, doubtOf(t, mpegts.H264, video))
+	}
+}
+
+func TestAPictureThatIsNeverShownIsInDoubt(t *testing.T) {
+	t.Parallel()
+	video := scan(t, generate(t, "-frames:v 10 -an -c:v libx264 -bf 0")).Video.Frames()
+	video[4].Data = append(video[4].Data, video[5].Data...)
+	require.ErrorContains(t, doubtOf(t, mpegts.H264, slices.Delete(video, 5, 6)), "second picture")
+}
+
+func TestALongPreRollIsSearched(t *testing.T) {
+	t.Parallel()
+	data := generate(t, "-t 10 -g 300 -sc_threshold 0 -c:v libx264")
+	e, err := Expect(FFmpeg, &proof.Source{DurationMs: 2000, LeadIn: 230, Frames: 60}, data)
+	require.NoError(t, err)
+	require.NoError(t, Doubt(t.Context(), installed(t), e))
+}
