@@ -69,7 +69,7 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P3 the structural check is ignored", "garbage",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
-	[]mutant.Edit{{File: "internal/gateway/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
+	[]mutant.Edit{{File: "internal/gateway/fleet/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
 }, {
 	"P4 tickets overlap, and a book pays again", "base",
 	[]string{"P4, no two tickets overlap", "P4, a book pays once"},
@@ -92,13 +92,13 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P7 gateways ignore bans", "cheats",
 	[]string{"P7, a ban holds everywhere after 10 s, and for good"},
-	[]mutant.Edit{{File: "internal/gateway/workers.go", Old: "Banned: w.GetStanding() == v1.Worker_STANDING_BANNED ||", New: "Banned: false &&"}},
+	[]mutant.Edit{{File: "internal/gateway/fleet/workers.go", Old: "Banned: w.GetStanding() == v1.Worker_STANDING_BANNED ||", New: "Banned: false &&"}},
 }, {
 	"P8 a conviction bans every worker", "cheats",
 	[]string{"P8, no honest worker is convicted"},
 	[]mutant.Edit{{
-		File: "internal/ledger/money/convictions.go", Old: "c.Operator, c.Round = w.Operator, s.round",
-		New: "c.Operator, c.Round = w.Operator, s.round\nfor _, o := range s.workers { o.Standing = pb.Worker_STANDING_BANNED; s.feed.touch(o.Worker) }",
+		File: "internal/ledger/money/convictions.go", Old: "c.Operator, c.Round, c.UnixMs = w.Operator, s.round, s.now",
+		New: "c.Operator, c.Round, c.UnixMs = w.Operator, s.round, s.now\nfor _, o := range s.workers { o.Standing = pb.Worker_STANDING_BANNED; s.feed.touch(o.Worker) }",
 	}},
 }, {
 	"P8 the ticket of a listed output is voided", "base",
