@@ -24,7 +24,7 @@ func TestATenantKeepsToItsOwnAccountAndLimits(t *testing.T) {
 		root.call(201, `POST /v1/accounts {"name": "gone"}`)
 		root.call(204, "DELETE /v1/accounts/gone")
 		root.call(409, `POST /v1/accounts {"name": "gone"}`)
-		n.tombola("account", "create", "gone").fails(1, "choose another name")
+		n.tombola("account", "create", "gone").fails(1, "choose another")
 	})
 
 	t.Run("of simultaneous sign-ups, one succeeds", func(t *testing.T) {
