@@ -1,0 +1,46 @@
+# Shocks, lossy lines and RTMP load in the lab
+
+## The problem
+
+Steady loads hid that streaming failed worse than whole segments. The lab also could not lose a packet at random, and loaded gateways only by the push protocol, which broadcasters do not use.
+
+## Loss
+
+The kernel has no netem, but the lab already decides the fate of each packet, so loss is one more draw there.
+
+- TCP hands the loopback many packets as one. Losing 1% of bundles is not a line that loses 1% of packets, so a run with loss turns bundling off.
+- The machine's congestion control was BBR, which hardly feels random loss. A namespace inherits it. `network.congestion` sets it on the namespace's routes.
+  That overrides a socket option that is set before connecting, and not one that is set after.
+- With CUBIC, 40 ms and 3% loss, one connection carried 1.8 and 4.9 Mbit/s over its first 2 s. The usual formula gives 2 for a long one.
+- The first run of `lossy-lines` had 15 findings of P8 and 4 of P10, where tasks were read up to 7 s after ingest. The audit allowed a message 500 ms on any link that was not full, and TCP treats a lossy line as full.
+  A second in which a line lost a packet now counts as one in which it was full. The next run had no finding. On such lines the audit therefore says little about late results, and `pay_ratio` is the figure to watch.
+
+## RTMP at real sizes
+
+Real ffmpeg needs a core for each channel or two, so it cannot load a gateway. The builtin engine passes real video through whole, which makes the outputs four times too large.
+An earlier trial cut the pictures inside that engine, which would have broken it for `tombola dev`. The lab cuts them on their way out instead, by a rule that does not depend on chunks.
+At first it kept four packets of each picture. The first picture's headers are longer than that, and a quarter of the segments were refused as having no picture.
+
+## The observer
+
+It hung up after one second, so every refused channel cost its gateways four new connections a second. An earlier trial, not repeated, counted 3,250 accepts a second against 77.
+It now waits as long as a player. `redialling-readers` keeps the old storm, without the backing off, since real clients can do that too.
+
+## Small shocks
+
+Each is about a fortieth of its original, takes under one core and 20 to 31 s, and asserts on gaps and promises.
+Before the gateway was changed, three of the eight failed as the large ones did: 12 gaps when an operator withheld, 126 refusals when the fleet was lost, and 23 gaps in 28 on narrow links.
+The other five passed. Their large versions fail for lack of CPU, which a small run does not reproduce, so they guard only the logic.
+
+## Stages
+
+An earlier trial traced the wait with marks in ten files. The record already has enough for five stages, at no cost to the product.
+They follow the last result that was needed, and are means over the segments near a quantile, since quantiles of stages do not add up.
+
+## What the audit forgave
+
+| It did | Shown by | Now |
+|---|---|---|
+| Excuse a lone maker whenever the other copy was lost before its result | A build that waives the check when a copy is lost passed (an earlier trial found none of 144 cases) | Only if the maker's run may have replaced that copy. The same build has 153 findings in 8 s, and the true one none |
+| Let one slow playlist, at any gateway, excuse cases at all of them | Four records written for a test | Only at the gateway that was asked, or that had the segment |
+| Take a convict's discarded result for a check | Two records written for a test, with false findings of P3 | It counts only if the gateway surely had both results before the conviction |
