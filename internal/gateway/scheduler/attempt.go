@@ -28,6 +28,7 @@ type attempt struct {
 	profiles  []proof.Profile
 	tasks     []*task
 	sentBytes int
+	trace     Trace
 	progress
 }
 
@@ -63,9 +64,10 @@ type task struct {
 	owed bool
 	// passed says that it has counted toward its worker's probation.
 	passed bool
-	// accused says that its output awaits a referee's ruling, and claims are the tasks that a dispute rules on.
-	accused bool
-	claims  []*task
+	// doubted says that its output awaits a referee's ruling, and accused that there is evidence against it.
+	doubted, accused bool
+	// claims are the tasks that a dispute rules on.
+	claims []*task
 }
 
 // hasAll reports whether the attempt has been sent the whole source. No result can come before.
@@ -79,6 +81,8 @@ func (t *task) awaited() bool {
 	return t.onTime() || t.state == running && t.lag == behind && t.worker.extraSilence > progressGrace
 }
 
+func (t *task) isDoubted() bool { return t.doubted }
+
 func (t *task) isAccused() bool { return t.accused }
 
 func (t *task) agrees(o *task) bool { return t.output.Receipt.Output == o.output.Receipt.Output }
@@ -90,6 +94,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	assign := &work.Assign{
 		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(len(seg.Ladder)), Tasks: make([]work.Task, 0, len(jobs)),
 	}
+	retry := jobs[0].started()
 	for i, j := range jobs {
 		j.useEngine(w.Engine)
 		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
@@ -103,7 +108,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		}
 		offered := work.Task{ID: t.id, Profile: j.profile, Cost: t.cost, Pay: t.pay}
 		for _, o := range j.tasks {
-			if why == purposeDispute && o.accused && len(t.claims) < work.MaxClaims {
+			if why == purposeDispute && o.doubted && len(t.claims) < work.MaxClaims {
 				t.claims, offered.Claims = append(t.claims, o), append(offered.Claims, o.output.Receipt)
 			}
 		}
@@ -121,7 +126,8 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	if len(w.attempts) == 0 {
 		w.busyFrom(s.now, len(seg.input.Data))
 	}
-	w.attempts, seg.attempts = append(w.attempts, a), append(seg.attempts, a)
+	w.attempts, seg.attempts, seg.history = append(w.attempts, a), append(seg.attempts, a), append(seg.history, a)
+	a.beginTrace(s.now, retry)
 	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Segment: seg})
 	for _, t := range a.tasks {
 		s.sample(t)
@@ -183,7 +189,8 @@ func (s *Scheduler) stop(t *task, state taskState) {
 		w.held, s.noRoomFor = w.held-t.cost, 0
 		if a.tasks = remove(a.tasks, t); len(a.tasks) == 0 {
 			w.attempts, a.seg.attempts = remove(w.attempts, a), remove(a.seg.attempts, a)
-			w.unmeasured, w.idleAt = max(w.unmeasured-1, 0), s.now
+			w.unmeasured, w.idleAt, a.trace.Ended = max(w.unmeasured-1, 0), s.now, s.now
+			a.note(outcomes[state])
 		}
 	}
 	t.state = state

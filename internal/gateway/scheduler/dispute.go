@@ -22,12 +22,18 @@ func (s *Scheduler) compare(t *task) {
 		j.verdict = t
 		s.rule(t)
 	}
+	if c := j.seg.channel; validate.Concealed(t.output.Data) && (t.worker.referee || s.now.Before(c.checkUntil)) {
+		c.checkUntil = s.now.Add(checkFullyFor)
+	}
 	differs := t.output.Malformed || j.has(func(o *task) bool { return o.output != nil && !o.agrees(t) })
 	if !differs {
 		// Its job may end with nothing to compare it with, and its worker must not know that it is safe.
 		suspect := t.worker.probation > 0 || t.worker.accusations > 0
-		if t.state == late && (suspect && !j.confirms(t) || s.flip(checkRate)) {
-			s.accuse(t)
+		// A worker's word that the source is damaged would double its channel's cost, so a referee confirms it first.
+		damaged := !t.worker.referee && s.now.After(j.seg.channel.checkUntil) && validate.Concealed(t.output.Data) && !j.seg.damageDoubted
+		if t.state == late && (suspect && !j.confirms(t) || s.flip(checkRate)) || damaged {
+			j.seg.damageDoubted = j.seg.damageDoubted || damaged
+			s.doubt(t)
 		}
 		return
 	}
@@ -44,13 +50,21 @@ func (s *Scheduler) compare(t *task) {
 	}
 }
 
+// doubt has a referee judge an output, though nothing speaks against it. That costs its worker nothing meanwhile.
+func (s *Scheduler) doubt(t *task) {
+	if !t.doubted {
+		t.doubted = true
+		s.disputes++
+		s.enqueue(t.seg)
+	}
+}
+
 func (s *Scheduler) accuse(t *task) {
-	if t.accused {
+	if s.doubt(t); t.accused {
 		return
 	}
 	t.accused = true
 	t.worker.accusations++
-	s.disputes++
 	// The worker's other outputs now need checks, which should not wait for them.
 	for _, a := range t.worker.attempts {
 		for _, o := range a.tasks {
@@ -62,24 +76,29 @@ func (s *Scheduler) accuse(t *task) {
 
 // beside returns the other renditions of the attempt that made the job's first disputed output.
 func (j *job) beside() []proof.Profile {
-	return remove(slices.Clone(j.tasks[slices.IndexFunc(j.tasks, (*task).isAccused)].profiles), j.profile)
+	return remove(slices.Clone(j.tasks[slices.IndexFunc(j.tasks, (*task).isDoubted)].profiles), j.profile)
 }
 
 func (s *Scheduler) acquit(t *task) {
 	if t.accused {
-		t.accused = false
 		t.worker.accusations--
+	}
+	if t.doubted {
 		s.disputes--
 	}
+	t.doubted, t.accused = false, false
 }
 
-// rule applies a referee's output to the claims that it was sent. The ban comes apart, through Update.
+// rule applies a referee's output to the claims that it was sent. A ban comes just before, through Update.
 // A wrong output keeps its ticket: the ledger holds a convict's wins, and pays them only if the conviction is overturned.
 func (s *Scheduler) rule(verdict *task) {
 	for _, claim := range verdict.claims {
 		if s.acquit(claim); !claim.agrees(verdict) {
-			if !validate.Concealed(verdict.output.Data) {
+			if claim.worker.Banned {
 				s.Counts.FoundWrong++
+			} else {
+				// Honest runs of this source can differ, so only checks keep wrong pictures out.
+				claim.seg.channel.checkUntil = s.now.Add(checkFullyFor)
 			}
 			claim.job.tasks = remove(claim.job.tasks, claim)
 		}
@@ -88,7 +107,7 @@ func (s *Scheduler) rule(verdict *task) {
 
 // distrust takes a cheat's tasks away, and drops its unlisted outputs.
 func (s *Scheduler) distrust(w *Worker) {
-	s.reassign(w)
+	s.reassign(w, "convicted")
 	for _, seg := range s.segments {
 		dropped := false
 		for _, j := range seg.jobs {
@@ -110,11 +129,14 @@ func (s *Scheduler) distrust(w *Worker) {
 	}
 }
 
-// dropStaleEvidence lets go of a finished segment's disputes that no referee has taken.
+// dropStaleEvidence lets go of a finished segment's disputes that no referee has taken. Mere doubts go first.
 func (s *Scheduler) dropStaleEvidence(seg *Segment) {
-	if seg.stage >= done && (seg.age(s.now) > disputeFor || s.disputes > maxDisputes) {
-		for _, j := range seg.allJobs() {
-			for _, t := range j.tasks {
+	if seg.stage < done {
+		return
+	}
+	for _, j := range seg.allJobs() {
+		for _, t := range j.tasks {
+			if seg.age(s.now) > disputeFor || s.disputes > maxDisputes || !t.accused && s.disputes > maxDisputes/2 {
 				s.acquit(t)
 			}
 		}

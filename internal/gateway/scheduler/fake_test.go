@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -46,7 +47,9 @@ type fakeTask struct {
 	ready, cancelled time.Time
 
 	wrong, malformed, missing, withheld bool
-	decline                             work.Cause
+	// unprovable says that a referee convicts nobody of it, and stamped that its output says that the source is damaged.
+	unprovable, stamped bool
+	decline             work.Cause
 }
 
 type mark struct {
@@ -193,6 +196,9 @@ func (f *fakeWorker) deliver(t *fakeTask) {
 	f.running = remove(f.running, t)
 	f.declines = slices.DeleteFunc(f.declines, func(d work.Decline) bool { return d.ID == t.ID })
 	out := &Output{Receipt: proof.Receipt{Job: t.job, Worker: f.Key, Output: t.job.ID()}, Malformed: t.malformed, Missing: t.missing}
+	if t.stamped {
+		out.Data = validate.ConcealedStamp[:]
+	}
 	if t.wrong || t.malformed {
 		out.Receipt.Output = proof.Hash{}
 	}
@@ -202,7 +208,7 @@ func (f *fakeWorker) deliver(t *fakeTask) {
 			return
 		}
 		for _, claim := range t.Claims {
-			if claim.Job == t.job && claim.Output != out.Receipt.Output {
+			if claim.Job == t.job && claim.Output != out.Receipt.Output && !t.unprovable {
 				w.ban(claim.Worker)
 			}
 		}

@@ -63,6 +63,9 @@ type job struct {
 // closed reports whether the job needs no more output. A dispute may still be owed.
 func (j *job) closed() bool { return j.accepted != nil || j.hopeless || j.seg.stage >= done }
 
+// started reports whether the job has ever had a task.
+func (j *job) started() bool { return j.id != proof.Hash{} }
+
 func (j *job) has(match func(*task) bool) bool { return slices.ContainsFunc(j.tasks, match) }
 
 func (j *job) onTime() bool { return j.has((*task).onTime) }
@@ -132,7 +135,7 @@ func (s *Scheduler) lack(j *job, borne lag) (why purpose, lacking bool) {
 		}
 	}
 	switch {
-	case !dispute && j.has((*task).isAccused):
+	case !dispute && (j.has((*task).isAccused) || j.closed() && j.has((*task).isDoubted)):
 		return purposeDispute, true
 	case j.closed() || referee:
 		return 0, false

@@ -23,19 +23,8 @@ const (
 type pace struct {
 	ratio float64
 	// speed is that of the workers on which it was timed, or 0.
-	speed  float64
-	timed  bool
-	usedAt time.Time
-}
-
-func (s *Scheduler) paceOf(channel string) *pace {
-	p := s.paces[channel]
-	if p == nil {
-		p = &pace{ratio: 1}
-		s.paces[channel] = p
-	}
-	p.usedAt = s.now
-	return p
+	speed float64
+	timed bool
 }
 
 func (p *pace) of(ms uint32) time.Duration {

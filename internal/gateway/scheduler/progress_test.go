@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -304,4 +305,14 @@ func TestWorkerThatKeepsItsLinkBusyIsStillHedgedAndUnpaid(t *testing.T) {
 	for _, task := range idler.history {
 		require.True(t, w.void[task.Pay])
 	}
+}
+
+func TestSegmentTellsWhatBecameOfEachAttempt(t *testing.T) {
+	w := warm(t, 20)
+	w.dice = rand.New(highRolls{})
+	o, holder, _ := w.silenced()
+	w.run(time.Second)
+	require.Equal(t, []string{holder.Operator, "first", "stalled"}, []string{o.Attempts[0].Operator, o.Attempts[0].Purpose, o.Attempts[0].Outcome})
+	require.Equal(t, []string{"retry", "delivered"}, []string{o.Attempts[1].Purpose, o.Attempts[1].Outcome})
+	require.Equal(t, o.Attempts[0].Ended, o.Attempts[1].Started)
 }

@@ -80,6 +80,7 @@ func (s *Scheduler) Delivered(now time.Time, w *Worker, id work.TaskID, out *Out
 }
 
 func (s *Scheduler) takeFlawed(t *task) {
+	t.note("failed")
 	s.stop(t, flawed)
 	s.void(t)
 	if t.worker.referee {
@@ -139,6 +140,7 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	if s.Counts.Declined++; engineFailed {
 		j.seg.Failure = cmp.Or(detail, "nothing")
 	}
+	t.note("declined")
 	s.stop(t, cancelled)
 	j.tasks = remove(j.tasks, t)
 	switch {

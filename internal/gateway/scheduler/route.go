@@ -121,7 +121,9 @@ func (s *Scheduler) mayHedge(j *job) bool {
 // fleet has room to spare. So a segment costs no more in overload.
 func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	all := cost(jobs, why)
-	if why.forReferee() {
+	if why == purposeDispute && !slices.ContainsFunc(jobs, func(j *job) bool { return j.has((*task).isAccused) }) {
+		return s.best(s.referees, jobs, why, cost(jobs[:1], why), (*Worker).spareRoom)
+	} else if why.forReferee() {
 		return s.best(s.referees, jobs, why, cost(jobs[:1], why), (*Worker).room)
 	}
 	if s.noRoomFor > 0 && all >= s.noRoomFor {

@@ -89,7 +89,7 @@ type Scheduler struct {
 
 	segments []*Segment // those that are not done
 	waiting  []*Segment // those that lack a task, oldest first
-	paces    map[string]*pace
+	channels map[string]*channel
 	// usualPace is that of all channels together.
 	usualPace pace
 	noRoomAt  time.Time // when a first attempt last found no room
@@ -110,7 +110,7 @@ type Counts struct {
 func New(payer Payer, dice rand.Source) *Scheduler {
 	return &Scheduler{
 		payer: payer, dice: rand.New(dice), hedges: leastBurst,
-		known: map[proof.Key]*Worker{}, engines: map[string]int{}, paces: map[string]*pace{},
+		known: map[proof.Key]*Worker{}, engines: map[string]int{}, channels: map[string]*channel{},
 	}
 }
 
@@ -179,9 +179,9 @@ func (s *Scheduler) sweep() {
 	for _, w := range s.referees {
 		s.dropStuckDisputes(w)
 	}
-	for channel, p := range s.paces {
-		if s.now.Sub(p.usedAt) > time.Minute {
-			delete(s.paces, channel)
+	for name, c := range s.channels {
+		if s.now.Sub(c.usedAt) > time.Minute {
+			delete(s.channels, name)
 		}
 	}
 }

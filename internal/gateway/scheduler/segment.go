@@ -53,6 +53,8 @@ type Segment struct {
 	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
 	Outputs []Output
 	Tickets []proof.Hash
+	// Attempts says what became of each that it had by then.
+	Attempts []Trace
 	// Failure is the last reason that a worker gave for failing on it.
 	Failure string
 
@@ -62,14 +64,18 @@ type Segment struct {
 	trailer *segment.Trailer
 	jobs    []*job
 	// oldJobs hold outputs on engines that its jobs have left.
-	oldJobs  []*job
-	attempts []*attempt
+	oldJobs []*job
+	// attempts holds those that are running, and history all.
+	attempts, history []*attempt
 	// cancelled holds the tasks whose result may yet cross their cancel.
 	cancelled []*task
+	channel   *channel
 	pace      *pace
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
 	unwanted bool
 	queued   bool
+	// damageDoubted says that a referee was asked whether its source is damaged.
+	damageDoubted bool
 	// readBy is how far its links must be read before a hedge starts, or zero.
 	readBy time.Time
 	// noRoomAt is when no worker last had room for its first attempt.
@@ -81,14 +87,15 @@ type Segment struct {
 // Submit starts a segment's jobs on what has come of it. With a trailer, that is all of it.
 func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, trailer *segment.Trailer) {
 	s.at(now)
-	seg.began, seg.input, seg.pace = now, input, s.paceOf(seg.Header.Channel)
+	c := s.channelOf(seg.Header.Channel)
+	seg.began, seg.input, seg.channel, seg.pace, c.usedAt = now, input, c, &c.pace, now
 	if trailer != nil {
 		seg.stage, seg.trailer = ended, trailer
 		seg.began = trailer.Ingested.Add(-time.Duration(input.Ms) * time.Millisecond)
 	}
 	jobs := make([]job, len(seg.Ladder))
 	for i, profile := range seg.Ladder {
-		jobs[i] = job{seg: seg, profile: profile, check: seg.Resent}
+		jobs[i] = job{seg: seg, profile: profile, check: seg.Resent || now.Before(c.checkUntil)}
 		seg.jobs = append(seg.jobs, &jobs[i])
 	}
 	s.segments = append(s.segments, seg)
@@ -193,8 +200,17 @@ func (s *Scheduler) finish(seg *Segment) {
 			seg.Outputs = append(seg.Outputs, *j.accepted.output)
 		}
 		seg.Tickets = append(seg.Tickets, j.id)
+		for _, t := range j.tasks {
+			// It owes a check that has run out of time. Otherwise a cheat on a late segment would risk nothing.
+			if t.state == delivered && !t.worker.referee && j.accepted == nil && !j.hopeless {
+				s.doubt(t)
+			} else if t.doubted {
+				s.enqueue(seg)
+			}
+		}
 		s.close(j)
 	}
+	seg.Attempts = seg.traces()
 	if len(seg.Outputs) == len(seg.Ladder) {
 		for _, w := range seg.suspects {
 			s.blame(seg, w)

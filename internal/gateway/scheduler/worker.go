@@ -119,7 +119,7 @@ func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
 	if len(w.attempts) > 0 {
 		s.fail(w, 1)
 	}
-	s.reassign(w)
+	s.reassign(w, "link lost")
 	for _, t := range w.cancelled {
 		s.void(t)
 		t.seg.cancelled = remove(t.seg.cancelled, t)
@@ -194,6 +194,14 @@ func (w *Worker) room() work.CPU {
 	return w.load.Credit - min(w.held, w.load.Credit)
 }
 
+// spareRoom keeps half of a busy referee for segments that wait.
+func (w *Worker) spareRoom() work.CPU {
+	if w.held == 0 {
+		return w.room()
+	}
+	return w.room() - min(w.room(), w.load.Capacity/2)
+}
+
 func (w *Worker) squeezedRoom() work.CPU { return w.room() + w.load.Capacity/squeezeShare }
 
 func (s *Scheduler) available(w *Worker) bool {
@@ -257,7 +265,7 @@ func (s *Scheduler) watch(w *Worker) {
 	case w.state == closing:
 	case len(w.cancelled) > 0 && s.overdue(w, w.cancelled[0].answerBy):
 		w.state, s.actions.Aborts = closing, append(s.actions.Aborts, w.link)
-		s.reassign(w)
+		s.reassign(w, "link lost")
 	case len(w.attempts) > 0 && quiet() && w.link.CaughtUp(s.now) && quiet():
 		s.stalled(w)
 	default:
@@ -291,7 +299,7 @@ func (s *Scheduler) stalled(w *Worker) {
 			s.ping(sibling)
 		}
 	}
-	s.reassign(w)
+	s.reassign(w, "stalled")
 }
 
 func (s *Scheduler) ping(w *Worker) { s.send(w, work.KindPing, nil, nil) }
@@ -309,9 +317,10 @@ func (s *Scheduler) poll(w *Worker) {
 }
 
 // reassign cancels a worker's running tasks, and starts their jobs elsewhere. Those nearest their end choose first.
-func (s *Scheduler) reassign(w *Worker) {
+func (s *Scheduler) reassign(w *Worker, outcome string) {
 	lost := slices.Clone(w.attempts)
 	for _, a := range lost {
+		a.note(outcome)
 		for _, t := range slices.Clone(a.tasks) {
 			s.cancel(t)
 		}
