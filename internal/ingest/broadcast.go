@@ -159,6 +159,9 @@ func (b *Broadcast) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 	return b.cutter.Add(codec, frame)
 }
 
+// Expect says which tracks the stream has declared so far. Call it inside Feed, before Add.
+func (b *Broadcast) Expect(video, audio bool) { b.cutter.Expect(video, audio) }
+
 // Feed runs read, which hands frames to the cutter, and stops the broadcast for any cause that it returns.
 // Its panic stops only the broadcast, so it must do nothing but parse.
 func (b *Broadcast) Feed(read func() error) {

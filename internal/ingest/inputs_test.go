@@ -55,9 +55,6 @@ func TestEveryKindOfStreamIsCutWithoutLossInRealTime(t *testing.T) {
 				require.NoError(t, err)
 				stream = mpegts.Write(info.Video.Codec, info.Video.Frames(), info.Audio.Frames())
 			}
-			if strings.HasPrefix(sample.Name, "late-") {
-				sample.Segments++ // One that was declared without the track ends where that starts.
-			}
 			p, leads := watched()
 			synctest.Test(t, func(t *testing.T) {
 				input, feed := io.Pipe()
@@ -84,7 +81,7 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 	require.Len(t, want, sample.Frames)
 	_, audio := samples.Decode(t, parts...)
 
-	discontinuities, audioFrames := 0, 0
+	discontinuities, audioFrames, muted := 0, 0, sample.Name == "late-audio.flv" || sample.Name == "audio-stops.flv"
 	for i, s := range segments {
 		t.Logf("%d ms, pre-roll %d, %d frames, discontinuity %t", s.Source.DurationMs, s.Source.LeadIn, s.Source.Frames, s.Source.Discontinuity)
 		require.EqualValues(t, i, s.Source.Position)
@@ -98,7 +95,9 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 		}
 		info, err := mpegts.Scan(s.Data)
 		require.NoError(t, err)
-		audioFrames += len(info.Audio.Units)
+		require.Equal(t, [2]bool{len(want) > 0, len(audio) > 0}, [2]bool{s.Source.Frames > 0, len(info.Audio.Units) > 0}, "the tracks of segment %d", i)
+		const silenceBytes = 11
+		audioFrames += len(slices.DeleteFunc(info.Audio.Units, func(u mpegts.AccessUnit) bool { return muted && u.Bytes() == silenceBytes }))
 		if s.Source.Frames == 0 {
 			continue
 		}
@@ -110,6 +109,9 @@ func requireWhole(t *testing.T, sample samples.Sample, parts []string, segments 
 		for _, frame := range info.Video.Frames() {
 			require.Equal(t, sample.Captions, bytes.Contains(frame.Data, []byte(samples.CaptionMark)))
 		}
+	}
+	if sample.Name == "late-video.flv" {
+		got = slices.Compact(got) // Its first picture is shown from the start.
 	}
 	assert.Equal(t, want, got)
 	assert.Len(t, audio, audioFrames)

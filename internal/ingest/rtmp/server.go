@@ -143,6 +143,7 @@ func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
 		}
 	})
 	for ; err == nil && b.Context().Err() == nil; f, err = nextFrame(encoder) {
+		b.Expect(encoder.tags.videoTrack != noTrack, encoder.tags.audioTrack != noTrack)
 		if err := b.Add(f.codec, f.Frame); err != nil {
 			return ingest.Malformed(err)
 		}

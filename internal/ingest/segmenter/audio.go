@@ -95,11 +95,12 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 	}
 	if !pes.Untimed {
 		// The timestamp belongs to the first frame that starts in this PES packet.
-		a.due = s.now().near(pes.PTS)
+		a.due = a.due.near(pes.PTS)
 		if f, _ := readADTS(data); carried {
 			a.due -= f.duration
 		}
 	}
+	s.strays.audio.pass(a.due.stamp())
 	a.run = audioLength(data)
 	if s.framer.silence >= releaseAfter {
 		if err := s.releaseFrames(); err != nil {
@@ -127,7 +128,7 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 		}
 		// A copy, or one frame would keep the whole PES packet in memory.
 		f.pts, f.data, data, a.due = a.due, bytes.Clone(data[:size]), data[size:], a.due+f.duration
-		if err := s.placeAudio(f); err != nil {
+		if err := s.queueAudio(f); err != nil {
 			return err
 		}
 	}

@@ -20,13 +20,16 @@ func (v *videoTrack) window() (total ticks) {
 // rateKnown reports whether there are enough frames to tell their rate, though RTMP counts whole milliseconds.
 func (v *videoTrack) rateKnown() bool { return len(v.intervals) == rateWindow || v.window() >= slack }
 
-// rate returns the nominal frames in 1,000 s. Except for a slide show, it is a whole number a second, so that it holds still.
+// rate returns the nominal frames in 1,000 s. So that it holds still, it is a whole number a second,
+// except for a slide show and for such as 12.5.
 func (v *videoTrack) rate() uint32 {
 	perSecond := float64(second) / float64(v.step())
 	if len(v.intervals) > 0 {
 		perSecond = float64(second) * float64(len(v.intervals)) / float64(v.window())
 	}
-	if perSecond >= 5 {
+	if half := math.Floor(perSecond) + 0.5; perSecond >= 5 && perSecond < 20 && math.Abs(perSecond-half) < 0.1 {
+		perSecond = half
+	} else if perSecond >= 5 {
 		perSecond = math.Round(perSecond)
 	}
 	return uint32(math.Round(perSecond * 1000))

@@ -1,7 +1,6 @@
 package segmenter_test
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -134,26 +133,6 @@ func TestAStreamThatEndsAtACutKeepsItsAudioInThatSegment(t *testing.T) {
 	assert.Len(t, v.segments, 2)
 	assert.Equal(t, upTo(120), v.pictures)
 	assert.Equal(t, upTo(sounds(inputs)), v.sounds)
-}
-
-func TestATrackIsDeclaredOnlyWhileItFlows(t *testing.T) {
-	inputs := slices.DeleteFunc(encoder{step: 3000, frames: 480, gop: 60, audio: true}.inputs(), func(in input) bool {
-		return in.codec == mpegts.AAC && in.sent > 3*second && in.sent < 9*second
-	})
-	v := cutLive(t, inputs, always)
-	var declared, silent []int
-	for i, seg := range v.segments {
-		if bytes.Contains(seg.Data[:2*mpegts.PacketBytes], []byte{byte(mpegts.AAC), 0xe1, 1}) {
-			declared = append(declared, i)
-		}
-		if info, _ := mpegts.Scan(seg.Data); len(info.Audio.Units) == 0 {
-			silent = append(silent, i)
-		}
-	}
-	assert.Equal(t, []int{2, 3, 4}, silent)
-	assert.Equal(t, []int{0, 1, 2, 5}, declared[:4], "only the first silent segment cannot know")
-	assert.Len(t, v.sounds, sounds(inputs))
-	assert.Equal(t, 2, v.discontinuities)
 }
 
 func TestASilentSegmentEndsAtItsOwnLastFrame(t *testing.T) {

@@ -105,7 +105,7 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	audio := s.audio.before(s.audioEnd(max(end, audioEnd)))
 	if audio > 0 {
 		now.audio = s.audio.frames[0].format
-	} else if end-s.start < slack {
+	} else if end-s.start < minLocked {
 		now.audio = s.tracks.audio // Too short to show that the audio has stopped.
 	}
 	var err error

@@ -125,12 +125,17 @@ func onlyZeros(data []byte) bool {
 // That is in time at the start of a broadcast. If the frame has been sent, a decoder conceals the loss.
 func (s *Segmenter) mend(codec mpegts.Codec, data []byte) (rest []byte) {
 	end := h26x.EndOfPicture(h26x.Codec(codec), data)
-	switch v := &s.video; {
+	switch v, m := &s.video, &s.interleaver; {
 	case s.framer.field != nil:
 		s.framer.field.Data = append(s.framer.field.Data, data[:end]...)
+	case s.strays.picture != nil:
+		s.strays.picture.Data = append(s.strays.picture.Data, data[:end]...)
 	case len(s.retimer.waiting) > 0:
 		last := &s.retimer.waiting[len(s.retimer.waiting)-1]
 		last.Data = append(last.Data, data[:end]...)
+	case len(m.video.queue) > 0:
+		last := m.video.queue[len(m.video.queue)-1].picture
+		last.Data, m.bytes = append(last.Data, data[:end]...), m.bytes+end
 	case v.begun():
 		last := &v.frames[len(v.frames)-1]
 		last.data, v.bytes = append(last.data, data[:end]...), v.bytes+end
@@ -188,7 +193,7 @@ func (s *Segmenter) addFrame(p picture) error {
 		f.timed, f.since = p.dts, 0
 	}
 	f.since++
-	return s.retimer.add(p, s.addVideo)
+	return s.paceVideo(p)
 }
 
 // releaseFrames passes on all that waits for more video.
@@ -206,5 +211,8 @@ func (s *Segmenter) releaseFrames() error {
 			return err
 		}
 	}
-	return s.retimer.release(0, s.addVideo)
+	if err := s.releasePicture(); err != nil {
+		return err
+	}
+	return s.retimer.release(0, s.queueVideo)
 }

@@ -34,11 +34,15 @@ type Segmenter struct {
 	// OnDamage, if set, is called for each video frame of which a part is known to be missing.
 	OnDamage func()
 
-	emit    func(Chunk) error
-	framer  framer
-	retimer retimer
-	video   videoTrack
-	audio   audioTrack
+	emit func(Chunk) error
+	// A frame passes these in turn, on its way to its track.
+	framer      framer
+	strays      strays
+	outage      outage
+	retimer     retimer
+	interleaver interleaver
+	video       videoTrack
+	audio       audioTrack
 
 	// The segment in the making begins at start and should end near target.
 	running       bool
@@ -70,7 +74,7 @@ func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 		return err
 	}
 	if codec == mpegts.AAC {
-		return s.addAudio(frame)
+		return s.paceAudio(frame)
 	}
 	return s.addMessage(codec, frame)
 }
@@ -83,6 +87,13 @@ func (s *Segmenter) Flush() error {
 	if err := s.releaseFrames(); err != nil {
 		return err
 	}
+	if err := s.releaseAll(); err != nil {
+		return err
+	}
+	return s.flushTimeline()
+}
+
+func (s *Segmenter) flushTimeline() error {
 	if err := s.placeStrays(); err != nil {
 		return err
 	}
@@ -107,7 +118,7 @@ func (s *Segmenter) Interrupt() error {
 	v := &s.video
 	sure := v.plan(v.last + 1)
 	if sure.shown >= v.top {
-		return s.Flush()
+		return s.flushTimeline()
 	}
 	end := max(sure.shown+v.step(), s.start+ms)
 	if err := s.cutUpTo(end); err != nil {

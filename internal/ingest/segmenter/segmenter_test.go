@@ -59,6 +59,9 @@ func numberOf(f mpegts.Frame) (n int) {
 	return n
 }
 
+// isSilence tells the segmenter's own frames, which are shorter than any with a number.
+func isSilence(f mpegts.Frame) bool { return len(f.Data) < 15 }
+
 // An encoder describes a stream with closed GOPs.
 type encoder struct {
 	origin, step, audioLag int64
@@ -124,7 +127,7 @@ func (v *viewer) take(seg segment) error {
 		v.last, v.lastTime = f.Data, f.PTS
 		v.pictures = append(v.pictures, numberOf(f))
 	}
-	for _, f := range info.Audio.Frames() {
+	for _, f := range slices.DeleteFunc(info.Audio.Frames(), isSilence) {
 		v.sounds = append(v.sounds, numberOf(f))
 	}
 	if v.segments, v.durationMs = append(v.segments, seg), v.durationMs+int64(seg.DurationMs); seg.Discontinuity {
@@ -140,7 +143,19 @@ func cut(t require.TestingT, inputs []input) *viewer {
 // cutLive lets the segmenter advance after the inputs that live picks.
 func cutLive(t require.TestingT, inputs []input, live func(i int) bool) *viewer {
 	v := &viewer{t: t}
+	return v.watch(segmenter.New(joined(v.t, v.take)), inputs, live)
+}
+
+// cutDeclared is cutLive for a stream that has declared both tracks.
+func cutDeclared(t require.TestingT, inputs []input, live func(i int) bool) *viewer {
+	v := &viewer{t: t}
 	s := segmenter.New(joined(v.t, v.take))
+	s.Expect(true, true)
+	return v.watch(s, inputs, live)
+}
+
+func (v *viewer) watch(s *segmenter.Segmenter, inputs []input, live func(i int) bool) *viewer {
+	t := v.t
 	for i, in := range inputs {
 		require.NoError(t, s.Add(in.codec, in.Frame))
 		if live(i) {

@@ -78,6 +78,9 @@ func (s *Segmenter) AddUpload(u *Upload, from int, whole bool) error {
 	if err := s.AddUploadSoFar(u, from); err != nil {
 		return err
 	}
+	if err := s.releaseAll(); err != nil {
+		return err
+	}
 	if whole || s.running && s.end()-s.start >= minLocked {
 		return s.Flush()
 	}

@@ -86,3 +86,6 @@ func (r *Reader) readPMT(section []byte) error {
 	}
 	return errors.Join(r.assign(&r.video, &s.Video), r.assign(&r.audio, &s.Audio))
 }
+
+// Lists reports which tracks the program has, whether or not a frame of them has come.
+func (r *Reader) Lists() (video, audio bool) { return r.video.codec != 0, r.audio.codec != 0 }

@@ -23,6 +23,8 @@ type Quirk struct {
 	// Missing reports whether the video pauses at a frame, so that the one before stays.
 	Missing func(frame int) bool
 
+	// silentMs is when its tone is missing, if ever.
+	silentMs [2]int
 	// nearly says that damaged frames must still look like the picture.
 	nearly    bool
 	arguments string
@@ -47,6 +49,8 @@ func quirk(name, arguments string, edit func(testing.TB, []byte) []byte) Quirk {
 }
 
 func (q Quirk) damaged(from, to int) Quirk { q.Damaged = [2]int{from, to}; return q }
+
+func (q Quirk) muted(fromMs, toMs int) Quirk { q.silentMs = [2]int{fromMs, toMs}; return q }
 
 func (q Quirk) bridged() Quirk { q.nearly = true; return q }
 
@@ -111,6 +115,24 @@ var Quirks = []Quirk{
 	quirk("video-stops.ts", avc, nil).paused(50, QuirkFrames, 999),
 	quirk("one-picture.ts", avc, nil).paused(1, QuirkFrames, 999),
 
+	// Tracks that do not arrive together.
+	quirk("video-in-clumps.flv", avc, inClumps(videoTag, 1500)),
+	quirk("video-in-long-clumps.flv", avc+" -x264-params bframes=0", inClumps(videoTag, 2900)),
+	quirk("audio-in-clumps.flv", avc, inClumps(audioTag, 2300)),
+	quirk("video-behind.flv", avc, behind(videoTag, 3500)),
+	quirk("audio-behind.flv", avc, behind(audioTag, 3500)),
+
+	// Audio that stops while the video goes on.
+	quirk("muted.flv", avc, dropping(1000, 5000, audioTag)).muted(1000, 5000),
+	quirk("muted-briefly.flv", avc+" -ac 2", dropping(1900, 2700, audioTag)).muted(1900, 2700),
+	quirk("muted-to-the-end.flv", avc+" -ac 6", dropping(1500, 9000, audioTag)).muted(1500, 9000),
+	quirk("muted-from-the-start.flv", avc+" -ac 2", dropping(0, 3000, audioTag)).muted(0, 3000),
+
+	// Single timestamps that are far out.
+	quirk("stray-video-times.flv", avc, straying(videoTag, 50, 3*3600_000)),
+	quirk("stray-video-times-nearby.flv", avc, straying(videoTag, 61, 3000)),
+	quirk("stray-audio-times.flv", avc, straying(audioTag, 70, 3600_000)),
+
 	// Tracks that cannot be used.
 	quirk("dvb-ac3.ts", avc+" -c:a ac3 -mpegts_flags system_b", withoutDescriptors("\x05\x04AC-3")).refused("AC-3 is not supported"),
 	quirk("unlabelled-ac3.ts", avc+" -c:a ac3 -mpegts_flags system_b", withoutDescriptors("\x05\x04AC-3", "\x6a")).refused("AC-3 is not supported"),
@@ -161,10 +183,7 @@ func (q Quirk) RequirePlayed(t testing.TB, rendition []byte) {
 	corners := FFmpeg(t, "-xerror", "-err_detect", "explode", "-i", path, "-an", "-fps_mode", "passthrough", "-vf", "crop=2:2:iw/8:ih/8", "-f", "rawvideo", "-")
 	require.Len(t, corners, 6*len(video))
 	require.Greater(t, video[0].Width, video[0].Height, "the picture's shape")
-	require.InDelta(t, QuirkFrames*48000/30/1024, len(audio), 2, "audio frames")
-	for i := 1; i < len(audio); i++ {
-		require.InDelta(t, 1024.0/48000, float64(audio[i].Time-audio[i-1].Time), 0.002, "the sound breaks at its frame %d", i)
-	}
+	q.requireSound(t, path, audio)
 
 	shown := func(n int) int {
 		for q.Missing != nil && q.Missing(n) {
@@ -179,7 +198,7 @@ func (q Quirk) RequirePlayed(t testing.TB, rendition []byte) {
 			require.Greater(t, frame.Time, video[i-1].Time)
 			require.LessOrEqual(t, frame.Time-video[i-1].Time, Seconds(0.51), "the wait for frame %d", n)
 		}
-		luma := firstLuma + lumaStep*(shown(min(n, QuirkFrames-1))%lumas)
+		luma := Luma(shown(min(n, QuirkFrames-1)))
 		if seen[n] = true; n < q.Damaged[0] || n >= q.Damaged[1] {
 			require.InDelta(t, luma, corners[6*i], 3, "the picture at frame %d", n)
 		} else if q.nearly {
@@ -192,5 +211,25 @@ func (q Quirk) RequirePlayed(t testing.TB, rendition []byte) {
 	}
 	if q.Missing == nil {
 		require.InDelta(t, QuirkFrames, len(video), float64(min(q.Damaged[1], 4)), "video frames")
+	}
+}
+
+// requireSound demands sound without a break, which is the tone wherever that was sent and otherwise silence.
+func (q Quirk) requireSound(t testing.TB, path string, audio []Frame) {
+	const frameSamples, marginMs = 1024, 120
+	frames, step := 2.0, 0.002
+	if q.silentMs[1] > 0 {
+		frames, step = 6, 0.012 // Silence comes in whole frames, and only as far as the last picture's decoding time.
+	}
+	require.InDelta(t, QuirkFrames*48000/30/frameSamples, len(audio), frames, "audio frames")
+	for i := 1; i < len(audio); i++ {
+		require.InDelta(t, frameSamples/48000.0, float64(audio[i].Time-audio[i-1].Time), step, "the sound breaks at its frame %d", i)
+	}
+	sound := FFmpeg(t, "-xerror", "-i", path, "-vn", "-ac", "1", "-f", "s8", "-")
+	for at := marginMs; (at+marginMs)*48 < len(sound); at += 20 {
+		silent := !slices.ContainsFunc(sound[at*48:][:480], func(sample byte) bool { return sample+1 > 2 })
+		if from, to := q.silentMs[0], q.silentMs[1]; min(max(at-from, from-at), max(at-to, to-at)) > marginMs {
+			require.Equal(t, at > from && at < to, silent, "whether it is silent at %d ms", at)
+		}
 	}
 }

@@ -65,9 +65,9 @@ var All = []Sample{
 	of("video-only.flv", 240, 4, 0, wide+x264+"-t 8 -g 60"),
 	of("audio-only.flv", 0, 5, 0, "-f lavfi -i sine=f=440:r=44100 -t 8 -c:a aac"),
 	of("audio-only.ts", 0, 3, 0, tone+"-t 5 -c:a aac"),
-	of("late-audio.flv", 240, 4, 1, wide+"-itsoffset 3 "+tone+x264+"-t 8 -g 60"),
-	of("audio-stops.flv", 240, 4, 1, wide+"-t 3 "+tone+x264+"-t 8 -g 60"),
-	of("late-video.flv", 150, 4, 1, "-itsoffset 3 -t 5 "+wide+"-t 7.9 "+tone+x264+"-g 60 -fps_mode passthrough"),
+	of("late-audio.flv", 240, 4, 0, wide+"-itsoffset 3 "+tone+x264+"-t 8 -g 60"),
+	of("audio-stops.flv", 240, 4, 0, wide+"-t 3 "+tone+x264+"-t 8 -g 60"),
+	of("late-video.flv", 150, 4, 0, "-itsoffset 3 -t 5 "+wide+"-t 7.9 "+tone+x264+"-g 60 -fps_mode passthrough"),
 
 	// Other codecs and profiles.
 	of("hevc.ts", 120, 2, 0, wide+tone+"-t 4"+x265+"keyint=60"),

@@ -1,0 +1,220 @@
+package segmenter
+
+import (
+	"slices"
+
+	"github.com/tombola-live/tombola/internal/media/validate"
+)
+
+// This file puts the tracks in the order of their timestamps, however they arrive. A track that is ahead waits for the other.
+// Only once that wait has run out is the other taken to have paused, so lateness costs time and no frames.
+
+const (
+	// Each track passes at once while it is no further ahead than this. Muxers gather audio, so video often leads by some.
+	audioLead, videoLead = pauseMargin, second + jitter
+	// A track may get basePatience ahead, or a second more than it has lately been, and must have waited leastWait.
+	basePatience, leastWait = 2500 * ms, second + jitter
+	// No wait runs out in a stream's opening, when an encoder's lookahead fills and nobody watches yet.
+	opening = 5 * second
+	// maxVideoLag bounds what is learnt of the video. The frames that a lookahead has kept through a pause can be any age.
+	maxVideoLag = 4 * second
+	// A lag is forgotten by one part in lagMemory of the time that passes.
+	lagMemory = 64
+	// After a clock has gone back, the other has graceTime to follow.
+	graceTime = 3 * second
+)
+
+// A queued frame is a picture or a block of sound, with its decoding time on the interleaver's clock.
+type queued struct {
+	at, length ticks
+	picture    *picture
+	sound      audioFrame
+}
+
+func (q *queued) bytes() int {
+	if q.picture != nil {
+		return len(q.picture.Data) + frameOverhead
+	}
+	return len(q.sound.data) + frameOverhead
+}
+
+// A lane is one track's way in.
+type lane struct {
+	queue []queued
+	// expected says that the stream has declared the track, or sent some of it.
+	expected, begun bool
+	// newest is the time of its last frame, step the interval before that, and otherWas the other's newest when it came.
+	newest, step, otherWas ticks
+	// lag is how far it has lately come behind the other. absent says that it is no longer waited for beyond that.
+	lag    ticks
+	absent bool
+	// waited is how much of it has come since its queue was empty.
+	waited ticks
+}
+
+type interleaver struct {
+	video, audio lane
+	// now is the time of the last frame, age how much of the stream has come, and grace what is left of graceTime.
+	now, age, grace ticks
+	bytes           int
+	mute            mute
+}
+
+// Expect says which tracks the stream has declared. Its first segment waits for them.
+func (s *Segmenter) Expect(video, audio bool) {
+	m := &s.interleaver
+	m.video.expected, m.audio.expected = video || m.video.expected, audio || m.audio.expected
+}
+
+func (s *Segmenter) queueVideo(p picture) error {
+	m := &s.interleaver
+	at := m.now.near(p.dts)
+	// Players that start without video never add it, so a first picture that is late is shown from the start.
+	if early := m.audio.queue; !m.video.begun && !s.running && p.Key && len(early) > 0 && at-early[0].at > validate.LongestStill && at-early[0].at <= skew {
+		still, by := p, int64(early[0].at-at)
+		still.pts, still.dts = p.pts.Add(by), p.dts.Add(by)
+		m.push(&m.video, queued{at: early[0].at, picture: &still})
+	}
+	return s.interleave(&m.video, &m.audio, queued{at: at, picture: &p})
+}
+
+func (s *Segmenter) queueAudio(f audioFrame) error {
+	m := &s.interleaver
+	at := m.now.near(f.pts.stamp())
+	if early := m.video.queue; !m.audio.begun && len(early) > 0 && !s.running {
+		m.mute.next, m.mute.like = min(at, early[0].at), f
+	}
+	return s.interleave(&m.audio, &m.video, queued{at: at, length: f.duration, sound: f})
+}
+
+func (m *interleaver) push(l *lane, q queued) {
+	l.queue, m.bytes = append(l.queue, q), m.bytes+q.bytes()
+}
+
+func (s *Segmenter) interleave(own, other *lane, q queued) error {
+	m := &s.interleaver
+	step := q.at - own.newest
+	if !own.begun {
+		step = 0
+	}
+	if step < -jitter {
+		m.grace = graceTime
+	}
+	// Timestamps on different clocks give no order.
+	unordered := m.grace > 0 || len(own.queue) >= maxFrames || other.begun && !other.absent && apart(q.at, other.newest) > skew
+	if unordered {
+		if err := s.releaseQueues(); err != nil {
+			return err
+		}
+	} else if other.begun {
+		own.learn(q.at, step, other.newest)
+		m.video.lag = min(m.video.lag, maxVideoLag)
+	}
+	if len(own.queue) == 0 {
+		own.waited = 0
+	}
+	if step > 0 && !isJump(step, own.step) {
+		own.waited, m.grace = own.waited+step, max(m.grace-step, 0)
+		if own == &m.video || !m.video.begun || m.video.absent {
+			m.age += step
+		}
+	}
+	own.expected, own.begun, own.newest, own.step, own.otherWas, m.now = true, true, q.at, step, other.newest, q.at
+	if m.push(own, q); unordered {
+		return s.releaseQueues()
+	}
+	return s.releaseReady()
+}
+
+// isJump reports whether a step between two timestamps is too long to be the stream's own pace.
+func isJump(step, before ticks) bool { return max(step, -step) > pause+2*max(before, 0) }
+
+// learn notes how late a frame has come. One that trickles in, with the other track running on, teaches nothing.
+func (l *lane) learn(at, step, other ticks) {
+	switch behind := max(other-at, 0); {
+	case !l.begun, step > validate.LongestStill:
+		l.lag, l.absent = behind, false
+	case other-l.otherWas <= step+jitter:
+		l.lag, l.absent = max(l.lag-step/lagMemory, behind), false
+	}
+}
+
+// releaseReady passes on every frame that has nothing to wait for.
+func (s *Segmenter) releaseReady() error {
+	m := &s.interleaver
+	for l := m.earlier(); l != nil; l = m.earlier() {
+		other, lead := &m.audio, videoLead
+		if l == other {
+			other, lead = &m.video, audioLead
+		}
+		if len(other.queue) == 0 && m.waits(l, other, lead) {
+			return nil
+		}
+		if err := s.release(l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// waits reports whether a lane's first frame must wait for the other lane, which is empty.
+func (m *interleaver) waits(l, other *lane, lead ticks) bool {
+	at := l.queue[0].at
+	if !other.expected || other.begun && at <= other.newest+lead {
+		return false
+	}
+	far := !other.begun || l.newest-other.newest > max(basePatience, other.lag+second)
+	other.absent = other.absent || far && l.waited > leastWait && max(m.age, l.waited) > opening
+	return !other.absent || at > l.newest-other.lag
+}
+
+// earlier returns the lane whose frame is next, or nil.
+func (m *interleaver) earlier() *lane {
+	switch video, audio := m.video.queue, m.audio.queue; {
+	case len(video) > 0 && (len(audio) == 0 || video[0].at <= audio[0].at):
+		return &m.video
+	case len(audio) > 0:
+		return &m.audio
+	}
+	return nil
+}
+
+func (s *Segmenter) releaseQueues() error {
+	m := &s.interleaver
+	for l := m.earlier(); l != nil; l = m.earlier() {
+		if err := s.release(l); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// releaseAll waits no longer, since the stream or a file of it has ended.
+func (s *Segmenter) releaseAll() error {
+	if err := s.releaseStrays(); err != nil {
+		return err
+	}
+	// Audio that is only behind will be in the next file.
+	m := &s.interleaver
+	if len(m.video.queue) > 0 && m.video.newest-m.audio.otherWas >= minLocked && m.video.newest-m.audio.newest >= minLocked {
+		m.audio.absent = true
+	}
+	if err := s.releaseQueues(); err != nil || !m.audio.absent {
+		return err
+	}
+	return s.fill(m.mute.last)
+}
+
+func (s *Segmenter) release(l *lane) error {
+	m := &s.interleaver
+	q := l.queue[0]
+	if len(l.queue) == 1 {
+		l.queue = slices.Delete(l.queue, 0, 1) // It keeps its room.
+	} else {
+		l.queue[0], l.queue = queued{}, l.queue[1:]
+	}
+	if m.bytes -= q.bytes(); q.picture == nil {
+		return s.passAudio(q)
+	}
+	return s.passVideo(q)
+}

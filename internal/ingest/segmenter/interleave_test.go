@@ -1,0 +1,72 @@
+package segmenter_test
+
+import (
+	"cmp"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+)
+
+// requireBothTracks demands that each segment has sound near its first picture, and that none breaks the timeline.
+func (v *viewer) requireBothTracks() {
+	require.Zero(v.t, v.discontinuities)
+	for i, seg := range v.segments[:len(v.segments)-1] {
+		info, _ := mpegts.Scan(seg.Data)
+		require.True(v.t, seg.Frames > 0 && len(info.Audio.Units) > 0, "the tracks of segment %d", i)
+		require.InDelta(v.t, 0, displayTimes(v.t, seg.Data)[seg.LeadIn].Sub(info.Audio.Units[0].PTS), 1.5*second, "segment %d", i)
+	}
+}
+
+func TestHowTracksArriveChangesNothingThatIsPlayed(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		e := drawEncoder(t)
+		e.audio, e.audioLag = true, 0
+		inputs, late := e.inputs(), rapid.SampledFrom([]mpegts.Codec{mpegts.H264, mpegts.AAC}).Draw(t, "late track")
+		lag, clump := rapid.Int64Range(0, 3*second/2).Draw(t, "lag"), rapid.Int64Range(1, 2*second).Draw(t, "clump")
+		for i, in := range inputs {
+			if in.codec == late {
+				inputs[i].sent = e.origin + lag + (in.sent-e.origin+clump-1)/clump*clump
+			}
+		}
+		slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
+		v := cutDeclared(t, inputs, drawPace(t))
+		require.Equal(t, upTo(e.frames), v.pictures)
+		require.Equal(t, upTo(sounds(inputs)), v.sounds)
+		require.InDelta(t, int64(e.frames)*e.step/90, v.durationMs, 1)
+		v.requireBothTracks()
+	})
+}
+
+func TestAMuteKeepsItsTrackAndTheSoundReturnsOnTime(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		e := drawEncoder(t)
+		e.audio, e.audioLag = true, e.audioLag/3
+		from := rapid.IntRange(1, 200).Draw(t, "first muted frame")
+		to := from + rapid.IntRange(1, 700).Draw(t, "muted frames")
+		inputs := slices.DeleteFunc(e.inputs(), func(in input) bool {
+			return in.codec == mpegts.AAC && numberOf(in.Frame) >= from && numberOf(in.Frame) < to
+		})
+		v := cutDeclared(t, inputs, drawPace(t))
+		require.Equal(t, upTo(e.frames), v.pictures)
+		require.Len(t, v.sounds, sounds(inputs))
+		v.requireBothTracks()
+		for _, seg := range v.segments {
+			info, _ := mpegts.Scan(seg.Data)
+			for _, f := range slices.DeleteFunc(info.Audio.Frames(), isSilence) {
+				require.Equal(t, mpegts.Time(0).Add(e.origin+int64(numberOf(f))*audioStep), f.PTS)
+			}
+		}
+	})
+}
+
+func TestHalfAFrameASecondIsDeclared(t *testing.T) {
+	for step, want := range map[int64]uint32{7200: 12_500, 12_000: 7500, 3003: 30_000, 6006: 15_000} {
+		for _, seg := range cutLive(t, encoder{step: step, frames: 200, gop: 25}.inputs(), always).segments {
+			require.Equal(t, want, seg.FrameRate)
+		}
+	}
+}

@@ -1,0 +1,80 @@
+package segmenter
+
+// This file puts silence where the video goes on and the audio does not, as with an encoder that sends nothing while it is muted.
+// Some players never get a track back once a segment has lacked it.
+
+// maxKept is how many frames an audio encoder may have kept through a mute.
+const maxKept = 8
+
+type mute struct {
+	// next is when the audio's next frame is due, and like is its last real one.
+	next ticks
+	like audioFrame
+	// filling says that the last frame was silence. dropped counts the real ones since then that came too late.
+	filling bool
+	dropped int
+	// The video that has passed runs from its last jump to last, and step is its last interval.
+	from, last, step ticks
+	begun            bool
+}
+
+func (s *Segmenter) passVideo(q queued) error {
+	m, u := &s.interleaver, &s.interleaver.mute
+	step := q.at - u.last
+	if !u.begun || isJump(step, u.step) || step < -jitter {
+		if u.from, step = q.at, min(step, length); u.filling {
+			u.next = q.at
+		}
+	}
+	if !u.begun {
+		step = 0
+	}
+	u.last, u.step, u.begun = q.at, step, true
+	var err error
+	if len(m.audio.queue) > 0 {
+		err = s.fill(min(q.at, m.audio.queue[0].at))
+	} else if m.audio.absent {
+		err = s.fill(q.at - jitter) // Sound that returns may be a little later than it was.
+	}
+	if err != nil {
+		return err
+	}
+	return s.addVideo(*q.picture)
+}
+
+func (s *Segmenter) passAudio(q queued) error {
+	u := &s.interleaver.mute
+	if late := u.next - q.at; u.filling && late > q.length/2 && (late <= skew || u.dropped < maxKept) {
+		u.dropped++
+		return nil
+	}
+	if u.begun && apart(q.at, u.last) <= skew {
+		if err := s.fill(min(q.at, u.last+jitter)); err != nil {
+			return err
+		}
+	}
+	u.next, u.like, u.filling, u.dropped = q.at+q.length, q.sound, false, 0
+	q.sound.pts = s.now().near(q.sound.pts.stamp())
+	return s.placeAudio(q.sound)
+}
+
+// fill adds silence up to a time. Players get over a short hole by themselves.
+func (s *Segmenter) fill(until ticks) error {
+	u := &s.interleaver.mute
+	from := max(u.next, u.from)
+	if u.like.data == nil || !u.filling && (until-from <= slack || until-from > 2*skew) || until-from < u.like.duration/2 {
+		return nil
+	}
+	data := silenceLike(u.like.data)
+	if data == nil {
+		return nil
+	}
+	f, _ := readADTS(data)
+	for f.data = data; from+f.duration/2 <= until; from += f.duration {
+		f.pts, u.next, u.filling = s.now().near(from.stamp()), from+f.duration, true
+		if err := s.placeAudio(f); err != nil {
+			return err
+		}
+	}
+	return nil
+}
