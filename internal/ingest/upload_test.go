@@ -272,3 +272,34 @@ func TestFFmpegUploadsHLS(t *testing.T) {
 		requireWhole(t, sample, parts, w.listed())
 	}
 }
+
+func TestOfTwoSendersOnOneKeyOneIsListedAndTheOtherRefusedByName(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		var requests sync.WaitGroup
+		put := func(name string, seq int, data []byte, status int) {
+			w := u.request(http.MethodPut, fmt.Sprintf("/live/%s/%s%d.ts", key, name, seq), bytes.NewReader(data))
+			if assert.Equal(u.t, status, w.Code, "%s%d", name, seq); status != http.StatusOK {
+				assert.Contains(u.t, w.Body.String(), `"high/N.ts"`)
+			}
+		}
+		for seq := range 5 {
+			pair := []func(){
+				func() { put("high/", seq, piece(seq, 2000), http.StatusOK) },
+				func() { put("low/", seq, piece(100+seq, 2000), http.StatusConflict) },
+			}
+			for i := range pair { // They overtake each other.
+				requests.Go(pair[(i+seq)%2])
+				time.Sleep(10 * time.Millisecond)
+			}
+			time.Sleep(2 * time.Second)
+		}
+		u.request(http.MethodPut, "/live/"+key+"/low/index.m3u8", strings.NewReader("4.ts\n#EXT-X-ENDLIST\n"))
+		assert.Empty(u.t, u.ends)
+		put("high/", 5, piece(5, 2000), http.StatusOK)
+		requests.Wait()
+		// An encoder that starts again under another name loses nothing.
+		put("again", 0, piece(50, 2000), http.StatusOK)
+		put("again", 1, piece(51, 2000), http.StatusOK)
+		assert.Equal(u.t, []int{2000, 2000, 2000, 2000, 2000, 2000, -2000, 2000}, u.shape())
+	})
+}

@@ -30,6 +30,9 @@ type headStart struct {
 type incoming struct {
 	*uploader
 	seq int64
+	// sender is its name without its number, and followed the program that was read from it.
+	sender   string
+	followed uint16
 	// whole asks for segments that hold all of it, and nothing that comes later.
 	whole bool
 	// unsized says that the sender did not state a length, and so may be making it as it goes.
@@ -48,7 +51,7 @@ func (in *incoming) stream(pictureBegun bool) {
 		return
 	}
 	defer in.mu.Unlock()
-	if in.given == nil && in.head == nil && in.broadcast != nil && in.history.expects(in.seq) {
+	if in.given == nil && in.head == nil && in.broadcast != nil && in.history.expects(in.seq) && !in.senders.isRival(in.sender) {
 		a := newAnswer(ingest.ChannelOf(in.key), in.whole, in.server.Memory.Hold(ingest.ChannelOf(in.key)))
 		in.given = &headStart{seq: in.seq, broadcast: in.broadcast, answer: a}
 		in.head = in.given

@@ -87,22 +87,24 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) (err error)
 	defer u.release()
 
 	name := r.PathValue("name")
-	if seq, ok := sequenceOf(name); ok {
-		return u.serveSegment(w, r, request, seq, body)
+	if sender, seq, ok := splitName(name); ok {
+		return u.serveSegment(w, r, request, &incoming{uploader: u, seq: seq, sender: sender}, body)
 	}
 	if ext := path.Ext(name); ext == ".m3u8" || ext == "" {
-		return u.servePlaylist(body)
+		return u.servePlaylist(path.Dir(name), body)
 	}
 	return fmt.Errorf("%w name %q: upload MPEG-TS as NUMBER.ts", ingest.ErrMalformed, name)
 }
 
-func sequenceOf(name string) (seq int64, ok bool) {
-	match := segmentName.FindStringSubmatch(name)
+// splitName parts a segment's name into its number and what precedes that.
+func splitName(name string) (sender string, seq int64, ok bool) {
+	at := max(0, len(name)-32)
+	match := segmentName.FindStringSubmatch(name[at:])
 	if match == nil {
-		return 0, false
+		return "", 0, false
 	}
 	seq, err := strconv.ParseInt(match[1], 10, 64)
-	return seq, err == nil
+	return strings.TrimSuffix(name, match[0]), seq, err == nil
 }
 
 // An uploadBody holds an upload to its limit as it arrives, since ffmpeg does not say its length.
@@ -126,29 +128,29 @@ func (b *uploadBody) Read(p []byte) (n int, err error) {
 }
 
 // servePlaylist looks only for the tag with which an encoder says that it has finished.
-func (u *uploader) servePlaylist(body io.Reader) error {
+func (u *uploader) servePlaylist(folder string, body io.Reader) error {
 	lines := bufio.NewScanner(body)
 	lines.Buffer(nil, ingest.PieceBytes)
-	last, ended := int64(-1), false
+	last, ended, rival := int64(-1), false, false
 	for lines.Scan() {
 		if line := bytes.TrimSpace(lines.Bytes()); string(line) == "#EXT-X-ENDLIST" {
 			ended = true
-		} else if seq, ok := sequenceOf(string(line[max(0, len(line)-32):])); ok {
-			last = seq
+		} else if sender, seq, ok := splitName(path.Join(folder, string(line))); ok {
+			last, rival = seq, u.senders.isRival(sender)
 		}
 	}
 	switch err := lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
 		return fmt.Errorf("%w playlist: a line has more than %d KiB; upload MPEG-TS as NUMBER.ts", ingest.ErrMalformed, ingest.PieceBytes>>10)
-	case err != nil || !ended:
+	case err != nil || !ended || rival:
 		return err
 	}
 	return u.end(last + 1)
 }
 
-func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request ingest.Request, seq int64, body *uploadBody) error {
-	whole := strings.Contains(r.Header.Get("Accept"), "multipart/mixed")
-	reply, err := u.take(request, &incoming{uploader: u, seq: seq, whole: whole, unsized: r.ContentLength < 0}, body)
+func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request ingest.Request, in *incoming, body *uploadBody) error {
+	in.whole, in.unsized = strings.Contains(r.Header.Get("Accept"), "multipart/mixed"), r.ContentLength < 0
+	reply, err := u.take(request, in, body)
 	if err != nil {
 		return err
 	}
@@ -161,7 +163,7 @@ func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request 
 	case err != nil:
 		return err
 	case failure != nil && reply.superseded:
-		return tooLate(seq, "failed before ("+failure.Error()+")")
+		return tooLate(in.seq, "failed before ("+failure.Error()+")")
 	case failure != nil:
 		return failure
 	}
@@ -172,8 +174,8 @@ func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request 
 	if reply.remainderMs > 0 {
 		w.Header().Set(headerRemainder, strconv.Itoa(reply.remainderMs))
 	}
-	if whole {
-		writeRenditions(w, seq, renditions)
+	if in.whole {
+		writeRenditions(w, in.seq, renditions)
 	}
 	return nil
 }
@@ -184,14 +186,14 @@ func (in *incoming) read(body io.Reader, held, unfinished *budget.Hold) (proof.H
 	defer unfinished.Release()
 	in.upload.Grow = held.Grow
 	hash := sha256.New()
-	reader := &streamer{ingest.Demuxer{Reader: mpegts.Reader{OnFrame: in.upload.Add}, Held: unfinished}, in}
+	reader := &streamer{ingest.Demuxer{Reader: mpegts.Reader{OnFrame: in.upload.Add, Prefer: uint16(in.program.Load())}, Held: unfinished}, in}
 	err := ingest.Parse(func() error {
 		if _, err := io.Copy(reader, io.TeeReader(body, hash)); err != nil {
 			return err
 		}
 		return reader.Flush()
 	})
-	if err == nil && in.upload.Len() == 0 {
+	if in.followed = reader.Program(); err == nil && in.upload.Len() == 0 {
 		err = errors.New("the upload has no video or audio")
 	}
 	if err != nil {

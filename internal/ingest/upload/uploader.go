@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
@@ -25,6 +26,9 @@ type uploader struct {
 	// holders counts requests, the broadcast and the history. The server's lock guards it.
 	holders int
 	turns   reorderBuffer
+	senders senders
+	// program is the one that the last upload had, among several.
+	program atomic.Uint32
 
 	mu        sync.Mutex
 	broadcast *ingest.Broadcast
@@ -69,7 +73,7 @@ type reply struct {
 // take adds an upload to the broadcast in its turn, unless it was taken before or comes too late.
 func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) (reply, error) {
 	turn := u.turns.join(in.seq)
-	defer turn.leave()
+	defer func() { turn.leave() }()
 	memory, channel := u.server.Memory, ingest.ChannelOf(u.key)
 	held := memory.Hold(channel)
 	defer held.Release()
@@ -78,6 +82,13 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		return reply{}, err
 	}
 	id, uploaded := uploadID{in.seq, hash}, time.Now()
+	if wait := u.senders.contest(in.sender, in.seq, in.upload.Span()); wait != nil {
+		turn.leave() // The other sender's next upload must not wait for this one.
+		err, turn = wait(), u.turns.join(in.seq)
+		if uploaded = time.Now(); err != nil {
+			return reply{}, err
+		}
+	}
 	turn.wait()
 	u.mu.Lock()
 	defer u.mu.Unlock()
@@ -99,6 +110,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		return reply{}, err
 	}
 	turn.pass()
+	u.program.Store(uint32(in.followed))
 	go u.reserve(a, body.bytes)
 	u.history.add(how, pastUpload{id, a})
 	u.lastTaken, u.lastName = time.Now(), playlist.Upload(in.name())
@@ -223,5 +235,6 @@ func (u *uploader) end(seq int64) error {
 		u.broadcast.Stop(ingest.ErrFinished)
 	}
 	u.history.ended = true
+	u.senders.end()
 	return u.close()
 }

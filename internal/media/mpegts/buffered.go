@@ -2,7 +2,7 @@ package mpegts
 
 // Buffered returns how much memory the reader keeps for unfinished frames.
 func (r *Reader) Buffered() int {
-	return cap(r.video.frame.Data) + cap(r.audio.frame.Data) + cap(r.spare.packets)
+	return cap(r.video.frame.Data) + cap(r.audio.frame.Data) + cap(r.spare.packets) + cap(r.choice.early)
 }
 
 // PictureBegun reports whether some of a video frame has come that has not been handed on.

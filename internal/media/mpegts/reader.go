@@ -20,14 +20,20 @@ const (
 // A Reader takes a live stream apart, in pieces of any size. Where Scan refuses, it carries on:
 // the stream may start anywhere, lose packets and change its PMT.
 type Reader struct {
-	// OnFrame gets the first video track and the first audio track that can be used. It must copy the data to keep it.
+	// OnFrame gets the program's first video track and first audio track that can be used. It must copy the data to keep it.
 	OnFrame func(Codec, Frame) error
+	// Prefer is the number of the program to follow if it is listed, or 0.
+	Prefer uint16
 
-	rest         []byte // the start of a packet
-	noise        int
-	unmapped     int
-	pat, pmt     sections
+	rest     []byte // the start of a packet
+	noise    int
+	unmapped int
+	pat, pmt sections
+	// parts has the PAT by section, and programs all of it in order.
+	parts        map[byte][]program
+	programs     []program
 	program      program
+	choice       choice
 	video, audio assembly
 	spare        spare
 	// data has the program's streams of no known codec.
@@ -51,6 +57,8 @@ type assembly struct {
 	filling bool
 	// padded says that the last packet had room to spare, and so ended its PES packet.
 	padded bool
+	// unlisted says that the PMT omits the track.
+	unlisted bool
 	// scrambled rises with each packet that is marked so, and falls with each other.
 	scrambled int
 }
@@ -107,21 +115,73 @@ func (r *Reader) Write(data []byte) (int, error) {
 
 // Flush hands on the last frames. More may be written afterwards, from the start of a packet.
 func (r *Reader) Flush() error {
-	if r.rest = r.rest[:0]; r.unmapped+r.noise > 0 && r.video.codec == 0 && r.audio.codec == 0 {
-		return errors.New("the stream is not MPEG-TS with a program map")
+	if r.rest = r.rest[:0]; r.program.number == 0 {
+		if err := errors.Join(r.choose(), r.replay()); err != nil {
+			return err
+		}
+	}
+	if r.unmapped+r.noise > 0 && !r.mapped() {
+		return r.whyUnmapped()
 	}
 	err := r.takeSpare()
 	r.video.last, r.audio.last = nil, nil
 	return errors.Join(err, r.deliver(&r.video), r.deliver(&r.audio))
 }
 
-func (r *Reader) packet(p packet) error {
-	r.noise = 0
-	if r.video.codec == 0 && r.audio.codec == 0 {
-		if r.unmapped += PacketBytes; r.unmapped > maxUnmappedBytes {
-			return errors.New("the stream is not MPEG-TS with a program map")
+// mapped reports whether the tracks of the program are known.
+func (r *Reader) mapped() bool {
+	return r.program.number != 0 && (r.video.codec != 0 || r.audio.codec != 0)
+}
+
+func (r *Reader) whyUnmapped() error {
+	switch {
+	case len(r.pat.unsound) > 0 && !r.pat.sound && len(r.programs) == 0, len(r.pmt.unsound) > 0:
+		return errors.New("the tables of the MPEG-TS fail their checksums; check its multiplexer")
+	case len(r.programs) > 0:
+		return errors.New("the MPEG-TS lists programs, but has a program map for none of them")
+	}
+	return errors.New("the stream is not MPEG-TS with a program map")
+}
+
+func (r *Reader) packet(p packet) (err error) {
+	if r.noise = 0; r.mapped() {
+		return r.route(p)
+	}
+	if r.unmapped += PacketBytes; r.unmapped > maxUnmappedBytes {
+		return r.whyUnmapped()
+	}
+	switch pid, c := p.pid(), &r.choice; {
+	case p[1]&0x80 != 0 || pid == nullPID:
+		return nil
+	case pid == patPID || pid == r.program.pmtPID:
+		err = r.route(p)
+	case len(c.early) >= maxEarlyBytes:
+		c.early = append(c.early[:0], p...)
+	default:
+		c.early = append(c.early, p...)
+	}
+	if err == nil && r.program.number == 0 {
+		err = r.weigh(p)
+	}
+	return errors.Join(err, r.replay())
+}
+
+// replay takes the packets that came before the program was known, once it is.
+func (r *Reader) replay() error {
+	if !r.mapped() {
+		return nil
+	}
+	early := r.choice.early
+	r.choice, r.unmapped = choice{}, 0
+	for p := range slices.Chunk(early, PacketBytes) {
+		if err := r.route(p); err != nil {
+			return err
 		}
 	}
+	return nil
+}
+
+func (r *Reader) route(p packet) error {
 	if p[1]&0x80 != 0 {
 		return nil // Marked as damaged, and so treated as lost.
 	}
@@ -137,6 +197,8 @@ func (r *Reader) packet(p packet) error {
 		return r.assemble(&r.audio, p)
 	case slices.Contains(r.data, pid) && p.starts():
 		return r.unnamed(p.payload())
+	case p.starts() && len(r.programs) == 1 && (r.video.codec == 0 || r.audio.codec == 0) && !slices.Contains(r.spare.listed, pid):
+		return r.unlisted(p)
 	}
 	return r.keepSpare(p)
 }

@@ -148,6 +148,30 @@ var validStreams = map[string]func(*multiplexer){
 		m.tables(33, videoMap(7, 35))
 		m.send(35, 184, pes(2, "b"))
 	},
+	"a first program that has no map, and a second that sends nothing": func(m *multiplexer) {
+		m.tables(0, table(0, 1, now, listed(7, 60)+listed(2, 50)+listed(1, 32)))
+		m.tables(50, videoMap(2, 35))
+		m.tables(32, videoMap(1, 33))
+		m.pictures()
+	},
+	"radio and another codec before the video": func(m *multiplexer) {
+		for round := range 6 {
+			m.tables(0, table(0, 1, now, listed(3, 60)+listed(2, 50)+listed(1, 32)))
+			m.tables(60, table(2, 3, now, noClock+track(mpegts.AAC, 36, "")))
+			m.tables(50, table(2, 2, now, noClock+track(2, 35, "")))
+			if m.tables(32, videoMap(1, 33)); round == 0 {
+				m.pictures(35, 36)
+			}
+		}
+	},
+	"a list that is reordered": func(m *multiplexer) {
+		m.begin()
+		m.send(33, 184, pes(1, "a"))
+		m.tables(0, table(0, 1, now, listed(2, 50)+listed(1, 32)))
+		m.tables(50, videoMap(2, 35))
+		m.send(35, 184, pes(9, "wrong"))
+		m.send(33, 184, pes(2, "b"))
+	},
 	"2.4.3.2, a PES header of several packets": func(m *multiplexer) {
 		m.begin()
 		m.send(33, 4, pes(1, "a"))

@@ -32,18 +32,10 @@ func section(payload []byte, table byte) ([]byte, error) {
 
 func (s *scanner) readPAT(payload []byte) error {
 	body, err := section(payload, tablePAT)
-	_, s.pmtPID = firstProgram(body)
-	return err
-}
-
-// firstProgram returns zeros for a list that has none.
-func firstProgram(list []byte) (number, pmtPID uint16) {
-	for ; len(list) >= 4; list = list[4:] {
-		if number, pmtPID = binary.BigEndian.Uint16(list), low13(list[2:]); number != 0 && pmtPID != 0 {
-			return number, pmtPID
-		}
+	if programs := programsOf(body); len(programs) > 0 {
+		s.pmtPID = programs[0].pmtPID
 	}
-	return 0, 0
+	return err
 }
 
 func (s *scanner) readPMT(payload []byte) error {

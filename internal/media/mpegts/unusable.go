@@ -48,9 +48,11 @@ func (c foreignCodec) refusal() error {
 	return fmt.Errorf("%s is not supported; send H.264 or HEVC, and AAC", c.name)
 }
 
+// The stream ids of PES packets.
+const audioIDs, videoIDs, privateID = 0xc0, 0xe0, 0xbd
+
 // unnamed refuses a PES packet of a stream that the PMT lists as data, if it shows audio or video of which the program has no other.
 func (r *Reader) unnamed(pes []byte) error {
-	const audioIDs, videoIDs, privateID = 0xc0, 0xe0, 0xbd
 	if len(pes) < 9 || !bytes.HasPrefix(pes, []byte{0, 0, 1}) {
 		return nil
 	}
@@ -64,6 +66,24 @@ func (r *Reader) unnamed(pes []byte) error {
 		return foreignTypes[0x81].refusal()
 	}
 	return nil
+}
+
+// unlisted takes AAC that the only program's PMT omits, and refuses other audio or video of which the program has none.
+func (r *Reader) unlisted(p packet) error {
+	pes := p.payload()
+	if len(pes) < 9 || !bytes.HasPrefix(pes, []byte{0, 0, 1}) {
+		return nil
+	}
+	switch id, data := pes[3], pes[min(len(pes), pesHeaderBytes(pes)):]; {
+	case id&0xf0 == videoIDs && r.video.codec == 0:
+		return errors.New("the program map omits the stream's video; check its multiplexer")
+	case id&0xe0 != audioIDs || r.audio.codec != 0 || len(data) < 2 || data[0] != 0xff:
+		return nil
+	case data[1]&0xf6 != 0xf0:
+		return errors.New("the program map omits the stream's audio, which is not AAC; send AAC")
+	}
+	r.audio = assembly{codec: AAC, pid: p.pid(), unlisted: true}
+	return r.assemble(&r.audio, p)
 }
 
 // RecognizeBytes is how much of a stream Recognize needs, unless it has ended.

@@ -210,25 +210,17 @@ func astride(_ mpegts.Codec, video []mpegts.Frame) []mpegts.Frame {
 
 // withoutDescriptors gives a private tag to those in ffmpeg's program map that begin so.
 func withoutDescriptors(starts ...string) edit {
-	const pmtStart, sectionAt = "\x47\x50\x00", 5
 	return func(t testing.TB, stream []byte) []byte {
-		for packet := range slices.Chunk(stream, mpegts.PacketBytes) {
-			if !bytes.HasPrefix(packet, []byte(pmtStart)) {
-				continue
+		return editTables(func(section []byte) []byte {
+			if section[0] == 0 {
+				return summed(section) // The PAT has none.
 			}
-			section := packet[sectionAt:][:packet[sectionAt+2]-1] // Less its checksum.
 			for _, start := range starts {
 				require.Contains(t, string(section), start)
 				section[bytes.Index(section, []byte(start))] = 0x80
 			}
-			// MPEG's checksum is that of package crc32, with every bit in the opposite order and no last inversion.
-			mirrored := make([]byte, len(section))
-			for i, b := range section {
-				mirrored[i] = bits.Reverse8(b)
-			}
-			binary.BigEndian.PutUint32(packet[sectionAt+len(section):], bits.Reverse32(^crc32.ChecksumIEEE(mirrored)))
-		}
-		return stream
+			return summed(section)
+		})(t, stream)
 	}
 }
 
@@ -267,4 +259,42 @@ func scrambleOnePacket(_ testing.TB, stream []byte) []byte {
 	}
 	stream[at+3] |= 0x80
 	return stream
+}
+
+// editTables changes each PAT and PMT, which must fit a packet, and ends it with whatever change returns.
+func editTables(change func(section []byte) []byte) edit {
+	return func(_ testing.TB, stream []byte) []byte {
+		const sectionAt = 5
+		for packet := range slices.Chunk(stream, mpegts.PacketBytes) {
+			if bytes.HasPrefix(packet, []byte("\x47\x40\x00")) || bytes.HasPrefix(packet, []byte("\x47\x50\x00")) {
+				section := change(bytes.Clone(packet[sectionAt:][:packet[sectionAt+2]-1]))
+				copy(packet[sectionAt:], append(section, bytes.Repeat([]byte{0xff}, mpegts.PacketBytes)...))
+			}
+		}
+		return stream
+	}
+}
+
+// summed gives a section its length and its checksum, which is that of package crc32 with every bit in the opposite order and no last inversion.
+func summed(section []byte) []byte {
+	section[2] = byte(len(section) + 1)
+	mirrored := make([]byte, len(section))
+	for i, b := range section {
+		mirrored[i] = bits.Reverse8(b)
+	}
+	return binary.BigEndian.AppendUint32(section, bits.Reverse32(^crc32.ChecksumIEEE(mirrored)))
+}
+
+func withWrongSum(section []byte) []byte { return append(section, "sum?"...) }
+
+func withoutAudioListed(section []byte) []byte {
+	section, _, _ = bytes.Cut(section, []byte("\x0f\xe1\x01"))
+	return summed(section)
+}
+
+func withAbsentProgram(section []byte) []byte {
+	if section[0] == 0 {
+		section = slices.Insert(section, 8, 0, 7, 0xf0, 0x77)
+	}
+	return summed(section)
 }

@@ -146,6 +146,11 @@ var Quirks = []Quirk{
 	quirk("mpeg2-beside-h264.ts", avc+" -map 0:v -map 0:v -map 1:a -c:v:0 mpeg2video", nil),
 	quirk("silent-first-track.ts", avc+twoTracks, withoutPID(0x101)),
 
+	// Tables that mislead.
+	quirk("audio-not-in-pmt.ts", avc, editTables(withoutAudioListed)),
+	quirk("first-program-absent.ts", avc, editTables(withAbsentProgram)),
+	quirk("wrong-table-sums.ts", avc, editTables(withWrongSum)),
+
 	// Pictures that must be turned.
 	quirk("turned-left.flv", avc+" -vf transpose=clock"+turnedLeft+"rotate=90", nil),
 	quirk("upside-down.ts", avc+" -vf hflip,vflip"+turnedLeft+"rotate=180", nil),
