@@ -7,7 +7,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/media/h26x"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
@@ -56,13 +56,14 @@ func (t *task) takePay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
 }
 
 // settlePay takes the tickets that a trailer replaces, and declines each task that is not paid for the picture and the frames that really came.
-func (a *attempt) settlePay(trailer *work.Trailer, picture h26x.Picture) {
+func (a *attempt) settlePay(trailer *work.Trailer, source *validate.Expectation) {
+	picture := source.Info.Picture
 	var last wallet.Mark
 	for _, t := range a.tasks {
 		if t.ctx.Err() != nil || t.pay == nil {
 			continue
 		}
-		basis := work.Final(&trailer.Source, picture.Width, picture.Height, t.Basis.Jobs)
+		basis := work.Worked(trailer.Source, source.WorkMs, picture.Width, picture.Height, t.Basis.Jobs)
 		cause, err := work.BadPay, t.checkPrice(t.pay, basis)
 		if i := slices.IndexFunc(trailer.Repays, func(r work.Repay) bool { return r.Task == t.Task.ID }); i >= 0 {
 			cause, err = t.takePay(&trailer.Repays[i].Pay, basis)

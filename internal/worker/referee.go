@@ -67,7 +67,7 @@ func (t *task) runTwice(source *validate.Expectation, doubt func(output []byte) 
 	l := t.attempt.link
 	var outputs [2][]byte
 	runs, ctx := errgroup.WithContext(t.into(l.w.alive))
-	for i, beside := range [][]proof.Profile{nil, nil} {
+	for i, beside := range [][]proof.Profile{nil, t.Task.Beside} {
 		runs.Go(func() (err error) {
 			outputs[i], err = engine.Run(ctx, l.engine, source, t.Job.Profile, beside...)
 			return err

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -204,4 +205,26 @@ func counted(t *testing.T, name string) (count float64) {
 		}
 	}
 	return count
+}
+
+func TestARenditionThatDependsOnItsCompanyConvictsNobody(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.cfg.Engine = sociable{}
+	s := w.link()
+	o := s.offer(1)
+	o.Tasks[0].Claims, o.Tasks[0].Beside = []proof.Receipt{s.claim(o, proof.Hash{1})}, proof.DefaultLadder()[2:]
+	s.whole(o)
+	s.declined(work.Failed, "two runs differ")
+}
+
+// A sociable engine's outputs say how many were made together.
+type sociable struct{}
+
+func (sociable) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.Progress) engine.Transcoder {
+	return enginetest.AtClose(func(*validate.Expectation) {
+		for _, r := range renditions {
+			r.Done([]byte{byte(len(renditions))}, nil)
+		}
+	})
 }

@@ -61,7 +61,7 @@ func (l *link) trailer(frame transport.Frame) error {
 		a.reject(err)
 		return nil
 	}
-	a.settlePay(trailer, whole.Info.Picture)
+	a.settlePay(trailer, whole)
 	a.close(&trailer.Source, whole)
 	return nil
 }

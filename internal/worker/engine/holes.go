@@ -261,6 +261,9 @@ func (s *search) decode(ctx context.Context, hashed, others []string, talk func(
 	concealed, complaint := proc.complaint(true)
 	if concealed {
 		complaint = errors.New("its decoder reports damage")
+	} else if bytes.Contains(proc.log, []byte("Changing video frame properties")) {
+		// Such a source is refused, unless ffmpeg reads its headers otherwise than Tombola does.
+		complaint = errors.New("its picture changes inside the segment")
 	}
 	return hashes, cmp.Or(context.Cause(ctx), complaint, err)
 }
