@@ -187,7 +187,7 @@ func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast
 	broadcast, err := g.playlists.Start(ctx, s.Channel, s.Nonce, c.Renditions, playlist.Upload(s.Upload))
 	if err == nil {
 		g.started.Store(s.Channel, broadcast.Number)
-		g.events.Started(s.Channel, broadcast.Number)
+		slog.Info("broadcast admitted", "channel", s.Channel, "broadcast", broadcast.Number)
 	}
 	return broadcast, passing(err)
 }

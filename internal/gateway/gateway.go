@@ -22,6 +22,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -97,7 +98,10 @@ func open(config Config) (*gateway, error) {
 		events:    webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
 		readers:   readers.New(),
 	}
-	g.registry, g.playlists.Announce = registry.New(g.ledger), config.EventWebhook != ""
+	g.registry = registry.New(g.ledger)
+	if config.EventWebhook != "" {
+		g.playlists.Announce = playlist.AnnounceAll
+	}
 	g.segmentStore = segmentstore.New(segmentstore.Config{
 		Self: id.Certificate.Name, Identity: id, Network: network.Key,
 		LimitBytes: memory / 2, Window: config.Window, Clock: g.playlists.Clock,

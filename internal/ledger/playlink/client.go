@@ -30,8 +30,8 @@ const (
 
 // A Client is a gateway's side. Any goroutine may call it.
 type Client struct {
-	// Announce asks for a notice of the end of each broadcast that Start begins. Set it before any call.
-	Announce bool
+	// Announce asks for notices of the start and the end of each broadcast that Start begins. Set it before any call.
+	Announce playlist.Announcement
 
 	network      *identity.Network
 	id           *identity.Identity

@@ -89,8 +89,8 @@ type Command struct {
 	// Start only.
 	Nonce  [16]byte
 	Ladder []proof.Profile
-	// Announce asks for a Notice when the broadcast ends.
-	Announce bool
+	// Announce asks for a Notice when the broadcast starts and ends.
+	Announce Announcement
 
 	// End only. Stopped says that the broadcaster did not ask for it.
 	Stopped bool
@@ -169,7 +169,7 @@ func (cmd *Command) fieldsV3(c *canon.Codec) {
 		cmd.Listing.details(c)
 	}
 	if cmd.Op == OpStart {
-		c.Bool(&cmd.Announce)
+		canon.U8(c, &cmd.Announce)
 	}
 	if cmd.Op == OpEnd {
 		c.Bool(&cmd.Stopped)

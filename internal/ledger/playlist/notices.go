@@ -133,14 +133,10 @@ func (m *Machine) start(ch *channel, cmd *Command) Result {
 	if ch.announced == announcedOnAir {
 		m.announce(ch, last, Replaced)
 	}
-	asks := AnnounceNothing
-	if cmd.Announce {
-		asks = announceEnds
-	}
 	switch ch.resumes = 0; {
-	case asks == AnnounceNothing:
+	case cmd.Announce == AnnounceNothing:
 		ch.announced = announcedOver
-	case asks == announceEnds:
+	case cmd.Announce == announceEnds:
 		ch.announced = announcedOnAir
 	case succeeds:
 		ch.announced = unlistedSuccessor

@@ -15,7 +15,7 @@ func (l *leader) collect(gateway uint64, next proof.Position) []Notice {
 
 func (l *leader) startAnnounced(nonce string) {
 	cmd := startOf("news", nonce)
-	cmd.Announce = true
+	cmd.Announce = announceEnds
 	l.apply(cmd, cmd)
 	l.wait(1)
 }
@@ -66,4 +66,48 @@ func TestNoticesOutliveTheGatewayThatCollectedThem(t *testing.T) {
 	require.Empty(t, l.collect(2, 1))
 	l.wait(collectorTerm.Milliseconds())
 	require.Empty(t, l.collect(1, 0))
+}
+
+func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
+	l := newLeader()
+	var broadcast uint64
+	start := func() {
+		broadcast++
+		cmd := startOf("news", fmt.Sprint(broadcast))
+		cmd.Announce = AnnounceAll
+		l.apply(cmd, cmd)
+	}
+	decide := func(listing Listing) {
+		cmd := l.openOf("news", broadcast, l.machine.channels["news"].shown.next(), fmt.Sprint("source", broadcast), 1, 400)
+		cmd.Op, cmd.Listing, cmd.Until = OpDecide, listing, l.machine.Now()+30_000
+		require.Zero(t, l.apply(cmd).Results[0].Refusal)
+	}
+	end := func(next proof.Position) {
+		l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: broadcast, Position: next})
+	}
+
+	start() // Its only segment is refused.
+	decide(Listing{})
+	end(1)
+	start() // It ends while its only segment is on its way.
+	end(2)
+	l.restart(t)
+	decide(listingBy("gateway-1"))
+	start()
+	decide(listingBy("gateway-1"))
+	decide(listingBy("gateway-1"))
+	start() // Its gateway restarts, and the encoder needs two tries.
+	start()
+	decide(listingBy("gateway-2"))
+	l.wait(OffAir.Milliseconds())
+	start()
+	decide(listingBy("gateway-1"))
+
+	var turns []string
+	for _, n := range l.collect(1, 0) {
+		turns = append(turns, fmt.Sprint(n.Broadcast, n.Turn))
+	}
+	require.Equal(t, []string{
+		fmt.Sprint(2, Started), fmt.Sprint(2, Finished), fmt.Sprint(3, Started), fmt.Sprint(3, Replaced), fmt.Sprint(5, Resumed), fmt.Sprint(5, Lost), fmt.Sprint(6, Started),
+	}, turns)
 }
