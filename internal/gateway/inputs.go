@@ -53,7 +53,7 @@ func (t *transcoding) basis(src *source) work.Basis {
 		return t.Nominal()
 	}
 	picture := src.expect.Info.Picture
-	return work.Final(&src.Source, picture.Width, picture.Height, len(t.Ladder))
+	return work.Worked(src.Source, src.expect.WorkMs, picture.Width, picture.Height, len(t.Ladder))
 }
 
 func checkPicture(b work.Basis, caps *v1.ChannelSettings) error {

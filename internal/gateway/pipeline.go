@@ -63,6 +63,7 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 	}
 	t.claim = g.playlists.Claim(ctx, t.Header, t.nominalEnd(), in.SentMs)
 	defer t.claim.Close()
+	t.MayBuy = t.claim.Sure
 	opened, err := g.takePosition(ctx, s, t, in)
 	if err == nil && opened.Entry == nil {
 		// The sender may have left during the waits above. The position is this gateway's to yield all the same.

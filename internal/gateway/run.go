@@ -167,6 +167,9 @@ type ports struct {
 
 // listen binds before joining, so that a second gateway of one name does not displace the first.
 func listen(config Config) (p ports, err error) {
+	if p.link, err = transport.Listen(config.Link); err != nil {
+		return p, fmt.Errorf("gateway.link: %w", err)
+	}
 	bind := func(key, address string) (l net.Listener) {
 		if err == nil {
 			if l, err = net.Listen("tcp", address); err != nil {
@@ -175,7 +178,7 @@ func listen(config Config) (p ports, err error) {
 		}
 		return l
 	}
-	p.http, p.link = bind("http", config.HTTP), bind("link", config.Link)
+	p.http = bind("http", config.HTTP)
 	if config.HTTPS+config.RTMPS != "" && err == nil {
 		p.tls, err = loadTLS(config)
 	}

@@ -46,7 +46,9 @@ func (ch *channel) doubted(cmd *Command, failed bool) bool {
 // could tell of a failed check. So there is a doubt for each position that it took and did not list.
 func (ch *channel) doubtRetries(u Upload) {
 	// After an end the next encoder numbers afresh. The last failed checks still count, in case it sends the same files.
-	ch.doubts = slices.DeleteFunc(ch.doubts, func(d doubt) bool { return !d.failed || ch.phase == ended && d.broadcast != ch.broadcast.Number })
+	ch.doubts = slices.DeleteFunc(ch.doubts, func(d doubt) bool {
+		return !d.failed && (ch.phase == ended || u.Number < d.first || u.Number > d.last) || ch.phase == ended && d.broadcast != ch.broadcast.Number
+	})
 	if ch.phase == ended {
 		return
 	}
