@@ -74,7 +74,13 @@ func (g *gateway) process(ctx context.Context, s *submission, in *ingest.Segment
 			s.open()
 		}
 	}
-	if release(); err != nil {
+	if release(); errors.Is(err, playlist.ErrFenced) {
+		// The playlist group hears of a suspension before this gateway does.
+		if g.registry.Refresh(ctx); g.registry.Suspended(t.Header.Channel) {
+			err = errSuspended
+		}
+	}
+	if err != nil {
 		return ingest.Result{}, passing(err)
 	} else if opened.Entry != nil {
 		return result(opened.Entry, channel, nil), nil
