@@ -2,8 +2,11 @@ package e2e
 
 import (
 	"context"
+	"flag"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -13,11 +16,11 @@ import (
 )
 
 // openBrowser starts a browser that ends with the test. chromedp turns its sandbox off only for root.
-func openBrowser(t *testing.T, address string) context.Context {
+func openBrowser(t *testing.T, address string, options ...chromedp.ExecAllocatorOption) context.Context {
 	chromium, err := exec.LookPath("chromium")
 	require.NoError(t, err)
-	tab, cancel := chromedp.NewContext(context.Background(), chromedp.WithAllocatorOptions(
-		chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true)))
+	options = append(options, chromedp.ExecPath(chromium), chromedp.DisableGPU, chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true))
+	tab, cancel := chromedp.NewContext(context.Background(), chromedp.WithAllocatorOptions(options...))
 	t.Cleanup(cancel)
 	require.NoError(t, chromedp.Do(tab, chromedp.EmulateViewport(1280, 720), chromedp.Navigate(address)))
 	return tab
@@ -67,4 +70,17 @@ func (p page) shows(selector, pattern string) {
 func (p page) click(selector string) {
 	p.t.Helper()
 	p.do(chromedp.Click(chromedp.CSS(selector)))
+}
+
+var screenshots = flag.String("screenshots", "", "a folder for pictures of the console and the player")
+
+// photograph saves what the page shows, if the flag asks for that.
+func (p page) photograph(name string) {
+	p.t.Helper()
+	if *screenshots == "" {
+		return
+	}
+	picture, err := chromedp.Run(p.tab, chromedp.CaptureScreenshot())
+	require.NoError(p.t, err)
+	require.NoError(p.t, os.WriteFile(filepath.Join(*screenshots, name+".png"), picture, 0o600))
 }

@@ -1,6 +1,7 @@
 /** @import { Source } from "./loader.js" */
 /** @import { Start } from "./session.js" */
 import Hls from "hls.js";
+import { offerFullScreen } from "./fullscreen.js";
 import { Gateways } from "./gateways.js";
 import { ForeignProof } from "./proof.js";
 import { Session } from "./session.js";
@@ -45,6 +46,7 @@ async function watch() {
 }
 
 view.element("unstarted").remove();
+offerFullScreen(video);
 addEventListener("hashchange", () => location.reload());
 if (!/^[0-9a-f]{64}$/.test(network)) {
   view.showState(states.malformedKey);

@@ -1,4 +1,4 @@
-// The little that the player reads in a media playlist itself. hls.js reads the rest.
+// The little that the player reads in a playlist itself. hls.js reads the rest.
 
 /** @type {(text: string, tag: string) => number} */
 const numberOf = (text, tag) => Number(new RegExp(`^#EXT-X-${tag}:(\\d+)`, "m").exec(text)?.[1] ?? 0);
@@ -19,10 +19,29 @@ function split(text) {
  * Reports whether a playlist lists this position or a later one.
  * @type {(text: string, position: number) => boolean}
  */
-export function reaches(text, position) {
+function reaches(text, position) {
   const { length } = split(text).segments;
   return length > 0 && numberOf(text, "MEDIA-SEQUENCE") + length > position;
 }
+
+/**
+ * Returns the first position from this one on that has something to play, if there is one.
+ * @type {(text: string, position: number) => number | undefined}
+ */
+export function playableFrom(text, position) {
+  const first = numberOf(text, "MEDIA-SEQUENCE");
+  const i = split(text).segments.findIndex((lines, i) => first + i >= position && !/^#EXT-X-GAP$/m.test(lines));
+  return i < 0 ? undefined : first + i;
+}
+
+/**
+ * Names the renditions of a multivariant playlist, lowest first.
+ * @param {string} text
+ */
+export const renditionsIn = (text) =>
+  [...text.matchAll(/^#EXT-X-STREAM-INF:(?:.*,)?BANDWIDTH=(\d+).*\n(.*)\.m3u8$/gm)]
+    .sort((a, b) => Number(a[1]) - Number(b[1]))
+    .map((match) => decodeURIComponent(match[2]));
 
 /**
  * Leaves out the segments before a position, unless that would leave none.

@@ -7,7 +7,7 @@ import Hls, { ErrorDetails, ErrorTypes, Events } from "hls.js";
 import { download } from "./gateways.js";
 import { liveness, over } from "./liveness.js";
 import { renditionOf, verifyingLoader } from "./loader.js";
-import { reaches } from "./playlist.js";
+import { playableFrom, renditionsIn } from "./playlist.js";
 import { audioRendition } from "./proof.js";
 import * as quality from "./quality.js";
 import { stateOf, states } from "./states.js";
@@ -25,14 +25,19 @@ const tickMs = 250;
 const explainAfterMs = 1000;
 const stuckAfterMs = 4000;
 const pollMs = 1000;
+/** hls.js reads the list of renditions only once, so the session looks this often for new ones. */
+const ladderMs = 10_000;
 
 /**
  * How a session begins, which is also how the one before it ends.
  * @typedef {object} Start
  * @property {number} from the first position to play
  * @property {boolean} [soundOnly] play the audio rendition, which has its own playlist
+ * @property {boolean} [paused] the viewer has paused, and only the viewer may undo that
  * @property {boolean} [failed] the last session gave up, and the page shows why
  */
+
+const tracksChanged = [ErrorDetails.BUFFER_ADD_CODEC_ERROR, ErrorDetails.BUFFER_APPEND_ERROR];
 
 /** @param {Fragment} fragment */
 const tracksOf = ({ elementaryStreams: { audio, video } }) => `${audio !== null} ${video !== null}`;
@@ -62,8 +67,10 @@ export class Session {
   #unstuckAt = performance.now();
   #stalledAt = Infinity;
   #polling = false;
-  /** A video that has not begun to play is paused too, but not by the viewer. */
-  #begun = false;
+  /** A video that has not begun, has ended or has failed is paused too, but not by the viewer. */
+  #paused;
+  /** @type {string[]} the renditions that hls.js was given, whether or not it can play them */
+  #given = [];
 
   /**
    * @param {HTMLVideoElement} video
@@ -74,6 +81,8 @@ export class Session {
     this.#video = video;
     this.#source = source;
     this.#start = start;
+    this.#paused = Boolean(start.paused);
+    video.autoplay = !start.paused;
     const loader = verifyingLoader({
       ...source,
       from: start.from,
@@ -110,27 +119,26 @@ export class Session {
     const [hls, video] = [this.#hls, this.#video];
     const until = { signal: this.#stop.signal };
     hls.on(Events.MANIFEST_LOADED, (_, { levels }) => {
-      const sound = levels.some((level) => !level.width && renditionOf(level.url) === audioRendition);
-      this.#offerQualities(sound);
+      this.#given = levels.map((level) => renditionOf(level.url));
+      this.#offerQualities(levels.some((level) => !level.width && renditionOf(level.url) === audioRendition));
     });
-    hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.live || this.#awaitNextBroadcast(details.endSN + 1));
+    hls.on(Events.LEVEL_UPDATED, (_, { details }) => details.live || this.#awaitVideo(details.endSN + 1));
     hls.on(Events.FRAG_PARSED, (_, { frag }) => this.#parsed(frag));
     hls.on(Events.FRAG_CHANGED, (_, { frag }) => this.#changed(frag));
     hls.on(Events.ERROR, (_, error) => this.#failed(error));
-    video.addEventListener(
-      "play",
-      () => {
-        this.#begun = true;
-      },
-      until,
-    );
+    const notePause = () => {
+      this.#paused = video.paused && !video.ended && !video.error;
+    };
+    for (const event of ["play", "pause"]) video.addEventListener(event, notePause, until);
+    // One who goes back from the end stays paused.
+    video.addEventListener("seeking", () => video.played.length > 0 && notePause(), until);
     for (const event of ["playing", "waiting", "pause", "ended"]) {
       video.addEventListener(event, () => this.#tick(), until);
     }
     view.element("quality").addEventListener("change", () => this.#choose(), until);
     view.element("go-live").addEventListener("click", () => this.#goLive(), until);
     signal.addEventListener("abort", () => this.#end(this.#start), until);
-    const ticks = setInterval(() => this.#tick(), tickMs);
+    const timers = [setInterval(() => this.#tick(), tickMs), setInterval(() => this.#watchLadder(), ladderMs)];
 
     hls.loadSource(`${this.#source.base}${this.#start.soundOnly ? audioRendition : "index"}.m3u8`);
     hls.attachMedia(video);
@@ -139,7 +147,7 @@ export class Session {
         this.#resolve = resolve;
       });
     } finally {
-      clearInterval(ticks);
+      timers.forEach(clearInterval);
       hls.destroy();
     }
   }
@@ -147,7 +155,13 @@ export class Session {
   /** @param {Start} next */
   #end(next) {
     this.#stop.abort();
-    this.#resolve(next);
+    this.#resolve({ paused: this.#paused, ...next });
+  }
+
+  /** @param {string} path */
+  async #read(path) {
+    const bytes = await this.#source.gateways.withFailover(this.#stop.signal, (at) => download(at, path));
+    return new TextDecoder().decode(bytes);
   }
 
   /** By now hls.js has kept those of the levels that it can play. */
@@ -165,18 +179,37 @@ export class Session {
     else if (chosen) this.#hls.startLevel = this.#hls.loadLevel = renditions.indexOf(chosen);
   }
 
+  /** Offers the renditions that have appeared since the session began. A viewer at the live edge moves to a session that has them. */
+  async #watchLadder() {
+    if (!this.#newest || this.#next !== undefined) return;
+    const listed = await this.#read("index.m3u8").then(renditionsIn, () => []); // Playback shows any trouble.
+    const added = listed.filter((name) => !this.#given.includes(name));
+    if (added.length === 0 || this.#stop.signal.aborted) return;
+    const pictures = listed.filter((name) => name !== audioRendition);
+    const offered = pictures.filter((name) => added.includes(name) || this.#renditions().includes(name));
+    if (offered.length > 0) quality.offer(offered, this.#start.soundOnly || pictures.length < listed.length);
+    if (this.#following && !this.#start.soundOnly) this.#leaveAt(Number(this.#newest.sn) + 1);
+  }
+
+  /** Plays what the browser has, and leaves the rest to a new session. @param {number} position */
+  #leaveAt(position) {
+    this.#next ??= position;
+    this.#hls.stopLoad();
+  }
+
   #choose() {
     const chosen = quality.remember();
-    if (this.#start.soundOnly || chosen === audioRendition) this.#end({ from: this.#start.from });
-    else this.#hls.nextLevel = this.#renditions().indexOf(chosen);
+    const level = this.#renditions().indexOf(chosen);
+    const here = !this.#start.soundOnly && chosen !== audioRendition && (level >= 0 || chosen === "");
+    if (here) this.#hls.nextLevel = level;
+    else this.#end({ from: this.#start.from });
   }
 
   /** @param {Fragment} fragment */
   #parsed(fragment) {
     const last = this.#newest;
     if (last && fragment.cc > last.cc && tracksOf(fragment) !== tracksOf(last)) {
-      this.#next ??= Number(fragment.sn);
-      this.#hls.stopLoad();
+      this.#leaveAt(Number(fragment.sn));
     } else {
       this.#newest = fragment;
     }
@@ -194,35 +227,48 @@ export class Session {
   /** @param {ErrorData} error */
   #failed({ type, details, frag, fatal }) {
     if (details === ErrorDetails.BUFFER_STALLED_ERROR) this.#stalledAt = performance.now();
-    if (details === ErrorDetails.LEVEL_EMPTY_ERROR) this.#trouble = this.#onScreen ? states.late : states.starting;
-    if (details === ErrorDetails.FRAG_GAP && frag) {
-      this.#trouble = states.gaps;
-      view.showGap(Number(frag.sn));
+    if (details === ErrorDetails.FRAG_GAP && frag) this.#missed(Number(frag.sn));
+    if (details === ErrorDetails.LEVEL_EMPTY_ERROR) {
+      // All has aged out. hls.js would ask less and less often, and could not join what comes to what it has.
+      this.#trouble = this.#onScreen ? states.late : states.starting;
+      this.#hls.stopLoad();
+      return this.#awaitVideo(Math.max(this.#start.from, Number(this.#newest?.sn ?? -1) + 1));
     }
+    // Another broadcast's tracks may fail before they are parsed. That is no fault of the browser's.
+    const later = this.#hls.latestLevelDetails?.fragments.find((f) => this.#newest && f.cc > this.#newest.cc);
+    if (type !== ErrorTypes.NETWORK_ERROR && (fatal || tracksChanged.includes(details)) && later)
+      this.#leaveAt(later.sn);
     if (!fatal || this.#next !== undefined) return;
     view.showState(this.#trouble ?? (type === ErrorTypes.NETWORK_ERROR ? states.late : states.undecodable));
     this.#end({ from: this.#start.from, failed: true });
   }
 
+  /** @param {number} position that the rendition lacks */
+  async #missed(position) {
+    // A segment that has a proof was listed, so if the audio rendition lacks it, it has no sound.
+    const silent = this.#start.soundOnly && (await this.#read(`${position}.proof`).then(Boolean, () => false));
+    this.#trouble = silent ? states.silent : states.gaps;
+    if (!silent) view.showGap(position);
+  }
+
   /**
-   * hls.js never loads a playlist again once it has ended, but the next broadcast continues it.
+   * Watches a playlist that hls.js has left, because it has ended or is empty, until it has video from this position on.
    * @param {number} position
    */
-  async #awaitNextBroadcast(position) {
+  async #awaitVideo(position) {
     if (this.#polling) return;
     this.#polling = true;
-    const { signal } = this.#stop;
     const path = `${encodeURIComponent(this.#renditions()[0])}.m3u8`;
-    while (!signal.aborted && this.#next === undefined) {
+    while (!this.#stop.signal.aborted && this.#next === undefined) {
       await new Promise((resolve) => setTimeout(resolve, pollMs));
       try {
-        const text = new TextDecoder().decode(
-          await this.#source.gateways.withFailover(signal, (at) => download(at, path)),
-        );
-        if (reaches(text, position)) this.#next = position;
+        const text = await this.#read(path);
+        this.#next ??= playableFrom(text, position);
+        if (this.#trouble === states.late && text.includes("#EXT-X-ENDLIST")) this.#trouble = states.ended;
       } catch {
         // The next broadcast may lack this rendition. A new session shows any other cause.
-        if (this.#video.ended) this.#next = position;
+        const starved = !this.#paused && this.#video.readyState < this.#video.HAVE_FUTURE_DATA;
+        if (starved || this.#video.ended) this.#next ??= position;
       }
     }
   }
@@ -230,7 +276,7 @@ export class Session {
   #goLive() {
     const position = this.#hls.liveSyncPosition;
     this.#following = true;
-    if (this.#next !== undefined) return this.#end({ from: this.#next });
+    if (this.#next !== undefined) return this.#end({ from: this.#next, paused: false });
     if (position !== null) this.#video.currentTime = position;
     this.#video.play().catch(() => {}); // The viewer has paused again.
   }
@@ -244,7 +290,7 @@ export class Session {
   #tick() {
     if (this.#stop.signal.aborted) return;
     const [video, now, lag] = [this.#video, performance.now(), this.#lag()];
-    const paused = video.paused && !video.ended && this.#begun;
+    const paused = this.#paused;
     const live = this.#hls.latestLevelDetails?.live ?? true;
     const soughtBack = video.currentTime < this.#time - 1;
     if (paused || video.currentTime !== this.#time) [this.#time, this.#movedAt] = [video.currentTime, now];
@@ -292,7 +338,10 @@ export class Session {
     }
     // With video in hand, it is the browser that is behind.
     if (!starved && (this.#hls.mainForwardBufferInfo?.len ?? 0) > 1 && !this.#trouble) return states.buffering;
-    const caughtUp = playlist && this.#newest?.sn === playlist.endSN;
-    return this.#trouble ?? (caughtUp ? (playlist.live ? states.late : states.ended) : states.slow);
+    // The viewer's connection is to blame only while a segment is on its way.
+    if (this.#hls.inFlightFragments.main.state === "FRAG_LOADING") return this.#trouble ?? states.slow;
+    return (
+      this.#trouble ?? (playlist?.live === false && this.#newest?.sn === playlist.endSN ? states.ended : states.late)
+    );
   }
 }

@@ -24,6 +24,7 @@ export const states = {
   starting: state("waiting", "Starting", "The broadcast has no video yet. It will play as soon as it has."),
   late: state("waiting", "Waiting for video", "The broadcast's next seconds are late. It will go on when they come."),
   gaps: state("waiting", "Waiting for video", "The broadcast is losing video on its way. It will go on when it can."),
+  silent: state("waiting", "No sound", "This broadcast has no sound. Choose a quality to see the picture."),
   offAir: state("waiting", "The channel is not on air", "This channel is not on air. It will play as soon as it is."),
   ended: state("waiting", "The broadcast has ended", "The broadcast has ended. The next one will play here."),
   noChannel: state("failed", "No such channel", "There is no channel of this name. Check the link."),

@@ -1,0 +1,154 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os/exec"
+	"testing"
+	"time"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/testutil/samples"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// smallLiveSpec has the shortest window, so that a playlist soon drains.
+var smallLiveSpec = cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 2, Customize: func(n *cluster.Node) {
+	if n.Role == cluster.Gateway {
+		n.Settings["window"] = "8s"
+	}
+}}
+
+const withSound, withoutSound = "-f lavfi -i sine -c:a aac", ""
+
+// encode sends a small picture by RTMP in real time, until it is killed.
+func encode(t *testing.T, url, picture, sound string) *cluster.Process {
+	source := samples.Encode(t, "source.flv", "-f lavfi -i testsrc2="+picture+" "+sound+" -t 4 -c:v libx264 -preset veryfast -force_key_frames expr:gte(t,n_forced*2) -bf 0 -pix_fmt yuv420p")
+	return background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-stream_loop", "-1", "-i", source, "-c", "copy", "-f", "flv", url))
+}
+
+const smallPicture = "s=160x90:r=15"
+
+// recordNotices returns a function that gives every notice that the page has shown since.
+func (p *player) recordNotices() func() string {
+	p.eval(`(window.notices = new Set(), new MutationObserver(() => notices.add(document.getElementById("notice").textContent))
+		.observe(document.getElementById("notice"), {childList: true}))`)
+	return func() string { return p.eval(`[...notices].join("\n")`) }
+}
+
+func (p *player) choose(quality string) {
+	p.t.Helper()
+	p.matches(fmt.Sprintf(`((menu, option = [...menu.options].find((o) => o.text === %q)) =>
+		option && (option.selected = true, menu.dispatchEvent(new Event("change"))))(document.getElementById("quality"))`, quality), "true")
+}
+
+func TestPlayerResumesAfterItsPlaylistHasDrained(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	c := n.createChannel("newsroom")
+	encoder := encode(t, c.RTMPURL, smallPicture, withSound)
+	p, paused := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
+	paused.shows("#state", "Playing")
+	paused.eval(theVideo + ".pause()")
+	p.shows("#state", "Playing")
+	notices := p.recordNotices()
+
+	encoder.Kill()
+	eventually(t, "the playlist to drain", func() bool {
+		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
+		return !bytes.Contains(text, []byte("#EXTINF"))
+	})
+	time.Sleep(8 * time.Second) // The longer the outage, the less often hls.js would ask.
+	p.shows("#state", "Waiting for video")
+	last := p.await("the page", func(playerState) bool { return true })
+	encode(t, c.RTMPURL, smallPicture, withSound)
+	back := p.await("the new broadcast", func(s playerState) bool { return s.Position > last.Newest })
+	require.LessOrEqual(t, back.Position, last.Newest+3, "it must begin with the broadcast, after at most a gap")
+	p.playsOn("after the outage")
+	require.NotRegexp(t, "too slowly|cannot decode", notices())
+
+	paused.shows("#notice", "A new broadcast has begun")
+	require.Equal(t, "true", paused.eval(theVideo+".paused"))
+	paused.click("#go-live")
+	paused.playsOn("once the viewer asks")
+}
+
+func TestPlayerTakesSoundAndRenditionsThatComeLater(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	c := n.createChannel("newsroom", "--ladder", "240p:240:400", "--audio-rendition")
+	encoder := encode(t, c.RTMPURL, smallPicture, withoutSound)
+	p, paused := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
+	paused.shows("#state", "Playing")
+	paused.eval(theVideo + ".pause()")
+	p.shows("#state", "Playing")
+	notices := p.recordNotices()
+	reconnect := func(sound string) {
+		encoder.Kill()
+		encoder = encode(t, c.RTMPURL, smallPicture, sound)
+	}
+
+	reconnect(withSound)
+	p.matches(theVideo+".webkitAudioDecodedByteCount > 0", "true")
+	paused.shows("#notice", "A new broadcast has begun")
+	require.Equal(t, "true", paused.eval(theVideo+".paused"))
+	paused.click("#go-live")
+	paused.shows("#state", "Playing")
+	paused.eval(theVideo + ".pause()")
+	source := paused.eval(theVideo + ".currentSrc")
+	paused.choose("Sound only")
+	paused.matches(fmt.Sprintf("%[1]s.currentSrc !== %[2]q && %[1]s.readyState", theVideo, source), "4")
+	require.Equal(t, "true", paused.eval(theVideo+".paused"))
+	paused.eval(theVideo + ".play()")
+	paused.shows("#notice", "^Sound only")
+	paused.matches(`document.querySelector("video").getBoundingClientRect().bottom - document.getElementById("notice").getBoundingClientRect().bottom >= 64`, "true")
+
+	n.tombola("channel", "ladder", "newsroom", "360p:360:700", "240p:240:400").ok()
+	reconnect(withSound)
+	p.shows("#quality", "^Auto 360p 240p Sound only$")
+	p.choose("360p")
+	p.shows("#subject", "360p")
+	require.NotRegexp(t, "too slowly|cannot decode", notices())
+
+	reconnect(withoutSound)
+	paused.shows("#notice", "^This broadcast has no sound")
+	paused.choose("240p")
+	paused.shows("#subject", "240p")
+}
+
+func TestPlayerExplainsItselfInFullScreenAndOnAPhone(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	c := n.createChannel("newsroom")
+	n.broadcastClip(c)
+	// seen reports whether an element's middle is on the screen, with nothing over it.
+	seen := func(id string) string {
+		return fmt.Sprintf(`((e, r = e.getBoundingClientRect()) => (e.style.pointerEvents = "auto",
+			getComputedStyle(e.parentElement).opacity === "1" && document.elementFromPoint(r.x + r.width / 2, r.y + r.height / 2) === e))(document.getElementById(%q))`, id)
+	}
+
+	p := openPlayer(t, c.WatchURL+"#key="+proof.NewSigner().Key().String())
+	p.do(chromedp.EmulateViewport(320, 640))
+	p.shows("#alert", "^Refused a copy")
+	p.shows("#notice", "^The key in this link")
+	p.matches(`document.getElementById("alert").getBoundingClientRect().top >= document.getElementById("notice").getBoundingClientRect().bottom`, "true")
+	p.photograph("wrong-key")
+
+	p.do(chromedp.EmulateViewport(1280, 720), chromedp.Navigate("about:blank"), chromedp.Navigate(c.WatchURL))
+	p.shows("#state", "Playing")
+	p.photograph("playing")
+	p.click("#full-screen")
+	p.matches("document.fullscreenElement?.contains("+theVideo+")", "true")
+	p.eval(theVideo + ".pause()")
+	p.matches(seen("go-live"), "true")
+	p.photograph("full-screen-behind")
+	p.click("#go-live")
+	p.shows("#state", "Playing")
+	n.Gateways[0].Kill()
+	p.shows("#notice", "^No gateway answers")
+	p.matches(seen("notice")+" && document.fullscreenElement !== null", "true")
+	p.photograph("full-screen-notice")
+}
