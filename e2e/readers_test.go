@@ -25,6 +25,16 @@ import (
 
 // withHTTPS restarts a gateway with an https port. It returns that port's URL, and a transport that trusts its certificate.
 func withHTTPS(t *testing.T, gateway *cluster.Node) (string, *http.Transport) {
+	file, transport := testCertificate(t)
+	_, port, _ := net.SplitHostPort(strings.TrimPrefix(gateway.URL(), "http://"))
+	address := net.JoinHostPort(cluster.PrivateHost(), port)
+	gateway.Env = append(gateway.Env, "TOMBOLA_GATEWAY_HTTPS="+address, "TOMBOLA_GATEWAY_TLS_CERT="+file, "TOMBOLA_GATEWAY_TLS_KEY="+file)
+	require.NoError(t, gateway.Restart(bounded(t)))
+	return "https://" + address, transport
+}
+
+// testCertificate returns a file with a certificate and its key, and a transport that trusts it.
+func testCertificate(t *testing.T) (string, *http.Transport) {
 	model := httptest.NewUnstartedServer(nil)
 	model.EnableHTTP2 = true
 	model.StartTLS()
@@ -35,14 +45,9 @@ func withHTTPS(t *testing.T, gateway *cluster.Node) (string, *http.Transport) {
 	require.NoError(t, os.WriteFile(file, append(
 		pem.EncodeToMemory(&pem.Block{Type: "CERTIFICATE", Bytes: model.Certificate().Raw}),
 		pem.EncodeToMemory(&pem.Block{Type: "PRIVATE KEY", Bytes: key})...), 0o600))
-
-	_, port, _ := net.SplitHostPort(strings.TrimPrefix(gateway.URL(), "http://"))
-	address := net.JoinHostPort(cluster.PrivateHost(), port)
-	gateway.Env = append(gateway.Env, "TOMBOLA_GATEWAY_HTTPS="+address, "TOMBOLA_GATEWAY_TLS_CERT="+file, "TOMBOLA_GATEWAY_TLS_KEY="+file)
-	require.NoError(t, gateway.Restart(bounded(t)))
 	transport := model.Client().Transport.(*http.Transport)
 	transport.TLSClientConfig.ServerName = "example.com"
-	return "https://" + address, transport
+	return file, transport
 }
 
 func TestOneConnectionCarriesPushesAndReloadsOverHTTP2(t *testing.T) {

@@ -1,0 +1,182 @@
+package e2e
+
+import (
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"os/exec"
+	"os/user"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/chromedp/chromedp"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
+)
+
+// A cache is nginx with the shipped configuration.
+type cache struct {
+	t        *testing.T
+	url, dir string
+	client   *http.Client
+}
+
+func cacheAddress() string { return net.JoinHostPort(cluster.PrivateHost(), "8443") }
+
+// startCache changes only the addresses and the paths. origins are three base URLs.
+func startCache(t *testing.T, address string, origins ...string) cache {
+	shipped, err := os.ReadFile("../deploy/nginx.conf")
+	require.NoError(t, err)
+	dir := t.TempDir()
+	certificate, transport := testCertificate(t)
+	changes := []string{
+		"listen 443", "listen " + address, "/var/cache/nginx-tombola", dir + "/cache",
+		"/etc/tombola/fullchain.pem", certificate, "/etc/tombola/privkey.pem", certificate,
+	}
+	for i, origin := range origins {
+		changes = append(changes, fmt.Sprintf("10.0.0.1%d:8080", i+1), strings.TrimPrefix(origin, "http://"))
+	}
+	me, err := user.Current()
+	require.NoError(t, err)
+	config := fmt.Sprintf("daemon off; master_process off; user %s root; pid nginx.pid; error_log stderr; events {}\nhttp {\naccess_log off;\n", me.Username)
+	for _, module := range []string{"client_body", "proxy", "fastcgi", "uwsgi", "scgi"} {
+		config += module + "_temp_path temp;\n"
+	}
+	config += strings.NewReplacer(changes...).Replace(string(shipped)) + "}"
+	require.NoError(t, os.WriteFile(filepath.Join(dir, "nginx.conf"), []byte(config), 0o600))
+	background(t, exec.Command("/usr/sbin/nginx", "-p", dir, "-c", "nginx.conf", "-e", "stderr"))
+	eventually(t, "nginx", func() bool {
+		conn, err := tls.Dial("tcp", address, transport.TLSClientConfig)
+		return err == nil && conn.Close() == nil
+	})
+	t.Cleanup(transport.CloseIdleConnections)
+	return cache{t, "https://" + address, dir + "/cache", &http.Client{Transport: transport}}
+}
+
+// get returns the status and the body, as one text.
+func (c cache) get(path string) string {
+	request, _ := http.NewRequestWithContext(c.t.Context(), http.MethodGet, c.url+path, nil)
+	response, err := c.client.Do(request)
+	if err != nil {
+		return err.Error()
+	}
+	defer response.Body.Close()
+	body, _ := io.ReadAll(response.Body)
+	return fmt.Sprint(response.StatusCode, " ", string(body))
+}
+
+func TestTheCacheKeepsOneChannelsTroubleFromTheOthers(t *testing.T) {
+	t.Parallel()
+	var (
+		origins   []*httptest.Server
+		urls      []string
+		requests  atomic.Int64
+		cutOff    atomic.Value
+		takenDown atomic.Bool
+	)
+	for i := range 3 {
+		name := fmt.Sprint("gateway-", i)
+		origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+			requests.Add(1)
+			answer := func(status int, cacheControl, text string) {
+				w.Header().Set("Cache-Control", cacheControl)
+				w.WriteHeader(status)
+				fmt.Fprint(w, text)
+			}
+			switch channel := strings.Split(r.URL.Path, "/")[2]; {
+			case strings.HasPrefix(channel, "late"):
+				answer(503, "public, max-age=1", "the channel's next segment is late")
+			case strings.HasPrefix(channel, "lost"), cutOff.Load() == name:
+				answer(503, "no-store", "try another gateway")
+			case takenDown.Load():
+				answer(404, "no-store", "gone")
+			default:
+				answer(200, "public, max-age=86400, immutable", name)
+			}
+		}))
+		defer origin.Close()
+		origins, urls = append(origins, origin), append(urls, origin.URL)
+	}
+	c := startCache(t, cacheAddress(), urls...)
+
+	home := c.get("/hls/news/240p/0-hash.ts")
+	require.Regexp(t, "^200 gateway-", home)
+	var viewers sync.WaitGroup
+	for i := range 20 {
+		viewers.Go(func() { c.get(fmt.Sprintf("/hls/news/240p.m3u8?_HLS_msn=%d&viewer=%d", i%2, i)) })
+	}
+	viewers.Wait()
+	require.EqualValues(t, 3, requests.Load(), "one request for the segment, and one for each position")
+
+	for i := range 12 {
+		require.Regexp(t, "^503 .* is late", c.get(fmt.Sprintf("/hls/late-%d/240p.m3u8?_HLS_msn=1", i)))
+	}
+	require.EqualValues(t, 15, requests.Load(), "a late segment is late at every gateway")
+	for i := range 12 {
+		require.Regexp(t, "^503 try another", c.get(fmt.Sprintf("/hls/lost-%d/240p.m3u8", i)))
+	}
+	require.Equal(t, home, c.get("/hls/news/240p/1-hash.ts"), "no gateway may have been marked as down")
+
+	cutOff.Store(strings.TrimPrefix(home, "200 "))
+	for i := range 6 {
+		require.Regexp(t, "^200 gateway-", c.get(fmt.Sprintf("/hls/news/240p/%d-hash.ts", 10+i)))
+	}
+	cutOff.Store("")
+	origins[0].Close()
+	origins[1].Close()
+	for i := range 12 {
+		require.Equal(t, "200 gateway-2", c.get(fmt.Sprintf("/hls/other-%d/240p/0-hash.ts", i)))
+	}
+	require.Regexp(t, "^404", c.get("/live/news.key/0.ts"))
+
+	// The guide's command purges a channel, and no other.
+	takenDown.Store(true)
+	guide, err := os.ReadFile("../docs/viewers.md")
+	require.NoError(t, err)
+	purge := strings.ReplaceAll(regexp.MustCompile(`(?m)^grep .*$`).FindString(string(guide)), "/var/cache/nginx-tombola", c.dir)
+	require.Equal(t, home, c.get("/hls/news/240p/0-hash.ts"))
+	runProgram(t, exec.Command("sh", "-c", purge)).ok()
+	require.Equal(t, "404 gone", c.get("/hls/news/240p/0-hash.ts"))
+	require.Equal(t, "200 gateway-2", c.get("/hls/other-0/240p/0-hash.ts"))
+}
+
+func TestBrowsersPlayBehindTheCacheAndLearnOfNoGateway(t *testing.T) {
+	t.Parallel()
+	address := cacheAddress()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2, Settings: map[cluster.Role]cluster.Settings{
+		cluster.Gateway: {"window": "12s", "cdn_url": "https://" + address + "/", "ingest_host": "ingest.example.net"},
+	}})
+	cdn := startCache(t, address, n.Gateways[0].URL(), n.Gateways[1].URL(), n.Gateways[2].URL())
+	c := n.createChannel("newsroom")
+	require.Equal(t, cdn.url+"/watch/newsroom", c.WatchURL)
+	require.Equal(t, cdn.url+"/hls/newsroom/index.m3u8", c.PlaylistURL)
+	require.Regexp(t, `^rtmp://ingest.example.net:\d+/\S+ srt://ingest.example.net:\S+ http://ingest.example.net:\d+/live/`, c.RTMPURL+" "+c.SRTURL+" "+c.PushURL)
+	require.NotContains(t, cdn.get("/watch/newsroom"), "http://")
+	n.broadcastClip(c)
+
+	p := &player{page{t, openBrowser(t, c.WatchURL, chromedp.IgnoreCertErrors)}}
+	f := openFirefox(t, c.WatchURL)
+	start := p.playsOn("behind the cache")
+	require.Zero(t, f.playsOn("behind the cache").Refused)
+
+	killed := 0
+	for _, g := range n.Gateways {
+		if _, metrics := httpGet(t, g.OpsURL()+"/metrics"); regexp.MustCompile(`served_total{kind="segment"} [1-9]`).Match(metrics) {
+			g.Kill()
+			killed++
+		}
+	}
+	require.Equal(t, 1, killed, "a channel is read from one gateway")
+	end := p.playsOn("after the origin died")
+	require.Equal(t, []any{address, start.Source, 0}, []any{end.Gateway, end.Source, end.Refused})
+	require.Equal(t, address, f.playsOn("after the origin died").Gateway)
+}
