@@ -69,19 +69,19 @@ func TestOutputFlowsBeforeTheLastByteAndARepeatBuysNothing(t *testing.T) {
 // The sender is stopped once output has come, which shows that the output did not wait for the last byte.
 func TestSenderThatFallsBehindIsTranscodedEarlyAndListedWhole(t *testing.T) {
 	t.Parallel()
-	for name, start := range map[string]func(*network, channel) *cluster.Process{
-		"rtmp": func(n *network, c channel) *cluster.Process { return encodeClip(n.t, c.RTMPURL) },
-		"publisher": func(n *network, c channel) *cluster.Process {
-			publisher, url := n.listeningPublisher(c)
-			encodeClip(n.t, url)
-			return publisher
-		},
-	} {
+	// A gateway that cuts the stream ends the segment at the stall. A publisher that was paused itself goes on with it.
+	for name, cutAtStall := range map[string]bool{"rtmp": true, "publisher": false} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n, log := startLogged(t, 2)
 			c := n.createChannel("behind")
-			sender := start(n, c)
+			var sender *cluster.Process
+			if url := c.RTMPURL; cutAtStall {
+				sender = encodeClip(t, url)
+			} else {
+				sender, url = n.listeningPublisher(c)
+				encodeClip(t, url)
+			}
 			const position = 1
 			log.awaitOutput(c.Name, position, 250)
 			sender.Signal(syscall.SIGSTOP)
@@ -94,7 +94,14 @@ func TestSenderThatFallsBehindIsTranscodedEarlyAndListedWhole(t *testing.T) {
 			for p := range proof.Position(position + 2) {
 				require.Contains(t, listed, p)
 				require.Len(t, listed[p].Receipts, len(proof.DefaultLadder()))
-				require.EqualValues(t, 2000, listed[p].Source.DurationMs)
+				require.False(t, p > 0 && listed[p].Source.Discontinuity)
+				if p < position || !cutAtStall {
+					require.EqualValues(t, 2000, listed[p].Source.DurationMs)
+				}
+			}
+			if short := listed[position].Source; cutAtStall {
+				require.Equal(t, had, short.DurationMs, "what was bought is what is listed")
+				require.Equal(t, short.Frames, listed[position+1].Source.LeadIn, "the next goes on from the frame after")
 			}
 			require.Less(t, had, uint32(2000))
 			n.requireNobodyConvicted()

@@ -37,7 +37,7 @@ type Source struct {
 	Frames uint32
 	// Discontinuity says that timestamps or the picture do not follow on from the position before.
 	Discontinuity bool
-	// Time is when the first frame reached the signer, in Unix ms by its clock. FrameRate is nominal,
+	// Time is when the first frame reached the signer, less any backlog, in Unix ms by its clock. FrameRate is nominal,
 	// in frames for 1,000 s, and 0 without video. A source of version 1 has neither.
 	Time      uint64
 	FrameRate uint32

@@ -30,7 +30,10 @@ const (
 	verdictWait = 250 * time.Millisecond
 )
 
-var errAbandoned = errors.New("the stream broke off in the middle of the segment")
+var (
+	errAbandoned = errors.New("the stream broke off in the middle of the segment")
+	errAhead     = Reword(ErrTooFast, "the stream's timestamps are a minute ahead of real time, so it is being slowed; send a file with -re, or check the encoder's time base")
+)
 
 // Advance sends on what has been added, if the stream comes in real time. Call it inside Feed, whenever more input would have to be waited for.
 // pictureBegun says that the first bytes of another video frame have come.
@@ -86,7 +89,12 @@ func (b *Broadcast) launch(c segmenter.Chunk) error {
 			return b.startRefused
 		}
 	}
-	_ = b.pace.WaitN(b.ctx, int(max(c.Header.NominalMs, minCostMs))) // A stopped broadcast has little left.
+	cost := int(max(c.Header.NominalMs, minCostMs))
+	// A file or a pipe is simply read more slowly. An encoder at the end of a connection may not expect that.
+	if p := b.request.Protocol; (p == ProtocolRTMP || p == ProtocolSRT) && b.pace.Tokens() < float64(cost) {
+		b.server.Report(b.channel, errAhead)
+	}
+	_ = b.pace.WaitN(b.ctx, cost) // A stopped broadcast has little left.
 	if c.Last && b.last != nil {
 		select {
 		case <-b.last.Done:

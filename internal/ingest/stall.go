@@ -7,13 +7,16 @@ import (
 
 // stallAfter is how long a segment that has begun waits for input. It then ends with what it has, before
 // its gateway would give up on it, and the rest goes in the next. A relay that sends 2 s at a time has not stalled.
-const stallAfter = 2500 * time.Millisecond
+// The last secondLook of it is timed anew, so that input which came while this process was paused is read first.
+const stallAfter, secondLook = 2500 * time.Millisecond, 100 * time.Millisecond
 
 // A stallWatch lends the cutter to a timer while the goroutine that feeds it waits for input.
 type stallWatch struct {
 	mu sync.Mutex
 	// since is when that wait began, or zero.
 	since time.Time
+	// suspected says that only secondLook is left.
+	suspected bool
 	// timer is nil unless it is set.
 	timer *time.Timer
 }
@@ -26,8 +29,8 @@ func (b *Broadcast) Await(wait func()) {
 	}
 	w := &b.stall
 	w.mu.Lock()
-	if w.since = time.Now(); w.timer == nil {
-		w.timer = time.AfterFunc(stallAfter, b.checkStall)
+	if w.since, w.suspected = time.Now(), false; w.timer == nil {
+		w.timer = time.AfterFunc(stallAfter-secondLook, b.checkStall)
 	}
 	w.mu.Unlock()
 	wait()
@@ -40,10 +43,14 @@ func (b *Broadcast) checkStall() {
 	w := &b.stall
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	switch left := stallAfter - time.Since(w.since); {
+	switch left := stallAfter - secondLook - time.Since(w.since); {
 	case w.since.IsZero():
 	case left > 0:
 		w.timer.Reset(left)
+		return
+	case !w.suspected:
+		w.suspected = true
+		w.timer.Reset(secondLook)
 		return
 	default:
 		b.InterruptSegment()

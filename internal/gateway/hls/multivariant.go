@@ -25,7 +25,7 @@ func renderMultivariant(view *playlist.View) []byte {
 	}
 	for channel := range 4 {
 		if captions>>channel&1 != 0 {
-			b = fmt.Appendf(b, `#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="CC%d",INSTREAM-ID="CC%[1]d",AUTOSELECT=YES`+"\n", channel+1)
+			b = fmt.Appendf(b, `#EXT-X-MEDIA:TYPE=CLOSED-CAPTIONS,GROUP-ID="cc",NAME="CC%d",LANGUAGE="und",INSTREAM-ID="CC%[1]d",AUTOSELECT=YES`+"\n", channel+1)
 		}
 	}
 	for _, v := range variants {

@@ -9,7 +9,7 @@ import (
 
 const (
 	// A rung is declared at its bitrate and a fifth more, for the encoder's buffer and MPEG-TS, and then at usualAudio more.
-	// Players read the declaration once, so it must hold when a still picture begins to move.
+	// Its average is at least the bitrate and that audio. Players read the declaration once, so it must hold when a still picture begins to move.
 	peakPerKbps = 1200
 	usualAudio  = 160_000
 	// leastBandwidth is the first of the steps in which a measured peak is declared.
@@ -81,7 +81,7 @@ func measure(entries []playlist.Entry, first proof.Position, rung proof.Profile)
 	}
 	v.average, v.bandwidth = total.bitRate(), leastBandwidth
 	if rung.Transcoded() && v.hasVideo() {
-		v.bandwidth = uint64(rung.Kbps)*peakPerKbps + usualAudio
+		v.bandwidth, v.average = uint64(rung.Kbps)*peakPerKbps+usualAudio, max(v.average, uint64(rung.Kbps)*1000+usualAudio)
 		v.codecs.cover(rung)
 	}
 	for peak := max(v.average, peakBitRate(spans)); v.bandwidth < peak; {

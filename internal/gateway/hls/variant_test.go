@@ -120,3 +120,11 @@ func TestEachSegmentHasItsDate(t *testing.T) {
 	require.WithinDuration(t, time.UnixMilli(1_800_000_000_050), *media.Segments[1].DateTime, 0)
 	require.WithinDuration(t, time.UnixMilli(1_800_000_002_050), *media.Segments[2].DateTime, 0)
 }
+
+func TestABroadcastThatOpensOnASlateDeclaresTheAverageThatWillFollow(t *testing.T) {
+	slate := indexOf(t, viewOf(func(_ int, r *playlist.Rendition) { r.Bytes = 20_000 })).Variants
+	for i, rung := range proof.DefaultLadder() {
+		require.InEpsilon(t, rung.Kbps*1000+128_000, *slate[1+i].AverageBandwidth, 0.1, rung.Name)
+		require.Less(t, *slate[1+i].AverageBandwidth, slate[1+i].Bandwidth)
+	}
+}

@@ -3,6 +3,7 @@ package segmenter
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
@@ -14,6 +15,8 @@ const (
 	maxAudioFrames = 2000
 	// maxAudioNoise is twice the largest frame.
 	maxAudioNoise = 16 << 10
+	// A clock is wrong once maxHurried messages in a row have each taken tooFast times their length by it.
+	tooFast, maxHurried = 3, 20
 )
 
 var sampleRates = [16]ticks{96000, 88200, 64000, 48000, 44100, 32000, 24000, 22050, 16000, 12000, 11025, 8000, 7350}
@@ -42,6 +45,8 @@ type audioTrack struct {
 	due ticks
 	// unplaced counts the frames in a row that do not say which speaker each channel is for.
 	unplaced int
+	// hurried counts the messages in a row that are stamped far after the end of the one before.
+	hurried int
 	// noise counts the bytes since the last frame.
 	noise int
 }
@@ -101,6 +106,11 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 		}
 	}
 	s.strays.audio.pass(a.due.stamp())
+	if step := s.strays.audio.step; step < tooFast*a.run || a.run == 0 {
+		a.hurried = 0
+	} else if a.hurried++; a.hurried > maxHurried {
+		return fmt.Errorf("the timestamps run %d times faster than the audio that they stamp; check the encoder's time base", (step+a.run/2)/a.run)
+	}
 	a.run = audioLength(data)
 	if s.framer.silence >= releaseAfter {
 		if err := s.releaseFrames(); err != nil {

@@ -26,6 +26,7 @@ type openSegment struct {
 	header             *proof.Header
 	writer             *mpegts.Writer
 	hasVideo, hasAudio bool
+	frameRate          uint32
 	// videoSent and audioSent index the tracks' frames.
 	videoSent, audioSent, bytes int
 	// keyTime is when the source's first video frame is shown. The cut may not come before floor.
@@ -142,7 +143,7 @@ func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominal
 	header := &proof.Header{LeadIn: preRoll, NominalMs: max(1, s.msUntil(nominalEnd))}
 	now, audio := tracks{audio: s.tracks.audio}, mpegts.Codec(0)
 	if hasVideo {
-		now.codec, now.picture, header.FrameRate = s.video.codec, s.video.picture, s.video.rate()
+		now, header.FrameRate = s.video.in(now), s.video.rate()
 		header.KeyframeShare = s.video.share.Percent()
 	}
 	if hasAudio {
@@ -150,6 +151,7 @@ func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominal
 	}
 	header.Discontinuity = s.discontinuous(now)
 	s.open = &openSegment{header: header, writer: mpegts.NewWriter(now.codec, audio, "", 0), hasVideo: hasVideo, hasAudio: hasAudio, floor: -forever, reached: s.start}
+	s.open.frameRate = header.FrameRate
 }
 
 func (s *Segmenter) discontinuous(now tracks) bool {

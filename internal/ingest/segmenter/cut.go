@@ -43,7 +43,7 @@ func (s *Segmenter) cutBefore(f *videoFrame) error {
 		return nil
 	case s.endsSoon(f.pts, v.step()):
 		return nil
-	case here >= s.target, !fits && here-s.start >= minLocked:
+	case here >= s.target, !fits && here-s.start >= minLocked, !leads && s.surges():
 	case !fits, leads, s.target-here > next-s.target, s.open != nil && !f.key && next-s.target <= overshoot:
 		return nil
 	}
@@ -100,7 +100,7 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 	var now tracks
 	p := s.video.plan(end)
 	if p.kept > 0 {
-		now.codec, now.picture = s.video.codec, s.video.picture
+		now = s.video.in(now)
 	}
 	audio := s.audio.before(s.audioEnd(max(end, audioEnd)))
 	if audio > 0 {
@@ -133,12 +133,12 @@ func (s *Segmenter) cut(end, audioEnd ticks) error {
 func rounded(t ticks) int64 { return int64(math.Round(float64(t) / float64(ms))) }
 
 var (
-	errTooLarge = fmt.Errorf("a segment would have more than %d MiB from its keyframe on; send keyframes more often, or lower the bitrate",
+	errTooLarge = fmt.Errorf("a segment would have more than %d MiB with the frames that it is decoded from; send keyframes more often, or lower the bitrate",
 		proof.MaxSourceBytes>>20)
-	errNoKeyframe = fmt.Errorf("%d frames came without a keyframe; send one at least every 10 s, and turn intra refresh off", maxFrames)
+	errNoKeyframe = errors.New("the video has gone on too long without a keyframe; send one at least every 10 s, and turn intra refresh off")
 	errStuck      = errors.New("the timestamps do not advance")
 
 	errNoParameters = errors.New("the video's keyframes have no parameter sets (SPS and PPS), so it cannot be decoded; " +
 		"have the encoder repeat them at each keyframe, or send the stream from its start")
-	errNeverBegan = errors.New("the video ended before its first keyframe, so none of it can be decoded")
+	errNeverBegan = errors.New("the video ended before its first keyframe, so none of it can be decoded; send keyframes, and turn intra refresh off")
 )

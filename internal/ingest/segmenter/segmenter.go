@@ -62,7 +62,9 @@ type Segmenter struct {
 type tracks struct {
 	codec   mpegts.Codec
 	picture h26x.Picture
-	audio   audioFormat
+	// hdr is the code point of PQ or HLG, or 0.
+	hdr   uint8
+	audio audioFormat
 }
 
 // New returns a segmenter that calls emit with each chunk.

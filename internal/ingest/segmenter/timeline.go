@@ -21,6 +21,8 @@ const (
 	strayTimeout = second
 	// parametersTimeout is how long keyframes may come without parameter sets, which some encoders repeat only now and then.
 	parametersTimeout = 10 * second
+	// keyframeTimeout is how long video may come that cannot be decoded. It names the cause before the connection counts as idle.
+	keyframeTimeout = 18 * second
 )
 
 // now returns the latest time that any track has reached.
@@ -95,7 +97,9 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 // players that start without video never add it.
 func (s *Segmenter) skipVideo(at ticks) error {
 	v := &s.video
-	v.skipped++
+	if v.skipped++; v.skipped == 1 || apart(at, v.skippedSince) > 2*keyframeTimeout {
+		v.skippedSince = at
+	}
 	if !v.sequence.LacksParameters() {
 		v.bareSince = nil
 	} else if v.bareSince == nil {
@@ -104,7 +108,7 @@ func (s *Segmenter) skipVideo(at ticks) error {
 	switch {
 	case v.bareSince != nil && (at.near(v.bareSince.stamp()) < at-parametersTimeout || v.skipped > maxFrames):
 		return errNoParameters
-	case v.skipped > maxFrames:
+	case v.skipped > maxFrames, at-v.skippedSince > keyframeTimeout:
 		return errNoKeyframe
 	}
 	if a := &s.audio; s.fresh && s.open == nil && s.tracks == (tracks{}) {

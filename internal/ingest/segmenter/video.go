@@ -44,12 +44,22 @@ type videoTrack struct {
 	sent     ticks
 	lateLeft int
 	// skipped counts the frames that came while there was no keyframe to decode them from.
-	skipped int
+	skipped      int
+	skippedSince ticks
 	// bareSince, if set, is when the first keyframe came that had no parameter sets.
 	bareSince *ticks
 }
 
 func (v *videoTrack) begun() bool { return len(v.frames) > 0 }
+
+// in returns the tracks with this one's description.
+func (v *videoTrack) in(t tracks) tracks {
+	const pq, hlg = 16, 18
+	if t.codec, t.picture = v.codec, v.picture; v.coding.Color.Transfer == pq || v.coding.Color.Transfer == hlg {
+		t.hdr = v.coding.Color.Transfer
+	}
+	return t
+}
 
 // anyShown reports whether the last frame that was in a segment is still in hand, at the time that it had there.
 func (v *videoTrack) anyShown() bool {

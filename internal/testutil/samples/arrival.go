@@ -76,3 +76,13 @@ func Outage(fromMs, toMs int) Quirk {
 
 // Luma returns the brightness of a Quirk's corner in a frame.
 func Luma(frame int) int { return firstLuma + lumaStep*(frame%lumas) }
+
+func retimed(change func(ms int) int) edit {
+	return func(_ testing.TB, flv []byte) []byte {
+		tags := readTags(flv)
+		for i := range tags {
+			tags[i].ms = change(tags[i].ms)
+		}
+		return writeTags(tags)
+	}
+}

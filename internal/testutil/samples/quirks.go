@@ -146,6 +146,10 @@ var Quirks = []Quirk{
 	quirk("mpeg2-beside-h264.ts", avc+" -map 0:v -map 0:v -map 1:a -c:v:0 mpeg2video", nil),
 	quirk("silent-first-track.ts", avc+twoTracks, withoutPID(0x101)),
 
+	// Streams that cannot be played as they are meant.
+	quirk("fast-clock.flv", avc, retimed(func(ms int) int { return 10 * ms })).refused("10 times faster"),
+	quirk("intra-refresh-joined-late.flv", avc+" -t 20 -an -x264-params intra-refresh=1:keyint=60", dropping(0, 500, videoTag)).refused("too long without a keyframe"),
+
 	// Tables that mislead.
 	quirk("audio-not-in-pmt.ts", avc, editTables(withoutAudioListed)),
 	quirk("first-program-absent.ts", avc, editTables(withAbsentProgram)),
