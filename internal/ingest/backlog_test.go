@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"bytes"
 	"io"
 	"net/http"
 	"slices"
@@ -15,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
 func TestAStallEndsItsSegmentAndTheBacklogIsDatedByItsCapture(t *testing.T) {
@@ -75,6 +77,8 @@ func TestANewcomerTakesOverOnlyOnceItCanBePlayed(t *testing.T) {
 		info, _ := mpegts.Scan(piece(0, 3000))
 		keyless := mpegts.Write(mpegts.H264, info.Video.Frames()[1:], nil)
 		require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, captured(keyless, nil)), "before its first keyframe")
+		huge := filler.Fill(1, 8192, 4320, []mpegts.Time{0, 3000}, 0)
+		require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, bytes.NewReader(huge)), "8192x4320")
 		encoders.Wait()
 		assert.Equal(t, 300, p.frames())
 		assert.Len(t, p.ends, 1)

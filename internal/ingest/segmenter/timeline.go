@@ -54,6 +54,12 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 	if changed && !in.Key {
 		return s.skipVideo(f.dts)
 	}
+	// No worker would take it, so it must not take the channel from another encoder.
+	if !v.begun() {
+		if err := validate.CheckVideo(in.Picture, in.Coding); err != nil {
+			return err
+		}
+	}
 	jumped := !s.admitLate(&f) && s.videoJumped(&f)
 	switch {
 	case jumped:
