@@ -1,0 +1,49 @@
+package e2e
+
+import (
+	"net/http"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+// ids returns those of the events so far, without repeats.
+func (h *hooks) ids() (ids []string) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	for _, e := range h.events {
+		if id := e["id"].(string); !slices.Contains(ids, id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
+func TestABroadcastStartsOnceAndOnlyIfItIsListed(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Gateways, spec.PlaylistGroups = 1, 3, 1
+	n := startNetwork(t, spec)
+	require.Equal(t, http.StatusBadRequest, n.pushClip(n.createChannel("huge", "--max-pixels", "160x90").StreamKey))
+
+	c := n.createChannel("news")
+	encode(t, c.RTMPURL, smallPicture, withSound)
+	h.await("broadcast.started/news/1")
+	require.NoError(t, n.Gateways[0].Restart(bounded(t)))
+	encode(t, n.Gateways[1].RTMPURL(c.StreamKey), smallPicture, withSound)
+	h.await("broadcast.resumed/news/")
+	// One group's events come in order, so any of the refused stream's would be here by now.
+	ids := slices.DeleteFunc(h.ids(), func(id string) bool { return id[:len("broadcast")] != "broadcast" })
+	require.Equal(t, []string{"broadcast.started/news/1", "broadcast.ended/news/1", "broadcast.resumed/news/2"}, ids)
+}
+
+func TestAWebhookNeedsASecret(t *testing.T) {
+	t.Parallel()
+	_, spec := startHooks(t)
+	spec.Ledgers, spec.Gateways, spec.Workers = 1, 1, -1
+	gateway := startNetwork(t, spec).Gateways[0]
+	gateway.Env = append(gateway.Env, "TOMBOLA_GATEWAY_WEBHOOK_SECRET=")
+	require.Error(t, gateway.Restart(bounded(t)))
+	require.Contains(t, gateway.LogTail(5), "a webhook needs gateway.webhook_secret")
+}
