@@ -1,11 +1,12 @@
 // One channel's page: why it stutters, what comes in, and the last minute's segments.
-/** @import { ChannelPage, Feed, Overview, Point } from "./api.js" */
+/** @import { ChannelPage, Overview, Point } from "./api.js" */
 /** @import { Series } from "./chart.js" */
 /** @import { Child } from "./dom.js" */
 import { alertItem } from "./alerts.js";
 import { Chart } from "./chart.js";
 import { element, html, patch } from "./dom.js";
 import { decimal, duration, unknown, wait, whole } from "./format.js";
+import { incidentItem } from "./incidents.js";
 import { tile } from "./overview.js";
 import { channelState, link, watch } from "./tables.js";
 
@@ -29,11 +30,11 @@ element("channel-charts").append(...charts.map((c) => c.figure));
 /** @type {Record<string, string>} */
 const levels = { whole: "Whole", "no-top": "No top rung", "lowest-alone": "Lowest alone" };
 
-/** @type {(feed: Feed | undefined, gateway: string | undefined) => Element[]} */
-function tiles(feed, gateway) {
+/** @param {ChannelPage["health"]} health */
+function tiles({ feed, gateway, silent_gateways }) {
   if (!feed)
     return ["Source", "Bitrate", "Ladder", "Median wait", "Gaps"].map((t) =>
-      tile(t, unknown, "no segment in a minute"),
+      tile(t, unknown, silent_gateways ? "unknown" : "no segment in a minute"),
     );
   return [
     tile("Source", `${feed.width}×${feed.height}`, `${decimal(feed.frame_rate)} frames a second`),
@@ -72,7 +73,7 @@ export function showChannel(name, page, o) {
     facts.map((fact) => html("span", {}, fact)),
   );
   patch(element("channel-alerts"), verdict(page));
-  patch(element("channel-tiles"), tiles(health.feed, health.gateway));
+  patch(element("channel-tiles"), tiles(health));
   /** @type {Point[]} */
   const points = (health.feed?.recent ?? []).map((segment) => ({ age: segment.age_ms / 1000, segment }));
   for (const c of charts) c.show({ points: points.filter((p) => p.age <= 60), span: 60, step: 2 });
@@ -84,6 +85,7 @@ export function showChannel(name, page, o) {
       html("p", {}, t.cause),
     ),
   );
-  const none = html("li", { class: "dim" }, o.reporting ? "None" : "Unknown");
-  patch(element("channel-troubles"), troubles.length > 0 ? troubles : [none]);
+  const none = () => html("li", { class: "dim" }, health.silent_gateways ? "None at the gateways that answer" : "None");
+  patch(element("channel-troubles"), troubles.length > 0 ? troubles : [none()]);
+  patch(element("channel-incidents"), health.incidents.length > 0 ? health.incidents.map(incidentItem) : [none()]);
 }

@@ -17,9 +17,15 @@ type usageQuery struct {
 }
 
 func (s *Server) routeReports() {
-	route(s, call{"getHealth", "GET /v1/channels/{name}/health", ScopeRead, "Show a channel's input, waits and recent troubles", 0},
+	route(s, call{"getHealth", "GET /v1/channels/{name}/health", ScopeRead, "Show a channel's input, waits, troubles and slow segments", 0},
 		func(ctx context.Context, token Token, in *Named) (manage.Health, error) {
-			return s.admin.Health(ctx, s.gateways, token.Account, in.Name)
+			health, err := s.admin.Health(ctx, s.gateways, token.Account, in.Name)
+			if token.Account != "" {
+				for i := range health.Incidents {
+					health.Incidents[i].Runs = nil // A customer may also be an operator.
+				}
+			}
+			return health, err
 		})
 	route(s, call{"getUsage", "GET /v1/usage", ScopeRead, "Show the time and the price of what was listed, by channel and hour", 0},
 		func(ctx context.Context, token Token, in *usageQuery) (manage.Usage, error) {

@@ -22,6 +22,7 @@ type Health struct {
 	Gateway   string       `json:"gateway,omitempty" doc:"The one that had its newest segment."`
 	Feed      *vitals.Feed `json:"feed,omitempty" doc:"Its last minute at that gateway. Absent if no segment came."`
 	Troubles  []Trouble    `json:"troubles" doc:"The causes of its gaps and refusals in the last 10 minutes, newest first."`
+	Incidents []Incident   `json:"incidents" doc:"Its slow and incomplete segments of the last day, newest first, and up to 64 from each gateway."`
 	Silent    []string     `json:"silent_gateways,omitempty" doc:"Those that did not answer, so what they know is missing."`
 }
 
@@ -29,6 +30,12 @@ type Health struct {
 type Trouble struct {
 	Gateway string `json:"gateway"`
 	vitals.Trouble
+}
+
+// An Incident is a slow or incomplete segment at one gateway.
+type Incident struct {
+	Gateway string `json:"gateway"`
+	vitals.Incident
 }
 
 // Health asks every gateway at once. It needs the admin's key.
@@ -53,7 +60,7 @@ func AskHealth(ctx context.Context, gateways *vitals.Client, all []*pb.Gateway, 
 	}
 	asking.Wait()
 
-	h := Health{Channel: name, Troubles: []Trouble{}}
+	h := Health{Channel: name, Troubles: []Trouble{}, Incidents: []Incident{}}
 	for i, answer := range answers {
 		if answer == nil {
 			h.Silent = append(h.Silent, all[i].Name)
@@ -65,7 +72,11 @@ func AskHealth(ctx context.Context, gateways *vitals.Client, all []*pb.Gateway, 
 		for _, t := range answer.Troubles {
 			h.Troubles = append(h.Troubles, Trouble{all[i].Name, t})
 		}
+		for _, incident := range answer.Incidents {
+			h.Incidents = append(h.Incidents, Incident{all[i].Name, incident})
+		}
 	}
+	slices.SortStableFunc(h.Incidents, func(a, b Incident) int { return b.Time.Compare(a.Time) })
 	slices.SortStableFunc(h.Troubles, func(a, b Trouble) int { return cmp.Compare(a.AgeMs, b.AgeMs) })
 	return h
 }

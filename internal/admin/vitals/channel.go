@@ -14,8 +14,9 @@ const channelPath = "/vitals/1/channels/"
 type Channel struct {
 	// Feed is nil if no segment was decided here in the last minute.
 	Feed *Feed `json:"feed,omitempty"`
-	// Troubles has the newest first.
-	Troubles []Trouble `json:"troubles,omitempty"`
+	// Both have the newest first.
+	Troubles  []Trouble  `json:"troubles,omitempty"`
+	Incidents []Incident `json:"incidents,omitempty"`
 }
 
 // A Feed describes a channel's segments of about the last minute.
