@@ -39,7 +39,8 @@ const isKnown = (table, o) => table === "ledger" || o.age_seconds !== null;
 /** @type {(name: string, at: Place, o: Overview) => Element} */
 function tab(name, at, o) {
   const badges = [html("span", { class: "dim" }, isKnown(name, o) ? whole(o.rows[name]) : unknown)];
-  if (o.troubled[name])
+  // Only gateways know which workers are connected.
+  if (o.troubled[name] && (o.reporting || name !== "workers"))
     badges.push(html("span", { class: "pill bad", title: "Need attention" }, whole(o.troubled[name])));
   const attributes = { href: address({ table: name }), "aria-current": String(name === at.table) };
   return html("a", attributes, tables[name].title, ...badges);

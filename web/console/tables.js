@@ -95,6 +95,7 @@ function standing(r, o) {
   if (r.standing === "banned") return link("convictions", r.key, `banned${r.bond_held ? ", bond held" : ""}: see why`);
   if (r.standing !== "active") return pill("dim", r.standing);
   if (!o.reporting) return pill("dim", "bonded");
+  if (r.gateways && r.idle_cause) return pill("gold", r.idle_cause);
   return r.gateways ? pill("good", "connected") : pill("gold", "not connected");
 }
 
@@ -174,7 +175,7 @@ export const tables = {
   },
   workers: {
     title: "Workers",
-    search: "key, operator or standing",
+    search: "key, operator, standing or engine",
     columns: [
       { title: "Worker", cell: (r) => shortKey(r.key) },
       operator,
@@ -187,6 +188,7 @@ export const tables = {
       number("Rate", "rate"),
       number("Bond", "bond"),
       number("Won", "won"),
+      { title: "Engine", cell: (r) => (r.engine ? html("code", {}, r.engine) : unknown) },
     ],
   },
   convictions: {

@@ -57,9 +57,9 @@ var tables = map[string]table{
 		},
 	},
 	"workers": list[status.Worker]{
-		troubled: func(r status.Worker) bool { return r.Standing == "active" && r.Gateways == 0 },
+		troubled: func(r status.Worker) bool { return r.Standing == "active" && r.Gateways == 0 || r.IdleCause != "" },
 		rows:     func(s *status.Summary) []status.Worker { return s.Workers },
-		names:    func(r status.Worker) []string { return []string{r.Key.String(), r.Operator, r.Standing} },
+		names:    func(r status.Worker) []string { return []string{r.Key.String(), r.Operator, r.Standing, r.Engine} },
 		columns: columns[status.Worker]{
 			"operator":       by(func(r status.Worker) string { return r.Operator }),
 			"standing":       by(func(r status.Worker) string { return r.Standing }),

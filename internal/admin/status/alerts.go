@@ -46,6 +46,7 @@ func (s *Summary) diagnose(ledger error) {
 		// Without the ledger no gateway serves, and what is known of channels and accounts is old.
 		s.diagnoseGateways()
 		s.diagnoseFleet()
+		s.diagnoseEngines()
 		s.diagnoseAccounts()
 	}
 	if !slices.ContainsFunc(s.Alerts, func(a Alert) bool { return a.State == Down }) && ledger == nil {
@@ -109,7 +110,7 @@ func (s *Summary) diagnoseGateways() {
 		s.alert(Down, "gateways", "No gateway is serving.", "Nobody can broadcast or watch.", "Start the gateways, or read their logs.")
 	case len(lost) > 0 && serving == 1:
 		s.alert(AtRisk, "gateways", "Only one gateway is left: "+are(lost, "is", "are")+" not serving.",
-			"If it fails too, every channel stops.", action)
+			"Once the ledger calls the others absent, which takes half a minute, it lists segments with no second copy. If it fails too, every channel stops.", action)
 	case len(lost) > 0:
 		s.alert(AtRisk, "gateways", "Of the gateways, "+are(lost, "is", "are")+" not serving.",
 			fmt.Sprintf("Encoders and viewers must use the other %d.", serving), action)

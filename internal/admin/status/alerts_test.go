@@ -172,3 +172,18 @@ func TestADryAccountStaysFirstOffAirUntilItIsFunded(t *testing.T) {
 	require.Equal(t, Healthy, s.State)
 	require.Equal(t, "a", s.Accounts[0].Name)
 }
+
+func TestStaffSeeWhichWorkersGetNoJobs(t *testing.T) {
+	a := healthy()
+	a.addWorkers(2)
+	a.state.Workers[2].Rate = 201
+	a.state.Engines = []*tombolav1.Engine{{Id: "gone", Retired: true}, {Id: "old"}, {Id: "new"}}
+	referee, r := proof.Key{9}, a.reports["g0"]
+	r.Linked, r.Engines = append(r.Linked, referee), map[proof.Key]string{{1}: "old", {2, 0}: "new", {2, 1}: "old", referee: "old"}
+	a.reports["g1"].Engines, a.reports["g2"].Engines = r.Engines, r.Engines
+	s := a.summary()
+	require.Equal(t, []Engine{{"old", false, 1, 2, []string{"o"}}, {"new", false, 0, 1, []string{"o"}}, {"gone", true, 0, 0, []string{}}}, s.Engines)
+	require.Equal(t, []string{"", noReferee, aboveEveryCap}, []string{s.Workers[0].IdleCause, s.Workers[1].IdleCause, s.Workers[2].IdleCause})
+	require.Len(t, s.Alerts, 1)
+	require.Equal(t, "No referee runs the engine new, which has one worker of o.", s.Alerts[0].What)
+}

@@ -134,7 +134,7 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 	}
 	quiet := c.Live && (feed == nil || feed.AgeMs > 2000+silentMs)
 	if len(alerts) == 0 && c.stranded && quiet {
-		add(fmt.Sprintf("The gateway that had its encoder has failed: %s stopped answering or restarted in the last minute.", list(s.failedGateways())),
+		add(fmt.Sprintf("The gateway that had its encoder has failed: %s down or just restarted.", are(s.failedGateways(), "is", "are")),
 			"Viewers are waiting.", "The encoder must connect again, to a gateway that serves.")
 	}
 	if len(alerts) == 0 && c.Trouble != nil && c.Trouble.AgeMs < currentMs && c.Trouble.Kind != "broke-off" {

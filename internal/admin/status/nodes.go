@@ -70,7 +70,7 @@ func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) Led
 // addReports adds what only gateways know: waits, and who is connected.
 func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	var recent []vitals.Traffic
-	links := map[proof.Key]int{}
+	links, running := map[proof.Key]int{}, map[proof.Key]string{}
 	for i := range s.Gateways {
 		g := &s.Gateways[i]
 		if g.Report = reports[g.Name]; g.Report == nil {
@@ -84,7 +84,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		recent = append(recent, r.Recent)
 		s.addFeeds(r)
 		for _, key := range r.Linked {
-			links[key]++
+			links[key], running[key] = links[key]+1, r.Engines[key]
 		}
 	}
 	s.LastMinute = vitals.Combine(recent...)
@@ -101,15 +101,17 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	for i := range s.Operators {
 		s.Operators[i].Connected = connected[s.Operators[i].Name]
 	}
+	s.addRunning(running)
 	s.findStranded()
 	s.assess()
 }
 
-// failedGateways names those that no longer know what they had in the last minute.
+// failedGateways names those that do not answer, or else those that started too lately to know what they had.
 func (s *Summary) failedGateways() []string {
-	return namesOf(s.Gateways, func(g Gateway) (string, bool) {
-		return g.Name, !g.Answered || g.Report.Total.Seconds < playlist.Silence.Seconds()
-	})
+	if dead := namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, !g.Answered }); len(dead) > 0 {
+		return dead
+	}
+	return namesOf(s.Gateways, func(g Gateway) (string, bool) { return g.Name, g.Report.Total.Seconds < playlist.Silence.Seconds() })
 }
 
 // findStranded marks the live channels whose last segments no gateway knows of, while one has failed.

@@ -24,6 +24,7 @@ type Summary struct {
 	Accounts    []Account      `json:"accounts"`
 	Operators   []Operator     `json:"operators"`
 	Workers     []Worker       `json:"workers"`
+	Engines     []Engine       `json:"engines"`
 	Convictions []Conviction   `json:"convictions"`
 
 	withdrawalsHeld bool
@@ -122,6 +123,9 @@ type Worker struct {
 	Rate      uint32 `json:"rate"`
 	Bond      uint64 `json:"bond"`
 	Won       uint64 `json:"won"`
+	// Engine is known only while it is connected. IdleCause says why it gets few jobs or none, if staff can tell.
+	Engine    string `json:"engine,omitempty"`
+	IdleCause string `json:"idle_cause,omitempty"`
 	// BondHeld says that it is banned, and that the conviction can still be overturned.
 	BondHeld bool `json:"bond_held"`
 }

@@ -38,6 +38,7 @@ func Summarize(state *tombolav1.InspectResponse, playlists []playlist.Summary) *
 	}
 	slices.SortStableFunc(s.Gateways, func(a, b Gateway) int { return trueFirst(a.Absent, b.Absent) })
 	s.addOperators(state)
+	s.addEngines(state.Engines)
 	s.addChannels(state, playlists)
 	s.addAccounts(state)
 	s.Convictions = Convictions(state)

@@ -56,6 +56,10 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tHELD\tWON\tBALANCE", s.Operators, func(o Operator) []any {
 		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}
 	})
+	idle := slices.DeleteFunc(slices.Clone(s.Workers), func(k Worker) bool { return k.IdleCause == "" })
+	table(w, rows, "IDLE WORKER\tOPERATOR\tRATE\tENGINE\tCAUSE", idle, func(k Worker) []any {
+		return []any{fmt.Sprintf("%.16s", k.Key), k.Operator, k.Rate, cmp.Or(k.Engine, "-"), k.IdleCause}
+	})
 	WriteConvictions(w, rows, s.Convictions)
 }
 

@@ -25,11 +25,13 @@ type Report struct {
 	// Problem says why it cannot serve, if it cannot.
 	Problem string `json:"problem"`
 	// Linked has the keys of the workers and referees that are connected, less those that have stopped answering.
-	Linked    []proof.Key `json:"linked"`
-	Workers   int         `json:"workers"`
-	Referees  int         `json:"referees"`
-	HeldBytes uint64      `json:"held_bytes"`
-	Total     Traffic     `json:"total"`
+	Linked []proof.Key `json:"linked"`
+	// Engines has the engine of each.
+	Engines   map[proof.Key]string `json:"engines,omitempty"`
+	Workers   int                  `json:"workers"`
+	Referees  int                  `json:"referees"`
+	HeldBytes uint64               `json:"held_bytes"`
+	Total     Traffic              `json:"total"`
 	// Recent covers about the last minute.
 	Recent Traffic `json:"recent"`
 	// Troubles has the channels that had a gap or a refusal here in the last 10 minutes.
