@@ -73,26 +73,3 @@ func (c channelUsage) Run(ctx context.Context, w io.Writer) error {
 		return c.printOrFail(w, usageResult(usage), err)
 	})
 }
-
-type operatorStatement struct {
-	Name name `arg:"" help:"The operator."`
-	Access
-}
-
-type statementResult manage.Statement
-
-func (r statementResult) Print(w io.Writer) {
-	lines(w, "Operator", r.Operator, "Funded", r.Funded, "Won", r.Won,
-		"Balance", r.Balance, "Bonded", r.Bonded, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Forfeited", r.Forfeited)
-	fmt.Fprintln(w, "\nWORKER\tRATE\tBOND\tWON")
-	for _, k := range r.Workers {
-		fmt.Fprintf(w, "%s\t%d\t%d\t%d\n", k.Key, k.Rate, k.Bond, k.Won)
-	}
-}
-
-func (c operatorStatement) Run(ctx context.Context, w io.Writer) error {
-	return c.asAdminOrOperator(ctx, c.Name, func(ctx context.Context, ledger caller) error {
-		statement, err := ledger.Statement(ctx, string(c.Name))
-		return c.printOrFail(w, statementResult(statement), err)
-	})
-}

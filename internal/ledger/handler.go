@@ -57,6 +57,8 @@ var callers = map[string][]proof.Role{
 	api.LedgerServicePollProcedure:               worker,
 	api.LedgerServiceRedeemProcedure:             ticketHolder,
 	api.LedgerServiceConvictProcedure:            {proof.RoleReferee, proof.RoleGateway},
+	api.LedgerServiceKeepEvidenceProcedure:       {proof.RoleReferee, proof.RoleGateway},
+	api.LedgerServiceGetEvidenceProcedure:        owner,
 	api.LedgerServiceOverturnProcedure:           admin,
 	api.LedgerServiceStartRunProcedure:           gateway,
 	api.LedgerServiceSyncProcedure:               {proof.RoleGateway, proof.RoleAdmin},
@@ -88,6 +90,8 @@ func (s *service) handler() http.Handler {
 		peer, limit := identity.PeerOf(*r.TLS), int64(maxRequestBytes)
 		if peer.Role == proof.RoleNone {
 			limit = maxStrangerRequestBytes
+		} else if r.URL.Path == api.LedgerServiceKeepEvidenceProcedure {
+			limit = maxEvidenceRequestBytes
 		}
 		r = r.WithContext(context.WithValue(r.Context(), peerKey{}, peer))
 		r.Body = http.MaxBytesReader(w, r.Body, limit)

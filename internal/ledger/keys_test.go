@@ -47,6 +47,8 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"stranger": n.party(proof.RoleNone), "ledger": n.party(proof.RoleLedger), "run": n.party(proof.RoleRun),
 	}
 	worker, incarnation := bytesOf(n.worker.Key()), bytesOf(n.incarnation.Key())
+	conviction, _ := n.convictOf(0, nil)
+	must(n.admin.Overturn(n.ctx, &pb.OverturnRequest{Id: conviction.Id}))
 	// The requests name real records but change nothing that a later case needs.
 	methods := map[string]struct {
 		allowed string
@@ -71,6 +73,8 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"Poll":               {"worker referee", &pb.PollRequest{}},
 		"Redeem":             {"worker gateway", &pb.RedeemRequest{Ticket: canon.Marshal(n.winner(10))}},
 		"Convict":            {"referee gateway", &pb.ConvictRequest{}},
+		"KeepEvidence":       {"referee gateway", &pb.Evidence{Conviction: conviction.Id}},
+		"GetEvidence":        {"operator admin", &pb.GetEvidenceRequest{Conviction: conviction.Id}},
 		"Overturn":           {"admin", &pb.OverturnRequest{}},
 		"StartRun":           {"gateway", &pb.StartRunRequest{}},
 		"Sync":               {"gateway admin", &pb.SyncRequest{}},

@@ -45,7 +45,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return fmt.Errorf("ledger.listen: %w", err)
 	}
 	defer listener.Close()
-	if err := os.MkdirAll(logDir(cfg.Dir), 0o700); err != nil {
+	evidenceDir := filepath.Join(cfg.Dir, "evidence")
+	if err := errors.Join(os.MkdirAll(logDir(cfg.Dir), 0o700), os.MkdirAll(evidenceDir, 0o700)); err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
 	changes, err := changelog.Open(cmp.Or(cfg.ChangeLog, filepath.Join(cfg.Dir, "changes.jsonl")))
@@ -64,6 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	playlists.Attach(node)
 	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists}
+	s.evidence.dir = evidenceDir
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
@@ -78,6 +80,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	tasks.Go(func() error { return playlists.Run(ctx) })
 	go s.watchDisk(ctx, cfg.Dir)
+	go s.watchEvidence(ctx)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
 			node.Protocol(), playlists.Protocol(), playlists.InspectProtocol())

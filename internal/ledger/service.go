@@ -26,6 +26,7 @@ type service struct {
 	node      *raft.Node
 	machine   *money.Machine
 	playlists *playlink.Server
+	evidence  evidenceFolder
 	port      *transport.Server
 	voids     voidWait
 	disk      atomic.Pointer[vfs.DiskUsage]

@@ -1602,11 +1602,9 @@ type PollResponse struct {
 	// The gateways to dial: a worker's share, or all of them for a referee.
 	Gateways []*Gateway `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// All that are live, by id.
-	Engines []*Engine `protobuf:"bytes,6,rep,name=engines,proto3" json:"engines,omitempty"`
-	// For a referee, the ids of the convictions whose bonds are held.
-	HeldConvictions [][]byte `protobuf:"bytes,7,rep,name=held_convictions,json=heldConvictions,proto3" json:"held_convictions,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	Engines       []*Engine `protobuf:"bytes,6,rep,name=engines,proto3" json:"engines,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *PollResponse) Reset() {
@@ -1677,13 +1675,6 @@ func (x *PollResponse) GetGateways() []*Gateway {
 func (x *PollResponse) GetEngines() []*Engine {
 	if x != nil {
 		return x.Engines
-	}
-	return nil
-}
-
-func (x *PollResponse) GetHeldConvictions() [][]byte {
-	if x != nil {
-		return x.HeldConvictions
 	}
 	return nil
 }
@@ -1841,6 +1832,164 @@ func (x *OverturnRequest) GetId() []byte {
 	return nil
 }
 
+type Evidence struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// The conviction's id.
+	Conviction []byte `protobuf:"bytes,1,opt,name=conviction,proto3" json:"conviction,omitempty"`
+	// The Source statement, which comes with the source.
+	SourceStatement []byte `protobuf:"bytes,2,opt,name=source_statement,json=sourceStatement,proto3" json:"source_statement,omitempty"`
+	Source          []byte `protobuf:"bytes,3,opt,name=source,proto3" json:"source,omitempty"`
+	WorkerOutput    []byte `protobuf:"bytes,4,opt,name=worker_output,json=workerOutput,proto3" json:"worker_output,omitempty"`
+	RefereeOutput   []byte `protobuf:"bytes,5,opt,name=referee_output,json=refereeOutput,proto3" json:"referee_output,omitempty"`
+	unknownFields   protoimpl.UnknownFields
+	sizeCache       protoimpl.SizeCache
+}
+
+func (x *Evidence) Reset() {
+	*x = Evidence{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Evidence) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Evidence) ProtoMessage() {}
+
+func (x *Evidence) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Evidence.ProtoReflect.Descriptor instead.
+func (*Evidence) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+}
+
+func (x *Evidence) GetConviction() []byte {
+	if x != nil {
+		return x.Conviction
+	}
+	return nil
+}
+
+func (x *Evidence) GetSourceStatement() []byte {
+	if x != nil {
+		return x.SourceStatement
+	}
+	return nil
+}
+
+func (x *Evidence) GetSource() []byte {
+	if x != nil {
+		return x.Source
+	}
+	return nil
+}
+
+func (x *Evidence) GetWorkerOutput() []byte {
+	if x != nil {
+		return x.WorkerOutput
+	}
+	return nil
+}
+
+func (x *Evidence) GetRefereeOutput() []byte {
+	if x != nil {
+		return x.RefereeOutput
+	}
+	return nil
+}
+
+type KeepEvidenceResponse struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *KeepEvidenceResponse) Reset() {
+	*x = KeepEvidenceResponse{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *KeepEvidenceResponse) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*KeepEvidenceResponse) ProtoMessage() {}
+
+func (x *KeepEvidenceResponse) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use KeepEvidenceResponse.ProtoReflect.Descriptor instead.
+func (*KeepEvidenceResponse) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+}
+
+type GetEvidenceRequest struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Conviction    []byte                 `protobuf:"bytes,1,opt,name=conviction,proto3" json:"conviction,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *GetEvidenceRequest) Reset() {
+	*x = GetEvidenceRequest{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *GetEvidenceRequest) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*GetEvidenceRequest) ProtoMessage() {}
+
+func (x *GetEvidenceRequest) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use GetEvidenceRequest.ProtoReflect.Descriptor instead.
+func (*GetEvidenceRequest) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+}
+
+func (x *GetEvidenceRequest) GetConviction() []byte {
+	if x != nil {
+		return x.Conviction
+	}
+	return nil
+}
+
 type StartRunRequest struct {
 	state       protoimpl.MessageState `protogen:"open.v1"`
 	Run         []byte                 `protobuf:"bytes,1,opt,name=run,proto3" json:"run,omitempty"`
@@ -1858,7 +2007,7 @@ type StartRunRequest struct {
 
 func (x *StartRunRequest) Reset() {
 	*x = StartRunRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1870,7 +2019,7 @@ func (x *StartRunRequest) String() string {
 func (*StartRunRequest) ProtoMessage() {}
 
 func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[27]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1883,7 +2032,7 @@ func (x *StartRunRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunRequest.ProtoReflect.Descriptor instead.
 func (*StartRunRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{27}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
 }
 
 func (x *StartRunRequest) GetRun() []byte {
@@ -1952,7 +2101,7 @@ type StartRunResponse struct {
 
 func (x *StartRunResponse) Reset() {
 	*x = StartRunResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1964,7 +2113,7 @@ func (x *StartRunResponse) String() string {
 func (*StartRunResponse) ProtoMessage() {}
 
 func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[28]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1977,7 +2126,7 @@ func (x *StartRunResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use StartRunResponse.ProtoReflect.Descriptor instead.
 func (*StartRunResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{28}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
 }
 
 func (x *StartRunResponse) GetCertificate() []byte {
@@ -1999,7 +2148,7 @@ type SyncRequest struct {
 
 func (x *SyncRequest) Reset() {
 	*x = SyncRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2011,7 +2160,7 @@ func (x *SyncRequest) String() string {
 func (*SyncRequest) ProtoMessage() {}
 
 func (x *SyncRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[29]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2024,7 +2173,7 @@ func (x *SyncRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncRequest.ProtoReflect.Descriptor instead.
 func (*SyncRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{29}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
 }
 
 func (x *SyncRequest) GetVersion() uint64 {
@@ -2065,7 +2214,7 @@ type SyncResponse struct {
 
 func (x *SyncResponse) Reset() {
 	*x = SyncResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2077,7 +2226,7 @@ func (x *SyncResponse) String() string {
 func (*SyncResponse) ProtoMessage() {}
 
 func (x *SyncResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[30]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2090,7 +2239,7 @@ func (x *SyncResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use SyncResponse.ProtoReflect.Descriptor instead.
 func (*SyncResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{30}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
 }
 
 func (x *SyncResponse) GetVersion() uint64 {
@@ -2181,7 +2330,7 @@ type BuyBooksRequest struct {
 
 func (x *BuyBooksRequest) Reset() {
 	*x = BuyBooksRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2193,7 +2342,7 @@ func (x *BuyBooksRequest) String() string {
 func (*BuyBooksRequest) ProtoMessage() {}
 
 func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[31]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2206,7 +2355,7 @@ func (x *BuyBooksRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
 }
 
 func (x *BuyBooksRequest) GetRun() []byte {
@@ -2233,7 +2382,7 @@ type BuyBooksResponse struct {
 
 func (x *BuyBooksResponse) Reset() {
 	*x = BuyBooksResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2245,7 +2394,7 @@ func (x *BuyBooksResponse) String() string {
 func (*BuyBooksResponse) ProtoMessage() {}
 
 func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[32]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2258,7 +2407,7 @@ func (x *BuyBooksResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
 }
 
 func (x *BuyBooksResponse) GetSales() []*BuyBooksResponse_Sale {
@@ -2281,7 +2430,7 @@ type Stub struct {
 
 func (x *Stub) Reset() {
 	*x = Stub{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2293,7 +2442,7 @@ func (x *Stub) String() string {
 func (*Stub) ProtoMessage() {}
 
 func (x *Stub) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[33]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2306,7 +2455,7 @@ func (x *Stub) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Stub.ProtoReflect.Descriptor instead.
 func (*Stub) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{33}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
 }
 
 func (x *Stub) GetBook() []byte {
@@ -2348,7 +2497,7 @@ type LodgeRequest struct {
 
 func (x *LodgeRequest) Reset() {
 	*x = LodgeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2360,7 +2509,7 @@ func (x *LodgeRequest) String() string {
 func (*LodgeRequest) ProtoMessage() {}
 
 func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[34]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2373,7 +2522,7 @@ func (x *LodgeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeRequest.ProtoReflect.Descriptor instead.
 func (*LodgeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
 }
 
 func (x *LodgeRequest) GetRun() []byte {
@@ -2398,7 +2547,7 @@ type LodgeResponse struct {
 
 func (x *LodgeResponse) Reset() {
 	*x = LodgeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2410,7 +2559,7 @@ func (x *LodgeResponse) String() string {
 func (*LodgeResponse) ProtoMessage() {}
 
 func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[35]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2423,7 +2572,7 @@ func (x *LodgeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use LodgeResponse.ProtoReflect.Descriptor instead.
 func (*LodgeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
 }
 
 type ReportRequest struct {
@@ -2444,7 +2593,7 @@ type ReportRequest struct {
 
 func (x *ReportRequest) Reset() {
 	*x = ReportRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2456,7 +2605,7 @@ func (x *ReportRequest) String() string {
 func (*ReportRequest) ProtoMessage() {}
 
 func (x *ReportRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[36]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2469,7 +2618,7 @@ func (x *ReportRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest.ProtoReflect.Descriptor instead.
 func (*ReportRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
 }
 
 func (x *ReportRequest) GetRun() []byte {
@@ -2526,7 +2675,7 @@ type ReportResponse struct {
 
 func (x *ReportResponse) Reset() {
 	*x = ReportResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2538,7 +2687,7 @@ func (x *ReportResponse) String() string {
 func (*ReportResponse) ProtoMessage() {}
 
 func (x *ReportResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[37]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2551,7 +2700,7 @@ func (x *ReportResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportResponse.ProtoReflect.Descriptor instead.
 func (*ReportResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{37}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
 }
 
 func (x *ReportResponse) GetTooLate() [][]byte {
@@ -2578,7 +2727,7 @@ type InspectRequest struct {
 
 func (x *InspectRequest) Reset() {
 	*x = InspectRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2590,7 +2739,7 @@ func (x *InspectRequest) String() string {
 func (*InspectRequest) ProtoMessage() {}
 
 func (x *InspectRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[38]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2603,7 +2752,7 @@ func (x *InspectRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectRequest.ProtoReflect.Descriptor instead.
 func (*InspectRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{38}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
 }
 
 func (x *InspectRequest) GetBooks() bool {
@@ -2651,7 +2800,7 @@ type InspectResponse struct {
 
 func (x *InspectResponse) Reset() {
 	*x = InspectResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2663,7 +2812,7 @@ func (x *InspectResponse) String() string {
 func (*InspectResponse) ProtoMessage() {}
 
 func (x *InspectResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[39]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2676,7 +2825,7 @@ func (x *InspectResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use InspectResponse.ProtoReflect.Descriptor instead.
 func (*InspectResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
 }
 
 func (x *InspectResponse) GetRules() *Rules {
@@ -2810,7 +2959,7 @@ type ApproveEngineRequest struct {
 
 func (x *ApproveEngineRequest) Reset() {
 	*x = ApproveEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2822,7 +2971,7 @@ func (x *ApproveEngineRequest) String() string {
 func (*ApproveEngineRequest) ProtoMessage() {}
 
 func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[40]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2835,7 +2984,7 @@ func (x *ApproveEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ApproveEngineRequest.ProtoReflect.Descriptor instead.
 func (*ApproveEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{40}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
 }
 
 func (x *ApproveEngineRequest) GetRequestId() string {
@@ -2869,7 +3018,7 @@ type RetireEngineRequest struct {
 
 func (x *RetireEngineRequest) Reset() {
 	*x = RetireEngineRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2881,7 +3030,7 @@ func (x *RetireEngineRequest) String() string {
 func (*RetireEngineRequest) ProtoMessage() {}
 
 func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[41]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2894,7 +3043,7 @@ func (x *RetireEngineRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RetireEngineRequest.ProtoReflect.Descriptor instead.
 func (*RetireEngineRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{41}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
 }
 
 func (x *RetireEngineRequest) GetRequestId() string {
@@ -2924,7 +3073,7 @@ type Member struct {
 
 func (x *Member) Reset() {
 	*x = Member{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2936,7 +3085,7 @@ func (x *Member) String() string {
 func (*Member) ProtoMessage() {}
 
 func (x *Member) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[42]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -2949,7 +3098,7 @@ func (x *Member) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Member.ProtoReflect.Descriptor instead.
 func (*Member) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{42}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
 }
 
 func (x *Member) GetName() string {
@@ -2975,7 +3124,7 @@ type Members struct {
 
 func (x *Members) Reset() {
 	*x = Members{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -2987,7 +3136,7 @@ func (x *Members) String() string {
 func (*Members) ProtoMessage() {}
 
 func (x *Members) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[43]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3000,7 +3149,7 @@ func (x *Members) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Members.ProtoReflect.Descriptor instead.
 func (*Members) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{43}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
 }
 
 func (x *Members) GetMembers() []*Member {
@@ -3018,7 +3167,7 @@ type ListMembersRequest struct {
 
 func (x *ListMembersRequest) Reset() {
 	*x = ListMembersRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3030,7 +3179,7 @@ func (x *ListMembersRequest) String() string {
 func (*ListMembersRequest) ProtoMessage() {}
 
 func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[44]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3043,7 +3192,7 @@ func (x *ListMembersRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ListMembersRequest.ProtoReflect.Descriptor instead.
 func (*ListMembersRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{44}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
 }
 
 type RemoveMemberRequest struct {
@@ -3055,7 +3204,7 @@ type RemoveMemberRequest struct {
 
 func (x *RemoveMemberRequest) Reset() {
 	*x = RemoveMemberRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3067,7 +3216,7 @@ func (x *RemoveMemberRequest) String() string {
 func (*RemoveMemberRequest) ProtoMessage() {}
 
 func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[45]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3080,7 +3229,7 @@ func (x *RemoveMemberRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RemoveMemberRequest.ProtoReflect.Descriptor instead.
 func (*RemoveMemberRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{45}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
 }
 
 func (x *RemoveMemberRequest) GetName() string {
@@ -3098,7 +3247,7 @@ type BackupRequest struct {
 
 func (x *BackupRequest) Reset() {
 	*x = BackupRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3110,7 +3259,7 @@ func (x *BackupRequest) String() string {
 func (*BackupRequest) ProtoMessage() {}
 
 func (x *BackupRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[46]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3123,7 +3272,7 @@ func (x *BackupRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupRequest.ProtoReflect.Descriptor instead.
 func (*BackupRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{46}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
 }
 
 type BackupResponse struct {
@@ -3135,7 +3284,7 @@ type BackupResponse struct {
 
 func (x *BackupResponse) Reset() {
 	*x = BackupResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3147,7 +3296,7 @@ func (x *BackupResponse) String() string {
 func (*BackupResponse) ProtoMessage() {}
 
 func (x *BackupResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[47]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3160,7 +3309,7 @@ func (x *BackupResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BackupResponse.ProtoReflect.Descriptor instead.
 func (*BackupResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{47}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
 }
 
 func (x *BackupResponse) GetBackup() []byte {
@@ -3198,7 +3347,7 @@ type Change struct {
 
 func (x *Change) Reset() {
 	*x = Change{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3210,7 +3359,7 @@ func (x *Change) String() string {
 func (*Change) ProtoMessage() {}
 
 func (x *Change) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[48]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3223,7 +3372,7 @@ func (x *Change) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change.ProtoReflect.Descriptor instead.
 func (*Change) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
 }
 
 func (x *Change) GetRestoredUnixMs() int64 {
@@ -3433,7 +3582,7 @@ type RedoRequest struct {
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3445,7 +3594,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[49]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3458,7 +3607,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{49}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -3480,7 +3629,7 @@ type RedoResponse struct {
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3492,7 +3641,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[50]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3505,7 +3654,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{50}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RedoResponse) GetHad() uint64 {
@@ -3530,7 +3679,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3542,7 +3691,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[51]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3555,7 +3704,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 type ReleaseWithdrawalsResponse struct {
@@ -3566,7 +3715,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3578,7 +3727,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3591,7 +3740,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 type GetNodeRequest struct {
@@ -3602,7 +3751,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3614,7 +3763,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3627,7 +3776,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type GetNodeResponse struct {
@@ -3647,7 +3796,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3659,7 +3808,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3672,7 +3821,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -3730,7 +3879,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3742,7 +3891,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3797,7 +3946,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3809,7 +3958,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3822,7 +3971,7 @@ func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksRequest_Order.ProtoReflect.Descriptor instead.
 func (*BuyBooksRequest_Order) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{31, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{34, 0}
 }
 
 func (x *BuyBooksRequest_Order) GetId() []byte {
@@ -3881,7 +4030,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3893,7 +4042,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3906,7 +4055,7 @@ func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use BuyBooksResponse_Sale.ProtoReflect.Descriptor instead.
 func (*BuyBooksResponse_Sale) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{32, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{35, 0}
 }
 
 func (x *BuyBooksResponse_Sale) GetBook() []byte {
@@ -3941,7 +4090,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3953,7 +4102,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3966,7 +4115,7 @@ func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Voids.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Voids) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39, 0}
 }
 
 func (x *ReportRequest_Voids) GetBook() []byte {
@@ -3994,7 +4143,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4006,7 +4155,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4019,7 +4168,7 @@ func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_Passed.ProtoReflect.Descriptor instead.
 func (*ReportRequest_Passed) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 1}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39, 1}
 }
 
 func (x *ReportRequest_Passed) GetWorker() []byte {
@@ -4047,7 +4196,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4059,7 +4208,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4072,7 +4221,7 @@ func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReportRequest_WorkerTally.ProtoReflect.Descriptor instead.
 func (*ReportRequest_WorkerTally) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{36, 2}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{39, 2}
 }
 
 func (x *ReportRequest_WorkerTally) GetWorker() []byte {
@@ -4101,7 +4250,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4113,7 +4262,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4126,7 +4275,7 @@ func (x *Change_Payout) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Payout.ProtoReflect.Descriptor instead.
 func (*Change_Payout) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{48, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 0}
 }
 
 func (x *Change_Payout) GetAccount() string {
@@ -4165,7 +4314,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4177,7 +4326,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4190,7 +4339,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -4366,15 +4515,14 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\",\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
-	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\"\xab\x02\n" +
+	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\"\x80\x02\n" +
 	"\fPollResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
 	"\x05draws\x18\x03 \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12*\n" +
 	"\x06worker\x18\x04 \x01(\v2\x12.tombola.v1.WorkerR\x06worker\x12/\n" +
 	"\bgateways\x18\x05 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
-	"\aengines\x18\x06 \x03(\v2\x12.tombola.v1.EngineR\aengines\x12)\n" +
-	"\x10held_convictions\x18\a \x03(\fR\x0fheldConvictions\"'\n" +
+	"\aengines\x18\x06 \x03(\v2\x12.tombola.v1.EngineR\aengines\"'\n" +
 	"\rRedeemRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"u\n" +
 	"\x0eConvictRequest\x12\x18\n" +
@@ -4382,7 +4530,20 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\averdict\x18\x02 \x01(\fR\averdict\x12/\n" +
 	"\x13referee_certificate\x18\x03 \x01(\fR\x12refereeCertificate\"!\n" +
 	"\x0fOverturnRequest\x12\x0e\n" +
-	"\x02id\x18\x01 \x01(\fR\x02id\"\xe9\x01\n" +
+	"\x02id\x18\x01 \x01(\fR\x02id\"\xb9\x01\n" +
+	"\bEvidence\x12\x1e\n" +
+	"\n" +
+	"conviction\x18\x01 \x01(\fR\n" +
+	"conviction\x12)\n" +
+	"\x10source_statement\x18\x02 \x01(\fR\x0fsourceStatement\x12\x16\n" +
+	"\x06source\x18\x03 \x01(\fR\x06source\x12#\n" +
+	"\rworker_output\x18\x04 \x01(\fR\fworkerOutput\x12%\n" +
+	"\x0ereferee_output\x18\x05 \x01(\fR\rrefereeOutput\"\x16\n" +
+	"\x14KeepEvidenceResponse\"4\n" +
+	"\x12GetEvidenceRequest\x12\x1e\n" +
+	"\n" +
+	"conviction\x18\x01 \x01(\fR\n" +
+	"conviction\"\xe9\x01\n" +
 	"\x0fStartRunRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12!\n" +
 	"\flink_address\x18\x02 \x01(\tR\vlinkAddress\x12\x10\n" +
@@ -4540,7 +4701,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +
 	"\aserving\x18\x03 \x01(\bR\aserving\x12*\n" +
 	"\x06leader\x18\x04 \x01(\v2\x12.tombola.v1.MemberR\x06leader\x12\x12\n" +
-	"\x04term\x18\x05 \x01(\x04R\x04term2\xc0\x13\n" +
+	"\x04term\x18\x05 \x01(\x04R\x04term2\xcd\x14\n" +
 	"\rLedgerService\x12F\n" +
 	"\rCreateAccount\x12 .tombola.v1.CreateAccountRequest\x1a\x13.tombola.v1.Account\x12B\n" +
 	"\vFundAccount\x12\x1e.tombola.v1.FundAccountRequest\x1a\x13.tombola.v1.Account\x12@\n" +
@@ -4564,7 +4725,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04Poll\x12\x17.tombola.v1.PollRequest\x1a\x18.tombola.v1.PollResponse\x128\n" +
 	"\x06Redeem\x12\x19.tombola.v1.RedeemRequest\x1a\x13.tombola.v1.Payment\x12=\n" +
 	"\aConvict\x12\x1a.tombola.v1.ConvictRequest\x1a\x16.tombola.v1.Conviction\x12?\n" +
-	"\bOverturn\x12\x1b.tombola.v1.OverturnRequest\x1a\x16.tombola.v1.Conviction\x12E\n" +
+	"\bOverturn\x12\x1b.tombola.v1.OverturnRequest\x1a\x16.tombola.v1.Conviction\x12F\n" +
+	"\fKeepEvidence\x12\x14.tombola.v1.Evidence\x1a .tombola.v1.KeepEvidenceResponse\x12C\n" +
+	"\vGetEvidence\x12\x1e.tombola.v1.GetEvidenceRequest\x1a\x14.tombola.v1.Evidence\x12E\n" +
 	"\bStartRun\x12\x1b.tombola.v1.StartRunRequest\x1a\x1c.tombola.v1.StartRunResponse\x129\n" +
 	"\x04Sync\x12\x17.tombola.v1.SyncRequest\x1a\x18.tombola.v1.SyncResponse\x12E\n" +
 	"\bBuyBooks\x12\x1b.tombola.v1.BuyBooksRequest\x1a\x1c.tombola.v1.BuyBooksResponse\x12<\n" +
@@ -4594,7 +4757,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 63)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -4623,127 +4786,130 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*RedeemRequest)(nil),              // 24: tombola.v1.RedeemRequest
 	(*ConvictRequest)(nil),             // 25: tombola.v1.ConvictRequest
 	(*OverturnRequest)(nil),            // 26: tombola.v1.OverturnRequest
-	(*StartRunRequest)(nil),            // 27: tombola.v1.StartRunRequest
-	(*StartRunResponse)(nil),           // 28: tombola.v1.StartRunResponse
-	(*SyncRequest)(nil),                // 29: tombola.v1.SyncRequest
-	(*SyncResponse)(nil),               // 30: tombola.v1.SyncResponse
-	(*BuyBooksRequest)(nil),            // 31: tombola.v1.BuyBooksRequest
-	(*BuyBooksResponse)(nil),           // 32: tombola.v1.BuyBooksResponse
-	(*Stub)(nil),                       // 33: tombola.v1.Stub
-	(*LodgeRequest)(nil),               // 34: tombola.v1.LodgeRequest
-	(*LodgeResponse)(nil),              // 35: tombola.v1.LodgeResponse
-	(*ReportRequest)(nil),              // 36: tombola.v1.ReportRequest
-	(*ReportResponse)(nil),             // 37: tombola.v1.ReportResponse
-	(*InspectRequest)(nil),             // 38: tombola.v1.InspectRequest
-	(*InspectResponse)(nil),            // 39: tombola.v1.InspectResponse
-	(*ApproveEngineRequest)(nil),       // 40: tombola.v1.ApproveEngineRequest
-	(*RetireEngineRequest)(nil),        // 41: tombola.v1.RetireEngineRequest
-	(*Member)(nil),                     // 42: tombola.v1.Member
-	(*Members)(nil),                    // 43: tombola.v1.Members
-	(*ListMembersRequest)(nil),         // 44: tombola.v1.ListMembersRequest
-	(*RemoveMemberRequest)(nil),        // 45: tombola.v1.RemoveMemberRequest
-	(*BackupRequest)(nil),              // 46: tombola.v1.BackupRequest
-	(*BackupResponse)(nil),             // 47: tombola.v1.BackupResponse
-	(*Change)(nil),                     // 48: tombola.v1.Change
-	(*RedoRequest)(nil),                // 49: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),               // 50: tombola.v1.RedoResponse
-	(*ReleaseWithdrawalsRequest)(nil),  // 51: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil), // 52: tombola.v1.ReleaseWithdrawalsResponse
-	(*GetNodeRequest)(nil),             // 53: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 54: tombola.v1.GetNodeResponse
-	(*Activity_Usage)(nil),             // 55: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 56: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 57: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 58: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 59: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 60: tombola.v1.ReportRequest.WorkerTally
-	(*Change_Payout)(nil),              // 61: tombola.v1.Change.Payout
-	(*GetNodeResponse_Group)(nil),      // 62: tombola.v1.GetNodeResponse.Group
-	(*Account)(nil),                    // 63: tombola.v1.Account
-	(*Profile)(nil),                    // 64: tombola.v1.Profile
-	(*ChannelSettings)(nil),            // 65: tombola.v1.ChannelSettings
-	(*Channel)(nil),                    // 66: tombola.v1.Channel
-	(*Gateway)(nil),                    // 67: tombola.v1.Gateway
-	(*Operator)(nil),                   // 68: tombola.v1.Operator
-	(*Worker)(nil),                     // 69: tombola.v1.Worker
-	(*Engine)(nil),                     // 70: tombola.v1.Engine
-	(*Rules)(nil),                      // 71: tombola.v1.Rules
-	(*Conviction)(nil),                 // 72: tombola.v1.Conviction
-	(*Day)(nil),                        // 73: tombola.v1.Day
-	(*Draw)(nil),                       // 74: tombola.v1.Draw
-	(*Holder)(nil),                     // 75: tombola.v1.Holder
-	(*Book)(nil),                       // 76: tombola.v1.Book
-	(*Slice)(nil),                      // 77: tombola.v1.Slice
-	(*Tally)(nil),                      // 78: tombola.v1.Tally
-	(*Payment)(nil),                    // 79: tombola.v1.Payment
+	(*Evidence)(nil),                   // 27: tombola.v1.Evidence
+	(*KeepEvidenceResponse)(nil),       // 28: tombola.v1.KeepEvidenceResponse
+	(*GetEvidenceRequest)(nil),         // 29: tombola.v1.GetEvidenceRequest
+	(*StartRunRequest)(nil),            // 30: tombola.v1.StartRunRequest
+	(*StartRunResponse)(nil),           // 31: tombola.v1.StartRunResponse
+	(*SyncRequest)(nil),                // 32: tombola.v1.SyncRequest
+	(*SyncResponse)(nil),               // 33: tombola.v1.SyncResponse
+	(*BuyBooksRequest)(nil),            // 34: tombola.v1.BuyBooksRequest
+	(*BuyBooksResponse)(nil),           // 35: tombola.v1.BuyBooksResponse
+	(*Stub)(nil),                       // 36: tombola.v1.Stub
+	(*LodgeRequest)(nil),               // 37: tombola.v1.LodgeRequest
+	(*LodgeResponse)(nil),              // 38: tombola.v1.LodgeResponse
+	(*ReportRequest)(nil),              // 39: tombola.v1.ReportRequest
+	(*ReportResponse)(nil),             // 40: tombola.v1.ReportResponse
+	(*InspectRequest)(nil),             // 41: tombola.v1.InspectRequest
+	(*InspectResponse)(nil),            // 42: tombola.v1.InspectResponse
+	(*ApproveEngineRequest)(nil),       // 43: tombola.v1.ApproveEngineRequest
+	(*RetireEngineRequest)(nil),        // 44: tombola.v1.RetireEngineRequest
+	(*Member)(nil),                     // 45: tombola.v1.Member
+	(*Members)(nil),                    // 46: tombola.v1.Members
+	(*ListMembersRequest)(nil),         // 47: tombola.v1.ListMembersRequest
+	(*RemoveMemberRequest)(nil),        // 48: tombola.v1.RemoveMemberRequest
+	(*BackupRequest)(nil),              // 49: tombola.v1.BackupRequest
+	(*BackupResponse)(nil),             // 50: tombola.v1.BackupResponse
+	(*Change)(nil),                     // 51: tombola.v1.Change
+	(*RedoRequest)(nil),                // 52: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),               // 53: tombola.v1.RedoResponse
+	(*ReleaseWithdrawalsRequest)(nil),  // 54: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil), // 55: tombola.v1.ReleaseWithdrawalsResponse
+	(*GetNodeRequest)(nil),             // 56: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 57: tombola.v1.GetNodeResponse
+	(*Activity_Usage)(nil),             // 58: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 59: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 60: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 61: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 62: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 63: tombola.v1.ReportRequest.WorkerTally
+	(*Change_Payout)(nil),              // 64: tombola.v1.Change.Payout
+	(*GetNodeResponse_Group)(nil),      // 65: tombola.v1.GetNodeResponse.Group
+	(*Account)(nil),                    // 66: tombola.v1.Account
+	(*Profile)(nil),                    // 67: tombola.v1.Profile
+	(*ChannelSettings)(nil),            // 68: tombola.v1.ChannelSettings
+	(*Channel)(nil),                    // 69: tombola.v1.Channel
+	(*Gateway)(nil),                    // 70: tombola.v1.Gateway
+	(*Operator)(nil),                   // 71: tombola.v1.Operator
+	(*Worker)(nil),                     // 72: tombola.v1.Worker
+	(*Engine)(nil),                     // 73: tombola.v1.Engine
+	(*Rules)(nil),                      // 74: tombola.v1.Rules
+	(*Conviction)(nil),                 // 75: tombola.v1.Conviction
+	(*Day)(nil),                        // 76: tombola.v1.Day
+	(*Draw)(nil),                       // 77: tombola.v1.Draw
+	(*Holder)(nil),                     // 78: tombola.v1.Holder
+	(*Book)(nil),                       // 79: tombola.v1.Book
+	(*Slice)(nil),                      // 80: tombola.v1.Slice
+	(*Tally)(nil),                      // 81: tombola.v1.Tally
+	(*Payment)(nil),                    // 82: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	63,  // 0: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	64,  // 1: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	65,  // 2: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	64,  // 3: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	65,  // 4: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	66,  // 5: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	67,  // 6: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	66,  // 0: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	67,  // 1: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	68,  // 2: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	67,  // 3: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	68,  // 4: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	69,  // 5: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	70,  // 6: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 7: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	55,  // 8: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	55,  // 9: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	68,  // 10: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	69,  // 11: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	70,  // 12: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	71,  // 13: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	72,  // 14: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	73,  // 15: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	58,  // 8: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	58,  // 9: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	71,  // 10: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	72,  // 11: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	73,  // 12: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	74,  // 13: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	75,  // 14: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	76,  // 15: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 16: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 17: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	71,  // 18: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	74,  // 19: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	69,  // 20: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	67,  // 21: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	70,  // 22: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	71,  // 23: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	74,  // 24: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	63,  // 25: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	66,  // 26: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	69,  // 27: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	67,  // 28: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	70,  // 29: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	75,  // 30: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	56,  // 31: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	57,  // 32: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	33,  // 33: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	58,  // 34: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	59,  // 35: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	60,  // 36: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	71,  // 37: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	63,  // 38: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	68,  // 39: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	69,  // 40: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	67,  // 41: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	72,  // 42: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	66,  // 43: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	76,  // 44: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	74,  // 45: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	70,  // 46: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	75,  // 47: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	42,  // 48: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	74,  // 18: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	77,  // 19: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	72,  // 20: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	70,  // 21: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	73,  // 22: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	74,  // 23: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	77,  // 24: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	66,  // 25: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	69,  // 26: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	72,  // 27: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	70,  // 28: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	73,  // 29: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	78,  // 30: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	59,  // 31: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	60,  // 32: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	36,  // 33: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	61,  // 34: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	62,  // 35: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	63,  // 36: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	74,  // 37: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	66,  // 38: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	71,  // 39: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	72,  // 40: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	70,  // 41: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	75,  // 42: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	69,  // 43: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	79,  // 44: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	77,  // 45: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	73,  // 46: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	78,  // 47: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	45,  // 48: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 49: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 50: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
 	1,   // 51: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
 	14,  // 52: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 53: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 54: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	61,  // 55: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	75,  // 56: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	64,  // 55: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	78,  // 56: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
 	5,   // 57: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 58: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
 	26,  // 59: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	48,  // 60: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	62,  // 61: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	75,  // 62: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	77,  // 63: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	78,  // 64: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	42,  // 65: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	51,  // 60: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	65,  // 61: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	78,  // 62: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	80,  // 63: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	81,  // 64: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	45,  // 65: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
 	0,   // 66: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
 	1,   // 67: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
 	2,   // 68: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
@@ -4764,60 +4930,64 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	24,  // 83: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
 	25,  // 84: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
 	26,  // 85: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 86: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	29,  // 87: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	31,  // 88: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	34,  // 89: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	36,  // 90: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	38,  // 91: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	40,  // 92: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	41,  // 93: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	75,  // 94: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	53,  // 95: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	44,  // 96: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	42,  // 97: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	45,  // 98: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	46,  // 99: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	49,  // 100: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	51,  // 101: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	63,  // 102: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	63,  // 103: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	63,  // 104: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	63,  // 105: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	63,  // 106: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	63,  // 107: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 108: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	66,  // 109: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	66,  // 110: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 111: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	68,  // 112: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	68,  // 113: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 114: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	68,  // 115: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	69,  // 116: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	69,  // 117: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 118: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	79,  // 119: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	72,  // 120: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	72,  // 121: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 122: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	30,  // 123: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	32,  // 124: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	35,  // 125: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	37,  // 126: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	39,  // 127: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	70,  // 128: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	70,  // 129: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	75,  // 130: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	54,  // 131: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	43,  // 132: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	43,  // 133: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	43,  // 134: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	47,  // 135: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	50,  // 136: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	52,  // 137: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	102, // [102:138] is the sub-list for method output_type
-	66,  // [66:102] is the sub-list for method input_type
+	27,  // 86: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 87: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 88: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 89: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 90: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 91: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 92: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 93: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 94: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 95: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	78,  // 96: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	56,  // 97: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 98: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 99: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 100: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 101: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	52,  // 102: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	54,  // 103: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	66,  // 104: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	66,  // 105: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	66,  // 106: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	66,  // 107: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	66,  // 108: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	66,  // 109: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 110: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	69,  // 111: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	69,  // 112: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 113: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	71,  // 114: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	71,  // 115: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 116: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	71,  // 117: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	72,  // 118: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	72,  // 119: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 120: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	82,  // 121: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	75,  // 122: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	75,  // 123: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 124: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 125: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 126: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 127: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 128: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 129: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 130: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 131: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	73,  // 132: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	73,  // 133: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	78,  // 134: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	57,  // 135: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 136: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 137: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 138: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 139: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	53,  // 140: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	55,  // 141: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	104, // [104:142] is the sub-list for method output_type
+	66,  // [66:104] is the sub-list for method input_type
 	66,  // [66:66] is the sub-list for extension type_name
 	66,  // [66:66] is the sub-list for extension extendee
 	0,   // [0:66] is the sub-list for field type_name
@@ -4831,7 +5001,7 @@ func file_tombola_v1_ledger_proto_init() {
 	file_tombola_v1_records_proto_init()
 	file_tombola_v1_ledger_proto_msgTypes[5].OneofWrappers = []any{}
 	file_tombola_v1_ledger_proto_msgTypes[9].OneofWrappers = []any{}
-	file_tombola_v1_ledger_proto_msgTypes[48].OneofWrappers = []any{
+	file_tombola_v1_ledger_proto_msgTypes[51].OneofWrappers = []any{
 		(*Change_CreateAccount)(nil),
 		(*Change_CreateOperator)(nil),
 		(*Change_FundAccount)(nil),
@@ -4850,7 +5020,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   63,
+			NumMessages:   66,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -135,7 +135,7 @@ type Tally_Cause int32
 
 const (
 	Tally_CAUSE_UNSPECIFIED Tally_Cause = 0
-	// The worker acknowledged a cancel, and had no result.
+	// The job was cancelled before the worker had a result.
 	Tally_CAUSE_CANCELLED Tally_Cause = 1
 	// The worker refused the job, or could not do it.
 	Tally_CAUSE_REFUSED Tally_Cause = 2
@@ -143,8 +143,10 @@ const (
 	Tally_CAUSE_UNANSWERED Tally_Cause = 3
 	// Its result came after the listing, and past the allowance for those.
 	Tally_CAUSE_LATE Tally_Cause = 4
-	// Its output was malformed, or not the one that the referee made.
+	// Its output was malformed.
 	Tally_CAUSE_REJECTED Tally_Cause = 5
+	// Another ticket replaced it, or it was cut, to the job's true price.
+	Tally_CAUSE_REPRICED Tally_Cause = 6
 )
 
 // Enum value maps for Tally_Cause.
@@ -156,6 +158,7 @@ var (
 		3: "CAUSE_UNANSWERED",
 		4: "CAUSE_LATE",
 		5: "CAUSE_REJECTED",
+		6: "CAUSE_REPRICED",
 	}
 	Tally_Cause_value = map[string]int32{
 		"CAUSE_UNSPECIFIED": 0,
@@ -164,6 +167,7 @@ var (
 		"CAUSE_UNANSWERED":  3,
 		"CAUSE_LATE":        4,
 		"CAUSE_REJECTED":    5,
+		"CAUSE_REPRICED":    6,
 	}
 )
 
@@ -1794,13 +1798,13 @@ func (x *Conviction) GetUnixMs() int64 {
 	return 0
 }
 
-// A Tally sums up tickets whose fate a gateway has settled.
+// A Tally sums up the tickets that gateways issued, and those that they made void.
 type Tally struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The tickets that were earned, and the sum of their prices.
+	// All tickets, void or not, and the sum of their prices.
 	Tickets uint64 `protobuf:"varint,1,opt,name=tickets,proto3" json:"tickets,omitempty"`
 	Value   uint64 `protobuf:"varint,2,opt,name=value,proto3" json:"value,omitempty"`
-	// In order of cause. A ticket that another replaced, at the job's true price, is not among them.
+	// In order of cause.
 	Voids         []*Tally_Void `protobuf:"bytes,3,rep,name=voids,proto3" json:"voids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2222,7 +2226,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\n" +
 	"overturned\x18\f \x01(\bR\n" +
 	"overturned\x12\x17\n" +
-	"\aunix_ms\x18\r \x01(\x03R\x06unixMs\"\xcf\x02\n" +
+	"\aunix_ms\x18\r \x01(\x03R\x06unixMs\"\xe3\x02\n" +
 	"\x05Tally\x12\x18\n" +
 	"\atickets\x18\x01 \x01(\x04R\atickets\x12\x14\n" +
 	"\x05value\x18\x02 \x01(\x04R\x05value\x12,\n" +
@@ -2230,7 +2234,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04Void\x12-\n" +
 	"\x05cause\x18\x01 \x01(\x0e2\x17.tombola.v1.Tally.CauseR\x05cause\x12\x18\n" +
 	"\atickets\x18\x02 \x01(\x04R\atickets\x12\x14\n" +
-	"\x05value\x18\x03 \x01(\x04R\x05value\"\x80\x01\n" +
+	"\x05value\x18\x03 \x01(\x04R\x05value\"\x94\x01\n" +
 	"\x05Cause\x12\x15\n" +
 	"\x11CAUSE_UNSPECIFIED\x10\x00\x12\x13\n" +
 	"\x0fCAUSE_CANCELLED\x10\x01\x12\x11\n" +
@@ -2238,7 +2242,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x10CAUSE_UNANSWERED\x10\x03\x12\x0e\n" +
 	"\n" +
 	"CAUSE_LATE\x10\x04\x12\x12\n" +
-	"\x0eCAUSE_REJECTED\x10\x05\"\x88\x02\n" +
+	"\x0eCAUSE_REJECTED\x10\x05\x12\x12\n" +
+	"\x0eCAUSE_REPRICED\x10\x06\"\x88\x02\n" +
 	"\x03Day\x12\x10\n" +
 	"\x03day\x18\x01 \x01(\rR\x03day\x12'\n" +
 	"\x05tally\x18\x02 \x01(\v2\x11.tombola.v1.TallyR\x05tally\x12\x12\n" +

@@ -23,6 +23,7 @@ const LeaderHeader = "Tombola-Leader"
 type Client struct {
 	tombolav1connect.LedgerServiceClient
 	transport *http.Transport
+	nodes     []string
 }
 
 // New makes a client that calls as id. It dials a node when it first needs it.
@@ -50,7 +51,7 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 		r.leader.Store(&nodes[0])
 		r.reader.Store(&nodes[0])
 	}
-	return &Client{tombolav1connect.NewLedgerServiceClient(r, "https://ledger", options()...), transport}
+	return &Client{tombolav1connect.NewLedgerServiceClient(r, "https://ledger", options()...), transport, nodes}
 }
 
 // Node returns a client that makes one attempt, at the node with this host:port.

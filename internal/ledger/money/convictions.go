@@ -65,6 +65,18 @@ func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 	return c, nil
 }
 
+// Conviction returns the newest with this id, or nil.
+func (m *Machine) Conviction(id []byte) *pb.Conviction {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for _, c := range slices.Backward(m.convictions) {
+		if len(id) > 0 && bytes.Equal(c.Id, id) {
+			return c
+		}
+	}
+	return nil
+}
+
 // noteEvidence remembers evidence against a worker, and reports whether it is new.
 func (s *state) noteEvidence(w *worker, id []byte) bool {
 	convict := s.convicts[string(w.Key)]

@@ -122,9 +122,6 @@ func (m *Machine) Poll(key proof.Key, referee bool, drawsFrom uint64) (*pb.PollR
 		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.liveEngines()}
 		if referee {
 			reply.Gateways = m.gatewaysNamed(m.present)
-			for _, c := range m.held {
-				reply.HeldConvictions = append(reply.HeldConvictions, c.Id)
-			}
 		} else {
 			w, err := m.worker(key[:])
 			if err != nil {

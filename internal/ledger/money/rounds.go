@@ -16,7 +16,7 @@ func (s *state) found(rules *pb.Rules) (*pb.Rules, error) {
 		if err := CheckRules(rules); err != nil {
 			return nil, Refuse(Invalid, "%v", err)
 		}
-		s.rules = rules
+		s.rules, s.roundUnixMs = rules, s.now
 	}
 	return s.rules, nil
 }

@@ -24,6 +24,8 @@ type world struct {
 	rules  *pb.Rules
 	random *rand.ChaCha8
 	serial uint64
+	// unixMs dates its commands.
+	unixMs int64
 	// twin, if set, is given every command too.
 	twin *money.Machine
 }
@@ -85,7 +87,9 @@ func command(caller *moneyv1.Caller, change proto.Message) *moneyv1.Command {
 }
 
 func (w *world) do(caller *moneyv1.Caller, change proto.Message) money.Result {
-	entry := money.Encode(command(caller, change))
+	cmd := command(caller, change)
+	cmd.UnixMs = w.unixMs
+	entry := money.Encode(cmd)
 	result := w.m.Apply(entry).(money.Result)
 	if w.twin != nil {
 		other := w.twin.Apply(entry).(money.Result)

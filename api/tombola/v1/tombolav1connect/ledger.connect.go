@@ -89,6 +89,12 @@ const (
 	LedgerServiceConvictProcedure = "/tombola.v1.LedgerService/Convict"
 	// LedgerServiceOverturnProcedure is the fully-qualified name of the LedgerService's Overturn RPC.
 	LedgerServiceOverturnProcedure = "/tombola.v1.LedgerService/Overturn"
+	// LedgerServiceKeepEvidenceProcedure is the fully-qualified name of the LedgerService's
+	// KeepEvidence RPC.
+	LedgerServiceKeepEvidenceProcedure = "/tombola.v1.LedgerService/KeepEvidence"
+	// LedgerServiceGetEvidenceProcedure is the fully-qualified name of the LedgerService's GetEvidence
+	// RPC.
+	LedgerServiceGetEvidenceProcedure = "/tombola.v1.LedgerService/GetEvidence"
 	// LedgerServiceStartRunProcedure is the fully-qualified name of the LedgerService's StartRun RPC.
 	LedgerServiceStartRunProcedure = "/tombola.v1.LedgerService/StartRun"
 	// LedgerServiceSyncProcedure is the fully-qualified name of the LedgerService's Sync RPC.
@@ -175,6 +181,10 @@ type LedgerServiceClient interface {
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
 	// Admin, while the bond is held. Lifts the ban, and pays the wins that were held.
 	Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error)
+	// Referee or gateway. The node that is asked keeps any parts of a conviction's evidence, outside the log, while its bond is held.
+	KeepEvidence(context.Context, *v1.Evidence) (*v1.KeepEvidenceResponse, error)
+	// The convict's operator, or admin. The node that is asked returns the parts that it has.
+	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.Evidence, error)
 	// Gateway.
 	StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error)
 	// Gateway or admin. A linearizable read.
@@ -342,6 +352,18 @@ func NewLedgerServiceClient(httpClient connect.HTTPClient, baseURL string, opts 
 			connect.WithSchema(ledgerServiceMethods.ByName("Overturn")),
 			connect.WithClientOptions(opts...),
 		),
+		keepEvidence: connect.NewClient[v1.Evidence, v1.KeepEvidenceResponse](
+			httpClient,
+			baseURL+LedgerServiceKeepEvidenceProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("KeepEvidence")),
+			connect.WithClientOptions(opts...),
+		),
+		getEvidence: connect.NewClient[v1.GetEvidenceRequest, v1.Evidence](
+			httpClient,
+			baseURL+LedgerServiceGetEvidenceProcedure,
+			connect.WithSchema(ledgerServiceMethods.ByName("GetEvidence")),
+			connect.WithClientOptions(opts...),
+		),
 		startRun: connect.NewClient[v1.StartRunRequest, v1.StartRunResponse](
 			httpClient,
 			baseURL+LedgerServiceStartRunProcedure,
@@ -463,6 +485,8 @@ type ledgerServiceClient struct {
 	redeem             *connect.Client[v1.RedeemRequest, v1.Payment]
 	convict            *connect.Client[v1.ConvictRequest, v1.Conviction]
 	overturn           *connect.Client[v1.OverturnRequest, v1.Conviction]
+	keepEvidence       *connect.Client[v1.Evidence, v1.KeepEvidenceResponse]
+	getEvidence        *connect.Client[v1.GetEvidenceRequest, v1.Evidence]
 	startRun           *connect.Client[v1.StartRunRequest, v1.StartRunResponse]
 	sync               *connect.Client[v1.SyncRequest, v1.SyncResponse]
 	buyBooks           *connect.Client[v1.BuyBooksRequest, v1.BuyBooksResponse]
@@ -661,6 +685,24 @@ func (c *ledgerServiceClient) Overturn(ctx context.Context, req *v1.OverturnRequ
 	return nil, err
 }
 
+// KeepEvidence calls tombola.v1.LedgerService.KeepEvidence.
+func (c *ledgerServiceClient) KeepEvidence(ctx context.Context, req *v1.Evidence) (*v1.KeepEvidenceResponse, error) {
+	response, err := c.keepEvidence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
+// GetEvidence calls tombola.v1.LedgerService.GetEvidence.
+func (c *ledgerServiceClient) GetEvidence(ctx context.Context, req *v1.GetEvidenceRequest) (*v1.Evidence, error) {
+	response, err := c.getEvidence.CallUnary(ctx, connect.NewRequest(req))
+	if response != nil {
+		return response.Msg, err
+	}
+	return nil, err
+}
+
 // StartRun calls tombola.v1.LedgerService.StartRun.
 func (c *ledgerServiceClient) StartRun(ctx context.Context, req *v1.StartRunRequest) (*v1.StartRunResponse, error) {
 	response, err := c.startRun.CallUnary(ctx, connect.NewRequest(req))
@@ -852,6 +894,10 @@ type LedgerServiceHandler interface {
 	Convict(context.Context, *v1.ConvictRequest) (*v1.Conviction, error)
 	// Admin, while the bond is held. Lifts the ban, and pays the wins that were held.
 	Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error)
+	// Referee or gateway. The node that is asked keeps any parts of a conviction's evidence, outside the log, while its bond is held.
+	KeepEvidence(context.Context, *v1.Evidence) (*v1.KeepEvidenceResponse, error)
+	// The convict's operator, or admin. The node that is asked returns the parts that it has.
+	GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.Evidence, error)
 	// Gateway.
 	StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error)
 	// Gateway or admin. A linearizable read.
@@ -1015,6 +1061,18 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 		connect.WithSchema(ledgerServiceMethods.ByName("Overturn")),
 		connect.WithHandlerOptions(opts...),
 	)
+	ledgerServiceKeepEvidenceHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceKeepEvidenceProcedure,
+		svc.KeepEvidence,
+		connect.WithSchema(ledgerServiceMethods.ByName("KeepEvidence")),
+		connect.WithHandlerOptions(opts...),
+	)
+	ledgerServiceGetEvidenceHandler := connect.NewUnaryHandlerSimple(
+		LedgerServiceGetEvidenceProcedure,
+		svc.GetEvidence,
+		connect.WithSchema(ledgerServiceMethods.ByName("GetEvidence")),
+		connect.WithHandlerOptions(opts...),
+	)
 	ledgerServiceStartRunHandler := connect.NewUnaryHandlerSimple(
 		LedgerServiceStartRunProcedure,
 		svc.StartRun,
@@ -1153,6 +1211,10 @@ func NewLedgerServiceHandler(svc LedgerServiceHandler, opts ...connect.HandlerOp
 			ledgerServiceConvictHandler.ServeHTTP(w, r)
 		case LedgerServiceOverturnProcedure:
 			ledgerServiceOverturnHandler.ServeHTTP(w, r)
+		case LedgerServiceKeepEvidenceProcedure:
+			ledgerServiceKeepEvidenceHandler.ServeHTTP(w, r)
+		case LedgerServiceGetEvidenceProcedure:
+			ledgerServiceGetEvidenceHandler.ServeHTTP(w, r)
 		case LedgerServiceStartRunProcedure:
 			ledgerServiceStartRunHandler.ServeHTTP(w, r)
 		case LedgerServiceSyncProcedure:
@@ -1272,6 +1334,14 @@ func (UnimplementedLedgerServiceHandler) Convict(context.Context, *v1.ConvictReq
 
 func (UnimplementedLedgerServiceHandler) Overturn(context.Context, *v1.OverturnRequest) (*v1.Conviction, error) {
 	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.Overturn is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) KeepEvidence(context.Context, *v1.Evidence) (*v1.KeepEvidenceResponse, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.KeepEvidence is not implemented"))
+}
+
+func (UnimplementedLedgerServiceHandler) GetEvidence(context.Context, *v1.GetEvidenceRequest) (*v1.Evidence, error) {
+	return nil, connect.NewError(connect.CodeUnimplemented, errors.New("tombola.v1.LedgerService.GetEvidence is not implemented"))
 }
 
 func (UnimplementedLedgerServiceHandler) StartRun(context.Context, *v1.StartRunRequest) (*v1.StartRunResponse, error) {

@@ -1,0 +1,110 @@
+package client
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// Evidence is too large for the money group's log, where it would hold up the tickets that listings wait for.
+// Each node keeps a copy of its own, which the conviction's hashes vouch for.
+
+const (
+	depositTimeout = 30 * time.Second
+	// depositPause is the wait for a node that is down, or has not applied the conviction yet.
+	depositPause = time.Second
+)
+
+// Deposit gives evidence to every node, on connections of their own so that no other call waits behind it.
+// Nothing depends on that but a later replay, so it only logs a failure.
+func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) {
+	ctx, cancel := context.WithTimeout(ctx, depositTimeout)
+	defer cancel()
+	apart := &Client{transport: c.transport.Clone()}
+	defer apart.Close()
+	var nodes sync.WaitGroup
+	for _, address := range c.nodes {
+		nodes.Go(func() {
+			_, err := apart.Node(address).KeepEvidence(ctx, evidence)
+			for connect.CodeOf(err) == connect.CodeUnavailable && pace.Sleep(ctx, depositPause) {
+				_, err = apart.Node(address).KeepEvidence(ctx, evidence)
+			}
+			if err != nil {
+				slog.Warn("a ledger node did not keep a conviction's evidence", "node", address, "conviction", fmt.Sprintf("%x", evidence.Conviction), "error", err)
+			}
+		})
+	}
+	nodes.Wait()
+}
+
+// Evidence returns all that the nodes have for a conviction, as soon as that is whole. It fails only if none answers soundly.
+func (c *Client) Evidence(ctx context.Context, network proof.Key, conviction *pb.Conviction) (*pb.Evidence, error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	type answer struct {
+		evidence *pb.Evidence
+		err      error
+	}
+	answers := make(chan answer, len(c.nodes))
+	for _, address := range c.nodes {
+		go func() {
+			evidence, err := c.Node(address).GetEvidence(ctx, &pb.GetEvidenceRequest{Conviction: conviction.Id})
+			if err == nil {
+				err = CheckEvidence(network, conviction, evidence)
+			}
+			answers <- answer{evidence, err}
+		}()
+	}
+	var (
+		all     *pb.Evidence
+		failure error
+	)
+	for range c.nodes {
+		a := <-answers
+		if a.err != nil {
+			failure = a.err
+			continue
+		}
+		all = cmp.Or(all, &pb.Evidence{})
+		if proto.Merge(all, a.evidence); len(all.Source) > 0 && len(all.WorkerOutput) > 0 && len(all.RefereeOutput) > 0 {
+			break
+		}
+	}
+	if all == nil {
+		return nil, failure
+	}
+	return all, nil
+}
+
+// CheckEvidence refuses any part that is not the one which a conviction's signed statements name.
+func CheckEvidence(network proof.Key, c *pb.Conviction, e *pb.Evidence) error {
+	var (
+		receipt, verdict proof.Receipt
+		source           proof.Source
+	)
+	if err := errors.Join(canon.Unmarshal(c.Receipt, &receipt), canon.Unmarshal(c.Verdict, &verdict)); err != nil {
+		return err
+	}
+	switch {
+	case len(e.Source)+len(e.SourceStatement) > 0 && (canon.Unmarshal(e.SourceStatement, &source) != nil ||
+		proof.Digest(network, &source) != receipt.Job.Source || proof.Sum(e.Source) != source.Hash):
+		return fmt.Errorf("the source is not that of conviction %x", c.Id)
+	case len(e.WorkerOutput) > 0 && proof.Sum(e.WorkerOutput) != receipt.Output:
+		return fmt.Errorf("the worker's output is not that of conviction %x", c.Id)
+	case len(e.RefereeOutput) > 0 && proof.Sum(e.RefereeOutput) != verdict.Output:
+		return fmt.Errorf("the referee's output is not that of conviction %x", c.Id)
+	}
+	return nil
+}

@@ -1,0 +1,129 @@
+package ledger
+
+import (
+	"context"
+	"encoding/hex"
+	"errors"
+	"io/fs"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// maxEvidenceBytes holds some 300 convictions at ordinary bitrates. A node also leaves its log this much free.
+	maxEvidenceBytes = 1 << 30
+	// maxEvidenceRequestBytes is for a source and two outputs.
+	maxEvidenceRequestBytes = proof.MaxSourceBytes + 2*proof.MaxOutputBytes + 4<<10
+	sweepInterval           = time.Minute
+)
+
+// An evidenceFolder has a file for each part of a conviction's evidence, named ID.PART.v1, which is an encoded pb.Evidence.
+// No file is synced, since that would hold up the log's own syncs. One that a crash has torn fails its hash, and other nodes have it.
+type evidenceFolder struct {
+	dir string
+	mu  sync.Mutex
+}
+
+func parts(e *pb.Evidence) map[string]*pb.Evidence {
+	return map[string]*pb.Evidence{
+		"source":  {SourceStatement: e.SourceStatement, Source: e.Source},
+		"worker":  {WorkerOutput: e.WorkerOutput},
+		"referee": {RefereeOutput: e.RefereeOutput},
+	}
+}
+
+func (f *evidenceFolder) path(id []byte, part string) string {
+	return filepath.Join(f.dir, hex.EncodeToString(id)+"."+part+".v1")
+}
+
+func (s *service) KeepEvidence(_ context.Context, e *pb.Evidence) (*pb.KeepEvidenceResponse, error) {
+	c := s.machine.Conviction(e.Conviction)
+	switch {
+	case c == nil:
+		return nil, errors.New("this node has not heard of the conviction")
+	case c.HeldUntil == 0:
+		return nil, money.Refuse(money.Unmet, "the bond of conviction %x is no longer held", c.Id)
+	}
+	if err := client.CheckEvidence(s.network.Key, c, e); err != nil {
+		return nil, money.Refuse(money.Invalid, "%v", err)
+	}
+	f := &s.evidence
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	used, err := s.sweepEvidence()
+	if err != nil {
+		return nil, err
+	}
+	size := uint64(proto.Size(e))
+	if disk := s.disk.Load(); used+size > maxEvidenceBytes || disk != nil && disk.AvailBytes < size+maxEvidenceBytes {
+		return nil, money.Refuse(money.Full, "this node keeps at most %d MiB of evidence, and only while as much of its disk is free", maxEvidenceBytes>>20)
+	}
+	for name, part := range parts(e) {
+		if data, _ := proto.Marshal(part); len(data) > 0 { // Bytes always encode.
+			err = errors.Join(err, os.WriteFile(f.path(c.Id, name), data, 0o600))
+		}
+	}
+	return &pb.KeepEvidenceResponse{}, err
+}
+
+func (s *service) GetEvidence(ctx context.Context, r *pb.GetEvidenceRequest) (*pb.Evidence, error) {
+	c := s.machine.Conviction(r.Conviction)
+	if c == nil {
+		return nil, money.Refuse(money.Unknown, "there is no conviction %.16x", r.Conviction)
+	}
+	if _, err := s.machine.Operator(callerOf(ctx), c.Operator); err != nil {
+		return nil, err
+	}
+	f, all := &s.evidence, &pb.Evidence{Conviction: c.Id}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	for name := range parts(all) {
+		var part pb.Evidence
+		data, err := os.ReadFile(f.path(c.Id, name))
+		if err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return nil, err
+		}
+		if proto.Unmarshal(data, &part) == nil && client.CheckEvidence(s.network.Key, c, &part) == nil {
+			proto.Merge(all, &part)
+		}
+	}
+	return all, nil
+}
+
+// sweepEvidence removes that of bonds which are no longer held, and returns the size of the rest. It needs the folder's lock.
+// A conviction that the node does not know may be in the part of its log that it has yet to apply.
+func (s *service) sweepEvidence() (used uint64, _ error) {
+	files, err := os.ReadDir(s.evidence.dir)
+	for _, file := range files {
+		name, _, _ := strings.Cut(file.Name(), ".")
+		id, _ := hex.DecodeString(name)
+		if c := s.machine.Conviction(id); c != nil && c.HeldUntil == 0 {
+			err = errors.Join(err, os.Remove(filepath.Join(s.evidence.dir, file.Name())))
+		} else if info, failure := file.Info(); failure == nil {
+			used += uint64(info.Size())
+		}
+	}
+	return used, err
+}
+
+func (s *service) watchEvidence(ctx context.Context) {
+	for pace.Sleep(ctx, sweepInterval) {
+		s.evidence.mu.Lock()
+		if _, err := s.sweepEvidence(); err != nil {
+			slog.Warn("could not remove old evidence", "error", err)
+		}
+		s.evidence.mu.Unlock()
+	}
+}

@@ -1,0 +1,50 @@
+package ledger_test
+
+import (
+	"os"
+	"testing"
+
+	"connectrpc.com/connect"
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// convictOf has the referee convict the worker over these bytes.
+func (n *network) convictOf(position proof.Position, source []byte) (*pb.Conviction, *pb.Evidence) {
+	statement := &proof.Source{Channel: "news", Position: position, Hash: proof.Sum(source), DurationMs: 2000}
+	job := proof.Job{Channel: "news", Position: position, Source: proof.Digest(n.public.Key, statement), Engine: n.approve("engine")}
+	receipt := func(signer *proof.Signer, output string) []byte {
+		r := &proof.Receipt{Job: job, Output: proof.Sum([]byte(output)), Worker: signer.Key()}
+		signer.Sign(n.public.Key, r)
+		return canon.Marshal(r)
+	}
+	c := must(n.referee.Convict(n.ctx, &pb.ConvictRequest{Receipt: receipt(n.worker.Signer, "wrong"), Verdict: receipt(n.referee.Signer, "right")}))
+	return c, &pb.Evidence{Conviction: c.Id, SourceStatement: canon.Marshal(statement), Source: source, RefereeOutput: []byte("right")}
+}
+
+func TestEvidenceIsKeptWhileItsBondIsHeld(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	c, referees := n.convictOf(1, make([]byte, 5<<20)) // Over the limit of other requests.
+	n.referee.Deposit(n.ctx, referees)
+	leader := n.leader()
+	keep := func(e *pb.Evidence) connect.Code { return code(n.gateway.Node(leader.Address).KeepEvidence(n.ctx, e)) }
+	require.Equal(t, connect.CodeInvalidArgument, keep(&pb.Evidence{Conviction: c.Id, WorkerOutput: []byte("framed")}))
+	require.Equal(t, connect.CodeInvalidArgument, keep(&pb.Evidence{Conviction: c.Id, SourceStatement: referees.SourceStatement, Source: []byte("other")}))
+	require.Zero(t, keep(&pb.Evidence{Conviction: c.Id, WorkerOutput: []byte("wrong")}))
+
+	// The one node with the worker's output has a torn source.
+	files := func() []os.DirEntry { return must(os.ReadDir(n.path(leader.Name + "/evidence"))) }
+	require.NoError(t, os.Truncate(n.path(leader.Name+"/evidence/"+files()[1].Name()), 100))
+	got := must(n.operator.Evidence(n.ctx, n.public.Key, c))
+	require.Equal(t, []any{5 << 20, "wrong", "right"}, []any{len(got.Source), string(got.WorkerOutput), string(got.RefereeOutput)})
+
+	must(n.admin.Overturn(n.ctx, &pb.OverturnRequest{Id: c.Id}))
+	require.Equal(t, connect.CodeFailedPrecondition, keep(referees))
+	_, next := n.convictOf(2, []byte("source"))
+	require.Zero(t, keep(next))
+	require.Len(t, files(), 2, "only the new conviction's")
+}
