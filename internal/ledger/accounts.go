@@ -32,7 +32,11 @@ func (s *service) GetAccount(ctx context.Context, r *pb.GetAccountRequest) (*pb.
 }
 
 func (s *service) UpdateAccount(ctx context.Context, r *pb.UpdateAccountRequest) (*pb.Account, error) {
-	return change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
+	a, err := change[*pb.Account](ctx, s, &moneyv1.Command{Change: &moneyv1.Command_UpdateAccount{UpdateAccount: r}})
+	if err == nil && r.Suspended != nil {
+		err = s.bars.await(ctx, "")
+	}
+	return a, err
 }
 
 func (s *service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (*pb.ListAccountsResponse, error) {
@@ -61,6 +65,9 @@ func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest)
 
 func (s *service) UpdateChannel(ctx context.Context, r *pb.UpdateChannelRequest) (*pb.Channel, error) {
 	c, err := change[*pb.Channel](ctx, s, &moneyv1.Command{Caller: &moneyv1.Caller{Tenant: r.AsTenant}, Change: &moneyv1.Command_UpdateChannel{UpdateChannel: r}})
+	if err == nil && (r.Suspended != nil || r.End || r.Delete) {
+		err = s.bars.await(ctx, r.Name)
+	}
 	if err == nil && bytes.Equal(c.StreamKeyHash, r.StreamKeyHash) {
 		c = s.withPassphrase(c)
 	}

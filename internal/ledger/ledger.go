@@ -55,7 +55,8 @@ func Run(ctx context.Context, cfg Config) error {
 	}
 	defer changes.Close()
 	machine, playlists := money.New(), playlink.NewServer(network)
-	machine.Hook(money.Hooks{Log: changes.Append})
+	bars := &bars{bar: playlists.Bar, pending: map[string]order{}}
+	machine.Hook(money.Hooks{Log: changes.Append, Order: bars.add})
 	node, err := raft.Open(raft.Config{
 		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(),
 		Machines: append([]raft.Machine{logged{machine, changes}}, playlists.Machines()...),
@@ -64,7 +65,7 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	playlists.Attach(node)
-	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists}
+	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists, bars: bars}
 	s.evidence.dir = evidenceDir
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
@@ -79,6 +80,10 @@ func Run(ctx context.Context, cfg Config) error {
 		return node.Run(ctx)
 	})
 	tasks.Go(func() error { return playlists.Run(ctx) })
+	tasks.Go(func() error {
+		bars.run(ctx)
+		return nil
+	})
 	go s.watchDisk(ctx, cfg.Dir)
 	go s.watchEvidence(ctx)
 	tasks.Go(func() error {

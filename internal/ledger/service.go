@@ -27,6 +27,7 @@ type service struct {
 	machine   *money.Machine
 	playlists *playlink.Server
 	evidence  evidenceFolder
+	bars      *bars
 	port      *transport.Server
 	voids     voidWait
 	disk      atomic.Pointer[vfs.DiskUsage]

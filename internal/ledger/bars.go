@@ -1,0 +1,72 @@
+package ledger
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/process/pace"
+)
+
+const barPoll = 20 * time.Millisecond
+
+// bars carries each end and suspension from the money group to the channel's playlist group, which enforces it.
+// Every node does so from its own copy of both, so neither a crash nor an election between the two commits loses one.
+type bars struct {
+	// bar is playlink.Server.Bar.
+	bar func(channel string, ends uint64, suspended bool) (applied bool)
+
+	mu      sync.Mutex
+	pending map[string]order
+}
+
+type order struct {
+	ends      uint32
+	suspended bool
+}
+
+func (b *bars) add(channel string, ends uint32, suspended bool) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.pending[channel] = order{ends, suspended}
+}
+
+func (b *bars) waiting() map[string]order {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	return maps.Clone(b.pending)
+}
+
+// push passes orders on, and takes out those that have been applied.
+func (b *bars) push(orders map[string]order) {
+	for channel, o := range orders {
+		if b.bar(channel, uint64(o.ends), o.suspended) {
+			delete(orders, channel)
+			b.mu.Lock()
+			if b.pending[channel] == o {
+				delete(b.pending, channel)
+			}
+			b.mu.Unlock()
+		}
+	}
+}
+
+func (b *bars) run(ctx context.Context) {
+	for pace.Sleep(ctx, barPoll) {
+		b.push(b.waiting())
+	}
+}
+
+// await returns once the playlist group enforces all that this node has applied of a channel, or with none of every channel.
+func (b *bars) await(ctx context.Context, channel string) error {
+	orders := b.waiting()
+	maps.DeleteFunc(orders, func(name string, _ order) bool { return channel != "" && name != channel })
+	for b.push(orders); len(orders) > 0; b.push(orders) {
+		if !pace.Sleep(ctx, barPoll) {
+			return fmt.Errorf("the change is made, but its playlist group has not taken it up yet: %w", ctx.Err())
+		}
+	}
+	return nil
+}

@@ -1,0 +1,54 @@
+package ledger_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// The gateway here never reads the money group, like one that was paused.
+func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
+	gateway := playlink.NewClient(n.public, n.gateway.Identity)
+	go func() { _ = gateway.Run(n.ctx) }()
+	n.until(gateway.Ready)
+	var nonce [16]byte
+	start := func() (playlist.Broadcast, error) {
+		nonce[0]++
+		return gateway.Start(n.ctx, "news", nonce, proof.DefaultLadder(), playlist.Upload{})
+	}
+	lists := func(b playlist.Broadcast, position proof.Position) bool {
+		source := &proof.Source{Channel: "news", Broadcast: b.Number, Position: position, DurationMs: 2000}
+		listing := playlist.Listing{Holders: [2]string{"a", "b"}, Renditions: []playlist.Rendition{{Name: "240p", Bytes: 188}}}
+		claim := gateway.Claim(n.ctx, new(source.Header()), time.Now(), 0)
+		defer claim.Close()
+		claim.End(source, time.Now(), true)
+		entry, err := claim.Decide(n.ctx, playlink.Offer{Listing: listing, Until: gateway.Clock("news").Add(time.Minute), Checked: true})
+		return err == nil && !entry.Gap()
+	}
+	for _, suspend := range []func(bool){
+		func(on bool) {
+			must(n.admin.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: "news", Suspended: &on}))
+		},
+		func(on bool) {
+			must(n.admin.UpdateAccount(n.ctx, &pb.UpdateAccountRequest{Account: "acme", Suspended: &on}))
+		},
+	} {
+		b := must(start())
+		require.True(t, lists(b, b.Next))
+		suspend(true)
+		require.False(t, lists(b, b.Next+1))
+		require.True(t, must(gateway.Read(n.ctx, "news", nil)).Ended)
+		require.Error(t, second(start()))
+		suspend(false)
+	}
+	must(start())
+}
