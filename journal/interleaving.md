@@ -1,0 +1,29 @@
+# Tracks are ordered by their timestamps before they are cut
+
+**The problem.** The streaming segmenter read meaning into arrival: 600 ms of audio with no video was a pause. Video that came in clumps of 1.5 s lost about half of its frames, and a track that came seconds late
+left the first segment without it, which stops hls.js for good. A mute dropped the audio track. Twelve generated streams of these kinds were added to `samples.Quirks`, and eleven failed (single stray audio times already played).
+
+| Option | Verdict |
+|---|---|
+| Raise the 600 ms | Every pause of a shared screen is then late for as long as it lasts, and a longer clump still loses frames |
+| Teach the timeline to take back a pause | Chunks have gone to workers by then, and nothing may be taken back |
+| Hold both tracks for a fixed time | Adds that time to every segment's wait |
+| **A stage before the timeline, in which only a track that is ahead waits** | Chosen. An ordinary stream passes at once, and the timeline's own rules did not change |
+
+The interleaver lets audio lead by 250 ms and video by 1.2 s, which is what ffmpeg's muxers need. Beyond that the leader queues. The other track is declared absent only when it is 2.5 s behind,
+or a second more than it has lately been, and never in a stream's first 5 s. From then on the leader is delayed only by the lag that was learnt. So a true pause costs one segment up to 2.25 s, once.
+
+What had to be thought through:
+
+- **A lookahead keeps frames through a pause**, and they come out as old as the pause is long. Learning a lag from them would delay all later audio by that much. So a lag is learnt only from frames that come at least as fast as the other track,
+  it starts afresh at a hole in the timestamps, and the video's is capped at 4 s. The audio's cannot be capped: audio that is later than the wait falls under silence, and would all be dropped.
+- **Shortening the wait for an encoder that has paused before** was dropped. An outage looks the same, and the first clump after it would lose frames.
+- **Silence** is an AAC frame with no bands, 11 bytes for mono, written for channel layouts 1 to 7. A property test found that the first sound after a mute was lost: it was held as a possible stray while silence ran over it.
+  Now a timestamp near the other track's is never doubted, and silence stays 200 ms behind the video.
+- **A stray timestamp** can be told from a jump only by the next one, so a frame that jumps by over 1 s waits for it. A smaller threshold took B-frames that are stamped in display order at 4 frames a second for strays.
+
+**An outage that takes a keyframe.** The frames after it count their order from a keyframe that the decoder never saw, so it drops some and the retimer "repaired" the rest, 1.2 s out of sync.
+Dropping until the next keyframe after any hole would freeze a 10 s GOP for one lost frame, and a gap in `frame_num` misses one hole in eight, since x264 counts to 16.
+What matters is what the decoder sees: a frame that is stamped after all before the hole, and whose order count is not. Only then are frames dropped. Three of eight holes failed before, and none after.
+
+**Known limits.** The first clump that is longer than the wait still loses or moves frames. The lag is learnt from it, so the next does not.
