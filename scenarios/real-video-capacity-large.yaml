@@ -1,9 +1,6 @@
 # The same on workers of 3, 4, 5 and 8 cores. For 24 cores.
 extends: real-video-capacity.yaml
 network: {referee_slots: 6}
-channels:
-  720p30: {count: 26}
-  1080p60: {count: 11}
 workers:
   large: {slots: 5, operators: 1}
   largest: {slots: 8, operators: 1}

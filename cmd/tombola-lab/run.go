@@ -72,6 +72,18 @@ func (c runCommand) Run(ctx context.Context) error {
 	if !network.Isolated() && lab.WantsNamespace(ctx, plan) {
 		return network.Isolate(ctx)
 	}
+	if plan.RealVideo() && plan.Video.Load > 0 {
+		counts, err := lab.FitLoad(ctx, plan)
+		if err != nil {
+			return err
+		}
+		for group, count := range counts {
+			c.Set = append(c.Set, fmt.Sprint("channels.", group, ".count=", count))
+		}
+		if resolved, plan, err = c.resolve(); err != nil {
+			return err
+		}
+	}
 	dir := c.Dir
 	if dir == "" {
 		if dir, err = os.MkdirTemp("", "tombola-lab-"); err != nil {

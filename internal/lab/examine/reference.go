@@ -33,45 +33,53 @@ type Cores struct {
 	Launcher []string
 }
 
-// Measure times ffmpeg alone on a clip. Whole segments are made on cores that are mostly idle, which gives the
-// floor. Continuous ladders are made on all at once, since cores that share a cache or a socket slow each other.
+// Measure times ffmpeg alone on a clip. Whole segments are made on cores that are mostly idle, which gives the floor.
 func Measure(ctx context.Context, cores Cores, name scenario.Clip, clip *footage.Clip) (*record.Reference, error) {
 	stream, ladder := footage.Stream{Clip: clip}, proof.DefaultLadder()
-	_, _, fps := name.Picture()
-	// each returns the median time, and the median CPU time, of several runs.
-	each := func(runs, atOnce int, profiles []proof.Profile, input func(i int) []byte) (wall, cpu time.Duration, err error) {
-		args := strings.Fields(referenceInput)
-		for _, p := range profiles {
-			step := int(p.FrameStep(uint32(1000 * fps)))
-			args = append(args, strings.Fields(fmt.Sprintf(referenceOutput, p.Height, p.Kbps, 2*p.Kbps, fps*int(scenario.VideoPeriod.Seconds())/step, step))...)
-		}
-		walls, cpus := make([]time.Duration, runs), make([]time.Duration, runs)
-		group, ctx := errgroup.WithContext(ctx)
-		group.SetLimit(atOnce)
-		for i := range runs {
-			group.Go(func() (err error) {
-				walls[i], cpus[i], err = cores.time(ctx, footage.Command(ctx, input(i), args...))
-				return err
-			})
-		}
-		if err := group.Wait(); err != nil {
-			return 0, 0, fmt.Errorf("measure ffmpeg on %s: %w", name.Format, err)
-		}
-		return median(walls), median(cpus), nil
-	}
 	segment := func(i int) []byte { return footage.Whole(stream.Segment(uint64(i))) }
 	r, few := &record.Reference{Clip: name.Name(), Cores: uint32(cores.Count)}, max(1, cores.Count/3)
 	var err error
-	if r.Top, _, err = each(wholeRuns, few, ladder[:1], segment); err != nil {
+	if r.Top, _, err = cores.each(ctx, name, wholeRuns, few, ladder[:1], segment); err != nil {
 		return nil, err
 	}
-	if r.Ladder, r.LadderCPU, err = each(wholeRuns, few, ladder, segment); err != nil {
+	if r.Ladder, r.LadderCPU, err = cores.each(ctx, name, wholeRuns, few, ladder, segment); err != nil {
 		return nil, err
 	}
-	loop, segments := stream.Loop()
-	_, cpu, err := each(cores.Count, cores.Count, ladder, func(int) []byte { return loop })
-	r.ContinuousCPU = cpu / (time.Duration(segments) * scenario.VideoPeriod / time.Second)
+	r.ContinuousCPU, err = Continuous(ctx, cores, name, clip)
 	return r, err
+}
+
+// Continuous returns the CPU that one continuous ladder takes for a second of a clip. It runs one on every core,
+// since cores that share a cache or a socket slow each other.
+func Continuous(ctx context.Context, cores Cores, name scenario.Clip, clip *footage.Clip) (time.Duration, error) {
+	loop, segments := footage.Stream{Clip: clip}.Loop()
+	_, cpu, err := cores.each(ctx, name, cores.Count, cores.Count, proof.DefaultLadder(), func(int) []byte { return loop })
+	return cpu / (time.Duration(segments) * scenario.VideoPeriod / time.Second), err
+}
+
+// each returns the median time, and the median CPU time, of several runs.
+func (c Cores) each(
+	ctx context.Context, name scenario.Clip, runs, atOnce int, profiles []proof.Profile, input func(i int) []byte,
+) (wall, cpu time.Duration, err error) {
+	_, _, fps := name.Picture()
+	args := strings.Fields(referenceInput)
+	for _, p := range profiles {
+		step := int(p.FrameStep(uint32(1000 * fps)))
+		args = append(args, strings.Fields(fmt.Sprintf(referenceOutput, p.Height, p.Kbps, 2*p.Kbps, fps*int(scenario.VideoPeriod.Seconds())/step, step))...)
+	}
+	walls, cpus := make([]time.Duration, runs), make([]time.Duration, runs)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(atOnce)
+	for i := range runs {
+		group.Go(func() (err error) {
+			walls[i], cpus[i], err = c.time(ctx, footage.Command(ctx, input(i), args...))
+			return err
+		})
+	}
+	if err := group.Wait(); err != nil {
+		return 0, 0, fmt.Errorf("measure ffmpeg on %s: %w", name.Format, err)
+	}
+	return median(walls), median(cpus), nil
 }
 
 func (c Cores) time(ctx context.Context, ffmpeg *exec.Cmd) (wall, cpu time.Duration, err error) {

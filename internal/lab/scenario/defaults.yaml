@@ -41,6 +41,7 @@ service:
 video:
   clip_segments: 4     # The length of the clip that a channel plays in a loop.
   remake_share: 0.03   # Of the listed segments, whose outputs the audit makes again and decodes.
+  load: 0              # Above 0, `run` scales the groups of channels to this many times what plain ffmpeg fits on the workers' cores.
   transcode: true      # With false, simulated workers pass on each rendition's share of the bytes, as a load for gateways.
   reference: true      # After the load, measure ffmpeg alone on the workers' cores.
 

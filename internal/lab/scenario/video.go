@@ -15,6 +15,7 @@ type Video struct {
 	ClipSegments int     `yaml:"clip_segments"`
 	RemakeShare  float64 `yaml:"remake_share"`
 	Reference    bool    `yaml:"reference"`
+	Load         float64 `yaml:"load"`
 	Transcode    bool    `yaml:"transcode"`
 }
 
@@ -86,6 +87,7 @@ func (s *Scenario) checkVideo(need func(ok bool, format string, args ...any)) {
 	need(s.Video.ClipSegments >= 1 && s.Video.ClipSegments <= 60, "video.clip_segments must be from 1 to 60")
 	need(s.Video.RemakeShare >= 0 && s.Video.RemakeShare <= 1, "video.remake_share must be from 0 to 1")
 	need(s.Video.Transcode || s.Video.RemakeShare == 0 && !s.Video.Reference, "without video.transcode no output can be decoded; set remake_share: 0 and reference: false")
+	need(s.Video.Load >= 0, "video.load cannot be negative; 0 leaves the counts of channels as they are")
 	period := float64(VideoPeriod.Milliseconds())
 	for name, g := range s.Channels {
 		if g.Format == "" {
