@@ -179,6 +179,8 @@ func (l *fakeLedger) Redeem(_ context.Context, request *pb.RedeemRequest) (*pb.P
 	return &pb.Payment{Worker: t.Worker[:], Amount: uint64(prize)}, nil
 }
 
+func (l *fakeLedger) Deposit(context.Context, *pb.Evidence) {}
+
 func (l *fakeLedger) Convict(_ context.Context, request *pb.ConvictRequest) (*pb.Conviction, error) {
 	if err := l.answer(); err != nil {
 		return nil, err

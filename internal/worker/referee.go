@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const refileWait = 250 * time.Millisecond
@@ -50,7 +51,8 @@ func (t *task) settle(source *validate.Expectation) {
 			slog.Warn("an output differs, but honest runs may differ on its source, so nobody is convicted",
 				"worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "reason", reason)
 		} else {
-			w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate})
+			w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate},
+				&pb.Evidence{SourceStatement: canon.Marshal(&source.Source), Source: source.Data, RefereeOutput: output})
 		}
 	}
 	t.conclude(finding, output, err)
@@ -86,7 +88,7 @@ func (t *task) runTwice(source *validate.Expectation, doubt func(output []byte) 
 }
 
 // announce tells every gateway of a verdict, and the ledger. Any of them that hears it is enough for a conviction.
-func (w *worker) announce(verdict *work.Verdict) {
+func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.unfiled[verdict] = struct{}{}
@@ -94,10 +96,15 @@ func (w *worker) announce(verdict *work.Verdict) {
 		l.sendVerdict(verdict)
 	}
 	w.background.Go(func() {
-		w.convict(verdict)
+		conviction := w.convict(verdict)
 		w.mu.Lock()
-		defer w.mu.Unlock()
 		delete(w.unfiled, verdict)
+		w.mu.Unlock()
+		// A worker that is banned already has a conviction for another job.
+		if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
+			evidence.Conviction = conviction.Id
+			w.ledger.Deposit(w.alive, evidence)
+		}
 	})
 }
 
@@ -106,7 +113,7 @@ func (l *link) sendVerdict(verdict *work.Verdict) {
 }
 
 // convict asks until the ledger answers, or the referee has stopped.
-func (w *worker) convict(verdict *work.Verdict) {
+func (w *worker) convict(verdict *work.Verdict) *pb.Conviction {
 	claim := &verdict.Claim
 	for {
 		ctx, cancel := context.WithTimeout(w.alive, callTimeout)
@@ -118,10 +125,10 @@ func (w *worker) convict(verdict *work.Verdict) {
 				slog.Info("convicted a worker", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position)
 				convictions.Inc()
 			}
-			return
+			return conviction
 		case refused(err) || !pace.Sleep(w.alive, refileWait):
 			slog.Error("could not convict a worker of a wrong output", "worker", claim.Worker, "error", err)
-			return
+			return nil
 		}
 	}
 }
