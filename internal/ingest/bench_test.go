@@ -1,10 +1,8 @@
 package ingest_test
 
 import (
-	"bytes"
 	"context"
 	"fmt"
-	"io"
 	"net"
 	"net/http"
 	"sync"
@@ -15,13 +13,10 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
-	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/publisher"
-	"github.com/tombola-live/tombola/internal/testutil/samples"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -53,69 +48,6 @@ func cpuTime() time.Duration {
 	var usage syscall.Rusage
 	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
-}
-
-// record returns what ffmpeg sends to publish a file.
-func record(b testing.TB, path, server string) []byte {
-	tap, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(b, err)
-	defer tap.Close()
-	recorded := make(chan []byte, 1)
-	go func() {
-		var sent bytes.Buffer
-		defer func() { recorded <- sent.Bytes() }()
-		near, err := tap.Accept()
-		if err != nil {
-			return
-		}
-		defer near.Close()
-		if far, err := net.Dial("tcp", server); err == nil {
-			defer far.Close()
-			go io.Copy(near, far) //nolint:errcheck // It ends with the connections.
-			_, _ = io.Copy(io.MultiWriter(&sent, far), near)
-		}
-	}()
-	samples.FFmpeg(b, "-i", path, "-c", "copy", "-f", "flv", "rtmp://"+tap.Addr().String()+"/live/"+key)
-	return <-recorded
-}
-
-// BenchmarkRTMP replays 10 s of 720p at 6 Mbit/s on 100 loopback connections, from the socket
-// to the segment. The CPU time includes the senders' writes. "paced" sends in real time, 30 writes a second.
-func BenchmarkRTMP(b *testing.B) {
-	const seconds, connections = 10, 100
-	s := &sink{done: make(chan struct{}, connections)}
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(b, err)
-	// Each connection is a new channel, whose reservation outlives it.
-	go rtmp.Serve(b.Context(), ingest.NewServerWithin(s, budget.New(16<<30)), listener) //nolint:errcheck // It ends with the benchmark.
-	sent := record(b, samples.Encode(b, "in.flv", "-f lavfi -i testsrc2=s=1280x720:r=30,noise=alls=20:allf=t -f lavfi -i sine=r=48000 -t 10 "+
-		"-c:v libx264 -preset ultrafast -bf 2 -g 60 -b:v 6M -maxrate 6M -bufsize 3M -c:a aac"), listener.Addr().String())
-	<-s.done
-
-	for name, pause := range map[string]time.Duration{"flat-out": 0, "paced": time.Second / 30} {
-		b.Run(name, func(b *testing.B) {
-			b.SetBytes(int64(connections * len(sent)))
-			began := cpuTime()
-			for b.Loop() {
-				for range connections {
-					conn, err := net.Dial("tcp", listener.Addr().String())
-					require.NoError(b, err)
-					go func() {
-						defer conn.Close()
-						for i := range 30 * seconds {
-							_, _ = conn.Write(sent[i*len(sent)/(30*seconds) : (i+1)*len(sent)/(30*seconds)])
-							time.Sleep(pause)
-						}
-						_, _ = io.Copy(io.Discard, conn)
-					}()
-				}
-				for range connections {
-					<-s.done
-				}
-			}
-			b.ReportMetric(float64(b.N*connections*seconds)/(cpuTime()-began).Seconds(), "channels/core")
-		})
-	}
 }
 
 // BenchmarkPush times both ends of a signed push over loopback, for 50 channels at once. A streamed segment has nine chunks.

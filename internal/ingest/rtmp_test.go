@@ -1,6 +1,7 @@
 package ingest_test
 
 import (
+	"bytes"
 	"io"
 	"net"
 	"testing"
@@ -28,4 +29,28 @@ func TestAnEncoderThatHasFinishedMayCloseFirst(t *testing.T) {
 	require.NoError(t, err)
 	assert.GreaterOrEqual(t, time.Since(began), time.Second)
 	assert.NotContains(t, string(heard), "Rejected")
+}
+
+// record returns what ffmpeg sends to publish a file.
+func record(b testing.TB, path, server string) []byte {
+	tap, err := net.Listen("tcp", "127.0.0.1:0")
+	require.NoError(b, err)
+	defer tap.Close()
+	recorded := make(chan []byte, 1)
+	go func() {
+		var sent bytes.Buffer
+		defer func() { recorded <- sent.Bytes() }()
+		near, err := tap.Accept()
+		if err != nil {
+			return
+		}
+		defer near.Close()
+		if far, err := net.Dial("tcp", server); err == nil {
+			defer far.Close()
+			go io.Copy(near, far) //nolint:errcheck // It ends with the connections.
+			_, _ = io.Copy(io.MultiWriter(&sent, far), near)
+		}
+	}()
+	samples.FFmpeg(b, "-i", path, "-c", "copy", "-f", "flv", "rtmp://"+tap.Addr().String()+"/live/"+key)
+	return <-recorded
 }

@@ -231,19 +231,20 @@ func TestARefusedUploadMayBeSentAgain(t *testing.T) {
 
 func TestABadPushIsRefused(t *testing.T) {
 	withUploads(t, func(u *uploads) {
-		mine, theirs := push.FormatSource(&proof.Source{Channel: "show"}), push.FormatSource(&proof.Source{Channel: "other"})
+		whole := func(channel string, size int) []byte {
+			return push.AppendRecord(nil, &push.Trailer{Source: proof.Source{Channel: channel}}, make([]byte, size))
+		}
 		for _, bad := range []struct {
-			bearer, source, age string
-			size                int
-			code                string
+			bearer string
+			body   []byte
+			code   string
 		}{
-			{"show.guess", mine, "0", 1, "unauthorized"}, {key, theirs, "0", 1, "unauthorized"},
-			{key, "words", "0", 1, "malformed"}, {key, mine, "-1", 1, "malformed"}, {key, mine, "0", 0, "malformed"},
-			{key, mine, "0", proof.MaxSourceBytes + 1, "too-large"},
-			{key, mine, "0", 1, "unavailable"}, // It has no reading of the gateway's clock.
+			{"show.guess", whole("show", 1), "unauthorized"}, {key, whole("other", 1), "unauthorized"},
+			{key, []byte("some words"), "malformed"}, {key, whole("show", 0), "malformed"},
+			{key, whole("show", proof.MaxSourceBytes+1), "too-large"},
+			{key, whole("show", 1), "unavailable"}, // It has no reading of the gateway's clock.
 		} {
-			w := u.request(http.MethodPost, push.PathSegmentV1, bytes.NewReader(make([]byte, bad.size)),
-				"Authorization", "Bearer "+bad.bearer, push.HeaderSource, bad.source, push.HeaderAge, bad.age)
+			w := u.request(http.MethodPost, push.PathSegment, bytes.NewReader(bad.body), "Authorization", "Bearer "+bad.bearer)
 			assert.Equal(u.t, bad.code, w.Header().Get(push.HeaderRefusal))
 		}
 		assert.Empty(u.t, u.listed())
