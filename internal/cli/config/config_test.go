@@ -65,7 +65,9 @@ func TestMistakesAreNamed(t *testing.T) {
 		"gateway:\n  http: [a]":            `gateway.http: want text`,
 		"log: debug":                       `line 1: want lines of "key: value"`,
 		"ops: a\n---\nlog: {level: debug}": `a second document`,
-		"worker:\n\tslots: 1":              `tombola.yaml: .*2`,
+		"worker:\n\tslots: 1":              `tombola.yaml: line 2 is indented with a tab`,
+		"log:\u00a0\n  level: debug":       `line 1 has a no-break space`,
+		"```yaml\nops: a\n```":             `line 1 is a Markdown fence`,
 	} {
 		_, err := load(t, text)
 		require.Error(t, err, text)

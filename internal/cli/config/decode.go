@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"reflect"
+	"regexp"
 	"slices"
 	"strconv"
 	"strings"
@@ -103,11 +104,29 @@ func describe(v reflect.Value) string {
 	}
 }
 
+// strays are what editors and web pages leave in a file, which the parser's errors do not name.
+var strays = map[*regexp.Regexp]string{
+	regexp.MustCompile(`^ *\t`):          "is indented with a tab; use spaces",
+	regexp.MustCompile(`^[^#"']*\x{a0}`): "has a no-break space; type a plain one",
+	regexp.MustCompile("^\ufeff?```"):    "is a Markdown fence; remove it",
+}
+
+func explain(text []byte, err error) error {
+	for i, line := range strings.Split(string(text), "\n") {
+		for pattern, fault := range strays {
+			if pattern.MatchString(line) {
+				return fmt.Errorf("line %d %s (%w)", i+1, fault, err)
+			}
+		}
+	}
+	return err
+}
+
 // Decode reads one YAML document into the struct that into points to. An unknown key is an error.
 func Decode(text []byte, into any) error {
 	var documents []yaml.Node
 	if err := yaml.Load(text, &documents, yaml.WithAllDocuments()); err != nil {
-		return err
+		return explain(text, err)
 	}
 	documents = slices.DeleteFunc(documents, func(d yaml.Node) bool {
 		return len(d.Content) == 0 || d.Content[0].ShortTag() == "!!null"

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"log/slog"
 	"os"
+	"strings"
 )
 
 // Log says how a node logs. Logs go to standard error.
@@ -19,7 +20,7 @@ func (l Log) Install() error {
 		return fmt.Errorf("log.level is %q; want debug, info, warn or error", l.Level)
 	}
 	options := &slog.HandlerOptions{Level: level}
-	switch l.Format {
+	switch strings.ToLower(l.Format) {
 	case "text":
 		slog.SetDefault(slog.New(slog.NewTextHandler(os.Stderr, options)))
 	case "json":
