@@ -7,7 +7,6 @@ channels:
   vanishing: {count: 10, vanish: true, life_s: {min: 6, max: 14}, away_s: {min: 1, max: 10}}
   stopping: {count: 10, stop_share: 0.2, missign_share: 0.2}
   whole: {count: 5, send: whole}
-  whole-by-v1: {count: 5, send: v1}
   resending: {count: 10, resend_share: 0.5, resend_after_s: {min: 0, max: 8}}
   poisonous: {count: 10, poison_share: 0.5}
 viewers: {count: 100, skew: 0}
@@ -15,7 +14,6 @@ targets:
   incomplete: {max: 0, channels: main}
   players.stalls: {max: 0, channels: main}
   whole-is-listed: {field: incomplete, max: 0, channels: whole}
-  v1-is-listed: {field: incomplete, max: 0, channels: whole-by-v1}
   resends-are-whole: {field: incomplete, max: 0, channels: resending}
   resends-are-free: {field: pay_ratio, max: 1.2, channels: resending}
   mishaps.contradicted: {max: 0}

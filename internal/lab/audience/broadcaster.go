@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"math/rand/v2"
+	"net/http"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -47,7 +48,7 @@ func (a *audience) newBroadcaster(c *scenario.Channel, owner *identity.Identity)
 	b.Mishaps, b.stalls, b.chance = a.Plan.Scenario.Channels[c.Group].Mishaps, a.Plan.Stalls(c), a.Plan.Rand("mishaps", c.Index)
 	b.sending = a.Plan.Scenario.Channels[c.Group].Send
 	b.senderConfig = publisher.SenderConfig{
-		Client:    b.client(a.push.Transport),
+		Client:    &http.Client{Transport: a.push.Transport},
 		Gateways:  a.urlsFrom(c.Gateway),
 		Network:   a.Cluster.Network.Key,
 		Signer:    owner.Signer,

@@ -114,7 +114,7 @@ func (b *broadcaster) vanish(ctx context.Context, due record.Time) {
 // spareSender does not record its failures, which the audit would take as a reason to buy a segment again.
 func (b *broadcaster) spareSender(transport http.RoundTripper, gateway int) *publisher.Sender {
 	cfg := b.senderConfig
-	cfg.Client, cfg.Gateways, cfg.OnAttempt, cfg.OnSilence = b.client(transport), b.urlsFrom(gateway), nil, nil
+	cfg.Client, cfg.Gateways, cfg.OnAttempt, cfg.OnSilence = &http.Client{Transport: transport}, b.urlsFrom(gateway), nil, nil
 	sender, _ := publisher.NewSender(cfg) // The broadcaster's own was made of the same key and URLs.
 	return sender
 }

@@ -44,9 +44,7 @@ type take struct {
 func (b *broadcaster) capture(e *record.Segment) *take {
 	t, src := &take{broadcaster: b, sender: b.sender, event: e, steps: 1}, &e.Source
 	t.data, src.Frames = filler.Source(e.Seed, e.Index, int(e.Bytes), src.DurationMs)
-	if b.sending != scenario.SendV1 {
-		src.Time, src.FrameRate = uint64(b.Clock.At(e.Due-b.channel.Period).UnixMilli()), src.Header().FrameRate
-	}
+	src.Time, src.FrameRate = uint64(b.Clock.At(e.Due-b.channel.Period).UnixMilli()), src.Header().FrameRate
 	if b.sending == scenario.SendFrames {
 		t.steps = src.Frames
 	}

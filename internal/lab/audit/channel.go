@@ -86,7 +86,7 @@ func (a *audit) checkChannels(dir string) error {
 				s.segments = append(s.segments, e)
 			}
 		case *record.PushAttempt:
-			if e.Path == push.PathSegment || e.Path == push.PathSegmentV1 {
+			if e.Path == push.PathSegment {
 				s := of(e.Channel).slot(e.Position)
 				if e.Silent {
 					s.silences = append(s.silences, e)

@@ -97,7 +97,7 @@ channels:
     segment_ms: 2000         # dist
     cost: 1                  # dist; multiplies service times.
     gateways: []             # Numbers of the entry gateways, from 1; by default all.
-    send: frames             # Filler leaves frame by frame. Or whole, or v1, which is whole and by /push/v1.
+    send: frames             # Filler leaves frame by frame, or whole.
     video: ""                # Such as 720p30: real H.264 and AAC in place of filler. For all groups or none.
     kbps: 4000               # Of that video.
     protocol: rtmp           # Or srt, publisher or upload.

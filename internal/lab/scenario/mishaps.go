@@ -24,11 +24,10 @@ type Mishaps struct {
 // A Sending is how a channel of filler pushes its segments.
 type Sending string
 
-// Frame by frame, each segment once it is whole, or that by /push/v1.
+// Frame by frame, or each segment once it is whole.
 const (
 	SendFrames Sending = "frames"
 	SendWhole  Sending = "whole"
-	SendV1     Sending = "v1"
 )
 
 // A Span is a stretch of a run.
@@ -72,8 +71,8 @@ func (s *Scenario) checkMishaps(need func(bool, string, ...any)) {
 		need(slices.Min(shares) >= 0 && slices.Max(shares) <= 1, "channels.%s: resend_share, poison_share, stop_share and missign_share must be from 0 to 1", name)
 		need(g.Format == "" || !g.StallAtS.set && !g.Vanish && slices.Max(shares) == 0,
 			"channels.%s: only channels without video can stall, vanish, resend, stop, missign or send poison", name)
-		need(g.Send == SendFrames || g.Format == "" && (g.Send == SendWhole || g.Send == SendV1),
-			"channels.%s.send: %q must be frames or, without video, whole or v1", name, g.Send)
+		need(g.Send == SendFrames || g.Format == "" && g.Send == SendWhole,
+			"channels.%s.send: %q must be frames or, without video, whole", name, g.Send)
 		need(g.StopShare == 0 || g.Send == SendFrames, "channels.%s.stop_share needs send: frames", name)
 	}
 }
