@@ -7,8 +7,10 @@ import (
 	"io"
 	"regexp"
 	"slices"
+	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/status"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
@@ -50,14 +52,52 @@ type engineResult struct {
 	engine.Build
 	// State is live or retired.
 	State string `json:"state"`
+	// RunBy is known only to an admin.
+	RunBy *engineUsers `json:"run_by,omitempty"`
+}
+
+// engineUsers are those that are linked to a gateway now.
+type engineUsers struct {
+	Referees  int      `json:"referees"`
+	Workers   int      `json:"workers"`
+	Operators []string `json:"operators"`
+}
+
+func (u *engineUsers) String() string {
+	if u == nil {
+		return ""
+	}
+	text := fmt.Sprintf("referees: %d, workers: %d", u.Referees, u.Workers)
+	if u.Workers > 0 {
+		text += " (" + strings.Join(u.Operators, ", ") + ")"
+	}
+	return text
+}
+
+// usersOfEngines asks the gateways. It returns a function of an engine's ID.
+func (a Access) usersOfEngines(ctx context.Context, ledger caller) (func(id string) *engineUsers, error) {
+	reader := status.NewReader(ledger.Network, ledger.ID)
+	defer reader.Close()
+	summary, err := reader.Read(ctx, a.Timeout)
+	return func(id string) *engineUsers {
+		for _, e := range summary.Engines {
+			if e.ID == id {
+				return &engineUsers{e.Referees, e.Workers, append([]string{}, e.Operators...)}
+			}
+		}
+		return &engineUsers{Operators: []string{}}
+	}, err
 }
 
 func (r engineResult) Print(w io.Writer) {
-	lines(w, "Engine", r.ID, "State", r.State, "Description", r.Description)
+	lines(w, "Engine", r.ID, "State", r.State, "Description", r.Description, "Run by", r.RunBy.String())
+	if r.State == "retired" && r.RunBy != nil && r.RunBy.Workers > 0 {
+		fmt.Fprintln(w, "\nTell those operators: their workers get no more jobs until they install a live build.")
+	}
 }
 
 func describeEngine(e *tombolav1.Engine) engineResult {
-	result := engineResult{engine.Build{ID: e.Id, Description: e.Description}, "live"}
+	result := engineResult{Build: engine.Build{ID: e.Id, Description: e.Description}, State: "live"}
 	if e.Retired {
 		result.State = "retired"
 	}
@@ -69,9 +109,9 @@ type enginesResult struct {
 }
 
 func (r enginesResult) Print(w io.Writer) {
-	fmt.Fprintln(w, "ENGINE\tSTATE\tDESCRIPTION")
+	fmt.Fprintln(w, "ENGINE\tSTATE\tDESCRIPTION\tRUN BY")
 	for _, e := range r.Engines {
-		fmt.Fprintf(w, "%s\t%s\t%s\n", e.ID, e.State, e.Description)
+		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", e.ID, e.State, e.Description, cmp.Or(e.RunBy.String(), "-"))
 	}
 }
 
@@ -81,13 +121,16 @@ type engineList struct {
 }
 
 func (c engineList) Run(ctx context.Context, w io.Writer) error {
+	usersOf := func(string) *engineUsers { return nil }
 	show := func(reply interface{ GetEngines() []*tombolav1.Engine }, err error) error {
 		if err != nil {
 			return err
 		}
 		result := enginesResult{[]engineResult{}}
 		for _, e := range reply.GetEngines() {
-			result.Engines = append(result.Engines, describeEngine(e))
+			described := describeEngine(e)
+			described.RunBy = usersOf(e.Id)
+			result.Engines = append(result.Engines, described)
 		}
 		slices.SortStableFunc(result.Engines, func(a, b engineResult) int { return cmp.Compare(a.State, b.State) })
 		return c.print(w, result)
@@ -98,7 +141,11 @@ func (c engineList) Run(ctx context.Context, w io.Writer) error {
 		})
 	}
 	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
-		return show(ledger.Inspect(ctx, &tombolav1.InspectRequest{}))
+		state, err := ledger.Inspect(ctx, &tombolav1.InspectRequest{})
+		if err == nil {
+			usersOf, err = c.usersOfEngines(context.WithoutCancel(ctx), ledger)
+		}
+		return show(state, err)
 	})
 }
 
@@ -143,11 +190,22 @@ type engineRetire struct {
 }
 
 func (c engineRetire) Run(ctx context.Context, w io.Writer) error {
+	// Gateways drop an engine's links once it is retired, so they are asked first. It is retired whether or not they answer.
+	var users *engineUsers
+	_ = c.asAdmin(ctx, func(_ context.Context, ledger caller) error {
+		usersOf, err := c.usersOfEngines(ctx, ledger)
+		if err == nil {
+			users = usersOf(c.ID)
+		}
+		return err
+	})
 	return c.asAdmin(ctx, func(ctx context.Context, ledger caller) error {
 		engine, err := ledger.RetireEngine(ctx, &tombolav1.RetireEngineRequest{Id: c.ID})
 		if err != nil {
 			return err
 		}
-		return c.print(w, describeEngine(engine))
+		result := describeEngine(engine)
+		result.RunBy = users
+		return c.print(w, result)
 	})
 }
