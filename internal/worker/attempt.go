@@ -94,7 +94,7 @@ func (l *link) reserve(a *attempt) (taken bool, _ error) {
 		}
 	}
 	defer w.offerCredit()
-	if !l.hasRoom(a.cost()) {
+	if l.silent = false; !l.hasRoom(a.cost()) {
 		for _, t := range a.tasks {
 			t.cancel()
 			l.sendDecline(t.Task.ID, work.Full, "")
@@ -131,7 +131,7 @@ func (a *attempt) progress(ms uint32, outputs [][]byte) {
 			t.released, t.output = output, output
 		}
 	}
-	a.madeMs, a.progressed = ms, true
+	a.madeMs, a.progressed, l.progressedAt = ms, true, time.Now()
 	l.post(a)
 	l.w.mu.Unlock()
 	for _, t := range a.streamed {

@@ -105,3 +105,18 @@ func TestAnIdleWorkerTakesAnAttemptOfAnyCost(t *testing.T) {
 	s.whole(o)
 	s.result()
 }
+
+func TestAFrozenGatewayHoldsNoCreditUntilItSpeaksAgain(t *testing.T) {
+	t.Parallel()
+	w := newWorker(t)
+	w.cfg.sourceTimeout = time.Minute
+	second := w.gateway("gateway-2")
+	frozen := w.link()
+	other := second.welcome()
+	o := frozen.offer(3)
+	frozen.send(work.KindAssign, &o.Assign)
+	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	other.awaitLoad(idle)
+	frozen.send(work.KindChunk, &work.Chunk{Attempt: o.Tasks[0].ID})
+	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+}

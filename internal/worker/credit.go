@@ -1,6 +1,9 @@
 package worker
 
 import (
+	"time"
+
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -8,6 +11,8 @@ import (
 const (
 	// overbooking is how far past its capacity a worker goes when gateways spend the same credit at once.
 	overbooking = 1.25
+	// A gateway that owes a source and sends nothing for silentAfter has missed two chunks.
+	silentAfter = 2 * segment.LongestChunkMs * time.Millisecond
 	// A task holds at least leastCost, and at most dearestCost, whatever its gateway says.
 	leastCost, dearestCost = work.Core / 100, 400 * work.Core
 	// bytesPerCore bounds the sources in hand, and with them the outputs.
@@ -21,13 +26,30 @@ func (l *link) load() work.Load {
 	if l.draining {
 		return work.Load{Capacity: w.capacity}
 	}
-	return l.window.narrow(work.Load{Capacity: w.capacity, Credit: w.capacity - min(w.held-l.held, w.capacity)}, l.held)
+	return l.window.narrow(work.Load{Capacity: w.capacity, Credit: w.capacity - min(w.heldByOthers(l), w.capacity)}, l.held)
 }
 
 // hasRoom reports whether an attempt fits. Any fits an idle worker, or a small machine could never be measured again.
 func (l *link) hasRoom(cost work.CPU) bool {
-	w := l.w
-	return !l.draining && (w.held == 0 || float64(w.held)+float64(cost) <= overbooking*float64(w.capacity))
+	held := l.w.heldByOthers(l) + l.held
+	return !l.draining && (held == 0 || float64(held)+float64(cost) <= overbooking*float64(l.w.capacity))
+}
+
+// heldByOthers leaves out the gateways that have fallen silent. Their attempts have no input, and so use no CPU.
+func (w *worker) heldByOthers(l *link) (held work.CPU) {
+	for other := range w.links {
+		if other != l && !other.silent {
+			held += other.held
+		}
+	}
+	return held
+}
+
+func (l *link) setSilent(silent bool) {
+	if l.silent != silent {
+		l.silent = silent
+		l.w.offerCredit()
+	}
 }
 
 func (l *link) hold(cost work.CPU) {

@@ -97,6 +97,7 @@ func (l *link) makeRoom(id work.TaskID, bytes int) *attempt {
 	w := l.w
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	l.setSilent(false)
 	a := l.arriving[id]
 	switch {
 	case a == nil:
