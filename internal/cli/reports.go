@@ -27,6 +27,7 @@ func (r healthResult) Print(w io.Writer) {
 	for _, t := range r.Troubles {
 		fmt.Fprintf(w, "%d s ago\t%s (%d in a row at %s)\n", t.AgeMs/1000, t.Cause, t.Count, t.Gateway)
 	}
+	printIncidents(w, r.Incidents)
 }
 
 func (c channelHealth) Run(ctx context.Context, w io.Writer) error {

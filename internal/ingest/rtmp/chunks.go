@@ -2,6 +2,7 @@ package rtmp
 
 import (
 	"bufio"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
@@ -47,6 +48,7 @@ type chunkStream struct {
 	stamp    uint32
 	extended bool
 	kind     byte
+	stream   uint32
 	length   int
 	body     []byte // nil between messages
 }
@@ -63,7 +65,7 @@ func (r *chunkReader) read() (*rawmessage.Message, error) {
 		}
 		if len(s.body) == s.length {
 			r.last = cap(s.body)
-			return &rawmessage.Message{Type: s.kind, Timestamp: time.Duration(s.ms) * time.Millisecond, Body: r.release(s)}, nil
+			return &rawmessage.Message{Type: s.kind, MessageStreamID: s.stream, Timestamp: time.Duration(s.ms) * time.Millisecond, Body: r.release(s)}, nil
 		}
 	}
 }
@@ -148,7 +150,7 @@ func (r *chunkReader) stream() (format byte, _ *chunkStream, _ error) {
 	}
 	switch {
 	case r.streams[id] != nil:
-	case format > 1: // Format 1 lacks only the message stream's id, which we do not use.
+	case format > 1: // Format 1 lacks only the message stream's id, which is then 0.
 		return 0, nil, fmt.Errorf("chunk stream %d begins without a message length", id)
 	case len(r.streams) == maxChunkStreams:
 		return 0, nil, fmt.Errorf("more than %d chunk streams", maxChunkStreams)
@@ -167,7 +169,7 @@ func (r *chunkReader) fields(format byte, s *chunkStream) error {
 		s.length, s.kind = number(head[3:6]), head[6]
 	}
 	if format == 0 {
-		s.ms = 0
+		s.ms, s.stream = 0, binary.LittleEndian.Uint32(head[7:])
 	}
 	head = head[:3]
 	if s.extended = number(head) == extendedMark; s.extended {

@@ -4,15 +4,16 @@ package rtmp
 
 import (
 	"bufio"
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"math"
+	"math/bits"
 	"sync/atomic"
 
 	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/bytecounter"
-	"github.com/bluenviron/gortmplib/pkg/handshake"
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
@@ -28,9 +29,6 @@ const (
 	// maxCommandBytes also bounds the AMF decoder's recursion.
 	maxCommandBytes = 16 << 10
 
-	// streamID is 1, in the byte order that gortmplib wants.
-	streamID = 1 << 24
-
 	typeCommandAMF3 = 17
 )
 
@@ -44,9 +42,13 @@ type Conn struct {
 	writer    *message.Writer
 	tags      tagReader
 	aggregate aggregate
-	// The peer wants to hear of each window of bytes, if it has named one. acknowledged is the count that it last heard.
+	// The peer hears of each window of bytes, unless it is deaf. acknowledged is the count that it last heard.
 	window, acknowledged int64
-	caller               caller
+	accepted, deaf       bool
+	streams              streams
+	// onRefusal, if set, is told of a second stream.
+	onRefusal func(error)
+	caller    caller
 	// request is a reconnect request, which any goroutine may leave here. leaving says that it was sent.
 	request atomic.Pointer[amf0.Object]
 	leaving bool
@@ -74,30 +76,35 @@ func (m *meter) Read(p []byte) (n int, err error) {
 // Open shakes hands and reads on until the encoder asks to publish. Then call Accept or Fail.
 func Open(rw io.ReadWriter) (c *Conn, streamKey string, err error) {
 	c = &Conn{source: &meter{ReadWriter: rw, limit: unauthenticatedBytes}, tags: newTagReader()}
-	if encrypted, _, err := handshake.DoServer(c.source, false); err != nil || encrypted != nil {
-		return nil, "", errors.Join(errors.New("no plain RTMP handshake"), err)
+	if err := shakeHands(c.source); err != nil {
+		return nil, "", err
 	}
 	counted := bytecounter.NewWriter(rw)
 	c.writer = message.NewWriter(counted, counted, false)
 	c.reader = chunkReader{in: bufio.NewReaderSize(acknowledger{c}, 32<<10), size: 128, streams: map[int]*chunkStream{}, room: unauthenticatedUnfinishedBytes}
-	for {
+	for connected := false; ; {
 		msg, err := c.read()
 		if err != nil {
 			return nil, "", err
 		}
-		switch cmd := commandOf(msg); cmd.name {
+		cmd := commandOf(msg)
+		if cmd.unread != nil && (cmd.name == "connect" || cmd.name == "publish" || cmd.name == "" && !connected) {
+			err := fmt.Errorf("%w: the encoder's %s is not in AMF0 that this server can read (%w); set its object encoding to AMF0", ErrMalformed, cmp.Or(cmd.name, "first command"), cmd.unread)
+			c.Fail(err)
+			return nil, "", errors.Join(err, c.command("_error", cmd.id, 0, nil, status("error", "NetConnection.Connect.Rejected", err.Error())))
+		}
+		switch cmd.name {
 		case "connect":
-			c.caller = cmd.caller()
+			c.caller, connected = cmd.caller(), true
 			err = c.greet(cmd.id)
-		case "releaseStream", "FCPublish":
-			err = c.prepare(cmd)
-		case "createStream":
-			err = c.command("_result", cmd.id, 0, nil, 1.0)
 		case "play":
 			err = errors.New("this server takes broadcasts only; watch by HLS")
 			c.Fail(err)
 		case "publish":
-			return c, ingest.KeyIn(c.caller.app + "/" + cmd.streamName()), nil
+			c.streams.published, c.streams.name, c.streams.refused = cmd.stream, subject[string](cmd), map[uint32]string{}
+			return c, ingest.KeyIn(c.caller.app + "/" + c.streams.name), nil
+		default:
+			err = c.answer(cmd)
 		}
 		if err != nil {
 			return nil, "", err
@@ -117,23 +124,19 @@ var abilities = amf0.Object{
 }
 
 func (c *Conn) greet(id int) error {
+	// ffmpeg closes without waiting. An acknowledgement that came after that would make its system drop the frames that it has yet to send.
+	if c.window == 0 && !c.caller.ffmpeg {
+		c.window = peerBandwidth / 2
+	}
 	return errors.Join(
-		c.writer.Write(&message.SetWindowAckSize{Value: 2_500_000}),
-		c.writer.Write(&message.SetPeerBandwidth{Value: 2_500_000, Type: 2}),
+		c.writer.Write(&message.SetWindowAckSize{Value: peerBandwidth}),
+		c.writer.Write(&message.SetPeerBandwidth{Value: peerBandwidth, Type: 2}),
 		// ffmpeg answers with the same size, and large chunks are cheaper to read.
 		c.writer.Write(&message.SetChunkSize{Value: 64 << 10}),
 		c.command("_result", id, 0,
 			abilities,
 			append(status("status", "NetConnection.Connect.Success", "connected"), amf0.ObjectEntry{Key: "objectEncoding", Value: 0.0})),
 	)
-}
-
-// prepare answers a call that means nothing to us. A transaction id other than 0 asks for that.
-func (c *Conn) prepare(call command) error {
-	if call.id == 0 {
-		return nil
-	}
-	return c.command("_result", call.id, 0, nil, amf0.Undefined{})
 }
 
 // ChargeTo has charge told how many bytes of messages the connection is about to hold in all. Its error ends the reading.
@@ -151,20 +154,29 @@ func (c *Conn) OnPicture(begun func()) { c.reader.onPicture = begun }
 // Accept tells the encoder to start sending.
 func (c *Conn) Accept() error {
 	c.source.limit, c.reader.room = math.MaxInt64, c.reader.room+unfinishedBytes-unauthenticatedUnfinishedBytes
+	c.accepted = true
+	return c.started()
+}
+
+func (c *Conn) started() error {
 	return errors.Join(
-		c.writer.Write(&message.UserControlStreamBegin{StreamID: 1}),
-		c.command("onStatus", 0, streamID, nil, status("status", "NetStream.Publish.Start", "publishing")),
+		c.writer.Write(&message.UserControlStreamBegin{StreamID: max(c.streams.published, 1)}),
+		c.report("status", "NetStream.Publish.Start", "publishing"),
 	)
+}
+
+func (c *Conn) report(level, code, description string) error {
+	return c.command("onStatus", 0, max(c.streams.published, 1), nil, status(level, code, description))
 }
 
 // Warn tells the encoder of trouble that the broadcast will outlive.
 func (c *Conn) Warn(cause error) {
-	_ = c.command("onStatus", 0, streamID, nil, status("warning", "NetStream.Publish.Idle", cause.Error()))
+	_ = c.report("warning", "NetStream.Publish.Idle", cause.Error())
 }
 
 // Fail tells the encoder why its broadcast is refused or stopped.
 func (c *Conn) Fail(cause error) {
-	_ = c.command("onStatus", 0, streamID, nil, status("error", "NetStream.Publish.Rejected", cause.Error()))
+	_ = c.report("error", "NetStream.Publish.Rejected", cause.Error())
 }
 
 func status(level, code, description string) amf0.Object {
@@ -178,7 +190,8 @@ func (c *Conn) command(name string, id int, stream uint32, arguments ...any) err
 	if stream != 0 {
 		chunkStream = 5
 	}
-	return c.writer.Write(&message.CommandAMF0{ChunkStreamID: chunkStream, MessageStreamID: stream, Name: name, CommandID: id, Arguments: arguments})
+	// gortmplib writes a stream's id in the wrong byte order.
+	return c.writer.Write(&message.CommandAMF0{ChunkStreamID: chunkStream, MessageStreamID: bits.ReverseBytes32(stream), Name: name, CommandID: id, Arguments: arguments})
 }
 
 // ReadFrame returns the next frame, in Annex B or ADTS. It returns io.EOF
@@ -190,8 +203,15 @@ func (c *Conn) ReadFrame() (mpegts.Codec, mpegts.Frame, error) {
 		if err != nil {
 			return 0, mpegts.Frame{}, err
 		}
-		switch commandOf(msg).name {
-		case "FCUnpublish", "deleteStream", "closeStream":
+		cmd := commandOf(msg)
+		// An encoder that has gone may still have frames in our buffers, so only what it sent can fail here.
+		if err := c.answer(cmd); errors.Is(err, ErrMalformed) {
+			return 0, mpegts.Frame{}, err
+		}
+		if c.streams.isOther(msg.MessageStreamID) {
+			continue
+		}
+		if c.streams.ends(cmd) {
 			if c.leaving {
 				return 0, mpegts.Frame{}, ingest.ErrStopping // It goes on elsewhere, so its playlist stays open.
 			}
@@ -214,7 +234,7 @@ func (c *Conn) next() (*rawmessage.Message, error) {
 		if err != nil {
 			return nil, err
 		}
-		if msg.Type != typeAggregate {
+		if msg.Type != typeAggregate || c.streams.isOther(msg.MessageStreamID) {
 			return msg, nil
 		}
 		c.aggregate = aggregate{rest: msg.Body, at: msg.Timestamp}

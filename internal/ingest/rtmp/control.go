@@ -3,12 +3,19 @@ package rtmp
 import (
 	"encoding/binary"
 	"errors"
+	"time"
 
-	"github.com/bluenviron/gortmplib/pkg/amf0"
 	"github.com/bluenviron/gortmplib/pkg/message"
 	"github.com/bluenviron/gortmplib/pkg/rawmessage"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+)
+
+const (
+	// peerBandwidth is how much an encoder is told that it may send without an acknowledgement. It gets one at half of that.
+	peerBandwidth = 2_500_000
+	// deafAfter is how long an acknowledgement waits for an encoder that has let its buffers fill.
+	deafAfter = time.Second
 )
 
 func (c *Conn) control(msg *rawmessage.Message) error {
@@ -25,7 +32,7 @@ func (c *Conn) control(msg *rawmessage.Message) error {
 		c.reader.abort(int(value))
 	case message.TypeSetWindowAckSize:
 		// A tiny window would have us answer every chunk.
-		c.window = int64(max(value, 32<<10))
+		c.window = int64(min(max(value, 32<<10), peerBandwidth/2))
 	case message.TypeUserControl:
 		if len(msg.Body) == 6 && message.UserControlType(value>>16) == message.UserControlTypePingRequest {
 			return c.writer.Write(&message.UserControlPingResponse{ServerTime: binary.BigEndian.Uint32(msg.Body[2:])})
@@ -38,10 +45,9 @@ func (c *Conn) control(msg *rawmessage.Message) error {
 type acknowledger struct{ *Conn }
 
 func (a acknowledger) Read(p []byte) (n int, err error) {
-	if count := a.source.count; a.window > 0 && count-a.acknowledged >= a.window {
+	if count := a.source.count; a.window > 0 && !a.deaf && count-a.acknowledged >= a.window {
 		a.acknowledged = count
-		// An encoder that has gone may still have frames in our buffers.
-		_ = a.writer.Write(&message.Acknowledge{Value: uint32(count)})
+		a.acknowledge(uint32(count))
 	}
 	if a.await == nil {
 		return a.source.Read(p)
@@ -50,52 +56,13 @@ func (a acknowledger) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-type command struct {
-	name      string
-	id        int
-	arguments amf0.Data
-}
-
-// commandOf returns a command without a name for any other message.
-func commandOf(msg *rawmessage.Message) command {
-	body := msg.Body
-	if msg.Type == typeCommandAMF3 && len(body) > 0 {
-		body = body[1:] // A format byte, and then AMF0.
-	} else if message.Type(msg.Type) != message.TypeCommandAMF0 {
-		return command{}
+// acknowledge gives up for good on an encoder that does not read. That one, or one that has gone, may still have frames to send.
+func (c *Conn) acknowledge(count uint32) {
+	conn, timed := c.source.ReadWriter.(interface{ SetWriteDeadline(time.Time) error })
+	if timed = timed && c.accepted; timed {
+		_ = conn.SetWriteDeadline(time.Now().Add(deafAfter))
 	}
-	if len(body) > maxCommandBytes {
-		return command{}
+	if c.deaf = c.writer.Write(&message.Acknowledge{Value: count}) != nil; timed && !c.deaf {
+		_ = conn.SetWriteDeadline(time.Time{})
 	}
-	values, err := amf0.Unmarshal(body)
-	if err != nil || len(values) < 2 {
-		return command{}
-	}
-	name, _ := values[0].(string)
-	id, _ := values[1].(float64)
-	return command{name, int(id), values[2:]}
-}
-
-func (c command) caller() (who caller) {
-	var object amf0.Object
-	for _, argument := range c.arguments[:min(1, len(c.arguments))] {
-		switch properties := argument.(type) {
-		case amf0.Object:
-			object = properties
-		case amf0.ECMAArray:
-			object = amf0.Object(properties)
-		}
-	}
-	who.app, _ = object.GetString("app")
-	who.tcURL, _ = object.GetString("tcUrl")
-	capabilities, _ := object.GetFloat64("capsEx")
-	who.reconnects = int64(capabilities)&canReconnect != 0
-	return who
-}
-
-func (c command) streamName() (name string) {
-	if len(c.arguments) > 1 {
-		name, _ = c.arguments[1].(string)
-	}
-	return name
 }

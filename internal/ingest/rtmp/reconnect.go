@@ -21,6 +21,8 @@ const (
 
 // A caller is what an encoder said of itself when it connected.
 type caller struct {
+	// ffmpeg never waits for an acknowledgement.
+	ffmpeg     bool
 	app, tcURL string
 	reconnects bool
 	// secure says that it came by TLS to this gateway itself.

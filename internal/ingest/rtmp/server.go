@@ -58,7 +58,10 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	release := context.AfterFunc(ctx, func() { conn.Close() })
 	var encoder *Conn
 	err = ingest.Parse(func() (err error) { encoder, r.StreamKey, err = Open(conn); return err })
-	if release(); err != nil {
+	if release(); errors.Is(err, ErrMalformed) {
+		s.TurnAway(r, ingest.Malformed(err))
+		return
+	} else if err != nil {
 		slog.Debug("no RTMP broadcast", "remote", conn.RemoteAddr(), "error", err)
 		return
 	}
@@ -74,6 +77,7 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	}
 	if err == nil {
 		peer.Trust()
+		encoder.onRefusal = func(cause error) { s.TurnAway(r, ingest.Malformed(cause)) }
 		encoder.ChargeTo(func(bytes int) error {
 			return held.Resize(ingest.ConnectionBytes + bytes/ingest.PieceBytes*ingest.PieceBytes)
 		})

@@ -41,7 +41,9 @@ func unsupported(codec string) error {
 // A tagReader turns the payloads of audio and video messages into frames.
 type tagReader struct {
 	lengthBytes int
-	aac         *mpeg4audio.AudioSpecificConfig
+	// startCodes says that the video's configuration came in Annex B.
+	startCodes bool
+	aac        *mpeg4audio.AudioSpecificConfig
 	// unconfigured counts the AAC frames that came before any configuration.
 	unconfigured int
 	begun        bool

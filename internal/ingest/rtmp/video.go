@@ -10,6 +10,8 @@ import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
+var startCode = []byte{0, 0, 0, 1}
+
 var errConfig = errors.New("the video's configuration record is cut short")
 
 // video returns a configuration record as a frame that has only parameter sets.
@@ -26,12 +28,17 @@ func (r *tagReader) video(codec mpegts.Codec, t tag, msg *rawmessage.Message) (_
 	}
 	f.DTS = r.stamp(msg)
 	f.PTS = f.DTS.Add(int64(offsetMs) * mpegts.TicksPerMs)
-	annexB(&f, t.payload, r.lengthBytes)
+	annexB(&f, t.payload, r.lengthBytes, r.startCodes)
 	return codec, f, nil
 }
 
 // config reads an avcC or hvcC record (ISO/IEC 14496-15).
 func (r *tagReader) config(codec mpegts.Codec, record []byte) (sets []byte, err error) {
+	// No record begins with a 0. Some encoders send their parameter sets as they are, and perhaps their frames too.
+	if r.startCodes = bytes.HasPrefix(record, startCode) || bytes.HasPrefix(record, startCode[1:]); r.startCodes {
+		r.lengthBytes = 4
+		return record, nil
+	}
 	// Each list of sets starts with a count. For HEVC a type comes first, and the count has two bytes.
 	lengthAt, lists, head := 4, 2, 1
 	if codec == mpegts.HEVC {
@@ -63,11 +70,11 @@ func (r *tagReader) config(codec mpegts.Codec, record []byte) (sets []byte, err 
 // annexB sets f's data to the frame, with a start code in place of the length before each unit.
 // With the usual four bytes, it needs no copy.
 // A length that overruns the frame is damage, and the unit gets all that is left.
-func annexB(f *mpegts.Frame, frame []byte, lengthBytes int) {
+func annexB(f *mpegts.Frame, frame []byte, lengthBytes int, expected bool) {
 	if lengthBytes == 0 {
 		lengthBytes = 4 // No record came: the parameter sets are in the frames.
 	}
-	if hasStartCodes(frame, lengthBytes) {
+	if hasStartCodes(frame, lengthBytes, expected) {
 		f.Data = frame
 		return
 	}
@@ -86,8 +93,9 @@ func annexB(f *mpegts.Frame, frame []byte, lengthBytes int) {
 }
 
 // hasStartCodes reports whether an encoder has left its frame in Annex B: it begins like that, and its lengths do not add up.
-func hasStartCodes(frame []byte, lengthBytes int) bool {
-	if !bytes.HasPrefix(frame, []byte{0, 0, 0, 1}) {
+// A code of three bytes also begins a common length, so it counts only where codes are expected.
+func hasStartCodes(frame []byte, lengthBytes int, expected bool) bool {
+	if !bytes.HasPrefix(frame, startCode) && (!expected || !bytes.HasPrefix(frame, startCode[1:])) {
 		return false
 	}
 	at := 0
