@@ -107,7 +107,6 @@ func TestAnIdleWorkerTakesAnAttemptOfAnyCost(t *testing.T) {
 }
 
 func TestAFrozenGatewayHoldsNoCreditUntilItSpeaksAgain(t *testing.T) {
-	t.Parallel()
 	w := newWorker(t)
 	w.cfg.sourceTimeout = time.Minute
 	second := w.gateway("gateway-2")
