@@ -42,7 +42,7 @@ func TestTaskSentIntoAPartitionDoesNotArriveAfterIt(t *testing.T) {
 	keep(0)
 	assigned, s := link.assigned.Load(), b.next()
 	go b.sender.Send(t.Context(), &s.Source, s.data, time.Now()) //nolint:errcheck // It has no worker.
-	eventually(t, "the gateway to give the link up", func() bool { return n.metric(g, "workers") == 0 })
+	eventually(t, "the gateway to give the link up", func() bool { return n.metric(g, "worker_links") == 0 })
 	keep(1 << 20)
 	require.NoError(t, unix.SetsockoptInt(socket, unix.IPPROTO_TCP, unix.TCP_KEEPIDLE, 1)) // So that the worker soon finds out.
 

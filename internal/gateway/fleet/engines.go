@@ -5,6 +5,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func includes(engines []*v1.Engine, id string) bool {
@@ -34,4 +35,15 @@ func (f *Fleet) drainRetiredEngines(now time.Time) {
 			go l.Close()
 		}
 	}
+}
+
+// Engines returns the engine of each worker and referee that is linked.
+func (f *Fleet) Engines() map[proof.Key]string {
+	engines := map[proof.Key]string{}
+	f.ask(func(time.Time) {
+		for key, l := range f.links {
+			engines[key] = l.engine
+		}
+	})
+	return engines
 }

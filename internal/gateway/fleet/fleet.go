@@ -196,6 +196,12 @@ func (f *Fleet) HasWorkers() bool { return f.load.Load().Workers > 0 }
 // HearsWorkers reports whether any has spoken lately. A link that is cut silently stays up for seconds.
 func (f *Fleet) HearsWorkers() bool { return f.load.Load().Heard }
 
+// Afford says what share of the bytes of all whole ladders the gateway's link and memory can take. Ladders are trimmed to that.
+func (f *Fleet) Afford(share float64) { f.leave(func(time.Time) { f.scheduler.Afford(share) }) }
+
+// Cut returns how many top renditions a channel's next segment will lose.
+func (f *Fleet) Cut(channel string) int { return f.load.Load().Cuts[channel] }
+
 // Linked returns the workers and the referees that are linked and not frozen.
 func (f *Fleet) Linked() (workers, referees []proof.Key) {
 	f.ask(func(time.Time) { workers, referees = f.scheduler.Responsive() })
@@ -210,7 +216,9 @@ func (f *Fleet) Apply(update registry.Update) {
 		}
 	}
 	f.office.Advance(ticket.Round(update.GetRound()), update.GetAccounts())
+	topCap := f.config.Registry.TopRateCap()
 	f.post(func(now time.Time) {
+		f.scheduler.Survey(topCap)
 		for _, w := range update.GetWorkers() {
 			f.scheduler.Update(now, f.member(proof.Key(w.GetKey())))
 		}

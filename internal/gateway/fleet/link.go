@@ -22,6 +22,7 @@ type link struct {
 	fleet   *Fleet
 	key     proof.Key
 	engine  string
+	process work.Process
 	chatter *rate.Limiter
 	wake    chan struct{}
 	// ended is closed once the scheduler has had its last message.

@@ -10,18 +10,19 @@ import (
 
 // Describe implements prometheus.Collector.
 func (f *Fleet) Describe(descs chan<- *prometheus.Desc) {
-	f.each(scheduler.Counts{}, 0, 0, func(m prometheus.Metric) { descs <- m.Desc() })
+	f.each(scheduler.Counts{}, 0, 0, 0, func(m prometheus.Metric) { descs <- m.Desc() })
 }
 
 // Collect implements prometheus.Collector.
 func (f *Fleet) Collect(metrics chan<- prometheus.Metric) {
 	var counts scheduler.Counts
-	f.ask(func(time.Time) { counts = f.scheduler.Counts })
+	var links int
+	f.ask(func(time.Time) { counts, links = f.scheduler.Counts, len(f.links) })
 	workers, referees := f.Linked()
-	f.each(counts, len(workers), len(referees), func(m prometheus.Metric) { metrics <- m })
+	f.each(counts, links, len(workers), len(referees), func(m prometheus.Metric) { metrics <- m })
 }
 
-func (f *Fleet) each(counts scheduler.Counts, workers, referees int, do func(prometheus.Metric)) {
+func (f *Fleet) each(counts scheduler.Counts, links, workers, referees int, do func(prometheus.Metric)) {
 	emit := func(kind prometheus.ValueType, name, help string, labels prometheus.Labels, value uint64) {
 		do(prometheus.MustNewConstMetric(prometheus.NewDesc("tombola_gateway_"+name, help, nil, labels), kind, float64(value)))
 	}
@@ -32,10 +33,12 @@ func (f *Fleet) each(counts scheduler.Counts, workers, referees int, do func(pro
 	count("declined_total", "Tasks that workers declined.", counts.Declined)
 	count("stalls_total", "Times that a worker went silent and lost its tasks.", counts.Stalls)
 	count("shed_total", "Jobs dropped because no worker had room in time.", counts.Shed)
+	count("trimmed_total", "Renditions cut from their ladders because workers, the link or memory were short.", counts.Trimmed)
 	count("found_wrong_total", "Outputs that a referee found wrong.", counts.FoundWrong)
 	issued, voided := f.office.Totals()
 	count("issued_total", "Value of the tickets issued.", uint64(issued))
 	count("voided_total", "Value of the tickets made void.", uint64(voided))
+	emit(prometheus.GaugeValue, "worker_links", "Links to workers and referees, answering or not.", nil, uint64(links))
 	emit(prometheus.GaugeValue, "workers", "Workers that are connected and answering.", nil, uint64(workers))
 	emit(prometheus.GaugeValue, "referees", "Referees that are connected and answering.", nil, uint64(referees))
 }

@@ -125,6 +125,8 @@ func (f *Fleet) Cause(seg *Segment) string {
 	switch load := f.Load(); {
 	case seg.Failure != "":
 		return fmt.Sprintf("workers could not transcode it; the last said %.*q", maxDetailBytes, seg.Failure)
+	case seg.Cut > 0 && len(seg.Outputs)+seg.Cut == len(seg.Ladder):
+		return "the gateway is short of workers, bandwidth or memory, so it left out the top renditions"
 	case load.Workers == 0:
 		return "the gateway has no workers"
 	case load.LowestRate > seg.RateCap:

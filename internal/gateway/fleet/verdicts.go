@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"log/slog"
@@ -24,16 +25,34 @@ func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 		return nil
 	}
 	f.countVerdict(cheat, 1)
+	claimed := make(chan []byte, 1)
+	f.post(func(time.Time) { claimed <- f.scheduler.Claimed(l.Peer().Key, &verdict.Claim) })
 	go func() {
 		defer f.countVerdict(cheat, -1)
-		if _, err := f.config.Ledger.Convict(ctx, verdict.Request()); err != nil {
+		request := verdict.Request()
+		conviction, err := f.config.Ledger.Convict(ctx, request)
+		if err != nil {
 			slog.Warn("could not file a referee's verdict", "worker", cheat, "error", err)
 			return
+		}
+		if bytes.Equal(conviction.Receipt, request.Receipt) {
+			go f.deposit(ctx, conviction, claimed)
 		}
 		// After this, any view of the ledger that is fresh enough to dispatch under has the conviction.
 		pace.Sleep(ctx, registry.MaxAge)
 	}()
 	return nil
+}
+
+// deposit gives the ledger the convict's output, if the dispute was this gateway's. The referee gives it the rest.
+func (f *Fleet) deposit(ctx context.Context, conviction *v1.Conviction, claimed <-chan []byte) {
+	select {
+	case output := <-claimed:
+		if output != nil {
+			f.config.Ledger.Deposit(ctx, &v1.Evidence{Conviction: conviction.Id, WorkerOutput: output})
+		}
+	case <-ctx.Done():
+	}
 }
 
 func (f *Fleet) countVerdict(cheat proof.Key, change int) {

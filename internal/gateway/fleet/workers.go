@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -17,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const helloTimeout = 5 * time.Second
@@ -47,6 +49,10 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 	if err == nil {
 		err = frame.Decode(&hello)
 	}
+	var process work.Process
+	if payload := make([]byte, min(frame.PayloadBytes, work.Limits.Head)); err == nil && len(payload) > 0 {
+		err = cmp.Or(conn.ReadPayload(payload), canon.Unmarshal(payload, &process))
+	}
 	if err != nil {
 		return err
 	}
@@ -56,6 +62,9 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 		// The worker may have heard of its joining, its engine or this gateway first.
 		f.config.Registry.Refresh(ctx)
 		refusal = f.vet(peer, &hello)
+	}
+	if refusal == nil {
+		refusal = f.vetTwin(peer, process)
 	}
 	if refusal != nil {
 		_ = conn.Send(work.KindRefusal, &work.Refusal{Reason: refusal.Error()})
@@ -69,7 +78,7 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 	}
 
 	l := &link{
-		Conn: conn, fleet: f, key: peer.Key, engine: hello.Engine, chatter: rate.NewLimiter(messagesPerSecond, messageBurst),
+		Conn: conn, fleet: f, key: peer.Key, engine: hello.Engine, process: process, chatter: rate.NewLimiter(messagesPerSecond, messageBurst),
 		tasks: map[work.TaskID]*task{}, wake: make(chan struct{}, 1), ended: make(chan struct{}),
 	}
 	// The link that this one replaces may hold results that are earned.
@@ -110,6 +119,17 @@ func (f *Fleet) vet(peer identity.Peer, hello *work.Hello) error {
 		return errors.New("the ledger has assigned this worker to other gateways")
 	}
 	return nil
+}
+
+// vetTwin refuses a second process with one key while the first answers. They would otherwise take the link from each other for ever.
+func (f *Fleet) vetTwin(peer identity.Peer, process work.Process) (err error) {
+	f.ask(func(time.Time) {
+		if old := f.links[peer.Key]; old != nil && old.process != process && f.scheduler.Responds(old.worker) {
+			err = fmt.Errorf("a duplicate: another process, on the machine %.64q, is working with this key; "+
+				"give each machine its own, by running `tombola worker join` with a new --home", old.process.Host)
+		}
+	})
+	return err
 }
 
 // connect adds a link, or returns the one that its worker still has.

@@ -106,7 +106,9 @@ func (o *Office) Issue(account string, rerun bool, price ticket.Amount, worker p
 }
 
 // Void is Payer.Void.
-func (o *Office) Void(pay *work.Pay) { o.with(func(p *Payer) { p.Void(pay) }) }
+func (o *Office) Void(pay *work.Pay, cause v1.Tally_Cause) {
+	o.with(func(p *Payer) { p.Void(pay, cause) })
+}
 
 // Trim is Payer.Trim.
 func (o *Office) Trim(pay *work.Pay, price ticket.Amount) {
@@ -241,7 +243,7 @@ func (o *Office) Report(unanswered ticket.Round) (request *v1.ReportRequest, mor
 	o.mu.Lock()
 	defer o.mu.Unlock()
 	o.reports++
-	request = &v1.ReportRequest{Run: o.incarnation[:], Sequence: o.reports}
+	request = &v1.ReportRequest{Run: o.incarnation[:], Sequence: o.reports, Tallies: o.payer.TakeTallies(o.reports)}
 	request.Voids, more = o.payer.TakeVoids()
 	request.Unsettled = uint64(o.payer.Unsettled(unanswered))
 	return request, more

@@ -35,6 +35,8 @@ type Payer struct {
 	// unlodged holds the tickets that the ledger has not acknowledged, oldest first. lodged counts the others.
 	unlodged []stub
 	lodged   Mark
+	// tallies holds what the ledger has not been told of each worker's tickets.
+	tallies map[proof.Key]*v1.Tally
 	// stopping ends buying, since nobody would close the books.
 	stopping bool
 
@@ -48,6 +50,7 @@ func New(rules *v1.Rules, random rand.Source) *Payer {
 		rules: rules, random: rand.New(random),
 		accounts: map[string]*account{}, short: map[string]*account{},
 		books: map[ticket.BookID]*book{}, byDraw: map[ticket.Round][]*book{}, unsaid: map[*book][]ticket.Slice{},
+		tallies: map[proof.Key]*v1.Tally{},
 	}
 }
 
@@ -109,6 +112,7 @@ func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof
 		pool.spent += price
 		p.Issued += price
 		pay := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}
+		p.tallyIssued(&pay.Ticket)
 		p.unlodged = append(p.unlodged, stub{Ticket: &pay.Ticket})
 		return pay
 	}
@@ -116,13 +120,14 @@ func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof
 }
 
 // Void is called at most once for a ticket, and is too late once the book is drawn.
-func (p *Payer) Void(pay *work.Pay) {
+func (p *Payer) Void(pay *work.Pay, cause v1.Tally_Cause) {
 	if i := slices.Index(p.unlodged, stub{Ticket: &pay.Ticket}); i >= 0 {
 		p.unlodged[i].void = true
 	}
 	if b := p.books[pay.Book.ID]; b != nil {
 		p.unsaid[b] = append(p.unsaid[b], pay.Ticket.Slice)
 		p.Voided += pay.Ticket.Size
+		p.tallyVoid(b, pay, 0, cause)
 	}
 }
 
@@ -131,6 +136,7 @@ func (p *Payer) Trim(pay *work.Pay, price ticket.Amount) {
 	if b, slice := p.books[pay.Book.ID], pay.Ticket.Slice; b != nil && price < slice.Size {
 		p.unsaid[b] = append(p.unsaid[b], ticket.Slice{Offset: slice.Offset + price, Size: slice.Size - price})
 		p.Voided += slice.Size - price
+		p.tallyVoid(b, pay, price, v1.Tally_CAUSE_REPRICED)
 	}
 }
 

@@ -97,7 +97,7 @@ func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 			},
 			"void": func(*rapid.T) {
 				if last := len(valid) - 1; last >= 0 && valid[last].Book.Draw > s.round {
-					s.Void(valid[last])
+					s.Void(valid[last], 0)
 					require.True(t, s.Safe([]proof.Hash{valid[last].Ticket.Job}), "a void ticket is waited for")
 					valid = valid[:last]
 				}

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -60,6 +61,8 @@ type task struct {
 
 	// unsampled says that its own coins asked for no check. Those of a later hedge do not hold it up.
 	unsampled bool
+	// rescue says that it was started because another lagged, and rescued that such a task took its place.
+	rescue, rescued bool
 	// owed says that its ticket stands with no output, because the source was damaged.
 	owed bool
 	// passed says that it has counted toward its worker's probation.
@@ -92,7 +95,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
 	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine}
 	assign := &work.Assign{
-		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(len(seg.Ladder)), Tasks: make([]work.Task, 0, len(jobs)),
+		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Tasks: make([]work.Task, 0, len(jobs)),
 	}
 	retry := jobs[0].started()
 	for i, j := range jobs {
@@ -103,8 +106,10 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 				break
 			}
 		}
-		if s.hedging(j) {
+		if t.rescue = s.hedging(j); t.rescue {
 			s.hedges--
+		} else if why == purposeFirst && w.probation > 0 {
+			s.trials = max(s.trials-1, 0)
 		}
 		offered := work.Task{ID: t.id, Profile: j.profile, Cost: t.cost, Pay: t.pay}
 		for _, o := range j.tasks {
@@ -172,7 +177,7 @@ func (s *Scheduler) repay(a *attempt) (repays []work.Repay) {
 		}
 		switch pay := s.pay(t, price); {
 		case pay != nil:
-			s.void(t)
+			s.void(t, v1.Tally_CAUSE_REPRICED)
 			t.pay, repays = pay, append(repays, work.Repay{Task: t.id, Pay: *pay})
 		case price < t.pay.Ticket.Size:
 			s.payer.Trim(t.pay, price)
@@ -199,7 +204,7 @@ func (s *Scheduler) stop(t *task, state taskState) {
 // cancel stops a running task. If the worker has been sent the whole source, the ticket stands until it answers.
 func (s *Scheduler) cancel(t *task) {
 	if s.stop(t, cancelled); !t.hasAll() {
-		s.void(t)
+		s.void(t, v1.Tally_CAUSE_CANCELLED)
 	} else {
 		t.seg.cancelled = append(t.seg.cancelled, t)
 	}
@@ -221,14 +226,14 @@ func (s *Scheduler) payForDamage(j *job) {
 	for _, t := range slices.Concat(j.tasks, j.failed) {
 		if t.pay != nil && t.output == nil {
 			t.owed = true
-			s.payer.Trim(t.pay, j.seg.Nominal().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.worker.Rate, j.profile))
+			s.payer.Trim(t.pay, j.seg.dispatched().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.worker.Rate, j.profile))
 		}
 	}
 }
 
-func (s *Scheduler) void(t *task) {
+func (s *Scheduler) void(t *task, cause v1.Tally_Cause) {
 	if t.pay != nil && !t.owed {
-		s.payer.Void(t.pay)
+		s.payer.Void(t.pay, cause)
 		t.pay = nil
 	}
 }

@@ -314,7 +314,9 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 			for _, task := range f.history {
 				if task.Pay != nil && !w.void[task.Pay] && !w.foundDamaged(task.job) {
 					require.True(t, task.signed && task.ended, "a ticket stands without a receipt for the whole source")
-					require.Equal(t, work.Reference.Lasting(uint32(task.bytes)).Price(f.Rate, task.Profile), task.Pay.Ticket.Size)
+					basis := work.Reference
+					basis.Jobs = task.jobs
+					require.Equal(t, basis.Lasting(uint32(task.bytes)).Price(f.Rate, task.Profile), task.Pay.Ticket.Size)
 				}
 			}
 		}

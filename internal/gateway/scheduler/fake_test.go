@@ -23,6 +23,11 @@ type fakeWorker struct {
 	drained  time.Time
 	// deaf says that it never answers a cancel.
 	deaf, aborted bool
+	// crosses says that it answers the cancel of a task that has its whole source with the result.
+	crosses bool
+	// finite says that its tasks also queue for its capacity, which is taken until busyUntil.
+	finite    bool
+	busyUntil time.Time
 	// lingers says that its link does not end once it is aborted.
 	lingers bool
 	// answer says what it makes of a task; nil means the right output.
@@ -39,12 +44,16 @@ type fakeTask struct {
 	work.Task
 	attempt work.TaskID
 	job     proof.Job
+	// jobs is how many its segment has.
+	jobs int
 	// It has had bytes of the source, in chunks, and will have finished each at its time in marks.
 	bytes            int
 	marks, chunks    []mark
 	ended, signed    bool
 	slow             float64
 	ready, cancelled time.Time
+	// delay is added to its last chunk.
+	delay time.Duration
 
 	wrong, malformed, missing, withheld bool
 	// unprovable says that a referee convicts nobody of it, and stamped that its output says that the source is damaged.
@@ -104,7 +113,7 @@ func (f *fakeWorker) receive(send Send) {
 		f.world.expiry = send.Expiry
 		f.assigns++
 		for _, task := range m.Tasks {
-			t := &fakeTask{Task: task, attempt: m.Tasks[0].ID, job: work.JobOf(&m.Header, proof.Hash{}, task.Profile, f.Engine), slow: f.slow}
+			t := &fakeTask{Task: task, attempt: m.Tasks[0].ID, job: work.JobOf(&m.Header, proof.Hash{}, task.Profile, f.Engine), jobs: int(m.Jobs), slow: f.slow}
 			if f.answer != nil {
 				f.answer(t)
 			}
@@ -132,6 +141,13 @@ func (f *fakeWorker) feed(attempt work.TaskID, bytes int, ms uint32, last bool) 
 			}
 			took := serviceTime[t.Profile.Height] * float64(bytes) / 2000 * t.slow * (1 + 0.1*f.world.noise.NormFloat64())
 			t.ready, t.ended = later(t.ready, f.world.clock).Add(time.Duration(took*float64(time.Millisecond))), last
+			if f.finite {
+				f.busyUntil = later(f.busyUntil, f.world.clock).Add(time.Duration(bytes) * time.Millisecond * time.Duration(t.Cost) / time.Duration(f.capacity))
+				t.ready = later(t.ready, f.busyUntil)
+			}
+			if last {
+				t.ready = t.ready.Add(t.delay)
+			}
 			t.marks, t.chunks = append(t.marks, mark{ms, t.ready}), append(t.chunks, mark{ms, f.world.clock})
 		}
 	}
@@ -140,6 +156,10 @@ func (f *fakeWorker) feed(attempt work.TaskID, bytes int, ms uint32, last bool) 
 func (f *fakeWorker) cancel(id work.TaskID) {
 	if i := slices.IndexFunc(f.running, func(t *fakeTask) bool { return t.ID == id }); i >= 0 {
 		t := f.running[i]
+		if f.crosses && t.ended {
+			t.ready = f.world.clock
+			return
+		}
 		if t.cancelled = f.world.clock; f.unread && t.due(t.cancelled) {
 			return // Its result is on the way.
 		}

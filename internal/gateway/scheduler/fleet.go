@@ -1,6 +1,8 @@
 package scheduler
 
 import (
+	"time"
+
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -12,6 +14,9 @@ type Fleet struct {
 	Capacity, Credit, Free float64
 	// Waiting counts the segments that have a job for which no worker has room.
 	Waiting int
+	// Waited is the longest that one of them has.
+	Waited time.Duration
+	Trim
 	// Workers counts all that are linked, and Heard says that any has spoken in the last second.
 	Workers int
 	Heard   bool
@@ -22,29 +27,37 @@ type Fleet struct {
 
 // Fleet reports on the workers, and on the queue for them.
 func (s *Scheduler) Fleet() (f Fleet) {
+	f.Trim = s.trim
+	f.Capacity, f.Credit, f.Free = s.credit()
 	for i, w := range s.workers {
 		if i == 0 || w.Rate < f.LowestRate {
 			f.LowestRate = w.Rate
 		}
 		f.Workers, f.Largest, f.TopRate = i+1, max(f.Largest, w.load.Capacity), max(f.TopRate, w.Rate)
 		f.Heard = f.Heard || s.silence(w) < 2*pingAfter
-		if w.usable() {
-			f.Capacity, f.Credit, f.Free = f.Capacity+cores(w.load.Capacity), f.Credit+cores(w.load.Credit), f.Free+cores(w.room())
-		}
 	}
 	for _, seg := range s.waiting {
-		if s.now.Sub(seg.noRoomAt) <= 2*TickEvery && seg.stage < done {
-			f.Waiting++
+		if !seg.noRoomAt.Before(s.pumpedAt) && seg.stage < done {
+			f.Waiting, f.Waited = f.Waiting+1, max(f.Waited, s.now.Sub(seg.waitingSince))
 		}
 	}
 	return f
+}
+
+func (s *Scheduler) credit() (capacity, credit, free float64) {
+	for _, w := range s.workers {
+		if w.usable() && !s.now.Before(w.ejectedUntil) {
+			capacity, credit, free = capacity+cores(w.load.Capacity), credit+cores(w.load.Credit), free+cores(w.room())
+		}
+	}
+	return capacity, credit, free
 }
 
 // Responsive returns the workers and referees that are linked, but for those that have long been silent.
 func (s *Scheduler) Responsive() (workers, referees []proof.Key) {
 	keys := func(all []*Worker) (keys []proof.Key) {
 		for _, w := range all {
-			if s.silence(w) < pingAfter+briefSilence {
+			if s.Responds(w) {
 				keys = append(keys, w.Key)
 			}
 		}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -97,7 +98,7 @@ func (w *world) Issue(_ string, rerun bool, price ticket.Amount, worker proof.Ke
 	return pay
 }
 
-func (w *world) Void(pay *work.Pay) {
+func (w *world) Void(pay *work.Pay, _ v1.Tally_Cause) {
 	if w.void[pay] {
 		panic("a ticket was made void twice")
 	}

@@ -174,7 +174,7 @@ func TestOverloadInBurstsIsOverload(t *testing.T) {
 		}
 		w.run(segmentTime)
 	}
-	require.Positive(t, w.Fleet().Waiting)
+	require.NotEmpty(t, w.Fleet().Cuts)
 }
 
 func TestShortSegmentIsNotPaidItsNominalPriceWhenBooksAreSpent(t *testing.T) {

@@ -3,6 +3,7 @@ package scheduler
 import (
 	"slices"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -211,7 +212,7 @@ func (s *Scheduler) giveUp(j *job) {
 // close cancels every running task of a closed job but its disputes.
 func (s *Scheduler) close(j *job) {
 	for _, t := range j.failed {
-		s.void(t)
+		s.void(t, v1.Tally_CAUSE_REFUSED)
 	}
 	j.failed = nil
 	// A worker that fell behind is at fault only if another kept up. Otherwise the source may be, or the whole fleet's links.
@@ -219,10 +220,13 @@ func (s *Scheduler) close(j *job) {
 		return !t.lagged && !t.worker.referee && (t.state == running && t.finished > 0 || t.state == delivered)
 	})
 	for _, t := range slices.Backward(j.tasks) {
-		if t.lagged && anotherKeptUp && j.accepted != nil {
+		if t.lagged && anotherKeptUp && j.accepted != nil && (!s.full() || t.withholds()) {
 			s.blame(j.seg, t.worker)
 		}
 		if t.state == running && t.purpose != purposeDispute {
+			if t.rescued = t.lagged && (!s.full() || t.withholds()) && j.has(func(o *task) bool { return o.rescue && o.state == delivered }); t.rescued {
+				s.hedges = min(s.hedges+rescueWorth, s.burst())
+			}
 			s.cancel(t)
 		}
 	}

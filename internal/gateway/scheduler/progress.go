@@ -85,8 +85,8 @@ type progress struct {
 	finished   int
 	finishedAt time.Time
 	lag        lag
-	// lagged says that it has been behind at some time, which a worker can choose to be.
-	lagged bool
+	// lagged says that it has been behind at some time, which a worker can choose to be, and laggedEarly that it was before its last chunk.
+	lagged, laggedEarly bool
 }
 
 type chunk struct {
@@ -102,6 +102,11 @@ func (p *progress) sent(now time.Time, ms uint32, last bool) {
 		c.fromMs = min(p.chunks[n-1].toMs, ms)
 	}
 	p.chunks = append(p.chunks, c)
+}
+
+// withholds reports whether an attempt finished every chunk but a short last one, and is stuck at that. No load explains it.
+func (a *attempt) withholds() bool {
+	return a.lag == stuck && a.finished > 0 && a.hasAll() && !a.laggedEarly
 }
 
 // catchingUp reports whether an attempt is still at a first chunk of half a segment or more, for which it takes all the cores that it can.

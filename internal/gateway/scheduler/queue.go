@@ -6,8 +6,11 @@ import (
 	"time"
 )
 
-// short reports whether some first attempt found no room at the last tick.
-func (s *Scheduler) short() bool { return s.now.Sub(s.noRoomAt) <= TickEvery }
+// short reports whether some first attempt found no room at the last tick, or since.
+func (s *Scheduler) short() bool { return !s.noRoomAt.IsZero() && !s.noRoomAt.Before(s.pumpedAt) }
+
+// full reports whether the fleet has lately been too small for its load. Lag is then no worker's fault, and a hedge only adds to it.
+func (s *Scheduler) full() bool { return s.short() || s.now.Before(s.fullUntil) }
 
 func (s *Scheduler) enqueue(seg *Segment) {
 	if !seg.queued {
@@ -19,6 +22,7 @@ func (s *Scheduler) enqueue(seg *Segment) {
 
 // pump offers room to the segments that wait for it. Those that have started go first, so that overload never costs a check.
 func (s *Scheduler) pump() {
+	s.pumpedAt = s.now
 	for _, started := range []bool{true, false} {
 		s.waiting = slices.DeleteFunc(s.waiting, func(seg *Segment) bool {
 			if started != slices.ContainsFunc(seg.allJobs(), func(j *job) bool { return len(j.tasks) > 0 }) {

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -82,7 +83,7 @@ func (s *Scheduler) Delivered(now time.Time, w *Worker, id work.TaskID, out *Out
 func (s *Scheduler) takeFlawed(t *task) {
 	t.note("failed")
 	s.stop(t, flawed)
-	s.void(t)
+	s.void(t, v1.Tally_CAUSE_REJECTED)
 	if t.worker.referee {
 		t.output, t.job.tasks = nil, remove(t.job.tasks, t)
 		s.giveUp(t.job)
@@ -99,7 +100,10 @@ func (s *Scheduler) takeLate(t *task) {
 	case w.onTime >= onTimePerLate:
 		w.onTime -= onTimePerLate
 	default:
-		s.void(t)
+		s.void(t, v1.Tally_CAUSE_LATE)
+	}
+	if t.rescued && t.pay != nil {
+		s.hedges -= rescueWorth // Both copies are paid after all.
 	}
 }
 
@@ -110,7 +114,7 @@ func (s *Scheduler) takeOnTime(t *task) {
 		s.learn(a)
 	}
 	if w.onTime++; len(a.tasks) == 0 && !a.lagged {
-		w.succeed()
+		s.succeed(w)
 	}
 	// A cheat that falls behind on purpose learns from what the gateway does about it. So its coins are flipped again.
 	if a.lagged && s.flip(j.hedgeRate()) {
@@ -127,15 +131,16 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 		return
 	}
 	// A worker that is on trial has no benefit of the doubt.
-	engineFailed, trusted := cause == work.BadSource || cause == work.Failed, w.failures < ejectAt
+	engineFailed, trusted := cause == work.BadSource || cause == work.Failed, !w.onTrial()
 	j := t.job
-	if t.state == running && engineFailed && trusted && t.pay != nil {
-		j.failed = append(j.failed, t)
-	} else {
-		s.void(t)
-	}
-	if t.state == cancelled {
+	switch {
+	case t.state == cancelled:
+		s.void(t, v1.Tally_CAUSE_CANCELLED)
 		return
+	case t.state == running && engineFailed && trusted && t.pay != nil:
+		j.failed = append(j.failed, t)
+	default:
+		s.void(t, v1.Tally_CAUSE_REFUSED)
 	}
 	if s.Counts.Declined++; engineFailed {
 		j.seg.Failure = cmp.Or(detail, "nothing")

@@ -11,9 +11,13 @@ import (
 
 const (
 	// Each job adds hedgeShare to the budget for hedges. The budget holds one for each segment in flight, within these
-	// bounds. An attempt that is stuck may overdraw it by as much.
+	// bounds. An attempt that is stuck may overdraw it by half as much.
 	hedgeShare             = 0.04
 	leastBurst, hedgeBurst = 8, 100
+	// A hedge that takes the place of an unpaid copy was no waste. It earns back more than it cost, so that only room limits a rescue.
+	rescueWorth = 2
+	// Beyond this share of jobs and this burst, a worker on probation must be trialHandicap less busy than a proven one, since all its jobs run twice.
+	trialShare, trialBurst, trialHandicap = 0.01, 100, 0.3
 	// A fleet has plenty of room if one part in plentyShare of it is free.
 	plentyShare = 4
 	// Ladders seldom fill a worker exactly. While one part in someShare of the fleet is free, a worker may be overbooked by one part in squeezeShare.
@@ -51,6 +55,9 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 			}
 		}
 	}
+	if full {
+		seg.waitingSince = time.Time{}
+	}
 	return full
 }
 
@@ -63,15 +70,31 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if s.now.After(s.freshUntil) || why != purposeDispute && seg.tooLate(s.now) || why <= purposeHedge && seg.MayBuy != nil && !seg.MayBuy() {
 		return false
 	}
-	for i := range jobs {
+	from := 0
+	if why == purposeFirst {
+		if from = len(jobs) - len(seg.uncut(jobs)); from == len(jobs) {
+			s.drop(jobs)
+			return true
+		}
+	}
+	// Jobs before cut are dropped if the rest find a worker. Until then the shortage may pass.
+	for i, cut := from, from; i < len(jobs); i++ {
+		if len(seg.history) == 0 {
+			seg.priced = len(jobs) - cut
+		}
 		if w, taken := s.choose(jobs[i:], why); w != nil && s.awaitsReading(taken) {
 			return false
 		} else if w != nil && s.start(w, taken, why) {
+			s.drop(jobs[:cut])
 			return true
 		}
 		if why == purposeFirst && s.noRoomFor > 0 && cost(jobs[i:], why) >= s.noRoomFor {
-			s.noRoomAt, seg.noRoomAt = s.now, s.now
-			return s.leaveStranded(jobs[:i], why)
+			if s.noRoom(seg); !s.takesScraps(seg) {
+				return s.leaveStranded(jobs[:i], why)
+			} else if cut = i + 1; cut == len(jobs) && seg.hasMoreThan(jobs) {
+				s.drop(jobs)
+				return true
+			}
 		}
 	}
 	seg.readBy = time.Time{}
@@ -80,6 +103,11 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 		return true
 	}
 	return s.leaveStranded(jobs, why)
+}
+
+func (s *Scheduler) noRoom(seg *Segment) {
+	seg.waitingSince = cmp.Or(seg.waitingSince, s.now)
+	s.noRoomAt, seg.noRoomAt = s.now, s.now
 }
 
 // awaitsReading reports whether a job would be bought again for lagging, though its result may lie unread.
@@ -111,9 +139,9 @@ func (s *Scheduler) burst() float64 {
 	return float64(min(max(len(s.segments), leastBurst), hedgeBurst))
 }
 
-// mayHedge reports whether the fleet has room to spare, and the budget a hedge.
+// mayHedge reports whether the fleet has room to spare, and the budget a hedge. A job that is stuck takes its turn for room like any other.
 func (s *Scheduler) mayHedge(j *job) bool {
-	return !s.short() && (s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst())
+	return !s.full() && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
 }
 
 // choose returns a worker for the first of the jobs, and those of them that it should take.
@@ -134,8 +162,8 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if w != nil && pace.suits(w) {
 		return w, taken
 	}
-	fleet := s.Fleet()
-	if fleet.Free >= fleet.Capacity/someShare {
+	capacity, _, free := s.credit()
+	if free >= capacity/someShare {
 		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && pace.suits(o) {
 			return o, taken
 		}
@@ -143,7 +171,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if w != nil {
 		return w, taken
 	}
-	if fleet.Free >= fleet.Capacity/plentyShare {
+	if free >= capacity/plentyShare {
 		return s.best(s.workers, jobs, why, cost(jobs[:1], why), (*Worker).room)
 	}
 	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && w.room() >= all }) {
@@ -170,6 +198,10 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 		switch {
 		case len(s.engines) > 1 && !s.hasReferee(w.Engine):
 			score += 2 // Only a referee on its engine can convict it.
+		case w.onTrial() && (why != purposeCheck || s.hedging(jobs[0])):
+			score += 2
+		case w.probation > 0 && why == purposeFirst && s.trials < 1:
+			score += trialHandicap
 		case seg.pace.suits(w):
 			choices--
 		}

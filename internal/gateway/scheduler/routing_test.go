@@ -76,9 +76,10 @@ func TestAccountThatCanAffordNoWorkerHoldsUpNoOther(t *testing.T) {
 
 func TestOverloadShowsAsAQueueThatEnds(t *testing.T) {
 	w := warm(t, 20)
-	w.offer(400, 6*time.Second, w.stream)
+	w.offer(2400, 6*time.Second, w.stream) // Not even their lowest renditions fit.
 	fleet := w.Fleet()
 	require.Greater(t, fleet.Waiting, 100)
+	require.Greater(t, fleet.Least, fleet.Capacity)
 	require.Less(t, fleet.Free, fleet.Capacity/10)
 	w.run(segmentTime + gapAfter)
 	requireComplete(t, w.load(100, 4*time.Second)...)

@@ -8,10 +8,12 @@
 package scheduler
 
 import (
+	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -41,7 +43,7 @@ type Link interface {
 type Payer interface {
 	// Issue returns a ticket, which the caller signs as it sends it, or nil if the account has no book with room for it.
 	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
-	Void(*work.Pay)
+	Void(*work.Pay, v1.Tally_Cause)
 	// Trim voids what a ticket has beyond a price.
 	Trim(pay *work.Pay, price ticket.Amount)
 }
@@ -76,14 +78,15 @@ type Scheduler struct {
 	dice    *rand.Rand
 	actions Actions
 
-	now        time.Time
-	freshUntil time.Time
-	laggedAt   time.Time // when the gateway last stalled, or read its messages late
-	sweptAt    time.Time
+	now                          time.Time
+	freshUntil                   time.Time
+	laggedAt                     time.Time // when the gateway last stalled, or read its messages late
+	sweptAt, plannedAt, pumpedAt time.Time
 
 	known             map[proof.Key]*Worker
-	workers, referees []*Worker      // those that are linked
-	engines           map[string]int // how many of them use each
+	workers, referees []*Worker          // those that are linked
+	operators         map[string]float64 // the score of failures of each that has any
+	engines           map[string]int     // how many of them use each
 	// noRoomFor is a cost that no worker has room for, until one's room grows. It is 0 if none is known.
 	noRoomFor work.CPU
 
@@ -93,8 +96,15 @@ type Scheduler struct {
 	// usualPace is that of all channels together.
 	usualPace pace
 	noRoomAt  time.Time // when a first attempt last found no room
-	hedges    float64
-	disputes  int
+	// hedges and trials are how many more jobs may run twice for lagging, and for their worker's probation.
+	hedges, trials float64
+	disputes       int
+
+	// budget is the cores to which ladders are trimmed, and affordable the share of their bytes.
+	budget, affordable float64
+	fullUntil          time.Time
+	trim               Trim
+	onAir              []*channel
 
 	// Counts only ever rise.
 	Counts Counts
@@ -102,15 +112,15 @@ type Scheduler struct {
 
 // Counts say what the scheduler has done.
 type Counts struct {
-	Tasks                              [purposes]uint64
-	Declined, Stalls, Shed, FoundWrong uint64
+	Tasks                                       [purposes]uint64
+	Declined, Stalls, Shed, Trimmed, FoundWrong uint64
 }
 
 // New returns a scheduler that starts nothing until Fresh is called.
 func New(payer Payer, dice rand.Source) *Scheduler {
 	return &Scheduler{
-		payer: payer, dice: rand.New(dice), hedges: leastBurst,
-		known: map[proof.Key]*Worker{}, engines: map[string]int{}, channels: map[string]*channel{},
+		payer: payer, dice: rand.New(dice), hedges: leastBurst, trials: trialBurst, budget: math.Inf(1), affordable: 1,
+		known: map[proof.Key]*Worker{}, operators: map[string]float64{}, engines: map[string]int{}, channels: map[string]*channel{},
 	}
 }
 
@@ -138,6 +148,10 @@ func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
 	s.noRoomFor = 0
 	for _, w := range slices.Concat(s.workers, s.referees) {
 		s.watch(w)
+	}
+	if now.Sub(s.plannedAt) >= planEvery {
+		s.plannedAt = now
+		s.plan()
 	}
 	s.pump()
 	for _, seg := range s.segments {
@@ -180,7 +194,7 @@ func (s *Scheduler) sweep() {
 		s.dropStuckDisputes(w)
 	}
 	for name, c := range s.channels {
-		if s.now.Sub(c.usedAt) > time.Minute {
+		if s.now.Sub(c.onAirUntil) > time.Minute {
 			delete(s.channels, name)
 		}
 	}

@@ -45,6 +45,9 @@ type Segment struct {
 	CheckPercent uint32
 	// StandsAlone says that its channel has a rendition that needs no worker, so it is listed in time with no output at all.
 	StandsAlone bool
+	// Newcomers are trimmed before channels that are established, and then each Priority from the lowest.
+	Newcomer bool
+	Priority int32
 	// MayBuy, if set, is asked before each purchase that is no check or dispute. While it says no, the segment waits.
 	MayBuy func() bool
 	// Owner is for the caller's own state.
@@ -53,6 +56,8 @@ type Segment struct {
 	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
 	Outputs []Output
 	Tickets []proof.Hash
+	// Cut counts the renditions that were trimmed from its ladder.
+	Cut int
 	// Attempts says what became of each that it had by then.
 	Attempts []Trace
 	// Failure is the last reason that a worker gave for failing on it.
@@ -78,8 +83,10 @@ type Segment struct {
 	damageDoubted bool
 	// readBy is how far its links must be read before a hedge starts, or zero.
 	readBy time.Time
-	// noRoomAt is when no worker last had room for its first attempt.
-	noRoomAt time.Time
+	// No worker has had room for its first attempt from waitingSince to noRoomAt.
+	waitingSince, noRoomAt time.Time
+	// priced is how many jobs its first attempt left it. They share the price of the decoding.
+	priced int
 	// suspects are the workers whose engines failed on it. That is their fault only if others make every rendition.
 	suspects, blamed []*Worker
 }
@@ -88,7 +95,8 @@ type Segment struct {
 func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, trailer *segment.Trailer) {
 	s.at(now)
 	c := s.channelOf(seg.Header.Channel)
-	seg.began, seg.input, seg.channel, seg.pace, c.usedAt = now, input, c, &c.pace, now
+	seg.began, seg.input, seg.channel, seg.pace = now, input, c, &c.pace
+	c.note(now, seg)
 	if trailer != nil {
 		seg.stage, seg.trailer = ended, trailer
 		seg.began = trailer.Ingested.Add(-time.Duration(input.Ms) * time.Millisecond)
@@ -100,6 +108,7 @@ func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, tr
 	}
 	s.segments = append(s.segments, seg)
 	s.hedges = min(s.burst(), s.hedges+hedgeShare*float64(len(jobs)))
+	s.trials = min(trialBurst, s.trials+trialShare*float64(len(jobs)))
 	if s.short() {
 		s.enqueue(seg) // Those that wait go first.
 	} else {
@@ -211,7 +220,7 @@ func (s *Scheduler) finish(seg *Segment) {
 		s.close(j)
 	}
 	seg.Attempts = seg.traces()
-	if len(seg.Outputs) == len(seg.Ladder) {
+	if len(seg.Outputs) == seg.priced {
 		for _, w := range seg.suspects {
 			s.blame(seg, w)
 		}
@@ -223,6 +232,7 @@ func (s *Scheduler) finish(seg *Segment) {
 func (s *Scheduler) blame(seg *Segment, w *Worker) {
 	if !slices.Contains(seg.blamed, w) {
 		seg.blamed = append(seg.blamed, w)
+		s.failOperator(w)
 		s.fail(w, 1)
 	}
 }

@@ -1,9 +1,11 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -20,10 +22,12 @@ const (
 	// A worker's first sign of life cannot come before the start of the source has reached it.
 	slowestBytesPerSecond = 50 << 20
 	maxRoundTrip          = 400 * time.Millisecond
-	// At ejectAt failures a worker is ejected for a second, and for twice as long with each one more. It
-	// then has one attempt at a time, until one succeeds. Each success takes successWorth off its score.
+	// At ejectAt failures a worker is ejected for a second, and for twice as long with each one more. It is then on trial:
+	// it has one attempt at a time, and only checks while others have room, until one succeeds. Each success takes successWorth off its score.
 	ejectAt, successWorth = 3.0, 0.25
-	longestEjection       = time.Minute
+	// An operator is scored the same way. One bad machine cannot bring it this far.
+	operatorTrialAt = 8
+	longestEjection = time.Minute
 	// A worker knows its capacity after measuredAfter attempts. One that has had none for measureEvery is tried again, however slow it was.
 	measuredAfter, measureEvery = 3, time.Minute
 	// maxCapacity keeps the sum over a fleet within its type.
@@ -54,13 +58,14 @@ const (
 // A Worker is the gateway's view of a worker or a referee. It outlives its links, so reconnecting clears no record.
 type Worker struct {
 	Member
+	market  work.Market
 	referee bool
 
 	link      Link
 	state     linkState
 	roundTrip time.Duration
 	// timedFrom is when it was sent the message whose answer times its round trip, or zero.
-	timedFrom time.Time
+	timedFrom, pingedAt time.Time
 	// Its silence counts from quietFrom, or from when it was last heard and then excused, whichever is later.
 	quietFrom time.Time
 	excused   time.Duration
@@ -99,7 +104,7 @@ func (s *Scheduler) Connect(now time.Time, m Member, referee bool, link Link) *W
 		s.known[m.Key] = w
 	}
 	w.link, w.state, w.timedFrom, w.roundTrip, w.load, w.Engine, w.Cores = link, silent, now, 0, work.Load{}, m.Engine, m.Cores
-	w.unmeasured = measuredAfter
+	w.unmeasured, w.pingedAt = measuredAfter, now
 	if s.engines[w.Engine]++; referee {
 		s.referees = append(s.referees, w)
 	} else {
@@ -121,7 +126,7 @@ func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
 	}
 	s.reassign(w, "link lost")
 	for _, t := range w.cancelled {
-		s.void(t)
+		s.void(t, v1.Tally_CAUSE_UNANSWERED)
 		t.seg.cancelled = remove(t.seg.cancelled, t)
 	}
 	w.link, w.cancelled, w.congested = nil, nil, false
@@ -150,8 +155,11 @@ func (s *Scheduler) Update(now time.Time, m Member) {
 // Heard takes the Load in any message from a worker. It comes before what the message says. The time is when it was read.
 func (s *Scheduler) Heard(now time.Time, w *Worker, load work.Load) {
 	s.at(now)
-	if !w.timedFrom.IsZero() && !now.Before(w.timedFrom) {
-		w.roundTrip, w.timedFrom = min(now.Sub(w.timedFrom), maxRoundTrip), time.Time{}
+	if took := now.Sub(w.timedFrom); !w.timedFrom.IsZero() && took >= 0 {
+		// An answer that took longer than the next ping shows a freeze, and no distance.
+		if w.timedFrom = (time.Time{}); took < pingAfter {
+			w.roundTrip = min(took, maxRoundTrip)
+		}
 	}
 	if w.state == silent {
 		if silence := now.Sub(w.silentSince); silence < briefSilence {
@@ -205,8 +213,7 @@ func (w *Worker) spareRoom() work.CPU {
 func (w *Worker) squeezedRoom() work.CPU { return w.room() + w.load.Capacity/squeezeShare }
 
 func (s *Scheduler) available(w *Worker) bool {
-	onTrial := w.failures >= ejectAt && len(w.attempts) > 0
-	return w.usable() && w.room() > 0 && !s.now.Before(w.ejectedUntil) && !onTrial
+	return w.usable() && w.room() > 0 && !s.now.Before(w.ejectedUntil) && (!w.onTrial() || len(w.attempts) == 0)
 }
 
 // fail adds to a worker's score. Failures during an ejection are the rest of one burst, and do not count.
@@ -219,9 +226,31 @@ func (s *Scheduler) fail(w *Worker, weight float64) {
 	}
 }
 
-func (w *Worker) succeed() {
-	w.failures = max(min(w.failures, ejectAt)-successWorth, 0)
+// failOperator puts all of an operator's workers on trial once several have failed, or each key would cost segments of its own.
+func (s *Scheduler) failOperator(w *Worker) {
+	if w.referee || w.onTrial() {
+		return
+	}
+	if s.operators[w.Operator]++; s.operators[w.Operator] >= operatorTrialAt {
+		delete(s.operators, w.Operator)
+		for _, sibling := range s.workers {
+			if sibling.Operator == w.Operator {
+				sibling.failures = max(sibling.failures, ejectAt)
+			}
+		}
+	}
 }
+
+func (s *Scheduler) succeed(w *Worker) {
+	w.failures = max(min(w.failures, ejectAt)-successWorth, 0)
+	if score := s.operators[w.Operator]; score > successWorth {
+		s.operators[w.Operator] = score - successWorth
+	} else {
+		delete(s.operators, w.Operator)
+	}
+}
+
+func (w *Worker) onTrial() bool { return w.failures >= ejectAt }
 
 func (w *Worker) busyFrom(now time.Time, sourceBytes int) {
 	w.quietFrom, w.excused = now.Add(w.roundTrip+time.Duration(sourceBytes)*time.Second/slowestBytesPerSecond), 0
@@ -276,6 +305,7 @@ func (s *Scheduler) watch(w *Worker) {
 		for _, a := range w.attempts {
 			if lag := s.lagOf(a); lag != a.lag {
 				a.lag, a.lagged, changed = lag, true, append(changed, a.seg)
+				a.laggedEarly = a.laggedEarly || !a.hasAll() || a.finished < len(a.chunks)-1
 			}
 			if a.lag > keepingUp {
 				w.congested, lagging = w.congested || lagging != nil && lagging != a.seg.pace, a.seg.pace
@@ -302,16 +332,21 @@ func (s *Scheduler) stalled(w *Worker) {
 	s.reassign(w, "stalled")
 }
 
-func (s *Scheduler) ping(w *Worker) { s.send(w, work.KindPing, nil, nil) }
+func (s *Scheduler) ping(w *Worker) {
+	w.pingedAt = s.now
+	s.send(w, work.KindPing, new(w.market), nil)
+}
 
-// poll pings an idle worker, so that one that has frozen is found before it is given a job.
+// poll pings an idle worker, so that one that has frozen is found before it is given a job, and a link that is cut fails.
 func (s *Scheduler) poll(w *Worker) {
-	switch {
-	case w.state != serving || len(w.attempts) > 0:
-	case w.timedFrom.IsZero() && s.silence(w) >= pingAfter:
-		w.timedFrom = s.now
+	if len(w.attempts) > 0 {
+		return
+	}
+	if s.silence(w) >= pingAfter && s.now.Sub(w.pingedAt) >= pingAfter {
 		s.ping(w)
-	case !w.timedFrom.IsZero() && s.overdue(w, w.timedFrom.Add(stallAfter+w.roundTrip+w.extraSilence+w.excused)):
+		w.timedFrom = cmp.Or(w.timedFrom, s.now)
+	}
+	if w.state == serving && !w.timedFrom.IsZero() && s.overdue(w, w.timedFrom.Add(stallAfter+w.roundTrip+w.extraSilence+w.excused)) {
 		w.state = silent
 	}
 }

@@ -34,14 +34,14 @@ const MaxClaims = 8
 
 // The kinds of frame, each named for its head.
 const (
-	KindHello transport.Kind = iota + 1
+	KindHello transport.Kind = iota + 1 // The payload, if any, is a Process.
 	KindWelcome
 	KindRefusal
 	KindAssign
 	KindChunk   // The payload is the next bytes of the source.
 	KindTrailer // The payload is the rest of the source.
 	KindCancel
-	// KindPing has no head.
+	// KindPing has a Market for its head.
 	KindPing
 	// KindHeartbeat has a Load for its head. A worker also sends one in answer to Welcome
 	// or KindPing, and when an idle link's credit has moved by a quarter of the capacity.
@@ -81,6 +81,37 @@ type Hello struct {
 func (m *Hello) Fields(c *canon.Codec) {
 	c.String(&m.Engine)
 	canon.U16(c, &m.Cores)
+}
+
+// A Process tells two workers with one key apart.
+type Process struct {
+	// Instance differs in each, and Host names its machine.
+	Instance uint64
+	Host     string
+}
+
+// Fields implements canon.Value.
+func (m *Process) Fields(c *canon.Codec) {
+	canon.U64(c, &m.Instance)
+	c.String(&m.Host)
+}
+
+// A Market tells an idle worker what keeps jobs from it.
+type Market struct {
+	// OnAir says that the gateway has segments in hand.
+	OnAir bool
+	// Unrefereed says that the worker's engine has no referee, while another that has workers does.
+	Unrefereed bool
+	// TopCap is the highest rate that the accounts on air pay or, if none is, that any does. LowestRate is the cheapest worker's.
+	TopCap, LowestRate ticket.Rate
+}
+
+// Fields implements canon.Value.
+func (m *Market) Fields(c *canon.Codec) {
+	c.Bool(&m.OnAir)
+	c.Bool(&m.Unrefereed)
+	canon.U32(c, &m.TopCap)
+	canon.U32(c, &m.LowestRate)
 }
 
 // Welcome admits a worker.

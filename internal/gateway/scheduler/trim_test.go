@@ -1,0 +1,131 @@
+package scheduler
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+func longestWait(all []*outcome) time.Duration {
+	return slices.MaxFunc(all, func(a, b *outcome) int { return int(a.wait - b.wait) }).wait
+}
+
+func TestLossOfMostOfTheFleetCostsTopRenditionsAndNoSegment(t *testing.T) {
+	t.Parallel()
+	for _, left := range []int{10, 6} {
+		w := warm(t, 30)
+		w.everyWorker(func(f *fakeWorker) { f.finite = true })
+		w.offer(220, 6*time.Second, w.stream)
+		for _, f := range w.fleet[left:30] {
+			f.frozen = true
+		}
+		all := w.offer(220, 6*time.Second, w.stream)
+		settled := w.offer(220, 20*time.Second, w.stream)
+		require.Less(t, w.Fleet().Free, w.Fleet().Capacity/4, "more is cut than need be")
+		w.everyWorker(func(f *fakeWorker) { f.frozen = false })
+		all = slices.Concat(all, settled, w.offer(220, 2*time.Second, w.stream))
+		requireComplete(t, w.load(220, 4*time.Second)...)
+		for _, o := range all {
+			require.NotEmpty(t, o.Outputs)
+			require.Equal(t, o.Ladder[len(o.Ladder)-1], o.Outputs[len(o.Outputs)-1].Receipt.Job.Profile)
+		}
+		require.Less(t, longestWait(all), 3*time.Second)
+		require.Less(t, longestWait(settled), 500*time.Millisecond)
+	}
+}
+
+func TestNewcomersAreTrimmedFirstAndThenEachPriority(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 10) // It has room for about 112.
+	class := func(channel int) int { return channel % 3 }
+	for channels, want := range map[int][3]string{135: {"some", "none", "none"}, 210: {"all", "some", "none"}} {
+		submit := func(channel int, _ ...func(*outcome)) *outcome {
+			return w.stream(channel, func(o *outcome) { o.Newcomer, o.Priority = class(channel) == 0, []int32{9, -1, 2}[class(channel)] })
+		}
+		w.offer(channels, 10*time.Second, submit)
+		all := w.offer(channels, 10*time.Second, submit)
+		w.run(gapAfter)
+		var cut, most [3]int
+		for i, o := range all {
+			cut[class(i)], most[class(i)] = cut[class(i)]+o.Cut, most[class(i)]+len(o.Ladder)-1
+			require.Len(t, o.Outputs, len(o.Ladder)-o.Cut)
+		}
+		for i := range want {
+			require.Equal(t, want[i], map[[2]bool]string{{true}: "none", {}: "some", {false, true}: "all"}[[2]bool{cut[i] == 0, cut[i] == most[i]}], "%d channels, class %d", channels, i)
+		}
+	}
+}
+
+func TestShortLinkTrimsTheSameChannelsEachTimeAndPaysForTheWholeDecode(t *testing.T) {
+	w := warm(t, 20)
+	w.Afford(0.8)
+	w.offer(40, 4*time.Second, w.stream)
+	cuts := w.Fleet().Cuts
+	require.Len(t, cuts, 15)
+	for _, o := range w.load(40, 10*time.Second) {
+		require.Equal(t, cuts[o.Header.Channel], o.Cut)
+		require.Len(t, o.Outputs, len(o.Ladder)-o.Cut)
+		basis, lowest := work.Reference, o.jobs[3].tasks[0]
+		if basis.Jobs -= o.Cut; lowest.pay != nil {
+			require.Equal(t, basis.Price(ticket.DefaultRate, o.Ladder[3]), lowest.pay.Ticket.Size)
+		}
+	}
+	w.Afford(1)
+	w.run(planEvery)
+	requireComplete(t, w.load(40, 2*time.Second)...)
+}
+
+func TestOperatorThatWithholdsStrandsNoSegmentWhileOthersHaveRoom(t *testing.T) {
+	t.Parallel()
+	w := newWorld(30, 1)
+	for range 16 {
+		w.join(Member{Operator: "large"}, false)
+	}
+	w.offer(200, 20*time.Second, w.stream)
+	for _, f := range w.fleet[31:] {
+		f.answer, f.history = withhold, nil
+	}
+	all := w.offer(200, 4*time.Second, w.stream)
+	later := w.load(200, 30*time.Second)
+	requireComplete(t, slices.Concat(all, later)...)
+	require.Less(t, longestWait(slices.Concat(all, later)), time.Second)
+	for _, o := range later {
+		require.NotEqual(t, "large", o.Attempts[0].Operator, "a worker on trial gets only second copies")
+	}
+}
+
+func TestWorkersWhoArePaidForBothCopiesSpendTheBudgetForHedges(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 20)
+	w.unlisted = true
+	all := w.offer(40, 30*time.Second, func(channel int, _ ...func(*outcome)) *outcome {
+		for _, f := range w.fleet[:20] {
+			f.failures, f.ejectedUntil, f.crosses = 0, time.Time{}, true
+		}
+		o := w.stream(channel)
+		holder, _ := w.holder(o)
+		for _, task := range holder.running {
+			task.delay = 900 * time.Millisecond
+		}
+		return o
+	})
+	require.Less(t, float64(w.Counts.Tasks[purposeHedge]), 0.15*4*float64(len(all)))
+}
+
+func TestProbationIsASmallShareOfTheWorkWhileProvenWorkersAreIdle(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 10)
+	for i := range 150 {
+		w.join(Member{Operator: fmt.Sprint("new", i), Probation: 20}, false)
+	}
+	before := w.Counts.Tasks[purposeCheck]
+	all := w.load(20, 2*time.Minute)
+	requireComplete(t, all...)
+	require.Less(t, float64(w.Counts.Tasks[purposeCheck]-before), 0.12*4*float64(len(all)))
+}
