@@ -1,0 +1,38 @@
+# Delivering events
+
+## The problem
+
+Ends of broadcasts were kept by the playlist group until delivered. Starts were sent from a gateway's memory when it admitted a connection. So a start was lost after 3 s of failures,
+was sent for a stream whose first segment was then refused, and was sent again whenever an encoder moved in a rolling restart. `Webhook-Id` was random for each attempt.
+
+## When has a broadcast started?
+
+| Moment | Why not |
+|---|---|
+| Admission | Caps, funds and the format are judged on the first segment, later |
+| The first position is taken | A refused segment takes a position too, so that it shows as a gap |
+| **The first listing** | Taken. It is also when a viewer can first be sent there |
+
+A broadcast that lists nothing gets no end either, so starts and ends pair up. One existing test expected an end for such a broadcast, and now lists a segment first.
+A short broadcast can end while its only segment is on its way. The group remembers the end, and announces both at the listing.
+
+A broadcast that replaces one on air is announced as `resumed`. Dropping the pair of events would have hidden the new number, which the next end carries.
+
+The start command's flag was one byte, 0 or 1. It gained the value 2, so a released log replays as it did, and no format changed for this.
+
+## Ids
+
+`Webhook-Id` is a hash of the batch's event ids. A failed batch is offered again as it was, though more notices have come. Another gateway that takes the notices over may cut a longer batch,
+which is then another message, so receivers must still drop repeats by each event's `id`. One request for each event would avoid that, but changes the body that receivers parse,
+and a lost gateway ends 600 broadcasts at once.
+
+After a restore, broadcast numbers and positions repeat. Ids then get the time of the restore as a suffix. A broadcast's nonce would have served for broadcasts, but not for gaps or convictions.
+
+## Backing off
+
+One pacer serves the gateway's queue and all of its playlist groups, or five senders would each obey `Retry-After` alone. Gateways do not share it, so a service hears once from each.
+A 410 stops that gateway until it restarts, and the notices stay in the ledger.
+
+## Secrets
+
+A URL without a secret now stops the gateway at its start. Signing with the gateway's own key would have needed no setting, but each receiver would need every gateway's public key.
