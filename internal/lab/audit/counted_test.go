@@ -43,7 +43,6 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 		},
 		unsampled:       func(w *world) { w.falsify() },
 		checkLate:       func(w *world) { w.falsify(); task, _ := w.hedge(); w.cancel(task, 460*ms) },
-		checkElsewhere:  func(w *world) { w.falsify(); task, _ := w.hedge(); task.Gateway = 1 },
 		checkMayBeRerun: func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
 		receiptsUnseen: func(w *world) {
 			w.ledger.Rules.ReceiptRounds = 20
@@ -98,7 +97,6 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 		boughtElsewhere:  func(w *world) { task, _ := w.work(other, 420*ms, w.right); task.Gateway = 1; w.silence(0, 415*ms) },
 		voidNotFiled:     func(w *world) { w.unpaidWinner(); w.cut(0, 20*sec, "gateway-1", "ledger-1") },
 		closedAfterFault: func(w *world) { w.stream(); w.closeEarly(); w.fault("pause", "gateway-1", -1900*ms, -700*ms) },
-		closedInTransit:  func(w *world) { w.stream(); w.closeEarly(); w.segment.Lag = 2600 * ms },
 		workInTransit:    func(w *world) { w.feed(t, 2*sec, 9*sec); w.fault("pause", "other", 2*sec, 9*sec) },
 		workBeforeNotice: func(w *world) { w.feed(t, 3*sec, 3*sec); w.cut(2*sec, 20*sec, "gateway-1", w.run.Ledgers...) },
 		lostInFlight:     func(w *world) { w.lose(t, 3*sec); w.fault("kill", "gateway-2", 3500*ms, 20*sec) },

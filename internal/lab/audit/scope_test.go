@@ -67,3 +67,17 @@ func TestAConvictsDiscardedResultIsNoCheck(t *testing.T) {
 		}},
 	})
 }
+
+// The playlist group keeps a dispute, so it also stops the gateway that had the segment first.
+func TestADisputeHoldsAtEveryGateway(t *testing.T) {
+	judge(t, []line{
+		{"the first gateway lists what the second has disputed", []rule{passedChecks}, func(w *world) mend {
+			w.falsify()
+			w.reply.At, w.first.Received = 2*sec, 2100*ms
+			task, reply := w.work(referee, 500*ms, w.right)
+			w.drop(reply)
+			task.Gateway, task.Claims = 1, []record.Claim{{Worker: w.run.Workers[other].Key, Output: w.reply.Output}}
+			return func() { task.At = 1600 * ms }
+		}},
+	})
+}

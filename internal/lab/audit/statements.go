@@ -151,8 +151,6 @@ func (c *channel) checkCause(s *slot) {
 		return
 	}
 	switch {
-	case slices.ContainsFunc(s.segments, func(e *record.Segment) bool { return silenceOf(e)+transit > senderSilence }):
-		c.excuse(closedInTransit)
 	case c.mayHaveFailed(s, r, r.ended()) || c.sluggish(r.Gateway, s.firstBegan(), r.ended()):
 		c.excuse(closedAfterFault)
 	default:

@@ -190,8 +190,8 @@ func TestOnlyItsSenderCanCostASegmentTwice(t *testing.T) {
 		{"a source is closed though its sender kept up", []rule{closedForCause}, func(w *world) mend {
 			w.stream()
 			w.closeEarly()
-			w.segment.Lag = 2300 * ms
-			return func() { w.segment.Lag = 2600 * ms }
+			w.segment.Lag = 2600 * ms
+			return func() { w.segment.Lag = 3 * sec }
 		}},
 		{"a source is closed, and its sender had vanished at another position", []rule{closedForCause}, func(w *world) mend {
 			w.stream()
