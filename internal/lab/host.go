@@ -180,6 +180,9 @@ func (h *Host) play(ctx context.Context) error {
 	load, loading := errgroup.WithContext(ctx)
 	load.Go(func() error { return h.injectFaults(loading) })
 	load.Go(func() error { h.meter(loading, audiences); return nil })
+	for _, n := range h.local(h.Cluster.Gateways) {
+		load.Go(func() error { h.meterStages(loading, n); return nil })
+	}
 	load.Go(func() error { return h.profile(loading) })
 	if h.isAdmin() {
 		load.Go(func() error { h.topUp(loading); return nil })

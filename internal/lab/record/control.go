@@ -121,6 +121,20 @@ func (e *Usage) Fields(c *canon.Codec) {
 	canon.U64(c, &e.PeakRSS)
 }
 
+// A Stage is a gateway's own account of one part of the wait, over the segments that it decided after the warm-up.
+type Stage struct {
+	Name     string
+	Segments uint64
+	Took     time.Duration
+}
+
+// Fields implements canon.Value.
+func (e *Stage) Fields(c *canon.Codec) {
+	c.String(&e.Name)
+	canon.U64(c, &e.Segments)
+	times(c, &e.Took)
+}
+
 // A Floor is the least CPU that a gateway could spend on one segment, measured during the run.
 type Floor struct {
 	HashedBytes, MovedBytes uint64

@@ -32,6 +32,8 @@ type facts struct {
 	usage     []*record.Usage
 	floor     *record.Floor
 	ledger    *record.Inspection
+	// own sums up the gateways' own stages, by name.
+	own map[string]*record.Stage
 	// references is by clip, and remade counts the segments of real video whose outputs were made again.
 	references map[string]*record.Reference
 	remade     int
@@ -116,7 +118,7 @@ type book struct {
 
 func gather(dir string) (f *facts, err error) {
 	f = &facts{slots: map[place]*slot{}, books: map[ticket.BookID]*book{}, bans: map[uint32]*record.Ban{}}
-	f.references = map[string]*record.Reference{}
+	f.own, f.references = map[string]*record.Stage{}, map[string]*record.Reference{}
 	if f.run, err = record.LoadRun(dir); err != nil {
 		return nil, err
 	}
@@ -213,6 +215,9 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		f.fundings = append(f.fundings, e)
 	case *record.Usage:
 		f.usage = append(f.usage, e)
+	case *record.Stage:
+		all := obtain(f.own, e.Name)
+		all.Segments, all.Took = all.Segments+e.Segments, all.Took+e.Took
 	case *record.Floor:
 		f.floor = e
 	case *record.Reference:

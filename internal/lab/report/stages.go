@@ -13,6 +13,8 @@ type Stages struct {
 	P50  StageMeans `json:"p50"`
 	P99  StageMeans `json:"p99"`
 	P999 StageMeans `json:"p999"`
+	// Gateways has the mean of each stage that gateways time themselves, over all segments.
+	Gateways map[string]Number `json:"gateways"`
 }
 
 // StageMeans follow the last result that each of some segments needed. The times are means in ms, and add up to Wait.
@@ -52,7 +54,11 @@ func (f *facts) stages() Stages {
 		n := float64(len(paths))
 		return meansOf(paths[int((quantile-width)*n):min(len(paths), int((quantile+width)*n)+1)])
 	}
-	return Stages{near(0.5, 0.05), near(0.99, 0.005), near(0.999, 0.0005)}
+	own := map[string]Number{}
+	for name, s := range f.own {
+		own[name] = ratio(s.Took, time.Millisecond) / Number(s.Segments)
+	}
+	return Stages{near(0.5, 0.05), near(0.99, 0.005), near(0.999, 0.0005), own}
 }
 
 func (f *facts) pathOf(s *slot) (p path, ok bool) {
@@ -117,5 +123,8 @@ func (s Stages) summarize(line func(label, format string, args ...any)) {
 		line("near "+[]string{"p50", "p99", "p999"}[i],
 			"%.1f ms: rescue %.1f, to worker %.1f, compute %.1f, listing %.1f, reading %.1f; %.0f%% reruns, %.0f%% checks, %.0f%% referees",
 			m.Wait, m.Rescue, m.ToWorker, m.Compute, m.Listing, m.Reading, 100*m.Runs["rerun"], 100*m.Runs["check"], 100*m.Runs["referee"])
+	}
+	if g := s.Gateways; len(g) > 0 {
+		line("listing", "means of %.1f ms to lodge, %.1f to copy and %.1f to commit, by the gateways' own clocks", g["lodge"], g["copy"], g["commit"])
 	}
 }
