@@ -44,7 +44,7 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{
 		{File: "internal/ledger/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
 		{File: "internal/gateway/scheduler/segment.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
-		{File: "internal/gateway/scheduler/attempt.go", Old: "s.payer.Void(t.pay)", New: ""},
+		{File: "internal/gateway/scheduler/attempt.go", Old: "s.payer.Void(t.pay, cause)", New: ""},
 		// Or the lab's own publishers would declare the gaps on time.
 		{File: "internal/gateway/pipeline.go", Old: "if in.Overdue > 0 {", New: "if false {"},
 	},
@@ -103,14 +103,14 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P8 the ticket of a listed output is voided", "base",
 	[]string{"P8, an earned ticket is not void", "P8, an earned ticket that wins is paid"},
-	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: accepted, New: accepted + "s.void(j.accepted)\n"}},
+	[]mutant.Edit{{File: "internal/gateway/scheduler/job.go", Old: accepted, New: accepted + "s.void(j.accepted, 0)\n"}},
 }, {
 	"P8 a check that came in time is cancelled and voided", "slow-top",
 	[]string{"P8, an earned ticket is not void"},
 	[]mutant.Edit{{
 		File: "internal/gateway/scheduler/job.go", Old: accepted,
 		New: accepted + `for _, o := range j.tasks {
-			if o != j.accepted && o.state == delivered && o.worker.link != nil { s.send(o.worker, work.KindCancel, &work.Cancel{ID: o.id}, nil); s.void(o) }
+			if o != j.accepted && o.state == delivered && o.worker.link != nil { s.send(o.worker, work.KindCancel, &work.Cancel{ID: o.id}, nil); s.void(o, 0) }
 		}
 		`,
 	}, {
@@ -143,7 +143,7 @@ var brokenBuilds = []brokenBuild{{
 	},
 	[]mutant.Edit{
 		{File: "internal/gateway/transcoding.go", Old: "const senderSilence = 3 * time.Second", New: "const senderSilence = 100 * time.Millisecond"},
-		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
+		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t, v1.Tally_CAUSE_REPRICED)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",
