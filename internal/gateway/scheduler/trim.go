@@ -16,7 +16,7 @@ const (
 	// Ladders are then cut to this share of the credit, which leaves the rest to checks and to the backlog.
 	plannedShare = 0.9
 	// Each second, the budget falls by one share while segments still wait, and otherwise probes upward by the other.
-	budgetFall, budgetProbe = 0.1, 0.01
+	budgetFall, budgetProbe = 0.2, 0.01
 	// A segment that has waited scrapsAfter for room, and is lateAfter past its end, takes what fits. It hides those behind it.
 	scrapsAfter, lateAfter = 400 * time.Millisecond, time.Second
 )
