@@ -33,9 +33,11 @@ type Operated struct {
 }
 
 type workerJoin struct {
-	Home  string `help:"Folder for this worker's key, config and tickets." default:"tombola-worker" placeholder:"DIR"`
-	Rate  uint32 `help:"Its price for CPU time; a segment of 720p30 pays five times this. Without it, a worker keeps its rate, and a new one takes the default." placeholder:"N"`
-	Start bool   `help:"Then run the worker."`
+	Home   string `help:"Folder for this worker's key, config and tickets." default:"tombola-worker" placeholder:"DIR"`
+	Rate   uint32 `help:"Its price for CPU time; a segment of 720p30 pays five times this. Without it, a worker keeps its rate, and a new one takes the default." placeholder:"N"`
+	Start  bool   `help:"Then run the worker."`
+	DryRun bool   `help:"Only show the network's terms and going rates, and what the bond would be."`
+	Yes    bool   `help:"Do not ask, at a terminal, before posting a bond for a rate above the going one."`
 	Operated
 }
 
@@ -44,6 +46,7 @@ type joinResult struct {
 	Config      string       `json:"config_file"`
 	Engine      engine.Build `json:"engine"`
 	EngineError string       `json:"engine_error,omitempty"`
+	Terms       joinTerms    `json:"terms"`
 }
 
 func (r joinResult) Print(w io.Writer) {
@@ -72,12 +75,11 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 	if _, result.Engine, err = engine.Open(ctx, network); err != nil {
 		return err
 	}
+	var key proof.Key // A folder without a key has a worker that nobody knows.
+	if id, err := identity.Load(filepath.Join(c.Home, "worker.key")); err == nil {
+		key = id.Key()
+	}
 	err = c.asOperator(ctx, c.Operator, func(ctx context.Context, ledger caller) error {
-		id, err := c.furnish(ledger.Network, result.Config)
-		if err != nil {
-			return err
-		}
-		key := id.Key()
 		operator, err := ledger.GetOperator(ctx, &tombolav1.GetOperatorRequest{Operator: string(c.Operator)})
 		if err != nil {
 			return err
@@ -89,13 +91,28 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 			}
 			result.EngineError = err.Error()
 		}
-		for _, known := range operator.Workers {
-			if proof.Key(known.Key) == key {
-				c.Rate = cmp.Or(c.Rate, known.Rate)
-			}
+		result.Terms = termsOf(operator, key, c.Rate)
+		return nil
+	})
+	switch {
+	case err != nil:
+		return err
+	case c.DryRun:
+		return c.print(w, result.Terms)
+	case !c.JSON:
+		if err := cmp.Or(c.print(w, result.Terms), c.confirm(result.Terms)); err != nil {
+			return err
 		}
+		fmt.Fprintln(w)
+	}
+	err = c.asOperator(ctx, c.Operator, func(ctx context.Context, ledger caller) error {
+		id, err := c.furnish(ledger.Network, result.Config)
+		if err != nil {
+			return err
+		}
+		key := id.Key()
 		joined, err := ledger.JoinWorker(ctx, &tombolav1.JoinWorkerRequest{
-			Operator: string(c.Operator), Worker: key[:], Rate: c.Rate,
+			Operator: string(c.Operator), Worker: key[:], Rate: result.Terms.Rate,
 			Consent: money.Consent(ledger.Network.Key, id.Signer, string(c.Operator)),
 		})
 		if err != nil {
@@ -136,13 +153,17 @@ type workerStatus struct {
 type workerStatusResult struct{ worker.Status }
 
 func (r workerStatusResult) Print(w io.Writer) {
-	lines(w, "Worker", r.Key, "Operator", r.Operator, "Standing", r.Standing, "The ledger said", r.LedgerError,
+	lines(w, "Worker", r.Key, "Idle because", r.IdleCause, "Operator", r.Operator, "Standing", r.Standing, "The ledger said", r.LedgerError,
 		"Rate", r.Rate, "Bond", r.Bond, "Jobs of probation left", r.Probation, "Gateways", strings.Join(r.Gateways, ", "),
-		"Jobs done", r.Jobs, "Expected earnings", r.Expected, "Actual earnings", r.Earned, "Undrawn tickets, void ones too", r.PendingValue)
+		"Jobs done", r.Jobs, "Jobs cancelled, unpaid", r.Cancelled, "Expected earnings", r.Expected, "Actual earnings", r.Earned, "Undrawn tickets, void ones too", r.PendingValue)
 	if r.HeldUntil > 0 {
 		lines(w, "Wins held with the bond", r.HeldWins, "Both forfeited in round", r.HeldUntil)
 	}
-	lines(w, "Engine", r.Engine.ID, "Build", r.Engine.Description, "Gets no jobs", r.EngineError)
+	if running := r.RunningEngine; running.ID != "" && running != r.Engine {
+		lines(w, "Engine", running.ID, "Build", running.Description, "On this shell's PATH", cmp.Or(r.EngineError, r.Engine.ID))
+	} else if lines(w, "Engine", r.Engine.ID, "Build", r.Engine.Description); r.EngineError != r.IdleCause {
+		lines(w, "Gets no jobs", r.EngineError)
+	}
 }
 
 func (c workerStatus) Run(ctx context.Context, w io.Writer) error {

@@ -110,6 +110,7 @@ func (l *link) reserve(a *attempt) (taken bool, _ error) {
 	}
 	l.window.unit = max(l.window.unit, a.cost())
 	now := time.Now()
+	w.trouble.workedAt = now
 	a.rate, a.unanswered, a.beganAt, a.fedAt = w.terms.rate, len(a.tasks), now, now
 	l.arriving[a.id], a.timeout = a, time.AfterFunc(w.cfg.sourceTimeout, a.checkSource)
 	return true, nil

@@ -100,11 +100,14 @@ func (w *worker) heedEngines(ctx context.Context, live []*pb.Engine) {
 	}
 	advice := ""
 	if err := CheckApproved(build, live); err != nil {
-		if advice = err.Error(); advice != w.advised {
-			slog.Warn("gateways refuse this engine", "error", err)
-		}
+		advice = err.Error()
 	}
-	w.advised = advice
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if advice != "" && advice != w.trouble.engine {
+		slog.Warn("gateways refuse this engine", "error", advice)
+	}
+	w.trouble.engine = advice
 }
 
 // CheckApproved returns an error that says what to install, unless the build is one of the live engines.

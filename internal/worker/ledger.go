@@ -41,6 +41,9 @@ func (w *worker) follow(ctx context.Context) error {
 			slog.Warn("waiting for the ledger; a new worker must first be joined by its operator", "error", err)
 		}
 		troubled = err != nil
+		w.mu.Lock()
+		w.trouble.noLedger = troubled
+		w.mu.Unlock()
 		wait := max(w.currentTerms().roundLength, eagerPoll)
 		if w.health() == nil {
 			lastLinked = time.Now()
@@ -81,6 +84,7 @@ func (w *worker) poll(ctx context.Context) error {
 		slog.Info("this worker's conviction was overturned")
 	}
 	w.mu.Lock()
+	w.trouble.standing = standingCauses[standing]
 	w.terms = terms{
 		rate:        ticket.Rate(reply.GetWorker().GetRate()),
 		round:       max(w.terms.round, ticket.Round(reply.Round)),

@@ -37,6 +37,8 @@ type link struct {
 	outbox []*attempt
 	wake   func()
 	window window
+	// market is from the last ping.
+	market work.Market
 }
 
 func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, conn Link) *link {
@@ -67,6 +69,7 @@ func (l *link) detach() {
 	for _, t := range l.tasks {
 		t.end()
 		cancelledTasks.Inc()
+		l.w.cancelled++
 	}
 	l.heartbeat.Stop()
 	l.w.offerCredit()
@@ -96,9 +99,7 @@ func (l *link) read() error {
 		case work.KindCancel:
 			err = l.cancelled(frame)
 		case work.KindPing:
-			l.w.mu.Lock()
-			l.sendLoad()
-			l.w.mu.Unlock()
+			l.pinged(frame)
 		default:
 			err = fmt.Errorf("the gateway sent a frame of the unknown kind %d", frame.Kind)
 		}
@@ -106,6 +107,15 @@ func (l *link) read() error {
 			return err
 		}
 	}
+}
+
+func (l *link) pinged(frame transport.Frame) {
+	var market work.Market
+	_ = frame.Decode(&market) // It only explains idleness, and is no reason to drop a link.
+	l.w.mu.Lock()
+	defer l.w.mu.Unlock()
+	l.market = market
+	l.sendLoad()
 }
 
 func (l *link) cancelled(frame transport.Frame) error {
@@ -118,6 +128,7 @@ func (l *link) cancelled(frame transport.Frame) error {
 	if t := l.tasks[cancel.ID]; t != nil {
 		t.attempt.measureCancelled()
 		t.end()
+		l.w.cancelled++
 		l.sendDecline(cancel.ID, work.Cancelled, "")
 		l.flush()
 		l.w.offerCredit()

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
@@ -68,6 +70,7 @@ func (w *worker) dropIncarnation(incarnation []byte) {
 func (w *worker) keepLinked(ctx context.Context, r *route) {
 	config := w.id.ClientTLS(w.network.Key, proof.RoleGateway, work.Protocol)
 	pause, lastError := minRedial, ""
+	defer w.noteLink(r.name, nil)
 	for e := w.awaitEngine(ctx); e != nil; e = w.awaitEngine(ctx) {
 		limit, began := maxRedial, time.Now()
 		conn, err := transport.Dial(ctx, r.address, config, work.Limits)
@@ -84,13 +87,22 @@ func (w *worker) keepLinked(ctx context.Context, r *route) {
 			pause = minRedial
 			continue
 		}
-		if pause == minRedial || err.Error() != lastError && pause < limit {
+		if w.noteLink(r.name, err); pause == minRedial || err.Error() != lastError && pause < limit {
 			slog.Warn("no link to a gateway; dialling again", "gateway", r.name, "error", err)
 		}
 		if !pace.Sleep(ctx, pause/2+rand.N(pause/2)) {
 			return
 		}
 		pause, lastError = min(2*pause, limit), err.Error()
+	}
+}
+
+// noteLink remembers why a gateway has no link, or forgets the gateway.
+func (w *worker) noteLink(gateway string, err error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if delete(w.trouble.links, gateway); err != nil {
+		w.trouble.links[gateway] = err.Error()
 	}
 }
 
@@ -128,7 +140,9 @@ func (w *worker) greet(ctx context.Context, e *localEngine, conn Link) (proof.Ke
 	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
-	if err := conn.Send(work.KindHello, &work.Hello{Engine: e.ID, Cores: uint16(w.meter.cores)}); err != nil {
+	host, _ := os.Hostname() // It only helps a person to find this machine.
+	process := canon.Marshal(&work.Process{Instance: w.instance, Host: host})
+	if err := conn.Send(work.KindHello, &work.Hello{Engine: e.ID, Cores: uint16(w.meter.cores)}, process); err != nil {
 		return proof.Key{}, err
 	}
 	frame, err := conn.Next()

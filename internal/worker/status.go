@@ -1,8 +1,10 @@
 package worker
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"strings"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -33,9 +35,16 @@ type Status struct {
 	Earned   ticket.Amount `json:"earned"`
 	Gateways []string      `json:"gateways"`
 
+	Running bool `json:"running"`
+	// IdleCause and Cancelled are as in State.
+	IdleCause string `json:"idle_cause,omitempty"`
+	Cancelled uint64 `json:"cancelled_jobs"`
+
 	// Engine is the one that a worker would use if it were started now. EngineError says why it could take no job with it.
 	Engine      engine.Build `json:"engine,omitzero"`
 	EngineError string       `json:"engine_error,omitempty"`
+	// RunningEngine is the running worker's, which may have another PATH.
+	RunningEngine engine.Build `json:"running_engine,omitzero"`
 }
 
 // ReadStatus works beside a running worker, whose totals it sees up to a round late.
@@ -54,6 +63,9 @@ func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
 	if _, status.Engine, err = engine.Open(ctx, network); err != nil {
 		status.EngineError = err.Error()
 	}
+	if err := status.addState(cfg.Dir); err != nil {
+		return Status{}, fmt.Errorf("worker.dir: %w", err)
+	}
 	ledger := client.New(network, id)
 	defer ledger.Close()
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
@@ -66,8 +78,23 @@ func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
 	return status, nil
 }
 
+func (s *Status) addState(dir string) (err error) {
+	s.Running, err = isRunning(dir)
+	state, age := readState(dir)
+	switch s.Cancelled = state.Cancelled; {
+	case !s.Running:
+		s.IdleCause = "it is not running; start it with `tombola worker --config FILE`, or with `systemctl start tombola-worker`"
+	case age > frozenAfter:
+		s.IdleCause = "its process has stopped responding, or cannot write to its folder; see its log, and restart it"
+	default:
+		s.IdleCause, s.RunningEngine = state.IdleCause, state.Engine
+	}
+	return err
+}
+
 func (s *Status) addLedger(reply *pb.PollResponse) {
 	w := reply.GetWorker()
+	s.IdleCause = cmp.Or(standingCauses[w.GetStanding()], s.IdleCause)
 	s.Standing = strings.ToLower(strings.TrimPrefix(w.GetStanding().String(), "STANDING_"))
 	s.Operator, s.Rate, s.Probation = w.GetOperator(), ticket.Rate(w.GetRate()), w.GetProbation()
 	s.Bond, s.Earned = ticket.Amount(w.GetBond()), ticket.Amount(w.GetWon())

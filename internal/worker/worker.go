@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"runtime"
 	"sync"
 	"sync/atomic"
@@ -34,9 +35,10 @@ type worker struct {
 	// alive ends when the drain does. Until then, background counts the links and disputes.
 	alive      context.Context
 	background sync.WaitGroup
-	// routes belongs to the goroutine that polls, as does what it last advised about the engine.
-	routes  map[string]*route
-	advised string
+	// routes belongs to the goroutine that polls.
+	routes map[string]*route
+	// instance tells this process from another with the same key.
+	instance uint64
 
 	// mu guards the rest, and every link's state. Messages are queued under it, so their loads are in order.
 	mu    sync.Mutex
@@ -50,6 +52,9 @@ type worker struct {
 	// convicted has the ID of each convict's last conviction.
 	convicted map[proof.Key][]byte
 	terms     terms
+	trouble   trouble
+	// cancelled counts the tasks that were, over the life of the folder.
+	cancelled uint64
 }
 
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
@@ -57,6 +62,7 @@ type worker struct {
 func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.sourceTimeout = cmp.Or(cfg.sourceTimeout, defaultSourceTimeout)
 	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
+	w.instance, w.trouble = rand.Uint64(), trouble{links: map[string]string{}, workedAt: time.Now()}
 	if w.network, w.id, err = cfg.load(); err != nil {
 		return err
 	}
@@ -78,6 +84,19 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		return err
 	}
 	w.engine.Store(first)
+	if w.wallet != nil {
+		state, err := openState(cfg.Dir)
+		if err != nil {
+			return fmt.Errorf("worker.dir: %w", err)
+		}
+		defer state.running.Close()
+		w.cancelled = state.written.Cancelled
+		watching, stop := context.WithCancel(context.WithoutCancel(ctx))
+		var watcher sync.WaitGroup
+		watcher.Go(func() { w.watchIdleness(watching, state) })
+		defer watcher.Wait()
+		defer stop()
+	}
 	ledger := client.New(w.network, w.id)
 	defer ledger.Close()
 	if w.ledger = ledger; cfg.WrapLedger != nil {

@@ -260,3 +260,22 @@ func TestRefusesToStart(t *testing.T) {
 
 	require.ErrorContains(t, Run(t.Context(), newWorld(t, proof.RoleGateway, engine.Builtin).cfg), "worker.key")
 }
+
+func TestCancelledJobsAreCountedOverRestarts(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleNone, engine.Builtin)
+	w.holdRenditions()
+	g := w.gateway("gateway-1")
+	for runs := range uint64(2) {
+		stop, wait := w.start()
+		s := g.welcome()
+		s.assign(1)
+		s.send(work.KindCancel, &work.Cancel{ID: s.last})
+		s.declined(work.Cancelled, "")
+		s.conn.Close()
+		stop()
+		require.NoError(t, wait())
+		state, _ := readState(w.cfg.Dir)
+		require.Equal(t, runs+1, state.Cancelled)
+	}
+}
