@@ -30,7 +30,8 @@ func encode(t *testing.T, url, picture, sound string) *cluster.Process {
 	return background(t, exec.Command("ffmpeg", "-v", "error", "-nostdin", "-re", "-stream_loop", "-1", "-i", source, "-c", "copy", "-f", "flv", url))
 }
 
-const smallPicture = "s=160x90:r=15"
+// Only a tall picture has several renditions, between which Auto switches.
+const smallPicture, tallPicture = "s=160x90:r=15", "s=640x720:r=10"
 
 // recordNotices returns a function that gives every notice that the page has shown since.
 func (p *player) recordNotices() func() string {
@@ -49,11 +50,12 @@ func TestPlayerResumesAfterItsPlaylistHasDrained(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, smallLiveSpec)
 	c := n.createChannel("newsroom")
-	encoder := encode(t, c.RTMPURL, smallPicture, withSound)
+	encoder := encode(t, c.RTMPURL, tallPicture, withSound)
 	p, paused := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
 	paused.shows("#state", "Playing")
 	paused.eval(theVideo + ".pause()")
 	p.shows("#state", "Playing")
+	p.playsOn("from the start")
 	notices := p.recordNotices()
 
 	encoder.Kill()
@@ -64,7 +66,7 @@ func TestPlayerResumesAfterItsPlaylistHasDrained(t *testing.T) {
 	time.Sleep(8 * time.Second) // The longer the outage, the less often hls.js would ask.
 	p.shows("#state", "Waiting for video")
 	last := p.await("the page", func(playerState) bool { return true })
-	encode(t, c.RTMPURL, smallPicture, withSound)
+	encode(t, c.RTMPURL, tallPicture, withSound)
 	back := p.await("the new broadcast", func(s playerState) bool { return s.Position > last.Newest })
 	require.LessOrEqual(t, back.Position, last.Newest+3, "it must begin with the broadcast, after at most a gap")
 	p.playsOn("after the outage")
@@ -79,8 +81,8 @@ func TestPlayerResumesAfterItsPlaylistHasDrained(t *testing.T) {
 func TestPlayerTakesSoundAndRenditionsThatComeLater(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, smallLiveSpec)
-	c := n.createChannel("newsroom", "--ladder", "240p:240:400", "--audio-rendition")
-	encoder := encode(t, c.RTMPURL, smallPicture, withoutSound)
+	c := n.createChannel("newsroom", "--ladder", "360p:360:700,240p:240:400", "--audio-rendition")
+	encoder := encode(t, c.RTMPURL, tallPicture, withoutSound)
 	p, paused := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
 	paused.shows("#state", "Playing")
 	paused.eval(theVideo + ".pause()")
@@ -88,11 +90,12 @@ func TestPlayerTakesSoundAndRenditionsThatComeLater(t *testing.T) {
 	notices := p.recordNotices()
 	reconnect := func(sound string) {
 		encoder.Kill()
-		encoder = encode(t, c.RTMPURL, smallPicture, sound)
+		encoder = encode(t, c.RTMPURL, tallPicture, sound)
 	}
 
 	reconnect(withSound)
 	p.matches(theVideo+".webkitAudioDecodedByteCount > 0", "true")
+	require.NotRegexp(t, "too slowly|cannot decode", notices())
 	paused.shows("#notice", "A new broadcast has begun")
 	require.Equal(t, "true", paused.eval(theVideo+".paused"))
 	paused.click("#go-live")
@@ -106,12 +109,11 @@ func TestPlayerTakesSoundAndRenditionsThatComeLater(t *testing.T) {
 	paused.shows("#notice", "^Sound only")
 	paused.matches(`document.querySelector("video").getBoundingClientRect().bottom - document.getElementById("notice").getBoundingClientRect().bottom >= 64`, "true")
 
-	n.tombola("channel", "ladder", "newsroom", "360p:360:700", "240p:240:400").ok()
+	n.tombola("channel", "ladder", "newsroom", "480p:480:1400", "360p:360:700", "240p:240:400").ok()
 	reconnect(withSound)
-	p.shows("#quality", "^Auto 360p 240p Sound only$")
-	p.choose("360p")
-	p.shows("#subject", "360p")
-	require.NotRegexp(t, "too slowly|cannot decode", notices())
+	p.shows("#quality", "^Auto 480p 360p 240p Sound only$")
+	p.choose("480p")
+	p.shows("#subject", "480p")
 
 	reconnect(withoutSound)
 	paused.shows("#notice", "^This broadcast has no sound")

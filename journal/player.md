@@ -68,3 +68,22 @@ it fired as soon as the segments after a gap came, and an older test caught the 
 
 Stopping at any proof of another network would let one bad cache stop a player that three honest gateways could serve.
 It stops only when the page, too, names another key than the link does.
+
+## After an outage, and across a change of tracks
+
+Kill an encoder and start it 30 s later, with the quality on Auto. Times are from the encoder's start until its second segment plays, in three runs each, on a busy machine.
+
+| | Before | After |
+|---|---|---|
+| Back after 30 s | 34.9, 34.9 and 36.6 s, blaming the viewer's connection | 6.6, 6.8 and 6.6 s. Its first segment plays 2 s sooner |
+| A silent stream returns with sound, after 0, 4 and 8 s | 7.0, 8.8 and 7.7 s, saying that the browser cannot decode it | 5.2, 6.6 and 6.8 s |
+
+Once a playlist has drained, hls.js has nothing by which to join the next segments to those that it holds. The session now stops it at the first empty playlist, polls by itself, and begins a new session at the first segment that is no gap.
+The viewer's connection is blamed only while a segment is being fetched.
+
+The first test for this had a source of 160x90, and the old player came back in 4.6 s. So small a source has one rendition, and the freeze needs several. The tests now use a tall picture.
+
+A pause was undone because every session began with `autoplay`. The pause is now handed from one session to the next. It is taken from the video's events, since a video that has ended or failed is paused too.
+A poll that assigned its result to the next position also erased one that a change of tracks had set, and stopped an existing test for good.
+
+Firefox is driven over Marionette, which is JSON on a socket, so it needs no driver and no library.
