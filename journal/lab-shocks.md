@@ -13,7 +13,8 @@ The kernel has no netem, but the lab already decides the fate of each packet, so
   That overrides a socket option that is set before connecting, and not one that is set after.
 - With CUBIC, 40 ms and 3% loss, one connection carried 1.8 and 4.9 Mbit/s over its first 2 s. The usual formula gives 2 for a long one.
 - The first run of `lossy-lines` had 15 findings of P8 and 4 of P10, where tasks were read up to 7 s after ingest. The audit allowed a message 500 ms on any link that was not full, and TCP treats a lossy line as full.
-  A second in which a line lost a packet now counts as one in which it was full. The next run had no finding. On such lines the audit therefore says little about late results, and `pay_ratio` is the figure to watch.
+  I first counted each second with a lost packet as one in which the line was full. That left no finding, because at 1% it is every second, and so nothing was judged.
+  A message now gets three of TCP's timeouts, 2 s at 80 ms. A backlog behind the losses is the sender's to avoid, and is a finding.
 
 ## RTMP at real sizes
 

@@ -54,7 +54,11 @@ func (h *Host) closeNetwork() (err error) {
 	}
 	h.Cluster.Close()
 	h.run.Packets, err = h.shaper.Close()
+	h.run.Lossy = map[string]time.Duration{}
 	for _, n := range h.Cluster.Nodes() {
+		if link := h.Plan.Links[n.Name]; link.Loss > 0 {
+			h.run.Lossy[n.Name] = link.RoundTrip + link.SiteRoundTrip
+		}
 		for _, span := range h.shaper.Full(endOf(n), h.run.Zero) {
 			h.run.Narrow = append(h.run.Narrow, record.Cut{Nodes: []string{n.Name}, Began: span[0], Ended: span[1]})
 		}

@@ -44,10 +44,23 @@ func (a *audit) linkEnd(r *attempt) record.Time {
 	return end
 }
 
+// lossDelay is the most that random loss adds to a message on an attempt's link: one packet that is lost three times, with
+// TCP's timeout doubling each time. A backlog that builds up behind the losses is its sender's doing, and is not allowed for.
+func (a *audit) lossDelay(r *attempt) time.Duration {
+	const leastTimeout, timeouts = 200 * time.Millisecond, 1 + 2 + 4
+	worker, gateway := a.ends(r)
+	x, workerLoses := a.run.Lossy[worker]
+	y, gatewayLoses := a.run.Lossy[gateway]
+	if !workerLoses && !gatewayLoses {
+		return 0
+	}
+	return timeouts * (leastTimeout + x + y)
+}
+
 // arrivedBy is the latest that an attempt's result can have reached its gateway, if it did.
 func (a *audit) arrivedBy(r *attempt) record.Time {
 	worker, gateway := a.ends(r)
-	by := r.reply.At + transit
+	by := r.reply.At + transit + a.lossDelay(r)
 	spans := slices.Concat(a.stalls(worker, gateway), a.spans(worker, "pause"), a.spans(gateway, "pause"))
 	for again := true; again; {
 		again = false

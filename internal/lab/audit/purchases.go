@@ -74,7 +74,7 @@ func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowa
 	}
 	// A result that was on its way, or whose attempt had been taken away, was of no use when r was sent.
 	own = slices.DeleteFunc(own, func(o *attempt) bool { return o.cancelled != record.Never || c.mayBeLost(o) })
-	by := c.wantedAt(s, r)
+	by := c.wantedAt(s, r) - c.lossDelay(r)
 	settled := slices.DeleteFunc(slices.Clone(own), func(o *attempt) bool { return !c.before(c.arrivedBy(o), by) || c.heldUp(r, o.reply.At, by) })
 	confirmed := slices.ContainsFunc(settled, func(o *attempt) bool {
 		return c.run.Workers[o.Worker].Operator != c.run.Workers[settled[0].Worker].Operator

@@ -3,6 +3,7 @@ package audit
 import (
 	"net/http"
 	"testing"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/proof"
@@ -78,6 +79,29 @@ func TestADisputeHoldsAtEveryGateway(t *testing.T) {
 			w.drop(reply)
 			task.Gateway, task.Claims = 1, []record.Claim{{Worker: w.run.Workers[other].Key, Output: w.reply.Output}}
 			return func() { task.At = 1600 * ms }
+		}},
+	})
+}
+
+// At 80 ms, three timeouts come to 1.96 s.
+func TestALossyLineExcusesOnlyAFewTimeouts(t *testing.T) {
+	judge(t, []line{
+		{"a task is read long after its segment was due", []rule{listable}, func(w *world) mend {
+			w.run.Lossy = map[string]time.Duration{"other": 80 * ms}
+			task := w.feed(t, 2*sec, 10600*ms)
+			return func() { task.At = 10400 * ms }
+		}},
+		{"a result is void, and its link ended long after it", []rule{earnedStands}, func(w *world) mend {
+			w.run.Lossy = map[string]time.Duration{"other": 80 * ms}
+			w.hedge()
+			w.voidLast()
+			end := add(w, &record.Disconnect{Worker: other, At: 3 * sec})
+			return func() { end.At = 2800 * ms }
+		}},
+		{"another worker's line is no excuse", []rule{listable}, func(w *world) mend {
+			w.run.Lossy = map[string]time.Duration{"honest": 80 * ms}
+			w.feed(t, 2*sec, 10*sec)
+			return func() { w.run.Lossy["other"] = 80 * ms }
 		}},
 	})
 }

@@ -44,25 +44,13 @@ func (l *line) full(second int) bool {
 type station struct {
 	scenario.Link
 	up, down line
-	// lost says in which seconds it lost a packet at random. TCP takes that for a full line.
-	lost []bool
 }
 
 func newStation(s scenario.Link) *station {
 	return &station{Link: s, up: line{bitsPerSecond: s.Up, queue: s.Queue}, down: line{bitsPerSecond: s.Down, queue: s.Queue}}
 }
 
-// loses decides the fate of a packet on a lossy line.
-func (s *station) loses(at time.Duration) bool {
-	if s.Loss == 0 || rand.Float64() >= s.Loss {
-		return false
-	}
-	for len(s.lost) <= int(at/time.Second) {
-		s.lost = append(s.lost, false)
-	}
-	s.lost[at/time.Second] = true
-	return true
-}
+func (s *station) loses() bool { return s.Loss > 0 && rand.Float64() < s.Loss }
 
 func (s *station) delayTo(other *station) time.Duration {
 	roundTrip := s.RoundTrip + other.RoundTrip
@@ -72,11 +60,11 @@ func (s *station) delayTo(other *station) time.Duration {
 	return roundTrip / 2
 }
 
-// fullSpans returns the stretches of whole seconds in which either direction was full, or seemed so.
+// fullSpans returns the stretches of whole seconds in which either direction was full.
 func (s *station) fullSpans() (spans [][2]time.Duration) {
-	for second := range max(len(s.up.busy), len(s.down.busy), len(s.lost)) {
+	for second := range max(len(s.up.busy), len(s.down.busy)) {
 		switch at, last := time.Duration(second)*time.Second, len(spans)-1; {
-		case !s.up.full(second) && !s.down.full(second) && (second >= len(s.lost) || !s.lost[second]):
+		case !s.up.full(second) && !s.down.full(second):
 		case last >= 0 && spans[last][1] == at:
 			spans[last][1] += time.Second
 		default:
@@ -103,7 +91,7 @@ type model []packet
 
 func (m *model) send(p packet, from, to *station) {
 	p.dropped = true
-	if left, ok := from.up.carry(p.at, p.bytes); ok && !from.loses(p.at) && !to.loses(p.at) {
+	if left, ok := from.up.carry(p.at, p.bytes); ok && !from.loses() && !to.loses() {
 		p.at, p.downlink, p.dropped = left+from.delayTo(to), &to.down, false
 	}
 	heap.Push(m, p)

@@ -71,6 +71,4 @@ func TestALossyLineLosesItsShareEachWay(t *testing.T) {
 		arrived := slices.DeleteFunc(fates(&m), func(at time.Duration) bool { return at < 0 })
 		require.InDelta(t, 0.75*packets, len(arrived), 0.02*packets) // Nine standard deviations.
 	}
-	require.Equal(t, [][2]time.Duration{{0, time.Second}}, lossy.fullSpans())
-	require.Empty(t, sound.fullSpans())
 }

@@ -200,7 +200,7 @@ func (s *Shaper) Close() (record.Packets, error) {
 	return s.packets, s.err
 }
 
-// Full returns when a node's link was over 80% busy, in either direction, or lost packets, as times since zero. The Shaper must be closed.
+// Full returns when a node's link was over 80% busy, in either direction, as times since zero. The Shaper must be closed.
 func (s *Shaper) Full(n Node, zero time.Time) (spans [][2]time.Duration) {
 	for _, span := range s.byMark[uint32(n.Ops)].fullSpans() {
 		spans = append(spans, [2]time.Duration{s.start.Add(span[0]).Sub(zero), s.start.Add(span[1]).Sub(zero)})

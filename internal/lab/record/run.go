@@ -46,8 +46,10 @@ type Run struct {
 	// Outages were declared there too. Their nodes were killed, or lost power, and were started again.
 	Outages []Cut `json:"outages,omitempty"`
 	// Narrow has each stretch of whole seconds in which a node's link was over 80% busy, in either direction.
-	Narrow  []Cut   `json:"narrow,omitempty"`
-	Packets Packets `json:"packets,omitzero"`
+	Narrow []Cut `json:"narrow,omitempty"`
+	// Lossy has the round trip of each node whose line loses packets at random.
+	Lossy   map[string]time.Duration `json:"lossy,omitempty"`
+	Packets Packets                  `json:"packets,omitzero"`
 }
 
 // Packets counts what crossed links that had a bandwidth or a delay, in the whole run.
