@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"context"
+	endian "encoding/binary"
 	"fmt"
 	"io"
 	"math/rand/v2"
@@ -164,8 +165,10 @@ func (g *greed) send(ctx context.Context, parts ...[]byte) {
 
 func (g *greed) push(ctx context.Context, key string, length, sent int) {
 	channel, _, _ := strings.Cut(key, ".")
-	g.send(ctx, fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\n%s: %s\r\n%s: 0\r\nContent-Length: %d\r\n\r\n",
-		push.PathSegmentV1, key, push.HeaderSource, push.FormatSource(&proof.Source{Channel: channel}), push.HeaderAge, length), g.body[:sent])
+	record := push.AppendRecord(nil, &push.Trailer{Source: proof.Source{Channel: channel}}, nil)
+	endian.BigEndian.PutUint32(record[3:], uint32(length)) // The length of its media.
+	g.send(ctx, fmt.Appendf(nil, "POST %s HTTP/1.1\r\nHost: gateway\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n\r\n%s",
+		push.PathSegment, key, len(record)+length, record), g.body[:sent])
 }
 
 // stream sends a signed header and about 18 MiB of frames at once, and no trailer.

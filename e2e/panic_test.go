@@ -109,7 +109,10 @@ func TestNoRequestEndsAGateway(t *testing.T) {
 				cancel()
 				continue
 			case 3:
-				method, path = "POST", pick(push.PathSegment, push.PathSegmentV1)
+				method, path = "POST", push.PathSegment
+				if rand.N(2) == 0 {
+					body = push.AppendRecord(nil, &push.Trailer{Source: source, AgeMs: rand.Uint32()}, body)
+				}
 			default:
 				body = nil
 			}
@@ -119,7 +122,7 @@ func TestNoRequestEndsAGateway(t *testing.T) {
 				request.Header = http.Header{
 					"Authorization": {"Bearer " + pick(keys...)}, "Range": {pick("", "bytes="+number()+"-"+number())},
 					"Accept": {pick("", "multipart/mixed")}, "Accept-Encoding": {pick("", "gzip", "gzip;q=")}, "If-None-Match": {pick("", "*", `"`)},
-					push.HeaderSource: {pick("", "AAAA", push.FormatSource(&source))}, push.HeaderAge: {number()}, push.HeaderClock: {"x:" + number()},
+					push.HeaderOverdue: {pick("", number())}, push.HeaderClock: {"x:" + number()},
 				}
 				if response, err := http.DefaultClient.Do(request); err == nil {
 					_, _ = io.Copy(io.Discard, response.Body)

@@ -35,9 +35,8 @@ func TestWhatDoesNotFitIsRefusedAndAllMemoryComesBack(t *testing.T) {
 		}
 		assert.Equal(t, []int{0, 1, 2, 3, 4}, u.order())
 
-		unread := bytes.NewReader(large)
-		w := u.request(http.MethodPost, push.PathSegmentV1, unread,
-			"Authorization", "Bearer "+key, push.HeaderSource, push.FormatSource(&proof.Source{Channel: "show"}), push.HeaderAge, "0")
+		unread, record := bytes.NewReader(large), push.AppendRecord(nil, &push.Trailer{Source: proof.Source{Channel: "show"}}, large)
+		w := u.request(http.MethodPost, push.PathSegment, io.MultiReader(bytes.NewReader(record[:len(record)-len(large)]), unread), "Authorization", "Bearer "+key)
 		assert.Equal(t, "unavailable", w.Header().Get(push.HeaderRefusal))
 		assert.Equal(t, len(large), unread.Len())
 

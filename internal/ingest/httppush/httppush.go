@@ -34,8 +34,10 @@ func New(intake *ingest.Server) http.Handler {
 		push.PathRoom: s.pushRoom,
 	} {
 		mux.HandleFunc("POST "+path, handler)
-		mux.HandleFunc("POST "+strings.Replace(path, "/v2/", "/v1/", 1), handler)
 	}
+	mux.HandleFunc("/push/v1/", func(w http.ResponseWriter, _ *http.Request) {
+		ingest.Refuse(w, fmt.Errorf("%w request: this gateway takes only /push/v2; upgrade `tombola publish`", ingest.ErrMalformed))
+	})
 	return mux
 }
 

@@ -51,18 +51,15 @@ func newGateway(t testing.TB) *gateway {
 	server := httptest.NewServer(httppush.New(ingest.NewServerWithin(g, g.memory)))
 	t.Cleanup(server.Close)
 	g.url = server.URL
-	_, header, _ := g.post(t, "/push/v1/clock", nil)
+	_, header, _ := g.post(t, push.PathClock, nil)
 	g.clock, _ = push.ParseReading(header.Get(push.HeaderClock))
 	return g
 }
 
-func (g *gateway) post(t testing.TB, path string, body io.Reader, headers ...string) (status int, header http.Header, text string) {
+func (g *gateway) post(t testing.TB, path string, body io.Reader) (status int, header http.Header, text string) {
 	request, err := http.NewRequestWithContext(t.Context(), http.MethodPost, g.url+path, body)
 	require.NoError(t, err)
 	request.Header.Set("Authorization", "Bearer show.secret")
-	for pair := range slices.Chunk(headers, 2) {
-		request.Header.Set(pair[0], pair[1])
-	}
 	response, err := http.DefaultClient.Do(request)
 	require.NoError(t, err)
 	defer response.Body.Close()
@@ -94,19 +91,13 @@ func stating(record []byte, length uint32) []byte {
 func TestEveryFormGivesTheSameSource(t *testing.T) {
 	g := newGateway(t)
 	source := named.Source(proof.Hash{}, &proof.Source{Frames: 60, DurationMs: 2000})
-	v1 := []string{push.HeaderSource, push.FormatSource(&source), push.HeaderAge, "3000", push.HeaderClock, g.clock.String()}
 	aged := func(t *push.Trailer) { t.AgeMs = 3000 }
-	for name, c := range map[string]struct {
-		path    string
-		body    []byte
-		headers []string
-	}{
-		"chunks":    {push.PathSegment, slices.Concat(head(named), chunk(1, 33, "a"), chunk(2, 66, ""), chunk(9, 300, "bc"), g.trailer("d", aged)), nil},
-		"resent":    {push.PathSegment, slices.Concat(head(named), g.trailer("abcd", aged)), nil},
-		"whole":     {push.PathSegment, g.trailer("abcd", aged), nil},
-		"version 1": {push.PathSegmentV1, []byte("abcd"), v1},
+	for name, body := range map[string][]byte{
+		"chunks": slices.Concat(head(named), chunk(1, 33, "a"), chunk(2, 66, ""), chunk(9, 300, "bc"), g.trailer("d", aged)),
+		"resent": slices.Concat(head(named), g.trailer("abcd", aged)),
+		"whole":  g.trailer("abcd", aged),
 	} {
-		status, header, text := g.post(t, c.path, bytes.NewReader(c.body), c.headers...)
+		status, header, text := g.post(t, push.PathSegment, bytes.NewReader(body))
 		require.Equal(t, http.StatusNoContent, status, "%s: %s", name, text)
 		assert.EqualValues(t, push.Listed, header.Get(push.HeaderOutcome))
 		got := <-g.listed

@@ -49,7 +49,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 		}
 	}()
 	b := &body{server: s, records: push.Reader{Body: progress}}
-	trailer, mediaBytes, err := b.begin(r)
+	trailer, mediaBytes, err := b.begin()
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -101,10 +101,10 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 }
 
 // begin reads the segment's header. It returns a trailer that came in its place, with the length of its media.
-func (b *body) begin(r *http.Request) (*push.Trailer, uint32, error) {
-	record, mediaBytes, err := b.first(r)
+func (b *body) begin() (*push.Trailer, uint32, error) {
+	record, mediaBytes, err := b.records.Next()
 	if err != nil {
-		return nil, 0, err
+		return nil, 0, readFailure(err)
 	}
 	switch record := record.(type) {
 	case *push.Header:
@@ -115,32 +115,6 @@ func (b *body) begin(r *http.Request) (*push.Trailer, uint32, error) {
 		return record, mediaBytes, nil
 	}
 	return nil, 0, malformed("it begins with a chunk; send its header first")
-}
-
-// first reads a request's first record. Version 1 is a trailer alone, with its fields in HTTP headers.
-func (b *body) first(r *http.Request) (push.Record, uint32, error) {
-	if r.URL.Path != push.PathSegmentV1 {
-		record, mediaBytes, err := b.records.Next()
-		if err != nil {
-			err = readFailure(err)
-		}
-		return record, mediaBytes, err
-	}
-	ms, err := strconv.ParseUint(r.Header.Get(push.HeaderAge), 10, 32)
-	if err != nil {
-		return nil, 0, fmt.Errorf("%w request: %s must be the segment's age in ms", ingest.ErrMalformed, push.HeaderAge)
-	}
-	t := &push.Trailer{AgeMs: uint32(ms)}
-	if reading, ok := push.ParseReading(r.Header.Get(push.HeaderClock)); ok {
-		t.Ingested = reading
-	}
-	if err := push.ParseSource(r.Header.Get(push.HeaderSource), &t.Source); err != nil {
-		return nil, 0, fmt.Errorf("%w request: %w", ingest.ErrMalformed, err)
-	}
-	if r.ContentLength <= 0 {
-		return nil, 0, fmt.Errorf("%w request: a segment needs a body and a Content-Length", ingest.ErrMalformed)
-	}
-	return t, uint32(min(r.ContentLength, proof.MaxSourceBytes+1)), nil
 }
 
 // firstFrame dates a segment by its publisher's reading of our clock, since a full link may have held its first chunk up for seconds.

@@ -3,12 +3,9 @@
 package push
 
 import (
-	"encoding/base64"
-	"fmt"
 	"time"
 
 	"github.com/tombola-live/tombola/proof"
-	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // Start and End have JSON bodies. A segment's body is a series of records. Clock only asks for HeaderClock,
@@ -19,17 +16,10 @@ const (
 	PathClock   = "/push/v2/clock"
 	PathRoom    = "/push/v2/room"
 	PathEnd     = "/push/v2/end"
-	// PathSegmentV1 takes a whole segment's MPEG-TS, with its Trailer in HeaderSource, HeaderAge and HeaderClock.
-	// Version 1 of the other requests is the same as version 2.
-	PathSegmentV1 = "/push/v1/segment"
 )
 
 const (
-	// HeaderSource carries the signed proof.Source.
-	HeaderSource = "Tombola-Source"
-	// HeaderAge is the segment's age in ms when the request was made.
-	HeaderAge = "Tombola-Age"
-	// HeaderClock is a Reading: the present in a reply, or in a request that begins with a Header. In version 1 it is the segment's ingest.
+	// HeaderClock is a Reading: the present in a reply, or in a request that begins with a Header.
 	HeaderClock = "Tombola-Clock"
 	// HeaderOverdue is an optional position. All before it are over 6 s old, and some may have reached no gateway.
 	HeaderOverdue = "Tombola-Overdue"
@@ -56,13 +46,13 @@ const (
 // A gateway owes a sign of life, which is 102 Processing or the answer, from a request's start until it has the position, and
 // again from the trailer on. It gives one every Heartbeat, and one that is silent for Quiet has failed. A segment
 // that was transcoded while it arrived is nearly done at its trailer, so the first sign after that is owed sooner.
-// One more comes EarlySign before the nominal end, so that a gateway that fell silent earlier is left by then.
+// One more comes EarlySign before the nominal end, so that a gateway that fell silent earlier is left before it is sent the trailer.
 const (
 	Heartbeat        = 500 * time.Millisecond
 	Quiet            = 800 * time.Millisecond
 	TrailerHeartbeat = 125 * time.Millisecond
 	TrailerQuiet     = 375 * time.Millisecond
-	EarlySign        = 400 * time.Millisecond
+	EarlySign        = 600 * time.Millisecond
 )
 
 // An Outcome is what the playlist says of a segment.
@@ -84,21 +74,4 @@ type Start struct {
 type Broadcast struct {
 	Number uint64         `json:"broadcast"`
 	Next   proof.Position `json:"next"`
-}
-
-// FormatSource returns the value of HeaderSource.
-func FormatSource(src *proof.Source) string {
-	return base64.RawURLEncoding.EncodeToString(canon.Marshal(src))
-}
-
-// ParseSource reads the value of HeaderSource.
-func ParseSource(header string, into *proof.Source) error {
-	data, err := base64.RawURLEncoding.DecodeString(header)
-	if err == nil {
-		err = canon.Unmarshal(data, into)
-	}
-	if err != nil {
-		return fmt.Errorf("%s is not a signed source: %w", HeaderSource, err)
-	}
-	return nil
 }
