@@ -18,6 +18,8 @@ const (
 	giveUpAfter = 10 * time.Second
 	// retryPause separates two requests to a gateway that failed, and any two repeats of one request at gateways that refused it.
 	retryPause = 250 * time.Millisecond
+	// catchUp is about how long a fleet needs for a whole segment.
+	catchUp = 500 * time.Millisecond
 	// ownStall is how late a timer fires before the silence may have been this process's own.
 	ownStall = 100 * time.Millisecond
 	// When the whole network is slow, each resend is paid for again and slows it further. So the silence
@@ -56,7 +58,7 @@ type race struct {
 	timer *time.Timer
 	// due is when the timer should fire. It is zero while nothing is owed.
 	due time.Time
-	// promised says that it waits for a sign that a gateway has promised before the trailer.
+	// promised says that it waits for something that is due before the trailer, such as a sign that a gateway has promised.
 	promised bool
 	// owedSince is when the silence began.
 	owedSince time.Time
@@ -210,9 +212,9 @@ func (r *race) hear(i int, s sign) {
 
 // fail goes on to another gateway, or returns a refusal that stands.
 func (r *race) fail(ctx context.Context, i int, err error) error {
-	dropped := r.lanes[i].dropped
+	dropped, hadOpened, broke := r.lanes[i].dropped, r.lanes[i].openedIn > 0, errors.As(err, new(*url.Error))
 	r.running--
-	r.lanes[i] = lane{restUntil: time.Now().Add(retryPause), refused: !errors.As(err, new(*url.Error))}
+	r.lanes[i] = lane{restUntil: time.Now().Add(retryPause), refused: !broke}
 	switch {
 	case dropped:
 		return nil
@@ -224,12 +226,29 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 	case !errors.Is(err, ingest.ErrUnavailable):
 		return err
 	default:
+		if broke {
+			r.forgetHome(i)
+		}
 		r.leave(i)
 	}
-	if r.failure = err; i == r.latest || r.running == 0 {
+	r.failure = err
+	if spare := r.timeToSpare(); broke && hadOpened && r.running == 0 && spare > 0 {
+		r.wait(spare)
+		r.promised = true
+	} else if i == r.latest || r.running == 0 {
 		r.launchNext(ctx)
 	}
 	return nil
+}
+
+// timeToSpare is how long a segment whose gateway has died should wait to be sent again. All of that gateway's
+// channels move at once, and those that are nearest their ends need the others' cores first.
+func (r *race) timeToSpare() time.Duration {
+	if r.arriving == nil {
+		return 0
+	}
+	left := int64(r.request.segment.header.NominalMs) - int64(r.request.segment.stream.Snapshot().Ms)
+	return (time.Duration(left)*time.Millisecond - catchUp) / 2
 }
 
 func (r *race) timeOut(ctx context.Context) {

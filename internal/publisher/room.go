@@ -106,6 +106,13 @@ func (s *Sender) refusedBy(gateway int) int {
 	return s.home.gateway
 }
 
+// forgetHome is for a gateway that cannot be reached. It has no room set aside, so the others' refusals stand.
+func (s *Sender) forgetHome(gateway int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.home.known = s.home.known && s.home.gateway != gateway
+}
+
 // isFull reports whether a gateway has lately refused a channel that has its home elsewhere. The caller holds s.mu.
 func (s *Sender) isFull(gateway int) bool {
 	return s.home.known && time.Now().Before(s.gateways[gateway].fullUntil)

@@ -110,3 +110,20 @@ func TestASlowGatewaysSegmentsAreNotSentAgainToOneThatIsFull(t *testing.T) {
 		assert.EqualValues(f.t, 1, sentThere.Load())
 	})
 }
+
+func TestAPublisherWhoseGatewayIsDeadReportsTheOthersRefusal(t *testing.T) {
+	withFleet(t, 4, func(f *fleet) {
+		s := f.sender("show.secret")
+		for range 5 {
+			f.listed(s, 100)
+		}
+		f.gateways[0].set(behaviour{dead: true})
+		for _, g := range f.gateways[1:] {
+			g.set(referTo(""))
+		}
+		began := time.Now()
+		_, _, err := f.send(s, 100)
+		require.ErrorIs(f.t, err, ingest.ErrOverloaded)
+		assert.Less(f.t, time.Since(began), time.Second)
+	})
+}

@@ -196,3 +196,14 @@ func TestARefusalPassesAProxyAtOnceAndKeepsTheConnections(t *testing.T) {
 		assert.True(t, bytes.Equal(all, g.segments[0].Data))
 	}
 }
+
+func TestADeadGatewaysSegmentsMoveInTheOrderOfTheirEnds(t *testing.T) {
+	for diesAt, followed := range map[time.Duration]time.Duration{250 * time.Millisecond: time.Second, 1350 * time.Millisecond: 300 * time.Millisecond} {
+		withFleet(t, 2, func(f *fleet) {
+			s, first, second := f.sender("show.secret"), f.gateways[0], f.gateways[1]
+			time.AfterFunc(diesAt, func() { first.set(behaviour{dead: true}) })
+			assert.Equal(f.t, lastChunkWork, f.streamed(s, 100, second))
+			assert.InDelta(f.t, followed, second.followedFor(), float64(frameTime))
+		})
+	}
+}

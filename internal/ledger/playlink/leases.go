@@ -39,6 +39,8 @@ type lease struct {
 	broadcast uint64
 	// opened says that the gateway has the whole segment, and wanted that it has not and that another has.
 	opened, wanted bool
+	// contended says that another has waited behind it since it was opened. Both are then likelier slow than frozen, so silence does not end it.
+	contended bool
 }
 
 func (l lease) holds(now time.Time) bool {
@@ -49,7 +51,7 @@ func (l lease) holds(now time.Time) bool {
 	case <-l.by.Done():
 		return false
 	default:
-		return now.Sub(l.by.Heard()) < leaseSilence
+		return l.contended || now.Sub(l.by.Heard()) < leaseSilence
 	}
 }
 
@@ -90,11 +92,13 @@ func (ls *leases) grant(now time.Time, by holder, cmd *playlist.Command) {
 	switch old, ok := ls.held[at]; {
 	case old.holds(now) && old.by != by && old.broadcast >= next.broadcast:
 		cmd.Waits, old.wanted = true, old.wanted || next.opened && !old.opened && old.broadcast == next.broadcast
+		old.contended = old.contended || old.opened && now.Sub(old.by.Heard()) < leaseSilence/2
 		ls.held[at] = old
 	case old.wanted && !next.opened && old.broadcast == next.broadcast:
 		cmd.Waits = true // The position is kept for the gateway that has the whole segment.
 	case old.holds(now) && old.by == by && (old.broadcast > next.broadcast || old.opened && !next.opened):
 	case ok || len(ls.held) < maxLeases:
+		next.contended = old.contended && old.by == by
 		ls.held[at] = next
 	}
 }
