@@ -14,9 +14,9 @@ import (
 const (
 	// searchDepth is how far down a channel's order a request goes, beyond the named holders.
 	searchDepth = 4
-	// slowAfter brings in the next peer when one shows life but does not finish.
+	// slowAfter brings in the next peer when one shows life but does not finish, unless that one is slow too: then it is this gateway's link.
 	slowAfter = 1500 * time.Millisecond
-	// giveUpAfter is how long the last peer asked has to answer.
+	// giveUpAfter is how long the last peer asked has to answer, unless it shows life and the request has a deadline.
 	giveUpAfter = 3 * time.Second
 	// A link is missing for a moment after either end starts.
 	linkWait, linkPoll = 300 * time.Millisecond, 25 * time.Millisecond
@@ -29,6 +29,7 @@ func ask(ctx context.Context, links []*link, r request) (answer, error) {
 	if len(links) == 0 || ctx.Err() != nil {
 		return answer{}, cmp.Or(ctx.Err(), errNoLink)
 	}
+	deadline, hasDeadline := ctx.Deadline()
 	answers := make(chan answer, len(links))
 	timer := time.NewTimer(silenceTimeout)
 	defer timer.Stop()
@@ -40,9 +41,12 @@ func ask(ctx context.Context, links []*link, r request) (answer, error) {
 	)
 	for {
 		for current == nil && len(links) > 0 {
-			if links[0].send(r, answers) {
+			switch {
+			case hasDeadline && links[0].answering() && links[0].queued() > time.Until(deadline):
+				failure = errSilent // It would come too late, and hold up those behind it.
+			case links[0].send(r, answers):
 				current, asked, owed = links[0], time.Now(), owed+1
-			} else {
+			default:
 				failure = errNoLink
 			}
 			links = links[1:]
@@ -70,7 +74,10 @@ func ask(ctx context.Context, links []*link, r request) (answer, error) {
 			if current == nil {
 				return answer{}, errSilent
 			}
-			if !current.answering() || time.Since(asked) >= slowAfter {
+			slow := time.Since(asked) >= slowAfter
+			if slow && current.answering() && hasDeadline && (len(links) == 0 || links[0].queued() > silenceTimeout) {
+				asked = time.Now()
+			} else if slow || !current.answering() {
 				slowPeers.Inc()
 				current = nil
 			}

@@ -96,6 +96,16 @@ func (l *link) overdue() time.Duration {
 	return min(time.Since(l.pending[0].sent), time.Since(l.conn.Heard())) - allowed
 }
 
+// queued returns how long the oldest request has waited, which is about how long a new one would.
+func (l *link) queued() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(l.pending) == 0 {
+		return 0
+	}
+	return time.Since(l.pending[0].sent)
+}
+
 func (l *link) answering() bool { return l.overdue() < 0 }
 
 func (l *link) distance() time.Duration { return time.Duration(l.leastRoundTrip.Load()) }

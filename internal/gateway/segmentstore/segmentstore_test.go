@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -215,4 +216,24 @@ func TestOnlyGatewaysMayAsk(t *testing.T) {
 		require.Error(t, err)
 		conn.Close()
 	}
+}
+
+func TestACopyIsQueuedOnceAndNotAtAllIfItWouldComeTooLate(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2)
+	slow := f.favourite("g1", "news")
+	f.nodes["g0"].readDelay.Store(int64(10 * time.Millisecond))
+	hold := func(within time.Duration, bytes int) error {
+		ctx, cancel := context.WithTimeout(t.Context(), within)
+		defer cancel()
+		_, _, err := f.nodes["g1"].Hold(ctx, "news", randomBlobs(bytes))
+		return err
+	}
+	done := make(chan error, 1)
+	go func() { done <- hold(time.Minute, 16<<20) }()
+	f.eventually("the copy outlasts a silent one", func() bool { return slow.queued() > giveUpAfter+silenceTimeout })
+	require.Error(t, hold(time.Second, 1000))
+	require.Equal(t, 1, owed(slow, kindCopy))
+	f.nodes["g0"].readDelay.Store(0)
+	require.NoError(t, <-done)
 }
