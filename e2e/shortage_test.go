@@ -71,7 +71,10 @@ func TestAFullGatewaySendsNewBroadcastsElsewhereUnlessTheyOutrankItsOwn(t *testi
 	first := n.broadcasterOf(vip, full)
 	eventually(t, "the lower priority to give way", func() bool {
 		require.Equal(t, push.Listed, first.push(first.cut(source())).outcome)
-		return errors.Is(running.push(running.cut(source())).err, ingest.ErrOverloaded)
+		gave := running.push(running.cut(source()))
+		return gave.outcome == push.Partial || errors.Is(gave.err, ingest.ErrOverloaded)
 	})
-	require.Contains(t, metrics(), `tombola_admission_channel_level{channel="running"} 3`)
+	eventually(t, "only the higher priority to count as whole", func() bool {
+		return strings.Contains(metrics(), "\ntombola_admission_channels{level=\"whole\"} 1\n")
+	})
 }

@@ -11,17 +11,17 @@ import (
 	"runtime/debug"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/gateway/status"
+
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
-	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
-	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
 	"github.com/tombola-live/tombola/internal/ingest/upload"
-	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/web"
 )
@@ -53,24 +53,29 @@ func Run(ctx context.Context, config Config) error {
 		}
 		return err
 	}
-	defer g.exportMetrics()()
-	prometheus.MustRegister(&g.admission)
-	defer prometheus.Unregister(&g.admission)
+	for _, metrics := range []prometheus.Collector{g.Fleet, g.Admission, budgetMetric(g.memory)} {
+		prometheus.MustRegister(metrics)
+		defer prometheus.Unregister(metrics)
+	}
 
 	// The core outlives ctx, because draining needs it.
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
-	for _, loop := range append(g.fleetLoops(), g.countSilence, g.events.Run, g.announceEnds) {
+	for _, loop := range []func(context.Context){
+		g.Fleet.Run, g.Events.Run, g.relayNotices,
+		func(ctx context.Context) { g.Peers.Run(ctx, g.intake.SendAway) },
+		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
+	} {
 		core.Go(func() error { loop(life); return nil })
 	}
-	core.Go(func() error { return g.registry.Follow(life, g.apply) })
-	core.Go(func() error { return g.playlists.Run(life) })
+	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
+	core.Go(func() error { return g.Playlists.Run(life) })
 	core.Go(func() error { return g.cores.Run(life) })
-	core.Go(func() error { return g.segmentStore.Run(life) })
+	core.Go(func() error { return g.Store.Run(life) })
 	core.Go(func() error { return g.readers.Run(life) })
 	core.Go(func() error {
-		work := transport.Protocol{Name: work.Protocol, Limits: work.Limits, Serve: g.serveWorker}
-		return transport.NewServer(g.trust).Serve(life, ports.link, g.id.ServerTLS(g.network.Key), g.vitals(life), work, g.segmentStore.Protocol())
+		vitals := status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels)
+		return transport.NewServer(g.trust).Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), g.Store.Protocol())
 	})
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -83,20 +88,10 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs the public ports, and then drains.
 func (g *gateway) serve(ctx context.Context, ports ports) error {
-	memory, unexport := newBudget(g.config.MemoryMB)
-	defer unexport()
-	intake := ingest.NewServerWithin(g, memory)
-	intake.Troubles = &g.troubles
-	g.intake.Store(intake)
-	intake.Successors = successors{g}
+	intake := g.intake
 	uploads := upload.New(intake)
-	defer g.serveHTTP(ports, g.routes(uploads, httppush.New(intake), memory))()
+	defer g.serveHTTP(ports, g.routes(uploads, httppush.New(intake)))()
 	encoders, ctx := errgroup.WithContext(ctx)
-	go g.failOver(ctx, intake)
-	go g.watchLoad(ctx, intake)
-	untilDrained, drained := context.WithCancel(context.WithoutCancel(ctx))
-	defer drained()
-	go g.surveyPeers(untilDrained)
 	if ports.rtmp != nil {
 		encoders.Go(func() error { return rtmp.Serve(ctx, intake, ports.rtmp) })
 	}
@@ -109,15 +104,15 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 		encoders.Go(func() error { return srt.Serve(ctx, intake, ports.srt) })
 	}
 	if g.config.Health != nil {
-		g.config.Health(g.health)
+		g.config.Health(g.Peers.Health)
 	}
 	if g.config.Ready != nil {
 		g.config.Ready()
 	}
-	slog.Info("gateway is serving", "name", g.id.Certificate.Name, "url", g.config.URL, "run", g.incarnation.Key())
+	slog.Info("gateway is serving", "name", g.id.Certificate.Name, "url", g.config.URL, "run", g.Incarnation.Key())
 
 	<-ctx.Done()
-	g.draining.Store(true)
+	g.Peers.Drain()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
 	undrained := uploads.Drain(ctx)
@@ -129,21 +124,21 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 }
 
 func (g *gateway) drain(ctx context.Context) error {
-	if err := g.awaitSubmissions(ctx); err != nil {
+	if err := g.pipeline.Drain(ctx); err != nil {
 		return fmt.Errorf("finish the segments in flight: %w", err)
 	}
 	var last errgroup.Group
-	last.Go(func() error { return g.segmentStore.Drain(ctx) })
-	last.Go(func() error { return g.closeBooks(ctx) })
+	last.Go(func() error { return g.Store.Drain(ctx) })
+	last.Go(func() error { return g.Fleet.CloseBooks(ctx) })
 	return last.Wait()
 }
 
-func (g *gateway) routes(uploads, pushes http.Handler, memory *budget.Budget) http.Handler {
+func (g *gateway) routes(uploads, pushes http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", pushes)
-	mux.Handle("/hls/", g.readers.Handler(hls.NewHandler(g.playlists, g.segmentStore, g.mayExist, memory)))
-	player := g.readers.Handler(web.Player(g.network.Key, g.registry.Spares))
+	mux.Handle("/hls/", g.readers.Handler(hls.NewHandler(g.Playlists, g.Store, g.mayExist, g.memory)))
+	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
 	mux.Handle("/watch/", player)
 	mux.Handle("/{$}", player)
 	return mux
@@ -151,12 +146,12 @@ func (g *gateway) routes(uploads, pushes http.Handler, memory *budget.Budget) ht
 
 // mayExist reports false only for a channel that the ledger did not have when the viewer asked.
 func (g *gateway) mayExist(ctx context.Context, channel string) bool {
-	if g.registry.Channel(channel) == nil && g.registry.Fresh() {
+	if g.Registry.Channel(channel) == nil && g.Registry.Fresh() {
 		// It may be moments old, and already showing at another gateway.
-		g.registry.Refresh(ctx)
+		g.Registry.Refresh(ctx)
 	}
 	// A gateway that is out of touch cannot say that a channel does not exist.
-	return g.registry.Channel(channel) != nil || !g.registry.Fresh()
+	return g.Registry.Channel(channel) != nil || !g.Registry.Fresh()
 }
 
 type ports struct {

@@ -46,12 +46,32 @@ func TestAHiccupCostsNothing(t *testing.T) {
 }
 
 func TestAFewChannelsAreNotBlamedForABusyMachine(t *testing.T) {
-	for _, r := range []admission.Resource{admission.CPU, admission.Link} {
-		w := newWorld(r, 200)
-		w.hiccup = time.Second
-		w.settled(6, 0)
-		assert.Zero(t, total(w.channels).lacking, r)
-	}
+	w := newWorld(admission.CPU, 200)
+	w.hiccup = time.Second
+	w.settled(6, 0)
+	assert.Zero(t, total(w.channels).lacking)
+}
+
+func TestANarrowLinkIsProtected(t *testing.T) {
+	w := newWorld(admission.Link, 3.3)
+	w.add(5, 0, 0)
+	w.run(20 * time.Second)
+	w.worstDelay = 0
+	lacked := total(w.channels).lacking
+	w.run(2 * time.Minute)
+	assert.Less(t, total(w.channels).lacking-lacked, 60*5/2, "about three channels stay whole")
+	assert.Less(t, w.worstDelay, 2*time.Second)
+}
+
+func TestTheNumberOnAirDoesNotSwing(t *testing.T) {
+	eachResource(t, func(t *testing.T, w *world) {
+		w.add(320, 2*time.Second, 0)
+		w.run(30 * time.Second)
+		for range 60 {
+			w.run(2 * time.Second)
+			require.InDelta(t, 195, levels(w.channels)[admission.Whole], 25)
+		}
+	})
 }
 
 func TestOnlyTheExcessIsRefused(t *testing.T) {
@@ -86,11 +106,7 @@ func TestLosingHalfOfTheFleetCostsOnlyTopRenditions(t *testing.T) {
 	w.run(20 * time.Second)
 	counts := levels(w.channels)
 	assert.Equal(t, 150, counts[admission.Whole]+counts[admission.NoTop])
-	reduced := w.Status(w.now).Reduced
-	for i, c := range w.channels {
-		assert.Equal(t, i >= 150-len(reduced), reduced[c.Name].Level == admission.NoTop, "the newest step down first")
-	}
-	assert.NotNil(t, w.Start(w.now, admission.Channel{Name: "late"}), "room goes to those that have stepped down")
+	assert.NotNil(t, w.Enter(w.now, admission.Channel{Name: "late"}, false), "room goes to those that are trimmed")
 
 	w.resize(200)
 	w.run(4 * time.Second)
@@ -99,7 +115,7 @@ func TestLosingHalfOfTheFleetCostsOnlyTopRenditions(t *testing.T) {
 	assert.Less(t, w.worstDelay, 3*time.Second)
 }
 
-func TestChannelsStepDownInOrderAndStay(t *testing.T) {
+func TestChannelsAreSentAwayInOrderOnlyWhenTrimmingIsNotEnough(t *testing.T) {
 	w := newWorld(admission.Fleet, 220)
 	low, high := w.settled(100, -1), w.settled(100, 0)
 	for _, step := range []struct {
@@ -108,15 +124,16 @@ func TestChannelsStepDownInOrderAndStay(t *testing.T) {
 	}{
 		{185, admission.NoTop, admission.Whole},
 		{140, admission.LowestAlone, admission.Whole},
-		{85, admission.Refused, admission.NoTop},
+		{85, admission.LowestAlone, admission.NoTop},
+		{22, admission.Refused, admission.LowestAlone},
 		{10, admission.Refused, admission.Refused},
 		{140, admission.LowestAlone, admission.Whole},
 		{220, admission.Whole, admission.Whole},
 	} {
 		w.resize(step.capacity)
 		w.run(time.Minute)
-		assert.Equal(t, step.low, low[99].level, step)
-		assert.Equal(t, step.high, high[99].level, step)
+		assert.Equal(t, step.low, worst(low), step)
+		assert.Equal(t, step.high, worst(high), step)
 		assert.NotEqual(t, admission.Refused, high[0].level, step)
 
 		for _, c := range w.channels {
@@ -160,17 +177,17 @@ func TestABroadcastThatMovesHereIsKeptOutOnlyByAProvenShortage(t *testing.T) {
 	w.settled(150, 0)
 	w.stated = 150 // A gateway that has frozen still holds credit.
 	w.run(time.Second)
-	require.NotNil(t, w.Start(w.now, admission.Channel{Name: "new"}))
+	require.NotNil(t, w.Enter(w.now, admission.Channel{Name: "new"}, false))
 	moved := w.add(40, time.Second, 0)
 	for _, c := range moved {
-		c.started = true
+		c.listed = 16
 	}
 	w.run(20 * time.Second)
 	assert.Zero(t, total(moved).lacking)
 
-	w.resize(150)
-	w.run(10 * time.Second)
-	assert.NotNil(t, w.Check(w.now, admission.Channel{Name: "moving"}, false))
+	w.resize(20)
+	w.run(20 * time.Second)
+	assert.NotNil(t, w.Enter(w.now, admission.Channel{Name: "moving"}, true))
 }
 
 func TestMemoryGoesToChannelsThatGoOnAsTheyWere(t *testing.T) {
@@ -185,7 +202,7 @@ func TestMemoryGoesToChannelsThatGoOnAsTheyWere(t *testing.T) {
 		}
 	}
 	late := w.add(1, 0, 0)[0]
-	late.bytes *= 4
+	late.bytes *= 5
 	w.run(10 * time.Second)
 	assert.Zero(t, total(steady).lacking)
 	for _, c := range []*channel{fast, grown, late} {
@@ -204,33 +221,21 @@ func TestOneChannelAlwaysFits(t *testing.T) {
 func TestAChannelThatFallsSilentGivesUpItsRoom(t *testing.T) {
 	w := newWorld(admission.Memory, 10.5)
 	silent := w.settled(10, 0)[0]
-	require.Zero(t, w.Status(w.now).Headroom)
+	require.Zero(t, w.Status().Headroom)
 	silent.due = silent.due.Add(time.Hour)
 	w.run(6 * time.Second)
-	assert.InDelta(t, 1, w.Status(w.now).Headroom, 0)
-	assert.Nil(t, w.Start(w.now, admission.Channel{Name: "next"}))
+	assert.InDelta(t, 1, w.Status().Headroom, 0)
+	assert.Nil(t, w.Enter(w.now, admission.Channel{Name: "next"}, false))
 }
 
-func TestTrim(t *testing.T) {
-	for ladder, want := range map[string][admission.Levels]string{"abcd": {"abcd", "bcd", "d", ""}, "a": {"a", "a", "a", ""}} {
-		for l := range admission.Levels {
-			assert.Equal(t, want[l], string(admission.Trim([]byte(ladder), l)))
-		}
+func TestChannelsThatWereOnlyResentHereAfterAPauseTakeNoRoom(t *testing.T) {
+	w := newWorld(admission.Memory, 110)
+	w.settled(100, 0)
+	for i := range 200 {
+		require.Nil(t, w.Enter(w.now, admission.Channel{Name: fmt.Sprint("other-", i)}, true))
 	}
-}
-
-func TestAGatewayThatWakesTakesOnlyItsOwnChannelsForAMoment(t *testing.T) {
-	w := newWorld(admission.Fleet, 200)
-	own, other := w.add(100, time.Second, 0)[0].Channel, admission.Channel{Name: "other"}
-	w.run(4 * time.Second)
-	w.now = w.now.Add(5 * time.Second)
-	for range 2 {
-		assert.Nil(t, w.Check(w.now, own, false))
-		assert.Equal(t, &admission.Refusal{Short: admission.CPU, Waking: true}, w.Check(w.now, other, false))
-		w.observe(0)
-	}
-	w.run(time.Second)
-	assert.Nil(t, w.Check(w.now, other, false))
+	w.run(10 * time.Second)
+	assert.Zero(t, total(w.channels).lacking)
 }
 
 func TestAnExcessDoesNotHurtThoseBeforeItBecauseOneChannelOutranksThem(t *testing.T) {

@@ -1,88 +1,56 @@
 package admission
 
-import (
-	"time"
-)
+import "time"
 
 const (
 	// A channel is established once it has been on air for this long with no shortage.
-	// That takes probeFactor times as long while the gateway is full, since the channel may be one too many.
+	// That takes probeFactor times as long for one that came while a limit was known, since it may be one too many.
 	establishedAfter, probeFactor = 8 * time.Second, 8
-	// A channel's cost counts until lapseAfter past the time that its next segment is due. It keeps its place until forgetAfter.
-	lapseAfter, forgetAfter = 3 * time.Second, 30 * time.Second
+	// A channel's cost counts until lapseAfter past the time that its next segment is due. It is forgotten at forgetAfter.
+	lapseAfter, forgetAfter = 3 * time.Second, 10 * time.Second
+	// A channel that is sent away stays away for at least dwell.
+	dwell = 3 * time.Second
 	// longestLead is the most that a channel can have sent ahead of real time, as one long upload does.
 	longestLead = 12 * time.Second
-	// A shorter segment is a broadcast's first or last, and says little about its cost.
 	fullSegment = time.Second
-	// A channel whose cost has grown by this factor is judged again.
+	// A channel whose bytes have grown by this factor counts as new for the link and for memory.
 	growth = 2
-
 	// These are a gateway's own CPU, on a fast machine: cores for each channel, and core-seconds for each byte of source.
 	channelCPU, byteCPU = 0.5e-3, 2.5e-9
 	// Renditions cross a gateway's link three times: from the worker, to the second copy, and to the first reader.
 	crossings = 3
 )
 
-// A seat is a channel's place at this gateway.
+// A seat is a channel's place at this gateway, or the memory of its refusal.
 type seat struct {
 	Channel
-	usage
-	// since is when it was admitted, and due when its next segment should begin.
-	since, due time.Time
-	// starting says that its broadcast began here, and did not move from another gateway.
-	starting bool
-	calm     time.Duration
-	gone     bool
+	// Segment is its last. The rates are in bytes a second, for the whole ladder. Zero is unknown.
+	Segment
+	sourceRate, outputRate float64
+	// ratio is the renditions' bytes over the source's. stored is about what it has in memory, which shows a stream that is ahead of real time.
+	ratio, stored     float64
+	storedAt, grownAt time.Time
+	level             Level
 
-	level Level
-	// steppedAt is when it last stepped down, for want of short.
-	steppedAt time.Time
-	short     Resource
-	// counted is its part of the controller's demand.
-	counted Load
-}
-
-// A usage is what a channel's segments have shown of its cost. Zero is unknown.
-type usage struct {
-	work, share [Refused]float64
-	// The rates are in bytes a second, for the whole ladder. ratio is the renditions' bytes over the source's.
-	sourceRate, outputRate, ratio float64
-	bound                         int
-	// stored sums the segments that are still in memory.
-	stored   float64
-	segments []stored
-}
-
-type stored struct {
-	bytes float64
-	until time.Time
+	// since is when it was admitted, and due when its next segment should begin, or when it was last refused.
+	since, due       time.Time
+	calm             time.Duration
+	onTrial, refused bool
+	short            Resource
+	sentAwayAt       time.Time
+	// whole and least are its parts of the controller's sums.
+	whole, least Load
 }
 
 func (s *seat) established() bool { return s.calm >= establishedAfter }
 
-// prove counts a reading that showed no shortage.
-func (s *seat) prove(probing bool) {
-	if probing {
-		s.calm += ObserveEvery / probeFactor
-	} else {
-		s.calm += ObserveEvery
-	}
+func (s *seat) newTo(r Resource, now time.Time) bool {
+	return !s.established() || (r == Link || r == Memory) && now.Sub(s.grownAt) < establishedAfter
 }
 
-func (s *seat) onAir(now time.Time) bool { return !s.gone && now.Sub(s.due) < lapseAfter }
+func (s *seat) onAir(now time.Time) bool { return now.Sub(s.due) < lapseAfter }
 
-func (u *usage) store(now time.Time, bytes float64, keep time.Duration) {
-	for len(u.segments) > 0 && now.After(u.segments[0].until) {
-		u.stored, u.segments = u.stored-u.segments[0].bytes, u.segments[1:]
-	}
-	u.stored, u.segments = u.stored+bytes, append(u.segments, stored{bytes, now.Add(keep)})
-}
-
-// unstore undoes the last store.
-func (u *usage) unstore() {
-	last := len(u.segments) - 1
-	u.stored, u.segments = u.stored-u.segments[last].bytes, u.segments[:last]
-}
+func (s *seat) counted() bool { return s.whole[CPU] > 0 }
 
 // smooth follows a rate closely enough to see it double, and not so closely that one busy scene counts.
 func smooth(mean, sample float64) float64 {
@@ -92,31 +60,31 @@ func smooth(mean, sample float64) float64 {
 	return mean + (sample-mean)/4
 }
 
-// cost returns what a channel costs at a level. A typical channel stands in for what is not known.
-func (c *Controller) cost(s *seat, l Level) Load {
-	if l == Refused {
-		return Load{}
-	}
-	cost := c.typical
-	cost[CPU] = max(cost[CPU], channelCPU)
-	if s.work[Whole] > 0 {
-		cost[Fleet] = s.work[l]
+// cost returns what a channel costs with its whole ladder, and with its lowest rendition. A typical channel stands in for what is not known.
+func (c *Controller) cost(s *seat) (whole, least Load) {
+	whole = c.typical
+	whole[CPU] = max(whole[CPU], channelCPU)
+	if s.Work > 0 {
+		whole[Fleet] = s.Work
 	}
 	if s.sourceRate > 0 {
-		outputs := s.outputRate * s.share[l]
-		cost[CPU], cost[Link], cost[Memory] = channelCPU+byteCPU*s.sourceRate, s.sourceRate+crossings*outputs, outputs*c.keep.Seconds()
+		whole[CPU], whole[Link], whole[Memory] = channelCPU+byteCPU*s.sourceRate, s.sourceRate+crossings*s.outputRate, s.outputRate*c.keep.Seconds()
 	}
-	return cost
+	// A rendition saves a gateway little CPU.
+	least = Load{s.LeastWork, whole[CPU], s.sourceRate + crossings*s.outputRate*s.LeastShare, whole[Memory] * s.LeastShare}
+	if s.level == Whole {
+		whole[Memory] = max(whole[Memory], s.stored)
+	}
+	return whole, least
 }
 
-// recount brings a seat's part of the demand up to date.
-func (c *Controller) recount(now time.Time, s *seat) {
-	c.demand.add(s.counted, -1)
-	if s.counted = (Load{}); s.onAir(now) {
-		s.counted = c.cost(s, s.level)
-		if s.level == Whole {
-			s.counted[Memory] = max(s.counted[Memory], s.stored)
-		}
+// count brings a seat's part of the sums up to date.
+func (c *Controller) count(s *seat, onAir bool) {
+	c.demand.add(s.whole, -1)
+	c.least.add(s.least, -1)
+	if s.whole, s.least = (Load{}), (Load{}); onAir {
+		s.whole, s.least = c.cost(s)
 	}
-	c.demand.add(s.counted, 1)
+	c.demand.add(s.whole, 1)
+	c.least.add(s.least, 1)
 }

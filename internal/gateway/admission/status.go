@@ -3,29 +3,50 @@ package admission
 import (
 	"math"
 	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
 )
 
-// A Status says how full a gateway is.
+// A Level says how much of its ladder a channel's last segment had.
+type Level uint8
+
+// The levels. NoTop lacks one top rendition or more.
+const (
+	Whole Level = iota
+	NoTop
+	LowestAlone
+	Refused
+	Levels
+)
+
+func (l Level) String() string { return [...]string{"whole", "no-top", "lowest-alone", "refused"}[l] }
+
+// LevelOf names what is left of a ladder of so many rungs, once its top has been cut.
+func LevelOf(rungs, cut int) Level {
+	switch {
+	case cut == 0:
+		return Whole
+	case rungs-cut > 1 || cut == 1:
+		return NoTop
+	}
+	return LowestAlone
+}
+
+// A Status says how full a gateway was at the last reading.
 type Status struct {
 	// Capacity is infinite where none is known.
 	Capacity, Demand Load
 	Delay            [Resources]time.Duration
-	// Short says which resources have kept a channel out or down in the last few seconds.
+	// Short says which resources have kept a channel out or trimmed in the last few seconds.
 	Short [Resources]bool
-	// Channels counts those at each level, and Reduced names those that are not whole.
+	// Share is what Observe returned, and Channels counts those at each level.
+	Share    float64
 	Channels [Levels]int
-	Reduced  map[string]Reduction
 	// Headroom is how many more typical channels would be admitted. It is infinite if there is no telling.
 	Headroom float64
-	// Refusals counts them by their cause, and Steps the times that a channel was put down to each level.
+	// Refusals counts them by their cause, and Steps the times that a channel went down to each level.
 	Refusals [Resources]uint64
 	Steps    [Levels]uint64
-}
-
-// A Reduction is a channel's level, and what it lacks to step up.
-type Reduction struct {
-	Level Level
-	Short Resource
 }
 
 // Carried returns how many channels get a rendition or more.
@@ -33,35 +54,73 @@ func (s *Status) Carried() int {
 	return s.Channels[Whole] + s.Channels[NoTop] + s.Channels[LowestAlone]
 }
 
-// Status reports on the gateway as of the last reading.
-func (c *Controller) Status(now time.Time) Status {
-	status := Status{Demand: c.demand, Reduced: map[string]Reduction{}, Headroom: math.Inf(1), Refusals: c.refusals, Steps: c.steps}
-	for r := range c.gauges {
-		g := &c.gauges[r]
-		status.Capacity[r], status.Delay[r], status.Short[r] = g.capacity(true), g.Delay, now.Sub(g.wantedAt) <= forgetLimitAfter
-		if g.Full || c.reduced != nil {
-			status.Headroom = 0
-		} else if cost := c.typical[r]; cost > 0 {
-			status.Headroom = min(status.Headroom, math.Floor(max(g.capacity(true)-c.demand[r], 0)/cost))
-		}
-	}
-	for _, s := range c.order {
-		if s.onAir(now) {
-			if status.Channels[s.level]++; s.level != Whole {
-				status.Reduced[s.Name] = Reduction{s.level, s.short}
-			}
-		}
-	}
-	return status
+// Status reports on the gateway.
+func (c *Controller) Status() Status {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.status
 }
 
-// Levels returns the level of each channel on air.
-func (c *Controller) Levels(now time.Time) map[string]Level {
-	levels := map[string]Level{}
-	for name, s := range c.seats {
-		if s.onAir(now) {
-			levels[name] = s.level
+// Headroom is how many more channels would be admitted, and whether that is fewer than four, or than a quarter more.
+func (c *Controller) Headroom() (channels int, low bool) {
+	status := c.Status()
+	return int(min(status.Headroom, math.MaxInt32)), status.Headroom < float64(max(4, status.Carried()/4))
+}
+
+func (c *Controller) report(now time.Time, share float64) {
+	status := Status{Demand: c.demand, Share: share, Headroom: math.Inf(1), Refusals: c.status.Refusals, Steps: c.status.Steps}
+	for r := range c.gauges {
+		g := &c.gauges[r]
+		status.Capacity[r], status.Delay[r], status.Short[r] = g.capacity(), g.Delay, now.Sub(g.wantedAt) <= forgetLimitAfter
+		if g.Full {
+			status.Headroom = 0
+		} else if cost := c.typical[r]; cost > 0 {
+			status.Headroom = min(status.Headroom, math.Floor(max(g.capacity()-c.demand[r]-c.waiting[r], 0)/cost))
 		}
 	}
-	return levels
+	for _, s := range c.seats {
+		if s.counted() {
+			status.Channels[s.level]++
+		} else if s.refused && s.onAir(now) {
+			status.Channels[Refused]++
+		}
+	}
+	c.status = status
+}
+
+func desc(name, help string, labels ...string) *prometheus.Desc {
+	return prometheus.NewDesc("tombola_admission_"+name, help, labels, nil)
+}
+
+var (
+	capacityDesc = desc("capacity", "The demand up to which new broadcasts are admitted. It is infinite while none is known.", "resource")
+	demandDesc   = desc("demand", "What the channels on air need: nominal cores of fleet and cpu, bytes a second of link, bytes of memory.", "resource")
+	delayDesc    = desc("delay_seconds", "How long work waits for a resource.", "resource")
+	refusalsDesc = desc("refusals_total", "Requests that were refused for want of a resource.", "resource")
+	headroomDesc = desc("headroom_channels", "How many more channels like those on air would be admitted. It is infinite while none is on air.")
+	channelsDesc = desc("channels", "Channels at each level.", "level")
+	stepsDesc    = desc("steps_down_total", "Times that a channel went down to a level.", "level")
+)
+
+// Describe implements prometheus.Collector.
+func (c *Controller) Describe(descs chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, descs) }
+
+// Collect implements prometheus.Collector.
+func (c *Controller) Collect(metrics chan<- prometheus.Metric) {
+	status := c.Status()
+	gauge := func(d *prometheus.Desc, value float64, labels ...string) {
+		metrics <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, labels...)
+	}
+	for r := range Resources {
+		gauge(capacityDesc, status.Capacity[r], r.String())
+		gauge(demandDesc, status.Demand[r], r.String())
+		gauge(delayDesc, status.Delay[r].Seconds(), r.String())
+		metrics <- prometheus.MustNewConstMetric(refusalsDesc, prometheus.CounterValue, float64(status.Refusals[r]), r.String())
+	}
+	gauge(headroomDesc, status.Headroom)
+	for l := range Levels {
+		if gauge(channelsDesc, float64(status.Channels[l]), l.String()); l != Whole {
+			metrics <- prometheus.MustNewConstMetric(stepsDesc, prometheus.CounterValue, float64(status.Steps[l]), l.String())
+		}
+	}
 }

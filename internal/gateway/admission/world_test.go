@@ -1,8 +1,10 @@
 package admission_test
 
 import (
+	"cmp"
 	"fmt"
 	"math"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
@@ -15,9 +17,12 @@ const (
 	keep = 40 * time.Second
 )
 
-var ladder = admission.Segment{Duration: segmentTime, Work: [3]float64{1, 0.55, 0.15}, Share: [3]float64{1, 0.45, 0.1}}
+var ladder = admission.Segment{Duration: segmentTime, Work: 1, LeastWork: 0.15, LeastShare: 0.1}
 
-// A world is a gateway that is short of one resource. Work queues for it, and a level takes effect at its channel's next segment.
+// These are a channel's work and its renditions' bytes at each level.
+var workAt, bytesAt = [3]float64{1, 0.55, 0.15}, [3]float64{1, 0.45, 0.1}
+
+// A world is a gateway that is short of one resource. Work queues for it, and a trim or a refusal takes effect at its channel's next segment.
 type world struct {
 	*admission.Controller
 	now   time.Time
@@ -30,14 +35,20 @@ type world struct {
 	channels   []*channel
 	// busy has a value for each reading.
 	busy []float64
+	// share is what the controller last said that it can afford.
+	share float64
 }
 
 type channel struct {
 	admission.Channel
-	bytes   int
-	started bool
-	level   admission.Level
-	due     time.Time
+	bytes int
+	level admission.Level
+	// trim is the level that the scheduler would give it, and listed counts the segments that its playlist shows.
+	trim     admission.Level
+	listed   int
+	newcomer bool
+	admitted time.Time
+	due      time.Time
 	// lacking counts the segments that were not whole, refused those that had nothing, and changes the changes of level.
 	lacking, refused, changes int
 }
@@ -85,12 +96,13 @@ func (w *world) run(span time.Duration) {
 	for range span / admission.ObserveEvery {
 		w.now = w.now.Add(admission.ObserveEvery)
 		load := 0.0
+		w.trim()
 		for _, c := range w.channels {
 			if !c.due.After(w.now) {
 				w.send(c)
 			}
 			if c.level != admission.Refused {
-				load += [...]float64{ladder.Work[c.level], 1, (1 + 3*ladder.Share[c.level]) / 4, 0}[w.short]
+				load += [...]float64{workAt[c.level], 1, (1 + 3*bytesAt[c.level]) / 4, 0}[w.short]
 			}
 		}
 		w.backlog = max(w.backlog+(load-w.capacity)*admission.ObserveEvery.Seconds(), 0)
@@ -98,13 +110,48 @@ func (w *world) run(span time.Duration) {
 	}
 }
 
+// trim stands in for the scheduler. It cuts new channels first, and then by priority, until the workers and the share allow the rest.
+func (w *world) trim() {
+	var onAir []*channel
+	for _, c := range w.channels {
+		if c.trim = admission.Whole; c.level != admission.Refused {
+			onAir = append(onAir, c)
+		}
+	}
+	rank := func(c *channel) int { return int(c.Priority) - map[bool]int{true: 100}[c.newcomer] }
+	slices.SortStableFunc(onAir, func(a, b *channel) int { return cmp.Or(rank(a)-rank(b), b.admitted.Compare(a.admitted)) })
+	work, bytes := float64(len(onAir)), float64(len(onAir))
+	for from := 0; from < len(onAir); {
+		group := onAir[from:]
+		if end := slices.IndexFunc(group, func(c *channel) bool { return rank(c) != rank(group[0]) }); end > 0 {
+			group = group[:end]
+		}
+		for l := admission.NoTop; l < admission.Refused; l++ {
+			for _, c := range group {
+				if bytes > w.share*float64(len(onAir)) || w.short == admission.Fleet && work > w.capacity*0.98 {
+					c.trim, work, bytes = l, work-workAt[l-1]+workAt[l], bytes-bytesAt[l-1]+bytesAt[l]
+				}
+			}
+		}
+		from += len(group)
+	}
+}
+
 func (w *world) send(c *channel) {
 	level := admission.Refused
-	if c.started = c.started || w.Start(w.now, c.Channel) == nil; c.started {
-		level, _, _ = w.Segment(w.now, c.Channel, ladder)
-		if level != admission.Refused && w.Size(w.now, c.Name, segmentTime, c.bytes, 2*c.bytes) != nil {
-			level = admission.Refused
+	known, refusal := w.Check(w.now, c.Channel)
+	if !known {
+		refusal = w.Enter(w.now, c.Channel, c.listed >= 4)
+	}
+	if refusal == nil {
+		if c.level == admission.Refused {
+			c.admitted = w.now
 		}
+		c.newcomer, level, c.listed = w.Segment(w.now, c.Name, ladder), c.trim, min(c.listed+1, 16)
+		w.Size(w.now, c.Name, segmentTime, c.bytes, 2*c.bytes)
+		w.Listed(c.Name, level, c.bytes, c.bytes)
+	} else {
+		c.listed = max(c.listed-1, 0)
 	}
 	if level != admission.Whole {
 		c.lacking++
@@ -138,7 +185,7 @@ func (w *world) observe(load float64) {
 		stated *= 1 - busy
 	}
 	readings[w.short] = admission.Reading{Estimate: stated * unit[w.short], Busy: busy, Delay: delay + w.hiccup}
-	w.Observe(w.now, readings)
+	w.share = w.Observe(w.now, readings)
 }
 
 // levels counts the channels by the level of their last segments.
@@ -154,4 +201,11 @@ func total(channels []*channel) (sum channel) {
 		sum.lacking, sum.refused, sum.changes = sum.lacking+c.lacking, sum.refused+c.refused, max(sum.changes, c.changes)
 	}
 	return sum
+}
+
+func worst(channels []*channel) (level admission.Level) {
+	for _, c := range channels {
+		level = max(level, c.level)
+	}
+	return level
 }

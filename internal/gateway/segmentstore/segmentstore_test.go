@@ -221,12 +221,12 @@ func TestOnlyGatewaysMayAsk(t *testing.T) {
 func TestACopyIsQueuedOnceAndNotAtAllIfItWouldComeTooLate(t *testing.T) {
 	t.Parallel()
 	f := newFleet(t, 2)
-	slow := f.favourite("g1", "news")
+	slow := f.favourite("g1", "late")
 	f.nodes["g0"].readDelay.Store(int64(10 * time.Millisecond))
 	hold := func(within time.Duration, bytes int) error {
 		ctx, cancel := context.WithTimeout(t.Context(), within)
 		defer cancel()
-		_, _, err := f.nodes["g1"].Hold(ctx, "news", randomBlobs(bytes))
+		_, _, err := f.nodes["g1"].Hold(ctx, "late", randomBlobs(bytes))
 		return err
 	}
 	done := make(chan error, 1)

@@ -1,8 +1,9 @@
-package gateway
+package pipeline
 
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -25,20 +26,20 @@ func (t *transcoding) madeAs(rung proof.Profile) proof.Profile {
 		return ladder[len(ladder)-1]
 	}
 	for _, lower := range ladder {
-		if lower.Height < rung.Height && t.outline.SamePicture(frameRate, rung, lower) {
+		if lower.Height < rung.Height && t.Outline.SamePicture(frameRate, rung, lower) {
 			rung = lower
 		}
 	}
 	return rung
 }
 
-// addedBytes bounds the renditions that need no worker. Without a source, it knows of none.
-func (t *transcoding) addedBytes(src *source) (bytes int) {
-	if src != nil && t.channel.Adds(proof.SourceRendition) {
-		bytes += len(src.whole.Data)
+// addedBytes bounds the renditions that need no worker.
+func (t *transcoding) addedBytes(src *fleet.Source) (bytes int) {
+	if t.channel.Adds(proof.SourceRendition) {
+		bytes += len(src.Whole.Data)
 	}
-	if src != nil && t.channel.Adds(proof.AudioRendition) {
-		audio := &src.expect.Info.Audio
+	if t.channel.Adds(proof.AudioRendition) {
+		audio := &src.Expect.Info.Audio
 		bytes += audio.Bytes + 2*(1+len(audio.Units))*mpegts.PacketBytes
 	}
 	return bytes

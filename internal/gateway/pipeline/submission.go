@@ -1,4 +1,4 @@
-package gateway
+package pipeline
 
 import (
 	"context"
@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -55,28 +56,28 @@ type submissionKey struct {
 }
 
 // Submit implements ingest.Pipeline.
-func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result, error) {
+func (p *Pipeline) Submit(ctx context.Context, in ingest.Segment) (ingest.Result, error) {
 	key := submissionKey{in.Header.Channel, in.Header.Broadcast, in.Header.Position, in.Delegated}
 	for {
 		// Work that has been paid for is listed even if its sender has gone.
 		life, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitTimeout)
 		s := &submission{stream: in.Stream, opened: make(chan struct{}), done: make(chan struct{})}
 		s.arriving, s.supersede = context.WithCancelCause(life)
-		found, repeat := g.submissions.LoadOrStore(key, s)
+		found, repeat := p.submissions.LoadOrStore(key, s)
 		if !repeat {
 			in.Memory.Share()
 			go func() {
 				defer cancel()
 				defer in.Memory.Release()
-				s.result, s.err = g.run(life, s, &in)
-				g.submissions.Delete(key)
+				s.result, s.err = p.run(life, s, &in)
+				p.submissions.Delete(key)
 				close(s.done)
 			}()
-			return g.await(ctx, s, &in)
+			return p.await(ctx, s, &in)
 		}
 		cancel()
-		if first := found.(*submission); g.joins(ctx, first, &in) {
-			return g.await(ctx, first, &in)
+		if first := found.(*submission); p.joins(ctx, first, &in) {
+			return p.await(ctx, first, &in)
 		} else if err := first.wait(ctx); err != nil {
 			return ingest.Result{}, err
 		}
@@ -84,41 +85,41 @@ func (g *gateway) Submit(ctx context.Context, in ingest.Segment) (ingest.Result,
 }
 
 // run processes a segment, and once more at its end if it could not be followed.
-func (g *gateway) run(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
-	r, err := g.process(ctx, s, in)
+func (p *Pipeline) run(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
+	r, err := p.process(ctx, s, in)
 	if errors.Is(err, errWantsWhole) {
 		s.open()
 		if _, err = in.Await(s.arriving); err == nil {
-			r, err = g.process(ctx, s, in)
+			r, err = p.process(ctx, s, in)
 		} else {
 			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
 		}
 	}
 	if errors.Is(err, ingest.ErrUnavailable) && s.transcoded.Load() == nil {
-		g.Note(ctx, in)
+		p.Note(ctx, in)
 	}
 	// If these fail, the lease runs out. They do nothing to a position that has its source.
 	switch {
 	case err == nil || !closed(s.opened) || errors.Is(context.Cause(s.arriving), errSuperseded):
 	case in.Delegated && in.Stream.Snapshot().Err != nil:
-		_ = g.playlists.Abort(ctx, &in.Header)
+		_ = p.Playlists.Abort(ctx, &in.Header)
 	case s.transcoded.Load() == nil:
-		_ = g.playlists.Yield(ctx, &in.Header)
+		_ = p.Playlists.Yield(ctx, &in.Header)
 	}
 	return r, err
 }
 
 // joins reports whether a segment is the one that an earlier submission has. If that one's stream has
 // yet to end, its sender has given up on it, and the new one takes its place.
-func (g *gateway) joins(ctx context.Context, first *submission, in *ingest.Segment) bool {
+func (p *Pipeline) joins(ctx context.Context, first *submission, in *ingest.Segment) bool {
 	if first.stream == in.Stream {
 		return true
 	}
 	earlier := first.stream.Snapshot().Trailer
 	if earlier == nil {
 		// A stream key alone must not be enough to stop a segment.
-		if channel, err := g.channel(in.Header.Channel, in.Delegated); err == nil {
-			if _, err := g.newTranscoding(channel, in, in.Stream.Snapshot()); err == nil {
+		if channel, err := p.channel(in.Header.Channel, in.Delegated); err == nil {
+			if _, err := p.newTranscoding(channel, in, in.Stream.Snapshot()); err == nil {
 				first.supersede(errSuperseded)
 			}
 		}
@@ -137,11 +138,11 @@ func (s *submission) wait(ctx context.Context) error {
 	}
 }
 
-// awaitSubmissions returns once no segment is in flight.
-func (g *gateway) awaitSubmissions(ctx context.Context) error {
+// Drain returns once no segment is in flight.
+func (p *Pipeline) Drain(ctx context.Context) error {
 	for {
 		busy := false
-		g.submissions.Range(func(_, _ any) bool { busy = true; return false })
+		p.submissions.Range(func(_, _ any) bool { busy = true; return false })
 		if !busy {
 			return nil
 		}
@@ -152,7 +153,7 @@ func (g *gateway) awaitSubmissions(ctx context.Context) error {
 }
 
 // await returns a submission's end, or lets its caller go early if another gateway may do better.
-func (g *gateway) await(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
+func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
 	// No outage that began after the header can be known before the segment's end.
 	check := time.NewTimer(checkEvery + milliseconds(in.Header.NominalMs-min(in.Stream.Snapshot().Ms, in.Header.NominalMs)))
 	defer check.Stop()
@@ -171,7 +172,7 @@ func (g *gateway) await(ctx context.Context, s *submission, in *ingest.Segment) 
 			err = ctx.Err()
 		case <-check.C:
 			check.Reset(checkEvery)
-			err = g.letGo(s, in)
+			err = p.letGo(s, in)
 		}
 		if err != nil {
 			return ingest.Result{}, err
@@ -189,15 +190,15 @@ func closed(c <-chan struct{}) bool {
 }
 
 // letGo says why a caller should wait no longer. A publisher can try another gateway at no loss, and an encoder cannot.
-func (g *gateway) letGo(s *submission, in *ingest.Segment) error {
+func (p *Pipeline) letGo(s *submission, in *ingest.Segment) error {
 	if in.Delegated {
-		return g.sentAway(in.Header.Channel)
+		return p.Peers.SentAway(in.Header.Channel)
 	}
-	if err := g.cannotList(in.Header.Channel); err != nil {
+	if err := p.Peers.CannotList(in.Header.Channel); err != nil {
 		return err
 	}
 	// On a full link, a publisher that sent the segment again would only fill it further.
-	if at := s.transcoded.Load(); at != nil && time.Since(*at) > listTimeout && !g.link.full() {
+	if at := s.transcoded.Load(); at != nil && time.Since(*at) > listTimeout && !p.Admission.Status().Short[admission.Link] {
 		return errStuck
 	}
 	return nil

@@ -1,32 +1,24 @@
-package gateway
+package pipeline
 
 import (
 	"fmt"
 
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
-	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A source is a whole segment whose signed statement has been held against its bytes.
-type source struct {
-	segment.Trailer
-	whole  segment.Prefix
-	digest proof.Hash
-	expect *validate.Expectation
-}
-
 // checkHeader binds a segment that is still arriving to its broadcaster.
-func (g *gateway) checkHeader(channel *registry.Channel, in *ingest.Segment) error {
+func (p *Pipeline) checkHeader(channel *registry.Channel, in *ingest.Segment) error {
 	switch h := &in.Header; {
 	case h.NominalMs == 0 || h.NominalMs > proof.MaxDurationMs:
 		return fmt.Errorf("%w segment: its header says %d ms; it must be from 1 to %d", ingest.ErrMalformed, h.NominalMs, proof.MaxDurationMs)
-	case !in.Delegated && !channel.Certificate.Broadcaster.Signs(g.network.Key, h):
+	case !in.Delegated && !channel.Certificate.Broadcaster.Signs(p.Network.Key, h):
 		return errUnsigned(h.Channel)
 	}
 	return nil
@@ -37,36 +29,36 @@ func errUnsigned(channel string) error {
 }
 
 // checkSource binds a segment that has ended to its broadcaster.
-func (g *gateway) checkSource(channel *registry.Channel, in *ingest.Segment, end segment.Snapshot) (*source, error) {
+func (p *Pipeline) checkSource(channel *registry.Channel, in *ingest.Segment, end segment.Snapshot) (*fleet.Source, error) {
 	switch statement := &end.Trailer.Source; {
 	case in.Delegated:
-		return g.signSource(&in.Header, end.Prefix, *end.Trailer)
-	case !channel.Certificate.Broadcaster.Signs(g.network.Key, statement):
+		return p.signSource(&in.Header, end.Prefix, *end.Trailer)
+	case !channel.Certificate.Broadcaster.Signs(p.Network.Key, statement):
 		return nil, errUnsigned(in.Header.Channel)
 	case !statement.Follows(&in.Header):
 		return nil, fmt.Errorf("%w segment: its trailer does not match its header", ingest.ErrMalformed)
 	case statement.Hash != proof.Sum(end.Data):
 		return nil, fmt.Errorf("%w segment: its bytes are not the ones that were signed", ingest.ErrMalformed)
 	}
-	return g.readSource(end.Prefix, *end.Trailer)
+	return p.readSource(end.Prefix, *end.Trailer)
 }
 
 // signSource completes a trailer in the gateway's own name.
-func (g *gateway) signSource(h *proof.Header, whole segment.Prefix, trailer segment.Trailer) (*source, error) {
+func (p *Pipeline) signSource(h *proof.Header, whole segment.Prefix, trailer segment.Trailer) (*fleet.Source, error) {
 	trailer.Source = h.Source(proof.Sum(whole.Data), &trailer.Source)
-	g.incarnation.Sign(g.network.Key, &trailer.Source)
-	return g.readSource(whole, trailer)
+	p.Incarnation.Sign(p.Network.Key, &trailer.Source)
+	return p.readSource(whole, trailer)
 }
 
-func (g *gateway) readSource(whole segment.Prefix, trailer segment.Trailer) (src *source, err error) {
-	src = &source{Trailer: trailer, whole: whole, digest: proof.Digest(g.network.Key, &trailer.Source)}
-	if src.expect, err = engine.Expect(g.network.Engine, &src.Source, whole.Data); err != nil {
+func (p *Pipeline) readSource(whole segment.Prefix, trailer segment.Trailer) (src *fleet.Source, err error) {
+	src = &fleet.Source{Trailer: trailer, Whole: whole, Digest: proof.Digest(p.Network.Key, &trailer.Source)}
+	if src.Expect, err = engine.Expect(p.Network.Engine, &src.Source, whole.Data); err != nil {
 		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
 	}
 	return src, nil
 }
 
-func (src *source) uploads() playlink.Uploads {
+func uploads(src *fleet.Source) playlink.Uploads {
 	earlier := src.Upload.Number - min(src.BeganIn.Number, src.Upload.Number)
 	return playlink.Uploads{Last: playlist.Upload(src.Upload), Earlier: uint8(min(earlier, playlist.ReplayUploads))}
 }

@@ -1,12 +1,8 @@
-package gateway
+package status
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-
-	"github.com/tombola-live/tombola/internal/ingest"
 )
 
 var (
@@ -21,21 +17,14 @@ var (
 	})
 )
 
-func (g *gateway) count(src *source, r ingest.Result) {
-	waits.Observe(time.Since(src.Ingested).Seconds())
+func count(d *Decision) {
+	waits.Observe(d.Decided.Sub(d.Source.Ingested).Seconds())
 	switch {
-	case r.Gap:
+	case d.Result.Gap:
 		gapSegments.Inc()
-		g.events.Gap(src.Source.Channel, src.Source.Position)
-	case r.Partial:
+	case d.Result.Partial:
 		partialSegments.Inc()
 	default:
 		listedSegments.Inc()
 	}
-}
-
-// exportMetrics publishes the state machines' own counts until the function that it returns is called.
-func (g *gateway) exportMetrics() (stop func()) {
-	prometheus.MustRegister(g.fleet)
-	return func() { prometheus.Unregister(g.fleet) }
 }

@@ -1,4 +1,4 @@
-package gateway
+package pipeline
 
 import (
 	"cmp"
@@ -9,11 +9,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
 )
 
 var disputesRecorded = promauto.NewCounter(prometheus.CounterOpts{
@@ -25,21 +28,21 @@ const reviewLasts = 300 * time.Millisecond
 
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
-func (g *gateway) list(ctx context.Context, t *transcoding, delegated, resent bool, renditions []rendition) (playlist.Entry, []rendition, error) {
+func (p *Pipeline) list(ctx context.Context, t *transcoding, delegated, resent bool, renditions []rendition) (playlist.Entry, []rendition, error) {
 	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
 	defer cancel()
 	standard, lasts := scheduler.Sampled, reviewLasts
 	if resent {
 		standard = scheduler.Checked
 	}
-	for offer := g.offer(timely, t, delegated, renditions); ; {
+	for offer := p.offer(timely, t, delegated, renditions); ; {
 		reviewed := time.Now()
 		if timely.Err() != nil {
 			offer = playlink.Offer{}
-		} else if !offer.Listing.Gap() && g.review(t, standard) {
-			g.awaitOutputs(t)
-			renditions = g.renditions(t)
-			offer = g.offer(timely, t, delegated, renditions)
+		} else if !offer.Listing.Gap() && p.Fleet.Review(&t.Segment, standard) {
+			p.awaitOutputs(t)
+			renditions = p.renditions(t)
+			offer = p.offer(timely, t, delegated, renditions)
 			continue
 		}
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
@@ -56,30 +59,29 @@ func (g *gateway) list(ctx context.Context, t *transcoding, delegated, resent bo
 		case errors.Is(err, playlist.ErrTakenOver) && ctx.Err() == nil:
 			<-timely.Done() // The other gateway may have outputs.
 		case !errors.Is(err, playlink.ErrUnavailable) || !pace.Sleep(timely, retryEvery):
-			if err == nil {
-				g.noteHealth(t, entry.Gap())
-			}
 			return entry, renditions, passing(err)
 		}
 	}
 }
 
 // offer makes a listing of renditions once their tickets are lodged and their bytes copied. It is a gap if ctx ends first.
-func (g *gateway) offer(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) playlink.Offer {
-	offer := playlink.Offer{Uploads: t.source.uploads()}
-	if len(renditions) > 0 && g.awaitLodged(ctx, t.Tickets) == nil {
-		offer.Listing, offer.Until = g.hold(ctx, t.source, renditions, g.seal(t, delegated, renditions))
-		offer.Price = uint64(g.price(t, renditions))
+func (p *Pipeline) offer(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) playlink.Offer {
+	offer := playlink.Offer{Uploads: uploads(t.source)}
+	if len(renditions) > 0 && p.Fleet.AwaitLodged(ctx, t.Tickets) == nil {
+		t.times.Lodged, offer.Price = time.Now(), uint64(p.price(t, renditions))
+		if offer.Listing, offer.Until = p.hold(ctx, t.source, renditions, p.seal(t, delegated, renditions)); !offer.Listing.Gap() {
+			t.times.Copied = time.Now()
+		}
 	}
 	return offer
 }
 
 // price is what a listing adds to its channel's usage: each job once, at its worker's rate. A referee has no rate, and counts at the default.
-func (g *gateway) price(t *transcoding, renditions []rendition) (sum ticket.Amount) {
+func (p *Pipeline) price(t *transcoding, renditions []rendition) (sum ticket.Amount) {
 	basis := t.basis(t.source)
 	for _, r := range renditions {
 		if r.receipt != nil {
-			rate := cmp.Or(ticket.Rate(g.registry.Worker(r.receipt.Worker).GetRate()), ticket.DefaultRate)
+			rate := cmp.Or(ticket.Rate(p.Registry.Worker(r.receipt.Worker).GetRate()), ticket.DefaultRate)
 			sum += basis.Price(min(rate, t.RateCap), r.receipt.Job.Profile)
 		}
 	}
@@ -87,13 +89,35 @@ func (g *gateway) price(t *transcoding, renditions []rendition) (sum ticket.Amou
 }
 
 // recordDispute keeps any other gateway from listing, on workers' word, bytes that have failed a check here.
-func (g *gateway) recordDispute(seg *scheduler.Segment) {
+func (p *Pipeline) recordDispute(t *transcoding) {
 	ctx, cancel := context.WithTimeout(context.Background(), playlist.Deadline)
 	defer cancel()
-	for g.playlists.Dispute(ctx, seg.Header, seg.Owner.(*transcoding).source.uploads()) != nil {
+	for p.Playlists.Dispute(ctx, t.Header, uploads(t.source)) != nil {
 		if !pace.Sleep(ctx, retryEvery) {
 			return
 		}
 	}
 	disputesRecorded.Inc()
+}
+
+// hold has a second gateway hold the outputs and their proof. It returns a gap if none has when ctx ends.
+func (p *Pipeline) hold(ctx context.Context, src *fleet.Source, renditions []rendition, sealed []byte) (playlist.Listing, playlist.Time) {
+	listing := playlist.Listing{Renditions: make([]playlist.Rendition, len(renditions)), Time: src.Source.Time, Captions: src.Expect.CaptionChannels()}
+	blobs := make([]segmentstore.Blob, len(renditions), len(renditions)+1)
+	for i, r := range renditions {
+		listing.Renditions[i], blobs[i] = r.Rendition, segmentstore.Blob{Hash: r.Hash, Data: r.data}
+	}
+	listing.Proof = proof.Sum(sealed)
+	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
+	for {
+		copied := p.Link.BeginCopy(distinctBytes(renditions))
+		holders, until, err := p.Store.Hold(ctx, src.Source.Channel, blobs)
+		if copied(err == nil); err == nil {
+			listing.Holders = holders
+			return listing, until
+		}
+		if !pace.Sleep(ctx, retryEvery) {
+			return playlist.Listing{}, 0
+		}
+	}
 }

@@ -1,4 +1,4 @@
-package gateway
+package peers
 
 import (
 	"testing"
@@ -38,20 +38,20 @@ func TestEncodersAreSentAwayOnlyIfAnotherGatewayCanDoBetter(t *testing.T) {
 		"the whole ledger is down":        {9, []stretch{{long, &noLedger, &noLedger}}, []bool{false, false}},
 		"one group is down for all":       {9, []stretch{{long, &oneGroup, &oneGroup}}, []bool{false, false}},
 		"a peer lacks something else":     {1, []stretch{{long, &noLedger, &noWorkers}}, []bool{false, false}},
-		"brief trouble, again and again":  {1, []stretch{{1500 * time.Millisecond, &noLedger, &ready}, {compareEvery, &ready, nil}, {1500 * time.Millisecond, &noLedger, &ready}}, []bool{false, false}},
+		"brief trouble, again and again":  {1, []stretch{{1500 * time.Millisecond, &noLedger, &ready}, {askEvery, &ready, nil}, {1500 * time.Millisecond, &noLedger, &ready}}, []bool{false, false}},
 		"last to return from an outage":   {1, []stretch{{long, &noLedger, &noLedger}, {5 * time.Second, &noLedger, &ready}}, []bool{false, false}},
 		"never returning from an outage":  {1, []stretch{{long, &noLedger, &noLedger}, {recoveryGrace + sendAwayAfter, &noLedger, &ready}}, []bool{true, true}},
 		"no longer asking, and still cut": {1, []stretch{{sendAwayAfter, &noLedger, &ready}, {long, &noLedger, nil}}, []bool{true, true}},
-		"healed":                          {1, []stretch{{long, &noLedger, &ready}, {compareEvery, &ready, nil}}, []bool{false, false}},
+		"healed":                          {1, []stretch{{long, &noLedger, &ready}, {askEvery, &ready, nil}}, []bool{false, false}},
 	} {
-		f := failover{behind: make([]time.Duration, 2), causes: make([]string, 2)}
+		f := newFailover(2)
 		for _, s := range c.history {
 			var answers []*vitals.Readiness
 			if s.peer != nil {
 				answers = append(answers, s.peer)
 			}
-			for range s.lasts / compareEvery {
-				f.compare(compareEvery, s.own, c.others, false, answers)
+			for range s.lasts / askEvery {
+				f.compare(askEvery, s.own, c.others, false, answers)
 			}
 		}
 		require.Equal(t, c.away, []bool{f.causes[0] != "", f.causes[1] != ""}, name)

@@ -1,21 +1,16 @@
-package gateway
+package peers
 
 import (
-	"context"
 	"hash/maphash"
 	"maps"
-	"math/rand/v2"
 	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (
-	// A gateway with headroom for fewer than lowHeadroom channels, or than a quarter more, asks a few others for theirs every surveyEvery.
-	lowHeadroom, surveyEvery = 4, 500 * time.Millisecond
 	// An answer is believed for answerLife. A channel is referred to the same gateway until it has not asked for referralLife.
 	answerLife, referralLife = 5 * time.Second, 30 * time.Second
 )
@@ -83,42 +78,15 @@ func (s *survey) expire(now time.Time) {
 	maps.DeleteFunc(s.referrals, func(_ string, r referral) bool { return now.Sub(r.at) > referralLife })
 }
 
-// surveyPeers keeps up with other gateways' room while this one has little, until ctx ends.
-func (g *gateway) surveyPeers(ctx context.Context) {
-	client := vitals.NewClient(g.network.Key, g.id)
-	defer client.Close()
-	turn := rand.IntN(1 << 20)
-	pace.Repeat(ctx, surveyEvery, func() {
-		g.survey.expire(time.Now())
-		if own := g.admission.status(); own.Headroom >= float64(max(lowHeadroom, own.Carried()/4)) && !g.draining.Load() {
-			return
-		}
-		asking, cancel := context.WithTimeout(ctx, compareTimeout)
-		defer cancel()
-		var asks sync.WaitGroup
-		peers := g.registry.Gateways()
-		for range min(len(peers), comparedPeers+1) {
-			if turn++; peers[turn%len(peers)].GetName() != g.id.Certificate.Name {
-				peer := peers[turn%len(peers)]
-				asks.Go(func() {
-					answer, _ := client.AskReadiness(asking, peer.GetLinkAddress()) // Nobody is sent to a gateway that does not answer.
-					g.survey.note(time.Now(), peer.GetUrl(), answer)
-				})
-			}
-		}
-		asks.Wait()
-	})
-}
-
-// elsewhere returns the base URL of a gateway that has room for a channel, or "" if none is known.
-func (g *gateway) elsewhere(channel string) string {
-	url, _ := g.survey.pick(time.Now(), channel)
+// Elsewhere returns the base URL of a gateway that has room for a channel, or "" if none is known.
+func (w *Watch) Elsewhere(channel string) string {
+	url, _ := w.survey.pick(time.Now(), channel)
 	return url
 }
 
-// refer adds to a refusal what is known of other gateways.
-func (g *gateway) refer(channel string, refusal error) error {
-	if url, known := g.survey.pick(time.Now(), channel); known || len(g.registry.Gateways()) == 1 {
+// Refer adds to a refusal what is known of other gateways.
+func (w *Watch) Refer(channel string, refusal error) error {
+	if url, known := w.survey.pick(time.Now(), channel); known || len(w.Registry.Gateways()) == 1 {
 		return &ingest.Referral{Err: refusal, URL: url}
 	}
 	return refusal

@@ -1,6 +1,7 @@
-package gateway
+package pipeline
 
 import (
+	"cmp"
 	"context"
 	"crypto/subtle"
 	"errors"
@@ -23,8 +24,6 @@ import (
 const (
 	// firstWorkerTimeout lets a worker that is dialling arrive, within the 3 s that SRT callers wait for an answer.
 	firstWorkerTimeout = 2 * time.Second
-	// startupGrace is how long a new gateway's lack of workers counts as passing, so that ingest asks again.
-	startupGrace = 10 * time.Second
 )
 
 var (
@@ -41,28 +40,28 @@ func passing(err error) error {
 }
 
 // Authorize implements ingest.Pipeline.
-func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, error) {
+func (p *Pipeline) Authorize(ctx context.Context, r ingest.Request) (string, error) {
 	name, hash := ingest.ChannelOf(r.StreamKey), proof.Sum([]byte(r.StreamKey))
 	opens := func() bool {
-		c := g.registry.Channel(name)
+		c := p.Registry.Channel(name)
 		return c != nil && (subtle.ConstantTimeCompare(c.StreamKeyHash[:], hash[:]) == 1 ||
 			r.Protocol == ingest.ProtocolSRT && srt.Opens(r.StreamKey, c.SRTPassphrase))
 	}
 	// A publisher chooses its gateway by itself.
-	if err := g.sentAway(name); err != nil && r.Protocol != ingest.ProtocolPush && opens() {
+	if err := p.Peers.SentAway(name); err != nil && r.Protocol != ingest.ProtocolPush && opens() {
 		return "", err
 	}
-	if !opens() || g.registry.Suspended(name) {
+	if !opens() || p.Registry.Suspended(name) {
 		// The channel, its key or its resumption may be moments old.
-		g.registry.Refresh(ctx)
+		p.Registry.Refresh(ctx)
 	}
 	switch {
-	case !g.registry.Fresh() && (!opens() || g.registry.Suspended(name)):
+	case !p.Registry.Fresh() && (!opens() || p.Registry.Suspended(name)):
 		// A key that was good goes on, so that the playlist group hears of its segments. They are refused then.
 		return "", errOutOfTouch
 	case !opens():
 		return "", fmt.Errorf("%w: no channel has this stream key", ingest.ErrUnauthorized)
-	case g.registry.Suspended(name):
+	case p.Registry.Suspended(name):
 		return name, errSuspended
 	}
 	connlimit.Trust(ctx, name)
@@ -70,10 +69,10 @@ func (g *gateway) Authorize(ctx context.Context, r ingest.Request) (string, erro
 }
 
 // Passphrase implements srt.KeyHolder.
-func (g *gateway) Passphrase(ctx context.Context, channel string) (string, error) {
-	g.registry.Refresh(ctx) // The channel or its key may be moments old.
-	switch c := g.registry.Channel(channel); {
-	case !g.registry.Fresh():
+func (p *Pipeline) Passphrase(ctx context.Context, channel string) (string, error) {
+	p.Registry.Refresh(ctx) // The channel or its key may be moments old.
+	switch c := p.Registry.Channel(channel); {
+	case !p.Registry.Fresh():
 		return "", errOutOfTouch
 	case c == nil:
 		return "", fmt.Errorf("%w: the stream id names no channel", ingest.ErrUnauthorized)
@@ -83,12 +82,12 @@ func (g *gateway) Passphrase(ctx context.Context, channel string) (string, error
 }
 
 // channel returns an authorized channel, if it allows this way of signing.
-func (g *gateway) channel(name string, delegated bool) (*registry.Channel, error) {
-	c := g.registry.Channel(name)
+func (p *Pipeline) channel(name string, delegated bool) (*registry.Channel, error) {
+	c := p.Registry.Channel(name)
 	switch {
 	case c == nil:
 		return nil, playlist.ErrUnknownChannel
-	case g.registry.Suspended(name):
+	case p.Registry.Suspended(name):
 		return nil, errSuspended
 	case delegated && c.Delegation == nil:
 		return nil, fmt.Errorf("%w: channel %q takes only segments signed by `tombola publish`", ingest.ErrUnauthorized, name)
@@ -104,28 +103,27 @@ type broadcastLadder struct {
 	obstructed atomic.Bool
 }
 
-// asBroadcast returns the channel with the ladder of a segment's broadcast. Only the playlist
-// knows that ladder, and is asked once for each broadcast.
-func (g *gateway) asBroadcast(ctx context.Context, h *proof.Header, c *registry.Channel) (*registry.Channel, error) {
-	stored, _ := g.ladders.Load(h.Channel)
-	known, ok := stored.(*broadcastLadder)
-	if !ok || known.broadcast != h.Broadcast {
-		view, err := g.playlists.Read(ctx, h.Channel, nil)
-		if err != nil {
-			return nil, passing(err)
+// asBroadcast returns the channel with the ladder of a segment's broadcast. Only the playlist knows that ladder,
+// and is read once for each broadcast. The view is nil otherwise.
+func (p *Pipeline) asBroadcast(ctx context.Context, h *proof.Header, c *registry.Channel) (_ *registry.Channel, view *playlist.View, err error) {
+	stored := &p.state(h.Channel).ladder
+	known := stored.Load()
+	if known == nil || known.broadcast != h.Broadcast {
+		if view, err = p.Playlists.Read(ctx, h.Channel, nil); err != nil {
+			return nil, nil, passing(err)
 		}
 		known = &broadcastLadder{broadcast: h.Broadcast, ladder: view.Ladder}
-		g.ladders.Store(h.Channel, known)
+		stored.Store(known)
 	}
-	return c.With(known.ladder), nil
+	return c.With(known.ladder), view, nil
 }
 
 // awaitWorkers refuses an encoder whose segments could only become gaps. Unlike a publisher, it cannot take them elsewhere.
-func (g *gateway) awaitWorkers(ctx context.Context) error {
-	for began := time.Now(); !g.hasWorkers.Load(); {
+func (p *Pipeline) awaitWorkers(ctx context.Context) error {
+	for began := time.Now(); !p.Fleet.HasWorkers(); {
 		switch {
 		case time.Since(began) < firstWorkerTimeout && pace.Sleep(ctx, 50*time.Millisecond):
-		case time.Since(g.startedAt) < startupGrace:
+		case p.Peers.Starting():
 			return fmt.Errorf("%w: it has only just started, and has no workers yet", ingest.ErrUnavailable)
 		default:
 			return fmt.Errorf("%w; connect to another gateway, or try again later", ingest.ErrNoWorkers)
@@ -135,31 +133,30 @@ func (g *gateway) awaitWorkers(ctx context.Context) error {
 }
 
 // Admit implements ingest.Admitter.
-func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
-	if g.draining.Load() {
+func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) error {
+	if p.Peers.Draining() {
 		return errDraining
 	}
-	// A refusal for want of room is cheap, since there are many just when there is none.
-	if err := g.checkStart(s.Channel); err != nil {
+	if err := p.refuseStart(s.Channel, p.check(s.Channel)); err != nil {
 		return err
 	}
 	// A broadcast keeps its ladder to its end, and the ladder or the key may have changed moments ago.
-	g.registry.Refresh(ctx)
-	if _, err := g.Authorize(ctx, s.Request); err != nil {
+	p.Registry.Refresh(ctx)
+	if _, err := p.Authorize(ctx, s.Request); err != nil {
 		return err
 	}
-	c, err := g.channel(s.Channel, s.Delegated)
+	c, err := p.channel(s.Channel, s.Delegated)
 	if err != nil {
 		return err
-	} else if !g.registry.Fresh() {
+	} else if !p.Registry.Fresh() {
 		return errOutOfTouch
 	}
 	if s.Delegated && !c.Adds(proof.SourceRendition) {
-		if err := g.awaitWorkers(ctx); err != nil {
+		if err := p.awaitWorkers(ctx); err != nil {
 			return err
 		}
 	}
-	approved, err := g.auth.Approve(ctx, webhook.Broadcast{
+	approved, err := p.Auth.Approve(ctx, webhook.Broadcast{
 		Channel: s.Channel, Account: c.Account, Protocol: s.Protocol, Remote: s.Remote,
 	})
 	if err != nil {
@@ -168,38 +165,39 @@ func (g *gateway) Admit(ctx context.Context, s ingest.Start) error {
 	if !approved {
 		return fmt.Errorf("%w: the network's auth webhook refused this broadcast", ingest.ErrUnauthorized)
 	}
-	return g.admitBroadcast(c)
+	refusal, err := p.seat(ctx, c, nil)
+	return cmp.Or(err, p.refuseStart(s.Channel, refusal))
 }
 
 // Start implements ingest.Pipeline.
-func (g *gateway) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
+func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
 	// A gateway that has begun to drain since it admitted an encoder refuses it after all.
-	if !s.Admitted || g.draining.Load() {
-		if err := g.Admit(ctx, s); err != nil {
+	if !s.Admitted || p.Peers.Draining() {
+		if err := p.Admit(ctx, s); err != nil {
 			return playlist.Broadcast{}, err
 		}
 	}
-	c, err := g.channel(s.Channel, s.Delegated)
+	c, err := p.channel(s.Channel, s.Delegated)
 	if err != nil {
 		return playlist.Broadcast{}, err
 	}
-	g.buyAhead(c)
-	broadcast, err := g.playlists.Start(ctx, s.Channel, s.Nonce, c.Renditions, playlist.Upload(s.Upload))
+	p.Fleet.BuyAhead(c.Account, c.Ladder)
+	broadcast, err := p.Playlists.Start(ctx, s.Channel, s.Nonce, c.Renditions, playlist.Upload(s.Upload))
 	if err == nil {
-		g.started.Store(s.Channel, broadcast.Number)
+		p.state(s.Channel).started.Store(broadcast.Number)
 		slog.Info("broadcast admitted", "channel", s.Channel, "broadcast", broadcast.Number)
 	}
 	return broadcast, passing(err)
 }
 
 // End implements ingest.Pipeline.
-func (g *gateway) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
-	if !g.registry.Fresh() && g.lastBroadcast(channel) != broadcast {
+func (p *Pipeline) End(ctx context.Context, channel string, broadcast uint64, next proof.Position) error {
+	if !p.Registry.Fresh() && p.lastBroadcast(channel) != broadcast {
 		return errOutOfTouch // The key may have been rotated.
 	}
-	err := g.playlists.End(ctx, channel, broadcast, next)
+	err := p.Playlists.End(ctx, channel, broadcast, next)
 	if err == nil {
-		g.admission.end(channel)
+		p.Admission.End(channel)
 		slog.Info("broadcast.ended", "channel", channel, "broadcast", broadcast)
 	}
 	return passing(err)

@@ -1,4 +1,4 @@
-package gateway
+package pipeline
 
 import (
 	"bytes"
@@ -48,8 +48,8 @@ func renditionOf(name string, out *scheduler.Output) rendition {
 }
 
 // renditions returns all that can be listed of a segment that the scheduler is done with, in the order of its channel's.
-func (g *gateway) renditions(t *transcoding) []rendition {
-	all, source := make([]rendition, 0, len(t.channel.Renditions)), t.source.expect
+func (p *Pipeline) renditions(t *transcoding) []rendition {
+	all, source := make([]rendition, 0, len(t.channel.Renditions)), t.source.Expect
 	for _, rung := range t.channel.Renditions {
 		switch {
 		case rung.Transcoded():
@@ -64,7 +64,7 @@ func (g *gateway) renditions(t *transcoding) []rendition {
 				all = append(all, newRendition(rung.Name, source.Source.Hash, bytes.Clone(source.Data), shape))
 				continue
 			}
-			if g.firstObstacle(t.Header) {
+			if !t.state.ladder.Load().obstructed.Swap(true) {
 				slog.Warn("the top rendition is listed in place of the source", "channel", t.Header.Channel, "cause", obstacle)
 			}
 			if len(t.Outputs) > 0 {
@@ -80,27 +80,21 @@ func (g *gateway) renditions(t *transcoding) []rendition {
 	return all
 }
 
-// firstObstacle reports whether this is the first segment of its broadcast whose source could not be listed.
-func (g *gateway) firstObstacle(h *proof.Header) bool {
-	known, ok := g.ladders.Load(h.Channel)
-	return ok && !known.(*broadcastLadder).obstructed.Swap(true)
-}
-
 // seal returns the encoded proof of a segment's renditions.
-func (g *gateway) seal(t *transcoding, delegated bool, renditions []rendition) []byte {
-	p := proof.Proof{Channel: t.channel.Certificate, Source: t.source.Source, Gateway: *g.incarnation.Certificate}
+func (p *Pipeline) seal(t *transcoding, delegated bool, renditions []rendition) []byte {
+	sealed := proof.Proof{Channel: t.channel.Certificate, Source: t.source.Source, Gateway: *p.Incarnation.Certificate}
 	if delegated {
-		p.Delegation = t.channel.Delegation
+		sealed.Delegation = t.channel.Delegation
 	}
-	p.Receipts = make([]proof.Receipt, 0, len(renditions))
-	p.Seal = proof.Seal{Source: t.source.digest, Receipts: make([]proof.Hash, 0, len(renditions))}
+	sealed.Receipts = make([]proof.Receipt, 0, len(renditions))
+	sealed.Seal = proof.Seal{Source: t.source.Digest, Receipts: make([]proof.Hash, 0, len(renditions))}
 	for i := range renditions {
 		if r := &renditions[i]; r.receipt != nil {
-			p.Receipts, p.Seal.Receipts = append(p.Receipts, *r.receipt), append(p.Seal.Receipts, proof.Digest(g.network.Key, r.receipt))
+			sealed.Receipts, sealed.Seal.Receipts = append(sealed.Receipts, *r.receipt), append(sealed.Seal.Receipts, proof.Digest(p.Network.Key, r.receipt))
 		} else if r.derived {
-			p.Seal.Derived = append(p.Seal.Derived, proof.Derived{Name: r.Name, Hash: r.Hash})
+			sealed.Seal.Derived = append(sealed.Seal.Derived, proof.Derived{Name: r.Name, Hash: r.Hash})
 		}
 	}
-	g.incarnation.Sign(g.network.Key, &p.Seal)
-	return canon.Append(make([]byte, 0, 512+256*len(renditions)), &p)
+	p.Incarnation.Sign(p.Network.Key, &sealed.Seal)
+	return canon.Append(make([]byte, 0, 512+256*len(renditions)), &sealed)
 }

@@ -1,4 +1,4 @@
-package gateway
+package peers
 
 import (
 	"context"
@@ -11,18 +11,16 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
-// successors implements ingest.Successors, from the survey that a draining gateway keeps up.
-type successors struct{ *gateway }
-
-func (g successors) Of(ctx context.Context, channel string) ingest.Successor {
-	ctx, cancel := context.WithTimeout(ctx, surveyEvery+compareTimeout)
+// Of implements ingest.Successors, from the survey that a draining gateway keeps up.
+func (w *Watch) Of(ctx context.Context, channel string) ingest.Successor {
+	ctx, cancel := context.WithTimeout(ctx, 2*askEvery+askTimeout)
 	defer cancel()
-	base, known := g.survey.pick(time.Now(), channel)
-	for !known && len(g.registry.Gateways()) > 1 && pace.Sleep(ctx, retryEvery) {
-		base, known = g.survey.pick(time.Now(), channel)
+	base, known := w.survey.pick(time.Now(), channel)
+	for !known && len(w.Registry.Gateways()) > 1 && pace.Sleep(ctx, askEvery/5) {
+		base, known = w.survey.pick(time.Now(), channel)
 	}
-	next := ingest.Successor{URL: base, OwnHost: hostOf(g.config.URL)}
-	for _, peer := range g.registry.Gateways() {
+	next := ingest.Successor{URL: base, OwnHost: hostOf(w.URL)}
+	for _, peer := range w.Registry.Gateways() {
 		if peer.GetUrl() == base {
 			next.RTMP, next.RTMPS = addressOf(base, peer.GetRtmpPort()), addressOf(base, peer.GetRtmpsPort())
 		}

@@ -1,12 +1,15 @@
-package gateway
+package status
 
 import (
 	"cmp"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -21,6 +24,7 @@ const (
 )
 
 type recentSegments struct {
+	mu sync.Mutex
 	// These describe the newest.
 	video, audio  string
 	width, height int
@@ -40,35 +44,56 @@ type recentSegment struct {
 	gap               bool
 }
 
-// noteHealth takes a segment whose position has just been decided.
-func (g *gateway) noteHealth(t *transcoding, gap bool) {
-	stored, ok := g.inputs.Load(t.Header.Channel)
+// Channels is the health of those that have been sent here. Its zero value is ready, and any goroutine may call it.
+type Channels struct {
+	Troubles ingest.Troubles
+	// recent holds each channel's *recentSegments.
+	recent sync.Map
+}
+
+// A Decision is a segment that this gateway has taken to its entry in the playlist.
+type Decision struct {
+	Source *fleet.Source
+	// FreshBytes is its video and sound, without what an earlier segment had brought.
+	FreshBytes int
+	Result     ingest.Result
+	Level      admission.Level
+	// Price is that of the renditions that were offered.
+	Price uint64
+	// Awake is the process's own clock at the decision.
+	Awake    time.Duration
+	Attempts []scheduler.Trace
+	Times
+}
+
+// Times are the ends of a segment's steps. Its last byte came at its source's Ingested. One that it did not finish has no time.
+type Times struct{ Arrived, Leased, Made, Lodged, Copied, Decided time.Time }
+
+// Note takes a decision.
+func (c *Channels) Note(d *Decision) {
+	count(d)
+	src, info := &d.Source.Source, &d.Source.Expect.Info
+	stored, ok := c.recent.Load(src.Channel)
 	if !ok {
-		return
+		stored, _ = c.recent.LoadOrStore(src.Channel, new(recentSegments))
 	}
-	in, src, now := stored.(*input), t.source, time.Now()
-	var made []rendition
-	for i := range t.Outputs {
-		made = append(made, rendition{receipt: &t.Outputs[i].Receipt})
-	}
-	price := uint64(g.price(t, made))
-	info, r := &src.expect.Info, &in.recent
-	in.mu.Lock()
-	defer in.mu.Unlock()
-	r.video, r.audio, r.width, r.height, r.level = info.Video.Name, info.Audio.Name, info.Picture.Width, info.Picture.Height, t.room.level
-	r.ring[r.next] = recentSegment{t.Header.Broadcast, t.Header.Position, now, now.Sub(src.Ingested), uint32(freshBytes(src.expect)), src.Source.DurationMs, src.Source.Frames, price, gap}
+	r := stored.(*recentSegments)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.video, r.audio, r.width, r.height, r.level = info.Video.Name, info.Audio.Name, info.Picture.Width, info.Picture.Height, d.Level
+	r.ring[r.next] = recentSegment{src.Broadcast, src.Position, d.Decided, d.Decided.Sub(d.Source.Ingested), uint32(d.FreshBytes), src.DurationMs, src.Frames, d.Price, d.Result.Gap}
 	r.next = (r.next + 1) % len(r.ring)
 }
 
-func (g *gateway) channelHealth(channel string) (health vitals.Channel) {
-	for _, t := range g.troubles.Of(channel) {
+func (c *Channels) channelHealth(channel string) (health vitals.Channel) {
+	for _, t := range c.Troubles.Of(channel) {
 		health.Troubles = append(health.Troubles, describeTrouble(t))
 	}
-	if stored, ok := g.inputs.Load(channel); ok {
-		in := stored.(*input)
+	if stored, ok := c.recent.Load(channel); ok {
+		in := stored.(*recentSegments)
 		in.mu.Lock()
 		defer in.mu.Unlock()
-		if health.Feed = in.recent.feed(); health.Feed != nil && g.heldBack(channel) {
+		if health.Feed = in.feed(); health.Feed != nil && c.heldBack(channel) {
 			health.Feed.StallMs = 0
 		}
 	}
@@ -98,7 +123,7 @@ func (r *recentSegments) feed() *vitals.Feed {
 	f.Recent = r.segments(time.Now())
 	f.StallMs = stallMs(f.Recent)
 	if len(waits) > 0 {
-		f.MedianWaitMs, f.LongestWaitMs = new(quantile(waits, 0.5).Milliseconds()), new(slices.Max(waits).Milliseconds())
+		f.MedianWaitMs, f.LongestWaitMs = new(slices.Sorted(slices.Values(waits))[len(waits)/2].Milliseconds()), new(slices.Max(waits).Milliseconds())
 	}
 	return f
 }
@@ -144,21 +169,21 @@ func stallMs(segments []vitals.Segment) (most int64) {
 }
 
 // heldBack reports whether the channel has lately been refused here. Its segments are then late through no fault of its uplink.
-func (g *gateway) heldBack(channel string) bool {
-	return slices.ContainsFunc(g.troubles.Of(channel), func(t ingest.Trouble) bool {
+func (c *Channels) heldBack(channel string) bool {
+	return slices.ContainsFunc(c.Troubles.Of(channel), func(t ingest.Trouble) bool {
 		return time.Since(t.At) < stallSpan+playlist.Deadline && !slices.Contains([]string{"gap", "damage", "broke-off"}, t.Kind)
 	})
 }
 
 // pulses describes every channel that has had a segment in the last minute.
-func (g *gateway) pulses() map[string]vitals.Pulse {
+func (c *Channels) pulses() map[string]vitals.Pulse {
 	pulses, now := map[string]vitals.Pulse{}, time.Now()
-	for key, stored := range g.inputs.Range {
-		channel, in := key.(string), stored.(*input)
+	for key, stored := range c.recent.Range {
+		channel, in := key.(string), stored.(*recentSegments)
 		in.mu.Lock()
-		p := in.recent.pulse(now)
+		p := in.pulse(now)
 		in.mu.Unlock()
-		if p.StallMs > 0 && g.heldBack(channel) {
+		if p.StallMs > 0 && c.heldBack(channel) {
 			p.StallMs = 0
 		}
 		if p.Next > 0 {
@@ -182,9 +207,9 @@ func (r *recentSegments) pulse(now time.Time) vitals.Pulse {
 }
 
 // describeChannels adds each channel's newest trouble and its pulse to a report.
-func (g *gateway) describeChannels(report *vitals.Report) {
-	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, g.pulses()
-	for channel, t := range g.troubles.Recent() {
+func (c *Channels) describeChannels(report *vitals.Report) {
+	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, c.pulses()
+	for channel, t := range c.Troubles.Recent() {
 		report.Troubles[channel] = describeTrouble(t)
 	}
 }

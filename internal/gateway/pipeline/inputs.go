@@ -1,11 +1,10 @@
-package gateway
+package pipeline
 
 import (
 	"fmt"
-	"sync"
-	"sync/atomic"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -22,38 +21,37 @@ const (
 
 // checkInput refuses a source that is over its channel's caps, or that no worker could transcode in time.
 // It is called at a segment's first frame without the source, and at its end with it.
-func (g *gateway) checkInput(t *transcoding, src *source) error {
+func (p *Pipeline) checkInput(t *transcoding, src *fleet.Source) error {
 	basis, caps := t.basis(src), t.channel.Settings
-	stored, _ := g.inputs.LoadOrStore(t.Header.Channel, new(input))
-	in := stored.(*input)
-	in.mu.Lock()
-	defer in.mu.Unlock()
+	t.state.mu.Lock()
+	defer t.state.mu.Unlock()
+	in := &t.state.input
 	if in.broadcast != t.Header.Broadcast {
-		in.inputState = inputState{broadcast: t.Header.Broadcast}
+		*in = inputState{broadcast: t.Header.Broadcast}
 	}
 	// A fleet that shrinks later is overload, which passes, so it is no cause to end a broadcast.
 	var largest work.CPU
 	if !in.taken {
-		largest = g.largestCapacity()
+		largest = p.Fleet.Load().Largest
 	}
 	err := checkPicture(basis, caps)
-	if err == nil && g.network.Engine == engine.FFmpeg {
+	if err == nil && p.Network.Engine == engine.FFmpeg {
 		err = checkCost(basis, t.Ladder, largest)
 	}
 	if err == nil && src != nil {
-		err = in.checkBitrate(src.expect, caps.GetMaxKbps())
+		err = in.checkBitrate(src.Expect, caps.GetMaxKbps())
 	}
 	in.taken = in.taken || err == nil
 	return err
 }
 
 // basis is what a segment's cost rests on: its header, or the source once that is whole.
-func (t *transcoding) basis(src *source) work.Basis {
+func (t *transcoding) basis(src *fleet.Source) work.Basis {
 	if src == nil {
 		return t.Nominal()
 	}
-	picture := src.expect.Info.Picture
-	return work.Worked(src.Source, src.expect.WorkMs, picture.Width, picture.Height, len(t.Ladder))
+	picture := src.Expect.Info.Picture
+	return work.Worked(src.Source, src.Expect.WorkMs, picture.Width, picture.Height, len(t.Ladder))
 }
 
 func checkPicture(b work.Basis, caps *v1.ChannelSettings) error {
@@ -94,14 +92,7 @@ func checkCost(b work.Basis, ladder []proof.Profile, largest work.CPU) error {
 	return nil
 }
 
-// An input is what a gateway remembers of a channel's latest broadcast.
-type input struct {
-	mu sync.Mutex
-	inputState
-	noted  atomic.Pointer[notedSegment]
-	recent recentSegments
-}
-
+// An inputState is what a gateway remembers of a channel's latest broadcast.
 type inputState struct {
 	broadcast uint64
 	taken     bool

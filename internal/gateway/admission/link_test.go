@@ -1,0 +1,65 @@
+package admission
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func (m *LinkMeter) copiesIn(took time.Duration) {
+	for range fewestSamples {
+		end := m.BeginCopy(1_000_000)
+		time.Sleep(took)
+		end(true)
+	}
+}
+
+func TestDistanceToOtherGatewaysIsNoQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m LinkMeter
+		m.copiesIn(400 * time.Millisecond)
+		far := m.read(0, false)
+		require.Zero(t, far.Delay)
+		require.InDelta(t, 0.5, far.Busy, 0.01)
+
+		m.copiesIn(1500 * time.Millisecond)
+		require.InDelta(t, 1, m.read(0, false).Delay.Seconds(), 0.01)
+		require.Zero(t, m.read(300*time.Millisecond, false).Delay, "the gateway is short of CPU")
+	})
+}
+
+func TestOneSlowCopyOrOneSlowSenderIsNoFullLink(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m LinkMeter
+		m.copiesIn(10 * time.Millisecond)
+		end := m.BeginCopy(1_000_000)
+		time.Sleep(2 * time.Second)
+		end(true)
+		for range 10 {
+			m.Arrived("slow", 5*time.Second)
+		}
+		require.Zero(t, m.read(0, false).Delay)
+	})
+}
+
+func TestALinkOnWhichNothingFinishesIsSeenToBeFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m LinkMeter
+		m.copiesIn(10 * time.Millisecond)
+		for range fewestSamples {
+			m.BeginCopy(1_000_000)
+		}
+		time.Sleep(2 * time.Second)
+		require.Greater(t, m.read(0, false).Delay, time.Second)
+
+		for i, late := range []time.Duration{0, 5 * time.Second, 5 * time.Second} {
+			m.Arrived(fmt.Sprint(i), late)
+		}
+		require.Zero(t, m.read(0, true).Delay, "other gateways are silent, and some senders have stalled")
+		m.Arrived("0", 5*time.Second)
+		require.Greater(t, m.read(0, true).Delay, time.Second)
+	})
+}

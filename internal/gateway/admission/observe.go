@@ -1,0 +1,146 @@
+package admission
+
+import (
+	"cmp"
+	"slices"
+	"time"
+)
+
+// Observe takes a reading of each resource, and sends channels away if it must.
+// It returns the share of the channels' renditions, by their bytes, that the link and the memory can take.
+func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share float64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	span := ObserveEvery
+	if !c.observedAt.IsZero() {
+		span = now.Sub(c.observedAt)
+	}
+	c.observedAt = now
+	c.review(now, span)
+
+	short, limited := false, c.limited()
+	for r := range Resources {
+		g := &c.gauges[r]
+		g.observe(now, span, readings[r], c.taken(r), c.typical[r])
+		c.relieve(now, r)
+		short = short || g.late() && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.room
+	}
+	for _, s := range c.order {
+		if !short && limited && s.onTrial {
+			s.calm += ObserveEvery / probeFactor
+		} else if !short {
+			s.calm += ObserveEvery
+		}
+	}
+	share = min(c.affordable(now, Link, c.gauges[Link].proof()), c.affordable(now, Memory, readings[Memory].Estimate))
+	c.report(now, share)
+	return share
+}
+
+// taken is what the channels take of a resource. The link is the one whose limit is also kept by trimming.
+func (c *Controller) taken(r Resource) float64 {
+	if r == Link {
+		return min(c.demand[r], max(c.gauges[r].proof(), c.least[r]))
+	}
+	return c.demand[r]
+}
+
+// review forgets channels that have left, puts the rest in order, and counts their costs afresh.
+func (c *Controller) review(now time.Time, span time.Duration) {
+	var sum, known Load
+	c.order, c.waiting = c.order[:0], Load{}
+	for name, s := range c.seats {
+		if span > pause {
+			s.due = s.due.Add(min(span, max(now.Sub(s.due), 0))) // Its next segment is waiting to be read.
+		}
+		switch whole, _ := c.cost(s); {
+		case s.counted() && s.onAir(now):
+			c.order = append(c.order, s)
+			for r := range Resources {
+				if r == Fleet && s.Work > 0 || s.sourceRate > 0 {
+					sum[r], known[r] = sum[r]+whole[r], known[r]+1
+				}
+			}
+		case s.refused && s.established() && s.onAir(now):
+			c.waiting.add(whole, 1)
+		case now.Sub(s.due) > forgetAfter:
+			delete(c.seats, name)
+		}
+		s.whole, s.least = Load{}, Load{}
+	}
+	slices.SortFunc(c.order, func(a, b *seat) int {
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), a.since.Compare(b.since), cmp.Compare(a.Name, b.Name))
+	})
+	for r := range sum {
+		c.typical[r] = sum[r] / max(known[r], 1)
+	}
+	c.demand, c.least = Load{}, Load{}
+	for _, s := range c.order {
+		c.count(s, true)
+	}
+}
+
+// relieve lowers the demand for a resource that is short.
+func (c *Controller) relieve(now time.Time, r Resource) {
+	g := &c.gauges[r]
+	if most := slices.Max(g.estimates[:]); r == Memory && c.demand[r] > over*most { // Nothing waits for memory.
+		c.sendAway(now, r, most, false)
+		c.sendAway(now, r, over*most, true)
+	}
+	before := c.taken(r)
+	newcomers, all := g.target(now, before)
+	switch {
+	case newcomers >= before:
+	case c.sendAway(now, r, newcomers, false) && c.taken(r) < before:
+		g.cut(now, before, max(c.taken(r), newcomers))
+	case all < before && r == Fleet:
+		// The scheduler has trimmed all that it can, unless the lowest renditions fit and the wait has another cause.
+		if least := c.least[r]; c.sendAway(now, r, max(g.Estimate, (1-cutShare)*least), true) {
+			g.cut(now, least, c.least[r])
+		}
+	case all < before:
+		g.cut(now, before, all)
+		c.sendAway(now, r, all, true)
+	}
+	// A higher priority may have come, or the channels have grown.
+	ranked := len(c.order) > 0 && c.order[0].Priority > c.order[len(c.order)-1].Priority
+	if !g.exact && (ranked || c.least[r] > over*g.proof()) {
+		c.sendAway(now, r, g.proof(), true)
+	}
+}
+
+// sendAway refuses channels, from the lowest priority and the newest, until the rest fit a target. Established ones are
+// refused only if their lowest renditions do not fit. It keeps the last channel, and reports whether it refused any.
+func (c *Controller) sendAway(now time.Time, r Resource, target float64, established bool) (refused bool) {
+	demand := &c.demand[r]
+	if established {
+		demand = &c.least[r]
+	}
+	for i := len(c.order) - 1; i >= 0 && len(c.order) > 1 && *demand > target; i-- {
+		if s := c.order[i]; s.whole[r] > 0 && (established || s.newTo(r, now)) {
+			if s.newTo(r, now) {
+				s.calm = 0
+			}
+			c.count(s, false)
+			s.refused, s.short, s.sentAwayAt, s.level, refused = true, r, now, Whole, true
+			c.order, c.gauges[r].wantedAt = slices.Delete(c.order, i, i+1), now
+			c.status.Steps[Refused]++
+		}
+	}
+	return refused
+}
+
+// affordable returns the share of the renditions' bytes that fits a capacity. The store's own bound stops a channel that is alone.
+func (c *Controller) affordable(now time.Time, r Resource, capacity float64) float64 {
+	if c.demand[r] <= over*capacity || r == Memory && len(c.order) < 2 {
+		return 1
+	}
+	var sources float64
+	for _, s := range c.order {
+		if r == Link {
+			sources += s.sourceRate
+		}
+	}
+	c.gauges[r].wantedAt = now
+	return max(capacity-sources, 0) / max(c.demand[r]-sources, 1)
+}

@@ -1,0 +1,198 @@
+// Package peers follows what a gateway can reach, and what the other gateways can. From that it says when a sender
+// would do better elsewhere, and where.
+package peers
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// A gateway that is in trouble asks askedPeers others every askEvery. One that only has little room asks half as often.
+	askEvery, askTimeout, askedPeers = 250 * time.Millisecond, 500 * time.Millisecond, 4
+	// moneyQuiet covers four reads of the money group.
+	moneyQuiet = time.Second
+	// copyQuiet comes on top of the second that a ping may take to show a peer's silence.
+	copyQuiet = 500 * time.Millisecond
+	// outage outlasts an election.
+	outage = 2500 * time.Millisecond
+	// StartupGrace is how long a new gateway's lack of workers counts as passing.
+	StartupGrace = 10 * time.Second
+)
+
+// Config is what a Watch looks at.
+type Config struct {
+	Network   proof.Key
+	Identity  *identity.Identity
+	URL       string
+	Registry  *registry.Registry
+	Playlists *playlink.Client
+	Store     *segmentstore.Store
+	// Awake times all silences, so that a gateway that wakes from a pause does not take it for an outage.
+	Awake        func() time.Duration
+	HearsWorkers func() bool
+	// Headroom is how many more channels would be admitted, and whether that is few.
+	Headroom func() (channels int, low bool)
+}
+
+// A Watch may be used by any goroutine.
+type Watch struct {
+	Config
+	startedAt time.Time
+	survey    survey
+	draining  atomic.Bool
+	// moneyHeard is when the money group last answered, and copyHeard another gateway, by Awake.
+	moneyHeard, copyHeard atomic.Int64
+	// causes has each playlist group's reason to send its encoders away, once there has been one.
+	causes atomic.Pointer[[]string]
+	// passingOn says that publishers should take their segments to a gateway that has workers.
+	passingOn atomic.Bool
+}
+
+// New returns a watch, which asks nobody until it is run.
+func New(config Config) *Watch { return &Watch{Config: config, startedAt: time.Now()} }
+
+// Run is the one poller of other gateways. It calls sendAway for as long as some encoders should leave.
+func (w *Watch) Run(ctx context.Context, sendAway func(cause func(channel string) error)) {
+	client := vitals.NewClient(w.Network, w.Identity)
+	defer client.Close()
+	f := newFailover(len(w.Playlists.InTouch()))
+	last, hadLedger, hadWorkers, split, turn := w.Awake(), time.Now(), false, false, rand.IntN(1<<20)
+	pace.Repeat(ctx, askEvery, func() {
+		own, others := w.Readiness(), w.others()
+		if own.Copy {
+			w.copyHeard.Store(int64(w.Awake()))
+		}
+		if own.Money && !slices.Contains(own.Groups, false) {
+			hadLedger, split = time.Now(), false
+		}
+		// Workers take a moment to find a gateway that has just started.
+		hadWorkers = hadWorkers || own.Workers || !w.Starting()
+		own.Workers = own.Workers || !hadWorkers
+
+		var answers []*vitals.Readiness
+		turn++
+		if _, low := w.Headroom(); f.undecided(&own) || (low || w.Draining()) && turn%2 == 0 {
+			answers = w.ask(ctx, client, others)
+			split = slices.ContainsFunc(others, func(peer *v1.Gateway) bool {
+				heard := w.Store.Heard(peer.GetName())
+				return time.Since(heard) > splitSilence && heard.Sub(hadLedger).Abs() < splitWithin
+			})
+		}
+		w.survey.expire(time.Now())
+		if w.Draining() {
+			return // Its encoders are given successors instead.
+		}
+		was, now := slices.Clone(f.causes), w.Awake()
+		f.compare(now-last, &own, len(others), split, answers)
+		last = now
+		w.passingOn.Store(!own.Workers && slices.Max(f.behind) >= passOnAfter)
+		if !slices.Equal(f.causes, was) {
+			logFailover(was, f.causes)
+			w.causes.Store(new(slices.Clone(f.causes)))
+		}
+		if slices.Max(f.causes) != "" {
+			sendAway(w.SentAway)
+		}
+	})
+}
+
+func (w *Watch) others() []*v1.Gateway {
+	return slices.DeleteFunc(slices.Clone(w.Registry.Gateways()), func(g *v1.Gateway) bool { return g.GetName() == w.Identity.Certificate.Name })
+}
+
+// ask returns the answers that a few gateways, picked at random, give in time.
+func (w *Watch) ask(ctx context.Context, client *vitals.Client, others []*v1.Gateway) []*vitals.Readiness {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	answers := make([]*vitals.Readiness, min(len(others), askedPeers))
+	var asks sync.WaitGroup
+	for i, picked := range rand.Perm(len(others))[:len(answers)] {
+		asks.Go(func() {
+			answers[i], _ = client.AskReadiness(ctx, others[picked].GetLinkAddress()) // Nobody is sent to a gateway that does not answer.
+			w.survey.note(time.Now(), others[picked].GetUrl(), answers[i])
+		})
+	}
+	asks.Wait()
+	return slices.DeleteFunc(answers, func(r *vitals.Readiness) bool { return r == nil })
+}
+
+// HeardMoney notes an answer of the money group.
+func (w *Watch) HeardMoney() { w.moneyHeard.Store(int64(w.Awake())) }
+
+func (w *Watch) since(heard *atomic.Int64) time.Duration {
+	return w.Awake() - time.Duration(heard.Load())
+}
+
+// Starting reports whether the gateway is within its StartupGrace.
+func (w *Watch) Starting() bool { return time.Since(w.startedAt) < StartupGrace }
+
+// Drain says that the gateway is stopping.
+func (w *Watch) Drain() { w.draining.Store(true) }
+
+// Draining reports whether it is.
+func (w *Watch) Draining() bool { return w.draining.Load() }
+
+// PassingOn reports whether this gateway hears no worker while another does.
+func (w *Watch) PassingOn() bool { return w.passingOn.Load() }
+
+// Readiness is quick to show trouble, even that of an election. A gateway that is stopping is ready for nothing.
+func (w *Watch) Readiness() vitals.Readiness {
+	if w.Draining() {
+		return vitals.Readiness{}
+	}
+	headroom, _ := w.Headroom()
+	return vitals.Readiness{
+		Money: w.since(&w.moneyHeard) <= moneyQuiet, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(), Headroom: headroom,
+	}
+}
+
+// CannotStart says why a channel's segment should not be bought now. A refusal costs nothing, so it comes early.
+func (w *Watch) CannotStart(channel string) error { return w.outage(channel, moneyQuiet, copyQuiet) }
+
+// CannotList says why renditions that were bought could not be listed now, if the cause has outlasted an election.
+func (w *Watch) CannotList(channel string) error { return w.outage(channel, outage, outage) }
+
+func (w *Watch) outage(channel string, moneyLimit, copyLimit time.Duration) error {
+	switch {
+	case w.Playlists.Down(channel):
+		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, playlink.ErrUnavailable)
+	case w.since(&w.moneyHeard) > moneyLimit:
+		return fmt.Errorf("%w: it cannot reach the ledger's money group", ingest.ErrUnavailable)
+	case !w.Store.CanHold(), w.since(&w.copyHeard) > copyLimit && !w.Store.InTouch():
+		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, segmentstore.ErrNoCopy)
+	}
+	return nil
+}
+
+// Health is what a load balancer follows. A playlist group that no gateway can reach must not take them all out,
+// and a gateway that only lacks workers can still serve viewers.
+func (w *Watch) Health() error {
+	switch causes := w.causes.Load(); {
+	case !w.Registry.Fresh():
+		return errors.New("no word from the ledger's money group for 5 s")
+	case !w.Playlists.Ready() && !slices.Contains(w.Playlists.InTouch(), true):
+		return errors.New("out of touch with the ledger's playlist groups")
+	case causes != nil:
+		if i := slices.IndexFunc(*causes, func(cause string) bool { return cause != "" && cause != vitals.NoWorkers }); i >= 0 {
+			return fmt.Errorf("sending encoders to other gateways: %s", (*causes)[i])
+		}
+	}
+	return nil
+}

@@ -1,0 +1,153 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file asks admission for a channel's seat, and the store for a segment's memory.
+
+// A channel is on air, and so not new to any gateway, once its playlist shows this many listed segments.
+const onAirAfter = 4
+
+var errFull = fmt.Errorf("%w: its memory is full, or that of every gateway that could keep a copy", ingest.ErrUnavailable)
+
+func ranked(c *registry.Channel) admission.Channel {
+	return admission.Channel{Name: c.Certificate.Name, Priority: c.Settings.GetPriority()}
+}
+
+// seat keeps room for a channel, or refuses it. It reads the playlist of one that is not known here, unless that is given.
+func (p *Pipeline) seat(ctx context.Context, c *registry.Channel, view *playlist.View) (refusal *admission.Refusal, err error) {
+	known, refusal := p.Admission.Check(time.Now(), ranked(c))
+	if known {
+		return refusal, nil
+	}
+	if view == nil {
+		if view, err = p.Playlists.Read(ctx, c.Certificate.Name, nil); err != nil && !errors.Is(err, playlist.ErrUnknownChannel) {
+			return nil, passing(err)
+		}
+	}
+	listed := 0
+	if view != nil && !view.Ended {
+		listed = len(slices.DeleteFunc(slices.Concat(view.Removed, view.Entries), func(e playlist.Entry) bool { return e.Gap() }))
+	}
+	return p.Admission.Enter(time.Now(), ranked(c), listed >= onAirAfter), nil
+}
+
+// check returns the refusal that a channel is sure to get, if any. It is cheap, since there are many just when there is no room.
+func (p *Pipeline) check(channel string) (refusal *admission.Refusal) {
+	if c := p.Registry.Channel(channel); c != nil {
+		_, refusal = p.Admission.Check(time.Now(), ranked(c))
+	}
+	return refusal
+}
+
+// CheckRoom implements ingest.RoomChecker.
+func (p *Pipeline) CheckRoom(h *proof.Header, _ bool) error {
+	if _, repeat := p.submissions.Load(submissionKey{h.Channel, h.Broadcast, h.Position, false}); repeat {
+		return nil
+	}
+	return p.refuseChannel(h.Channel, p.check(h.Channel), false)
+}
+
+func (p *Pipeline) refuseStart(channel string, refusal *admission.Refusal) error {
+	if refusal == nil {
+		return nil
+	}
+	return p.Peers.Refer(channel, fmt.Errorf("%w: %w, so no new broadcast can start here; try another gateway, or try later", ingest.ErrOverloaded, refusal))
+}
+
+// refuseChannel words a refusal, if there is one. An encoder is disconnected so that it can move. But one that is dropped
+// may never return, so an established one is kept while no gateway has room.
+func (p *Pipeline) refuseChannel(channel string, refusal *admission.Refusal, encoder bool) error {
+	if refusal == nil {
+		return nil
+	}
+	err := fmt.Errorf("%w: %w", ingest.ErrOverloaded, refusal)
+	switch {
+	case !encoder:
+		return p.Peers.Refer(channel, err)
+	case refusal.Established && p.Peers.Elsewhere(channel) == "":
+		return fmt.Errorf("%w; the broadcast goes on when there is room", err)
+	}
+	return fmt.Errorf("%w; %w", err, ingest.ErrSentAway)
+}
+
+// count tells admission of a segment that has its position.
+func (p *Pipeline) count(t *transcoding) {
+	lowest := t.Ladder[max(len(t.Ladder)-1, 0):]
+	newcomer := p.Admission.Segment(time.Now(), t.Header.Channel, admission.Segment{
+		Duration: milliseconds(t.Header.NominalMs), Work: scheduler.Cost(&t.Segment.Segment, t.Ladder),
+		LeastWork: scheduler.Cost(&t.Segment.Segment, lowest), LeastShare: kbps(lowest) / kbps(t.Ladder),
+	})
+	t.Priority, t.Newcomer = t.channel.Settings.GetPriority(), newcomer
+	if t.source != nil {
+		p.countSize(t, t.source)
+	}
+}
+
+func kbps(ladder []proof.Profile) float64 {
+	sum := 1.0
+	for _, p := range ladder {
+		sum += float64(p.Kbps)
+	}
+	return sum
+}
+
+// countSize tells admission of all of a segment. If that is too much, it is the channel's next segment that is refused.
+func (p *Pipeline) countSize(t *transcoding, src *fleet.Source) {
+	bound := t.mostBytes(src)
+	t.state.lastBound.Store(int64(bound))
+	p.Admission.Size(time.Now(), t.Header.Channel, milliseconds(src.Source.DurationMs), len(src.Whole.Data), bound)
+	if t.live {
+		p.Link.Arrived(t.Header.Channel, time.Since(t.began)-milliseconds(src.Source.DurationMs))
+	}
+}
+
+func distinctBytes(renditions []rendition) (bytes int) {
+	for i, r := range renditions {
+		if i == 0 || r.Hash != renditions[i-1].Hash { // A substitute shares its bytes.
+			bytes += len(r.data)
+		}
+	}
+	return bytes
+}
+
+// A room is the memory that the store has set aside for renditions of so many bytes.
+type room struct {
+	bytes    int
+	reserved int64
+}
+
+// reserve sets memory aside for a segment's renditions, before its workers are given what needs it. The bound is loose enough
+// for one that turns out a little larger. One that is mostly paid for is not refused.
+func (p *Pipeline) reserve(t *transcoding, bytes int) error {
+	if t.room.bytes > 0 && bytes <= t.room.bytes*5/4 {
+		return nil
+	}
+	bought := t.room.bytes > 0 && 2*t.input.Ms >= t.Header.NominalMs
+	if p.release(t); bought {
+		t.room = room{bytes, p.Store.Overdraw(bytes)}
+	} else if reserved, ok := p.Store.Reserve(bytes); ok {
+		t.room = room{bytes, reserved}
+	} else {
+		return errFull
+	}
+	return nil
+}
+
+func (p *Pipeline) release(t *transcoding) {
+	p.Store.Release(t.room.reserved)
+	t.room = room{}
+}

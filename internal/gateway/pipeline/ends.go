@@ -1,0 +1,64 @@
+package pipeline
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"log/slog"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file ends the broadcasts that the ledger says must end.
+
+var (
+	errSuspended = fmt.Errorf("%w: the channel is suspended; ask the network's staff", ingest.ErrUnauthorized)
+	errStopped   = ingest.Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
+)
+
+// Apply stops the encoders of channels that must end, and frees their room. A broadcast is admitted only
+// after a fresh read of the ledger, so one that began after the order has not been seen here yet.
+//
+// It also closes the playlists of broadcasts under old keys. Their senders are refused at their next segments, and are told why.
+func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
+	causes := map[string]error{}
+	for _, channel := range update.Ended {
+		if causes[channel] = errStopped; p.Registry.Suspended(channel) {
+			causes[channel] = errSuspended
+		}
+		if broadcast := p.lastBroadcast(channel); broadcast > 0 {
+			go p.stopBroadcast(channel, broadcast)
+		}
+	}
+	if len(causes) > 0 {
+		intake.SendAway(func(channel string) error { return causes[channel] })
+	}
+	const lastSegment = 3 * time.Second
+	for _, channel := range update.Rotated {
+		if broadcast := p.lastBroadcast(channel); broadcast > 0 {
+			time.AfterFunc(lastSegment, func() { p.stopBroadcast(channel, broadcast) })
+		}
+	}
+}
+
+// lastBroadcast returns the newest of a channel's broadcasts that began here or sent a segment here, or 0.
+func (p *Pipeline) lastBroadcast(channel string) uint64 {
+	stored, ok := p.channels.Load(channel)
+	if !ok {
+		return 0
+	}
+	state := stored.(*channelState)
+	return max(state.started.Load(), cmp.Or(state.ladder.Load(), new(broadcastLadder)).broadcast)
+}
+
+// stopBroadcast closes the playlist, unless a later broadcast has it. If that fails, silence closes it.
+func (p *Pipeline) stopBroadcast(channel string, broadcast uint64) {
+	err := ingest.Persist(context.Background(), func(ctx context.Context) error { return passing(p.Playlists.Stop(ctx, channel, broadcast)) })
+	if err == nil {
+		p.Admission.End(channel)
+		slog.Info("broadcast stopped by order", "channel", channel, "broadcast", broadcast)
+	}
+}

@@ -1,0 +1,91 @@
+// Package pipeline takes a gateway's segments from their first frames to the playlist. process.go has a segment's whole path.
+package pipeline
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/peers"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
+	"github.com/tombola-live/tombola/internal/gateway/status"
+	"github.com/tombola-live/tombola/internal/gateway/webhook"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Parts are the rest of the gateway.
+type Parts struct {
+	Network *identity.Network
+	// Incarnation signs this start's seals and delegated sources.
+	Incarnation *identity.Identity
+	Registry    *registry.Registry
+	Playlists   *playlink.Client
+	Store       *segmentstore.Store
+	Fleet       *fleet.Fleet
+	Peers       *peers.Watch
+	Admission   *admission.Controller
+	Link        *admission.LinkMeter
+	Channels    *status.Channels
+	Auth        webhook.Endpoint
+	Events      *webhook.Events
+	// Awake times a sender's silence.
+	Awake func() time.Duration
+}
+
+// A Pipeline is the ingest.Pipeline of a gateway.
+type Pipeline struct {
+	Parts
+	// channels holds a *channelState for each channel of the registry that has been sent here.
+	channels sync.Map
+	// submissions holds a *submission for each submissionKey that is on its way through.
+	submissions sync.Map
+}
+
+var _ interface {
+	ingest.Pipeline
+	ingest.Admitter
+	ingest.RoomChecker
+	ingest.Noter
+	ingest.Lister
+	ingest.Reader
+} = (*Pipeline)(nil)
+
+// A channelState is what the pipeline remembers of a channel.
+type channelState struct {
+	// started is the number of the last broadcast that began here, and ladder that of the last that sent a segment.
+	started atomic.Uint64
+	ladder  atomic.Pointer[broadcastLadder]
+	noted   atomic.Pointer[notedSegment]
+	// lastBound is the bound on its last segment's renditions.
+	lastBound atomic.Int64
+
+	mu    sync.Mutex
+	input inputState
+}
+
+func (p *Pipeline) state(channel string) *channelState {
+	stored, ok := p.channels.Load(channel)
+	if !ok {
+		stored, _ = p.channels.LoadOrStore(channel, new(channelState))
+	}
+	return stored.(*channelState)
+}
+
+// ReadPlaylist implements ingest.Reader.
+func (p *Pipeline) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
+	return p.Playlists.Read(ctx, channel, nil)
+}
+
+// AwaitListed implements ingest.Lister.
+func (p *Pipeline) AwaitListed(ctx context.Context, channel string, position proof.Position) (*playlist.View, error) {
+	view, err := p.Playlists.Read(ctx, channel, &position)
+	return view, passing(err)
+}

@@ -1,0 +1,66 @@
+package pipeline
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/status"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/validate"
+)
+
+// decidedElsewhere is the cause of a gap that the playlist had before this gateway offered anything.
+const decidedElsewhere = "it did not reach a gateway that could list it within 6 s; check the encoder's uplink"
+
+// conclude tells all who follow a segment of its decision.
+func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []rendition, abandoned bool) ingest.Result {
+	r, level, bytes := result(entry, t.channel, renditions), admission.LevelOf(len(t.Ladder), t.Cut), 0
+	if r.Gap {
+		p.Events.Gap(t.Header.Channel, t.Header.Position)
+	} else {
+		p.Fleet.Listed(&t.Segment)
+	}
+	if r.Gap || r.Partial && len(t.Outputs) < len(t.Ladder) {
+		r.Cause = p.cause(t, r.Gap, abandoned)
+	} else {
+		bytes = distinctBytes(renditions)
+	}
+	r.Concealed = len(t.Outputs) > 0 && validate.Concealed(t.Outputs[0].Data)
+	p.Admission.Listed(t.Header.Channel, level, len(t.source.Whole.Data), bytes)
+	t.times.Decided = time.Now()
+	p.Channels.Note(&status.Decision{
+		Source: t.source, FreshBytes: freshBytes(t.source.Expect), Result: r, Level: level, Price: uint64(p.price(t, renditions)),
+		Awake: p.Awake(), Attempts: t.Attempts, Times: t.times,
+	})
+	return r
+}
+
+// cause says why a segment is a gap in all of its renditions or in some, in words for its broadcaster.
+func (p *Pipeline) cause(t *transcoding, all, abandoned bool) string {
+	switch {
+	case abandoned:
+		return "this gateway lost touch with the ledger or with the other gateways"
+	case all && len(t.Outputs) > 0:
+		return "its renditions were made, but the ledger or a second gateway did not take them within 6 s"
+	}
+	return p.Fleet.Cause(&t.Segment)
+}
+
+// result reports the entry that stands, which another gateway may have decided.
+func result(entry *playlist.Entry, channel *registry.Channel, renditions []rendition) ingest.Result {
+	r := ingest.Result{Gap: entry.Gap(), Partial: !entry.Gap() && entry.Lacks(channel.Ladder)}
+	if r.Gap {
+		r.Cause = decidedElsewhere
+	}
+	r.Renditions = make([]ingest.Output, len(entry.Renditions))
+	for i, listed := range entry.Renditions {
+		r.Renditions[i].Name = listed.Name
+		if k := slices.IndexFunc(renditions, func(r rendition) bool { return r.Hash == listed.Hash }); k >= 0 {
+			r.Renditions[i].Data = renditions[k].data
+		}
+	}
+	return r
+}

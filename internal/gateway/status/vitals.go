@@ -1,0 +1,37 @@
+// Package status tells operators, and other gateways, how a gateway and its channels are doing.
+package status
+
+import (
+	"context"
+	"net/http"
+	"slices"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/peers"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Handler answers `tombola status`, the console and other gateways until ctx ends.
+func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, channels *Channels) http.Handler {
+	meter := vitals.NewMeter(prometheus.DefaultGatherer)
+	go meter.Run(ctx)
+	reports := vitals.Handler(func() vitals.Report {
+		report := meter.Read()
+		report.Incarnation = incarnation
+		if watch.Draining() {
+			report.Problem = "stopping"
+		} else if err := watch.Health(); err != nil {
+			report.Problem = err.Error()
+		} else if !watch.Playlists.Ready() {
+			report.Problem = "out of touch with some of the ledger's playlist groups"
+		}
+		channels.describeChannels(&report)
+		workers, referees := workforce.Linked()
+		report.Linked, report.Workers, report.Referees = slices.Concat(workers, referees), len(workers), len(referees)
+		return report
+	})
+	return vitals.WithChannels(vitals.WithReadiness(reports, watch.Readiness), channels.channelHealth)
+}
