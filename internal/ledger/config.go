@@ -30,7 +30,7 @@ type Config struct {
 	ChangeLog string `yaml:"change_log"`
 	// Listen is the host:port for the API, gateways' playlist links and the other ledger nodes.
 	Listen string `yaml:"listen"`
-	// SpreadKBS is the KiB of log a second from which a playlist group moves to a leader of its own, or byCores.
+	// SpreadKBS is the KiB of log a second from which a playlist group moves to a leader of its own, or automatic.
 	SpreadKBS int `yaml:"spread_kb_s"`
 
 	// Ready, if set, is called once, when every group can first be served.
@@ -39,10 +39,10 @@ type Config struct {
 	Health func(check func() error) `yaml:"-"`
 }
 
-const byCores = -1
+const automatic = -1
 
 func (c Config) spreadRate() *int {
-	if c.SpreadKBS == byCores {
+	if c.SpreadKBS == automatic {
 		return nil
 	}
 	return new(c.SpreadKBS << 10)
@@ -52,7 +52,7 @@ func (c Config) spreadRate() *int {
 func Defaults() Config {
 	return Config{
 		Network: "network.json", Key: "ledger.key", NetworkKey: "network.key", Dir: "ledger-data", Listen: "127.0.0.1:7400",
-		SpreadKBS: byCores,
+		SpreadKBS: automatic,
 	}
 }
 
@@ -64,7 +64,7 @@ func (c Config) check() error {
 			return fmt.Errorf("ledger.%s is not set", setting[0])
 		}
 	}
-	if c.SpreadKBS < byCores || c.SpreadKBS > math.MaxInt32 {
+	if c.SpreadKBS < automatic || c.SpreadKBS > math.MaxInt32 {
 		return fmt.Errorf("ledger.spread_kb_s is %d; give -1, or a rate from 0 to %d", c.SpreadKBS, math.MaxInt32)
 	}
 	return nil

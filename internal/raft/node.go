@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"runtime"
 	"slices"
 	"sync"
 	"time"
@@ -29,10 +28,11 @@ const (
 	// transferTimeout is how long a node that is stopping waits for others to take its groups.
 	transferTimeout = 300 * time.Millisecond
 	contactInterval = 100 * time.Millisecond
-	// spreadRatePerCore is how much log a second one node may lead for each of its cores: that of about 500 channels.
-	spreadRatePerCore = 128 << 10
-	backupAttempts    = 5
-	reportInterval    = 5 * time.Second
+	// spreadRate is how much log a second one node leads, over all groups: that of about 16,000 channels, which takes it under
+	// one core. Each further leader adds its own packets and syncs to every node, so below this a segment would cost more.
+	spreadRate     = 4 << 20
+	backupAttempts = 5
+	reportInterval = 5 * time.Second
 )
 
 // Config describes a node.
@@ -47,7 +47,7 @@ type Config struct {
 	OnLeader func(g GroupID, leading bool)
 	// SnapshotBytes is the least log between two snapshots of a group. Zero means 4 MiB.
 	SnapshotBytes int
-	// SpreadRate is the bytes of log a second from which a group has a leader of its own. Nil goes by the machine's cores.
+	// SpreadRate is the bytes of log a second from which a group has a leader of its own. Nil means its share of spreadRate.
 	SpreadRate *int
 	// FS holds Dir. Nil means the operating system's.
 	FS vfs.FS
@@ -97,7 +97,7 @@ func Open(cfg Config) (*Node, error) {
 	n.core = core.New(core.Config{
 		Self: n.name, Disk: contents, Rand: rand.New(rand.NewChaCha8(seed)),
 		SnapshotBytes: cmp.Or(cfg.SnapshotBytes, defaultSnapshotBytes),
-		SpreadRate:    *cmp.Or(cfg.SpreadRate, new(spreadRatePerCore*runtime.GOMAXPROCS(0)/max(len(cfg.Machines)-1, 1))),
+		SpreadRate:    *cmp.Or(cfg.SpreadRate, new(spreadRate/max(len(cfg.Machines)-1, 1))),
 	})
 	return n, nil
 }
