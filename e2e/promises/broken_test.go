@@ -46,7 +46,7 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/gateway/scheduler/segment.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
 		{File: "internal/gateway/scheduler/attempt.go", Old: "s.payer.Void(t.pay, cause)", New: ""},
 		// Or the lab's own publishers would declare the gaps on time.
-		{File: "internal/gateway/pipeline.go", Old: "if in.Overdue > 0 {", New: "if false {"},
+		{File: "internal/gateway/pipeline/process.go", Old: "if in.Overdue > 0 {", New: "if false {"},
 	},
 }, {
 	"P3 any second result passes for a match", "cheats",
@@ -130,8 +130,8 @@ var brokenBuilds = []brokenBuild{{
 		"P9, a listed segment and its proof can be fetched",
 	},
 	[]mutant.Edit{
-		{File: "internal/gateway/source.go", Old: "case in.Delegated:", New: "case in.Delegated || statement.Hash != proof.Sum(end.Data):"},
-		{File: "internal/gateway/transcoding.go", Old: "g.end(t, src, false)", New: "_ = src\ng.abandon(t)"},
+		{File: "internal/gateway/pipeline/source.go", Old: "case in.Delegated:", New: "case in.Delegated || statement.Hash != proof.Sum(end.Data):"},
+		{File: "internal/gateway/pipeline/transcoding.go", Old: "p.end(t, src, false)", New: "_ = src\np.Fleet.Abandon(&t.Segment)"},
 		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "peers == nil || len(*peers) > 0 {", New: "peers == nil {"},
 		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "s.keepCopies(ctx)", New: ""},
 	},
@@ -142,22 +142,22 @@ var brokenBuilds = []brokenBuild{{
 		"P10, a ticket that was replaced, or has no result, is not paid",
 	},
 	[]mutant.Edit{
-		{File: "internal/gateway/transcoding.go", Old: "const senderSilence = 3 * time.Second", New: "const senderSilence = 100 * time.Millisecond"},
+		{File: "internal/gateway/pipeline/transcoding.go", Old: "const senderSilence = 3 * time.Second", New: "const senderSilence = 100 * time.Millisecond"},
 		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t, v1.Tally_CAUSE_REPRICED)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
-		File: "internal/gateway/pipeline.go", Old: "abandoned := g.awaitOutputs(t)",
-		New: "g.awaitOutputs(t)\nclaim := t.claim\nt, _ = g.newTranscoding(channel, in, in.Stream.Snapshot())\nt.claim = claim\ng.start(t)\nabandoned := g.awaitOutputs(t)",
+		File: "internal/gateway/pipeline/process.go", Old: "abandoned := p.awaitOutputs(t)",
+		New: "p.awaitOutputs(t)\nclaim := t.claim\nt, _ = p.newTranscoding(t.channel, in, in.Stream.Snapshot())\nt.claim = claim\np.Fleet.Start(&t.Segment, t.input, t.source)\nabandoned := p.awaitOutputs(t)",
 	}},
 }, {
 	"P10 a gateway drops what it bought, and the next buys it again", "base",
 	[]string{"P10, a rendition is bought once, checks and hedges apart"},
 	[]mutant.Edit{{
-		File: "internal/gateway/pipeline.go", Old: "entry, renditions, err := g.list(",
-		New: "if !t.Resent { return ingest.Result{}, errFull }\nentry, renditions, err := g.list(",
+		File: "internal/gateway/pipeline/process.go", Old: "entry, renditions, err := p.list(",
+		New: "if !t.Resent { return ingest.Result{}, errFull }\nentry, renditions, err := p.list(",
 	}},
 }}
 
