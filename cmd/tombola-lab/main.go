@@ -17,6 +17,7 @@ type commands struct {
 	Sweep  sweepCommand  `cmd:"" help:"Run a scenario at rising loads, find the most that is listed whole, and go on past it."`
 	Audit  auditCommand  `cmd:"" help:"Audit a saved run again, rule by rule."`
 	Report reportCommand `cmd:"" help:"Audit and report on a saved run."`
+	Story  storyCommand  `cmd:"" help:"Tell what happened to one segment of a saved run."`
 
 	Prepare prepareCommand `cmd:"" help:"Make the folder for a run on several hosts."`
 	Host    hostCommand    `cmd:"" help:"Play one host's share of a prepared run."`

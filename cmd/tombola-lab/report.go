@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"strings"
 
 	"github.com/tombola-live/tombola/internal/lab/audit"
 	"github.com/tombola-live/tombola/internal/lab/report"
@@ -73,4 +74,18 @@ func (c auditCommand) Run() error {
 		return errBroken
 	}
 	return nil
+}
+
+type storyCommand struct {
+	Dir      string `arg:"" help:"The run's folder."`
+	Channel  string `arg:"" help:"Such as channel-12."`
+	Position uint64 `arg:"" help:"The segment's position."`
+}
+
+func (c storyCommand) Run() error {
+	story, err := report.StoryOf(c.Dir, c.Channel, c.Position)
+	if err == nil {
+		fmt.Printf("Its last byte was due at %v s. Times are in ms from then.\n%s\n", story.DueS, strings.Join(story.Events, "\n"))
+	}
+	return err
 }

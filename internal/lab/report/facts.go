@@ -9,6 +9,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -54,6 +55,8 @@ type slot struct {
 	seen, witnessed [renditions]sighting
 	// jobs is how many its segment needs, once worked has yielded it.
 	jobs int
+	// pushes has the first few that failed, or whose gateway fell silent.
+	pushes []*record.PushAttempt
 	// tasks is in order of time.
 	tasks []task
 	// replaced has the first tickets of those whose trailers brought another.
@@ -160,6 +163,11 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 			if s := f.slot(e.Channel, e.Source.Position); s.segment == nil || s.segment.Due < e.Due {
 				s.segment = e
 			}
+		}
+	case *record.PushAttempt:
+		const most = 8
+		if s := f.slot(e.Channel, e.Position); e.Path == push.PathSegment && len(s.pushes) < most {
+			s.pushes = append(s.pushes, e)
 		}
 	case *record.Playlist:
 		f.addPlaylist(e)

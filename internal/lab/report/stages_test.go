@@ -8,6 +8,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -46,4 +47,18 @@ func floats(numbers []Number) (out []float64) {
 		out = append(out, float64(n))
 	}
 	return out
+}
+
+func TestAnySegmentHasAStory(t *testing.T) {
+	s := newScript(t, 0)
+	s.segment(0, record.Listed, milli, milli, milli, milli)
+	s.Write(&record.PushAttempt{Path: push.PathSegment, Sent: 900 * milli, Received: 950 * milli, Error: "no room"})
+	require.NoError(t, s.Close())
+	story, err := StoryOf(s.dir, "", 0) // The script's channels have no names.
+	require.NoError(t, err)
+	require.Contains(t, story.Events, "push to gateway-1 from -100 to -50: no room")
+	_, err = StoryOf(s.dir, "", 1)
+	require.ErrorContains(t, err, "position 1")
+	_, err = StoryOf(s.dir, "news", 0)
+	require.ErrorContains(t, err, `no channel "news"`)
 }

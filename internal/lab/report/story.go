@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // A Story is what is known of one slow segment. Its times are in ms after it was due.
@@ -46,10 +47,31 @@ func (f *facts) slowest() (stories []Story) {
 	return stories
 }
 
+// StoryOf tells of one segment of the record in dir, such as one that the audit names.
+func StoryOf(dir, channel string, position uint64) (Story, error) {
+	f, err := gather(dir)
+	if err != nil {
+		return Story{}, err
+	}
+	i := slices.IndexFunc(f.run.Channels, func(c record.Channel) bool { return c.Name == channel })
+	if i < 0 {
+		return Story{}, fmt.Errorf("the run has no channel %q; they are named like channel-1", channel)
+	}
+	s := f.slots[place{uint32(i), proof.Position(position)}]
+	if s == nil || s.segment == nil {
+		return Story{}, fmt.Errorf("the record has no segment that %s sent for position %d", channel, position)
+	}
+	wait, _ := f.waitOf(s.segment)
+	return f.story(s, wait), nil
+}
+
 func (f *facts) story(s *slot, wait time.Duration) Story {
 	e := s.segment
 	after := func(t record.Time) Number { return ms(t - e.Due) }
 	events := []string{fmt.Sprintf("began %v, sent %v, answered %v %s", after(e.Began), after(e.Sent), after(e.Answered), e.Error)}
+	for _, p := range s.pushes {
+		events = append(events, fmt.Sprintf("push to %s from %v to %v: %s", f.run.Gateways[p.Gateway], after(p.Sent), after(p.Received), p.Error))
+	}
 	for _, t := range s.tasks {
 		w := f.run.Workers[t.worker]
 		parts := []string{fmt.Sprintf("%s: %s to %s (%s) %v", f.run.Ladder[t.rendition].Name, f.run.Gateways[t.gateway], w.Name, w.Group, after(t.at))}
