@@ -104,7 +104,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	p.openTable("operators")
 	p.shows("#rows", "^operator-1 0 0 0 0 1 .* operator-2 1 1 ")
 	p.click("#rows tr:nth-child(2) a")
-	p.shows("#rows", "^"+n.Workers[1].Key.String()[:16]+` operator-2 connected [\d ,]+( builtin-\w+| –)$`)
+	p.shows("#rows", "^"+n.Workers[1].Key.String()[:16]+` operator-2 connected [\d ,]+ builtin-\w+$`)
 
 	for _, table := range []string{"channels", "accounts", "operators", "workers", "convictions", "gateways", "ledger"} {
 		p.openTable(table)

@@ -1,11 +1,16 @@
 package e2e
 
 import (
+	"fmt"
 	"net/http"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 )
 
 // ids returns those of the events so far, without repeats.
@@ -46,4 +51,29 @@ func TestAWebhookNeedsASecret(t *testing.T) {
 	gateway.Env = append(gateway.Env, "TOMBOLA_GATEWAY_WEBHOOK_SECRET=")
 	require.Error(t, gateway.Restart(bounded(t)))
 	require.Contains(t, gateway.LogTail(5), "a webhook needs gateway.webhook_secret")
+}
+
+func TestEventsGetNewIDsAfterARestore(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Gateways, spec.Workers = 1, 1, 2
+	n := startNetwork(t, spec)
+	key, backup, node := n.createChannel("news").StreamKey, filepath.Join(t.TempDir(), "backup"), n.Ledgers[0]
+	n.tombola("ledger", "backup", backup).ok()
+	require.Equal(t, http.StatusOK, n.pushClip(key))
+	before := h.await("broadcast.started/news/1")
+
+	for _, running := range n.Nodes() {
+		running.Kill()
+	}
+	require.NoError(t, os.RemoveAll(node.DataDir()))
+	tombola(t, "ledger", "create", "--from-backup", backup, "--member", node.Name+"="+node.Link(), "--config", node.ConfigFile()).ok()
+	for _, nodes := range [][]*cluster.Node{n.Ledgers, n.Gateways, n.Referees, n.Workers} {
+		require.NoError(t, cluster.Start(bounded(t), nodes...))
+	}
+	require.Equal(t, http.StatusOK, n.pushClip(key))
+	require.Equal(t, before["broadcast"], h.await("broadcast.started/news/1@")["broadcast"])
+	s := n.status()
+	require.Contains(t, fmt.Sprint(s.Alerts), "Withdrawals are held")
+	require.NotZero(t, s.Ledgers[0].DiskFreeBytes)
 }

@@ -25,3 +25,7 @@ Noting an ordinary segment takes 570 ns and allocates nothing (`BenchmarkNoteOfA
 A record appears once its segment is decided, but a worker that has withheld its result can still answer then, and be paid. A record with no check in it would tell it that anything will do.
 Hiding only the records with a pending run would itself be a sign. So for a minute every record leaves out checks, and its stages and cause are worked out without them.
 A test requires a checked and an unchecked segment to read the same. Customers never get the runs, since one may also be an operator.
+
+## A stage that was missing
+
+The first version began at `rescue`. A ledger that froze before a segment's lease then delayed its first run, and would have read as "no worker had room". The stage `lease` comes first now.

@@ -5,7 +5,15 @@ import { wait, whole } from "./format.js";
 import { link } from "./tables.js";
 
 /** @type {Record<string, string>} */
-const tones = { late: "gold", rescue: "bad", compute: "blue", lodge: "dim", copy: "violet", commit: "good" };
+const tones = {
+  late: "gold",
+  lease: "dim",
+  rescue: "bad",
+  compute: "blue",
+  lodge: "dim",
+  copy: "violet",
+  commit: "good",
+};
 
 /** @param {[string, number][]} parts */
 function bar(parts) {

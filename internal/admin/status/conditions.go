@@ -149,7 +149,7 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 	}
 	if feed != nil && feed.LongestWaitMs != nil && *feed.LongestWaitMs > slowMs {
 		add(fmt.Sprintf("A segment took %.1f s to be transcoded and listed.", float64(*feed.LongestWaitMs)/1000),
-			"Players close to live may have stopped for it.", "If it recurs, add workers or send a smaller picture.")
+			"Players close to live may have stopped for it.", "The list of slow segments has the cause.")
 	}
 	if len(alerts) == 0 && c.Live && c.Gaps > 0 {
 		add(either(c.Condition == hasGaps, "Its playlist has gaps from a gateway that failed.", "Some of its segments never reached a gateway."),

@@ -20,6 +20,7 @@ type Incident struct {
 
 // Stages split a segment's wait, in ms.
 type Stages struct {
+	Lease   int64 `json:"lease" doc:"Until the ledger had given it funds and its position."`
 	Rescue  int64 `json:"rescue" doc:"Until the last run that it needed began."`
 	Compute int64 `json:"compute" doc:"Until its renditions were in hand."`
 	Lodge   int64 `json:"lodge" doc:"Until the ledger had their tickets."`

@@ -10,14 +10,15 @@ import (
 )
 
 const (
-	rescue = iota
+	lease = iota
+	rescue
 	compute
 	lodge
 	copying
 	commit
 )
 
-var stageNames = [...]string{rescue: "rescue", compute: "compute", lodge: "lodge", copying: "copy", commit: "commit"}
+var stageNames = [...]string{lease: "lease", rescue: "rescue", compute: "compute", lodge: "lodge", copying: "copy", commit: "commit"}
 
 func isCheck(a scheduler.Trace) bool {
 	return !slices.Contains([]string{"first", "retry", "hedge"}, a.Purpose)
@@ -36,7 +37,7 @@ func (s *Segment) stages() (stages [len(stageNames)]time.Duration) {
 		began = last.Started
 	}
 	at := s.Ingested
-	for i, end := range [...]time.Time{began, s.Made, s.Lodged, s.Copied, s.Decided} {
+	for i, end := range [...]time.Time{s.Leased, began, s.Made, s.Lodged, s.Copied, s.Decided} {
 		if end.IsZero() {
 			end = s.Decided
 		}
@@ -56,8 +57,8 @@ func (r *record) describe(now time.Time) vitals.Incident {
 		Time: r.Ingested.UTC().Truncate(time.Millisecond), Position: uint64(r.Position), Outcome: "listed",
 		Cause: r.cause(stages, attempts), LateMs: r.late.Milliseconds(), WaitMs: ms(r.Decided),
 		Stages: vitals.Stages{
-			Rescue: stages[rescue].Milliseconds(), Compute: stages[compute].Milliseconds(), Lodge: stages[lodge].Milliseconds(),
-			Copy: stages[copying].Milliseconds(), Commit: stages[commit].Milliseconds(),
+			Lease: stages[lease].Milliseconds(), Rescue: stages[rescue].Milliseconds(), Compute: stages[compute].Milliseconds(),
+			Lodge: stages[lodge].Milliseconds(), Copy: stages[copying].Milliseconds(), Commit: stages[commit].Milliseconds(),
 		},
 	}
 	if r.Gap {
@@ -89,6 +90,8 @@ func (r *record) cause(stages [len(stageNames)]time.Duration, attempts []schedul
 		cause = "the gateway was paused, or had no CPU, for " + took(r.paused)
 	case r.late > longest:
 		cause = "its last byte reached the gateway " + took(r.late) + " late; check the encoder and its uplink"
+	case stage == lease:
+		cause = "the ledger took " + took(longest) + " to give it funds and its position"
 	case stage == lodge:
 		cause = "the ledger's money group took " + took(longest) + " to record its tickets"
 	case stage == copying:

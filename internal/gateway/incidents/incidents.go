@@ -48,9 +48,10 @@ type Segment struct {
 	Broadcast uint64
 	Position  proof.Position
 	Duration  time.Duration
-	// Ingested is the time of its last byte. Then its renditions were Made, their tickets Lodged, and their bytes Copied.
+	// Ingested is the time of its last byte. Its position was Leased, usually before that. Then its renditions were Made,
+	// their tickets Lodged, and their bytes Copied.
 	// A step that it did not finish has no time.
-	Ingested, Made, Lodged, Copied, Decided time.Time
+	Ingested, Leased, Made, Lodged, Copied, Decided time.Time
 	// Awake is how long the process had run by Decided, less its own pauses.
 	Awake        time.Duration
 	Gap, Partial bool

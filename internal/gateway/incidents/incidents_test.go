@@ -24,7 +24,7 @@ func run(purpose, outcome string, from, to int) scheduler.Trace {
 func segment(position proof.Position, ingested, made, lodged, copied, decided int, runs ...scheduler.Trace) Segment {
 	return Segment{
 		Channel: "news", Broadcast: 1, Position: position, Duration: 2 * time.Second, Attempts: runs, Awake: at(decided).Sub(noon),
-		Ingested: at(ingested), Made: at(made), Lodged: at(lodged), Copied: at(copied), Decided: at(decided),
+		Ingested: at(ingested), Leased: at(ingested - 1990), Made: at(made), Lodged: at(lodged), Copied: at(copied), Decided: at(decided),
 	}
 }
 
@@ -44,6 +44,7 @@ func TestEachSlowSegmentGetsItsCause(t *testing.T) {
 		"its workers took 1.2 s":          segment(1, 2000, 3200, 3200, 3210, 3220, run("first", "delivered", 0, 3200)),
 		"no worker had room.* took 1.4 s": segment(1, 2000, 3400, 3400, 3410, 3420, run("first", "delivered", 3000, 3400)),
 		"stopped answering.* took 1.4 s":  segment(1, 2000, 3400, 3400, 3410, 3420, run("first", "stalled", 0, 2200), run("retry", "delivered", 2200, 3400)),
+		"ledger took 1.5 s to give":       with(segment(1, 2000, 3600, 3600, 3610, 3620, run("first", "delivered", 3500, 3600)), func(s *Segment) { s.Leased = at(3500) }),
 		"ladder was trimmed":              with(segment(1, 2000, 2050, 2050, 2060, 2070, first), func(s *Segment) { s.Partial = true }),
 		"^not taken: its copy .* 6.0 s": with(segment(1, 2000, 2010, 2010, 0, 8000, first), func(s *Segment) {
 			s.Gap, s.Cause, s.Copied = true, "not taken", time.Time{}
@@ -60,7 +61,7 @@ func TestEachSlowSegmentGetsItsCause(t *testing.T) {
 		require.Len(t, found, 1, cause)
 		require.Regexp(t, cause, found[0].Cause)
 		stages := found[0].Stages
-		require.Equal(t, found[0].WaitMs, stages.Rescue+stages.Compute+stages.Lodge+stages.Copy+stages.Commit, cause)
+		require.Equal(t, found[0].WaitMs, stages.Lease+stages.Rescue+stages.Compute+stages.Lodge+stages.Copy+stages.Commit, cause)
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/incidents"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -32,6 +33,8 @@ type recentSegments struct {
 
 	ring [30]recentSegment
 	next int
+	// awake is the process's own clock at the newest.
+	awake time.Duration
 }
 
 type recentSegment struct {
@@ -42,13 +45,16 @@ type recentSegment struct {
 	bytes, ms, frames uint32
 	price             uint64
 	gap               bool
+	// paused is how long this process stood still since the segment before was decided.
+	paused time.Duration
 }
 
 // Channels is the health of those that have been sent here. Its zero value is ready, and any goroutine may call it.
 type Channels struct {
 	Troubles ingest.Troubles
 	// recent holds each channel's *recentSegments.
-	recent sync.Map
+	recent    sync.Map
+	incidents incidents.Log
 }
 
 // A Decision is a segment that this gateway has taken to its entry in the playlist.
@@ -72,6 +78,7 @@ type Times struct{ Arrived, Leased, Made, Lodged, Copied, Decided time.Time }
 // Note takes a decision.
 func (c *Channels) Note(d *Decision) {
 	count(d)
+	c.incidents.Note(d.incident())
 	src, info := &d.Source.Source, &d.Source.Expect.Info
 	stored, ok := c.recent.Load(src.Channel)
 	if !ok {
@@ -81,11 +88,30 @@ func (c *Channels) Note(d *Decision) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	r.video, r.audio, r.width, r.height, r.level = info.Video.Name, info.Audio.Name, info.Picture.Width, info.Picture.Height, d.Level
-	r.ring[r.next] = recentSegment{src.Broadcast, src.Position, d.Decided, d.Decided.Sub(d.Source.Ingested), uint32(d.FreshBytes), src.DurationMs, src.Frames, d.Price, d.Result.Gap}
+	var paused time.Duration
+	if last := r.ring[(r.next+len(r.ring)-1)%len(r.ring)]; !last.decided.IsZero() {
+		paused = max(d.Decided.Sub(last.decided)-(d.Awake-r.awake), 0)
+	}
+	r.awake = d.Awake
+	r.ring[r.next] = recentSegment{src.Broadcast, src.Position, d.Decided, d.Decided.Sub(d.Source.Ingested), uint32(d.FreshBytes), src.DurationMs, src.Frames, d.Price, d.Result.Gap, paused}
 	r.next = (r.next + 1) % len(r.ring)
 }
 
+func (d *Decision) incident() incidents.Segment {
+	src := &d.Source.Source
+	s := incidents.Segment{
+		Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position, Duration: time.Duration(src.DurationMs) * time.Millisecond,
+		Ingested: d.Source.Ingested, Leased: d.Leased, Made: d.Made, Lodged: d.Lodged, Copied: d.Copied, Decided: d.Decided, Awake: d.Awake,
+		Gap: d.Result.Gap, Partial: d.Result.Partial, Cause: d.Result.Cause, Attempts: d.Attempts,
+	}
+	if d.Price == 0 && s.Lodged.IsZero() {
+		s.Lodged, s.Copied = s.Made, s.Made // It had nothing to lodge or to copy.
+	}
+	return s
+}
+
 func (c *Channels) channelHealth(channel string) (health vitals.Channel) {
+	health.Incidents = c.incidents.Of(channel, time.Now())
 	for _, t := range c.Troubles.Of(channel) {
 		health.Troubles = append(health.Troubles, describeTrouble(t))
 	}
@@ -145,6 +171,8 @@ func (r *recentSegments) segments(now time.Time) (list []vitals.Segment) {
 			// A position in between went to another gateway or never came, and is taken to have the usual length.
 			due := int64(s.ms) + 2000*max(int64(s.position-last.position)-1, 0)
 			segment.LateMs = s.ingested().Sub(last.ingested()).Milliseconds() - due
+			// A pause of this gateway is none of the uplink's doing.
+			segment.LateMs -= min(max(segment.LateMs, 0), (s.paused + last.paused).Milliseconds())
 		}
 		list, last = append(list, segment), s
 	}

@@ -31,6 +31,7 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		channels.describeChannels(&report)
 		workers, referees := workforce.Linked()
 		report.Linked, report.Workers, report.Referees = slices.Concat(workers, referees), len(workers), len(referees)
+		report.Engines = workforce.Engines()
 		return report
 	})
 	return vitals.WithChannels(vitals.WithReadiness(reports, watch.Readiness), channels.channelHealth)
