@@ -11,6 +11,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/admin/status"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 type convictionCommands struct {
@@ -96,7 +97,7 @@ func (c convictionList) Run(ctx context.Context, w io.Writer) error {
 
 func convictionID(text string) ([]byte, error) {
 	id, err := hex.DecodeString(text)
-	if err != nil || len(id) != 16 {
+	if err != nil || len(id) != money.ConvictionIDBytes {
 		return nil, misuse("%.80q is not a conviction's ID, which has 32 hex digits; `tombola conviction list` shows them", text)
 	}
 	return id, nil

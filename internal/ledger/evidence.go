@@ -51,6 +51,8 @@ func (f *evidenceFolder) path(id []byte, part string) string {
 func (s *service) KeepEvidence(_ context.Context, e *pb.Evidence) (*pb.KeepEvidenceResponse, error) {
 	c := s.machine.Conviction(e.Conviction)
 	switch {
+	case len(e.Conviction) != money.ConvictionIDBytes:
+		return nil, money.Refuse(money.Invalid, "a conviction's id has %d bytes, not %d", money.ConvictionIDBytes, len(e.Conviction))
 	case c == nil:
 		return nil, errors.New("this node has not heard of the conviction")
 	case c.HeldUntil == 0:

@@ -23,12 +23,15 @@ const (
 	suspicionPeriod = 10 * time.Minute
 )
 
+// ConvictionIDBytes is the length of a ConvictionID.
+const ConvictionIDBytes = 16
+
 // ConvictionID is the same for all of a worker's renditions of one segment, whichever referee judged them.
 func ConvictionID(receipt *proof.Receipt) []byte {
 	segment := receipt.Job
 	segment.Profile = proof.Profile{}
 	id := proof.Sum(slices.Concat([]byte("tombola/conviction/1\x00"), receipt.Worker[:], canon.Marshal(&segment)))
-	return id[:16]
+	return id[:ConvictionIDBytes]
 }
 
 // convict bans a worker, and holds its bond or forfeits it at once.
