@@ -15,8 +15,8 @@ func printIncidents(w io.Writer, incidents []manage.Incident) {
 	for _, i := range slices.Backward(incidents) {
 		s := i.Stages
 		fmt.Fprintf(w, "\n%s  segment %d, %s at %s: %s\n", i.Time.Format(time.RFC3339), i.Position, i.Outcome, i.Gateway, i.Cause)
-		fmt.Fprintf(w, "  It came %d ms late, and waited %d ms: rescue %d, compute %d, lodge %d, copy %d, commit %d.\n",
-			i.LateMs, i.WaitMs, s.Rescue, s.Compute, s.Lodge, s.Copy, s.Commit)
+		fmt.Fprintf(w, "  It came %d ms late, and waited %d ms: lease %d, rescue %d, compute %d, lodge %d, copy %d, commit %d.\n",
+			i.LateMs, i.WaitMs, s.Lease, s.Rescue, s.Compute, s.Lodge, s.Copy, s.Commit)
 		for _, run := range i.Runs {
 			end := ""
 			if run.EndMs != nil {
