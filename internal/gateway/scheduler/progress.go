@@ -11,6 +11,8 @@ const (
 	// A chunk may take paceSlack times its usual time, and then progressGrace and the worker's round trip.
 	paceSlack     = 1.5
 	progressGrace = 150 * time.Millisecond
+	// A worker puts segments near their end first, so it may also be late by one part in recoverable of what is left of a segment.
+	recoverable = 3
 	// An attempt that is stuckAfter past that is hedged before others, and under its own operator if need be.
 	stuckAfter = time.Second
 	// A frame of pre-roll is only decoded, so it counts as this share of one.
@@ -140,12 +142,17 @@ func (a *attempt) reach(now time.Time, ms uint32) {
 	}
 }
 
-// lagOf judges no attempt in the first half of its segment. An engine starts slowly, and one that is started halfway still catches up.
+// lagOf asks whether an attempt can still end on time. It judges none in the first half of its segment:
+// an engine starts slowly, and one that is started halfway still catches up.
 func (s *Scheduler) lagOf(a *attempt) lag {
 	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && !seg.halfIn() {
 		return keepingUp
 	}
-	switch due := a.expected().Add(progressGrace + a.worker.roundTrip); {
+	due := a.expected().Add(progressGrace + a.worker.roundTrip)
+	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal {
+		due = due.Add(time.Duration(nominal-c.toMs) * time.Millisecond / recoverable)
+	}
+	switch {
 	case !s.overdue(a.worker, due):
 		return keepingUp
 	case s.now.Sub(due) > stuckAfter:

@@ -316,3 +316,17 @@ func TestSegmentTellsWhatBecameOfEachAttempt(t *testing.T) {
 	require.Equal(t, []string{"retry", "delivered"}, []string{o.Attempts[1].Purpose, o.Attempts[1].Outcome})
 	require.Equal(t, o.Attempts[0].Ended, o.Attempts[1].Started)
 }
+
+func TestWorkerThatPutsUrgentWorkFirstIsNotHedged(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0)
+	holder, _ := w.holder(o)
+	w.run(time.Second)
+	for _, task := range holder.running {
+		task.ready = w.clock.Add(380 * time.Millisecond) // Another segment's end has the cores until then.
+	}
+	w.run(1100 * time.Millisecond)
+	requireComplete(t, o)
+	require.Zero(t, w.Counts.Tasks[purposeHedge])
+	require.Zero(t, holder.failures)
+}
