@@ -24,6 +24,8 @@ const (
 	someShare, squeezeShare = 8, 6
 	// An attempt goes to the best of a few random workers with room, or of more if it has to catch up.
 	fewChoices, moreChoices = 3, 12
+	// A slow worker takes that much longer over every last chunk, so it gets a segment only when others are this much busier.
+	slowHandicap = 0.75
 	// Waits this close are a toss-up, or the worker that is a millisecond farther would never have a job.
 	waitNoise = 50 * time.Millisecond
 	// Workers that would end within shortWait are alike. Each waitPerScore more is as bad as a full worker in place of an idle one.
@@ -202,7 +204,9 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			score += 2
 		case w.probation > 0 && why == purposeFirst && s.trials < 1:
 			score += trialHandicap
-		case seg.pace.suits(w):
+		case w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed || !seg.pace.suits(w):
+			score += slowHandicap
+		default:
 			choices--
 		}
 		if score < bestScore {

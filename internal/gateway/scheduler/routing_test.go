@@ -36,6 +36,7 @@ func TestSourceIsSentAboutOnceAtAnyLoad(t *testing.T) {
 func TestWorkIsSharedByCapacity(t *testing.T) {
 	w := newWorld(20, 1)
 	w.fleet[0].capacity /= 2
+	w.fleet[0].Cores /= 2
 	w.run(2 * time.Second)
 	requireComplete(t, w.load(150, time.Minute)...)
 	require.InEpsilon(t, 0.5, float64(len(w.fleet[0].history))/float64(len(w.fleet[1].history)), 0.25)
@@ -142,16 +143,20 @@ func TestEveryIdleWorkerGetsWork(t *testing.T) {
 	require.Greater(t, smallest.assigns, 15, "a fifth of 150 segments is 30")
 }
 
-func TestWorkerThatCannotKeepUpGetsOnlyEasierChannels(t *testing.T) {
-	for slow, gets := range map[float64]bool{1: true, 4.5: false} {
+func TestHalfSpeedWorkerGetsSegmentsOnlyWhileOthersLackRoom(t *testing.T) {
+	for _, c := range []struct {
+		slow     float64
+		channels int
+		gets     bool
+	}{{1, 40, false}, {4.5, 40, false}, {1, 200, true}} {
 		w := newWorld(20, 1)
-		w.everyWorker(func(f *fakeWorker) { f.slow = slow })
+		w.everyWorker(func(f *fakeWorker) { f.slow = c.slow })
 		half := w.fleet[0]
-		half.slow, half.Cores = 2*slow, 2*half.Cores
+		half.slow, half.Cores = 2*c.slow, 2*half.Cores
 		w.load(40, 10*time.Second)
 		half.assigns = 0
-		requireComplete(t, w.load(40, 30*time.Second)...)
-		require.Equal(t, gets, half.assigns > 0)
+		requireComplete(t, w.load(c.channels, 30*time.Second)...)
+		require.Equal(t, c.gets, half.assigns > 0, c)
 	}
 }
 

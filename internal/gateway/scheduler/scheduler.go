@@ -8,6 +8,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -95,7 +96,9 @@ type Scheduler struct {
 	channels map[string]*channel
 	// usualPace is that of all channels together.
 	usualPace pace
-	noRoomAt  time.Time // when a first attempt last found no room
+	// usualSpeed is the median worker's, which a few liars cannot move.
+	usualSpeed float64
+	noRoomAt   time.Time // when a first attempt last found no room
 	// hedges and trials are how many more jobs may run twice for lagging, and for their worker's probation.
 	hedges, trials float64
 	disputes       int
@@ -184,6 +187,10 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 }
 
 func (s *Scheduler) sweep() {
+	if len(s.workers) > 0 {
+		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })
+		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()
+	}
 	for _, w := range slices.Concat(s.workers, s.referees) {
 		w.extraSilence -= w.extraSilence / 20
 		if len(w.attempts) == 0 && s.now.Sub(w.idleAt) > measureEvery {
