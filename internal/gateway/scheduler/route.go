@@ -159,7 +159,13 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if s.noRoomFor > 0 && all >= s.noRoomFor {
 		return nil, nil
 	}
-	pace := jobs[0].seg.pace
+	seg, pace := jobs[0].seg, jobs[0].seg.pace
+	// A late rerun ends with its top rendition, so that gets a worker to itself. It costs one more copy and decode.
+	if len(jobs) > 1 && jobs[0] == seg.jobs[0] && jobs[0].started() && why <= purposeHedge && 3*seg.input.Ms >= 2*seg.Header.NominalMs && !s.full() && s.affordable >= 1 {
+		if capacity, _, free := s.credit(); free >= capacity/someShare {
+			return s.choose(jobs[:1], why)
+		}
+	}
 	w, taken := s.best(s.workers, jobs, why, all, (*Worker).room)
 	if w != nil && pace.suits(w) {
 		return w, taken

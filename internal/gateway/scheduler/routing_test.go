@@ -3,6 +3,7 @@ package scheduler
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -229,4 +230,20 @@ func TestNewcomerThatIsALittleFartherGetsWholeSegmentsToo(t *testing.T) {
 		w.run(segmentTime)
 	}
 	require.Greater(t, newcomer.assigns, 10)
+}
+
+func TestLateRerunIsSplitWhileThereIsRoom(t *testing.T) {
+	for _, c := range []struct {
+		lostAt     time.Duration
+		affordable float64
+		attempts   int
+	}{{time.Second, 1, 1}, {1800 * time.Millisecond, 1, 2}, {1800 * time.Millisecond, 0.999, 1}} {
+		w := warm(t, 20)
+		o := w.stream(0)
+		w.run(c.lostAt)
+		holder, _ := w.holder(o)
+		w.Afford(c.affordable)
+		holder.reconnect("")
+		require.Len(t, slices.DeleteFunc(slices.Clone(o.attempts), func(a *attempt) bool { return a.purpose != purposeFirst }), c.attempts, c)
+	}
 }
