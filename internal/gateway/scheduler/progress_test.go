@@ -330,3 +330,23 @@ func TestWorkerThatPutsUrgentWorkFirstIsNotHedged(t *testing.T) {
 	require.Zero(t, w.Counts.Tasks[purposeHedge])
 	require.Zero(t, holder.failures)
 }
+
+func TestFreezeIsNoticedSoonerInAWorkerThatSpeaksSteadily(t *testing.T) {
+	w := warm(t, 20)
+	_, holder, task := w.silenced()
+	froze := w.clock
+	w.run(time.Second)
+	require.WithinRange(t, task.cancelled, froze, froze.Add(150*time.Millisecond))
+	require.Equal(t, silent, holder.state)
+
+	// This one's machine is busy, or its heartbeats are rarer.
+	w = warm(t, 1)
+	for range 100 {
+		w.stream(0)
+		w.fleet[0].frozen = true
+		w.run(160 * time.Millisecond)
+		w.fleet[0].frozen = false
+		w.run(500 * time.Millisecond)
+	}
+	require.LessOrEqual(t, w.Counts.Stalls, uint64(1))
+}

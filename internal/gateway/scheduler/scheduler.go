@@ -192,7 +192,7 @@ func (s *Scheduler) sweep() {
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()
 	}
 	for _, w := range slices.Concat(s.workers, s.referees) {
-		w.extraSilence -= w.extraSilence / 20
+		w.extraSilence, w.longestGap = w.extraSilence*19/20, max(w.longestGap*19/20, work.HeartbeatEvery)
 		if len(w.attempts) == 0 && s.now.Sub(w.idleAt) > measureEvery {
 			w.unmeasured = max(w.unmeasured, 1)
 		}

@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// stallAfter is how long a busy worker may be silent. It must speak every work.HeartbeatEvery.
-	stallAfter = 230 * time.Millisecond
+	// A busy worker must speak every work.HeartbeatEvery. It may be silent for stallMargin more than it has lately been, and at most stallAfter.
+	stallMargin, stallAfter = 50 * time.Millisecond, 230 * time.Millisecond
 	// A full link loses packets, and is silent until they are sent again. Moving its segments would only fill others.
 	// So a worker that speaks again within briefSilence is allowed twice that silence from then on, less a twentieth each second.
 	briefSilence = 2 * time.Second
@@ -67,8 +67,10 @@ type Worker struct {
 	// timedFrom is when it was sent the message whose answer times its round trip, or zero.
 	timedFrom, pingedAt time.Time
 	// Its silence counts from quietFrom, or from when it was last heard and then excused, whichever is later.
-	quietFrom time.Time
-	excused   time.Duration
+	quietFrom, heardAt time.Time
+	// longestGap is about its longest recent silence while it was busy.
+	longestGap time.Duration
+	excused    time.Duration
 	// silentSince is the start of the silence that it has stalled for, and extraSilence what it is allowed past stallAfter.
 	silentSince  time.Time
 	extraSilence time.Duration
@@ -104,7 +106,7 @@ func (s *Scheduler) Connect(now time.Time, m Member, referee bool, link Link) *W
 		s.known[m.Key] = w
 	}
 	w.link, w.state, w.timedFrom, w.roundTrip, w.load, w.Engine, w.Cores = link, silent, now, 0, work.Load{}, m.Engine, m.Cores
-	w.unmeasured, w.pingedAt = measuredAfter, now
+	w.unmeasured, w.pingedAt, w.longestGap = measuredAfter, now, stallAfter
 	if s.engines[w.Engine]++; referee {
 		s.referees = append(s.referees, w)
 	} else {
@@ -161,7 +163,10 @@ func (s *Scheduler) Heard(now time.Time, w *Worker, load work.Load) {
 			w.roundTrip = min(took, maxRoundTrip)
 		}
 	}
-	if w.state == silent {
+	if len(w.attempts) > 0 || !w.silentSince.IsZero() {
+		w.longestGap = min(max(w.longestGap, now.Sub(later(w.heardAt, w.quietFrom))), stallAfter)
+	}
+	if w.heardAt = now; w.state == silent {
 		if silence := now.Sub(w.silentSince); silence < briefSilence {
 			w.extraSilence = max(w.extraSilence, 2*silence-stallAfter)
 		}
@@ -288,7 +293,7 @@ func (w *Worker) excuse(pause time.Duration) {
 func (s *Scheduler) watch(w *Worker) {
 	// Heard is asked again, since it may have moved while the link caught up.
 	quiet := func() bool {
-		return s.now.Sub(later(w.link.Heard(), w.quietFrom)) >= stallAfter+w.extraSilence+w.excused
+		return s.now.Sub(later(w.link.Heard(), w.quietFrom)) >= min(w.longestGap+stallMargin, stallAfter)+w.extraSilence+w.excused
 	}
 	switch {
 	case w.state == closing:

@@ -27,7 +27,7 @@ var Limits = transport.Limits{Head: 16 << 10, Payload: max(proof.MaxSourceBytes,
 const AckTimeout = 3 * time.Second
 
 // HeartbeatEvery is the longest that a worker stays silent on a link while it holds a task from it.
-const HeartbeatEvery = 140 * time.Millisecond
+const HeartbeatEvery = 70 * time.Millisecond
 
 // MaxClaims bounds the receipts in one dispute.
 const MaxClaims = 8
