@@ -23,6 +23,19 @@ func (c *Conn) LimitUnsent() error {
 	})
 }
 
+// UseBBR has the kernel pace what this end sends by delay. CUBIC, the usual default, takes each lost packet for
+// congestion, and sends 2 Mbit/s at 80 ms and 1% loss. It fails unless the machine allows the process to choose BBR.
+func (c *Conn) UseBBR() error { return c.setOption(paceByDelay) }
+
+// Losses counts the link's packets so far, and those that loss has held up.
+func (c *Conn) Losses() (lost, all uint32) {
+	_ = c.setOption(func(fd int) error { // A closed socket has none.
+		lost, all = losses(fd)
+		return nil
+	})
+	return lost, all
+}
+
 // Ready reports whether little waits to be written. If not, wake is called once the writer has caught up or failed.
 // It replaces the wake of any earlier call, and runs on a goroutine of its own.
 func (c *Conn) Ready(wake func()) bool {

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -20,3 +21,7 @@ func arrived(fd int, taken *atomic.Uint64) uint64 {
 	unread, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NREAD) // Its reader fails too.
 	return before + uint64(unread)
 }
+
+func paceByDelay(int) error { return errors.ErrUnsupported }
+
+func losses(int) (lost, all uint32) { return 0, 0 }

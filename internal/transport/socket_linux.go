@@ -26,3 +26,16 @@ func arrived(fd int, _ *atomic.Uint64) uint64 {
 	}
 	return info.Bytes_received
 }
+
+func paceByDelay(fd int) error {
+	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
+}
+
+// losses counts the packets of both directions, and those that were sent again or came after a hole.
+func losses(fd int) (lost, all uint32) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return 0, 0
+	}
+	return info.Total_retrans + info.Rcv_ooopack, info.Data_segs_out + info.Data_segs_in
+}

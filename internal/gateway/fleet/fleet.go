@@ -7,6 +7,7 @@ package fleet
 import (
 	"context"
 	"crypto/rand"
+	"fmt"
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
@@ -44,12 +45,13 @@ type Config struct {
 
 // A Fleet is safe for concurrent use.
 type Fleet struct {
-	config  Config
-	office  *payments.Office
-	mailbox chan event
-	wake    chan struct{}
-	stopped chan struct{}
-	load    atomic.Pointer[Load]
+	config     Config
+	office     *payments.Office
+	mailbox    chan event
+	wake       chan struct{}
+	stopped    chan struct{}
+	load       atomic.Pointer[Load]
+	lossyLines atomic.Int32
 
 	// The rest belongs to the goroutine that takes turns.
 	scheduler *scheduler.Scheduler
@@ -195,6 +197,14 @@ func (f *Fleet) HasWorkers() bool { return f.load.Load().Workers > 0 }
 
 // HearsWorkers reports whether any has spoken lately. A link that is cut silently stays up for seconds.
 func (f *Fleet) HearsWorkers() bool { return f.load.Load().Heard }
+
+// LineTrouble is empty unless most workers' lines limit them. Their credit does not tell, since a full line lowers it too.
+func (f *Fleet) LineTrouble() string {
+	if lossy, all := int(f.lossyLines.Load()), f.Load().Workers; 2*lossy > all {
+		return fmt.Sprintf("the lines to %d of its %d workers are full or lose packets", min(lossy, all), all)
+	}
+	return ""
+}
 
 // Afford says what share of the bytes of all whole ladders the gateway's link and memory can take. Ladders are trimmed to that.
 func (f *Fleet) Afford(share float64) { f.leave(func(time.Time) { f.scheduler.Afford(share) }) }

@@ -24,6 +24,7 @@ type link struct {
 	engine  string
 	process work.Process
 	chatter *rate.Limiter
+	line    line
 	wake    chan struct{}
 	// ended is closed once the scheduler has had its last message.
 	ended chan struct{}

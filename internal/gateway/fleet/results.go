@@ -78,6 +78,9 @@ func (l *link) answer(load work.Load, e event) {
 	l.hear(load)
 	l.leave(e)
 	signal(l.fleet.wake)
+	if now := time.Now(); now.Sub(l.line.countedAt) >= time.Second {
+		l.countLosses(now)
+	}
 }
 
 func (l *link) receiveProgress(frame transport.Frame) error {
@@ -113,6 +116,7 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 			l.answer(m.Load, func(now time.Time) { l.fleet.scheduler.Overran(now, l.worker, part.Task) })
 		}
 	}
+	l.timePayload(total, came)
 	return l.allow(unwanted)
 }
 
@@ -145,7 +149,9 @@ func (l *link) receiveResult(frame transport.Frame) error {
 	}
 	// From here the receipt is evidence, even if the bytes are too many to read or are not the ones that it names.
 	out := &scheduler.Output{Receipt: m.Receipt, Missing: true, Offset: l.Consumed()}
+	came := l.Heard()
 	err := l.readPart(t, frame.PayloadBytes)
+	l.timePayload(frame.PayloadBytes, came)
 	if err != nil && t.bytes <= proof.MaxOutputBytes {
 		return err
 	}

@@ -128,9 +128,11 @@ func (f *Fleet) finishReview(r review) (finished bool) {
 // Cause says why workers did not make all of a segment that is done, in words for its broadcaster.
 func (f *Fleet) Cause(seg *Segment) string {
 	const maxDetailBytes = 120 // The words are a stranger's.
-	switch load := f.Load(); {
+	switch load, lines := f.Load(), f.LineTrouble(); {
 	case seg.Failure != "":
 		return fmt.Sprintf("workers could not transcode it; the last said %.*q", maxDetailBytes, seg.Failure)
+	case lines != "":
+		return "the gateway could not move it in time: " + lines
 	case seg.Cut > 0 && len(seg.Outputs)+seg.Cut == len(seg.Ladder):
 		return "the gateway is short of workers, bandwidth or memory, so it left out the top renditions"
 	case load.Workers == 0:

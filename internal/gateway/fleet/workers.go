@@ -5,7 +5,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
@@ -22,6 +24,8 @@ import (
 )
 
 const helloTimeout = 5 * time.Second
+
+var warnOfCubic sync.Once
 
 // Protocol serves workers and referees on the gateway's link port.
 func (f *Fleet) Protocol() transport.Protocol {
@@ -77,6 +81,12 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 		return err
 	}
 
+	if err := conn.UseBBR(); err != nil {
+		warnOfCubic.Do(func() {
+			slog.Warn("cannot use BBR, so sources will be slow to reach workers on lossy lines; add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
+		})
+	}
+
 	l := &link{
 		Conn: conn, fleet: f, key: peer.Key, engine: hello.Engine, process: process, chatter: rate.NewLimiter(messagesPerSecond, messageBurst),
 		tasks: map[work.TaskID]*task{}, wake: make(chan struct{}, 1), ended: make(chan struct{}),
@@ -87,6 +97,7 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 		<-old.ended
 	}
 	defer f.disconnect(l)
+	defer l.setLossy(false)
 	_ = l.Send(work.KindWelcome, &work.Welcome{Incarnation: *f.config.Incarnation.Certificate})
 	go l.write()
 	for {

@@ -16,6 +16,7 @@ type fakeWorker struct {
 	world    *world
 	capacity work.CPU
 	slow     float64
+	kbps     uint32
 	// frozen says that it does nothing, and unread that the gateway reads nothing that it sends.
 	frozen, unread bool
 	// flooding says that it sends without pause, which keeps the gateway half a second behind. All that it sent by drained has been read.
@@ -104,6 +105,8 @@ func (f *fakeWorker) Arrived() uint64 {
 	}
 	return uint64(f.world.clock.UnixMilli())
 }
+
+func (f *fakeWorker) Kbps() uint32 { return f.kbps }
 
 var serviceTime = map[uint16]float64{720: 400, 480: 250, 360: 150, 240: 100}
 

@@ -57,7 +57,8 @@ func (p *pace) observe(ratio float64, on *Worker) {
 func nudge(from, to float64) float64 { return from + (min(max(to, from/2), 2*from)-from)/4 }
 
 // expectedWait is how long after a segment's end a worker would finish an attempt that began now.
-func (s *Scheduler) expectedWait(seg *Segment, w *Worker) time.Duration {
+// Its line takes linePace times the segment's duration to carry the output, and does so while the worker makes it.
+func (s *Scheduler) expectedWait(seg *Segment, w *Worker, linePace float64) time.Duration {
 	whole, toCome := float64(seg.input.Ms), 0.0
 	if seg.stage == arriving {
 		whole = max(whole, float64(seg.Header.NominalMs))
@@ -67,6 +68,7 @@ func (s *Scheduler) expectedWait(seg *Segment, w *Worker) time.Duration {
 	if !seg.pace.timed && s.usualPace.timed && seg.halfIn() {
 		ratio = s.usualPace.on(w) // It has probably come from a gateway that failed, and has no time to spare for a slow worker.
 	}
+	ratio = max(ratio, linePace)
 	return w.roundTrip + time.Duration(max(ratio*whole-toCome, ratio*segment.LongestChunkMs/2)*float64(time.Millisecond))
 }
 

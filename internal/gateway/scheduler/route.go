@@ -26,6 +26,8 @@ const (
 	fewChoices, moreChoices = 3, 12
 	// A slow worker takes that much longer over every last chunk, so it gets a segment only when others are this much busier.
 	slowHandicap = 0.75
+	// An attempt gets at least this share of a line that is full.
+	leastLineShare = 0.25
 	// Waits this close are a toss-up, or the worker that is a millisecond farther would never have a job.
 	waitNoise = 50 * time.Millisecond
 	// Workers that would end within shortWait are alike. Each waitPerScore more is as bad as a full worker in place of an idle one.
@@ -202,7 +204,8 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			continue
 		}
 		some := w.share(jobs, why, room(w))
-		score := s.score(w, seg) + float64(len(jobs)-len(some))
+		used, added := w.lineShares(some)
+		score := s.score(w, seg, used, added) + float64(len(jobs)-len(some))
 		switch {
 		case len(s.engines) > 1 && !s.hasReferee(w.Engine):
 			score += 2 // Only a referee on its engine can convict it.
@@ -210,6 +213,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			score += 2
 		case w.probation > 0 && why == purposeFirst && s.trials < 1:
 			score += trialHandicap
+		case used+added > 1: // Its score says so, and it uses up no choice.
 		case w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed || !seg.pace.suits(w):
 			score += slowHandicap
 		default:
@@ -224,9 +228,9 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 
 // score is lower for a better worker. It is mostly how busy that is, so idle workers tie.
 // One that overstates its credit or its speed wins no more than the draws that it is in.
-func (s *Scheduler) score(w *Worker, seg *Segment) float64 {
-	score := 1 - float64(w.room())/float64(w.load.Capacity) + 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1))
-	if over := s.expectedWait(seg, w) - shortWait; over > 0 {
+func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 {
+	score := max(1-float64(w.room())/float64(w.load.Capacity), used+added) + 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1))
+	if over := s.expectedWait(seg, w, added/max(1-used, leastLineShare)) - shortWait; over > 0 {
 		score += max(float64(over)-s.dice.Float64()*float64(waitNoise), 0) / float64(waitPerScore)
 	}
 	if w.accusations > 0 {
@@ -238,6 +242,19 @@ func (s *Scheduler) score(w *Worker, seg *Segment) float64 {
 		}
 	}
 	return score
+}
+
+// lineShares estimates the share of a worker's uplink that its tasks from all gateways take, and the share that these jobs would.
+func (w *Worker) lineShares(jobs []*job) (used, added float64) {
+	kbps := float64(w.link.Kbps())
+	if kbps == 0 {
+		return 0, 0
+	}
+	for _, j := range jobs {
+		added += float64(j.profile.Kbps) / kbps
+	}
+	usual := jobs[0].seg.channel.demands[0]
+	return cores(w.load.Capacity-w.room()) / usual.cores * usual.kbps / kbps, added
 }
 
 // share returns the first job, and the others that the worker may run and has room for.

@@ -247,3 +247,25 @@ func TestLateRerunIsSplitWhileThereIsRoom(t *testing.T) {
 		require.Len(t, slices.DeleteFunc(slices.Clone(o.attempts), func(a *attempt) bool { return a.purpose != purposeFirst }), c.attempts, c)
 	}
 }
+
+func TestWorkGoesWhereTheLineCanCarryIt(t *testing.T) {
+	w := warm(t, 8)
+	narrow, cable, fibre := w.fleet[:2], w.fleet[2:6], w.fleet[6:8]
+	for kbps, fleet := range map[uint32][]*fakeWorker{4000: narrow, 15_000: cable, 100_000: fibre} {
+		for _, f := range fleet {
+			f.kbps = kbps
+		}
+	}
+	for range 20 {
+		holder, _ := w.holder(w.whole(0))
+		require.Contains(t, fibre, holder, "it must catch up")
+		w.run(time.Second)
+	}
+	for channel := range 24 {
+		holder, _ := w.holder(w.stream(channel))
+		require.NotContains(t, narrow, holder)
+	}
+	for _, f := range cable {
+		require.LessOrEqual(t, len(slices.DeleteFunc(slices.Clone(f.running), func(t *fakeTask) bool { return t.Profile.Height < 720 })), 2)
+	}
+}

@@ -38,6 +38,8 @@ type Link interface {
 	CaughtUp(t time.Time) bool
 	// Arrived returns how many bytes have reached this machine, read or not.
 	Arrived() uint64
+	// Kbps returns how fast the worker's line has lately delivered output, or 0.
+	Kbps() uint32
 }
 
 // A Payer pays for tasks.
