@@ -114,7 +114,7 @@ func (f *Fleet) Review(seg *Segment, standard scheduler.Standard) (takenBack boo
 }
 
 func (f *Fleet) finishReview(r review) (finished bool) {
-	if r.seg.Unread(r.asked) {
+	if f.scheduler.Awaits(&r.seg.Segment, r.asked) {
 		return false
 	}
 	takenBack := f.scheduler.Review(time.Now(), &r.seg.Segment, r.standard)

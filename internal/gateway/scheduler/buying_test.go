@@ -80,7 +80,7 @@ func TestResultThatArrivedBeforeItsListingIsEarnedHoweverLateItIsRead(t *testing
 	w.until(t, func() bool { return !task.cancelled.IsZero() })
 	holder.onTime, holder.unread, task.ready = 0, true, w.clock
 	w.until(t, func() bool { return o.done })
-	require.True(t, o.Unread(w.clock))
+	require.True(t, w.Awaits(o.Segment, w.clock))
 	w.run(time.Second)
 	holder.deliver(task)
 	require.False(t, w.void[task.Pay])
@@ -119,4 +119,23 @@ func TestOutputThatOverrunsEverywhereBlamesNobody(t *testing.T) {
 		require.False(t, f.aborted)
 		require.True(t, f.Idle())
 	})
+}
+
+func TestListingWaitsBrieflyForAResultThatWouldGoUnpaid(t *testing.T) {
+	for onTime, waits := range map[int]bool{0: true, 4 * onTimePerLate: false} {
+		w := warm(t, 20)
+		w.unlisted = true
+		o := w.whole(0)
+		holder, _ := w.holder(o)
+		holder.deaf, holder.onTime = true, onTime
+		for _, task := range holder.running {
+			task.withheld = true
+		}
+		w.until(t, func() bool { return o.done })
+		ready := w.clock
+		w.run(TickEvery)
+		require.Equal(t, waits, w.Awaits(o.Segment, ready))
+		w.run(answerGrace)
+		require.False(t, w.Awaits(o.Segment, ready))
+	}
 }

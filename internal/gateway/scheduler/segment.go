@@ -14,6 +14,8 @@ const (
 	// Players punish a missing rendition more than a late one, so a task that is on time has until lastCall.
 	settleAfter = 4 * time.Second
 	lastCall    = 5200 * time.Millisecond
+	// A listing waits at most this long for the answer to a cancel.
+	answerGrace = time.Second
 	gapAfter    = 6 * time.Second
 )
 
@@ -160,9 +162,15 @@ func (s *Scheduler) Listed(seg *Segment) {
 	}
 }
 
-// Unread reports whether a result that reached this machine by a time, and crossed its cancel, may not have been delivered yet.
-func (seg *Segment) Unread(by time.Time) bool {
-	return slices.ContainsFunc(seg.cancelled, func(t *task) bool { return !t.worker.link.CaughtUp(by) })
+// Awaits reports whether a listing that was ready at a time should wait for a result that may have crossed its cancel.
+// One that has reached this machine may dispute the listing. One that is still on a slow line would go unpaid after it.
+func (s *Scheduler) Awaits(seg *Segment, ready time.Time) bool {
+	return slices.ContainsFunc(seg.cancelled, func(t *task) bool {
+		w := t.worker
+		unpaid := t.pay != nil && w.onTime < onTimePerLate*len(w.cancelled)
+		alive := w.state == serving || w.state == silent && w.extraSilence > progressGrace
+		return unpaid && alive && s.now.Sub(ready) < answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
+	})
 }
 
 // advance follows every change to a segment. It accepts the outputs that have passed
