@@ -8,6 +8,9 @@ import (
 // checkFullyFor is how long all of a channel's jobs are checked, after a source on which a cheat would risk nothing.
 const checkFullyFor = time.Minute
 
+// Every newcomer's class is below this, and every other above.
+const established = math.MaxInt32 + 1
+
 // A channel is what the scheduler remembers from one segment to the next.
 type channel struct {
 	pace
@@ -35,7 +38,7 @@ func (s *Scheduler) channelOf(name string) *channel {
 func (c *channel) note(now time.Time, seg *Segment) {
 	c.onAirUntil = now.Add(time.Duration(seg.Header.NominalMs)*time.Millisecond + time.Second)
 	if c.class = int64(seg.Priority); !seg.Newcomer {
-		c.class += math.MaxUint32 + 1
+		c.class += 2 * established
 	}
 	c.demands = c.demands[:0]
 	for cut := range max(len(seg.Ladder), 1) {

@@ -106,10 +106,10 @@ type Scheduler struct {
 	disputes       int
 
 	// budget is the cores to which ladders are trimmed, and affordable the share of their bytes.
-	budget, affordable float64
-	fullUntil          time.Time
-	trim               Trim
-	onAir              []*channel
+	budget, affordable   float64
+	fullSince, fullUntil time.Time
+	trim                 Trim
+	onAir                []*channel
 
 	// Counts only ever rise.
 	Counts Counts

@@ -65,7 +65,8 @@ type Segment struct {
 	// Failure is the last reason that a worker gave for failing on it.
 	Failure string
 
-	stage   stage
+	stage stage
+	// began orders the segments that wait. A newcomer's is put back.
 	began   time.Time
 	input   segment.Prefix
 	trailer *segment.Trailer
@@ -102,6 +103,9 @@ func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, tr
 	if trailer != nil {
 		seg.stage, seg.trailer = ended, trailer
 		seg.began = trailer.Ingested.Add(-time.Duration(input.Ms) * time.Millisecond)
+	}
+	if seg.Newcomer {
+		seg.began = seg.began.Add(lateAfter)
 	}
 	jobs := make([]job, len(seg.Ladder))
 	for i, profile := range seg.Ladder {

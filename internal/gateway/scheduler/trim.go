@@ -41,25 +41,36 @@ func (s *Scheduler) Afford(share float64) { s.affordable = share }
 
 // plan decides which channels lose which renditions. Estimates only size a cut. The sole proof that the fleet is short is that segments wait.
 func (s *Scheduler) plan() {
-	switch f, step := s.Fleet(), planEvery.Seconds(); {
-	case f.Capacity == 0: // An outage is no overload.
-		s.budget = math.Inf(1)
-	case f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare:
-		s.budget, s.fullUntil = max(min(s.budget, plannedShare*f.Credit)*(1-budgetFall*step), f.Least), s.now.Add(fullFor)
-	default:
-		// Other gateways take their part of what is free.
-		s.budget += (budgetProbe*s.budget + max(f.Free-f.Capacity/someShare, 0)/2) * step
-	}
 	var sum demand
+	var ofNewcomers float64 // what trimming them saves
 	onAir := s.onAir[:0]
 	s.trim = Trim{}
 	for _, c := range s.channels {
 		if c.cut = 0; s.now.Before(c.onAirUntil) {
-			sum, onAir = sum.plus(c.demands[0], 1), append(onAir, c)
-			s.trim.Least += c.demands[len(c.demands)-1].cores
+			least := c.demands[len(c.demands)-1].cores
+			sum, onAir, s.trim.Least = sum.plus(c.demands[0], 1), append(onAir, c), s.trim.Least+least
+			if c.class < established {
+				ofNewcomers += c.demands[0].cores - least
+			}
 		}
 	}
 	s.onAir, s.trim.Demand = onAir, sum.cores
+	switch f, step := s.Fleet(), planEvery.Seconds(); {
+	case f.Capacity == 0: // An outage is no overload.
+		s.budget = math.Inf(1)
+	case f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare:
+		if s.now.After(s.fullUntil) {
+			s.fullSince = s.now
+		}
+		floor := f.Least
+		if ofNewcomers >= sum.cores/someShare && s.now.Sub(s.fullSince) < fullFor {
+			floor = 1.001 * (sum.cores - ofNewcomers) // Their room comes back only as their segments end, and may be enough.
+		}
+		s.budget, s.fullUntil = max(min(s.budget, plannedShare*f.Credit)*(1-budgetFall*step), floor), s.now.Add(fullFor)
+	default:
+		// Other gateways take their part of what is free.
+		s.budget += (budgetProbe*s.budget + max(f.Free-f.Capacity/someShare, 0)/2) * step
+	}
 	if most := (demand{s.budget, s.affordable * sum.kbps}); sum.cores > most.cores || sum.kbps > most.kbps {
 		s.trim.Cuts = cutLadders(onAir, sum, most)
 	}

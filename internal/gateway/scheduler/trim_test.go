@@ -129,3 +129,14 @@ func TestProbationIsASmallShareOfTheWorkWhileProvenWorkersAreIdle(t *testing.T) 
 	requireComplete(t, all...)
 	require.Less(t, float64(w.Counts.Tasks[purposeCheck]-before), 0.12*4*float64(len(all)))
 }
+
+func TestFloodOfNewcomersCostsEstablishedChannelsNothing(t *testing.T) {
+	w := warm(t, 10)
+	w.offer(80, 4*time.Second, w.stream)
+	for channel := range 200 {
+		w.stream(100+channel, func(o *outcome) { o.Newcomer = true })
+	}
+	all := w.load(80, 10*time.Second)
+	requireComplete(t, all...)
+	require.Less(t, longestWait(all), time.Second)
+}
