@@ -6,6 +6,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -26,6 +27,8 @@ type Output struct {
 	Malformed bool
 	// Missing says that the bytes which the receipt names did not come. The receipt is still compared with the others.
 	Missing bool
+	// Price is set once its segment is done. It is its ticket's, or for a referee's output that of the default rate.
+	Price ticket.Amount
 	// Offset is how much of its link's stream had been read before the read that brought the receipt.
 	Offset uint64
 }

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -218,7 +219,9 @@ func (s *Scheduler) finish(seg *Segment) {
 	seg.stage = done
 	for _, j := range seg.jobs {
 		if j.handedOver = j.accepted != nil; j.handedOver {
-			seg.Outputs = append(seg.Outputs, *j.accepted.output)
+			out := *j.accepted.output
+			out.Price = seg.final().Price(min(cmp.Or(j.accepted.worker.Rate, ticket.DefaultRate), seg.RateCap), j.profile)
+			seg.Outputs = append(seg.Outputs, out)
 		}
 		seg.Tickets = append(seg.Tickets, j.id)
 		for _, t := range j.tasks {

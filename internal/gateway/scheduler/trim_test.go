@@ -74,6 +74,7 @@ func TestShortLinkTrimsTheSameChannelsEachTimeAndPaysForTheWholeDecode(t *testin
 		basis, lowest := work.Reference, o.jobs[3].tasks[0]
 		if basis.Jobs -= o.Cut; lowest.pay != nil {
 			require.Equal(t, basis.Price(ticket.DefaultRate, o.Ladder[3]), lowest.pay.Ticket.Size)
+			require.Equal(t, lowest.pay.Ticket.Size, o.Outputs[len(o.Outputs)-1].Price)
 		}
 	}
 	w.Afford(1)
