@@ -79,6 +79,8 @@ type Segment struct {
 	Sole func() bool
 	// Opened, if set, is called on Submit's goroutine once the position is leased or open.
 	Opened func()
+	// Waiting, if set, is called on any goroutine while the position is awaited, perhaps from another gateway that has it.
+	Waiting func()
 }
 
 // Whole is a segment's source once all of it has come.

@@ -77,7 +77,8 @@ type lane struct {
 	cancel  context.CancelFunc
 	dropped bool
 	began   time.Time
-	spoke   bool
+	// spokeAgain says that it spoke after it had been left for its silence.
+	spoke, spokeAgain bool
 	// openedIn is how long the gateway took to answer the header, which is more than its round trip.
 	openedIn  time.Duration
 	restUntil time.Time
@@ -128,7 +129,8 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 		case e.err != nil:
 			err = r.fail(ctx, e.gateway, e.err)
 		default:
-			if r.hear(e.gateway, e.sign); e.gateway != first {
+			// One that has only waited for the first gateway's decision is no better than it.
+			if r.hear(e.gateway, e.sign); e.gateway != first && !r.lanes[first].spokeAgain {
 				s.settle(e.gateway)
 			}
 			s.answeredBy(e.gateway, req.path)
@@ -182,7 +184,7 @@ func (r *race) hear(i int, s sign) {
 	}
 	if s.kind != connected {
 		r.misjudged = r.misjudged || r.left == i+1 || (r.left != 0 && !l.spoke && time.Since(l.began) >= push.Quiet)
-		l.spoke = true
+		l.spoke, l.spokeAgain = true, r.left == i+1
 	}
 	r.owedSince = time.Now()
 	if o := r.request.segment; s.kind == opened && o.opened != nil {

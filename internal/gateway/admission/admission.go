@@ -134,7 +134,8 @@ func (c *Controller) enter(now time.Time, s *seat) *Refusal {
 }
 
 func (c *Controller) limited() bool {
-	return slices.ContainsFunc(c.gauges[:], func(g gauge) bool { return !math.IsInf(g.proof(), 1) })
+	// A full link makes publishers move by itself, before any cut.
+	return !math.IsInf(c.gauges[Link].limit, 1) || slices.ContainsFunc(c.gauges[:], func(g gauge) bool { return !math.IsInf(g.proof(), 1) })
 }
 
 // judge says whether there is room for a channel. Only those of its priority or higher count against it, and one always fits.
@@ -148,7 +149,7 @@ func (c *Controller) judge(s *seat) (short Resource, fits bool) {
 			// It brings the network no new load, and would lose segments. Only a proven shortage keeps it out.
 			demand, cost, capacity = c.least[r], least[r], g.proof()
 			if g.exact && !s.sentAwayAt.IsZero() {
-				capacity = g.room
+				capacity = g.Estimate
 			}
 		} else if g.Full {
 			return r, false

@@ -34,25 +34,27 @@ type tuning struct {
 	// shows is how many readings a new channel takes to show in Busy, and boldness the share by which demand may grow in that time if there is no delay at all.
 	shows    int
 	boldness float64
-	// deepestCut is the most of the demand that is refused at once for being new.
-	deepestCut float64
+	// A cut takes depth of the demand for each multiple of a harmful delay, up to two. One that only new channels bear takes
+	// half of that for each multiple of a late one, up to deepestCut.
+	depth, deepestCut float64
 	// exact says that its readings estimate the most, and do so even in overload.
-	exact bool
+	// shared says that other gateways see the same room, so that this one takes only ownShare of it for each reading.
+	exact, shared bool
 }
 
 var tunings = [Resources]tuning{
 	Fleet: {
 		calm: 150 * time.Millisecond, late: 350 * time.Millisecond, harmful: 900 * time.Millisecond, patience: 3 * time.Second,
-		safe: 0.95, deepestCut: 0.3, exact: true,
+		safe: 0.95, depth: 0.1, deepestCut: 0.3, exact: true, shared: true,
 	},
 	// The idle time that a gateway sees may be claimed by every program on its machine, so less of it is safe.
 	CPU: {
 		calm: 12 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second,
-		floor: 120 * channelCPU, comfortable: 0.9, safe: 0.6, ceilingLasts: 10 * time.Second, shows: 3, boldness: 0.4, deepestCut: 0.2,
+		floor: 120 * channelCPU, comfortable: 0.9, safe: 0.6, ceilingLasts: 10 * time.Second, shows: 3, boldness: 0.4, depth: 0.1, deepestCut: 0.2,
 	},
 	Link: {
-		calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, patience: 1500 * time.Millisecond,
-		comfortable: 0.95, safe: 0.9, shows: 9, boldness: 0.1, deepestCut: 0.5,
+		calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, patience: time.Second,
+		comfortable: 0.9, safe: 0.85, shows: 19, boldness: 0.1, depth: 0.2, deepestCut: 0.5,
 	},
 	Memory: {calm: 1, late: 1, harmful: 1, exact: true},
 }
@@ -66,7 +68,7 @@ const (
 	standing = 5
 	// A refusal or a trim takes effect at the channel's next segment, and so shows in the delay only after takesEffect.
 	takesEffect = 2500 * time.Millisecond
-	// A cut for a harmful delay takes cutShare of the demand. One for a late delay takes half of that for each multiple of late.
+	// cutShare is the usual cut.
 	cutShare = 0.1
 	// A limit is probed: each calm reading adds this share more than the one before did, and four times that with next to no delay.
 	// Each cut slows that down, up to mostCuts.
@@ -74,7 +76,8 @@ const (
 	// A limit that has kept nobody out for this long is forgotten.
 	forgetLimitAfter = 5 * time.Second
 	// An exact estimate moves a little all the time. The demand is over it if it is this many times as much.
-	over = 1.05
+	over     = 1.05
+	ownShare = 0.4
 )
 
 // A gauge follows one resource, and learns its limit from its delay.
@@ -84,10 +87,10 @@ type gauge struct {
 	Reading
 	// usualDelay is the delay over about the last two seconds.
 	usualDelay time.Duration
-	// These have the last readings, oldest first: as many as make a delay stand, and those that have yet to take effect.
+	// These have the last readings, oldest first: as many as make a delay stand, and twice those that have yet to take effect.
 	delays    [standing]time.Duration
 	estimates [standing]float64
-	demands   [takesEffect / ObserveEvery]float64
+	demands   [2 * takesEffect / ObserveEvery]float64
 	// calmFor counts readings. harmfulFor is by the clock, since a starved process takes few.
 	calmFor    int
 	harmfulFor time.Duration
@@ -96,9 +99,9 @@ type gauge struct {
 	room, limit float64
 	// proven is the demand that was last carried calmly, and ceiling the one at the last cut.
 	proven, ceiling float64
-	// cuts counts those that have found about the same limit.
+	// cuts counts the shortages that have found about the same limit.
 	cuts int
-	// cutDelay is the delay at the last cut, until it has been calm.
+	// cutDelay is the worst delay before the last cut took effect, until it has been calm.
 	cutDelay time.Duration
 	// nextCut is when the last has had time to work, and wantedAt when the resource last kept a channel out or trimmed.
 	cutAt, nextCut, wantedAt time.Time
@@ -137,27 +140,32 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 	push(g.delays[:], r.Delay)
 	push(g.estimates[:], r.Estimate)
 	push(g.demands[:], demand)
+	if now.Sub(g.cutAt) <= takesEffect && g.cutDelay > 0 {
+		g.cutDelay = max(g.cutDelay, r.Delay)
+	}
 	if r.Delay >= g.harmful {
 		g.harmfulFor = min(g.harmfulFor+min(span, pause), g.patience+2*ObserveEvery)
 	} else {
 		g.harmfulFor = max(g.harmfulFor-ObserveEvery, 0) // A busy process's delay comes and goes.
 	}
-	g.room = g.estimate(max(latest, r.Busy), one)
+	g.room = g.estimate(max(latest, r.Busy), demand, one)
 
-	switch steady := slices.Min(g.demands[:]); {
+	switch steady := slices.Min(g.demands[len(g.demands)/2:]); {
 	case g.late() && demand > g.floor:
 		g.calmFor, g.limit, g.wantedAt = 0, min(g.limit, demand), now
 	case g.usualDelay >= g.calm && r.Delay >= g.calm:
 		g.calmFor = 0
 	case r.Delay < g.calm:
 		g.calmFor, g.proven, g.cutDelay = g.calmFor+1, steady, 0
-		g.raise(now, steady)
+		g.raise(now, steady, one)
 	}
 }
 
 // estimate returns the most that channels could have.
-func (g *gauge) estimate(busy, one float64) float64 {
-	switch {
+func (g *gauge) estimate(busy, demand, one float64) float64 {
+	switch free := g.Estimate - demand; {
+	case g.shared && free > one:
+		return demand + max(ownShare*free, over*one)
 	case g.exact:
 		return g.Estimate
 	case busy == 0:
@@ -172,7 +180,7 @@ func (g *gauge) estimate(busy, one float64) float64 {
 }
 
 // raise lifts the limit of a resource that is calm at a steady demand.
-func (g *gauge) raise(now time.Time, steady float64) {
+func (g *gauge) raise(now time.Time, steady, one float64) {
 	if now.Sub(g.wantedAt) > forgetLimitAfter || g.cutAt.IsZero() {
 		g.limit, g.cutAt, g.cuts = math.Inf(1), time.Time{}, 0
 		return
@@ -187,7 +195,8 @@ func (g *gauge) raise(now time.Time, steady float64) {
 	if g.usualDelay < g.calm/4 {
 		step, safe = 4*step, max(safe, g.comfortable)
 	}
-	if g.limit *= 1 + step; g.Busy > 0 && now.Sub(g.cutAt) >= takesEffect {
+	// A few large channels must not wait much longer for the next than many small ones.
+	if g.limit += step * max(g.limit, 4*one); g.Busy > 0 && now.Sub(g.cutAt) >= takesEffect {
 		leap := steady * min(safe/g.Busy, growth)
 		if now.Sub(g.cutAt) < g.ceilingLasts && g.limit < (1-cutShare)*g.ceiling {
 			leap = min(leap, (1-cutShare)*g.ceiling)
@@ -206,7 +215,7 @@ func (g *gauge) target(now time.Time, demand float64) (newcomers, all float64) {
 		g.cutDelay, g.nextCut = delay, now.Add(takesEffect)
 		return newcomers, all
 	}
-	newcomers = demand * (1 - min(cutShare/2*g.Delay.Seconds()/g.tuning.late.Seconds(), g.deepestCut))
+	newcomers = demand * (1 - min(g.depth/2*g.Delay.Seconds()/g.tuning.late.Seconds(), g.deepestCut))
 	if g.exact {
 		newcomers = min(demand*(1-cutShare/2), max(slices.Max(g.estimates[:]), demand*(1-g.deepestCut)))
 	}
@@ -214,14 +223,16 @@ func (g *gauge) target(now time.Time, demand float64) (newcomers, all float64) {
 		newcomers = max(newcomers, g.proven)
 	}
 	if g.harmfulFor > g.patience && delay >= g.harmful {
-		all = demand * (1 - cutShare*min(delay.Seconds()/g.harmful.Seconds(), 2))
+		all = demand * (1 - g.depth*min(delay.Seconds()/g.harmful.Seconds(), 2))
 	}
 	return max(newcomers, g.floor), max(all, g.floor)
 }
 
 // cut makes a limit of what is left of a demand. A deep cut has a long backlog to clear.
 func (g *gauge) cut(now time.Time, from, to float64) {
-	g.cutDelay = g.Delay
-	g.limit, g.ceiling, g.cutAt, g.cuts = to, from, now, min(g.cuts+1, mostCuts)
+	if g.cutDelay == 0 {
+		g.cuts = min(g.cuts+1, mostCuts)
+	}
+	g.limit, g.ceiling, g.cutAt, g.cutDelay = to, from, now, g.Delay
 	g.nextCut = now.Add(takesEffect + time.Duration((1-to/from)*float64(3*takesEffect)))
 }

@@ -20,8 +20,10 @@ const (
 	largeCopy = 128 << 10
 	// Channels can have this many times the speed of a copy. A copy never has the whole link, and a channel's bytes go both ways.
 	linkShare = 1.15
-	// A delay is judged by the last second's samples, and by no fewer than fewestSamples within oldestSample.
-	fewestSamples, oldestSample = 3, 8 * time.Second
+	// A delay is judged by the last second's samples, and by those of no fewer copies or accounts than this within oldestSample.
+	fewestCopies, fewestAccounts, oldestSample = 2, 3, 8 * time.Second
+	// A copy that was on time proves the link for this long, however late sources come.
+	proofLasts = 3 * time.Second
 	// The best copy is remembered for one to two of these.
 	bestLasts = 20 * time.Second
 )
@@ -36,15 +38,18 @@ type LinkMeter struct {
 	// best has the best of the copies since turned, and of those in the stretch before.
 	best   [2]bestCopy
 	turned time.Time
-	// ease is how near copies come to the best speed.
-	ease float64
+	// provenAt is when a copy last ended on time.
+	provenAt time.Time
+	// speeds has the last few, and ease is how near they come to the best.
+	speeds [3]float64
+	ease   float64
 }
 
 type sample struct {
 	at      time.Time
 	took    time.Duration
 	bytes   int
-	channel string
+	account string
 }
 
 type bestCopy struct {
@@ -74,18 +79,21 @@ func (m *LinkMeter) BeginCopy(bytes int) (end func(ok bool)) {
 			best.quickest = min(cmp.Or(best.quickest, took), took)
 		}
 		if speed := float64(bytes) / took.Seconds(); ok && bytes >= largeCopy {
-			best.speed = max(best.speed, speed)
-			ease := speed / max(best.speed, m.best[1].speed)
-			m.ease = cmp.Or(m.ease, ease) + (ease-cmp.Or(m.ease, ease))/8
+			// The middle of three leaves out one that a burst has let through.
+			push(m.speeds[:], speed)
+			sorted := slices.Sorted(slices.Values(m.speeds[:]))
+			best.speed = max(best.speed, sorted[1])
+			ease := min(speed/max(best.speed, m.best[1].speed), 1)
+			m.ease += (ease - m.ease) / 8
 		}
 	}
 }
 
 // Arrived takes how late the last byte was of a source that was sent as it was made.
-func (m *LinkMeter) Arrived(channel string, late time.Duration) {
+func (m *LinkMeter) Arrived(account string, late time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.arrivals = append(m.arrivals, sample{at: time.Now(), took: late, channel: channel})
+	m.arrivals = append(m.arrivals, sample{at: time.Now(), took: late, account: account})
 }
 
 // read returns the link's state. While other gateways are silent, slow copies say nothing of the link.
@@ -107,48 +115,52 @@ func (m *LinkMeter) read(lag time.Duration, peersSilent bool) (r Reading) {
 			s.at = now
 		}
 	}
-	m.copies, m.arrivals = recent(m.copies, now), recent(m.arrivals, now)
+	m.copies, m.arrivals = recent(m.copies, now, fewestCopies), recent(m.arrivals, now, fewestAccounts)
 
 	var waits []time.Duration
-	add := func(took time.Duration, bytes int) {
+	wait := func(took time.Duration, bytes int) time.Duration {
 		shared := quickest
 		if speed > 0 {
 			shared = max(shared, min(time.Duration(2*float64(bytes)/speed*float64(time.Second)), longestShare))
 		}
-		waits = append(waits, took-shared)
+		return took - shared
 	}
 	for s := range m.copying {
 		if age := now.Sub(s.at); age > tunings[Link].harmful {
-			add(age, s.bytes)
+			waits = append(waits, wait(age, s.bytes))
 		}
 	}
 	for _, s := range slices.Backward(m.copies) {
-		if len(waits) < fewestSamples || now.Sub(s.at) <= time.Second {
-			add(s.took, s.bytes)
+		if len(waits) < fewestCopies || now.Sub(s.at) <= time.Second {
+			waits = append(waits, wait(s.took, s.bytes))
+		}
+		if wait(s.took, s.bytes) < tunings[Link].late && s.at.After(m.provenAt) {
+			m.provenAt = s.at
 		}
 	}
-	r.Delay = typicalWait(waits, 0.4)
-
-	// One sender's own line must not be taken for the gateway's.
-	latest := map[string]time.Duration{}
-	for _, s := range m.arrivals {
-		latest[s.channel] = s.took - arrivalSlack
+	// Senders' own lines must not be taken for the gateway's.
+	if r.Delay = typicalWait(waits, fewestCopies, 0.4); now.Sub(m.provenAt) > proofLasts {
+		latest := map[string]time.Duration{}
+		for _, s := range m.arrivals {
+			latest[s.account] = s.took - arrivalSlack
+		}
+		r.Delay = max(r.Delay, typicalWait(slices.Collect(maps.Values(latest)), fewestAccounts, 0.25))
 	}
-	r.Delay = max(max(r.Delay, typicalWait(slices.Collect(maps.Values(latest)), 0.25))-cpuWaits*lag, 0)
+	r.Delay = max(r.Delay-cpuWaits*lag, 0)
 	return r
 }
 
 // recent drops the samples that are not needed.
-func recent(samples []sample, now time.Time) []sample {
+func recent(samples []sample, now time.Time, fewest int) []sample {
 	i := 0
-	for i < len(samples) && (now.Sub(samples[i].at) > oldestSample || now.Sub(samples[i].at) > time.Second && len(samples)-i > fewestSamples) {
+	for i < len(samples) && (now.Sub(samples[i].at) > oldestSample || now.Sub(samples[i].at) > time.Second && len(samples)-i > fewest) {
 		i++
 	}
 	return slices.Delete(samples, 0, i)
 }
 
-func typicalWait(waits []time.Duration, share float64) time.Duration {
-	if len(waits) < fewestSamples {
+func typicalWait(waits []time.Duration, fewest int, share float64) time.Duration {
+	if len(waits) < fewest {
 		return 0
 	}
 	slices.Sort(waits)

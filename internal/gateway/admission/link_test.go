@@ -10,7 +10,7 @@ import (
 )
 
 func (m *LinkMeter) copiesIn(took time.Duration) {
-	for range fewestSamples {
+	for range fewestCopies {
 		end := m.BeginCopy(1_000_000)
 		time.Sleep(took)
 		end(true)
@@ -20,10 +20,12 @@ func (m *LinkMeter) copiesIn(took time.Duration) {
 func TestDistanceToOtherGatewaysIsNoQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m LinkMeter
-		m.copiesIn(400 * time.Millisecond)
+		for range 20 {
+			m.copiesIn(400 * time.Millisecond)
+		}
 		far := m.read(0, false)
 		require.Zero(t, far.Delay)
-		require.InDelta(t, 0.5, far.Busy, 0.01)
+		require.InDelta(t, 0.5, far.Busy, 0.03)
 
 		m.copiesIn(1500 * time.Millisecond)
 		require.InDelta(t, 1, m.read(0, false).Delay.Seconds(), 0.01)
@@ -49,17 +51,34 @@ func TestALinkOnWhichNothingFinishesIsSeenToBeFull(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m LinkMeter
 		m.copiesIn(10 * time.Millisecond)
-		for range fewestSamples {
+		for range fewestCopies {
 			m.BeginCopy(1_000_000)
 		}
 		time.Sleep(2 * time.Second)
 		require.Greater(t, m.read(0, false).Delay, time.Second)
 
+		time.Sleep(proofLasts)
 		for i, late := range []time.Duration{0, 5 * time.Second, 5 * time.Second} {
 			m.Arrived(fmt.Sprint(i), late)
 		}
 		require.Zero(t, m.read(0, true).Delay, "other gateways are silent, and some senders have stalled")
 		m.Arrived("0", 5*time.Second)
 		require.Greater(t, m.read(0, true).Delay, time.Second)
+	})
+}
+
+func TestSlowSendersAreNoFullLinkWhileCopiesAreOnTime(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m LinkMeter
+		for range 10 {
+			for i := range 5 {
+				m.Arrived(fmt.Sprint(i), 2*time.Second)
+			}
+			m.copiesIn(10 * time.Millisecond)
+			for range 8 {
+				require.Zero(t, m.read(0, false).Delay)
+				time.Sleep(ObserveEvery)
+			}
+		}
 	})
 }

@@ -18,7 +18,8 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 	c.observedAt = now
 	c.review(now, span)
 
-	short, limited := false, c.limited()
+	// A link that is a little too full takes long to be late.
+	short, limited := readings[Link].Delay >= tunings[Link].calm, c.limited()
 	for r := range Resources {
 		g := &c.gauges[r]
 		g.observe(now, span, readings[r], c.taken(r), c.typical[r])

@@ -72,10 +72,13 @@ func (c *Controller) report(now time.Time, share float64) {
 	for r := range c.gauges {
 		g := &c.gauges[r]
 		status.Capacity[r], status.Delay[r], status.Short[r] = g.capacity(), g.Delay, now.Sub(g.wantedAt) <= forgetLimitAfter
+		if g.shared {
+			status.Capacity[r] = min(g.Estimate, g.limit)
+		}
 		if g.Full {
 			status.Headroom = 0
 		} else if cost := c.typical[r]; cost > 0 {
-			status.Headroom = min(status.Headroom, math.Floor(max(g.capacity()-c.demand[r]-c.waiting[r], 0)/cost))
+			status.Headroom = min(status.Headroom, math.Floor(max(status.Capacity[r]-c.demand[r]-c.waiting[r], 0)/cost))
 		}
 	}
 	for _, s := range c.seats {

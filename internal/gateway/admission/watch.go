@@ -42,7 +42,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 			Fleet: readFleet(load.Fleet, float64(waiting)/float64(taken), &was),
 			// Each free core counts for a part of a nominal one, which even a slow machine can give.
 			CPU:  {Estimate: slowCore * use.Free, Busy: use.Busy(), Delay: lag},
-			Link: link.read(lag, !store.InTouch()),
+			Link: link.read(lag, store.Silent(time.Second)),
 			// Other gateways' copies take room too, and may have left less than this gateway's channels account for.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}

@@ -111,7 +111,7 @@ func (p *Pipeline) countSize(t *transcoding, src *fleet.Source) {
 	t.state.lastBound.Store(int64(bound))
 	p.Admission.Size(time.Now(), t.Header.Channel, milliseconds(src.Source.DurationMs), len(src.Whole.Data), bound)
 	if t.live {
-		p.Link.Arrived(t.Header.Channel, time.Since(t.began)-milliseconds(src.Source.DurationMs))
+		p.Link.Arrived(t.Account, time.Since(t.began)-milliseconds(src.Source.DurationMs))
 	}
 }
 

@@ -41,7 +41,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 	}
 	t.claim = p.Playlists.Claim(ctx, t.Header, t.nominalEnd(), in.SentMs)
 	defer t.claim.Close()
-	opened, err := p.takePosition(ctx, s, t, in)
+	opened, err := p.takePosition(ctx, t, in)
 	if err == nil && opened.Entry == nil {
 		// The sender may have left during the waits above. The position is this gateway's to yield all the same.
 		if s.open(); in.Stream.Snapshot().Err == nil {
@@ -144,7 +144,7 @@ func (p *Pipeline) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
 
 // takePosition opens the position of a whole source, and leases that of one that is arriving.
 // A lease waits for any other gateway that has the position, but no longer than the segment takes to end.
-func (p *Pipeline) takePosition(ctx context.Context, s *submission, t *transcoding, in *ingest.Segment) (playlink.Opened, error) {
+func (p *Pipeline) takePosition(ctx context.Context, t *transcoding, in *ingest.Segment) (playlink.Opened, error) {
 	if t.source != nil {
 		t.claim.End(&t.source.Source, t.source.Ingested, sole(in))
 		return t.claim.Take(ctx)
@@ -152,8 +152,8 @@ func (p *Pipeline) takePosition(ctx context.Context, s *submission, t *transcodi
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(checkEvery, func() {
-		if !in.Delegated {
-			s.open() // Its publisher would otherwise take the wait for silence.
+		if in.Waiting != nil {
+			in.Waiting()
 		}
 		_, _ = in.Await(ctx) // Whatever ends the stream ends the wait.
 		cancel()

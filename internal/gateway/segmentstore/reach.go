@@ -25,3 +25,11 @@ func (s *Store) Heard(name string) time.Time {
 	}
 	return time.Time{}
 }
+
+// Silent reports whether every other gateway owes an answer, and has sent nothing for that long. A full link is never silent for long.
+func (s *Store) Silent(limit time.Duration) bool {
+	return !s.InTouch() && !slices.ContainsFunc(s.others(), func(p *peer) bool {
+		l := p.link.Load()
+		return l != nil && time.Since(l.conn.Heard()) < limit
+	})
+}

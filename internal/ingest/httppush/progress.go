@@ -22,10 +22,10 @@ type progress struct {
 	// arrived says that bytes have come since the last heartbeat, and endless that the publisher has not said where they end.
 	arrived, endless atomic.Bool
 
-	mu             sync.Mutex
-	w              http.ResponseWriter // nil once stopped
-	timer          *time.Timer
-	handed, opened bool
+	mu                      sync.Mutex
+	w                       http.ResponseWriter // nil once stopped
+	timer                   *time.Timer
+	handed, waiting, opened bool
 	// trailerDue is the nominal end of a segment that is still arriving.
 	trailerDue time.Time
 }
@@ -55,6 +55,13 @@ func (p *progress) submitted(toCome time.Duration) {
 	if p.handed = true; toCome > 0 {
 		p.trailerDue = time.Now().Add(toCome)
 	}
+}
+
+// wait keeps the publisher from taking a wait for silence. It goes on feeding the gateway that has the position.
+func (p *progress) wait() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.waiting = true
 }
 
 // open answers a header.
@@ -98,7 +105,7 @@ func (p *progress) tick() {
 	case p.opened:
 		p.sendOpened()
 		return
-	case !p.handed && p.arrived.Swap(false):
+	case p.waiting, !p.handed && p.arrived.Swap(false):
 		p.w.WriteHeader(http.StatusProcessing)
 	}
 	p.timer.Reset(push.Heartbeat)

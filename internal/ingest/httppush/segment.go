@@ -80,7 +80,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 		return ingest.Result{}, err
 	}
 	seg := ingest.Segment{
-		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), SentMs: b.sentMs, Opened: progress.open,
+		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), SentMs: b.sentMs, Opened: progress.open, Waiting: progress.wait,
 		Began: b.firstFrame(r), Sole: func() bool { return b.sole },
 	}
 	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(seg.SentMs)*time.Millisecond > staleAfter {
