@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"runtime"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/cores"
@@ -33,7 +34,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 	last := time.Now()
 	pace.Repeat(ctx, ObserveEvery/samples, func() {
 		load := workers.Load()
-		if taken, waiting, lags = taken+1, waiting+load.Waiting, lags+max(load.Lag, cpu.Lag(time.Now())); time.Since(last) < ObserveEvery-ObserveEvery/samples/2 {
+		if taken, waiting, lags = taken+1, waiting+load.Waiting, lags+cpu.Lag(time.Now()); time.Since(last) < ObserveEvery-ObserveEvery/samples/2 {
 			return
 		}
 		was, lag, use := c.Status(), lags/time.Duration(taken), cpu.Use()
@@ -50,7 +51,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		workers.Afford(c.Observe(last, readings))
 
 		now := c.Status()
-		slog.Debug("admission", "channels", now.Channels, "share", now.Share, "demand", now.Demand, "capacity", now.Capacity, "readings", readings)
+		slog.Debug("admission", "channels", now.Channels, "share", now.Share, "demand", now.Demand, "capacity", now.Capacity, "readings", readings, "cores", runtime.GOMAXPROCS(0), "fleet_lag", load.Lag)
 		for r, short := range now.Short {
 			if resource := Resource(r).String(); short && !was.Short[r] {
 				slog.Warn("the gateway is at its capacity", "resource", resource, "channels", now.Carried())
