@@ -64,7 +64,7 @@ type Broadcast struct {
 	// last is the newest of the launched flights. growing is the same, until its stream ends, and has written bytes.
 	last, growing     *Flight
 	launched, written int
-	// lastBytes is the size of the last segment that ended.
+	// lastBytes is about the size of the largest recent segment.
 	lastBytes int
 	clock     captureClock
 	stall     stallWatch
@@ -182,6 +182,12 @@ func (b *Broadcast) newCutter() *segmenter.Segmenter {
 	})
 	// Rounding keeps the hold still for most frames.
 	cutter.Charge = func(bytes int) error { return b.held.Resize(broadcastBytes + bytes/PieceBytes*PieceBytes + PieceBytes) }
+	cutter.Room = func() []byte {
+		if b.growing == nil {
+			return nil
+		}
+		return b.growing.stream.Room()
+	}
 	cutter.OnDamage = func() { b.server.Report(b.channel, ErrDamage) }
 	return cutter
 }

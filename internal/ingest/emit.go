@@ -133,7 +133,7 @@ func (b *Broadcast) launch(c segmenter.Chunk) error {
 	return nil
 }
 
-// startStream makes room for a segment a little larger than the last, so that it is seldom copied as it grows.
+// startStream makes room for a segment a little larger than the last few, so that it is seldom copied as it grows.
 func (b *Broadcast) startStream(f *Flight, c segmenter.Chunk) error {
 	f.memory = b.server.Memory.Hold(b.channel)
 	size := max(len(c.Data), b.lastBytes*9/8)
@@ -211,7 +211,7 @@ func (b *Broadcast) ingested() time.Time {
 
 // seal tells a flight that its stream has ended.
 func (b *Broadcast) seal(f *Flight) {
-	b.lastBytes = len(f.stream.Snapshot().Data)
+	b.lastBytes = max(len(f.stream.Snapshot().Data), b.lastBytes*15/16)
 	close(f.ended)
 	timeOut := f.timeOut // The timer must not keep the stream.
 	time.AfterFunc(callTimeout, func() { timeOut(context.DeadlineExceeded) })

@@ -168,6 +168,9 @@ func (s *Segmenter) send(p plan, audioFrames int, c Chunk) error {
 	if err := s.charge(s.held() + muxedBytes(video, audio)); err != nil {
 		return err
 	}
+	if o.header == nil && s.Room != nil {
+		o.writer.Use(s.Room())
+	}
 	o.writer.Interleave(video, audio)
 	c.Header, c.Data, o.header = o.header, o.writer.Take(), nil
 	o.videoSent, o.audioSent = max(o.videoSent, p.to), max(o.audioSent, audioFrames)

@@ -72,7 +72,7 @@ func (s *Segmenter) queueVideo(p picture) error {
 	// Players that start without video never add it, so a first picture that is late is shown from the start.
 	if early := m.audio.queue; !m.video.begun && !s.running && p.Key && len(early) > 0 && at-early[0].at > validate.LongestStill && at-early[0].at <= skew {
 		still, by := p, int64(early[0].at-at)
-		still.pts, still.dts = p.pts.Add(by), p.dts.Add(by)
+		still.pts, still.dts, still.Data = p.pts.Add(by), p.dts.Add(by), slices.Clone(p.Data)
 		m.push(&m.video, queued{at: early[0].at, picture: &still})
 	}
 	return s.interleave(&m.video, &m.audio, queued{at: at, picture: &p})

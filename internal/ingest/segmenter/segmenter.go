@@ -33,6 +33,8 @@ type Segmenter struct {
 	Charge func(bytes int) error
 	// OnDamage, if set, is called for each video frame of which a part is known to be missing.
 	OnDamage func()
+	// Room, if set, returns an empty buffer for a chunk that is not its segment's first. The chunk is written there if it fits.
+	Room func() []byte
 
 	emit func(Chunk) error
 	// A frame passes these in turn, on its way to its track.
@@ -68,7 +70,9 @@ type tracks struct {
 }
 
 // New returns a segmenter that calls emit with each chunk.
-func New(emit func(Chunk) error) *Segmenter { return &Segmenter{emit: emit} }
+func New(emit func(Chunk) error) *Segmenter {
+	return &Segmenter{emit: emit, video: videoTrack{sequence: h26x.Sequence{Buffer: newFrame}}}
+}
 
 // Add takes video in Annex B, usually one frame, or any number of AAC frames in ADTS. It does not keep the data.
 func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {

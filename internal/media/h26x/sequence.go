@@ -13,6 +13,9 @@ const maxHeldBytes = 64 << 10
 // A Sequence follows a live video track. It finds the keyframes, and gives each the
 // parameter sets, which some encoders send only once.
 type Sequence struct {
+	// Buffer, if set, returns an empty buffer with that much room, for a unit's data.
+	Buffer func(bytes int) []byte
+
 	codec Codec
 	// sets has the newest parameter set of each role and id. Its keys sort in the order that a decoder needs.
 	sets      map[int]nal
@@ -70,7 +73,7 @@ func (s *Sequence) Drop() { s.losses = s.lossesBefore }
 // a unit without data, and puts that in front of the next.
 func (s *Sequence) Complete(codec Codec, data []byte) (Unit, error) {
 	if codec != s.codec {
-		*s = Sequence{codec: codec, sets: map[int]nal{}, sequences: map[int]*sps{}, pictures: map[int]pps{}}
+		*s = Sequence{Buffer: s.Buffer, codec: codec, sets: map[int]nal{}, sequences: map[int]*sps{}, pictures: map[int]pps{}}
 	}
 	_, rest, more := bytes.Cut(data, startCode[1:])
 	for more && len(rest) > 0 {
@@ -219,7 +222,13 @@ func (s *Sequence) assemble(picture []byte, key bool) []byte {
 		head = appendOrientation(head, s.codec, s.turn)
 	}
 	s.held = s.held[:0]
-	return bytes.Join([][]byte{head, startCode, picture}, nil)
+	var data []byte
+	if size := len(head) + len(startCode) + len(picture); s.Buffer != nil {
+		data = s.Buffer(size)
+	} else {
+		data = make([]byte, 0, size)
+	}
+	return append(append(append(data, head...), startCode...), picture...)
 }
 
 // recoveryPoint reports whether an H.264 unit has the message that marks an open GOP's keyframe.

@@ -98,6 +98,9 @@ func (w *Writer) VideoInPlace(frame Frame, packets int, fill func(room []byte)) 
 // Bytes returns the segment so far. Later frames do not change it.
 func (w *Writer) Bytes() []byte { return w.out }
 
+// Use gives a writer whose bytes have been taken an empty buffer for the next.
+func (w *Writer) Use(buffer []byte) { w.out = buffer }
+
 // Take returns Bytes, and keeps none of them.
 func (w *Writer) Take() (data []byte) {
 	data, w.out = w.out, nil
@@ -134,8 +137,16 @@ func (w *writer) blank() packet {
 func (w *writer) frame(s *stream, frame Frame) {
 	data := frame.Data
 	data = data[copy(w.first(s, frame, len(data)), data):]
-	for len(data) > 0 {
-		data = data[copy(w.next(s, nil, len(data)), data):]
+	// Nearly all packets are full, and need no stuffing.
+	at, full := len(w.out), len(data)/bodyBytes
+	w.out = slices.Grow(w.out, full*PacketBytes)[:at+full*PacketBytes]
+	for rest := w.out[at:]; len(rest) > 0; rest, data = rest[PacketBytes:], data[bodyBytes:] {
+		binary.BigEndian.PutUint32(rest, syncByte<<24|uint32(s.pid)<<8|0x10|uint32(s.packets&15))
+		copy(rest[4:PacketBytes], data)
+		s.packets++
+	}
+	if len(data) > 0 {
+		copy(w.next(s, nil, len(data)), data)
 	}
 }
 

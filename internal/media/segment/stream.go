@@ -78,19 +78,34 @@ func Whole(data []byte, trailer Trailer) *Stream {
 // Adopt is for a writer with a buffer of its own. It takes data, uncopied, as all the bytes so far, for Append or End to show.
 func (s *Stream) Adopt(data []byte) { s.written.Data = data }
 
+// Room returns the empty buffer that follows the bytes so far. Frames that are written to it are not copied again.
+func (s *Stream) Room() []byte { return s.written.Data[len(s.written.Data):] }
+
+func (s *Stream) extended(data []byte) []byte {
+	if room := s.Room(); len(data) > 0 && cap(room) > 0 && &room[:1][0] == &data[0] {
+		return s.written.Data[:len(s.written.Data)+len(data)]
+	}
+	return append(s.written.Data, data...)
+}
+
 // Append copies in whole frames, with the totals that they bring the segment to.
 func (s *Stream) Append(data []byte, frames, ms uint32) {
-	s.written = Prefix{append(s.written.Data, data...), frames, ms}
-	// Only the writer changes shown, so it reads it without the lock.
-	left := s.nominalMs - min(s.shown.Ms, s.nominalMs)
-	if len(s.shown.Data) == 0 || ms >= s.shown.Ms+min(max(left/2, shortestChunkMs), LongestChunkMs) {
+	if s.written = (Prefix{s.extended(data), frames, ms}); len(s.shown.Data) == 0 || s.UntilChunkMs() == 0 {
 		s.show(nil, nil)
 	}
 }
 
+// UntilChunkMs returns how much more must be added before readers see any of it. It is for the writer.
+func (s *Stream) UntilChunkMs() uint32 {
+	// Only the writer changes shown, so it reads it without the lock.
+	left := s.nominalMs - min(s.shown.Ms, s.nominalMs)
+	due := s.shown.Ms + min(max(left/2, shortestChunkMs), LongestChunkMs)
+	return due - min(s.written.Ms, due)
+}
+
 // End copies in the last frames, if any, and shows all with the trailer.
 func (s *Stream) End(data []byte, trailer Trailer) {
-	s.written = Prefix{append(s.written.Data, data...), trailer.Source.Frames, trailer.Source.DurationMs}
+	s.written = Prefix{s.extended(data), trailer.Source.Frames, trailer.Source.DurationMs}
 	s.show(&trailer, nil)
 }
 
