@@ -18,6 +18,8 @@ const (
 	maxChunkStreams = 256
 	// A message's buffer starts with at least firstBytes, and doubles.
 	firstBytes = 4 << 10
+	// maxSpareBytes holds a keyframe of 1080p.
+	maxSpareBytes = 512 << 10
 	// A video message of pictureBytes is a frame, and no configuration or end of sequence.
 	pictureBytes = 2 << 10
 	// extendedMark, in place of a timestamp, says that one of four bytes follows the header.
@@ -33,10 +35,14 @@ type chunkReader struct {
 	streams map[int]*chunkStream
 	// room is how many bytes further unfinished messages may have.
 	room int
-	// held is the memory in unfinished messages, and in the one that was read last. charge, if set, may refuse more.
-	held, last int
-	charge     func(bytes int) error
-	onPicture  func()
+	// last is the message that was read last. The largest such buffer is then the spare, which the next message takes.
+	last  rawmessage.Message
+	spare []byte
+	// held is the memory in those and in unfinished messages. charge, if set, may refuse more.
+	held   int
+	charge func(bytes int) error
+	// picture is the stream on which a large video frame is arriving, if any.
+	picture *chunkStream
 	// repeats says whether the peer puts an extended timestamp in every chunk. It is nil until a chunk shows it.
 	repeats *bool
 }
@@ -53,8 +59,13 @@ type chunkStream struct {
 	body     []byte // nil between messages
 }
 
+// read returns a message that is valid until the next call.
 func (r *chunkReader) read() (*rawmessage.Message, error) {
-	r.held, r.last = r.held-r.last, 0
+	done := r.last.Body
+	if r.last.Body = nil; cap(done) > cap(r.spare) && cap(done) <= maxSpareBytes {
+		done, r.spare = r.spare, done[:0]
+	}
+	r.held -= cap(done)
 	for {
 		s, err := r.header()
 		if err != nil {
@@ -64,8 +75,8 @@ func (r *chunkReader) read() (*rawmessage.Message, error) {
 			return nil, err
 		}
 		if len(s.body) == s.length {
-			r.last = cap(s.body)
-			return &rawmessage.Message{Type: s.kind, MessageStreamID: s.stream, Timestamp: time.Duration(s.ms) * time.Millisecond, Body: r.release(s)}, nil
+			r.last = rawmessage.Message{Type: s.kind, MessageStreamID: s.stream, Timestamp: time.Duration(s.ms) * time.Millisecond, Body: r.release(s)}
+			return &r.last, nil
 		}
 	}
 }
@@ -91,7 +102,9 @@ func (r *chunkReader) fill(s *chunkStream, end int) error {
 }
 
 func (r *chunkReader) release(s *chunkStream) (body []byte) {
-	body, s.body = s.body, nil
+	if body, s.body = s.body, nil; s == r.picture {
+		r.picture = nil
+	}
 	r.room += s.length
 	return body
 }
@@ -126,8 +139,11 @@ func (r *chunkReader) header() (*chunkStream, error) {
 		return nil, errUnfinished
 	}
 	s.ms, s.body, r.room = s.ms+s.stamp, []byte{}, r.room-s.length
-	if s.kind == byte(message.TypeVideo) && s.length >= pictureBytes && r.onPicture != nil {
-		r.onPicture()
+	if r.spare != nil {
+		s.body, r.spare = r.spare, nil
+	}
+	if s.kind == byte(message.TypeVideo) && s.length >= pictureBytes {
+		r.picture = s
 	}
 	return s, nil
 }

@@ -4,6 +4,7 @@ package rtmp
 
 import (
 	"bufio"
+	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
@@ -52,8 +53,6 @@ type Conn struct {
 	// request is a reconnect request, which any goroutine may leave here. leaving says that it was sent.
 	request atomic.Pointer[amf0.Object]
 	leaving bool
-	// await, if set, runs each read of the connection.
-	await func(read func())
 }
 
 // A meter counts what a peer sends, and stops it at a limit.
@@ -147,14 +146,14 @@ func (c *Conn) ChargeTo(charge func(bytes int) error) {
 	}
 }
 
-// OnPicture has begun called, inside ReadFrame, as soon as a large video frame begins to arrive.
-// A keyframe takes several frames' time to cross an encoder's uplink.
-func (c *Conn) OnPicture(begun func()) { c.reader.onPicture = begun }
+// pictureBegun reports whether part of a large video frame has come. A keyframe takes several frames' time to cross an encoder's uplink.
+func (c *Conn) pictureBegun() bool { return c.reader.picture != nil }
 
 // Accept tells the encoder to start sending.
 func (c *Conn) Accept() error {
 	c.source.limit, c.reader.room = math.MaxInt64, c.reader.room+unfinishedBytes-unauthenticatedUnfinishedBytes
-	c.accepted = true
+	early, _ := c.reader.in.Peek(c.reader.in.Buffered())
+	c.accepted, c.reader.in = true, bufio.NewReaderSize(io.MultiReader(bytes.NewReader(early), acknowledger{c}), readBytes)
 	return c.started()
 }
 
@@ -194,7 +193,7 @@ func (c *Conn) command(name string, id int, stream uint32, arguments ...any) err
 	return c.writer.Write(&message.CommandAMF0{ChunkStreamID: chunkStream, MessageStreamID: bits.ReverseBytes32(stream), Name: name, CommandID: id, Arguments: arguments})
 }
 
-// ReadFrame returns the next frame, in Annex B or ADTS. It returns io.EOF
+// ReadFrame returns the next frame, in Annex B or ADTS, which is valid until the next call. It returns io.EOF
 // when the encoder says that it has finished, but not when it just goes away.
 func (c *Conn) ReadFrame() (mpegts.Codec, mpegts.Frame, error) {
 	for {

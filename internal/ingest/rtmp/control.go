@@ -44,16 +44,12 @@ func (c *Conn) control(msg *rawmessage.Message) error {
 // An acknowledger reads the connection. Before it waits, it sends any acknowledgement that the peer may be waiting for.
 type acknowledger struct{ *Conn }
 
-func (a acknowledger) Read(p []byte) (n int, err error) {
+func (a acknowledger) Read(p []byte) (int, error) {
 	if count := a.source.count; a.window > 0 && !a.deaf && count-a.acknowledged >= a.window {
 		a.acknowledged = count
 		a.acknowledge(uint32(count))
 	}
-	if a.await == nil {
-		return a.source.Read(p)
-	}
-	a.await(func() { n, err = a.source.Read(p) })
-	return n, err
+	return a.source.Read(p)
 }
 
 // acknowledge gives up for good on an encoder that does not read. That one, or one that has gone, may still have frames to send.

@@ -16,6 +16,8 @@ import (
 
 const (
 	handshakeTimeout = 10 * time.Second
+	// connectionBytes covers a broadcast's buffers, here and in the kernel.
+	connectionBytes = ingest.ConnectionBytes + readBytes + gatherBytes
 	// farewell is how long an encoder gets to read why it was dropped.
 	farewell = time.Second
 )
@@ -73,13 +75,13 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	held := s.Memory.Hold(ingest.ChannelOf(r.StreamKey))
 	defer held.Release()
 	if err = s.Admit(ctx, &r); err == nil {
-		err = held.Resize(ingest.ConnectionBytes)
+		err = held.Resize(connectionBytes)
 	}
 	if err == nil {
 		peer.Trust()
 		encoder.onRefusal = func(cause error) { s.TurnAway(r, ingest.Malformed(cause)) }
 		encoder.ChargeTo(func(bytes int) error {
-			return held.Resize(ingest.ConnectionBytes + bytes/ingest.PieceBytes*ingest.PieceBytes)
+			return held.Resize(connectionBytes + bytes/ingest.PieceBytes*ingest.PieceBytes)
 		})
 		first, err = awaitFirst(ctx, conn, encoder)
 	}
@@ -97,6 +99,7 @@ func serve(ctx context.Context, s *ingest.Server, conn net.Conn) {
 	_ = conn.SetDeadline(time.Time{})
 	interrupted := make(chan struct{})
 	context.AfterFunc(b.Context(), func() { _ = conn.SetDeadline(time.Now()); close(interrupted) })
+	encoder.source.ReadWriter = &broadcastConn{Conn: conn, broadcast: b, pictureBegun: encoder.pictureBegun}
 	b.Feed(func() error { return readFrames(encoder, first, b) })
 	<-interrupted
 	var finished sync.WaitGroup
@@ -140,18 +143,9 @@ func awaitFirst(ctx context.Context, conn net.Conn, encoder *Conn) (first codedF
 }
 
 func readFrames(encoder *Conn, f codedFrame, b *ingest.Broadcast) (err error) {
-	encoder.await = b.Await
-	encoder.OnPicture(func() {
-		if err := b.Advance(true); err != nil {
-			b.Stop(ingest.Malformed(err))
-		}
-	})
 	for ; err == nil && b.Context().Err() == nil; f, err = nextFrame(encoder) {
 		b.Expect(encoder.tags.videoTrack != noTrack, encoder.tags.audioTrack != noTrack)
 		if err := b.Add(f.codec, f.Frame); err != nil {
-			return ingest.Malformed(err)
-		}
-		if err := b.Advance(false); err != nil {
 			return ingest.Malformed(err)
 		}
 		if trouble := b.TakeTrouble(); trouble != nil {

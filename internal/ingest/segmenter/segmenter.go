@@ -3,6 +3,8 @@
 package segmenter
 
 import (
+	"time"
+
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/proof"
@@ -87,6 +89,11 @@ func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 
 // RemainderMs returns how much has been added that is in no segment yet.
 func (s *Segmenter) RemainderMs() int { return int((s.end() - s.start + ms - 1) / ms) }
+
+// Left returns how much of the segment in the making is still to come.
+func (s *Segmenter) Left() time.Duration {
+	return time.Duration(s.target-s.end()) * time.Second / time.Duration(second)
+}
 
 // Flush emits all that has been added, however short. More may be added afterwards.
 func (s *Segmenter) Flush() error {
