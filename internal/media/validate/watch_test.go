@@ -60,7 +60,7 @@ func TestAChangeIsFoundWhereverItLies(t *testing.T) {
 	hidden := bytes.TrimPrefix(other.Frame(0).Data, []byte{0, 0, 0, 1, 9, 0xf0, 0})
 	for padding := range mpegts.PacketBytes {
 		video := first.Frames()[:3]
-		video[1].Data = slices.Concat(video[1].Data, bytes.Repeat([]byte{0x55}, padding), hidden)
+		video[1].Data = slices.Concat(video[1].Data, bytes.Repeat([]byte{0x55}, 400+padding), hidden)
 		_, err := expect(mpegts.H264, video, 100)
 		require.ErrorContains(t, err, "to 64x48", "after %d bytes", padding)
 	}
@@ -85,5 +85,15 @@ func TestWorkIsCountedByTimestamps(t *testing.T) {
 		e, err := expect(mpegts.H264, track.Frames(), stated)
 		require.NoError(t, err)
 		require.Equal(t, want, e.WorkMs)
+	}
+}
+
+// BenchmarkExpect reads a source of 1.5 MB, as a gateway and a worker each do.
+func BenchmarkExpect(b *testing.B) {
+	data := samples.FFmpeg(b, strings.Fields("-f lavfi -i testsrc2=s=1280x720:r=30,noise=alls=20:allf=t -t 2 -c:v libx264 -preset veryfast -b:v 6M -maxrate 6M -bufsize 1M -f mpegts -")...)
+	b.SetBytes(int64(len(data)))
+	for b.Loop() {
+		_, err := Expect(&proof.Source{DurationMs: 2000, Frames: 60}, data, func(*mpegts.Info) (Form, error) { return Form{}, nil })
+		require.NoError(b, err)
 	}
 }
