@@ -26,8 +26,8 @@ const (
 	minCostMs = 250
 	// A stream that was ahead has slowed down once a segment has been arriving for slowedAfter.
 	slowedAfter = 400 * time.Millisecond
-	// Input is read as it comes for the last attentiveFor of a segment. Before, it is awaited for leastLeisure beyond a chunk, since it comes in frames.
-	attentiveFor, leastLeisure = 120 * time.Millisecond, 20 * time.Millisecond
+	// Input is read as it comes for the last attentiveFor of a segment. That allows for a reader that is a frame's time late.
+	attentiveFor = 90 * time.Millisecond
 	// verdictWait is how long after a segment's end the next waits to hear that its position was taken.
 	verdictWait = 250 * time.Millisecond
 )
@@ -54,10 +54,7 @@ func (b *Broadcast) Leisure() time.Duration {
 	}
 	// After a hiccup of the uplink the timestamps are behind, and after a burst the clock is.
 	left := min(b.cutter.Left(), time.Duration(f.header.NominalMs)*time.Millisecond-time.Since(b.lastCut))
-	if left -= attentiveFor; left < leastLeisure {
-		return 0
-	}
-	return min(left, time.Duration(f.stream.UntilChunkMs())*time.Millisecond+leastLeisure)
+	return max(min(left-attentiveFor, time.Duration(max(f.stream.UntilChunkMs(), 1))*time.Millisecond), 0)
 }
 
 // mayLeaveEarly reports whether a segment may take a position before it is whole.

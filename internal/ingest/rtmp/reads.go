@@ -19,7 +19,11 @@ const (
 	gatherBytes = 256 << 10
 	// readBytes is the size of a broadcast's buffer.
 	readBytes = 64 << 10
+	// Waits end on a grid of this step, so that one waking of the process serves many connections.
+	gridStep = 25 * time.Millisecond
 )
+
+var gridStart = time.Now()
 
 // A broadcastConn is a connection whose frames go to a broadcast. Before each read, the broadcast sends on what it has.
 type broadcastConn struct {
@@ -47,10 +51,10 @@ func (c *broadcastConn) Read(p []byte) (n int, err error) {
 	return n, err
 }
 
-// read returns at once if there are any bytes. Otherwise it lets them gather for that long, or with 0 waits for the first.
+// read returns at once if there are any bytes. Otherwise it lets them gather for about that long, or with 0 waits for the first.
 func (c *broadcastConn) read(p []byte, gather time.Duration) (int, error) {
 	if gather > 0 {
-		_ = c.SetReadDeadline(time.Now().Add(gather))
+		_ = c.SetReadDeadline(gridStart.Add((time.Since(gridStart) + gather + gridStep).Truncate(gridStep)))
 	} else if c.gathering {
 		_ = c.SetReadDeadline(time.Time{})
 	}

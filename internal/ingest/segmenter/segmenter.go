@@ -92,7 +92,12 @@ func (s *Segmenter) RemainderMs() int { return int((s.end() - s.start + ms - 1) 
 
 // Left returns how much of the segment in the making is still to come.
 func (s *Segmenter) Left() time.Duration {
-	return time.Duration(s.target-s.end()) * time.Second / time.Duration(second)
+	reached := s.end()
+	if v := &s.video; v.unshown() > 0 {
+		// Frames come by their decoding times, which are a keyframe's delay before their display.
+		reached = min(reached, v.last+v.step()+v.frames[0].pts-v.frames[0].dts)
+	}
+	return time.Duration(s.target-reached) * time.Second / time.Duration(second)
 }
 
 // Flush emits all that has been added, however short. More may be added afterwards.
