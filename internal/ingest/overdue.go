@@ -26,9 +26,9 @@ func (u *Unanswered) Sent(src *proof.Source, ingested time.Time) {
 	}
 	if src.Broadcast == u.broadcast {
 		u.ingested[src.Position] = ingested
-		// The last overdue position stands for all before it.
+		// The last overdue position stands for all before it, but not to a segment in flight that is itself that old.
 		overdue := u.overdue(src)
-		maps.DeleteFunc(u.ingested, func(p proof.Position, _ time.Time) bool { return p+1 < overdue })
+		maps.DeleteFunc(u.ingested, func(p proof.Position, _ time.Time) bool { return p+maxFlights < overdue })
 	}
 }
 
