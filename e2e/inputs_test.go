@@ -161,6 +161,12 @@ func requireRenditions(t *testing.T, c channel, sample samples.Sample, parts []s
 		assert.Equal(t, firstBreaks, breaks)
 
 		pictures, sounds := samples.Decode(t, files...)
+		switch sample.Name {
+		case "late-video.flv":
+			pictures = requireFilled(t, pictures, sounds, len(video), true)
+		case "late-audio.flv", "audio-stops.flv":
+			sounds = requireFilled(t, sounds, pictures, len(audio), sample.Name == "late-audio.flv")
+		}
 		require.Equal(t, len(video), len(pictures), "video frames of %s", profile.Name)
 		require.Equal(t, len(audio), len(sounds), "audio frames of %s", profile.Name)
 		requireSameTimes(t, video, pictures)
@@ -183,6 +189,17 @@ func requireRenditions(t *testing.T, c channel, sample samples.Sample, parts []s
 	if len(video) == 0 {
 		assert.NotContains(t, string(index), "avc1")
 	}
+}
+
+// requireFilled demands that a track which was sent late, or stopped early, lasts as long as the other. It returns the frames that were sent.
+func requireFilled(t *testing.T, track, other []samples.Frame, sent int, late bool) []samples.Frame {
+	require.InDelta(t, float64(other[0].Time), float64(track[0].Time), 0.15)
+	require.InDelta(t, float64(other[len(other)-1].Time), float64(track[len(track)-1].Time), 0.2)
+	require.Greater(t, len(track), sent)
+	if late {
+		return track[len(track)-sent:]
+	}
+	return track[:sent]
 }
 
 // saveRuns joins the segments between discontinuities in a file each, and returns where those fall.
