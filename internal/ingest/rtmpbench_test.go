@@ -63,11 +63,12 @@ func sendAll(b *testing.B, sent []byte, address string) {
 		}
 	}
 	slices.SortStableFunc(writes, func(a, b write) int { return cmp.Compare(a.at, b.at) })
-	began, err := time.Now(), error(nil)
+	began := time.Now()
 	for _, w := range writes {
 		if time.Sleep(time.Until(began.Add(w.at))); conns[w.conn] == nil {
-			conns[w.conn], err = net.Dial("tcp", address)
+			conn, err := net.Dial("tcp", address)
 			require.NoError(b, err)
+			conns[w.conn] = conn
 		}
 		_, _ = conns[w.conn].Write(w.data)
 	}
