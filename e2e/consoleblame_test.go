@@ -87,3 +87,22 @@ func TestConsoleBlamesWhoeverFailedAndKnowsWhoRunsDryFirst(t *testing.T) {
 	})
 	p.shows("#channel-alerts", "^Its encoder has stopped sending")
 }
+
+func TestConsoleDoesNotBlameTheUplinkOfAnAccountThatRunsDry(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 2})
+	require.NoError(t, n.AddAccounts(bounded(t), &cluster.Account{Name: "poor", Deposit: 800}))
+	c := n.createChannel("news", "--account", "poor")
+	encode(t, c.RTMPURL, tallPicture, withSound)
+	p := page{t, openBrowser(t, n.startConsole())}
+	p.click(`a[href="#channel=news"]`)
+	p.shows("#channel-tiles", "^Source 640×720")
+	p.eval(`(window.seen = new Set(), setInterval(() => seen.add(document.getElementById("channel").innerText.match(/uplink stalls/i)?.[0]), 100))`)
+	p.shows("#channel-alerts", "^Its account, poor, has run dry")
+	eventually(t, "several refusals", func() bool { return n.status().LastMinute.Refused >= 3 })
+	refusedAt := n.status().Channels[0].Next
+	n.tombola("account", "fund", "poor", "--deposit", "100000000", "--id", "rescue").ok()
+	eventually(t, "the video to go on", func() bool { return n.status().Channels[0].Next > refusedAt+4 })
+	p.matches(`document.getElementById("channel-alerts").innerText.includes("run dry")`, "false")
+	require.Empty(t, p.eval(`[...seen].join("")`))
+}

@@ -28,3 +28,9 @@ It now names those that do not answer, and the young ones only if all answer.
 
 The ledger calls a gateway absent after 30 s, and until then URLs named it. Shortening that would move workers about at each pause. So whoever hands out a URL asks the gateways first, for at most 500 ms,
 and remembers the answer for a second. That only mends new URLs. The real answer is a name that outlives any gateway: `ingest_host` and `cdn_url`.
+
+## On a running network
+
+With only the demo on air in `tombola dev`, `status` showed a frozen worker after 2.7 s and a frozen referee after 2.2 s, in one run each. Without a quorum it answered in 2.1 s.
+
+The first test of the dry account passed on the old code. The false stall appears only when segments are taken again after refusals, so the test now funds the account and waits for that.

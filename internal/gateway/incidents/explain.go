@@ -99,7 +99,7 @@ func (r *record) cause(stages [len(stageNames)]time.Duration, attempts []schedul
 	case stage == commit:
 		cause = "the ledger's playlist group took " + took(longest) + " to list it"
 	default:
-		cause = workersCause(attempts, stage) + " " + took(stages[rescue]+stages[compute])
+		cause = r.workersCause(attempts, stage) + " " + took(stages[rescue]+stages[compute])
 	}
 	if r.Cause != "" {
 		return r.Cause + ": " + cause
@@ -113,7 +113,7 @@ var mishaps = map[string]string{
 }
 
 // workersCause returns words that a duration completes.
-func workersCause(attempts []scheduler.Trace, stage int) string {
+func (r *record) workersCause(attempts []scheduler.Trace, stage int) string {
 	for _, a := range attempts {
 		if mishap := mishaps[a.Outcome]; mishap != "" {
 			return mishap + ", and transcoding took"
@@ -126,6 +126,8 @@ func workersCause(attempts []scheduler.Trace, stage int) string {
 		return "a worker fell behind, and with a second one's help transcoding took"
 	case stage == rescue:
 		return "no worker had room at first, and transcoding took"
+	case r.Leased.After(r.Ingested):
+		return "its work began only once it was whole, as after a takeover or an upload, and took"
 	}
 	return "after its last byte, its workers took"
 }

@@ -45,6 +45,7 @@ func TestEachSlowSegmentGetsItsCause(t *testing.T) {
 		"no worker had room.* took 1.4 s": segment(1, 2000, 3400, 3400, 3410, 3420, run("first", "delivered", 3000, 3400)),
 		"stopped answering.* took 1.4 s":  segment(1, 2000, 3400, 3400, 3410, 3420, run("first", "stalled", 0, 2200), run("retry", "delivered", 2200, 3400)),
 		"ledger took 1.5 s to give":       with(segment(1, 2000, 3600, 3600, 3610, 3620, run("first", "delivered", 3500, 3600)), func(s *Segment) { s.Leased = at(3500) }),
+		"once it was whole.* 1.0 s":       with(segment(1, 2000, 3400, 3400, 3410, 3420, run("first", "delivered", 2400, 3400)), func(s *Segment) { s.Leased = at(2400) }),
 		"ladder was trimmed":              with(segment(1, 2000, 2050, 2050, 2060, 2070, first), func(s *Segment) { s.Partial = true }),
 		"^not taken: its copy .* 6.0 s": with(segment(1, 2000, 2010, 2010, 0, 8000, first), func(s *Segment) {
 			s.Gap, s.Cause, s.Copied = true, "not taken", time.Time{}

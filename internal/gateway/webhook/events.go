@@ -65,11 +65,6 @@ func NewEvents(endpoint Endpoint, gateway string) *Events {
 // Restored says when the ledger was last restored from a backup, or 0.
 func (e *Events) Restored(unixMs int64) { e.restored.Store(unixMs) }
 
-// Started reports a new broadcast.
-func (e *Events) Started(channel string, broadcast uint64) {
-	e.add(Event{Type: "broadcast.started", Channel: channel, Broadcast: broadcast}, channel, broadcast)
-}
-
 // Gap reports a segment that got no rendition.
 func (e *Events) Gap(channel string, position proof.Position) {
 	e.add(Event{Type: "segment.gap", Channel: channel, Position: &position}, channel, position)
