@@ -12,6 +12,9 @@ import (
 const (
 	// A sample that is this full doubles the cores.
 	full = 0.9
+	// On a busy machine a thread waits for a core too, so they never look full. A sample in which a message waited this long
+	// makes them four times as many, unless they were mostly idle. A takeover needs that many at once.
+	behind = 10 * time.Millisecond
 	// On a single core, every message would wait for the collector.
 	fewest = 2
 	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
@@ -36,6 +39,8 @@ func (p *plan) observe(s sample) {
 	used := s.cpu.Seconds() / s.span.Seconds()
 	p.span, p.cpu = p.span+s.span, p.cpu+s.cpu
 	switch {
+	case s.lag > behind && used > 0.4*float64(p.cores):
+		p.decide(4 * p.cores)
 	case used > full*float64(p.cores):
 		p.decide(2 * p.cores)
 	case p.span >= settleFor:

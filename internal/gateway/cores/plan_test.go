@@ -39,3 +39,11 @@ func TestAProcessThatFillsItsCoresHasNoneFree(t *testing.T) {
 	require.Equal(t, Use{Cores: 2, Used: 2}, m.Use)
 	require.InDelta(t, 1, m.Busy(), 0)
 }
+
+func TestCoresGrowWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
+	p := plan{cores: 2, most: 32}
+	p.observe(sample{span: sampleEvery, cpu: sampleEvery / 2, lag: time.Second})
+	require.Equal(t, 2, p.cores, "the process was paused")
+	p.observe(sample{span: sampleEvery, cpu: sampleEvery, lag: 2 * behind})
+	require.Equal(t, 8, p.cores)
+}
