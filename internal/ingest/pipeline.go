@@ -79,7 +79,7 @@ type Segment struct {
 	Sole func() bool
 	// Opened, if set, is called on Submit's goroutine once the position is leased or open.
 	Opened func()
-	// Waiting, if set, is called on any goroutine while the position is awaited, perhaps from another gateway that has it.
+	// Waiting, if set, is called likewise, again and again, while a gateway that is in touch with the ledger has yet to get the position.
 	Waiting func()
 }
 

@@ -163,6 +163,11 @@ func (w *Watch) Readiness() vitals.Readiness {
 	}
 }
 
+// InTouch reports whether all that a channel's segment waits for before its position has answered a moment ago.
+func (w *Watch) InTouch(channel string) bool {
+	return w.Playlists.InTouch()[w.Playlists.Group(channel)] && w.since(&w.moneyHeard) <= moneyQuiet
+}
+
 // CannotStart says why a channel's segment should not be bought now. A refusal costs nothing, so it comes early.
 func (w *Watch) CannotStart(channel string) error { return w.outage(channel, moneyQuiet, copyQuiet) }
 

@@ -1,7 +1,6 @@
 package pipeline
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"time"
@@ -15,7 +14,6 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -68,7 +66,7 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, delegated, resent b
 func (p *Pipeline) offer(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) playlink.Offer {
 	offer := playlink.Offer{Uploads: uploads(t.source)}
 	if len(renditions) > 0 && p.Fleet.AwaitLodged(ctx, t.Tickets) == nil {
-		t.times.Lodged, offer.Price = time.Now(), uint64(p.price(t, renditions))
+		t.times.Lodged, offer.Price = time.Now(), price(renditions)
 		if offer.Listing, offer.Until = p.hold(ctx, t.source, renditions, p.seal(t, delegated, renditions)); !offer.Listing.Gap() {
 			t.times.Copied = time.Now()
 		}
@@ -76,14 +74,10 @@ func (p *Pipeline) offer(ctx context.Context, t *transcoding, delegated bool, re
 	return offer
 }
 
-// price is what a listing adds to its channel's usage: each job once, at its worker's rate. A referee has no rate, and counts at the default.
-func (p *Pipeline) price(t *transcoding, renditions []rendition) (sum ticket.Amount) {
-	basis := t.basis(t.source)
+// price is what a listing adds to its channel's usage: each job once.
+func price(renditions []rendition) (sum uint64) {
 	for _, r := range renditions {
-		if r.receipt != nil {
-			rate := cmp.Or(ticket.Rate(p.Registry.Worker(r.receipt.Worker).GetRate()), ticket.DefaultRate)
-			sum += basis.Price(min(rate, t.RateCap), r.receipt.Job.Profile)
-		}
+		sum += uint64(r.price)
 	}
 	return sum
 }

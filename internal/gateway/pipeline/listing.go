@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -20,6 +21,7 @@ type rendition struct {
 	// receipt is set if it had a job of its own. derived says that the seal must name it instead.
 	receipt *proof.Receipt
 	derived bool
+	price   ticket.Amount
 }
 
 // transferFlags marks the code points of high dynamic range.
@@ -40,7 +42,7 @@ func newRendition(name string, hash proof.Hash, data []byte, shape validate.Shap
 func renditionOf(name string, out *scheduler.Output) rendition {
 	r := newRendition(name, out.Receipt.Output, out.Data, out.Shape)
 	if name == out.Receipt.Job.Profile.Name {
-		r.receipt = &out.Receipt
+		r.receipt, r.price = &out.Receipt, out.Price
 	} else {
 		r.Flags, r.derived = r.Flags|playlist.Substitute, true
 	}

@@ -58,6 +58,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 		return result(opened.Entry, t.channel, nil), nil
 	}
 	t.times.Leased = time.Now()
+	s.claim.Store(t.claim)
 	if in.Overdue > 0 {
 		// If this fails, the deadline of this position settles them.
 		go p.Playlists.Skip(ctx, t.Header.Channel, t.Header.Broadcast, in.Overdue) //nolint:errcheck // See above.
@@ -152,9 +153,6 @@ func (p *Pipeline) takePosition(ctx context.Context, t *transcoding, in *ingest.
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer time.AfterFunc(checkEvery, func() {
-		if in.Waiting != nil {
-			in.Waiting()
-		}
 		_, _ = in.Await(ctx) // Whatever ends the stream ends the wait.
 		cancel()
 	}).Stop()

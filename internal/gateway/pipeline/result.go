@@ -32,7 +32,7 @@ func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []
 	p.Admission.Listed(t.Header.Channel, level, len(t.source.Whole.Data), bytes)
 	t.times.Decided = time.Now()
 	p.Channels.Note(&status.Decision{
-		Source: t.source, FreshBytes: freshBytes(t.source.Expect), Result: r, Level: level, Price: uint64(p.price(t, renditions)),
+		Source: t.source, FreshBytes: freshBytes(t.source.Expect), Result: r, Level: level, Price: price(renditions),
 		Awake: p.Awake(), Attempts: t.Attempts, Times: t.times,
 	})
 	return r

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -38,6 +39,7 @@ type submission struct {
 	supersede    context.CancelCauseFunc
 	opened, done chan struct{}
 	opening      sync.Once
+	claim        atomic.Pointer[playlink.Claim]
 	// transcoded is when the workers had finished.
 	transcoded atomic.Pointer[time.Time]
 	// These are set before done is closed.
@@ -154,8 +156,7 @@ func (p *Pipeline) Drain(ctx context.Context) error {
 
 // await returns a submission's end, or lets its caller go early if another gateway may do better.
 func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
-	// No outage that began after the header can be known before the segment's end.
-	check := time.NewTimer(checkEvery + milliseconds(in.Header.NominalMs-min(in.Stream.Snapshot().Ms, in.Header.NominalMs)))
+	check := time.NewTimer(checkEvery)
 	defer check.Stop()
 	for opened := s.opened; ; {
 		var err error
@@ -164,6 +165,8 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 			if opened = nil; in.Opened != nil {
 				in.Opened()
 			}
+			// No outage that began after the header can be known before the segment's end.
+			check.Reset(checkEvery + milliseconds(in.Header.NominalMs-min(in.Stream.Snapshot().Ms, in.Header.NominalMs)))
 		case <-s.done:
 			if opened == nil || !closed(opened) {
 				return s.result, s.err
@@ -172,7 +175,15 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 			err = ctx.Err()
 		case <-check.C:
 			check.Reset(checkEvery)
-			err = p.letGo(s, in)
+			if err = p.letGo(s, in); err != nil {
+				break
+			}
+			// A gateway that is only slow keeps its sender and its position. Another would buy the segment again, and be no faster.
+			if claim := s.claim.Load(); claim != nil {
+				claim.Keep()
+			} else if in.Waiting != nil && p.Peers.InTouch(in.Header.Channel) {
+				in.Waiting()
+			}
 		}
 		if err != nil {
 			return ingest.Result{}, err

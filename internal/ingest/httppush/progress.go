@@ -21,11 +21,13 @@ type progress struct {
 	body   io.Reader
 	// arrived says that bytes have come since the last heartbeat, and endless that the publisher has not said where they end.
 	arrived, endless atomic.Bool
+	// waiting says that the pipeline has asked for a heartbeat since the last.
+	waiting atomic.Bool
 
-	mu                      sync.Mutex
-	w                       http.ResponseWriter // nil once stopped
-	timer                   *time.Timer
-	handed, waiting, opened bool
+	mu             sync.Mutex
+	w              http.ResponseWriter // nil once stopped
+	timer          *time.Timer
+	handed, opened bool
 	// trailerDue is the nominal end of a segment that is still arriving.
 	trailerDue time.Time
 }
@@ -59,9 +61,7 @@ func (p *progress) submitted(toCome time.Duration) {
 
 // wait keeps the publisher from taking a wait for silence. It goes on feeding the gateway that has the position.
 func (p *progress) wait() {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	p.waiting = true
+	p.waiting.Store(true)
 }
 
 // open answers a header.
@@ -105,7 +105,7 @@ func (p *progress) tick() {
 	case p.opened:
 		p.sendOpened()
 		return
-	case p.waiting, !p.handed && p.arrived.Swap(false):
+	case p.waiting.Swap(false), !p.handed && p.arrived.Swap(false):
 		p.w.WriteHeader(http.StatusProcessing)
 	}
 	p.timer.Reset(push.Heartbeat)

@@ -12,7 +12,7 @@ const (
 	// leaseTerm is how long after its nominal end a live gateway has to open a segment. One that does not is cut off from its sender.
 	leaseTerm = openAfter + 400*time.Millisecond
 	// openTerm bounds the wait behind a gateway that has all of a segment, and has stopped asking to keep it.
-	openTerm = 2 * time.Second
+	openTerm = 2500 * time.Millisecond
 	// leaseSilence has passed by the time that a publisher gives up on a paused gateway.
 	leaseSilence = 300 * time.Millisecond
 	// askAgainAfter keeps a wait within the client's timeout.
@@ -39,8 +39,9 @@ type lease struct {
 	broadcast uint64
 	// opened says that the gateway has the whole segment, and wanted that it has not and that another has.
 	opened, wanted bool
-	// contended says that another has waited behind it since it was opened. Both are then likelier slow than frozen, so silence does not end it.
-	contended bool
+	// waited is when another first waited behind it since it was opened. A holder that has been heard after that
+	// was left for being slow, and not for being frozen, so a silence no longer ends its term.
+	waited time.Time
 }
 
 func (l lease) holds(now time.Time) bool {
@@ -51,7 +52,8 @@ func (l lease) holds(now time.Time) bool {
 	case <-l.by.Done():
 		return false
 	default:
-		return l.contended || now.Sub(l.by.Heard()) < leaseSilence
+		heard := l.by.Heard()
+		return now.Sub(heard) < leaseSilence || !l.waited.IsZero() && heard.After(l.waited)
 	}
 }
 
@@ -92,13 +94,17 @@ func (ls *leases) grant(now time.Time, by holder, cmd *playlist.Command) {
 	switch old, ok := ls.held[at]; {
 	case old.holds(now) && old.by != by && old.broadcast >= next.broadcast:
 		cmd.Waits, old.wanted = true, old.wanted || next.opened && !old.opened && old.broadcast == next.broadcast
-		old.contended = old.contended || old.opened && now.Sub(old.by.Heard()) < leaseSilence/2
+		if old.opened && old.waited.IsZero() {
+			old.waited = now
+		}
 		ls.held[at] = old
 	case old.wanted && !next.opened && old.broadcast == next.broadcast:
 		cmd.Waits = true // The position is kept for the gateway that has the whole segment.
 	case old.holds(now) && old.by == by && (old.broadcast > next.broadcast || old.opened && !next.opened):
 	case ok || len(ls.held) < maxLeases:
-		next.contended = old.contended && old.by == by
+		if old.by == by {
+			next.waited = old.waited
+		}
 		ls.held[at] = next
 	}
 }

@@ -45,6 +45,7 @@ func TestALeaseEnds(t *testing.T) {
 				close(first.done)
 				return ls.lapse(began)
 			},
+			"when its gateway goes quiet": func(ls *leases, _ *fakeLink) []caller { return ls.lapse(began.Add(leaseSilence)) },
 			"after its term": func(ls *leases, first *fakeLink) []caller {
 				first.heard = began.Add(term)
 				require.True(t, ls.held[place{"c", 7}].holds(began.Add(term-1)))
@@ -53,7 +54,6 @@ func TestALeaseEnds(t *testing.T) {
 		}
 		if op == playlist.OpLease {
 			ends["when it is yielded"] = with(playlist.OpYield)
-			ends["when its gateway goes quiet"] = func(ls *leases, _ *fakeLink) []caller { return ls.lapse(began.Add(leaseSilence)) }
 		}
 		for name, end := range ends {
 			t.Run(fmt.Sprint(op, " ", name), func(t *testing.T) {
@@ -164,12 +164,12 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 }
 
 func TestSilenceMovesAnOpenedPositionOnlyToAGatewayThatCameDuringIt(t *testing.T) {
-	heard := time.Now()
-	for came, moves := range map[time.Duration]bool{0: false, leaseSilence - 1: true} {
-		ls, a, b := newLeases(), &fakeLink{heard: heard}, &fakeLink{heard: heard}
-		ask(ls, heard, a, 0, playlist.OpOpen)
-		wait, _ := ask(ls, heard.Add(came), b, 1, playlist.OpOpen)
+	came := time.Now()
+	for lastHeard, moves := range map[time.Duration]bool{-time.Millisecond: true, time.Millisecond: false} {
+		ls, a, b := newLeases(), &fakeLink{heard: came.Add(lastHeard)}, &fakeLink{heard: came}
+		ask(ls, came, a, 0, playlist.OpOpen)
+		wait, _ := ask(ls, came, b, 1, playlist.OpOpen)
 		require.True(t, wait)
-		require.Equal(t, moves, len(ls.lapse(heard.Add(2*leaseSilence))) > 0)
+		require.Equal(t, moves, len(ls.lapse(came.Add(2*leaseSilence))) > 0)
 	}
 }

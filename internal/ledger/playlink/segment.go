@@ -40,6 +40,7 @@ type Claim struct {
 	mu sync.Mutex
 	// whole is the Open of a segment that has ended.
 	whole *playlist.Command
+	ended time.Time
 	slow  *time.Timer
 	// The leader granted a request that was sent at asked, for a term that can be trusted up to until.
 	asked, until         time.Time
@@ -106,7 +107,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 func (cl *Claim) End(src *proof.Source, ingested time.Time, sole bool) {
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
-	cl.whole = &playlist.Command{
+	cl.ended, cl.whole = ingested, &playlist.Command{
 		Op: playlist.OpOpen, Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position,
 		Source: proof.Digest(cl.client.network.Key, src), DurationMs: src.DurationMs, Discontinuity: src.Discontinuity,
 		Ingested: cl.client.reading(ingested), Sole: sole,
@@ -136,6 +137,15 @@ func (cl *Claim) Sure() bool {
 	}
 	cl.confirm()
 	return false
+}
+
+// Keep renews the term of a position that is opened, in good time. Call it while the work goes on.
+func (cl *Claim) Keep() {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	if cl.whole != nil && time.Since(cl.asked) > openTerm/3 && time.Since(cl.ended) > openAfter {
+		cl.confirm()
+	}
 }
 
 // Lost is closed once the group has said, in the background, that the position is decided or is not this gateway's to take.
