@@ -3,6 +3,7 @@ package engine
 import (
 	"cmp"
 	"fmt"
+	"runtime"
 	"slices"
 	"strings"
 )
@@ -52,5 +53,13 @@ func (n *node) chains(from, name string) []string {
 
 func (c *commandLine) args(input string) []string {
 	graph := strings.Join(c.root.chains("0:v", "node"), ";")
-	return strings.Fields(strings.Join([]string{commonFlags, input, "-filter_complex", graph, strings.Join(c.outputs, " ")}, " "))
+	return strings.Fields(strings.Join([]string{processorFlags(), commonFlags, input, "-filter_complex", graph, strings.Join(c.outputs, " ")}, " "))
+}
+
+// processorFlags change no byte. The scaler's gathers take twice as long as its SSSE3 on Zen 5.
+func processorFlags() string {
+	if runtime.GOARCH == "amd64" {
+		return "-cpuflags +slowgather"
+	}
+	return ""
 }

@@ -1,7 +1,6 @@
 package engine
 
 import (
-	"bytes"
 	"flag"
 	"fmt"
 	"math"
@@ -11,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -36,6 +36,8 @@ const (
 type broadcast struct {
 	file    string
 	sources []*validate.Expectation
+	// lookahead is that of the continuous encoder, in frames.
+	lookahead int
 }
 
 // newBroadcast encodes some seconds of an input as OBS does by default, with filler, and cuts them as a gateway does.
@@ -70,24 +72,29 @@ func newBroadcast(t testing.TB, input string, seconds, kbps int) broadcast {
 type quality struct {
 	// psnr is that of the luma's mean squared error, and step the mean size of its change at a segment's boundary.
 	psnr, step float64
+	// ssim is the luma's, in dB.
+	ssim float64
 	// kbps is the video's mean bitrate, and peakKbps that of its largest segment.
 	kbps, peakKbps float64
 }
 
-var squaredError = regexp.MustCompile(`psnr\.mse\.y=([0-9.]+)`)
+var squaredError, similarity = regexp.MustCompile(`psnr\.mse\.y=([0-9.]+)`), regexp.MustCompile(`ssim\.Y=([0-9.]+)`)
 
 // measure compares the frames of a whole rendition with the broadcast, scaled once. Each segment begins with a keyframe.
 func (b broadcast) measure(t testing.TB, profile proof.Profile, frames []mpegts.Frame) (q quality) {
 	// The engine tags an untagged source's colour. From version 7, ffmpeg would convert one of the two before it compared them.
 	const alike = "setparams=colorspace=bt709,settb=1,setpts=N"
-	graph := fmt.Sprintf("[0:v]%[1]s[a];[1:v]%[2]s,%[1]s[b];[a][b]psnr,metadata=print:file=-", alike, b.filters(profile))
-	errors := squaredError.FindAllSubmatch(command(t, mpegts.Write(mpegts.H264, frames, nil), "-i - -i "+b.file+" -lavfi "+graph+" -f null -"), -1)
+	graph := fmt.Sprintf("[0:v]%[1]s[a];[1:v]%[2]s,%[1]s,split[b][c];[a][b]psnr[d];[d][c]ssim,metadata=print:file=-", alike, b.filters(profile))
+	scores := command(t, mpegts.Write(mpegts.H264, frames, nil), "-threads 1 -i - -threads 1 -i "+b.file+" -filter_complex_threads 1 -lavfi "+graph+" -f null -")
+	errors, similarities := squaredError.FindAllSubmatch(scores, -1), similarity.FindAllSubmatch(scores, -1)
 	require.Len(t, errors, len(frames))
 	decibels := func(squared float64) float64 { return 10 * math.Log10(255*255/max(squared, 1e-3)) }
-	var sum, last, count float64
+	var sum, unlike, last, count float64
 	sizes := []float64{0}
 	for i, frame := range frames {
 		squared, err := strconv.ParseFloat(string(errors[i][1]), 64)
+		require.NoError(t, err)
+		like, err := strconv.ParseFloat(string(similarities[i][1]), 64)
 		require.NoError(t, err)
 		if i > 0 && frame.Key {
 			if sizes = append(sizes, 0); len(sizes) > 2 {
@@ -95,7 +102,7 @@ func (b broadcast) measure(t testing.TB, profile proof.Profile, frames []mpegts.
 			}
 		}
 		if sizes[len(sizes)-1] += float64(len(frame.Data)) * 8 / 2000; len(sizes) > 1 {
-			sum, count = sum+squared, count+1
+			sum, unlike, count = sum+squared, unlike+1-like, count+1
 		}
 		last = squared
 	}
@@ -104,6 +111,7 @@ func (b broadcast) measure(t testing.TB, profile proof.Profile, frames []mpegts.
 		q.kbps += size / float64(len(sizes)-1)
 	}
 	q.psnr, q.step, q.peakKbps = decibels(sum/count), q.step/float64(len(sizes)-2), slices.Max(sizes[1:])
+	q.ssim = -10 * math.Log10(max(unlike/count, 1e-9))
 	return q
 }
 
@@ -121,16 +129,16 @@ func (b broadcast) bySegment(t testing.TB, profile proof.Profile) quality {
 	return b.measure(t, profile, frames)
 }
 
-// continuous measures one x264 with the engine's preset and keyframes, and no lookahead, that aims at that bitrate.
+// continuous measures one x264 with the engine's preset and keyframes that aims at that bitrate.
 func (b broadcast) continuous(t testing.TB, profile proof.Profile, kbps float64) quality {
 	output := command(t, nil, fmt.Sprintf(`-i %s -vf %s -fps_mode passthrough -c:v libx264 -preset veryfast -threads 1 -bf 0 -g %d -sc_threshold 0
-		-b:v %.0[4]fk -maxrate %.0[4]fk -bufsize %.0[5]fk -x264-params rc-lookahead=0:sync-lookahead=0 -f mpegts -`,
-		b.file, b.filters(profile), len(b.sources[0].Frames(profile)), kbps, 2*kbps))
+		-b:v %.0[4]fk -maxrate %.0[4]fk -bufsize %.0[5]fk -x264-params rc-lookahead=%d:sync-lookahead=0 -f mpegts -`,
+		b.file, b.filters(profile), len(b.sources[0].Frames(profile)), kbps, 2*kbps, b.lookahead))
 	return b.measure(t, profile, scan(t, output).Video.Frames())
 }
 
-// atSameBits returns the continuous encoder's PSNR at the bitrate that ours really had, between two encodes on either side of it.
-func (b broadcast) atSameBits(t testing.TB, profile proof.Profile, ours, nominal quality) float64 {
+// atSameBits returns the continuous encoder's PSNR and SSIM at the bitrate that ours really had, between two encodes on either side of it.
+func (b broadcast) atSameBits(t testing.TB, profile proof.Profile, ours, nominal quality) quality {
 	const overshoot, tries = 1.1, 12
 	near, aim := nominal, float64(profile.Kbps)
 	for range tries {
@@ -142,11 +150,12 @@ func (b broadcast) atSameBits(t testing.TB, profile proof.Profile, ours, nominal
 		}
 		far := b.continuous(t, profile, aim)
 		if (ours.kbps > far.kbps) != more {
-			return near.psnr + (far.psnr-near.psnr)*math.Log(ours.kbps/near.kbps)/math.Log(far.kbps/near.kbps)
+			part := math.Log(ours.kbps/near.kbps) / math.Log(far.kbps/near.kbps)
+			return quality{psnr: near.psnr + (far.psnr-near.psnr)*part, ssim: near.ssim + (far.ssim-near.ssim)*part}
 		}
 		near = far
 	}
-	return near.psnr // It has no use for more bits.
+	return near // It has no use for more bits.
 }
 
 func TestThePictureIsThatOfAContinuousEncode(t *testing.T) {
@@ -155,7 +164,7 @@ func TestThePictureIsThatOfAContinuousEncode(t *testing.T) {
 			t.Parallel()
 			b, profile := newBroadcast(t, fmt.Sprintf(picture, 426, 240, 30), 6, 800), proof.DefaultLadder()[3]
 			ours, theirs := b.bySegment(t, profile), b.continuous(t, profile, float64(profile.Kbps))
-			require.Greater(t, ours.psnr, b.atSameBits(t, profile, ours, theirs)-0.5)
+			require.Greater(t, ours.psnr, b.atSameBits(t, profile, ours, theirs).psnr-0.5)
 			require.Less(t, ours.step, theirs.step+3)
 			require.Less(t, ours.kbps, 1.05*float64(profile.Kbps))
 			require.Greater(t, ours.kbps, 0.75*min(theirs.kbps, float64(profile.Kbps)), "it leaves unused the bits that the other found a use for")
@@ -165,7 +174,7 @@ func TestThePictureIsThatOfAContinuousEncode(t *testing.T) {
 
 var pictureFiles = flag.String("pictures", "", "video files for BenchmarkPicture, with commas between them, in place of its own pictures")
 
-// BenchmarkPicture compares ten seconds of each rendition with a continuous encode.
+// BenchmarkPicture compares eight seconds of each rendition with plain ffmpeg, which has the lookahead of its preset.
 func BenchmarkPicture(b *testing.B) {
 	inputs := map[string]string{"still": fmt.Sprintf(stillPicture, 1280, 720, 30), "moving": fmt.Sprintf(movingPicture, 1280, 720, 60)}
 	if *pictureFiles != "" {
@@ -176,16 +185,29 @@ func BenchmarkPicture(b *testing.B) {
 	}
 	for name, input := range inputs {
 		b.Run(name, func(b *testing.B) {
-			sent := newBroadcast(b, input, 10, 6000)
-			var table bytes.Buffer
-			for _, profile := range proof.DefaultLadder() {
-				ours, theirs := sent.bySegment(b, profile), sent.continuous(b, profile, float64(profile.Kbps))
-				percent := 100 / float64(profile.Kbps)
-				fmt.Fprintf(&table, "\n%s %s: %.1f dB, %+.2f at the same bits, %+.2f at the same setting; step %.1f against %.1f; bits %.0f%% (peak %.0f) against %.0f%% (%.0f); share %d",
-					name, profile.Name, ours.psnr, ours.psnr-sent.atSameBits(b, profile, ours, theirs), ours.psnr-theirs.psnr, ours.step, theirs.step,
-					ours.kbps*percent, ours.peakKbps*percent, theirs.kbps*percent, theirs.peakKbps*percent, sent.sources[2].Source.KeyframeShare)
+			sent, ladder := newBroadcast(b, input, 8, 6000), proof.DefaultLadder()
+			sent.lookahead = 10
+			rows, psnr, ssim := make([]string, len(ladder)), make([]float64, len(ladder)), make([]float64, len(ladder))
+			var rungs sync.WaitGroup
+			for i, profile := range ladder {
+				rungs.Go(func() {
+					ours, theirs := sent.bySegment(b, profile), sent.continuous(b, profile, float64(profile.Kbps))
+					same, percent := sent.atSameBits(b, profile, ours, theirs), 100/float64(profile.Kbps)
+					psnr[i], ssim[i] = ours.psnr-same.psnr, ours.ssim-same.ssim
+					rows[i] = fmt.Sprintf("  %s: PSNR %.1f dB (%+.2f at the same bits), SSIM %.1f (%+.2f); step %.1f against %.1f; bits %.0f%% (peak %.0f) against %.0f%% (%.0f)\n",
+						profile.Name, ours.psnr, psnr[i], ours.ssim, ssim[i], ours.step, theirs.step, ours.kbps*percent, ours.peakKbps*percent, theirs.kbps*percent, theirs.peakKbps*percent)
+				})
 			}
-			b.Log(table.String())
+			rungs.Wait()
+			fmt.Printf("%s, keyframe share %d: as the mean of the rungs, PSNR %+.2f dB and SSIM %+.2f; the worst SSIM is %+.2f\n%s",
+				name, sent.sources[2].Source.KeyframeShare, mean(psnr), mean(ssim), slices.Min(ssim), strings.Join(rows, ""))
 		})
 	}
+}
+
+func mean(values []float64) (m float64) {
+	for _, v := range values {
+		m += v / float64(len(values))
+	}
+	return m
 }

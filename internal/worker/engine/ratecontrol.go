@@ -11,12 +11,13 @@ import (
 // A fresh encoder must divide a segment's bits between its keyframe and the rest before it has seen the rest.
 // The header's keyframe share tells it how. The constants here were fitted to footage: see journal/rate-control.md.
 const (
-	// bitrateFlags end inside x264's parameters. With a low qcomp, the first frames cannot mislead it much.
-	bitrateFlags = `-b:v %[1]dk -maxrate %[1]dk -bufsize %[2]dk -rc_init_occupancy %[3]d -x264-params qcomp=0.25:`
+	// bitrateFlags end inside x264's parameters.
+	bitrateFlags = `-b:v %[1]dk -maxrate %[1]dk -bufsize %[2]dk -rc_init_occupancy %[3]d -x264-params `
 	// movingParams size the keyframe, and keep its cost from starving the next three frames. Nothing finer than qpmin can be seen.
-	movingParams = `qpmin=9:zones=0,0,b=%.3f/1,3,b=%.2f:`
+	// With a low qcomp, the first frames cannot mislead x264 much. Faint blocks are worth coding, since later frames inherit them.
+	movingParams = `qcomp=0.4:dct-decimate=0:qpmin=11:zones=0,0,b=%.3f/1,3,b=%.2f:`
 	// stillParams let the keyframe take the whole buffer, and the next frame refine it in one go. The rest may spend what those left.
-	stillParams = `qpmin=4:qpstep=20:zones=0,0,b=99999/1,1,b=100/2,9999,b=2.5:`
+	stillParams = `qcomp=0.25:qpmin=4:qpstep=20:zones=0,0,b=99999/1,1,b=100/2,9999,b=2.5:`
 
 	// A share is taken as at least leastShare, and a picture as still from stillShare on. Both are percentages.
 	leastShare, stillShare = 7, 30
@@ -35,17 +36,19 @@ func rateFlags(kbps, share, frameRate int) string {
 		keyframe := min(14*share, 700)
 		return fmt.Sprintf(bitrateFlags, ofSegment(1050-keyframe)/2, ofSegment(keyframe), 1000*ofSegment(keyframe)) + stillParams
 	}
+	// The more of a picture stays, the more frames inherit the keyframe's quality. A lookahead would see that, and favour it more than most senders do.
+	share = min(leastShare+(share-leastShare)*3/2, stillShare)
 	// x264 plans no frame above half of its buffer, which also stops a keyframe that the zone would make too large.
 	rest, buffer := 1030-11*share, ofSegment(100+20*share)
 	return fmt.Sprintf(bitrateFlags, ofSegment(rest)/2, buffer, 900*buffer) +
-		fmt.Sprintf(movingParams, keyframeFactor(share, frameRate)*1000/float64(rest), float64(100+7*share)/100)
+		fmt.Sprintf(movingParams, keyframeFactor(share, frameRate)*1000/float64(rest), float64(100+4*share)/100)
 }
 
 // keyframeFactor is how many times finer the keyframe must be than x264's first guess, which allows it
 // about the bits of one frame. Square roots are the same on every processor, where math.Pow is not.
 func keyframeFactor(share, frameRate int) float64 {
 	u, fps := float64(share)/20, float64(frameRate)/1000
-	return 0.028 * u * u * math.Sqrt(u) * fps * math.Sqrt(math.Sqrt(fps*fps*fps))
+	return 0.032 * u * u * math.Sqrt(u) * fps * math.Sqrt(math.Sqrt(fps*fps*fps))
 }
 
 // keyframeShare returns the header's or, if it has none, that of the source's first frames. It reports false until they have come.

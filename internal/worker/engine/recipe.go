@@ -37,10 +37,16 @@ const (
 	// Without fps, x264 takes its level and its first frame's budget from a rate that the source's headers may have wrong.
 	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -a53cc 0
 		%sscenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
-	leastLevel = `level=3.1:`
+	// searchParams take a third off x264's time, and win back most of the picture that this costs: see journal/cheaper-recipe.md.
+	searchParams = `weightp=0:aq-mode=2:aq-strength=0.6:deadzone-intra=9:deadzone-inter=12:`
+	// A small picture needs a finer search and split macroblocks, and those are cheap there.
+	largeSearch  = `subme=1:me=dia:partitions=i8x8:`
+	mediumSearch = `subme=1:me=hex:partitions=p8x8,i8x8:`
+	smallSearch  = `subme=3:me=hex:partitions=p8x8,i8x8:`
+	leastLevel   = `level=3.1:`
 
 	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags +
-		x264Flags + leastLevel + bitrateFlags + movingParams + stillParams
+		x264Flags + searchParams + largeSearch + mediumSearch + smallSearch + leastLevel + bitrateFlags + movingParams + stillParams
 )
 
 // A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
@@ -213,7 +219,20 @@ func (r *recipe) stages(profiles []proof.Profile) []stage {
 
 func (r *recipe) encoderFlags(profile proof.Profile) string {
 	frameRate := max(r.rate(profile), leastFrameRate)
-	return fmt.Sprintf(x264Flags, rateFlags(int(profile.Kbps), r.keyframeShare, frameRate)+r.levelParam(profile), frameRate)
+	return fmt.Sprintf(x264Flags, rateFlags(int(profile.Kbps), r.keyframeShare, frameRate)+r.searchParams(profile)+r.levelParam(profile), frameRate)
+}
+
+func (r *recipe) searchParams(profile proof.Profile) string {
+	const smallSide, mediumSide, textShare = 240, 360, 25
+	switch s := r.size(profile.Height); {
+	case r.keyframeShare >= textShare:
+		return "" // Text that scrolls needs all of the preset, and a picture that is mostly still is cheap anyway.
+	case min(s.width, s.height) > mediumSide:
+		return searchParams + largeSearch
+	case min(s.width, s.height) > smallSide:
+		return searchParams + mediumSearch
+	}
+	return searchParams + smallSearch
 }
 
 // levelParam gives a slow source's rendition a higher level than its nominal rate needs, since the rate may rise. Every player takes that level.
