@@ -1,10 +1,8 @@
 package engine
 
 import (
-	"bufio"
 	"encoding/binary"
 	"errors"
-	"io"
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
@@ -36,45 +34,44 @@ func inputFrame(track *mpegts.Track, frame mpegts.Frame) [][]byte {
 	return [][]byte{binary.LittleEndian.AppendUint64(header, uint64(inputOrigin+ticks)), data}
 }
 
-// readFLV hands on each H.264 frame in Annex B form, without its timestamps. It stops at the end of r, even inside a frame.
-func readFLV(r io.Reader, each func(mpegts.Frame)) error {
+// An flvReader finds the H.264 frames in what has come of one output.
+type flvReader struct {
+	// rest is what has not been read, and begun says that the file's header has.
+	rest  []byte
+	begun bool
+}
+
+// read adds data, and returns the frames that it completes, in Annex B form and without their timestamps.
+func (r *flvReader) read(data []byte) (frames []mpegts.Frame, _ error) {
 	const (
 		fileHeaderBytes, tagHeaderBytes, videoHeaderBytes, backPointerBytes = 9, 11, 5, 4
 		videoTag, codedFrame, keyframe                                      = 9, 1, 1
 	)
-	in := bufio.NewReader(r)
-	if start, err := in.Peek(3); err == nil && string(start) != "FLV" {
-		return errors.New("ffmpeg's output is not FLV")
+	if r.rest = append(r.rest, data...); !r.begun && len(r.rest) >= fileHeaderBytes {
+		if string(r.rest[:3]) != "FLV" {
+			return nil, errors.New("ffmpeg's output is not FLV")
+		}
+		r.rest, r.begun = r.rest[fileHeaderBytes:], true
 	}
-	_, _ = in.Discard(fileHeaderBytes)
-	for {
-		var header [backPointerBytes + tagHeaderBytes]byte
-		if _, err := io.ReadFull(in, header[:]); err != nil {
-			return unlessEOF(err)
+	for len(r.rest) >= backPointerBytes+tagHeaderBytes {
+		kindAndLength := binary.BigEndian.Uint32(r.rest[backPointerBytes:])
+		end := backPointerBytes + tagHeaderBytes + int(kindAndLength&0xffffff)
+		if end > len(r.rest) {
+			break
 		}
-		kindAndLength := binary.BigEndian.Uint32(header[backPointerBytes:])
-		tag := make([]byte, kindAndLength&0xffffff)
-		if _, err := io.ReadFull(in, tag); err != nil {
-			return unlessEOF(err)
-		}
-		if kindAndLength>>24 != videoTag || len(tag) <= videoHeaderBytes || tag[1] != codedFrame {
+		tag := r.rest[backPointerBytes+tagHeaderBytes : end : end]
+		if r.rest = r.rest[end:]; kindAndLength>>24 != videoTag || len(tag) <= videoHeaderBytes || tag[1] != codedFrame {
 			continue
 		}
 		for rest := tag[videoHeaderBytes:]; len(rest) > 0; {
 			if len(rest) < 4 || int64(binary.BigEndian.Uint32(rest)) > int64(len(rest)-4) {
-				return errors.New("ffmpeg's output has a malformed frame")
+				return nil, errors.New("ffmpeg's output has a malformed frame")
 			}
 			length := binary.BigEndian.Uint32(rest)
 			binary.BigEndian.PutUint32(rest, 1) // A start code.
 			rest = rest[4+length:]
 		}
-		each(mpegts.Frame{Key: tag[0]>>4 == keyframe, Data: tag[videoHeaderBytes:]})
+		frames = append(frames, mpegts.Frame{Key: tag[0]>>4 == keyframe, Data: tag[videoHeaderBytes:]})
 	}
-}
-
-func unlessEOF(err error) error {
-	if errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF) {
-		return nil
-	}
-	return err
+	return frames, nil
 }

@@ -168,8 +168,10 @@ func (s *search) inFreshBuffers(ctx context.Context) (hashes []string, zeros boo
 		input.Close()
 		in, pixel, zero := bufio.NewReaderSize(samples, 1<<16), make([]byte, pixelBytes), make([]byte, pixelBytes)
 		for {
-			if _, err := io.ReadFull(in, pixel); err != nil {
-				return unlessEOF(err)
+			if _, err := io.ReadFull(in, pixel); errors.Is(err, io.EOF) {
+				return nil
+			} else if err != nil {
+				return err
 			}
 			zeros = zeros || bytes.Equal(pixel, zero)
 		}

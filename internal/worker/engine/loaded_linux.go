@@ -1,9 +1,7 @@
 package engine
 
 import (
-	"context"
 	"fmt"
-	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -13,23 +11,14 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// awaitRead waits until a process has read all of its input. It reports false if its reader or ctx has ended first.
-func awaitRead(ctx context.Context, pipe io.Writer) (read bool) {
-	const pollMs = 2
-	raw, err := pipe.(*os.File).SyscallConn()
-	if err != nil {
-		return false
-	}
-	_ = raw.Control(func(fd uintptr) {
-		ended := []unix.PollFd{{Fd: int32(fd)}}
-		for !read && ctx.Err() == nil {
-			if n, _ := unix.Poll(ended, pollMs); n > 0 {
-				return
-			}
+// allRead reports whether a process has read all that was written to its input.
+func allRead(input *os.File) (read bool) {
+	if raw, err := input.SyscallConn(); err == nil {
+		_ = raw.Control(func(fd uintptr) {
 			unread, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
 			read = err == nil && unread == 0
-		}
-	})
+		})
+	}
 	return read
 }
 

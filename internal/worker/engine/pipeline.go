@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"io"
-	"net"
 	"os"
 	"slices"
 	"sync"
@@ -22,19 +20,19 @@ type pipeline struct {
 	exited chan struct{}
 
 	mu      sync.Mutex
-	pending net.Buffers
+	pending [][]byte
 	closed  bool
-	// read counts the writes that the decoder has taken in.
-	written, read int
-	processes     []*process
-	frames        [][]mpegts.Frame
-	ended         bool
-	err           error
+	// These count the writes that were queued, that were sent to the decoder, and that it has taken in.
+	written, sent, read int
+	processes           []*process
+	frames              [][]mpegts.Frame
+	ended               bool
+	err                 error
 	// concealed says that the decoder met damage. It may be read once all have exited.
 	concealed bool
 }
 
-// run starts a process for each stage. It calls wake when input has been read, at each frame that comes out, and when all have exited.
+// run starts a process for each stage. It calls wake soon after input has been read or frames have come out, and when all have exited.
 func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake func()) *pipeline {
 	p := &pipeline{wake: wake, input: make(chan struct{}, 1), exited: make(chan struct{}), frames: make([][]mpegts.Frame, len(limits))}
 	ctx, p.kill = context.WithCancelCause(ctx)
@@ -53,8 +51,8 @@ func (f *ffmpeg) run(ctx context.Context, stages []stage, limits []int, wake fun
 
 // supervise returns nil only if every process ended by itself, and none complained of anything but damage.
 func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, limits []int) error {
-	var readers sync.WaitGroup
 	var processes []*process
+	var streams []*stream
 	var raw []*os.File
 	// The decoder comes last, because it is given the other processes' inputs.
 	for i, s := range slices.Backward(stages) {
@@ -67,7 +65,8 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 			break
 		}
 		for k, rendition := range s.renditions {
-			readers.Go(func() { p.collect(outputs[k], rendition, limits[rendition]) })
+			streams = append(streams, newStream(outputs[k], rendition, limits[rendition]))
+			defer outputs[k].Close()
 		}
 		processes = slices.Insert(processes, 0, proc)
 		if i == 1 {
@@ -79,19 +78,22 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 	p.mu.Lock()
 	p.processes = processes
 	p.mu.Unlock()
-	if ctx.Err() == nil {
-		p.feed(ctx, f, processes)
-	}
-	for _, proc := range processes {
-		proc.stdin.Close()
-	}
+	var feeder sync.WaitGroup
+	feeder.Go(func() {
+		if ctx.Err() == nil {
+			p.feed(f, processes)
+		}
+		for _, proc := range processes {
+			proc.stdin.Close()
+		}
+	})
 	var complaints []error
 	for i, proc := range processes {
-		<-proc.exited
+		p.collect(streams, processes[0], proc.exited)
 		concealed, complaint := proc.complaint(i == 0)
 		p.concealed, complaints = p.concealed || concealed, append(complaints, complaint)
 	}
-	readers.Wait()
+	feeder.Wait()
 	if err := context.Cause(ctx); err != nil {
 		return err
 	}
@@ -102,7 +104,7 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 }
 
 // feed writes the input until it is closed. If the decoder stops reading early, its exit or its outputs say why.
-func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
+func (p *pipeline) feed(f *ffmpeg, processes []*process) {
 	// An encoder skips what comes before its input's header.
 	for _, proc := range processes {
 		_, _ = proc.stdin.WriteString(inputMagic)
@@ -111,8 +113,10 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 		if f.inspect == nil {
 			break
 		}
-		if !awaitRead(ctx, proc.stdin) {
-			return
+		for !allRead(proc.stdin) {
+			if !await(hurriedLook, proc.exited) {
+				return
+			}
 		}
 		if err := f.inspect(proc.pid); err != nil {
 			p.kill(err)
@@ -126,37 +130,51 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 		case <-decoder.exited:
 			return
 		}
-		var pending net.Buffers
+		var pending [][]byte
 		p.mu.Lock()
 		pending, closed, p.pending = p.pending, p.closed, nil
-		// Once frames come out they show the progress, for less CPU than watching the input.
-		written, watch := p.written, !closed && len(p.frames[0]) == 0
+		written := p.written
 		p.mu.Unlock()
-		if _, err := pending.WriteTo(decoder.stdin); err != nil || watch && !awaitRead(ctx, decoder.stdin) {
+		if _, err := decoder.stdin.Write(slices.Concat(pending...)); err != nil {
 			return
 		}
 		p.mu.Lock()
-		p.read = written
+		p.sent = written
 		p.mu.Unlock()
-		p.wake()
 	}
 }
 
-// collect reads one rendition's frames.
-func (p *pipeline) collect(output *os.File, rendition, limit int) {
-	defer output.Close()
-	limited := &io.LimitedReader{R: output, N: int64(limit)}
-	err := readFLV(limited, func(frame mpegts.Frame) {
+// collect reads the outputs from time to time, and once more when a process has exited.
+// To be woken for each frame of each rendition took a twentieth of a worker's CPU.
+func (p *pipeline) collect(streams []*stream, decoder *process, exited <-chan struct{}) {
+	buffer := readBuffers.Get().(*readBuffer)
+	defer readBuffers.Put(buffer)
+	for every, running := usualLook, true; running; {
+		running, every = await(every, exited), usualLook
+		news := false
+		for _, s := range streams {
+			frames, bytes, err := s.read(buffer[:])
+			if err != nil {
+				p.kill(err)
+			}
+			if news = news || len(frames) > 0; bytes >= floodBytes {
+				every = floodedLook
+			}
+			p.mu.Lock()
+			p.frames[s.rendition] = append(p.frames[s.rendition], frames...)
+			p.mu.Unlock()
+		}
 		p.mu.Lock()
-		p.frames[rendition] = append(p.frames[rendition], frame)
+		if p.read < p.sent && allRead(decoder.stdin) {
+			p.read, news = p.sent, true
+		}
+		if p.closed {
+			every = min(every, hurriedLook)
+		}
 		p.mu.Unlock()
-		p.wake()
-	})
-	if limited.N == 0 {
-		err = fmt.Errorf("%w: ffmpeg wrote more than %d bytes for it", ErrBadSource, limit)
-	}
-	if err != nil {
-		p.kill(err)
+		if news && running {
+			p.wake()
+		}
 	}
 }
 

@@ -49,8 +49,8 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 	defer func() { closeAll(theirs) }()
 	for i := range count + 2 {
 		open := os.Pipe
-		if i == count+1 {
-			open = inputPipe
+		if i != count {
+			open = dataPipe
 		}
 		r, w, err := open()
 		if err != nil {

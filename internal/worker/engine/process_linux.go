@@ -15,13 +15,14 @@ func childAttributes() *syscall.SysProcAttr {
 	return &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
 }
 
-// inputPipe is a pair of sockets. They carry raw pictures for less CPU than a pipe, which takes a lock for each page.
-func inputPipe() (r, w *os.File, err error) {
+// dataPipe is a pair of sockets. They carry raw pictures for less CPU than a pipe, which takes a lock for each page, and hold more.
+// Go does not poll them, so a write wakes nobody.
+func dataPipe() (r, w *os.File, err error) {
 	fds, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return nil, nil, err
 	}
-	return os.NewFile(uintptr(fds[0]), "input"), os.NewFile(uintptr(fds[1]), "input"), nil
+	return os.NewFile(uintptr(fds[0]), "data"), os.NewFile(uintptr(fds[1]), "data"), nil
 }
 
 // confine bounds a process's heap, and lets it write no byte to a file.

@@ -3,8 +3,6 @@
 package engine
 
 import (
-	"context"
-	"io"
 	"os"
 	"syscall"
 	"time"
@@ -13,7 +11,7 @@ import (
 // childAttributes has nothing to set here: an orphaned ffmpeg ends when it finds its pipes closed.
 func childAttributes() *syscall.SysProcAttr { return nil }
 
-func inputPipe() (r, w *os.File, err error) { return os.Pipe() }
+func dataPipe() (r, w *os.File, err error) { return os.Pipe() }
 
 // confine does nothing, since only Linux can set the limits of another process.
 func confine(int, uint64) error { return nil }
@@ -30,8 +28,8 @@ func killGroup(leader *os.Process) error { return leader.Kill() }
 // cpuTime returns 0, so a process's time counts only once it has exited.
 func cpuTime(int) time.Duration { return 0 }
 
-// awaitRead does not wait, so input counts as read once the pipe has it.
-func awaitRead(context.Context, io.Writer) bool { return true }
+// allRead counts input as read once the pipe has it.
+func allRead(*os.File) bool { return true }
 
 // loadedFiles returns none, since only Linux lists the files of another process.
 func loadedFiles(int) []string { return nil }
