@@ -9,6 +9,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"sync"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -106,11 +107,18 @@ func (w *worker) noteLink(gateway string, err error) {
 	}
 }
 
+var warnOfCubic sync.Once
+
 // use runs a link until it fails, or until it has drained because ctx has ended or the engine was replaced.
 func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *transport.Conn) error {
 	if err := raw.LimitUnsent(); err != nil {
 		raw.Close()
 		return err
+	}
+	if err := raw.UseBBR(); err != nil {
+		warnOfCubic.Do(func() {
+			slog.Warn("cannot use BBR, so a line that loses packets will carry little; run `modprobe tcp_bbr`, and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
+		})
 	}
 	var conn Link = raw
 	if w.cfg.WrapLink != nil {
