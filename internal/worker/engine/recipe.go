@@ -41,8 +41,8 @@ const (
 	searchParams = `weightp=0:aq-mode=2:aq-strength=0.6:deadzone-intra=9:deadzone-inter=12:`
 	// A small picture needs a finer search and split macroblocks, and those are cheap there.
 	largeSearch  = `subme=1:me=dia:partitions=i8x8:`
-	mediumSearch = `subme=1:me=hex:partitions=p8x8,i8x8:`
-	smallSearch  = `subme=3:me=hex:partitions=p8x8,i8x8:`
+	mediumSearch = `subme=1:partitions=p8x8,i8x8:`
+	smallSearch  = `subme=3:partitions=p8x8,i8x8:`
 	leastLevel   = `level=3.1:`
 
 	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags +
