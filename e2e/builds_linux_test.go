@@ -36,7 +36,7 @@ func secondBuild(t *testing.T, first string) string {
 	// A process that another test forks meanwhile would keep the file open for writing, and so not runnable.
 	syscall.ForkLock.RLock()
 	defer syscall.ForkLock.RUnlock()
-	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "#!%s\nexec %s \"${@/veryfast/superfast}\"\n", bash, first), 0o700))
+	require.NoError(t, os.WriteFile(path, fmt.Appendf(nil, "#!%s\nexec %s \"${@/veryfast/faster}\"\n", bash, first), 0o700))
 	return path
 }
 
