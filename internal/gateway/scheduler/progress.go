@@ -11,8 +11,9 @@ const (
 	// A chunk may take paceSlack times its usual time, and then progressGrace and the worker's round trip.
 	paceSlack     = 1.5
 	progressGrace = 150 * time.Millisecond
-	// A worker puts segments near their end first, so it may also be late by one part in recoverable of what is left of a segment.
-	recoverable = 3
+	// Workers put segments near their end first. So in a busy fleet an attempt may also be late by one part in recoverable of the work that is left.
+	// Allowing that at any load hedges sick attempts later, and doubles the tail.
+	recoverable = 2
 	// An attempt that is stuckAfter past that is hedged before others, and under its own operator if need be.
 	stuckAfter = time.Second
 	// A frame of pre-roll is only decoded, so it counts as this share of one.
@@ -151,8 +152,8 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 		return keepingUp
 	}
 	due := a.expected().Add(progressGrace + a.worker.roundTrip)
-	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal {
-		due = due.Add(time.Duration(nominal-c.toMs) * time.Millisecond / recoverable)
+	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && s.busy {
+		due = due.Add(a.seg.pace.of(nominal-c.toMs) / recoverable)
 	}
 	switch {
 	case !s.overdue(a.worker, due):

@@ -317,18 +317,22 @@ func TestSegmentTellsWhatBecameOfEachAttempt(t *testing.T) {
 	require.Equal(t, o.Attempts[0].Ended, o.Attempts[1].Started)
 }
 
-func TestWorkerThatPutsUrgentWorkFirstIsNotHedged(t *testing.T) {
-	w := warm(t, 20)
+func TestWorkerThatPutsUrgentWorkFirstIsNotHedgedInABusyFleet(t *testing.T) {
+	w := newWorld(20, 1)
+	w.everyWorker(func(f *fakeWorker) { f.slow = 3 })
+	w.offer(212, 20*time.Second, w.stream)
 	o := w.stream(0)
+	first := o.attempts[0]
 	holder, _ := w.holder(o)
-	w.run(time.Second)
+	w.offer(212, time.Second, w.stream)
 	for _, task := range holder.running {
-		task.ready = w.clock.Add(380 * time.Millisecond) // Another segment's end has the cores until then.
+		if task.attempt == first.id {
+			task.ready = w.clock.Add(400 * time.Millisecond) // Another segment's end has the cores until then.
+		}
 	}
-	w.run(1100 * time.Millisecond)
+	w.offer(212, 1500*time.Millisecond, w.stream)
 	requireComplete(t, o)
-	require.Zero(t, w.Counts.Tasks[purposeHedge])
-	require.Zero(t, holder.failures)
+	require.False(t, first.lagged)
 }
 
 func TestFreezeIsNoticedSoonerInAWorkerThatSpeaksSteadily(t *testing.T) {

@@ -23,7 +23,7 @@ const (
 	// Ladders seldom fill a worker exactly. While one part in someShare of the fleet is free, a worker may be overbooked by one part in squeezeShare.
 	someShare, squeezeShare = 8, 6
 	// An attempt goes to the best of a few random workers with room, or of more if it has to catch up.
-	fewChoices, moreChoices = 3, 12
+	fewChoices, moreChoices = 3, 32
 	// A slow worker takes that much longer over every last chunk, so it gets a segment only when others are this much busier.
 	slowHandicap = 0.75
 	// An attempt gets at least this share of a line that is full.

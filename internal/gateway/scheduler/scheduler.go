@@ -106,7 +106,9 @@ type Scheduler struct {
 	disputes       int
 
 	// budget is the cores to which ladders are trimmed, and affordable the share of their bytes.
-	budget, affordable   float64
+	budget, affordable float64
+	// busy says that little of the fleet was free at the last plan.
+	busy                 bool
 	fullSince, fullUntil time.Time
 	trim                 Trim
 	onAir                []*channel

@@ -55,7 +55,8 @@ func (s *Scheduler) plan() {
 		}
 	}
 	s.onAir, s.trim.Demand = onAir, sum.cores
-	switch f, step := s.Fleet(), planEvery.Seconds(); {
+	f, step := s.Fleet(), planEvery.Seconds()
+	switch s.busy = f.Free < f.Capacity/someShare; {
 	case f.Capacity == 0: // An outage is no overload.
 		s.budget = math.Inf(1)
 	case f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare:
