@@ -12,9 +12,6 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A chunk this near its segment's end may be waited for.
-const urgentMs = 200
-
 // A Source is a whole segment whose signed statement has been held against its bytes.
 type Source struct {
 	segment.Trailer
@@ -62,10 +59,7 @@ func (f *Fleet) Start(seg *Segment, input segment.Prefix, src *Source) {
 // Feed passes on more of a source.
 func (f *Fleet) Feed(seg *Segment, input segment.Prefix) {
 	seg.input.Store(&input)
-	// Early chunks go out together at the next tick, which saves a wake-up for each.
-	if f.leave(func(now time.Time) { f.scheduler.Input(now, &seg.Segment, input) }); input.Ms+urgentMs >= seg.Header.NominalMs {
-		signal(f.wake)
-	}
+	f.post(func(now time.Time) { f.scheduler.Input(now, &seg.Segment, input) })
 }
 
 // End passes on the rest of a source, and sets Width and Height, which the caller must not read again until Done.
