@@ -60,7 +60,6 @@ type Fleet struct {
 	// verdicts counts those against each worker that the registry may not show yet.
 	verdicts map[proof.Key]int
 	reviews  []review
-	lag      time.Duration
 }
 
 // An event runs on the goroutine that owns the scheduler.
@@ -115,9 +114,7 @@ func (f *Fleet) takeTurns(ctx context.Context) {
 			(<-f.mailbox)(time.Now())
 		}
 		if now := time.Now(); now.Sub(ticked) >= scheduler.TickEvery*9/10 {
-			// Late ticks add up, since a mailbox that is never empty makes none of them very late.
-			f.lag = min(max(f.lag+now.Sub(ticked)-2*scheduler.TickEvery, 0), time.Second)
-			f.scheduler.Tick(now, max(f.lag, f.config.Lag(now)))
+			f.scheduler.Tick(now, f.config.Lag(now))
 			f.publish()
 			ticked = now
 		}
@@ -186,7 +183,7 @@ func (f *Fleet) ask(e event) {
 }
 
 func (f *Fleet) publish() {
-	f.load.Store(&Load{f.scheduler.Fleet(), max(f.lag, f.config.Lag(time.Now()))})
+	f.load.Store(&Load{f.scheduler.Fleet(), f.config.Lag(time.Now())})
 }
 
 // Load never waits.

@@ -73,6 +73,9 @@ func (f *Fleet) End(seg *Segment, src *Source, wanted bool) {
 	})
 }
 
+// CheckAll has every job of a segment checked from its End on, and not only once Review asks for that.
+func (f *Fleet) CheckAll(seg *Segment) { f.leave(func(time.Time) { seg.CheckAll() }) }
+
 // Abandon cancels a segment's tasks. It is then done, with the outputs that it has.
 func (f *Fleet) Abandon(seg *Segment) {
 	f.post(func(now time.Time) { f.scheduler.Abandon(now, &seg.Segment) })

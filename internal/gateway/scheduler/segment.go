@@ -142,6 +142,13 @@ func (s *Scheduler) End(now time.Time, seg *Segment, input segment.Prefix, trail
 	}
 }
 
+// CheckAll is Resent for a segment that has begun. Call it before End, which starts the checks.
+func (seg *Segment) CheckAll() {
+	for _, j := range seg.jobs {
+		j.requireCheck()
+	}
+}
+
 // Abandon cancels a segment's tasks. It is then done, with the outputs that it has.
 func (s *Scheduler) Abandon(now time.Time, seg *Segment) {
 	if s.at(now); seg.stage < done {
