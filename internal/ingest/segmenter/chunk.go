@@ -143,6 +143,7 @@ func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominal
 	header := &proof.Header{LeadIn: preRoll, NominalMs: max(1, s.msUntil(nominalEnd))}
 	now, audio := tracks{audio: s.tracks.audio}, mpegts.Codec(0)
 	if hasVideo {
+		s.video.outruns(s.video.rate()) // After a pause, or the segment would end at its first frame.
 		now, header.FrameRate = s.video.in(now), s.video.rate()
 		header.KeyframeShare = s.video.share.Percent()
 	}

@@ -43,7 +43,7 @@ func (s *Segmenter) cutBefore(f *videoFrame) error {
 		return nil
 	case s.endsSoon(f.pts, v.step()):
 		return nil
-	case here >= s.target, !fits && here-s.start >= minLocked, !leads && s.surges():
+	case here >= s.target, !fits && here-s.start >= minLocked, !leads && s.surges(here):
 	case !fits, leads, s.target-here > next-s.target, s.open != nil && !f.key && next-s.target <= overshoot:
 		return nil
 	}

@@ -8,15 +8,19 @@ const (
 	surgeFrames, surgeRate = 4, 33
 )
 
-// surges reports whether the video has become much faster than the open segment's header says. Its renditions, their levels
-// and its price all follow from that, so the rest belongs in a segment of its own. The nominal rate then starts afresh.
-func (s *Segmenter) surges() bool {
-	v := &s.video
-	if s.open == nil || s.open.frameRate == 0 || len(v.intervals) <= surgeFrames {
+// surges reports whether the video has become much faster than the open segment's header says, so that the segment should end here.
+// Its renditions, their levels and its price all follow from the header. It is not left without audio.
+func (s *Segmenter) surges(here ticks) bool {
+	return s.open != nil && s.open.frameRate > 0 && (!s.open.hasAudio || s.audio.before(here) > 0) && s.video.outruns(s.open.frameRate)
+}
+
+// outruns reports whether the last few frames came much faster than a rate. The nominal rate then starts afresh.
+func (v *videoTrack) outruns(rate uint32) bool {
+	if len(v.intervals) <= surgeFrames {
 		return false
 	}
 	latest := v.intervals[len(v.intervals)-surgeFrames:]
-	if slices.Max(latest) >= min(1000*second/ticks(s.open.frameRate)*2/3, second/surgeRate) {
+	if slices.Max(latest) >= min(1000*second/ticks(rate)*2/3, second/surgeRate) {
 		return false
 	}
 	v.intervals = latest
