@@ -16,7 +16,7 @@ const (
 	// After resendFor a segment can only be a gap. Requests in flight get until giveUpAfter to say so.
 	resendFor   = 6 * time.Second
 	giveUpAfter = 10 * time.Second
-	// retryPause separates two requests to a gateway that failed, and any two repeats of one request at gateways that refused it.
+	// retryPause separates two requests to a gateway that failed, and any two repeats at gateways that have refused.
 	retryPause = 250 * time.Millisecond
 	// catchUp is about how long a fleet needs for a whole segment.
 	catchUp = 500 * time.Millisecond
@@ -67,8 +67,6 @@ type race struct {
 	left                    int
 	misjudged, askedAnother bool
 	failure                 error
-	// repeated is when a gateway that had refused was last tried again.
-	repeated time.Time
 }
 
 // A lane is a race's dealings with one gateway.
@@ -186,7 +184,9 @@ func (r *race) hear(i int, s sign) {
 		r.misjudged = r.misjudged || r.left == i+1 || (r.left != 0 && !l.spoke && time.Since(l.began) >= push.Quiet)
 		l.spoke, l.spokeAgain = true, r.left == i+1
 	}
-	r.owedSince = time.Now()
+	if r.owedSince = time.Now(); s.kind == opened || s.kind == ended {
+		r.noteTaken()
+	}
 	if o := r.request.segment; s.kind == opened && o.opened != nil {
 		o.opened()
 		o.opened = nil
@@ -294,11 +294,8 @@ func (r *race) launch(ctx context.Context, i int) {
 func (r *race) launchNext(ctx context.Context) bool {
 	for step := 1; step <= len(r.lanes) && r.age() < resendFor; step++ {
 		if i := (r.latest + step) % len(r.lanes); r.lanes[i].cancel == nil && time.Until(r.lanes[i].restUntil) <= 0 && r.worthTrying(i) {
-			if r.lanes[i].refused {
-				if time.Since(r.repeated) < retryPause {
-					continue
-				}
-				r.repeated = time.Now()
+			if r.lanes[i].refused && !r.mayRepeat() {
+				continue
 			}
 			r.launch(ctx, i)
 			return true
@@ -306,6 +303,23 @@ func (r *race) launchNext(ctx context.Context) bool {
 	}
 	r.wait(retryPause)
 	return false
+}
+
+// mayRepeat spaces out the repeats at gateways that have refused. In an outage one segment asks for all that are waiting, until a gateway takes one.
+func (s *Sender) mayRepeat() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if time.Since(s.repeated) < retryPause && time.Since(s.taken) > 2*retryPause {
+		return false
+	}
+	s.repeated = time.Now()
+	return true
+}
+
+func (s *Sender) noteTaken() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.taken = time.Now()
 }
 
 // leave sends later requests past a gateway that failed, unless they have moved on already.

@@ -68,6 +68,8 @@ type Sender struct {
 	mu      sync.Mutex
 	current int
 	home    home
+	// repeated is when a gateway that had refused was last tried again, and taken when one last took a request.
+	repeated, taken time.Time
 	// quiet is the silence that is put up with, where that is more than push.Quiet.
 	quiet time.Duration
 }
