@@ -181,6 +181,18 @@ type Segment struct {
 	Work, LeastWork, LeastShare float64
 }
 
+// Weigh judges a new channel again at its first segment, if that is much more work than the typical one that it was admitted as.
+func (c *Controller) Weigh(now time.Time, name string, seg Segment) *Refusal {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	s := c.seats[name]
+	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= 1.25*s.whole[Fleet] || c.typical[Fleet] == 0 {
+		return nil
+	}
+	s.Segment = seg
+	return c.enter(now, s)
+}
+
 // Segment counts a channel's next segment, and reports whether the channel is new.
 func (c *Controller) Segment(now time.Time, name string, seg Segment) (newcomer bool) {
 	c.update(name, func(s *seat) {

@@ -259,3 +259,14 @@ func TestALinkThatWasSlowForAWhileIsSoonTriedAgain(t *testing.T) {
 	w.run(8 * time.Second)
 	assert.Equal(t, 100, levels(w.channels)[admission.Whole])
 }
+
+func TestANewChannelThatIsTooMuchWorkIsRefusedBeforeItsFirstJob(t *testing.T) {
+	w := newWorld(admission.Fleet, 10)
+	w.settled(8, 0)
+	heavy := ladder
+	heavy.Work *= 3
+	require.Nil(t, w.Enter(w.now, admission.Channel{Name: "heavy"}, false))
+	require.NotNil(t, w.Weigh(w.now, "heavy", heavy))
+	require.Nil(t, w.Enter(w.now, admission.Channel{Name: "usual"}, false))
+	require.Nil(t, w.Weigh(w.now, "usual", ladder))
+}

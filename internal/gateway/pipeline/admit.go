@@ -61,11 +61,18 @@ func (p *Pipeline) CheckRoom(h *proof.Header, _ bool) error {
 	return p.refuseChannel(h.Channel, p.check(h.Channel), false)
 }
 
+func (p *Pipeline) overloaded(refusal *admission.Refusal) error {
+	if lines := p.Fleet.LineTrouble(); lines != "" && refusal.Short == admission.Fleet {
+		return fmt.Errorf("%w: %s", ingest.ErrOverloaded, lines)
+	}
+	return fmt.Errorf("%w: %w", ingest.ErrOverloaded, refusal)
+}
+
 func (p *Pipeline) refuseStart(channel string, refusal *admission.Refusal) error {
 	if refusal == nil {
 		return nil
 	}
-	return p.Peers.Refer(channel, fmt.Errorf("%w: %w, so no new broadcast can start here; try another gateway, or try later", ingest.ErrOverloaded, refusal))
+	return p.Peers.Refer(channel, fmt.Errorf("%w, so no new broadcast can start here; try another gateway, or try later", p.overloaded(refusal)))
 }
 
 // refuseChannel words a refusal, if there is one. An encoder is disconnected so that it can move. But one that is dropped
@@ -74,7 +81,7 @@ func (p *Pipeline) refuseChannel(channel string, refusal *admission.Refusal, enc
 	if refusal == nil {
 		return nil
 	}
-	err := fmt.Errorf("%w: %w", ingest.ErrOverloaded, refusal)
+	err := p.overloaded(refusal)
 	switch {
 	case !encoder:
 		return p.Peers.Refer(channel, err)
@@ -84,14 +91,17 @@ func (p *Pipeline) refuseChannel(channel string, refusal *admission.Refusal, enc
 	return fmt.Errorf("%w; %w", err, ingest.ErrSentAway)
 }
 
-// count tells admission of a segment that has its position.
-func (p *Pipeline) count(t *transcoding) {
+func (t *transcoding) cost() admission.Segment {
 	lowest := t.Ladder[max(len(t.Ladder)-1, 0):]
-	newcomer := p.Admission.Segment(time.Now(), t.Header.Channel, admission.Segment{
+	return admission.Segment{
 		Duration: milliseconds(t.Header.NominalMs), Work: scheduler.Cost(&t.Segment.Segment, t.Ladder),
 		LeastWork: scheduler.Cost(&t.Segment.Segment, lowest), LeastShare: kbps(lowest) / kbps(t.Ladder),
-	})
-	t.Priority, t.Newcomer = t.channel.Settings.GetPriority(), newcomer
+	}
+}
+
+// count tells admission of a segment that has its position.
+func (p *Pipeline) count(t *transcoding) {
+	t.Priority, t.Newcomer = t.channel.Settings.GetPriority(), p.Admission.Segment(time.Now(), t.Header.Channel, t.cost())
 	if t.source != nil {
 		p.countSize(t, t.source)
 	}

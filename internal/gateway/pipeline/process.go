@@ -69,7 +69,8 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 	}
 	abandoned := p.awaitOutputs(t)
 	t.times.Made = time.Now()
-	s.transcoded.Store(&t.times.Made)
+	s.transcoded.Store(true)
+	s.offered.Store(new(t.times.Made))
 	renditions := p.renditions(t)
 	if abandoned && !in.Delegated {
 		// Its publisher has gone to a gateway that can list all of it.
@@ -77,7 +78,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
 	}
 
-	entry, renditions, err := p.list(ctx, t, in.Delegated, opened.Reopened && !sole(in), renditions)
+	entry, renditions, err := p.list(ctx, s, t, in.Delegated, opened.Reopened && !sole(in), renditions)
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -108,6 +109,9 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	}
 	t.times.Arrived = arrived
 	refusal, err := p.seat(ctx, channel, view)
+	if err == nil && refusal == nil {
+		refusal = p.Admission.Weigh(time.Now(), in.Header.Channel, t.cost())
+	}
 	return t, cmp.Or(err, p.refuseChannel(in.Header.Channel, refusal, in.Delegated))
 }
 

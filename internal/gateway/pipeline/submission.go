@@ -40,8 +40,9 @@ type submission struct {
 	opened, done chan struct{}
 	opening      sync.Once
 	claim        atomic.Pointer[playlink.Claim]
-	// transcoded is when the workers had finished.
-	transcoded atomic.Pointer[time.Time]
+	// transcoded says that the workers have finished. offered is when they last did, and nil while outputs are checked further.
+	transcoded atomic.Bool
+	offered    atomic.Pointer[time.Time]
 	// These are set before done is closed.
 	result ingest.Result
 	err    error
@@ -97,7 +98,7 @@ func (p *Pipeline) run(ctx context.Context, s *submission, in *ingest.Segment) (
 			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
 		}
 	}
-	if errors.Is(err, ingest.ErrUnavailable) && s.transcoded.Load() == nil {
+	if errors.Is(err, ingest.ErrUnavailable) && !s.transcoded.Load() {
 		p.Note(ctx, in)
 	}
 	// If these fail, the lease runs out. They do nothing to a position that has its source.
@@ -105,7 +106,7 @@ func (p *Pipeline) run(ctx context.Context, s *submission, in *ingest.Segment) (
 	case err == nil || !closed(s.opened) || errors.Is(context.Cause(s.arriving), errSuperseded):
 	case in.Delegated && in.Stream.Snapshot().Err != nil:
 		_ = p.Playlists.Abort(ctx, &in.Header)
-	case s.transcoded.Load() == nil:
+	case !s.transcoded.Load():
 		_ = p.Playlists.Yield(ctx, &in.Header)
 	}
 	return r, err
@@ -179,9 +180,9 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 				break
 			}
 			// A gateway that is only slow keeps its sender and its position. Another would buy the segment again, and be no faster.
-			if claim := s.claim.Load(); claim != nil {
+			if claim := s.claim.Load(); claim != nil && p.stuckFor(s) == 0 {
 				claim.Keep()
-			} else if in.Waiting != nil && p.Peers.InTouch(in.Header.Channel) {
+			} else if claim == nil && in.Waiting != nil && p.Peers.InTouch(in.Header.Channel) {
 				in.Waiting()
 			}
 		}
@@ -208,9 +209,18 @@ func (p *Pipeline) letGo(s *submission, in *ingest.Segment) error {
 	if err := p.Peers.CannotList(in.Header.Channel); err != nil {
 		return err
 	}
-	// On a full link, a publisher that sent the segment again would only fill it further.
-	if at := s.transcoded.Load(); at != nil && time.Since(*at) > listTimeout && !p.Admission.Status().Short[admission.Link] {
+	if p.stuckFor(s) > listTimeout {
 		return errStuck
 	}
 	return nil
+}
+
+// stuckFor is how long a segment has been waiting to be lodged, copied and listed, unless a shortage explains that.
+// A publisher that sent it again would then only add to the shortage.
+func (p *Pipeline) stuckFor(s *submission) time.Duration {
+	at := s.offered.Load()
+	if short := p.Admission.Status().Short; at == nil || short[admission.Link] || short[admission.CPU] {
+		return 0
+	}
+	return time.Since(*at)
 }
