@@ -28,10 +28,32 @@ const (
 	bestLasts = 20 * time.Second
 )
 
-// A LinkMeter shows how full the gateway's link is. Copies to other gateways are the finer sign, and no client can slow them.
+// A LinkMeter shows how full the gateway's link is, each way. Its zero value is ready, and any goroutine may call it.
+type LinkMeter struct{ out, in meter }
+
+// BeginCopy times a copy to another gateway, until end is called.
+func (l *LinkMeter) BeginCopy(bytes int) (end func(ok bool)) { return l.out.begin(bytes) }
+
+// Receiving times a copy from another. It has a fair share of a link that is full only inwards, which those that leave never show.
+func (l *LinkMeter) Receiving(bytes int) (end func(ok bool)) { return l.in.begin(bytes) }
+
+// Arrived takes how late the last byte was of a source that was sent as it was made.
+func (l *LinkMeter) Arrived(account string, late time.Duration) {
+	l.out.mu.Lock()
+	defer l.out.mu.Unlock()
+	l.out.arrivals = append(l.out.arrivals, sample{at: time.Now(), took: late, account: account})
+}
+
+// read returns the link's state. While other gateways are silent, slow copies say nothing of the link.
+func (l *LinkMeter) read(lag time.Duration, peersSilent bool) Reading {
+	r := l.out.read(peersSilent)
+	r.Delay = max(max(r.Delay, l.in.read(peersSilent).Delay)-cpuWaits*lag, 0)
+	return r
+}
+
+// A meter is one way of a link. Copies are the finer sign, and no client can slow them.
 // But a link that is far too full lets no segment get as far as its copy, and then nearly every source comes late.
-// Its zero value is ready, and any goroutine may call it.
-type LinkMeter struct {
+type meter struct {
 	mu               sync.Mutex
 	copies, arrivals []sample
 	copying          map[*sample]struct{}
@@ -58,8 +80,7 @@ type bestCopy struct {
 	speed    float64
 }
 
-// BeginCopy times a copy until end is called.
-func (m *LinkMeter) BeginCopy(bytes int) (end func(ok bool)) {
+func (m *meter) begin(bytes int) (end func(ok bool)) {
 	s := &sample{at: time.Now(), bytes: bytes}
 	m.mu.Lock()
 	defer m.mu.Unlock()
@@ -89,15 +110,7 @@ func (m *LinkMeter) BeginCopy(bytes int) (end func(ok bool)) {
 	}
 }
 
-// Arrived takes how late the last byte was of a source that was sent as it was made.
-func (m *LinkMeter) Arrived(account string, late time.Duration) {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	m.arrivals = append(m.arrivals, sample{at: time.Now(), took: late, account: account})
-}
-
-// read returns the link's state. While other gateways are silent, slow copies say nothing of the link.
-func (m *LinkMeter) read(lag time.Duration, peersSilent bool) (r Reading) {
+func (m *meter) read(peersSilent bool) (r Reading) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	now := time.Now()
@@ -146,7 +159,6 @@ func (m *LinkMeter) read(lag time.Duration, peersSilent bool) (r Reading) {
 		}
 		r.Delay = max(r.Delay, typicalWait(slices.Collect(maps.Values(latest)), fewestAccounts, 0.25))
 	}
-	r.Delay = max(r.Delay-cpuWaits*lag, 0)
 	return r
 }
 

@@ -82,3 +82,16 @@ func TestSlowSendersAreNoFullLinkWhileCopiesAreOnTime(t *testing.T) {
 		}
 	})
 }
+
+func TestALinkThatIsFullOnlyInwardsIsSeen(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m LinkMeter
+		for _, took := range []time.Duration{100, 100, 100, 1200, 1200} {
+			end := m.Receiving(1_000_000)
+			time.Sleep(took * time.Millisecond)
+			end(true)
+			m.copiesIn(10 * time.Millisecond)
+		}
+		require.InDelta(t, 1, m.read(0, false).Delay.Seconds(), 0.01)
+	})
+}

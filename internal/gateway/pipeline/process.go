@@ -46,7 +46,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 		// The sender may have left during the waits above. The position is this gateway's to yield all the same.
 		if s.open(); in.Stream.Snapshot().Err == nil {
 			p.count(t)
-			t.MayBuy, t.Resent = t.claim.Sure, opened.Reopened && t.source != nil && !sole(in)
+			t.MayBuy, t.reopened, t.Resent = t.claim.Sure, opened.Reopened, opened.Reopened && t.source != nil && !sole(in)
 			p.Fleet.Start(&t.Segment, t.input, t.source)
 		} else {
 			err = in.Stream.Snapshot().Err
@@ -78,7 +78,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
 	}
 
-	entry, renditions, err := p.list(ctx, s, t, in.Delegated, opened.Reopened && !sole(in), renditions)
+	entry, renditions, err := p.list(ctx, s, t, in.Delegated, t.reopened && !sole(in), renditions)
 	if err != nil {
 		return ingest.Result{}, err
 	}

@@ -35,7 +35,9 @@ type transcoding struct {
 	state   *channelState
 	room    room
 	claim   *playlink.Claim
-	times   status.Times
+	// reopened says that another gateway has held its position.
+	reopened bool
+	times    status.Times
 	// began is when its first frame would have left a sender in real time. live says that it did.
 	began time.Time
 	live  bool
@@ -137,6 +139,9 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, in *ingest.Segmen
 			if err == nil {
 				defer p.admitExtra(ctx, t, src)()
 				t.claim.End(&src.Source, src.Ingested, sole(in))
+				if t.reopened && !sole(in) {
+					p.Fleet.CheckAll(&t.Segment)
+				}
 				p.end(t, src, true)
 			}
 			return err

@@ -49,6 +49,8 @@ type Config struct {
 	Window time.Duration
 	// Clock reads the clock of a channel's playlist group. It may lag, but must never be ahead.
 	Clock func(channel string) playlist.Time
+	// Receiving, if set, is told of each copy that begins to arrive, and end of its end.
+	Receiving func(bytes int) (end func(ok bool))
 }
 
 // A Blob is one rendition or one proof. Its bytes must not change once it is held.

@@ -70,7 +70,7 @@ func (s *Store) reply(conn *transport.Conn, ok bool, payload ...[]byte) error {
 }
 
 // takeCopy does not hash the blobs: the sender is a gateway, which did, and TLS protects them on the way.
-func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (bool, error) {
+func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken bool, err error) {
 	var m copyRequest
 	if err := frame.Decode(&m); err != nil {
 		return false, err
@@ -96,6 +96,10 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (bool, err
 	}
 	if seg.partner == s.incarnation {
 		seg.partner = 0
+	}
+	if s.cfg.Receiving != nil {
+		end := s.cfg.Receiving(total)
+		defer func() { end(err == nil) }()
 	}
 	lastHeartbeat := time.Now()
 	for i, b := range m.blobs {
