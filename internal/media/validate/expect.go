@@ -42,13 +42,18 @@ type Expectation struct {
 // Expect reads a source and holds its statement against its bytes. The caller checks the statement's hash.
 // formOf speaks for the engine, and may refuse the source.
 func Expect(src *proof.Source, data []byte, formOf func(*mpegts.Info) (Form, error)) (*Expectation, error) {
+	return ExpectRest(new(mpegts.Scanner), new(Watch), src, data, formOf)
+}
+
+// ExpectRest is Expect for a source whose start the scanner and the watch have read. It reads only the rest.
+func ExpectRest(scanner *mpegts.Scanner, watch *Watch, src *proof.Source, data []byte, formOf func(*mpegts.Info) (Form, error)) (*Expectation, error) {
 	if len(data) > proof.MaxSourceBytes {
 		return nil, fmt.Errorf("the source has %d bytes; the limit is %d", len(data), proof.MaxSourceBytes)
 	}
 	if src.DurationMs == 0 || src.DurationMs > proof.MaxDurationMs {
 		return nil, fmt.Errorf("the source lasts %d ms; it must be from 1 to %d", src.DurationMs, proof.MaxDurationMs)
 	}
-	info, err := mpegts.Scan(data)
+	info, err := scanner.Extend(data)
 	if err != nil {
 		return nil, err
 	}
@@ -65,7 +70,7 @@ func Expect(src *proof.Source, data []byte, formOf func(*mpegts.Info) (Form, err
 	if err := e.keep(src); err != nil {
 		return nil, err
 	}
-	return e, new(Watch).Extend(&e.Info)
+	return e, watch.Extend(&e.Info)
 }
 
 func (e *Expectation) keep(src *proof.Source) error {
