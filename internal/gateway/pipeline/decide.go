@@ -24,6 +24,9 @@ var disputesRecorded = promauto.NewCounter(prometheus.CounterOpts{
 // A listing that the ledger has not taken up within reviewLasts is reviewed again, since a maker may have been convicted or a late result have differed.
 const reviewLasts = 300 * time.Millisecond
 
+// shortestCheck is about the least that a whole segment's checks take. With less time left, they would be paid for and wasted.
+const shortestCheck = 700 * time.Millisecond
+
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
 func (p *Pipeline) list(ctx context.Context, s *submission, t *transcoding, delegated, resent bool, renditions []rendition) (playlist.Entry, []rendition, error) {
@@ -34,7 +37,6 @@ func (p *Pipeline) list(ctx context.Context, s *submission, t *transcoding, dele
 		standard = scheduler.Checked
 	}
 	for offer := p.offer(timely, t, delegated, renditions); ; {
-		reviewed := time.Now()
 		if timely.Err() != nil {
 			offer = playlink.Offer{}
 		} else if !offer.Listing.Gap() && p.Fleet.Review(&t.Segment, standard) {
@@ -46,14 +48,14 @@ func (p *Pipeline) list(ctx context.Context, s *submission, t *transcoding, dele
 			continue
 		}
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
-		offer.Expires = reviewed.Add(lasts)
+		offer.Expires = time.Now().Add(lasts)
 		entry, err := t.claim.Decide(ctx, offer)
 		switch {
 		case errors.Is(err, playlist.ErrStale):
 			lasts *= 2 // Or a slow ledger would list nothing.
 		case errors.Is(err, playlist.ErrDisputed):
 			standard = scheduler.Refereed
-		case errors.Is(err, playlist.ErrTakenOver) && !offer.Listing.Gap():
+		case errors.Is(err, playlist.ErrTakenOver) && !offer.Listing.Gap() && time.Since(t.source.Ingested) < playlist.Deadline-shortestCheck:
 			// The gateway that took the position over has failed, and its check may have rejected these outputs.
 			standard = max(standard, scheduler.Checked)
 		case errors.Is(err, playlist.ErrTakenOver) && ctx.Err() == nil:
