@@ -32,6 +32,8 @@ type attempt struct {
 	// The engine has finished the chunks up to madeMs, and their output has gone up to sentMs. progressed says that the gateway is yet to be told.
 	madeMs, sentMs uint32
 	progressed     bool
+	// ending says that it holds no more credit.
+	ending bool
 	// heldBytes is its share of the worker's.
 	heldBytes int
 	// timeout runs until the trailer has come. The source last grew at fedAt.
@@ -133,6 +135,7 @@ func (a *attempt) progress(ms uint32, outputs [][]byte) {
 		}
 	}
 	a.madeMs, a.progressed, l.progressedAt = ms, true, time.Now()
+	a.noteEnding()
 	l.post(a)
 	l.w.mu.Unlock()
 	for _, t := range a.streamed {

@@ -119,3 +119,20 @@ func TestAFrozenGatewayHoldsNoCreditUntilItSpeaksAgain(t *testing.T) {
 	frozen.send(work.KindChunk, &work.Chunk{Attempt: o.Tasks[0].ID})
 	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
 }
+
+// A channel's next segment begins while its last is ending, and would otherwise need room for both.
+func TestAnAttemptThatHasAllButEndedHoldsNoCredit(t *testing.T) {
+	w := newWorker(t)
+	second, started := w.gateway("gateway-2"), w.script(0)
+	s := w.link()
+	other := second.welcome()
+	s.assign(3)
+	script := receive(t, started)
+	receive(t, script.closed)
+	script.progress(1000, make([][]byte, 3))
+	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	script.progress(1800, make([][]byte, 3))
+	other.awaitLoad(idle)
+	s.assign(3)
+	receive(t, started)
+}

@@ -26,12 +26,26 @@ func (l *link) load() work.Load {
 	if l.draining {
 		return work.Load{Capacity: w.capacity}
 	}
-	return l.window.narrow(work.Load{Capacity: w.capacity, Credit: w.capacity - min(w.heldByOthers(l), w.capacity)}, l.held)
+	return l.window.narrow(work.Load{Capacity: w.capacity, Credit: w.capacity - min(w.heldByOthers(l), w.capacity)}, l.held-l.ending)
+}
+
+// noteEnding frees the credit of an attempt that has all but ended, as its gateway does.
+func (a *attempt) noteEnding() {
+	if a.ending || a.statement == nil || !work.IsEnding(a.madeMs, a.statement.DurationMs) {
+		return
+	}
+	a.ending = true
+	for _, t := range a.streamed {
+		if !t.answered {
+			t.ending, a.link.ending = true, a.link.ending+t.cost
+		}
+	}
+	a.link.w.offerCredit()
 }
 
 // hasRoom reports whether an attempt fits. Any fits an idle worker, or a small machine could never be measured again.
 func (l *link) hasRoom(cost work.CPU) bool {
-	held := l.w.heldByOthers(l) + l.held
+	held := l.w.heldByOthers(l) + l.held - l.ending
 	return !l.draining && (held == 0 || float64(held)+float64(cost) <= overbooking*float64(l.w.capacity))
 }
 
@@ -39,7 +53,7 @@ func (l *link) hasRoom(cost work.CPU) bool {
 func (w *worker) heldByOthers(l *link) (held work.CPU) {
 	for other := range w.links {
 		if other != l && !other.silent {
-			held += other.held
+			held += other.held - other.ending
 		}
 	}
 	return held

@@ -24,9 +24,9 @@ type link struct {
 	// arriving has the attempts that wait for their trailers, and receiving says that a payload of one is being read.
 	arriving  map[work.TaskID]*attempt
 	receiving bool
-	// held is the cost of its tasks, and told is what the gateway last heard.
-	held work.CPU
-	told work.Load
+	// held is the cost of its tasks, and ending that of those which are. told is what the gateway last heard.
+	held, ending work.CPU
+	told         work.Load
 	// heartbeat runs only while there are tasks.
 	heartbeat *time.Timer
 	draining  bool

@@ -132,6 +132,7 @@ func (a *attempt) close(statement *proof.Source, whole *validate.Expectation) {
 	w.mu.Lock()
 	a.stopReceiving()
 	a.statement, a.digest = statement, digest
+	a.noteEnding()
 	for _, t := range a.tasks {
 		if t.settling = t.isDispute() && !t.answered; t.settling {
 			w.background.Go(func() { t.settle(whole) })

@@ -54,7 +54,7 @@ type task struct {
 	hash     proof.Hasher
 
 	// The worker's lock guards the rest.
-	answered bool
+	answered, ending bool
 	// output is whole once there is a receipt. The link has had sentBytes of it.
 	output    []byte
 	sentBytes int
@@ -155,7 +155,9 @@ func (t *task) end() {
 	t.cancel()
 	t.answered = true
 	delete(l.tasks, t.Task.ID)
-	t.attempt.taskEnded()
+	if t.attempt.taskEnded(); t.ending {
+		l.ending -= t.cost
+	}
 	if !t.settling {
 		l.release(t.cost)
 	}
