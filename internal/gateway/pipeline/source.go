@@ -28,31 +28,42 @@ func errUnsigned(channel string) error {
 	return fmt.Errorf("%w: the segment is not signed by the key of channel %q's account", ingest.ErrUnauthorized, channel)
 }
 
+// A reading has kept up with a source's chunks, so that little is left to do at its trailer. The zero value has read nothing.
+type reading struct {
+	hasher  proof.Hasher
+	outline *engine.Outline
+}
+
 // checkSource binds a segment that has ended to its broadcaster.
-func (p *Pipeline) checkSource(channel *registry.Channel, in *ingest.Segment, end segment.Snapshot) (*fleet.Source, error) {
+func (p *Pipeline) checkSource(channel *registry.Channel, in *ingest.Segment, end segment.Snapshot, r *reading) (*fleet.Source, error) {
 	switch statement := &end.Trailer.Source; {
 	case in.Delegated:
-		return p.signSource(&in.Header, end.Prefix, *end.Trailer)
+		return p.signSource(&in.Header, end.Prefix, *end.Trailer, r)
 	case !channel.Certificate.Broadcaster.Signs(p.Network.Key, statement):
 		return nil, errUnsigned(in.Header.Channel)
 	case !statement.Follows(&in.Header):
 		return nil, fmt.Errorf("%w segment: its trailer does not match its header", ingest.ErrMalformed)
-	case statement.Hash != proof.Sum(end.Data):
+	case statement.Hash != r.hasher.Sum(end.Data):
 		return nil, fmt.Errorf("%w segment: its bytes are not the ones that were signed", ingest.ErrMalformed)
 	}
-	return p.readSource(end.Prefix, *end.Trailer)
+	return p.readSource(end.Prefix, *end.Trailer, r)
 }
 
 // signSource completes a trailer in the gateway's own name.
-func (p *Pipeline) signSource(h *proof.Header, whole segment.Prefix, trailer segment.Trailer) (*fleet.Source, error) {
-	trailer.Source = h.Source(proof.Sum(whole.Data), &trailer.Source)
+func (p *Pipeline) signSource(h *proof.Header, whole segment.Prefix, trailer segment.Trailer, r *reading) (*fleet.Source, error) {
+	trailer.Source = h.Source(r.hasher.Sum(whole.Data), &trailer.Source)
 	p.Incarnation.Sign(p.Network.Key, &trailer.Source)
-	return p.readSource(whole, trailer)
+	return p.readSource(whole, trailer, r)
 }
 
-func (p *Pipeline) readSource(whole segment.Prefix, trailer segment.Trailer) (src *fleet.Source, err error) {
+func (p *Pipeline) readSource(whole segment.Prefix, trailer segment.Trailer, r *reading) (src *fleet.Source, err error) {
 	src = &fleet.Source{Trailer: trailer, Whole: whole, Digest: proof.Digest(p.Network.Key, &trailer.Source)}
-	if src.Expect, err = engine.Expect(p.Network.Engine, &src.Source, whole.Data); err != nil {
+	if r.outline != nil {
+		src.Expect, err = r.outline.Expect(&src.Source, whole.Data)
+	} else {
+		src.Expect, err = engine.Expect(p.Network.Engine, &src.Source, whole.Data)
+	}
+	if err != nil {
 		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
 	}
 	return src, nil

@@ -54,7 +54,7 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	header := &in.Header
 	if first.Trailer == nil {
 		err = p.checkHeader(channel, in)
-	} else if t.source, err = p.checkSource(channel, in, first); err == nil {
+	} else if t.source, err = p.checkSource(channel, in, first, new(reading)); err == nil {
 		header = new(t.source.Source.Header())
 	}
 	if err != nil {
@@ -121,14 +121,14 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, in *ingest.Segmen
 	}()
 	silence := time.NewTimer(senderSilence)
 	defer silence.Stop()
-	heard := p.Awake()
+	heard, read := p.Awake(), &reading{outline: t.Outline}
 	for t.source == nil {
 		next := in.Stream.Snapshot()
 		switch {
 		case next.Err != nil:
 			return next.Err
 		case next.Trailer != nil:
-			src, err := p.checkSource(t.channel, in, next)
+			src, err := p.checkSource(t.channel, in, next, read)
 			if err == nil {
 				err = p.checkInput(t, src)
 			}
@@ -157,6 +157,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, in *ingest.Segmen
 			t.input = next.Prefix
 			p.Fleet.Feed(&t.Segment, t.input)
 			heard = p.Awake()
+			read.hasher.Follow(next.Data)
 		}
 		left := min(senderSilence-(p.Awake()-heard), time.Until(t.nominalEnd().Add(playlist.Deadline)))
 		if left <= 0 {
@@ -196,7 +197,7 @@ func (p *Pipeline) end(t *transcoding, src *fleet.Source, wanted bool) {
 func (p *Pipeline) closeEarly(t *transcoding) {
 	whole := t.input
 	whole.Ms = max(whole.Ms, 1)
-	src, err := p.signSource(t.Header, whole, segment.Trailer{Source: proof.Source{DurationMs: whole.Ms, Frames: whole.Frames}, Ingested: time.Now()})
+	src, err := p.signSource(t.Header, whole, segment.Trailer{Source: proof.Source{DurationMs: whole.Ms, Frames: whole.Frames}, Ingested: time.Now()}, new(reading))
 	if err != nil {
 		p.Fleet.Damaged(&t.Segment)
 		return
