@@ -40,7 +40,7 @@ type Config struct {
 	IngestHost string `yaml:"ingest_host"`
 	// CDNURL is the base URL of a cache in front of the gateways. Channels' URLs have it, and the player then names no gateway.
 	CDNURL string `yaml:"cdn_url"`
-	// MemoryMB bounds the process. Half holds listed segments, and 5/16 media on its way in or out. Past either, ingest is refused.
+	// MemoryMB bounds the process. Past its shares, ingest is refused. 0 means half of the machine's.
 	MemoryMB int `yaml:"memory_mb"`
 	// Window is how long a segment stays listed.
 	Window time.Duration `yaml:"window"`
@@ -68,8 +68,14 @@ func Defaults() Config {
 
 // complete checks the settings, and fills in those that follow from others.
 func (c *Config) complete() error {
-	if c.MemoryMB < 128 {
-		return errors.New("gateway.memory_mb must be at least 128")
+	if c.MemoryMB == 0 {
+		var err error
+		if c.MemoryMB, err = machineMemoryMB(); err != nil {
+			return err
+		}
+	}
+	if c.MemoryMB < leastMemoryMB {
+		return fmt.Errorf("gateway.memory_mb must be at least %d, or 0 for half of this machine's memory", leastMemoryMB)
 	}
 	if c.Window < 8*time.Second || c.Window > 10*time.Minute {
 		return errors.New("gateway.window must be between 8s and 10m")

@@ -62,7 +62,7 @@ func Run(ctx context.Context, config Config) error {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, g.Events.Run, g.relayNotices,
+		g.Fleet.Run, g.Events.Run, g.relayNotices, paceCollector,
 		func(ctx context.Context) { g.Peers.Run(ctx, g.intake.SendAway) },
 		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
 	} {
@@ -109,7 +109,7 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	if g.config.Ready != nil {
 		g.config.Ready()
 	}
-	slog.Info("gateway is serving", "name", g.id.Certificate.Name, "url", g.config.URL, "run", g.Incarnation.Key())
+	slog.Info("gateway is serving", "name", g.id.Certificate.Name, "url", g.config.URL, "memory_mb", g.config.MemoryMB, "run", g.Incarnation.Key())
 
 	<-ctx.Done()
 	g.Peers.Drain()
