@@ -31,7 +31,19 @@ func (a *applier) add(t core.Task) {
 	a.mu.Lock()
 	a.tasks = append(a.tasks, t)
 	a.mu.Unlock()
-	signal(a.wake)
+	// Nobody waits for a follower's machine, so its commands gather until the next tick, which saves a wake-up for each batch.
+	if !t.Unawaited {
+		signal(a.wake)
+	}
+}
+
+// nudge runs the tasks that have gathered.
+func (a *applier) nudge() {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	if len(a.tasks) > 0 {
+		signal(a.wake)
+	}
 }
 
 func (a *applier) run() {

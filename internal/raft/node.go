@@ -28,7 +28,7 @@ const (
 	// transferTimeout is how long a node that is stopping waits for others to take its groups.
 	transferTimeout = 300 * time.Millisecond
 	contactInterval = 100 * time.Millisecond
-	// spreadRate is how much log a second one node leads, over all groups: that of about 16,000 channels, which takes it under
+	// spreadRate is how much log a second one node leads, over all groups: that of about 14,000 channels, which takes it about
 	// one core. Each further leader adds its own packets and syncs to every node, so below this a segment would cost more.
 	spreadRate     = 4 << 20
 	backupAttempts = 5
@@ -154,6 +154,9 @@ func (n *Node) keepTime(ctx, running context.Context) error {
 				c.Tick()
 				leads = c.Leads()
 			})
+			for _, a := range n.appliers {
+				a.nudge()
+			}
 		case <-contact:
 			n.contact(running)
 		case <-report:

@@ -26,7 +26,7 @@ type Status struct {
 	Term    uint64
 }
 
-// A Task is work that must keep its place among a machine's commands. One field besides Group is set.
+// A Task is work that must keep its place among a machine's commands. One of Run, Snapshot and Status is set.
 type Task struct {
 	Group GroupID
 	// Run changes the machine and answers requests. After an error the node must stop.
@@ -35,6 +35,8 @@ type Task struct {
 	Snapshot *Snapshot
 	// Status holds from here on.
 	Status *Status
+	// Unawaited says that no request waits for it, as on a follower.
+	Unawaited bool
 }
 
 // maxBacklogBytes bounds the log that can pile up behind a machine or a snapshot that is stuck.
@@ -61,7 +63,7 @@ func (g *group) apply(e *pb.Entry) {
 		g.finish(requests, g.membership.Version, nil)
 		return
 	}
-	g.task(Task{Run: func(m Machine) error {
+	g.task(Task{Unawaited: g.lead == nil, Run: func(m Machine) error {
 		for i, data := 0, e.Data; len(data) > 0; i++ {
 			end := 4 + binary.BigEndian.Uint32(data)
 			result := m.Apply(data[4:end:end])
