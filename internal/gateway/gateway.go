@@ -71,7 +71,7 @@ func open(config Config) (*gateway, error) {
 	}
 	g.Store = segmentstore.New(segmentstore.Config{
 		Self: id.Certificate.Name, Identity: id, Network: network.Key,
-		LimitBytes: int64(config.MemoryMB) << 20 / 2, Window: config.Window, Clock: g.Playlists.Clock, Receiving: g.Link.Receiving,
+		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Receiving: g.Link.Receiving,
 	})
 	g.Admission = admission.New(g.Store.Keeps())
 	return g, nil

@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// An HTTP connection or stream takes about 25 KB, so these take what media and the program itself leave of memory_mb.
-	connectionsPerMB, programMB = 8, 48
+	// HTTP connections and streams have their share of memory_mb, less some for the program itself.
+	connectionBytes, programBytes = 24 << 10, 9 << 20
 	// A renewed certificate is in use within certificateCheck.
 	certificateCheck = 10 * time.Second
 )
@@ -67,7 +67,7 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 // connectionLimit leaves a quarter of the process's files to encoders, workers and the ledger.
 // At the system's own limit nobody could connect, where at this one an idle viewer makes room.
 func connectionLimit(memoryMB int, files uint64) int {
-	return int(min(uint64((memoryMB-programMB)*connectionsPerMB), files/4*3))
+	return int(min(uint64((sharesOf(memoryMB).connections-programBytes)/connectionBytes), files/4*3))
 }
 
 func openFileLimit() uint64 {
