@@ -42,26 +42,20 @@ func appendSegment(b []byte, entry *playlist.Entry, rendition, folder string) []
 		b = append(b, "#EXT-X-DISCONTINUITY\n"...)
 	}
 	if entry.Time != 0 {
-		// Package time is several times faster at this layout than at one with milliseconds.
-		b = time.UnixMilli(int64(entry.Time)).UTC().AppendFormat(append(b, "#EXT-X-PROGRAM-DATE-TIME:"...), time.RFC3339)
-		b = append(appendThousandths(b[:len(b)-len("Z")], entry.Time), "Z\n"...)
+		b = time.UnixMilli(int64(entry.Time)).UTC().AppendFormat(append(b, "#EXT-X-PROGRAM-DATE-TIME:"...), "2006-01-02T15:04:05.000Z\n")
 	}
 	if listed == nil {
 		b = append(b, "#EXT-X-GAP\n"...)
 	}
 	ms := durationMs(entry)
 	b = strconv.AppendUint(append(b, "#EXTINF:"...), ms/1000, 10)
-	b = append(appendThousandths(b, ms), ",\n"...)
+	b = append(b, '.', byte('0'+ms/100%10), byte('0'+ms/10%10), byte('0'+ms%10), ',', '\n')
 	b = append(append(b, folder...), '/')
 	b = append(strconv.AppendUint(b, uint64(entry.Position), 10), '-')
 	if listed == nil {
 		return append(b, "gap.ts\n"...)
 	}
 	return append(hex.AppendEncode(b, listed.Hash[:]), ".ts\n"...)
-}
-
-func appendThousandths(b []byte, ms uint64) []byte {
-	return append(b, '.', byte('0'+ms/100%10), byte('0'+ms/10%10), byte('0'+ms%10))
 }
 
 // durationMs gives the usual length to a position whose source never arrived.
