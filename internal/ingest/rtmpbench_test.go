@@ -3,12 +3,14 @@ package ingest_test
 import (
 	"bytes"
 	"cmp"
+	"context"
 	"io"
 	"net"
 	"os"
 	"os/exec"
 	"runtime"
 	"slices"
+	"sync/atomic"
 	"syscall"
 	"testing"
 	"testing/iotest"
@@ -19,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/testutil/samples"
 )
@@ -77,6 +80,35 @@ func sendAll(b *testing.B, sent []byte, address string) {
 	}
 }
 
+// A pacedSink follows each segment as a worker would that transcodes 2 s in 500 ms, and sums how long that takes after the trailer.
+type pacedSink struct {
+	sink
+	after, count atomic.Int64
+}
+
+func (s *pacedSink) Submit(_ context.Context, seg ingest.Segment) (ingest.Result, error) {
+	seg.Opened()
+	var free time.Time
+	for had := uint32(0); ; {
+		now := seg.Stream.Snapshot()
+		free, had = time.Now().Add(max(time.Until(free), 0)+time.Duration(now.Ms-had)*time.Millisecond/4), now.Ms
+		if now.Changed != nil {
+			<-now.Changed
+			continue
+		}
+		if seg.Header.Position > 0 && now.Trailer != nil {
+			s.after.Add(int64(time.Until(free)))
+			s.count.Add(1)
+		}
+		return ingest.Result{}, now.Err
+	}
+}
+
+// Start numbers each broadcast's segments from 0.
+func (*pacedSink) Start(context.Context, ingest.Start) (playlist.Broadcast, error) {
+	return playlist.Broadcast{Number: 1}, nil
+}
+
 // BenchmarkRTMP replays 20 s of 720p at 6 Mbit/s on 100 loopback connections, each message at its own time.
 // It reports what a segment costs from the socket to its trailer. The senders are in another process.
 func BenchmarkRTMP(b *testing.B) {
@@ -85,7 +117,7 @@ func BenchmarkRTMP(b *testing.B) {
 		sendAll(b, sent, address)
 		return
 	}
-	s := &sink{done: make(chan struct{}, benchConnections)}
+	s := &pacedSink{sink: sink{done: make(chan struct{}, benchConnections)}}
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(b, err)
 	// Each connection is a new channel, whose reservation outlives it.
@@ -101,6 +133,8 @@ func BenchmarkRTMP(b *testing.B) {
 		_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 		return cpuTime(), usage.Nvcsw, memory.TotalAlloc
 	}
+	s.after.Store(0)
+	s.count.Store(0)
 	cpuBefore, sleepsBefore, allocatedBefore := used()
 	for b.Loop() {
 		senders := exec.CommandContext(b.Context(), os.Args[0], "-test.run=-", "-test.bench=^BenchmarkRTMP$", "-test.benchtime=1x")
@@ -113,6 +147,7 @@ func BenchmarkRTMP(b *testing.B) {
 	cpu, sleeps, allocated := used()
 	count := float64(b.N * benchConnections * benchSegments)
 	b.ReportMetric(float64((cpu-cpuBefore).Microseconds())/count, "cpu-µs/segment")
+	b.ReportMetric(float64(s.after.Load()/s.count.Load())/1e6, "work-left-ms")
 	b.ReportMetric(float64(sleeps-sleepsBefore)/count, "sleeps/segment")
 	b.ReportMetric(float64(allocated-allocatedBefore)/1e6/count, "MB/segment")
 }
