@@ -26,7 +26,7 @@ const (
 	minCostMs = 250
 	// A stream that was ahead has slowed down once a segment has been arriving for slowedAfter.
 	slowedAfter = 400 * time.Millisecond
-	// Input is read as it comes for the last attentiveFor of a segment. That allows for a reader that is a frame's time late.
+	// Input is read and sent on as it comes for the last attentiveFor of a segment. That allows for a reader that is a frame's time late.
 	attentiveFor = 90 * time.Millisecond
 	// verdictWait is how long after a segment's end the next waits to hear that its position was taken.
 	verdictWait = 250 * time.Millisecond
@@ -179,8 +179,8 @@ func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
 	}
 	if c.Last {
 		f.stream.End(c.Data, b.trailer(f, c))
-	} else {
-		f.stream.Append(c.Data, c.Frames, c.Ms)
+	} else if f.stream.Append(c.Data, c.Frames, c.Ms); b.cutter.Left() < attentiveFor {
+		f.stream.Show() // What a worker has not done by the trailer is waited for.
 	}
 	_ = f.memory.Resize(f.stream.Memory()) // It does not grow.
 	if c.Last {

@@ -95,6 +95,13 @@ func (s *Stream) Append(data []byte, frames, ms uint32) {
 	}
 }
 
+// Show ends a chunk now, if readers have yet to see frames that are sure to be kept.
+func (s *Stream) Show() {
+	if s.written.Frames > s.shown.Frames {
+		s.show(nil, nil)
+	}
+}
+
 // UntilChunkMs returns how much more must be added before readers see any of it. It is for the writer.
 func (s *Stream) UntilChunkMs() uint32 {
 	// Only the writer changes shown, so it reads it without the lock.
