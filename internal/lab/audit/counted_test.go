@@ -92,9 +92,13 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			failFetch(w, 0).Received = 4 * sec
 			w.read(2, 2*sec, 3*sec, *w.entry).Blocking = false
 		},
-		boughtAsCheck:    func(w *world) { w.work(other, 420*ms, w.right) },
-		boughtAfterLoss:  func(w *world) { w.work(other, 420*ms, w.right); w.cancel(w.task, 415*ms) },
-		boughtElsewhere:  func(w *world) { task, _ := w.work(other, 420*ms, w.right); task.Gateway = 1; w.silence(0, 415*ms) },
+		boughtAsCheck:   func(w *world) { w.work(other, 420*ms, w.right) },
+		boughtAfterLoss: func(w *world) { w.work(other, 420*ms, w.right); w.cancel(w.task, 415*ms) },
+		boughtElsewhere: func(w *world) {
+			task, _ := w.work(other, 420*ms, w.right)
+			task.Gateway = 1
+			w.fault("pause", "gateway-1", 0, 415*ms)
+		},
 		voidNotFiled:     func(w *world) { w.unpaidWinner(); w.cut(0, 20*sec, "gateway-1", "ledger-1") },
 		closedAfterFault: func(w *world) { w.stream(); w.closeEarly(); w.fault("pause", "gateway-1", -1900*ms, -700*ms) },
 		workInTransit:    func(w *world) { w.feed(t, 2*sec, 9*sec); w.fault("pause", "other", 2*sec, 9*sec) },

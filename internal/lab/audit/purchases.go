@@ -4,7 +4,6 @@ import (
 	"slices"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
-	"github.com/tombola-live/tombola/internal/protocol/push"
 )
 
 // checkPurchases judges each result that was paid for, against the earlier attempts of its job.
@@ -99,15 +98,13 @@ func (c *channel) wantedAt(s *slot, r *attempt) record.Time {
 }
 
 // mayHaveFailed reports whether an attempt's gateway had cause to lose the segment to another by a time: a fault of its
-// own or of what a listing needs, or a silence for which its publisher could take it for dead. A slow answer is no cause.
+// own or of what a listing needs. A slow answer is no cause, and nor is a silence.
 func (c *channel) mayHaveFailed(s *slot, r *attempt, by record.Time) bool {
 	gateway, from := c.run.Gateways[r.Gateway], s.firstBegan()-recovery
 	if c.faulted(gateway, from, by) || c.cutFromPeers(gateway, from, by) || c.ledgerShaky(r.At, by) {
 		return true
 	}
-	return slices.ContainsFunc(s.silences, func(e *record.PushAttempt) bool {
-		return e.Gateway == r.Gateway && e.Received-e.Sent >= push.TrailerQuiet && !c.before(by, e.Received)
-	}) || slices.ContainsFunc(s.failed, func(try *record.PushAttempt) bool {
+	return slices.ContainsFunc(s.failed, func(try *record.PushAttempt) bool {
 		// The gateway that was to keep its second copy may be the one in trouble.
 		return try.Gateway == r.Gateway && (c.countFaulted(c.run.Gateways, from, by) > 0 || c.sluggish(try.Gateway, try.Sent, try.Received))
 	})

@@ -226,8 +226,14 @@ func TestOnlyItsSenderCanCostASegmentTwice(t *testing.T) {
 		{"a long push is no cause to leave a gateway, and nor is a short silence", []rule{boughtOnce}, func(w *world) mend {
 			elsewhere(w)
 			w.failPush(-2*sec, 100*ms)
-			silence := w.silence(-1300*ms, -sec)
-			return func() { silence.Sent = -1400 * ms }
+			w.silence(-1900*ms, -sec)
+			return func() { w.cut(-1900*ms, -sec, "gateway-1", record.Audience) }
+		}},
+		{"nor is a short silence cause to close a source", []rule{closedForCause}, func(w *world) mend {
+			w.stream()
+			w.closeEarly()
+			w.silence(-1900*ms, -sec)
+			return func() { w.fault("pause", "gateway-1", -1900*ms, -sec) }
 		}},
 		{"workers that were left waiting do not explain a lost segment", []rule{deathIsCheap}, func(w *world) mend {
 			w.leaveOpen(t, 8*sec, 6*sec).Answered = 9 * sec

@@ -122,8 +122,8 @@ func (w *world) failPush(sent, received record.Time) {
 	add(w, &record.PushAttempt{Path: push.PathSegment, Sent: sent, Received: received})
 }
 
-func (w *world) silence(from, to record.Time) *record.PushAttempt {
-	return add(w, &record.PushAttempt{Path: push.PathSegment, Sent: from, Received: to, Silent: true})
+func (w *world) silence(from, to record.Time) {
+	add(w, &record.PushAttempt{Path: push.PathSegment, Sent: from, Received: to, Silent: true})
 }
 
 // catch has the referee find the worker "other" wrong at 0.82 s.
