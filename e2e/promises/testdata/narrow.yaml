@@ -8,7 +8,7 @@ viewers: {count: 4}
 links:
   workers: {on: [all-worker], up_mbit_s: 2.5}
 targets:
-  allowances.result_lost.share: {max: 0.3}
-  allowances.result_late.share: {max: 0.2}
+  allowances.result_lost.share: {max: 0.02}
+  allowances.result_late.share: {max: 0.08}
   allowances.bought_as_check.share: {max: 0.1}
   allowances.bought_after_loss.share: {max: 0.1}
