@@ -24,7 +24,7 @@ func TestAfterAnOutageAllPlaysInSyncFromTheNextKeyframe(t *testing.T) {
 			var first *mpegts.Time
 			lumas := map[int]int{}
 			for _, s := range w.listed() {
-				output := transcode(t.Context(), t, s)
+				output := transcode(t.Context(), t, s, 4000) // The first picture after a still one must not be too coarse to read.
 				info, err := mpegts.Scan(output)
 				require.NoError(t, err)
 				require.NotEmpty(t, info.Video.Units, "position %d", s.Source.Position)

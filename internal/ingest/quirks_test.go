@@ -47,7 +47,7 @@ func TestWhatFFmpegPlaysIsPlayedOrRefusedByName(t *testing.T) {
 			var rendition []byte
 			for _, s := range w.listed() {
 				require.False(t, s.Source.Discontinuity, "position %d", s.Source.Position)
-				output := transcode(t.Context(), t, s)
+				output := transcode(t.Context(), t, s, 400)
 				if quirk.Damaged[1] == 0 {
 					require.False(t, validate.Concealed(output), "a cheat could not be convicted at position %d", s.Source.Position)
 				}
@@ -59,12 +59,12 @@ func TestWhatFFmpegPlaysIsPlayedOrRefusedByName(t *testing.T) {
 }
 
 // transcode returns a rendition that has passed the structural check.
-func transcode(ctx context.Context, t *testing.T, s submitted) []byte {
+func transcode(ctx context.Context, t *testing.T, s submitted, kbps uint32) []byte {
 	installed, err := ffmpegEngine()
 	require.NoError(t, err)
 	source, err := engine.Expect(engine.FFmpeg, &s.Source, s.Data)
 	require.NoError(t, err)
-	output, err := engine.Run(ctx, installed, source, proof.Profile{Height: 64, Kbps: 400, MaxFrameRate: 30})
+	output, err := engine.Run(ctx, installed, source, proof.Profile{Height: 64, Kbps: kbps, MaxFrameRate: 30})
 	require.NoError(t, err, "position %d", s.Source.Position)
 	return output
 }

@@ -79,7 +79,7 @@ var All = []Sample{
 	// The picture or the sound changes shape.
 	of("turned-phone.ts", 240, 4, 1, wide+x264+"-t 4 -g 60 -bf 0", upright+x264+"-t 4 -g 60 -bf 0 -output_ts_offset 4"),
 	of("turned-mid-segment.ts", 180, 4, 1, both+"-t 3 -g 60", upright+tone+x264+"-t 3 -g 60 -output_ts_offset 3.07"),
-	of("sdr-to-pq.ts", 120, 2, 1, wide+x264+"-t 2 -g 60 -bf 0", wide+x264+"-t 2 -g 60 -bf 0 -color_trc smpte2084 -output_ts_offset 2"),
+	of("sdr-to-pq.ts", 120, 2, 1, wide+x264+"-t 2 -g 60 -bf 0", wide+x264+"-t 2 -g 60 -bf 0 -x264-params transfer=smpte2084 -output_ts_offset 2"),
 	of("codec-change.ts", 120, 2, 1, both+"-t 2 -g 60", wide+tone+"-t 2 -output_ts_offset 2.07"+x265+"keyint=60"),
 	of("sample-rate-change.ts", 240, 4, 1, both+"-t 4 -g 60", both+"-t 4 -g 60 -ar 44100 -output_ts_offset 4.07"),
 
