@@ -136,6 +136,6 @@ func TestListingWaitsBrieflyForAResultThatWouldGoUnpaid(t *testing.T) {
 		w.run(TickEvery)
 		require.Equal(t, waits, w.Awaits(o.Segment, ready))
 		w.run(answerGrace)
-		require.False(t, w.Awaits(o.Segment, ready))
+		require.False(t, w.Awaits(o.Segment, w.clock), "a second review waits no longer")
 	}
 }

@@ -81,10 +81,10 @@ type Scheduler struct {
 	dice    *rand.Rand
 	actions Actions
 
-	now                          time.Time
-	freshUntil                   time.Time
-	laggedAt                     time.Time // when the gateway last stalled, or read its messages late
-	sweptAt, plannedAt, pumpedAt time.Time
+	now                                  time.Time
+	freshUntil                           time.Time
+	laggedAt                             time.Time // when the gateway last stalled, or read its messages late
+	wokeAt, sweptAt, plannedAt, pumpedAt time.Time
 
 	known             map[proof.Key]*Worker
 	workers, referees []*Worker          // those that are linked
@@ -177,7 +177,9 @@ func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
 // whole machine may have stalled, and then what they sent meanwhile has not even reached its sockets.
 func (s *Scheduler) at(now time.Time) {
 	if pause := now.Sub(s.now); !s.now.IsZero() && pause > ownStallAfter {
-		s.laggedAt = now
+		if s.laggedAt = now; pause > lateAfter {
+			s.wokeAt = now
+		}
 		for _, w := range slices.Concat(s.workers, s.referees) {
 			w.excuse(pause)
 		}

@@ -15,7 +15,7 @@ const (
 	// Players punish a missing rendition more than a late one, so a task that is on time has until lastCall.
 	settleAfter = 4 * time.Second
 	lastCall    = 5200 * time.Millisecond
-	// A listing waits at most this long for the answer to a cancel.
+	// A listing waits for the answer to a cancel until at most this long after the cancel.
 	answerGrace = time.Second
 	gapAfter    = 6 * time.Second
 )
@@ -181,7 +181,7 @@ func (s *Scheduler) Awaits(seg *Segment, ready time.Time) bool {
 		w := t.worker
 		unpaid := t.pay != nil && w.onTime < onTimePerLate*len(w.cancelled)
 		alive := w.state == serving || w.state == silent && w.extraSilence > progressGrace
-		return unpaid && alive && s.now.Sub(ready) < answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
+		return unpaid && alive && t.answerBy.Sub(s.now) > cancelTimeout-answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
 	})
 }
 

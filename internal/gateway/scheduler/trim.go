@@ -15,9 +15,12 @@ const (
 	fullFor = 3 * time.Second
 	// Ladders are then cut to this share of the credit, which leaves the rest to checks and to the backlog.
 	plannedShare = 0.9
+	// While the load is under this share of the credit, or the gateway has just been paused, what waits is only a backlog.
+	backlogShare = 0.85
 	// Each second, the budget falls by one share while segments still wait, and otherwise probes upward by the other.
 	budgetFall, budgetProbe = 0.2, 0.01
-	// A segment that has waited scrapsAfter for room, and is lateAfter past its end, takes what fits. It hides those behind it.
+	// A segment that has waited scrapsAfter for room, and is lateAfter past its end, takes what fits, since it hides those behind it.
+	// If the plan spares its channel, it waits until it would be listed without the rest in any case.
 	scrapsAfter, lateAfter = 400 * time.Millisecond, time.Second
 )
 
@@ -60,12 +63,13 @@ func (s *Scheduler) plan() {
 	case f.Capacity == 0: // An outage is no overload.
 		s.budget = math.Inf(1)
 	case f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare:
-		if s.now.After(s.fullUntil) {
+		if s.now.After(s.fullUntil.Add(time.Second - fullFor)) {
 			s.fullSince = s.now
 		}
-		floor := f.Least
-		if ofNewcomers >= sum.cores/someShare && s.now.Sub(s.fullSince) < fullFor {
-			floor = 1.001 * (sum.cores - ofNewcomers) // Their room comes back only as their segments end, and may be enough.
+		// Room comes back only as segments end. Until that has had its time, established channels are spared if it may be enough.
+		floor, spared, lasted := f.Least, 1.001*(sum.cores-ofNewcomers), s.now.Sub(s.fullSince)
+		if s.now.Sub(s.wokeAt) < gapAfter || spared < backlogShare*f.Credit && lasted < gapAfter || ofNewcomers >= sum.cores/someShare && lasted < fullFor {
+			floor = spared
 		}
 		s.budget, s.fullUntil = max(min(s.budget, plannedShare*f.Credit)*(1-budgetFall*step), floor), s.now.Add(fullFor)
 	default:
@@ -118,7 +122,8 @@ func (seg *Segment) hasMoreThan(jobs []*job) bool {
 }
 
 func (s *Scheduler) takesScraps(seg *Segment) bool {
-	return s.now.Sub(seg.waitingSince) >= scrapsAfter && seg.age(s.now) >= lateAfter
+	late := seg.age(s.now) >= lateAfter && seg.channel.cut > 0 || seg.age(s.now)+seg.pace.of(seg.input.Ms) >= settleAfter
+	return late && s.now.Sub(seg.waitingSince) >= scrapsAfter
 }
 
 // drop cuts jobs from their ladder for good.

@@ -141,3 +141,15 @@ func TestFloodOfNewcomersCostsEstablishedChannelsNothing(t *testing.T) {
 	requireComplete(t, all...)
 	require.Less(t, longestWait(all), time.Second)
 }
+
+func TestBacklogOfAPauseIsNoCauseToTrim(t *testing.T) {
+	w := warm(t, 20)
+	w.everyWorker(func(f *fakeWorker) { f.finite = true })
+	w.offer(140, 10*time.Second, w.stream)
+	w.clock = w.clock.Add(3 * time.Second)
+	var all []*outcome
+	for i := range 210 { // Some have come over from other gateways.
+		all = append(all, w.aged(i, time.Second*time.Duration(210-i)/210))
+	}
+	requireComplete(t, append(all, w.load(140, 10*time.Second)...)...)
+}
