@@ -163,8 +163,20 @@ func (s *Scheduler) feed(a *attempt) {
 	} else if repays := s.repay(a); len(a.tasks) > 0 {
 		a.sent(s.now, seg.input.Ms, true)
 		s.send(a.worker, work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
+		s.noteEnding(a)
 	}
 }
+
+// noteEnding frees the credit of an attempt that has all but ended, as its worker does.
+func (s *Scheduler) noteEnding(a *attempt) {
+	if a.hasAll() && a.finished > 0 && work.IsEnding(a.chunks[a.finished-1].toMs, a.seg.input.Ms) {
+		for _, t := range a.tasks {
+			s.release(t)
+		}
+	}
+}
+
+func (s *Scheduler) release(t *task) { t.worker.held, t.cost, s.noRoomFor = t.worker.held-t.cost, 0, 0 }
 
 // repay brings an attempt's pay to the price of the frames that were really sent. A task whose
 // extra frames no book can pay for is cancelled, and its job starts again when one can.
@@ -191,7 +203,7 @@ func (s *Scheduler) repay(a *attempt) (repays []work.Repay) {
 // stop takes a task off its attempt, and frees its credit.
 func (s *Scheduler) stop(t *task, state taskState) {
 	if a, w := t.attempt, t.worker; t.state == running {
-		w.held, s.noRoomFor = w.held-t.cost, 0
+		s.release(t)
 		if a.tasks = remove(a.tasks, t); len(a.tasks) == 0 {
 			w.attempts, a.seg.attempts = remove(w.attempts, a), remove(a.seg.attempts, a)
 			w.unmeasured, w.idleAt, a.trace.Ended = max(w.unmeasured-1, 0), s.now, s.now

@@ -53,6 +53,16 @@ func (s *Scheduler) credit() (capacity, credit, free float64) {
 	return capacity, credit, free
 }
 
+// unbooked is the fleet's free credit, less what this gateway has overbooked.
+func (s *Scheduler) unbooked() (total float64) {
+	for _, w := range s.workers {
+		if w.usable() && !s.now.Before(w.ejectedUntil) {
+			total += cores(w.room()) - cores(w.held-min(w.load.Credit, w.held))
+		}
+	}
+	return total
+}
+
 // Responsive returns the workers and referees that are linked, but for those that have long been silent.
 func (s *Scheduler) Responsive() (workers, referees []proof.Key) {
 	keys := func(all []*Worker) (keys []proof.Key) {

@@ -39,6 +39,7 @@ func (s *Scheduler) Progress(now time.Time, w *Worker, id work.TaskID, ms uint32
 	for _, a := range w.attempts {
 		if a.id == id {
 			a.reach(now, ms)
+			s.noteEnding(a)
 		}
 	}
 }

@@ -20,8 +20,10 @@ const (
 	trialShare, trialBurst, trialHandicap = 0.01, 100, 0.3
 	// A fleet has plenty of room if one part in plentyShare of it is free.
 	plentyShare = 4
-	// Ladders seldom fill a worker exactly. While one part in someShare of the fleet is free, a worker may be overbooked by one part in squeezeShare.
-	someShare, squeezeShare = 8, 6
+	someShare   = 8
+	// Ladders seldom fill a worker exactly. So one may be overbooked by one part in squeezeShare, and they take turns at that,
+	// while the fleet as a whole is not. Checks may also use one part in slackShare more, which is half of what workers keep back.
+	squeezeShare, slackShare = 4, 20
 	// An attempt goes to the best of a few random workers with room, or of more if it has to catch up.
 	fewChoices, moreChoices = 3, 32
 	// A slow worker takes that much longer over every last chunk, so it gets a segment only when others are this much busier.
@@ -173,8 +175,12 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 		return w, taken
 	}
 	capacity, _, free := s.credit()
-	if free >= capacity/someShare {
-		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && pace.suits(o) {
+	spare := s.unbooked()
+	if why == purposeCheck {
+		spare += capacity / slackShare
+	}
+	if spare >= cores(all) && (len(s.trim.Cuts) == 0 || seg.channel.class >= established && seg.channel.cut == 0) {
+		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && (w == nil || pace.suits(o)) {
 			return o, taken
 		}
 	}

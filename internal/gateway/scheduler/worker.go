@@ -76,6 +76,7 @@ type Worker struct {
 	extraSilence time.Duration
 
 	load work.Load
+	// held is the cost of its tasks, less those that are ending.
 	held work.CPU
 	// unmeasured is how many more of its attempts must end before its capacity is more than a guess. The last ended at idleAt.
 	unmeasured int
