@@ -135,6 +135,10 @@ func TestListingWaitsBrieflyForAResultThatWouldGoUnpaid(t *testing.T) {
 		ready := w.clock
 		w.run(TickEvery)
 		require.Equal(t, waits, w.Awaits(o.Segment, ready))
+		failures := holder.failures
+		holder.failures = ejectAt
+		require.False(t, w.Awaits(o.Segment, ready), "it is on trial")
+		holder.failures = failures
 		w.run(answerGrace)
 		require.False(t, w.Awaits(o.Segment, w.clock), "a second review waits no longer")
 	}

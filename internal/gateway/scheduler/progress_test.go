@@ -340,7 +340,7 @@ func TestFreezeIsNoticedSoonerInAWorkerThatSpeaksSteadily(t *testing.T) {
 	_, holder, task := w.silenced()
 	froze := w.clock
 	w.run(time.Second)
-	require.WithinRange(t, task.cancelled, froze, froze.Add(150*time.Millisecond))
+	require.WithinRange(t, task.cancelled, froze, froze.Add(170*time.Millisecond))
 	require.Equal(t, silent, holder.state)
 
 	// This one's machine is busy, or its heartbeats are rarer.

@@ -179,7 +179,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if why == purposeCheck {
 		spare += capacity / slackShare
 	}
-	if spare >= cores(all) && (len(s.trim.Cuts) == 0 || seg.channel.class >= established && seg.channel.cut == 0) {
+	if spare >= cores(all) && (len(s.trim.Cuts) == 0 || seg.channel.class >= established && s.budget >= s.spared) {
 		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && (w == nil || pace.suits(o)) {
 			return o, taken
 		}

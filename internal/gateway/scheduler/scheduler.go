@@ -107,6 +107,8 @@ type Scheduler struct {
 
 	// budget is the cores to which ladders are trimmed, and affordable the share of their bytes.
 	budget, affordable float64
+	// spared is the least budget that trims only newcomers.
+	spared float64
 	// busy says that little of the fleet was free at the last plan.
 	busy                 bool
 	fullSince, fullUntil time.Time

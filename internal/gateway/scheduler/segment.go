@@ -180,7 +180,8 @@ func (s *Scheduler) Awaits(seg *Segment, ready time.Time) bool {
 	return slices.ContainsFunc(seg.cancelled, func(t *task) bool {
 		w := t.worker
 		unpaid := t.pay != nil && w.onTime < onTimePerLate*len(w.cancelled)
-		alive := w.state == serving || w.state == silent && w.extraSilence > progressGrace
+		// A withholder that ignores its cancels is soon on trial, and then delays nothing.
+		alive := !w.onTrial() && (w.state == serving || w.state == silent && w.extraSilence > progressGrace)
 		return unpaid && alive && t.answerBy.Sub(s.now) > cancelTimeout-answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
 	})
 }

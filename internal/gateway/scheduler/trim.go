@@ -57,7 +57,7 @@ func (s *Scheduler) plan() {
 			}
 		}
 	}
-	s.onAir, s.trim.Demand = onAir, sum.cores
+	s.onAir, s.trim.Demand, s.spared = onAir, sum.cores, 1.001*(sum.cores-ofNewcomers)
 	f, step := s.Fleet(), planEvery.Seconds()
 	switch s.busy = f.Free < f.Capacity/someShare; {
 	case f.Capacity == 0: // An outage is no overload.
@@ -67,9 +67,9 @@ func (s *Scheduler) plan() {
 			s.fullSince = s.now
 		}
 		// Room comes back only as segments end. Until that has had its time, established channels are spared if it may be enough.
-		floor, spared, lasted := f.Least, 1.001*(sum.cores-ofNewcomers), s.now.Sub(s.fullSince)
-		if s.now.Sub(s.wokeAt) < gapAfter || spared < backlogShare*f.Credit && lasted < gapAfter || ofNewcomers >= sum.cores/someShare && lasted < fullFor {
-			floor = spared
+		floor, lasted := f.Least, s.now.Sub(s.fullSince)
+		if s.now.Sub(s.wokeAt) < gapAfter || s.spared < backlogShare*f.Credit && lasted < gapAfter || ofNewcomers >= sum.cores/someShare && lasted < fullFor {
+			floor = s.spared
 		}
 		s.budget, s.fullUntil = max(min(s.budget, plannedShare*f.Credit)*(1-budgetFall*step), floor), s.now.Add(fullFor)
 	default:

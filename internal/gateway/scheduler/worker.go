@@ -12,8 +12,8 @@ import (
 )
 
 const (
-	// A busy worker must speak every work.HeartbeatEvery. It may be silent for stallMargin more than it has lately been, and at most stallAfter.
-	stallMargin, stallAfter = 50 * time.Millisecond, 230 * time.Millisecond
+	// A busy worker must speak every work.HeartbeatEvery. It may be silent for that much more than it has lately been, and at most stallAfter.
+	stallAfter = 230 * time.Millisecond
 	// A full link loses packets, and is silent until they are sent again. Moving its segments would only fill others.
 	// So a worker that speaks again within briefSilence is allowed twice that silence from then on, less a twentieth each second.
 	briefSilence = 2 * time.Second
@@ -294,7 +294,7 @@ func (w *Worker) excuse(pause time.Duration) {
 func (s *Scheduler) watch(w *Worker) {
 	// Heard is asked again, since it may have moved while the link caught up.
 	quiet := func() bool {
-		return s.now.Sub(later(w.link.Heard(), w.quietFrom)) >= min(w.longestGap+stallMargin, stallAfter)+w.extraSilence+w.excused
+		return s.now.Sub(later(w.link.Heard(), w.quietFrom)) >= min(w.longestGap+work.HeartbeatEvery, stallAfter)+w.extraSilence+w.excused
 	}
 	switch {
 	case w.state == closing:
