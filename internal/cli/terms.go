@@ -32,6 +32,8 @@ type joinTerms struct {
 	HighestRate uint32 `json:"highest_rate"`
 	Workers     uint32 `json:"workers"`
 	Warning     string `json:"warning,omitempty"`
+	// EngineAdvice says what another ffmpeg would gain.
+	EngineAdvice string `json:"engine_advice,omitempty"`
 }
 
 // termsOf takes a rate of 0 for the worker's own, or else the default.
@@ -76,7 +78,7 @@ func (t joinTerms) Print(w io.Writer) {
 		"Share of work", "the rate decides it: gateways prefer cheaper workers, and never use one above a broadcaster's cap",
 		"Bond", fmt.Sprintf("%d, of which %d comes now from your balance of %d; a lower rate later does not shrink it", t.Bond, t.BondDue, t.Balance),
 		"It comes back", fmt.Sprintf("%v after `tombola worker retire`, and is lost only for a wrong output", time.Duration(t.UnlockSeconds)*time.Second),
-		"Probation", fmt.Sprintf("a new worker's first %d jobs are all checked", t.ProbationJobs), "Warning", t.Warning)
+		"Probation", fmt.Sprintf("a new worker's first %d jobs are all checked", t.ProbationJobs), "To earn more", t.EngineAdvice, "Warning", t.Warning)
 }
 
 // confirm asks a person before a bond is posted against a warning. A script is not asked.

@@ -72,9 +72,11 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 		return err
 	}
 	// --timeout is for the ledger alone.
-	if _, result.Engine, err = engine.Open(ctx, network); err != nil {
+	installed, build, err := engine.Open(ctx, network)
+	if err != nil {
 		return err
 	}
+	result.Engine = build
 	var key proof.Key // A folder without a key has a worker that nobody knows.
 	if id, err := identity.Load(filepath.Join(c.Home, "worker.key")); err == nil {
 		key = id.Key()
@@ -92,6 +94,7 @@ func (c workerJoin) Run(ctx context.Context, w io.Writer) error {
 			result.EngineError = err.Error()
 		}
 		result.Terms = termsOf(operator, key, c.Rate)
+		result.Terms.EngineAdvice = engine.Advice(installed)
 		return nil
 	})
 	switch {

@@ -6,6 +6,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -13,6 +14,7 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/cpu"
 
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
@@ -203,6 +205,36 @@ func TestSameBytesWithoutVectorInstructions(t *testing.T) {
 	e, plain := expect(t, FFmpeg, clip.Segment(2), 0, 60), installed(t)
 	plain.path = script(t, `for a; do shift; set -- "$@" "${a/scenecut=0/scenecut=0:asm=0}"; done; exec `+plain.path+` -cpuflags 0 "$@"`)
 	require.Equal(t, proof.Sum(run(t, installed(t), e, small)), proof.Sum(run(t, plain, e, small)))
+}
+
+// Each step hides one more instruction set from ffmpeg and from x264, as an older processor would. The renditions have each kind of search.
+func TestSameBytesWithEachInstructionSetHidden(t *testing.T) {
+	if runtime.GOARCH != "amd64" {
+		t.Skip("it names the instruction sets of x86")
+	}
+	t.Parallel()
+	data := command(t, nil, "-f lavfi -i testsrc2=s=960x540:r=30,noise=c0s=8:c0f=t -frames 6 -c:v libx264 -preset veryfast -f mpegts -")
+	source, err := Expect(FFmpeg, &proof.Source{DurationMs: 200, Frames: 6, KeyframeShare: 10}, data)
+	require.NoError(t, err)
+	ladder, hidden := proof.DefaultLadder()[1:], ""
+	want, err := runAll(t.Context(), installed(t), source, ladder...)
+	require.NoError(t, err)
+	for _, step := range []struct {
+		hide, left string
+		has        bool
+	}{
+		{"-avx512", "AVX2", cpu.X86.HasAVX2}, {"-avx2-fma3-bmi2", "AVX", cpu.X86.HasAVX}, {"-avx", "SSE4.2", cpu.X86.HasSSE42},
+		{"-sse4.2-sse4.1", "SSSE3", cpu.X86.HasSSSE3}, {"-ssse3-sse3", "SSE2", true},
+	} {
+		if hidden += step.hide; !step.has {
+			continue
+		}
+		older := installed(t)
+		older.path = script(t, `for a; do shift; set -- "$@" "${a/scenecut=0/scenecut=0:asm=`+step.left+`}"; done; exec `+older.path+` -cpuflags `+hidden+` "$@"`)
+		got, err := runAll(t.Context(), older, source, ladder...)
+		require.NoError(t, err)
+		require.Equal(t, proof.Sum(slices.Concat(want...)), proof.Sum(slices.Concat(got...)), "with %s at most", step.left)
+	}
 }
 
 func TestOneCancelledRenditionSparesTheOthers(t *testing.T) {

@@ -110,6 +110,15 @@ func (in *installation) replaced() bool {
 	return in.strayed.Load()
 }
 
+// Advice says what a machine would gain from the recommended ffmpeg, if anything.
+func Advice(engine Engine) string {
+	if in, ok := engine.(*installation); !ok || in.layout != overPipes {
+		return ""
+	}
+	return "with ffmpeg 7 or later, these cores would carry about a fifth more work, and so earn that much more. Once the network approves it, " +
+		"run `micromamba create -p /opt/tombola-ffmpeg -c conda-forge 'ffmpeg=9.0.2=gpl*'`, and put its bin folder first on the worker's PATH"
+}
+
 // Replaced reports whether the build that New found has gone. The engine then fails every job, and New must be called again.
 func Replaced(engine Engine) bool {
 	in, ok := engine.(*installation)
