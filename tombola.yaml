@@ -56,9 +56,8 @@ gateway:
   ingest_host: ""
   # The base URL of a cache in front of the gateways. Channels' URLs have it, and the player then names no gateway.
   cdn_url: ""
-  # Bounds the process. Half holds listed segments, and 5/16 media on its way in or out. Past either, ingest is refused.
-  # http and https together take 8 connections for each MB past the first 48.
-  memory_mb: 4096
+  # Bounds the process, and so its channels and connections. 0 means half of the memory of the machine, or of its cgroup.
+  memory_mb: 0
   # How long a segment stays listed.
   window: 12s
   # A URL that must approve each broadcast, after its stream key has. "" means none.

@@ -83,3 +83,37 @@ which alone misses the target for failover. No benchmark run above had an electi
 - **A clean stop cost 500 ms.** The leader handed its groups on in 30 ms. The next one still took it for fit, began to hand them back, and held all commands until that timed out.
   A rolling restart in the lab showed it. A leader now says that it is leaving as it does so, and the worst wait through three restarts fell from 605 ms to 110.
 - Two tests relied on groups having different leaders. One failed, and the other passed while testing nothing. `ledger.spread_kb_s: 0` gives them that again.
+
+## Spreading later
+
+The limit of 500 channels a core was set after a two-core leader collapsed under 40 gateways. But that cost was in packets, which the pace of batches now bounds, and the limit spread 6,000 channels on any node
+of under 12 cores. Every node then synced 790 times a second in place of 230.
+
+The limit is now 4 MiB a second on any machine, or about 14,000 channels. It is where a segment costs no more with spread leaders than it does with one leader at 6,000.
+A limit that follows measured CPU was considered, and not built: on machines that are short of CPU it would spread the leaders, and so take more of it.
+
+`BenchmarkLedger` with five nodes and their load on one quiet machine of 8 cores, and no money traffic. CPU is summed over the nodes.
+
+| Build | Channels, gateways | Threads a node | µs a segment | Wait, p50 and p99, ms |
+|---|---|---|---|---|
+| Before | 6,000, 10 | 8 | 1,119 | 5.5, 11 |
+| After | 6,000, 10 | 2 | 630; 596 | 7.0, 12 |
+| | | 8 | 659; 733 | 6.7 to 7.4, 12 |
+| | | 32 | 761; 752 | 7.2, 13 |
+| | 6,000, 40 | 2 | 494 | 8.1, 14 |
+| After, which spreads them | 15,000, 10 | 8 | 518 | 6.3, 32 |
+| | 18,000, 30 | 8 | 400 | 7.3, 67 |
+
+With 40,000 channels that machine was short of cores, and fell seconds behind. The two-core leader with 40 gateways was tried only on loopback.
+
+One leader adds about 1.5 ms to the median wait, since its batches rest for all ten gateways.
+
+**Followers apply once a tick.** Each batch woke four goroutines on each follower, for commands that nobody there waits for. By itself, in two pairs on a shared machine, this took 693 µs to 615, and 539 to 470.
+
+The profile is now flat: a quarter is system calls, an eighth is waking threads, and no function has 3%. What is left to try each costs something.
+
+| Idea | Why not now |
+|---|---|
+| Longer rests between batches | It adds to every segment's wait, to save half a core in the whole network |
+| Send at once only to a majority | By estimate a fifth less CPU, but a commit then waits for the slower of two disks |
+| A plain file in place of Pebble | About a tenth less, for a new stored format |

@@ -1,0 +1,38 @@
+# A gateway's memory: pace the collector by pointers
+
+## The problem
+
+A channel of 6 Mbit/s took 61 to 68 MB. The floor is 31: 1.4 MB of renditions every 2 s, kept for 40.5 s between two holders, and the segments in flight.
+A heap profile showed the live heap at that floor. All the rest was Go's rule of letting the heap double between collections.
+
+That rule suits a heap whose cost to collect grows with its size. A gateway's does not: over 98% of it is media, with no pointers.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A fixed low `GOGC` | A gateway with many small channels has a heap of pointers, and would collect it seven times as often |
+| Only the memory limit | It was already set. It acts when memory is nearly gone, and then hardest |
+| Grow by 15% and three times what is scanned, up to Go's 100% | Chosen. It settles at 17% with real sizes |
+| One buffer type for media, with an owner and a release | Not built. Allocation is 6 to 11% of the CPU and marking 4%, and at most 7 MB a channel is left to gain. A buffer freed early would list one channel's bytes as another's |
+
+## Measured
+
+Eight cores of a busy AMD EPYC. Each run has two gateways with equal loads, one with `GOGC=100` and one paced, and they swap places. CPU is over 18 s, once the stores are full.
+
+| Load on each gateway | Peak MB a channel, Go's pace | Paced | Cores, Go's pace | Paced |
+|---|---|---|---|---|
+| 100 pushed channels | 61, 62, 58 | 39, 38, 37 | 0.94, 0.92, 1.07 | 0.88, 0.90, 1.02 |
+| 50 channels over RTMP | 68, 67 | 40, 40 | 0.65, 0.74 | 0.67, 0.76 |
+
+Pacing adds 6 to 9% of user time. It takes as much off the system's, since the smaller heap is reused and not faulted in: 6,000 faults a second against 22,000.
+That part of the gain is smaller once an unpaced heap has reached its size. An earlier trial, not repeated, found a cost of 5% in all.
+
+Two of the three pushed runs had incomplete segments, 12 and 363. In the first, the unpaced gateway refused channels for CPU. The second's cause was not recorded. Both RTMP runs were whole, and so was a run with both gateways paced.
+
+## The setting
+
+`memory_mb` gave the store half, so a channel still needed 80 MB of the setting while it used 39. A channel needs about 38 MB of the store and 13 of the budget.
+The shares of the first 4096 MB stay, since single uploads and connections need them, and the rest goes 11 to 4. With 6500, two gateways carried 100 channels each with no refusal.
+
+The default of 4096 held about 55 channels on any machine. It is now half of the machine, and not more, because the deployment guide lets nodes share one.
