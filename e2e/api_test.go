@@ -190,6 +190,7 @@ func TestAPlatformRunsOnTheAPI(t *testing.T) {
 		require.Equal(t, http.StatusOK, n.pushClip(key))
 		require.Subset(t, root.call(200, "GET /v1/channels/show/health")["feed"], object{"height": 360.0, "segments": 1.0, "level": "whole"})
 		require.Equal(t, "suspended", root.call(200, "POST /v1/channels/show/suspend")["state"])
+		require.Equal(t, http.StatusUnauthorized, n.pushClipSegment(key, 1))
 		require.Equal(t, "stopped", h.await("broadcast.ended/show/1")["reason"])
 		require.Equal(t, http.StatusUnauthorized, n.pushClip(key))
 		require.Contains(t, fmt.Sprint(root.call(200, "GET /v1/channels/show/health")["troubles"]), "suspended")

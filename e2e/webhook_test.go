@@ -103,8 +103,13 @@ func (h *hooks) await(id string) (event map[string]any) {
 // pushClip uploads one segment of the clip to the first gateway, and returns the status.
 func (n *network) pushClip(streamKey string) int {
 	n.t.Helper()
-	url := n.Gateways[0].URL() + "/live/" + streamKey + "/0.ts"
-	request, err := http.NewRequestWithContext(bounded(n.t), http.MethodPut, url, bytes.NewReader(clip.Segment(0)))
+	return n.pushClipSegment(streamKey, 0)
+}
+
+func (n *network) pushClipSegment(streamKey string, number uint64) int {
+	n.t.Helper()
+	url := fmt.Sprintf("%s/live/%s/%d.ts", n.Gateways[0].URL(), streamKey, number)
+	request, err := http.NewRequestWithContext(bounded(n.t), http.MethodPut, url, bytes.NewReader(clip.Segment(number)))
 	require.NoError(n.t, err)
 	request.Header.Set("Content-Duration", "2000")
 	request.Header.Set("Accept", "multipart/mixed")
