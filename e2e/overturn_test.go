@@ -97,12 +97,12 @@ func TestEnginesAreApprovedAndRetiredByCommand(t *testing.T) {
 	n.tombola("engine", "retire", other).fails(1, "no engine")
 	n.tombola("engine", "approve", other, "--description", "The next build").ok()
 	n.tombola("engine", "retire", own.ID).ok()
-	require.Regexp(t, other+` +live +The next build\n`+own.ID+` +retired +Tombola`, n.tombola("engine", "list").ok())
+	require.Regexp(t, other+` +live +The next build +referees: 0, workers: 0\n`+own.ID+` +retired +Tombola`, n.tombola("engine", "list").ok())
 	require.Contains(t, n.tombola("engine", "approve", own.ID).ok(), own.Description)
 
 	n.tombola("engine", "retire", other).ok()
 	n.tombola("operator", "create", "north").ok()
-	require.Regexp(t, `DESCRIPTION\n`+own.ID+` +live .*\n$`, n.tombola("engine", "list", "--operator", "north").ok())
+	require.Regexp(t, `DESCRIPTION +RUN BY\n`+own.ID+` +live .*\n$`, n.tombola("engine", "list", "--operator", "north").ok())
 }
 
 // Here the gateways hear of the verdict from the referee, and not only from the ledger.
