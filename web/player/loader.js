@@ -13,6 +13,7 @@ import { verifySegment } from "./proof.js";
  * @property {string} base the channel's folder, as hls.js sees it whichever gateway serves
  * @property {Gateways} gateways
  * @property {number} from hls.js is shown no position before this one
+ * @property {(rendition: string, text: string) => Promise<void>} onPlaylist is awaited before hls.js gets one
  * @property {(fragment: Fragment, verdict: Verdict) => void} onVerified
  * @property {(wanted: Wanted, error: Error) => void} onRefused is called for each copy that fails its proof
  * @property {(error: Error) => void} onFailed is called when no gateway has given what was asked for
@@ -103,8 +104,11 @@ export function verifyingLoader(source) {
         case LoaderContextType.MANIFEST:
           // At a broadcast's start, a gateway holds this for up to 6 s.
           return text(await get((at) => this.#download(at, path, { silenceMs: 8000, held: true })));
-        case LoaderContextType.LEVEL:
-          return text(await get((at) => this.#playlist(at, path)));
+        case LoaderContextType.LEVEL: {
+          const playlist = text(await get((at) => this.#playlist(at, path)));
+          await source.onPlaylist(renditionOf(href), playlist);
+          return playlist;
+        }
         case LoaderContextType.MEDIA_FRAGMENT:
           return get((at) => this.#segment(at, path, /** @type {FragmentLoaderContext} */ (context).frag));
       }

@@ -24,15 +24,21 @@ function reaches(text, position) {
   return length > 0 && numberOf(text, "MEDIA-SEQUENCE") + length > position;
 }
 
+/** @type {(text: string, position: number, gap: boolean) => number | undefined} */
+function firstFrom(text, position, gap) {
+  const first = numberOf(text, "MEDIA-SEQUENCE");
+  const i = split(text).segments.findIndex((lines, i) => first + i >= position && /^#EXT-X-GAP$/m.test(lines) === gap);
+  return i < 0 ? undefined : first + i;
+}
+
 /**
  * Returns the first position from this one on that has something to play, if there is one.
  * @type {(text: string, position: number) => number | undefined}
  */
-export function playableFrom(text, position) {
-  const first = numberOf(text, "MEDIA-SEQUENCE");
-  const i = split(text).segments.findIndex((lines, i) => first + i >= position && !/^#EXT-X-GAP$/m.test(lines));
-  return i < 0 ? undefined : first + i;
-}
+export const playableFrom = (text, position) => firstFrom(text, position, false);
+
+/** @type {typeof playableFrom} */
+export const gapFrom = (text, position) => firstFrom(text, position, true);
 
 /**
  * Names the renditions of a multivariant playlist, lowest first.

@@ -11,6 +11,7 @@ import { playableFrom, renditionsIn } from "./playlist.js";
 import { audioRendition } from "./proof.js";
 import * as quality from "./quality.js";
 import { stateOf, states } from "./states.js";
+import { Trims } from "./trims.js";
 import * as view from "./view.js";
 
 /** Seconds behind the newest listing. A segment takes two of them, and the rest covers a late one or a failover. */
@@ -44,6 +45,7 @@ const tracksOf = ({ elementaryStreams: { audio, video } }) => `${audio !== null}
 
 export class Session {
   #hls;
+  #trims;
   #video;
   #source;
   #start;
@@ -86,6 +88,7 @@ export class Session {
     const loader = verifyingLoader({
       ...source,
       from: start.from,
+      onPlaylist: (rendition, text) => this.#trims.inspect(rendition, text, () => this.#lacks()),
       onVerified: (fragment, verdict) => {
         this.#verdicts.set(fragment, verdict);
         this.#trouble = undefined;
@@ -108,6 +111,7 @@ export class Session {
       maxLiveSyncPlaybackRate: 1.1,
       backBufferLength: 30,
     });
+    this.#trims = new Trims(this.#hls, (path) => this.#read(path), this.#stop.signal);
   }
 
   /**
@@ -158,6 +162,11 @@ export class Session {
     this.#resolve({ paused: this.#paused, ...next });
   }
 
+  /** Returns the first position that the browser has not been given. */
+  #lacks() {
+    return Math.max(this.#start.from, Number(this.#newest?.sn ?? -1) + 1);
+  }
+
   /** @param {string} path */
   async #read(path) {
     const bytes = await this.#source.gateways.withFailover(this.#stop.signal, (at) => download(at, path));
@@ -176,7 +185,7 @@ export class Session {
     const apart = sound && !renditions.includes(audioRendition);
     const chosen = quality.offer(renditions, apart);
     if (apart && chosen === audioRendition) this.#end({ from: this.#start.from, soundOnly: true });
-    else if (chosen) this.#hls.startLevel = this.#hls.loadLevel = renditions.indexOf(chosen);
+    else if (chosen) this.#hls.startLevel = this.#hls.loadLevel = this.#trims.want(renditions.indexOf(chosen));
   }
 
   /** Offers the renditions that have appeared since the session began. A viewer at the live edge moves to a session that has them. */
@@ -188,7 +197,7 @@ export class Session {
     const pictures = listed.filter((name) => name !== audioRendition);
     const offered = pictures.filter((name) => added.includes(name) || this.#renditions().includes(name));
     if (offered.length > 0) quality.offer(offered, this.#start.soundOnly || pictures.length < listed.length);
-    if (this.#following && !this.#start.soundOnly) this.#leaveAt(Number(this.#newest.sn) + 1);
+    if (this.#following && !this.#start.soundOnly) this.#leaveAt(this.#lacks());
   }
 
   /** Plays what the browser has, and leaves the rest to a new session. @param {number} position */
@@ -201,7 +210,7 @@ export class Session {
     const chosen = quality.remember();
     const level = this.#renditions().indexOf(chosen);
     const here = !this.#start.soundOnly && chosen !== audioRendition && (level >= 0 || chosen === "");
-    if (here) this.#hls.nextLevel = level;
+    if (here) this.#hls.nextLevel = this.#trims.want(level);
     else this.#end({ from: this.#start.from });
   }
 
@@ -232,7 +241,7 @@ export class Session {
       // All has aged out. hls.js would ask less and less often, and could not join what comes to what it has.
       this.#trouble = this.#onScreen ? states.late : states.starting;
       this.#hls.stopLoad();
-      return this.#awaitVideo(Math.max(this.#start.from, Number(this.#newest?.sn ?? -1) + 1));
+      return this.#awaitVideo(this.#lacks());
     }
     // Another broadcast's tracks may fail before they are parsed. That is no fault of the browser's.
     const later = this.#hls.latestLevelDetails?.fragments.find((f) => this.#newest && f.cc > this.#newest.cc);
