@@ -87,3 +87,18 @@ A pause was undone because every session began with `autoplay`. The pause is now
 A poll that assigned its result to the next position also erased one that a change of tracks had set, and stopped an existing test for good.
 
 Firefox is driven over Marionette, which is JSON on a socket, so it needs no driver and no library.
+
+## While the top rendition is left out
+
+A trimmed rendition has `EXT-X-GAP` for as long as the shortage lasts. A proxy showed 720p so for 1 and for 12 segments, to Chromium, in three runs of each case.
+
+| Player | Before | After |
+|---|---|---|
+| Ours, on Auto | Stepped down with no stall. Over 12 segments it tried 720p again, and did not show two of them | Every segment, no stall, and back at 720p within two segments |
+| Ours, with 720p chosen | Skipped the one. Froze for 20 to 22 s over the 12 | Steps down to 480p, and is back within two segments |
+| Stock hls.js 1.7.4, on Auto | Steps down with no stall or skip, and had not come back 14 s after the shortage | |
+
+The player now reads each playlist before hls.js does. A gap whose segment has a proof is one rendition's alone, so it caps the level, and polls that playlist until it has video again.
+Putting a lower rendition's segments into the playlist would need no switch, but changes the picture's size with no discontinuity. It was not tried.
+
+A first set of runs after the change met a load of 87 on 24 cores. Most stood still for 0.35 to 0.9 s and skipped segments before the shortage began. Those on Auto were repeated, and those by hand were not.
