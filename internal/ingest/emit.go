@@ -97,7 +97,7 @@ func (b *Broadcast) launch(c segmenter.Chunk) error {
 	b.idle.Stop()
 	defer b.expectMore()
 	if !b.onAir {
-		if b.startRefused = b.goOnAir(); b.startRefused != nil {
+		if b.startRefused = b.takeOver(c); b.startRefused != nil {
 			b.stop(b.startRefused)
 			return b.startRefused
 		}

@@ -5,8 +5,10 @@ import (
 	"crypto/rand"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // This file starts a broadcast, which fences the channel's last one. A stream does that only once it can be played.
@@ -16,6 +18,24 @@ const (
 	rivalWithin = 2500 * time.Millisecond
 	rivalCheck  = 250 * time.Millisecond
 )
+
+// A Previewer is a Pipeline that can judge a stream before it has a broadcast.
+type Previewer interface {
+	// Preview returns the refusal that a segment with this header and first chunk would get for what it holds, if any.
+	Preview(header *proof.Header, first []byte) error
+}
+
+// takeOver goes on air with a first chunk, unless that would be refused.
+func (b *Broadcast) takeOver(c segmenter.Chunk) error {
+	if previewer, ok := b.server.Pipeline.(Previewer); ok {
+		header := *c.Header
+		header.Channel = b.channel
+		if err := previewer.Preview(&header, c.Data); err != nil {
+			return err
+		}
+	}
+	return b.goOnAir()
+}
 
 // goOnAir starts the broadcast, in place of any other on the channel.
 func (b *Broadcast) goOnAir() error {
