@@ -9,12 +9,19 @@ import (
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
-const sampleEvery = 100 * time.Millisecond
+const (
+	sampleEvery = 100 * time.Millisecond
+	burstLasts  = 3 * time.Second
+)
 
 // A Governor sets GOMAXPROCS. A process may run only one.
 type Governor struct {
-	last atomic.Pointer[reading]
+	last    atomic.Pointer[reading]
+	burstAt atomic.Pointer[time.Time]
 }
+
+// ExpectBurst says that work is coming which cannot be refused, such as another gateway's channels.
+func (g *Governor) ExpectBurst() { g.burstAt.Store(new(time.Now())) }
 
 // A reading is how long the meter's newest message waited, and when it was read.
 type reading struct {
@@ -62,6 +69,9 @@ func (g *Governor) Run(ctx context.Context) error {
 	p, use := plan{cores: most, most: most}, useMeter{Use: Use{Cores: float64(most)}}
 	pace.Repeat(ctx, sampleEvery, func() {
 		s := m.sample()
+		if at := g.burstAt.Load(); at != nil {
+			s.burst = time.Since(*at) < burstLasts
+		}
 		p.observe(s)
 		use.observe(s)
 		g.last.Store(&reading{m.at, s.lag, use.Use, g.Awake()})

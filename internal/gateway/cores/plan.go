@@ -12,8 +12,9 @@ import (
 const (
 	// A sample that is this full doubles the cores.
 	full = 0.9
-	// On a busy machine a thread waits for a core too, so they never look full. A sample in which a message waited this long
-	// makes them four times as many, unless they were mostly idle. A takeover needs that many at once.
+	// On a busy machine a thread waits for a core too, so they never look full. In a burst, a sample in which a message
+	// waited this long makes them four times as many, unless they were mostly idle. At other times that wait must reach
+	// admission: more threads would only move it to the machine's other programs. See journal/takeovers.md.
 	behind = 10 * time.Millisecond
 	// On a single core, every message would wait for the collector.
 	fewest = 2
@@ -25,7 +26,8 @@ const (
 type sample struct {
 	span, cpu time.Duration
 	// lag is how long a message waited to be read, at the end of the span.
-	lag time.Duration
+	lag   time.Duration
+	burst bool
 }
 
 // A plan decides from samples alone.
@@ -39,7 +41,7 @@ func (p *plan) observe(s sample) {
 	used := s.cpu.Seconds() / s.span.Seconds()
 	p.span, p.cpu = p.span+s.span, p.cpu+s.cpu
 	switch {
-	case s.lag > behind && used > 0.4*float64(p.cores):
+	case s.burst && s.lag > behind && used > 0.4*float64(p.cores):
 		p.decide(4 * p.cores)
 	case used > full*float64(p.cores):
 		p.decide(2 * p.cores)

@@ -40,10 +40,12 @@ func TestAProcessThatFillsItsCoresHasNoneFree(t *testing.T) {
 	require.InDelta(t, 1, m.Busy(), 0)
 }
 
-func TestCoresGrowWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
+func TestCoresGrowInABurstWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
 	p := plan{cores: 2, most: 32}
-	p.observe(sample{span: sampleEvery, cpu: sampleEvery / 2, lag: time.Second})
+	p.observe(sample{span: sampleEvery, cpu: sampleEvery / 2, lag: time.Second, burst: true})
 	require.Equal(t, 2, p.cores, "the process was paused")
 	p.observe(sample{span: sampleEvery, cpu: sampleEvery, lag: 2 * behind})
+	require.Equal(t, 2, p.cores, "this load can be refused")
+	p.observe(sample{span: sampleEvery, cpu: sampleEvery, lag: 2 * behind, burst: true})
 	require.Equal(t, 8, p.cores)
 }

@@ -42,7 +42,11 @@ func (p *Pipeline) seat(ctx context.Context, c *registry.Channel, view *playlist
 	if view != nil && !view.Ended {
 		listed = len(slices.DeleteFunc(slices.Concat(view.Removed, view.Entries), func(e playlist.Entry) bool { return e.Gap() }))
 	}
-	return p.Admission.Enter(time.Now(), ranked(c), listed >= onAirAfter), nil
+	onAir := listed >= onAirAfter
+	if refusal = p.Admission.Enter(time.Now(), ranked(c), onAir); onAir && refusal == nil {
+		p.TakingOver()
+	}
+	return refusal, nil
 }
 
 // check returns the refusal that a channel is sure to get, if any. It is cheap, since there are many just when there is no room.
