@@ -32,3 +32,10 @@ func Designs(t testing.TB) []Design {
 
 // Installed returns the engine as a worker would run it.
 func Installed(t testing.TB) Engine { return installed(t) }
+
+// WithoutTurns returns an engine that pauses nothing.
+func WithoutTurns(t testing.TB) Engine {
+	engine := installed(t)
+	engine.turns = &turns{cores: math.Inf(1)}
+	return engine
+}

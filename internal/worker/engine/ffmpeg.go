@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os/exec"
 	"regexp"
+	"runtime"
 	"slices"
 	"strconv"
 	"sync/atomic"
@@ -24,6 +25,7 @@ type ffmpeg struct {
 	// memoryBytes bounds a process's heap, for each of its outputs and once more for its input.
 	memoryBytes uint64
 	layout      layout
+	turns       *turns
 	// tunables are added to glibc's.
 	tunables string
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
@@ -38,7 +40,7 @@ func newFFmpeg() (*ffmpeg, error) {
 	if err := checkAllocations(); err != nil {
 		return nil, fmt.Errorf("%w; ffmpeg would take a refused allocation for damage, and its output could convict this worker", err)
 	}
-	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes}
+	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes, turns: &turns{cores: float64(runtime.GOMAXPROCS(0))}}
 	if f.hasThreads() {
 		f.layout = oneProcess
 	}
@@ -96,6 +98,7 @@ type ffmpegEncoder struct {
 	writes      int
 	captions    [][]byte
 	ended       bool
+	turn        turn
 	tracks      []track
 	// milestones are those that have not been reached. newest is the last that was set, and finishedMs that of the last reached.
 	milestones []milestone
@@ -130,9 +133,14 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 		for i := range outputs {
 			profiles[i] = outputs[i].Profile
 		}
-		p, e.tracks = e.ffmpeg.run(ctx, e.recipe.stages(profiles), e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
+		stages := e.recipe.stages(profiles)
+		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
+		e.turn = turn{pipeline: p, cores: busyCores(e.recipe.layout, len(stages), len(profiles))}
 		p.write(e.recipe.inputHeader())
 		e.pipeline.Store(p)
+	}
+	if !e.ended && (source.whole != nil || e.turn.due.IsZero() || source.prefix.Ms > e.newest.ms) {
+		e.turn.due = time.Now().Add(dueIn(source, e.finishedMs))
 	}
 	if err := e.feed(p, source); err != nil {
 		return 0, false, err
@@ -165,6 +173,8 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	for len(e.milestones) > 0 && e.milestones[0].reached(p, least, len(encoded[0]) > 0) {
 		e.finishedMs, e.milestones = e.milestones[0].ms, e.milestones[1:]
 	}
+	e.turn.pressed = !e.ended && source.prefix.Ms-e.finishedMs > mostBacklogMs
+	e.ffmpeg.turns.set(e.turn, len(e.milestones) > 0)
 	return e.finishedMs, exited, nil
 }
 
@@ -237,6 +247,7 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 
 func (e *ffmpegEncoder) stop() error {
 	if p := e.pipeline.Load(); p != nil {
+		e.ffmpeg.turns.set(e.turn, false)
 		p.stop()
 	}
 	return e.vouch()

@@ -22,6 +22,8 @@ type pipeline struct {
 	mu      sync.Mutex
 	pending [][]byte
 	closed  bool
+	// paused says that its processes are stopped, and awaited that others' are.
+	paused, awaited bool
 	// These count the writes that were queued, that were sent to the decoder, and that it has taken in.
 	written, sent, read int
 	processes           []*process
@@ -168,7 +170,7 @@ func (p *pipeline) collect(streams []*stream, decoder *process, exited <-chan st
 		if p.read < p.sent && allRead(decoder.stdin) {
 			p.read, news = p.sent, true
 		}
-		if p.closed {
+		if !p.paused && (p.closed || p.awaited) {
 			every = min(every, hurriedLook)
 		}
 		p.mu.Unlock()

@@ -124,6 +124,14 @@ func (p *process) live(cmd *exec.Cmd, log *os.File, kill context.CancelCauseFunc
 	}
 }
 
+func (p *process) pause(paused bool) {
+	select {
+	case <-p.exited:
+	default:
+		pauseGroup(p.pid, paused)
+	}
+}
+
 func (p *process) used() time.Duration {
 	select {
 	case <-p.exited:

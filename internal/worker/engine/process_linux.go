@@ -71,6 +71,14 @@ func killGroup(leader *os.Process) error {
 	return nil
 }
 
+func pauseGroup(leader int, paused bool) {
+	signal := unix.SIGCONT
+	if paused {
+		signal = unix.SIGSTOP
+	}
+	_ = unix.Kill(-leader, signal) // It fails only if the group has gone.
+}
+
 // cpuTime returns what a process has had so far, or 0 if it has gone.
 func cpuTime(pid int) time.Duration {
 	var total unix.Timespec

@@ -25,6 +25,9 @@ func checkAllocations() error { return nil }
 
 func killGroup(leader *os.Process) error { return leader.Kill() }
 
+// pauseGroup does nothing, since a stopped orphan would never end.
+func pauseGroup(int, bool) {}
+
 // cpuTime returns 0, so a process's time counts only once it has exited.
 func cpuTime(int) time.Duration { return 0 }
 

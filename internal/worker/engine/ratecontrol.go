@@ -14,8 +14,8 @@ const (
 	// bitrateFlags end inside x264's parameters.
 	bitrateFlags = `-b:v %[1]dk -maxrate %[1]dk -bufsize %[2]dk -rc_init_occupancy %[3]d -x264-params `
 	// movingParams size the keyframe, and keep its cost from starving the next three frames. Nothing finer than qpmin can be seen.
-	// With a low qcomp, the first frames cannot mislead x264 much. Faint blocks are worth coding, since later frames inherit them.
-	movingParams = `qcomp=0.4:dct-decimate=0:qpmin=11:zones=0,0,b=%.3f/1,3,b=%.2f:`
+	// With a low qcomp, the first frames cannot mislead x264 much.
+	movingParams = `qcomp=0.4:qpmin=11:zones=0,0,b=%.3f/1,3,b=%.2f:`
 	// stillParams let the keyframe take the whole buffer, and the next frame refine it in one go. The rest may spend what those left.
 	stillParams = `qcomp=0.25:qpmin=4:qpstep=20:zones=0,0,b=99999/1,1,b=100/2,9999,b=2.5:`
 

@@ -38,7 +38,7 @@ const (
 	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -a53cc 0
 		%sscenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
 	// searchParams take a third off x264's time, and win back most of the picture that this costs: see journal/cheaper-recipe.md.
-	searchParams = `weightp=0:aq-mode=2:aq-strength=0.6:deadzone-intra=9:deadzone-inter=12:`
+	searchParams = `weightp=0:aq-mode=2:aq-strength=0.6:deadzone-intra=9:deadzone-inter=12:dct-decimate=0:`
 	// A small picture needs a finer search and split macroblocks, and those are cheap there.
 	largeSearch  = `subme=1:me=dia:partitions=i8x8:`
 	mediumSearch = `subme=1:partitions=p8x8,i8x8:`

@@ -71,7 +71,7 @@ func chunksOf(source *validate.Expectation) (chunks []segment.Prefix) {
 	return chunks
 }
 
-// asAWorker sends a source at its capture times, and returns the CPU of the engine's processes and the wait from its end.
+// asAWorker sends a source at its capture times, or whole if it has no chunks, and returns the CPU of the engine's processes and the wait from its end.
 func asAWorker(b *testing.B, e engine.Engine, source *validate.Expectation, chunks []segment.Prefix, profiles ...proof.Profile) (cpu, wait time.Duration) {
 	var done sync.WaitGroup
 	var renditions []engine.Rendition
@@ -89,7 +89,9 @@ func asAWorker(b *testing.B, e engine.Engine, source *validate.Expectation, chun
 		time.Sleep(time.Until(began.Add(time.Duration(p.Ms) * time.Millisecond)))
 		transcoder.Write(p)
 	}
-	time.Sleep(time.Until(began.Add(time.Duration(source.Source.DurationMs) * time.Millisecond)))
+	if len(chunks) > 0 {
+		time.Sleep(time.Until(began.Add(time.Duration(source.Source.DurationMs) * time.Millisecond)))
+	}
 	ended := time.Now()
 	transcoder.Close(source)
 	done.Wait()
