@@ -11,3 +11,4 @@ faults:
 targets:
   allowances.check_interrupted.share: {max: 0.1}
   allowances.result_lost.share: {max: 0.05}
+  allowances.result_late.share: {max: 0.04}
