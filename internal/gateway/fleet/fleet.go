@@ -156,11 +156,7 @@ func signal(c chan<- struct{}) {
 func (f *Fleet) leave(e event) {
 	select {
 	case f.mailbox <- e:
-	default:
-		select {
-		case f.mailbox <- e:
-		case <-f.stopped:
-		}
+	case <-f.stopped:
 	}
 }
 

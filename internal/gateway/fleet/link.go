@@ -1,6 +1,7 @@
 package fleet
 
 import (
+	"context"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,6 +60,23 @@ type task struct {
 	parts   [][]byte
 	bytes   int
 	overran bool
+}
+
+func (f *Fleet) newLink(conn *transport.Conn, engine string, process work.Process) *link {
+	return &link{
+		Conn: conn, fleet: f, key: conn.Peer().Key, engine: engine, process: process, chatter: rate.NewLimiter(messagesPerSecond, messageBurst),
+		tasks: map[work.TaskID]*task{}, wake: make(chan struct{}, 1), ended: make(chan struct{}),
+	}
+}
+
+// run starts the writer, and reads until the link fails.
+func (l *link) run(ctx context.Context) (err error) {
+	go l.write()
+	for err == nil {
+		err = l.receive(ctx)
+	}
+	l.setLossy(false)
+	return err
 }
 
 // leave posts one of the link's events, and wakes nobody.

@@ -10,8 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/identity"
@@ -87,24 +85,15 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 		})
 	}
 
-	l := &link{
-		Conn: conn, fleet: f, key: peer.Key, engine: hello.Engine, process: process, chatter: rate.NewLimiter(messagesPerSecond, messageBurst),
-		tasks: map[work.TaskID]*task{}, wake: make(chan struct{}, 1), ended: make(chan struct{}),
-	}
+	l := f.newLink(conn, hello.Engine, process)
 	// The link that this one replaces may hold results that are earned.
 	for old := f.connect(l, peer, &hello); old != nil; old = f.connect(l, peer, &hello) {
 		old.Abort()
 		<-old.ended
 	}
 	defer f.disconnect(l)
-	defer l.setLossy(false)
 	_ = l.Send(work.KindWelcome, &work.Welcome{Incarnation: *f.config.Incarnation.Certificate})
-	go l.write()
-	for {
-		if err := l.receive(ctx); err != nil {
-			return err
-		}
-	}
+	return l.run(ctx)
 }
 
 func (f *Fleet) vet(peer identity.Peer, hello *work.Hello) error {
