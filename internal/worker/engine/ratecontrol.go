@@ -19,8 +19,8 @@ const (
 	// stillParams let the keyframe take the whole buffer, and the next frame refine it in one go. The rest may spend what those left.
 	stillParams = `qcomp=0.25:qpmin=4:qpstep=20:zones=0,0,b=99999/1,1,b=100/2,9999,b=2.5:`
 
-	// A share is taken as at least leastShare, and a picture as still from stillShare on. Both are percentages.
-	leastShare, stillShare = 7, 30
+	// A share is taken as at least leastShare. A picture may be text from textShare on, and is still from stillShare. All are percentages.
+	leastShare, textShare, stillShare = 7, 25, 30
 	// leastFrameRate is the lowest that x264 is told, in frames for 1,000 s. It makes its buffer at least as long as one frame.
 	leastFrameRate = 15_000
 	// maxKbps is more than an output has room for, and keeps the flags within what ffmpeg parses.
@@ -37,7 +37,7 @@ func rateFlags(kbps, share, frameRate int) string {
 		return fmt.Sprintf(bitrateFlags, ofSegment(1050-keyframe)/2, ofSegment(keyframe), 1000*ofSegment(keyframe)) + stillParams
 	}
 	// The more of a picture stays, the more frames inherit the keyframe's quality. A lookahead would see that, and favour it more than most senders do.
-	share = min(leastShare+(share-leastShare)*3/2, stillShare)
+	share = min(leastShare+(share-leastShare)*3/2, max(share, textShare))
 	// x264 plans no frame above half of its buffer, which also stops a keyframe that the zone would make too large.
 	rest, buffer := 1030-11*share, ofSegment(100+20*share)
 	return fmt.Sprintf(bitrateFlags, ofSegment(rest)/2, buffer, 900*buffer) +

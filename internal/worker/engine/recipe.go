@@ -82,6 +82,8 @@ type recipe struct {
 	// reorder is how many frames the decoder may hold back. If strict, it holds all that the level allows.
 	reorder int
 	strict  bool
+	// dropsFirst says that all renditions drop the same frames, which then need not be scaled. A scaler has no memory, so no byte changes.
+	dropsFirst bool
 	layout
 }
 
@@ -141,7 +143,7 @@ type stage struct {
 }
 
 // A route is the filters that make a rendition's pictures. The first of them always run beside the decoder.
-// It depends only on the source and the profile, so that a rendition is the same whatever is made with it.
+// Which they are depends only on the source and the profile, so that a rendition is the same whatever is made with it.
 type route struct{ shared, own []string }
 
 func (r *recipe) route(profile proof.Profile) route {
@@ -154,7 +156,11 @@ func (r *recipe) route(profile proof.Profile) route {
 		if d.Interval > 0 {
 			now = fmt.Sprint("n*", d.Interval)
 		}
-		to.shared = append(to.shared, fmt.Sprintf(decimateFilter, now, d.Period, d.Gap, d.Burst))
+		at := len(to.shared)
+		if r.dropsFirst {
+			at--
+		}
+		to.shared = slices.Insert(to.shared, at, fmt.Sprintf(decimateFilter, now, d.Period, d.Gap, d.Burst))
 	}
 	for _, s := range sizes[1:] {
 		to.own = append(to.own, scale(s))
@@ -189,6 +195,7 @@ type group struct {
 
 // stages decides where each rendition is encoded. Whether that is beside the decoder never depends on the other renditions.
 func (r *recipe) stages(profiles []proof.Profile) []stage {
+	r.dropsFirst = !slices.ContainsFunc(profiles, func(p proof.Profile) bool { return r.decimator(p) != r.decimator(profiles[0]) })
 	light := size{r.picture.Width, r.picture.Height}.pixelRate(r.frameRate) <= r.lightSource
 	decoder, stages := commandLine{}, make([]stage, 1)
 	var groups []group
@@ -223,7 +230,7 @@ func (r *recipe) encoderFlags(profile proof.Profile) string {
 }
 
 func (r *recipe) searchParams(profile proof.Profile) string {
-	const smallSide, mediumSide, textShare = 240, 360, 25
+	const smallSide, mediumSide = 240, 360
 	switch s := r.size(profile.Height); {
 	case r.keyframeShare >= textShare:
 		return "" // Text that scrolls needs all of the preset, and a picture that is mostly still is cheap anyway.
