@@ -11,6 +11,7 @@ import (
 // It has one timer, set for the next burst that someone waits for, and so costs nothing while idle.
 type cpu struct {
 	cores int
+	turns turns
 
 	mu   sync.Mutex
 	busy []*thread
@@ -36,6 +37,7 @@ type thread struct {
 	cpu    *cpu
 	queue  []burst
 	worked time.Duration
+	paused bool
 }
 
 // alone is the wall time that it takes on a core of its own.
@@ -54,7 +56,7 @@ func (c *cpu) newThread() *thread { return &thread{cpu: c} }
 // submit queues a burst behind the thread's others.
 func (t *thread) submit(b burst) {
 	t.cpu.update(func() {
-		if t.queue = append(t.queue, b); len(t.queue) == 1 {
+		if t.queue = append(t.queue, b); len(t.queue) == 1 && !t.paused {
 			t.cpu.busy = append(t.cpu.busy, t)
 		}
 	})
@@ -65,6 +67,19 @@ func (t *thread) cancel() {
 	t.cpu.update(func() {
 		t.queue = nil
 		t.cpu.dropIdle()
+	})
+}
+
+// pause stops some threads, or lets them go on.
+func (c *cpu) pause(threads []*thread, paused bool) {
+	c.update(func() {
+		for _, t := range threads {
+			if t.paused && !paused && len(t.queue) > 0 {
+				c.busy = append(c.busy, t)
+			}
+			t.paused = paused
+		}
+		c.dropIdle()
 	})
 }
 
@@ -141,7 +156,7 @@ func (c *cpu) untilNextCall() (time.Duration, bool) {
 }
 
 func (c *cpu) dropIdle() {
-	c.busy = slices.DeleteFunc(c.busy, func(t *thread) bool { return len(t.queue) == 0 })
+	c.busy = slices.DeleteFunc(c.busy, func(t *thread) bool { return len(t.queue) == 0 || t.paused })
 }
 
 func (c *cpu) callBack() {

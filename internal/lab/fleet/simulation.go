@@ -19,6 +19,7 @@ type job struct {
 // A simulation spends cores as the ffmpeg engine does. Each rendition has a thread, which works until no rendition is wanted,
 // and all are answered together. A chunk goes on to the transcoder that makes the bytes once every thread has spent its share on it.
 type simulation struct {
+	cpu       *cpu
 	inner     engine.Transcoder
 	nominalMs uint32
 	jobs      []job
@@ -29,11 +30,18 @@ type simulation struct {
 
 	mu     sync.Mutex
 	wanted int
-	ms     uint32
+	// It has had the source up to ms, and has finished it up to finishedMs. unfinished counts the chunks between.
+	ms, finishedMs uint32
+	unfinished     int
+	ended          bool
+	due            time.Time
+
+	// paused belongs to the cpu's turns.
+	paused bool
 }
 
 func simulate(c *cpu, nominalMs uint32, jobs []job, inner engine.Transcoder) *simulation {
-	s := &simulation{inner: inner, nominalMs: max(nominalMs, 1), jobs: jobs, wanted: len(jobs)}
+	s := &simulation{cpu: c, inner: inner, nominalMs: max(nominalMs, 1), jobs: jobs, wanted: len(jobs)}
 	for i, j := range jobs {
 		if s.threads = append(s.threads, c.newThread()); j.work.alone() > jobs[s.slowest].work.alone() {
 			s.slowest = i
@@ -46,11 +54,11 @@ func simulate(c *cpu, nominalMs uint32, jobs []job, inner engine.Transcoder) *si
 }
 
 // Write implements engine.Transcoder.
-func (s *simulation) Write(p segment.Prefix) { s.spend(p.Ms, func() { s.inner.Write(p) }) }
+func (s *simulation) Write(p segment.Prefix) { s.spend(p.Ms, false, func() { s.inner.Write(p) }) }
 
 // Close implements engine.Transcoder.
 func (s *simulation) Close(source *validate.Expectation) {
-	s.spend(source.Source.DurationMs, func() {
+	s.spend(source.Source.DurationMs, true, func() {
 		for _, stop := range s.unwatch {
 			stop()
 		}
@@ -67,20 +75,41 @@ func (s *simulation) Used() (total time.Duration) {
 }
 
 // spend does the work for the source up to ms, and then calls done.
-func (s *simulation) spend(ms uint32, done func()) {
+func (s *simulation) spend(ms uint32, last bool, done func()) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	more := max(ms, s.ms) - s.ms
 	if s.ms += more; s.wanted == 0 {
 		return
 	}
+	left := float64(s.nominalMs - min(s.ms, s.nominalMs))
+	if last {
+		left = rerunPace * float64(s.ms-s.finishedMs)
+	}
+	s.unfinished, s.ended, s.due = s.unfinished+1, last, time.Now().Add(time.Duration(left*float64(time.Millisecond)))
+	s.takeTurn()
+	upTo := s.ms
 	for i, t := range s.threads {
 		share := s.jobs[i].work
 		if share.cpu = share.cpu * time.Duration(more) / time.Duration(s.nominalMs); i == s.slowest {
-			share.done = done
+			share.done = func() {
+				done()
+				s.cpu.turns.notice(func() { s.finish(upTo) })
+			}
 		}
 		t.submit(share)
 	}
+}
+
+func (s *simulation) finish(ms uint32) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.unfinished, s.finishedMs = s.unfinished-1, max(s.finishedMs, ms)
+	s.takeTurn()
+}
+
+func (s *simulation) takeTurn() {
+	s.cpu.turns.set(turn{s, s.due, !s.ended && s.ms-s.finishedMs > mostBacklogMs}, s.unfinished > 0 && s.wanted > 0)
 }
 
 func (s *simulation) drop() {
@@ -90,5 +119,6 @@ func (s *simulation) drop() {
 		for _, t := range s.threads {
 			t.cancel()
 		}
+		s.takeTurn()
 	}
 }
