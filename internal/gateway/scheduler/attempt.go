@@ -109,7 +109,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		if t.rescue = s.hedging(j); t.rescue {
 			s.hedges--
 		} else if why == purposeFirst && w.probation > 0 {
-			s.trials = max(s.trials-1, 0)
+			s.trials = max(s.trials-1, -proof.MaxRenditions)
 		}
 		offered := work.Task{ID: t.id, Profile: j.profile, Cost: t.cost, Pay: t.pay}
 		for _, o := range j.tasks {

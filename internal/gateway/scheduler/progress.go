@@ -11,7 +11,7 @@ const (
 	// A chunk may take paceSlack times its usual time, and then progressGrace and the worker's round trip.
 	paceSlack     = 1.5
 	progressGrace = 150 * time.Millisecond
-	// Workers put segments near their end first. So in a busy fleet an attempt may also be late by one part in recoverable of the work that is left.
+	// Workers put segments near their end first. So in a busy fleet, or on a full worker, an attempt may also be late by one part in recoverable of the work that is left.
 	// Allowing that at any load hedges sick attempts later, and doubles the tail.
 	recoverable = 2
 	// An attempt that is stuckAfter past that is hedged before others, and under its own operator if need be.
@@ -152,7 +152,7 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 		return keepingUp
 	}
 	due := a.expected().Add(progressGrace + a.worker.roundTrip)
-	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && s.busy {
+	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && (s.busy || a.worker.booked()) {
 		due = due.Add(a.seg.pace.of(nominal-c.toMs) / recoverable)
 	}
 	switch {

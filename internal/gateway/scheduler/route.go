@@ -218,7 +218,7 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 		case w.onTrial() && (why != purposeCheck || s.hedging(jobs[0])):
 			score += 2
 		case w.probation > 0 && why == purposeFirst && s.trials < 1:
-			score += trialHandicap
+			score += trialHandicap * (0.5 + min(float64(w.probation)/40, 0.5)) // Those nearest the end finish first.
 		case used+added > 1: // Its score says so, and it uses up no choice.
 		case w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed || !seg.pace.suits(w):
 			score += slowHandicap

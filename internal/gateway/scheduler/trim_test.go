@@ -128,7 +128,7 @@ func TestProbationIsASmallShareOfTheWorkWhileProvenWorkersAreIdle(t *testing.T) 
 	before := w.Counts.Tasks[purposeCheck]
 	all := w.load(20, 2*time.Minute)
 	requireComplete(t, all...)
-	require.Less(t, float64(w.Counts.Tasks[purposeCheck]-before), 0.12*4*float64(len(all)))
+	require.Less(t, float64(w.Counts.Tasks[purposeCheck]-before), 0.1*4*float64(len(all)))
 }
 
 func TestFloodOfNewcomersCostsEstablishedChannelsNothing(t *testing.T) {

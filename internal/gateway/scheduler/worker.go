@@ -208,6 +208,9 @@ func (w *Worker) room() work.CPU {
 	return w.load.Credit - min(w.held, w.load.Credit)
 }
 
+// booked reports whether the worker has next to no credit left.
+func (w *Worker) booked() bool { return w.held+w.load.Capacity/someShare > w.load.Credit }
+
 // spareRoom keeps half of a busy referee for segments that wait.
 func (w *Worker) spareRoom() work.CPU {
 	if w.held == 0 {
