@@ -92,7 +92,7 @@ func (c *channel) checkDecided(s *slot, reads []read) {
 	led := slices.ContainsFunc(reads, func(r read) bool {
 		return c.before(due, r.Sent) && c.before(r.Received+lag, last.Sent) && !c.ledgerChanged(r.Sent, last.Sent) && !c.ledgerSplit(r.Sent, last.Sent)
 	})
-	if !led && c.ledgerShaky(last.Sent, last.Sent) {
+	if !led && (c.ledgerShaky(last.Sent, last.Sent) || c.ledgerShaky(last.Received, last.Received)) {
 		c.excuse(gapNoLeader)
 		return
 	}

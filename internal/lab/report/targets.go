@@ -127,6 +127,9 @@ func (r *Report) Summarize(w io.Writer) {
 		r.LedgerCores, r.WorkerCores, r.AudienceCores, r.ViewerFailures, r.ViewerRequests)
 	if p := r.Packets; p.Shaped > 0 {
 		line("packets", "%d shaped, %d dropped by links, %d held too long by the lab", p.Shaped, p.Dropped, p.Late)
+		if p.Late > p.Shaped/20 {
+			line("UNSOUND", "the lab delayed packets more than the scenario says, which the audit does not allow for; give it more cores")
+		}
 	}
 	r.Video.summarize(line)
 	if c := r.Cheats; c.Total+c.HonestConvicted > 0 {
