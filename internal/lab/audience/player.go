@@ -44,6 +44,8 @@ const (
 type player struct {
 	// playlists and media are the readers of the two loops.
 	playlists, media *reader
+	// lower has a reader for each rendition below its own.
+	lower []*reader
 	// order is the gateways as this page ranks them, and current counts the moves along it.
 	order   []int
 	current atomic.Int64
@@ -82,8 +84,13 @@ func (a *audience) watch(ctx context.Context, index int) {
 
 func newPlayer(r *reader, random *rand.Rand) *player {
 	r.idleTimeout = true
+	var lower []*reader
+	for below := int(r.request.Rendition) + 1; below < len(proof.DefaultLadder()); below++ {
+		l := r.newReader(r.request.Viewer, r.channel, below)
+		l.idleTimeout, lower = true, append(lower, l)
+	}
 	return &player{
-		playlists: r, media: new(*r), order: random.Perm(len(r.gateways)), latest: make(chan listing, 1),
+		lower: lower, playlists: r, media: new(*r), order: random.Perm(len(r.gateways)), latest: make(chan listing, 1),
 		keepProof: func() bool { return random.Float64() < r.Plan.Scenario.Viewers.ProofShare },
 	}
 }
@@ -225,9 +232,15 @@ func (p *player) loadMedia(ctx context.Context) (ended bool) {
 			}
 			continue
 		}
-		if next < l.entries[0].Position || l.entries[next-l.entries[0].Position].Gap {
+		r, e := p.media, record.Entry{Gap: true}
+		if next >= l.entries[0].Position {
+			if e = l.entries[next-l.entries[0].Position]; e.Gap {
+				r, e = p.stepDown(ctx, e)
+			}
+		}
+		if e.Gap {
 			p.skip()
-		} else if e := l.entries[next-l.entries[0].Position]; !p.load(ctx, e, offset, failures > 0) {
+		} else if !p.load(ctx, r, e, offset, failures > 0) {
 			p.media.Clock.Sleep(ctx, p.media.Clock.Now()+backOff(failures))
 			failures++
 			continue
@@ -237,14 +250,27 @@ func (p *player) loadMedia(ctx context.Context) (ended bool) {
 	return false
 }
 
+// stepDown looks below a gap for the same segment in a lower rendition, as the web player does when a ladder is trimmed.
+// That one stays down and polls for the top, which takes about as many requests.
+func (p *player) stepDown(ctx context.Context, gap record.Entry) (*reader, record.Entry) {
+	for _, r := range p.lower {
+		if gap.Position >= r.end {
+			p.failover(ctx, r, func() int { return r.playlist(nil, r.Clock.Now()+requestSilence) })
+		}
+		if i := slices.IndexFunc(r.entries, func(e record.Entry) bool { return e.Position == gap.Position && !e.Gap }); i >= 0 {
+			return r, r.entries[i]
+		}
+	}
+	return p.media, gap
+}
+
 func (p *player) skip() {
 	now := p.media.Clock.Now()
 	p.note(record.Skip, now, now)
 }
 
 // load gets a segment and its proof from one gateway. It reports false if that is worth trying again.
-func (p *player) load(ctx context.Context, e record.Entry, offset time.Duration, retried bool) bool {
-	r := p.media
+func (p *player) load(ctx context.Context, r *reader, e record.Entry, offset time.Duration, retried bool) bool {
 	status := p.failover(ctx, r, func() int {
 		status := r.fetch(e, requestSilence)
 		if status == http.StatusOK {

@@ -9,6 +9,7 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"os"
+	"path"
 	"strconv"
 	"strings"
 	"sync"
@@ -164,4 +165,36 @@ func TestPlayerBlocksAgainOnALateSegment(t *testing.T) {
 	mu.Lock()
 	defer mu.Unlock()
 	require.Equal(t, []bool{true, false, true}, asked)
+}
+
+func TestPlayerStepsDownPastATrimmedRenditionAndSkipsOnlyAWholeGap(t *testing.T) {
+	t.Parallel()
+	a, dir := twoGateways(t, 0)
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		rendition := strings.TrimSuffix(path.Base(r.URL.Path), ".m3u8")
+		fmt.Fprintln(w, "#EXTM3U")
+		for i, lacking := range []string{"", "720p 480p", "720p 480p 360p 240p", ""} {
+			if strings.Contains(lacking, rendition) {
+				fmt.Fprintln(w, "#EXT-X-GAP")
+			}
+			fmt.Fprintf(w, "#EXTINF:0.5,\n%s/%d-%s.ts\n", rendition, i, hash)
+		}
+		if r.FormValue("_HLS_msn") != "" {
+			fmt.Fprintln(w, "#EXT-X-ENDLIST")
+		}
+	}))
+	defer server.Close()
+	a.gateways = []*origin{{address: strings.TrimPrefix(server.URL, "http://"), dialer: new(dialer)}}
+	newPlayer(a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0), rand.New(rand.NewPCG(1, 1))).play(t.Context())
+	require.NoError(t, a.Record.Close())
+
+	var played []string
+	require.NoError(t, record.Read(dir, func(e record.Event) {
+		if fetch, ok := e.(*record.Fetch); ok {
+			played = append(played, a.ladder[fetch.Rendition].Name)
+		} else if p, ok := e.(*record.Playback); ok && p.Kind == record.Skip {
+			played = append(played, "skip")
+		}
+	}))
+	require.Equal(t, []string{"720p", "360p", "skip", "720p"}, played)
 }
