@@ -79,4 +79,8 @@ func TestAWorkerSaysThatItsEngineHasNoReferee(t *testing.T) {
 	status := awaitIdleCause(t, tombola, pioneer.ConfigFile(), "no referee runs its engine")
 	require.NotEqual(t, status.Engine, status.RunningEngine, "the shell has another ffmpeg than the worker")
 	awaitLog(t, pioneer, 1, "this worker is idle", "no referee runs its engine, "+status.RunningEngine.ID)
+
+	const users = `referees: 0, workers: 1 \(operator-1\)`
+	require.Regexp(t, status.RunningEngine.ID+".*"+users, n.tombola("engine", "list").ok())
+	require.Regexp(t, users+"\n\nTell those operators", n.tombola("engine", "retire", status.RunningEngine.ID).ok())
 }

@@ -149,3 +149,14 @@ func TestTheLevelCoversARateThatRises(t *testing.T) {
 	output := run(t, installed(t), atRate(t, expect(t, FFmpeg, data, 0, 5), 15), proof.Profile{Height: 360, Kbps: 700})
 	require.Equal(t, "avc1.64001f", scan(t, output).Video.Name, "360p at 60 frames a second needs level 3.1")
 }
+
+// The header's rate comes from the segmenter, which must not take a pair for a faster source.
+func TestABroadcastWhoseFramesComeInPairsKeepsThemAll(t *testing.T) {
+	t.Parallel()
+	b := newBroadcast(t, `-f lavfi -i testsrc2=s=160x90:r=30 -vf settb=1/1000,setpts=floor(N/2)*200/3+mod(N\,2)*5 -fps_mode passthrough -enc_time_base:v 1:1000 -bf 0`, 6, 200)
+	frames := 0
+	for _, source := range b.sources {
+		frames += len(scan(t, run(t, installed(t), source, capped)).Video.Units)
+	}
+	require.Equal(t, 180, frames)
+}
