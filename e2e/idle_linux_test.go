@@ -5,6 +5,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +56,8 @@ func TestAWorkerSaysWhyItIsIdle(t *testing.T) {
 	awaitIdleCause(t, tombola, cloned, `duplicate: another process, on the machine "`+host)
 	awaitIdleCause(t, tombola, config, "no channel is on air")
 
+	dear.Signal(syscall.SIGSTOP)
+	awaitIdleCause(t, tombola, config, "stopped responding")
 	dear.Kill()
 	awaitIdleCause(t, tombola, config, "not running")
 	status := awaitIdleCause(t, tombola, cloned, "no channel is on air")

@@ -109,9 +109,13 @@ type enginesResult struct {
 }
 
 func (r enginesResult) Print(w io.Writer) {
-	fmt.Fprintln(w, "ENGINE\tSTATE\tDESCRIPTION\tRUN BY")
+	heading := "ENGINE\tSTATE\tDESCRIPTION"
+	if len(r.Engines) > 0 && r.Engines[0].RunBy != nil {
+		heading += "\tRUN BY"
+	}
+	fmt.Fprintln(w, heading)
 	for _, e := range r.Engines {
-		fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", e.ID, e.State, e.Description, cmp.Or(e.RunBy.String(), "-"))
+		fmt.Fprintln(w, strings.TrimSpace(strings.Join([]string{e.ID, e.State, e.Description, e.RunBy.String()}, "\t")))
 	}
 }
 

@@ -103,7 +103,7 @@ func (w *worker) marketCause() string {
 		return fmt.Sprintf("its rate of %d is above every broadcaster's cap, of which the highest is %d; %s", rate, best.TopCap, reprice)
 	case best.Unrefereed:
 		return fmt.Sprintf("no referee runs its engine, %s, so workers on an engine that has one come first; "+
-			"install that build, which `tombola engine list --operator NAME` shows, or ask staff for a referee on yours", w.engine.Load().ID)
+			"install another that `tombola engine list --operator NAME` shows, or ask staff for a referee on yours", w.engine.Load().ID)
 	case !best.OnAir:
 		return "no channel is on air at its gateways; there is nothing to do but wait"
 	case rate > best.LowestRate:

@@ -17,8 +17,8 @@ import (
 const (
 	// A running worker keeps its State in stateName, and holds a lock on runningName.
 	stateName, runningName = "state.json", "running"
-	// It writes the state at least every rewriteEvery, so one that is frozenAfter old shows that it has frozen.
-	rewriteEvery, frozenAfter = 5 * time.Second, 15 * time.Second
+	// It touches the state at each diagnosis, so one that is frozenAfter old shows that it has frozen.
+	frozenAfter = 3 * diagnoseEvery
 )
 
 // State is what only a running worker knows.
@@ -33,10 +33,9 @@ type State struct {
 
 // A stateFile shows a running worker to `tombola worker status`. Nothing is lost with it, so it is never synced.
 type stateFile struct {
-	dir       string
-	running   *os.File
-	written   State
-	writtenAt time.Time
+	dir     string
+	running *os.File
+	written State
 }
 
 // openState takes the lock, which waits only for a reader's glance, since the wallet has made the folder this worker's.
@@ -53,11 +52,11 @@ func openState(dir string) (*stateFile, error) {
 }
 
 func (f *stateFile) update(state State) {
-	if state == f.written && time.Since(f.writtenAt) < rewriteEvery {
+	path := filepath.Join(f.dir, stateName)
+	if state == f.written && os.Chtimes(path, time.Time{}, time.Now()) == nil {
 		return
 	}
-	f.written, f.writtenAt = state, time.Now()
-	path := filepath.Join(f.dir, stateName)
+	f.written = state
 	data, _ := json.Marshal(state) // It has only strings and a number.
 	err := os.WriteFile(path+".new", data, 0o600)
 	if err == nil {
