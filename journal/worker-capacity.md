@@ -78,3 +78,9 @@ In a `cheats` of 400 channels and 80 s, withholders were paid nothing, and all t
 
 The report first pooled all guessers. Against the build that leaks through its books, the pooled rate was 5.1%, and hid the leak that
 the ticket readers had found (under 1.8%). So each group now has its own figure.
+
+## Light attempts
+
+A window of 24 attempts let one tenant fill it with one-frame segments, each 85 times its stated cost, and every worker's capacity fell to a tenth. Audio, which costs nothing, did the opposite.
+Weighting the mean was not enough, since the median that bounds each sample went by count, and so did leaving the window.
+Now both go by stated CPU: the window holds as many samples as say as much as 24 of one weight. Audio and attempts under 0.5 s are left out, since they show only the engine's start.
