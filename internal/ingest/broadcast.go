@@ -188,7 +188,6 @@ func (b *Broadcast) newCutter() *segmenter.Segmenter {
 		}
 		return b.growing.stream.Room()
 	}
-	cutter.EndAtLastPicture = b.server.EndAtLastPicture
 	cutter.OnDamage = func() { b.server.Report(b.channel, ErrDamage) }
 	return cutter
 }

@@ -21,10 +21,6 @@ type Server struct {
 	Troubles *Troubles
 	// Successors, if set before the server is used, says where encoders can go when it stops.
 	Successors Successors
-	// EndAtLastPicture takes up to a frame's time off the wait of each RTMP segment with audio: 16 ms with real workers at 720p30.
-	// It is off because a stream that ends just at a cut, as a file of whole segments does, then shows its last picture twice.
-	// Turn it on where the wait counts for more than that. See journal/rtmp-reads.md.
-	EndAtLastPicture bool
 
 	mu sync.Mutex
 	// onAir has each channel's newest broadcast that is cut here.

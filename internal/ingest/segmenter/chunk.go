@@ -103,7 +103,7 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 // there is a next: the audio of a segment's last moments comes after its last picture, and goes in the segment after.
 func (s *Segmenter) earlyEnd(pictureBegun bool) (end ticks, ok bool) {
 	v := &s.video
-	if v.top+2*v.step() < s.target || !pictureBegun && s.expectsAudio() && !s.EndAtLastPicture {
+	if v.top+2*v.step() < s.target || !pictureBegun && s.expectsAudio() {
 		return 0, false
 	}
 	end, ok = v.steadyEnd()

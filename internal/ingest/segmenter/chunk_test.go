@@ -161,22 +161,3 @@ func TestAStreamThatIsInterruptedAmongBFramesLosesNoneOfThem(t *testing.T) {
 		require.Zero(t, v.discontinuities, "after input %d", at)
 	}
 }
-
-func TestASegmentWithAudioCanEndAtItsOwnLastPicture(t *testing.T) {
-	v, pictures := &viewer{t: t}, 0
-	s := segmenter.New(joined(t, v.take))
-	s.EndAtLastPicture = true
-	inputs := encoder{step: 3000, frames: 120, gop: 60, bFrames: 2, audio: true}.inputs()
-	for _, in := range inputs {
-		require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance(false)))
-		if in.codec != mpegts.AAC {
-			pictures++
-		}
-		require.Len(t, v.segments, pictures/60)
-	}
-	require.NoError(t, s.Flush())
-	assert.Equal(t, [3]uint32{59, 1, 33}, [3]uint32{v.segments[2].LeadIn, v.segments[2].Frames, v.segments[2].DurationMs})
-	assert.Equal(t, upTo(120), v.pictures)
-	assert.Equal(t, upTo(sounds(inputs)), v.sounds)
-	assert.Zero(t, v.discontinuities)
-}

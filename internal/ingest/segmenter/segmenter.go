@@ -37,9 +37,6 @@ type Segmenter struct {
 	OnDamage func()
 	// Room, if set, returns an empty buffer for a chunk that is not its segment's first. The chunk is written there if it fits.
 	Room func() []byte
-	// EndAtLastPicture ends a segment with audio without waiting to see that another picture follows.
-	// A stream that ends just there then has one more segment, which shows that picture again with the last of the audio.
-	EndAtLastPicture bool
 
 	emit func(Chunk) error
 	// A frame passes these in turn, on its way to its track.
@@ -118,12 +115,7 @@ func (s *Segmenter) flushTimeline() error {
 	if err := s.placeStrays(); err != nil {
 		return err
 	}
-	if tail := s.takeTail(); s.EndAtLastPicture && len(tail) > 0 {
-		s.audio.frames = tail
-		if err := s.cut(s.start+s.video.step(), forever); err != nil {
-			return err
-		}
-	}
+	s.takeTail()
 	return s.drain()
 }
 
