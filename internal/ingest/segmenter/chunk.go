@@ -91,6 +91,9 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 		}
 		s.openSegment(p.preRoll, true, s.expectsAudio(), s.target)
 		s.open.keyTime, s.open.floor = v.frames[p.from].pts, p.first+1
+		// Its keyframe is settled, so the GOP before will not be needed.
+		v.dropBefore(p.from)
+		p = v.plan(limit)
 	}
 	// No frame is shown before it is decoded, so none can still come between those that are shown by now.
 	sure := v.plan(min(limit, v.last+1))

@@ -161,3 +161,17 @@ func TestAStreamThatIsInterruptedAmongBFramesLosesNoneOfThem(t *testing.T) {
 		require.Zero(t, v.discontinuities, "after input %d", at)
 	}
 }
+
+func TestASegmentThatHasLeftHoldsOnlyItsOwnGOP(t *testing.T) {
+	const frameBytes = 100_000
+	s, most := segmenter.New(func(segmenter.Chunk) error { return nil }), 0
+	s.Charge = func(bytes int) error { most = max(most, bytes); return nil }
+	for i, in := range (encoder{step: 3000, frames: 240, gop: 60, bFrames: 2}).inputs() {
+		if i == 60 {
+			most = 0 // The first chunk waits for audio, and is large.
+		}
+		in.Data = append(in.Data, slices.Repeat([]byte{0x55}, frameBytes)...)
+		require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance(true)))
+	}
+	assert.Less(t, most, 70*frameBytes)
+}

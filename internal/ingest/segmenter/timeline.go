@@ -66,7 +66,7 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 		err = s.followVideo(&f)
 	case changed:
 		err = s.joinVideo(&f)
-	case f.pts < v.frames[0].pts && v.shown < v.frames[0].pts:
+	case s.open == nil && f.pts < v.frames[0].pts && v.shown < v.frames[0].pts:
 		return nil // It leads the first keyframe, and needs a GOP that never came.
 	default:
 		if v.unshown() > 0 {
@@ -103,9 +103,12 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 // players that start without video never add it.
 func (s *Segmenter) skipVideo(at ticks) error {
 	v := &s.video
-	if v.skipped++; v.skipped == 1 || apart(at, v.skippedSince) > 2*keyframeTimeout {
-		v.skippedSince = at
+	if v.skipped++; v.skipped == 1 {
+		v.skippedFor = 0
+	} else if step := at - v.skippedAt; step > 0 && step <= pause { // A jump of the clock is no wait.
+		v.skippedFor += step
 	}
+	v.skippedAt = at
 	if !v.sequence.LacksParameters() {
 		v.bareSince = nil
 	} else if v.bareSince == nil {
@@ -114,7 +117,7 @@ func (s *Segmenter) skipVideo(at ticks) error {
 	switch {
 	case v.bareSince != nil && (at.near(v.bareSince.stamp()) < at-parametersTimeout || v.skipped > maxFrames):
 		return errNoParameters
-	case v.skipped > maxFrames, at-v.skippedSince > keyframeTimeout:
+	case v.skipped > maxFrames, v.skippedFor > keyframeTimeout:
 		return errNoKeyframe
 	}
 	if a := &s.audio; s.fresh && s.open == nil && s.tracks == (tracks{}) {

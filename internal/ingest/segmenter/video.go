@@ -44,8 +44,9 @@ type videoTrack struct {
 	sent     ticks
 	lateLeft int
 	// skipped counts the frames that came while there was no keyframe to decode them from.
-	skipped      int
-	skippedSince ticks
+	skipped int
+	// skippedFor is how long those lasted, and skippedAt is the time of the last.
+	skippedFor, skippedAt ticks
 	// bareSince, if set, is when the first keyframe came that had no parameter sets.
 	bareSince *ticks
 }
