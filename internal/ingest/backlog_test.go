@@ -106,3 +106,36 @@ func TestEncodersThatKeepReplacingEachOtherLoseNoneOfTheShow(t *testing.T) {
 		assert.InDelta(t, 900, p.frames(), 320)
 	})
 }
+
+func TestASecondSenderWithTheSameNamesIsRefused(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		var requests sync.WaitGroup
+		for seq := range 9 {
+			u.ok(seq, piece(seq, 2000))
+			if time.Sleep(time.Second); seq >= 3 && seq < 8 {
+				requests.Go(func() {
+					w := u.put(seq-3, piece(100+seq, 2000))
+					assert.Equal(u.t, http.StatusConflict, w.Code)
+					assert.Contains(u.t, w.Body.String(), "from another")
+				})
+			}
+			time.Sleep(time.Second)
+		}
+		requests.Wait()
+		assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
+	})
+}
+
+func TestAnUploadThatCannotBePlayedLeavesTheEncoderOnAir(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		var encoder sync.WaitGroup
+		encoder.Go(func() {
+			assert.NoError(u.t, publisher.ServePipe(u.t.Context(), u.server.Server, key, captured(piece(0, 8000), nil)))
+		})
+		time.Sleep(3 * time.Second)
+		info, _ := mpegts.Scan(piece(0, 2000))
+		assert.Contains(u.t, u.put(0, mpegts.Write(mpegts.H264, info.Video.Frames()[1:], nil)).Body.String(), "no keyframe")
+		encoder.Wait()
+		assert.Equal(u.t, 240, u.frames())
+	})
+}

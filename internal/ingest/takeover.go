@@ -1,8 +1,11 @@
 package ingest
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"errors"
+	"fmt"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
@@ -27,14 +30,36 @@ type Previewer interface {
 
 // takeOver goes on air with a first chunk, unless that would be refused.
 func (b *Broadcast) takeOver(c segmenter.Chunk) error {
-	if previewer, ok := b.server.Pipeline.(Previewer); ok {
-		header := *c.Header
-		header.Channel = b.channel
-		if err := previewer.Preview(&header, c.Data); err != nil {
-			return err
-		}
+	if err := b.server.preview(b.channel, c); err != nil {
+		return err
 	}
 	return b.goOnAir()
+}
+
+func (s *Server) preview(channel string, c segmenter.Chunk) error {
+	previewer, ok := s.Pipeline.(Previewer)
+	if !ok {
+		return nil
+	}
+	header := *c.Header
+	header.Channel = channel
+	return previewer.Preview(&header, c.Data)
+}
+
+// ErrUnplayable refuses an upload of which nothing can be decoded.
+var ErrUnplayable = fmt.Errorf("%w upload: none of it can be played, since no keyframe has come yet; begin each upload with one", ErrMalformed)
+
+// PreviewUpload refuses an upload that should not begin a broadcast, because its first segment would be refused or there is none.
+func (s *Server) PreviewUpload(channel string, u *segmenter.Upload) error {
+	held, seen := s.Memory.Hold(channel), errors.New("that is enough")
+	defer held.Release()
+	var first segmenter.Chunk
+	cutter := segmenter.New(func(c segmenter.Chunk) error { first = c; return seen })
+	cutter.Charge = held.Resize
+	if err := Parse(func() error { return cutter.AddUpload(u, 0, true) }); first.Header == nil {
+		return cmp.Or(Malformed(err), ErrUnplayable)
+	}
+	return s.preview(channel, first)
 }
 
 // goOnAir starts the broadcast, in place of any other on the channel.

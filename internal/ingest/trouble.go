@@ -84,6 +84,11 @@ func (s *Server) Report(channel string, cause error) {
 	}
 }
 
+// Note is Report for a sender that is told by its reply. An encoder that is on air is not told, since it is another.
+func (s *Server) Note(channel string, cause error) {
+	s.Troubles.note(channel, cause, "a channel has trouble")
+}
+
 // TurnAway counts and reports a connection that is refused. A broadcast that is on air is not told, since it is another's.
 func (s *Server) TurnAway(r Request, cause error) {
 	const message = "broadcast refused"

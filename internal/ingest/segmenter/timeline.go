@@ -179,6 +179,8 @@ func (s *Segmenter) joinVideo(f *videoFrame) error {
 		end := max(v.top+1, min(v.end(), f.pts))
 		if f.pts-end > validate.LongestStill && s.audio.next > end+validate.LongestStill {
 			end = f.pts
+		} else if a := &s.audio; a.before(f.pts) > 0 {
+			end = max(end, a.frames[0].pts+1) // The picture may have been held for that audio.
 		}
 		if err := s.cutUpTo(end); err != nil {
 			return err

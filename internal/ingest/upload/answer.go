@@ -70,7 +70,7 @@ func (a *answer) seal(remainderMs int, err error) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	if err == nil && a.segments == 0 && remainderMs == 0 {
-		err = fmt.Errorf("%w upload: none of it can be played, since no keyframe has come yet; begin each upload with one", ingest.ErrMalformed)
+		err = ingest.ErrUnplayable
 	}
 	a.remainderMs, a.err = remainderMs, cmp.Or(a.err, err)
 	go func() { a.flights.Wait(); close(a.done) }()

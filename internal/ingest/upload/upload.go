@@ -60,7 +60,7 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) (err error)
 	}
 	defer func() {
 		if err != nil && !errors.Is(err, ingest.ErrGap) { // The broadcast has reported its gaps.
-			s.Report(channel, err)
+			s.Note(channel, err)
 		}
 		err = s.ReferIfStopping(r.Context(), channel, err)
 	}()

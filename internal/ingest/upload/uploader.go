@@ -82,7 +82,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		return reply{}, err
 	}
 	id, uploaded := uploadID{in.seq, hash}, time.Now()
-	if wait := u.senders.contest(in.sender, in.seq, in.upload.Span()); wait != nil {
+	if wait := u.contest(in, id); wait != nil {
 		turn.leave() // The other sender's next upload must not wait for this one.
 		err, turn = wait(), u.turns.join(in.seq)
 		if uploaded = time.Now(); err != nil {
@@ -92,7 +92,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	turn.wait()
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	how, earlier := u.history.classify(id, u.broadcast == nil && time.Since(u.lastTaken) >= ingest.IdleTimeout)
+	how, earlier := u.classify(id)
 	superseded := how == repeated && (!u.history.newest(earlier) || u.head != nil)
 	switch {
 	case how == repeated && (superseded || !earlier.void()):
@@ -118,6 +118,23 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	return reply{a, false, a.use()}, nil
 }
 
+func (u *uploader) classify(id uploadID) (arrival, *answer) {
+	return u.history.classify(id, u.broadcast == nil && time.Since(u.lastTaken) >= ingest.IdleTimeout)
+}
+
+// contest returns nil for an upload of the channel's sender. For one that may be another's, it returns a function that waits to know.
+func (u *uploader) contest(in *incoming, id uploadID) (wait func() error) {
+	how := inOrder
+	if !u.senders.follows(in.sender, in.seq) {
+		u.mu.Lock()
+		if len(u.history.taken) > 0 {
+			how, _ = u.classify(id)
+		}
+		u.mu.Unlock()
+	}
+	return u.senders.contest(in.sender, in.seq, in.upload.Span(), how)
+}
+
 // add gives the broadcast all of an upload that it does not have yet.
 func (u *uploader) add(request ingest.Request, in *incoming, uploaded time.Time) (*answer, error) {
 	if err := u.remember(); err != nil {
@@ -128,6 +145,11 @@ func (u *uploader) add(request ingest.Request, in *incoming, uploaded time.Time)
 	}
 	u.dropHead()
 	request.Upload = in.name()
+	if u.broadcast == nil || u.broadcast.Context().Err() != nil {
+		if err := u.server.PreviewUpload(ingest.ChannelOf(u.key), &in.upload); err != nil {
+			return nil, err
+		}
+	}
 	b, err := u.onAir(request)
 	if err != nil {
 		return in.cannotBegin(err)
