@@ -174,6 +174,7 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 			}
 		case <-ctx.Done():
 			err = ctx.Err()
+			go p.keepOutputs(s)
 		case <-check.C:
 			check.Reset(checkEvery)
 			if err = p.letGo(s, in); err != nil {
@@ -189,6 +190,16 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 		if err != nil {
 			return ingest.Result{}, err
 		}
+	}
+}
+
+// keepOutputs keeps the position of a segment that has been transcoded, after its sender has left a gateway that is only slow.
+func (p *Pipeline) keepOutputs(s *submission) {
+	for !closed(s.done) {
+		if s.transcoded.Load() && p.stuckFor(s) == 0 {
+			s.claim.Load().Keep()
+		}
+		time.Sleep(checkEvery)
 	}
 }
 

@@ -13,7 +13,8 @@ const (
 	leaseTerm = openAfter + 400*time.Millisecond
 	// openTerm bounds the wait behind a gateway that has all of a segment, and has stopped asking to keep it.
 	openTerm = 2500 * time.Millisecond
-	// leaseSilence has passed by the time that a publisher gives up on a paused gateway.
+	// leaseSilence has passed by the time that a publisher gives up on a paused gateway. It moves no position that is opened:
+	// a starved gateway is as silent, and has bought the segment.
 	leaseSilence = 300 * time.Millisecond
 	// askAgainAfter keeps a wait within the client's timeout.
 	askAgainAfter = time.Second
@@ -39,9 +40,6 @@ type lease struct {
 	broadcast uint64
 	// opened says that the gateway has the whole segment, and wanted that it has not and that another has.
 	opened, wanted bool
-	// waited is when another first waited behind it since it was opened. A holder that has been heard after that
-	// was left for being slow, and not for being frozen, so a silence no longer ends its term.
-	waited time.Time
 }
 
 func (l lease) holds(now time.Time) bool {
@@ -52,8 +50,7 @@ func (l lease) holds(now time.Time) bool {
 	case <-l.by.Done():
 		return false
 	default:
-		heard := l.by.Heard()
-		return now.Sub(heard) < leaseSilence || !l.waited.IsZero() && heard.After(l.waited)
+		return l.opened || now.Sub(l.by.Heard()) < leaseSilence
 	}
 }
 
@@ -94,17 +91,11 @@ func (ls *leases) grant(now time.Time, by holder, cmd *playlist.Command) {
 	switch old, ok := ls.held[at]; {
 	case old.holds(now) && old.by != by && old.broadcast >= next.broadcast:
 		cmd.Waits, old.wanted = true, old.wanted || next.opened && !old.opened && old.broadcast == next.broadcast
-		if old.opened && old.waited.IsZero() {
-			old.waited = now
-		}
 		ls.held[at] = old
 	case old.wanted && !next.opened && old.broadcast == next.broadcast:
 		cmd.Waits = true // The position is kept for the gateway that has the whole segment.
 	case old.holds(now) && old.by == by && (old.broadcast > next.broadcast || old.opened && !next.opened):
 	case ok || len(ls.held) < maxLeases:
-		if old.by == by {
-			next.waited = old.waited
-		}
 		ls.held[at] = next
 	}
 }

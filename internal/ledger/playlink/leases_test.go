@@ -45,7 +45,6 @@ func TestALeaseEnds(t *testing.T) {
 				close(first.done)
 				return ls.lapse(began)
 			},
-			"when its gateway goes quiet": func(ls *leases, _ *fakeLink) []caller { return ls.lapse(began.Add(leaseSilence)) },
 			"after its term": func(ls *leases, first *fakeLink) []caller {
 				first.heard = began.Add(term)
 				require.True(t, ls.held[place{"c", 7}].holds(began.Add(term-1)))
@@ -54,6 +53,7 @@ func TestALeaseEnds(t *testing.T) {
 		}
 		if op == playlist.OpLease {
 			ends["when it is yielded"] = with(playlist.OpYield)
+			ends["when its gateway goes quiet"] = func(ls *leases, _ *fakeLink) []caller { return ls.lapse(began.Add(leaseSilence)) }
 		}
 		for name, end := range ends {
 			t.Run(fmt.Sprint(op, " ", name), func(t *testing.T) {
@@ -163,13 +163,12 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	require.True(t, b.list(source("c", 1, 1), time.Now()), "a paused gateway's work is taken over")
 }
 
-func TestSilenceMovesAnOpenedPositionOnlyToAGatewayThatCameDuringIt(t *testing.T) {
-	came := time.Now()
-	for lastHeard, moves := range map[time.Duration]bool{-time.Millisecond: true, time.Millisecond: false} {
-		ls, a, b := newLeases(), &fakeLink{heard: came.Add(lastHeard)}, &fakeLink{heard: came}
-		ask(ls, came, a, 0, playlist.OpOpen)
-		wait, _ := ask(ls, came, b, 1, playlist.OpOpen)
-		require.True(t, wait)
-		require.Equal(t, moves, len(ls.lapse(came.Add(2*leaseSilence))) > 0)
-	}
+func TestSilenceMovesNoOpenedPosition(t *testing.T) {
+	ls, now := newLeases(), time.Now()
+	ask(ls, now, &fakeLink{heard: now}, 0, playlist.OpOpen)
+	late := now.Add(openTerm - 1)
+	wait, freed := ask(ls, late, &fakeLink{heard: late}, 1, playlist.OpOpen)
+	require.True(t, wait)
+	require.Empty(t, freed)
+	require.Len(t, ls.lapse(now.Add(openTerm)), 1)
 }
