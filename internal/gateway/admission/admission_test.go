@@ -270,3 +270,19 @@ func TestANewChannelThatIsTooMuchWorkIsRefusedBeforeItsFirstJob(t *testing.T) {
 	require.Nil(t, w.Enter(w.now, admission.Channel{Name: "usual"}, false))
 	require.Nil(t, w.Weigh(w.now, "usual", ladder))
 }
+
+func TestAStarvedGatewayShedsThoughItsDelayComesAndGoes(t *testing.T) {
+	w := newWorld(admission.CPU, 600)
+	w.settled(400, 0)
+	starve := func(seconds int) {
+		for range seconds {
+			for _, w.hiccup = range []time.Duration{400 * time.Millisecond, 150 * time.Millisecond, 30 * time.Millisecond, 500 * time.Millisecond} {
+				w.run(admission.ObserveEvery)
+			}
+		}
+	}
+	starve(5)
+	assert.Equal(t, 400, levels(w.channels)[admission.Whole], "a takeover takes this long")
+	starve(5)
+	assert.InDelta(t, 320, levels(w.channels)[admission.Whole], 10)
+}

@@ -39,7 +39,8 @@ type tuning struct {
 	depth, deepestCut float64
 	// exact says that its readings estimate the most, and do so even in overload.
 	// shared says that other gateways see the same room, so that this one takes only ownShare of it for each reading.
-	exact, shared bool
+	// erratic says that a delay which is harmful on the whole is often short.
+	exact, shared, erratic bool
 }
 
 var tunings = [Resources]tuning{
@@ -50,7 +51,7 @@ var tunings = [Resources]tuning{
 	// The idle time that a gateway sees may be claimed by every program on its machine, so less of it is safe.
 	CPU: {
 		calm: 12 * time.Millisecond, late: 50 * time.Millisecond, harmful: 120 * time.Millisecond, patience: 3 * time.Second,
-		floor: 120 * channelCPU, comfortable: 0.9, safe: 0.6, ceilingLasts: 10 * time.Second, shows: 3, boldness: 0.4, depth: 0.1, deepestCut: 0.2,
+		floor: 120 * channelCPU, comfortable: 0.9, safe: 0.6, ceilingLasts: 10 * time.Second, shows: 3, boldness: 0.4, depth: 0.1, deepestCut: 0.2, erratic: true,
 	},
 	Link: {
 		calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, patience: time.Second,
@@ -64,6 +65,7 @@ const (
 	ObserveEvery = 250 * time.Millisecond
 	// A longer time between two readings is a pause, and counts as no more. Its backlog is no cause for a cut during pauseLasts.
 	pause, pauseLasts = time.Second, 5 * time.Second
+	longOver          = 6 * time.Second
 	// A delay stands once it has lasted for standing readings.
 	standing = 5
 	// A refusal or a trim takes effect at the channel's next segment, and so shows in the delay only after takesEffect.
@@ -87,6 +89,8 @@ type gauge struct {
 	Reading
 	// usualDelay is the delay over about the last two seconds.
 	usualDelay time.Duration
+	// longDelay is the delay over about the last longOver. A starved process's comes and goes, so that it may never stand.
+	longDelay time.Duration
 	// These have the last readings, oldest first: as many as make a delay stand, and twice those that have yet to take effect.
 	delays    [standing]time.Duration
 	estimates [standing]float64
@@ -137,6 +141,7 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 		g.nextCut = now.Add(pauseLasts)
 	}
 	g.Reading, g.usualDelay = r, g.usualDelay+(min(r.Delay, g.tuning.late)-g.usualDelay)/6
+	g.longDelay += time.Duration(float64(min(r.Delay, 2*g.harmful)-g.longDelay) * min(span, pause).Seconds() / longOver.Seconds())
 	push(g.delays[:], r.Delay)
 	push(g.estimates[:], r.Estimate)
 	push(g.demands[:], demand)
@@ -208,6 +213,10 @@ func (g *gauge) raise(now time.Time, steady, one float64) {
 // target returns the demand to cut to for the sake of the delay, if new channels alone bear the cut, and if any may.
 func (g *gauge) target(now time.Time, demand float64) (newcomers, all float64) {
 	delay, draining := slices.Min(g.delays[:]), g.Delay < g.delays[0]*7/8
+	if g.erratic && g.longDelay >= g.harmful && g.Delay >= g.harmful && delay < g.harmful && !now.Before(g.nextCut) {
+		all = max(demand*(1-g.deepestCut), g.floor)
+		return all, all
+	}
 	if newcomers, all = math.Inf(1), math.Inf(1); !g.late() || draining || now.Before(g.nextCut) {
 		return newcomers, all
 	}
@@ -233,6 +242,6 @@ func (g *gauge) cut(now time.Time, from, to float64) {
 	if g.cutDelay == 0 {
 		g.cuts = min(g.cuts+1, mostCuts)
 	}
-	g.limit, g.ceiling, g.cutAt, g.cutDelay = to, from, now, g.Delay
+	g.limit, g.ceiling, g.cutAt, g.cutDelay, g.longDelay = to, from, now, g.Delay, min(g.longDelay, g.harmful/2)
 	g.nextCut = now.Add(takesEffect + time.Duration((1-to/from)*float64(3*takesEffect)))
 }
