@@ -22,3 +22,7 @@ Always waiting for a whole segment would be simpler, but would add a whole trans
 
 Two HTTP senders cannot be told from a restart by one upload. Refusing the newcomer at once would cost a restarted encoder its first file, so its upload waits until the other's next is due.
 Names cannot decide alone, since some encoders put the time in each: the next number in order counts as the same sender.
+The same names are told apart by their numbering: an upload that would start it afresh waits in the same way. Two senders whose names and numbers both agree cannot be told apart by those.
+The sender's address would do it, but behind a pool of proxies a retry comes from another address, and would be refused as a rival.
+
+A first chunk is also held against the channel's caps before the takeover, and an upload is cut once on trial. Both had ended the good broadcast, and were refused a moment later.

@@ -109,7 +109,7 @@ func (*pacedSink) Start(context.Context, ingest.Start) (playlist.Broadcast, erro
 	return playlist.Broadcast{Number: 1}, nil
 }
 
-// BenchmarkRTMP replays 20 s of 720p at 6 Mbit/s on 100 loopback connections, each message at its own time.
+// BenchmarkRTMP replays 20 s of 720p at 5 Mbit/s on 100 loopback connections, each message at its own time.
 // It reports what a segment costs from the socket to its trailer. The senders are in another process.
 func BenchmarkRTMP(b *testing.B) {
 	if address := os.Getenv(sendTo); address != "" {
