@@ -30,6 +30,7 @@ The simulation in `admission/world_test.go` found the first four. Runs were sing
 | The delay of a full link read 0 every other second | Peers that answered late counted as silent, which cleared the samples | Silent means not a byte for a second |
 | Five slow senders shut an idle gateway | With no floor, late sources alone could make a link late | They count by account, and only while no copy has been on time for 3 s |
 | A gateway with 7 channels on a link for 4 read no delay, while its neighbour cut to one | Its link was full inwards, and it timed only the copies that left | It times those that arrive too |
+| A starved gateway shed almost nothing for 35 s, and the run had 10,038 gaps | Its delay went between 30 and 600 ms, so the least of five readings was seldom harmful | For CPU, a harmful mean over 6 s cuts too |
 | Three gateways each took all of the fleet's free credit | Each sees it as its own | Two fifths for each reading |
 
 Second copies were queued again after 3 s, and sent to the next peer after 1.5 s, which on one's own full link only added bytes. A copy is now queued once, and not at all behind a queue that is longer than its time left.
@@ -49,6 +50,9 @@ Single runs on 8-core virtual machines. Other parts changed between the two colu
 A gateway on four of those cores kept about 750 of 2,000 channels, which is what four cores carry there. On seven it kept 89% of segments whole, with no gap.
 
 A gateway cannot tell its own full link from that of its only peer, since a copy crosses both. Late sources would tell them apart, but in a trace they were only 10 to 160 ms late while copies were 100 to 250 ms late, and as late without.
+
+On 60 real hosts, a third of the gateways refused some starts for their link during the ramp, with 5 to 46 channels. One copy's speed is a low estimate of a fast, distant link, and demand may pass it only slowly. The starts went elsewhere or later.
+A few gateways there trimmed all run long while their peers had room. Nothing moves a channel for that, since a move that is refused loses segments, and a trim does not.
 
 ## The mechanisms that are left
 

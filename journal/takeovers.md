@@ -28,7 +28,10 @@ So the gateway infers that nobody can have taken over: it is within its term, un
 | A whole resend takes a lease at once | A pause of 600 ms tripled the price |
 | It waits until 700 ms after the nominal end. An opened position lapses after 300 ms of silence or 2 s | After an outage, starved gateways took positions from each other |
 | Silence does not count if the holder was heard within 150 ms before the other came | A test that froze the holder and resent at once lost its segment |
-| **Silence does not count once the holder has been heard after the other came. It renews its term while it works** | |
+| Silence does not count once the holder has been heard after the other came. It renews its term while it works | A survivor that was starved for under a second lost positions that it had bought: 83 double purchases in one run |
+| **Silence moves only a lease. An opened position moves when its link closes or its term ends** | |
+
+I had kept silence for the sake of a frozen gateway. But a position is opened only once it is 300 ms late, so a gateway that freezes holds almost none.
 
 The second gateway used to say `opened` after waiting 200 ms, so the publisher dropped the first, which still had the position. It now says only that it is waiting. A gateway that had outputs let its publisher go after 2.5 s,
 even while it was checking them or short of CPU. An equally starved peer then took over, and everything was bought again and checked, too late. Only a wait that no shortage explains counts now.
