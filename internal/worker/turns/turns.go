@@ -1,0 +1,107 @@
+// Package turns lets a worker's urgent segments go first, by pausing the others for a moment.
+//
+// The kernel shares cores evenly among threads, so on a full worker a segment's last frames would wait for those of one that has just begun.
+// A process without privileges cannot give weight back once it has taken it away. It can stop its children, and start them again.
+package turns
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// patience is the most that a job is paused, in all, until it has caught up. A gateway allows a chunk 150 ms more than its usual time,
+	// and then buys the segment again. So pauses alone never cause that, and a worker that is behind pauses nothing.
+	patience = 100 * time.Millisecond
+	// A job is urgent once it has its whole source, or is due within urgentWithin.
+	urgentWithin = 150 * time.Millisecond
+	// A rerun is due after this share of its length. If it were due at once, it would stop segments that are about to end.
+	rerunPace = 0.45
+)
+
+// A Job is one source and the renditions that are made from it.
+type Job struct {
+	// Cores is about how many it keeps busy. Too high a guess leaves cores idle.
+	Cores float64
+	// Pause stops it or lets it go on. crowded says that some job is stopped, so the end of this one's work should be noticed soon. It must not call the Queue.
+	Pause func(paused, crowded bool)
+
+	due   time.Time
+	whole bool
+	// It has been paused for waited, and since pausedAt unless that is zero.
+	waited   time.Duration
+	pausedAt time.Time
+}
+
+// Threaded returns the Cores of a job that has a thread for its decoder and for each rendition. The top one is half of a ladder's work.
+func Threaded(renditions int) float64 { return min(1+float64(renditions)/4, 2) }
+
+// A Queue runs the jobs that are due first, as many as fill the cores, and pauses the rest while any is urgent.
+type Queue struct {
+	cores float64
+
+	mu      sync.Mutex
+	working []*Job
+	timer   *time.Timer
+}
+
+// New returns a queue for that many cores.
+func New(cores float64) *Queue {
+	q := &Queue{cores: cores}
+	q.timer = time.AfterFunc(time.Hour, func() { q.change(func(time.Time) {}) })
+	q.timer.Stop()
+	return q
+}
+
+// Chunk says that a job has been given more, and that leftMs of its source are still to come.
+func (q *Queue) Chunk(j *Job, leftMs uint32) {
+	q.add(j, time.Duration(leftMs)*time.Millisecond, false)
+}
+
+// Whole says that a job has been given the end of its source, and has unfinishedMs to do.
+func (q *Queue) Whole(j *Job, unfinishedMs uint32) {
+	q.add(j, time.Duration(rerunPace*float64(unfinishedMs)*float64(time.Millisecond)), true)
+}
+
+func (q *Queue) add(j *Job, dueIn time.Duration, whole bool) {
+	q.change(func(now time.Time) {
+		if j.due, j.whole = now.Add(dueIn), whole; !slices.Contains(q.working, j) {
+			q.working = append(q.working, j)
+		}
+		slices.SortStableFunc(q.working, func(a, b *Job) int { return a.due.Compare(b.due) })
+	})
+}
+
+// Idle says that a job has finished all that it was given, or is no longer wanted.
+func (q *Queue) Idle(j *Job) {
+	q.change(func(time.Time) {
+		if at := slices.Index(q.working, j); at >= 0 {
+			q.working, j.waited, j.pausedAt = slices.Delete(q.working, at, at+1), 0, time.Time{}
+			j.Pause(false, false)
+		}
+	})
+}
+
+func (q *Queue) change(apply func(now time.Time)) {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	apply(now)
+	left, urgent, crowded, soonest := q.cores, false, false, patience
+	for _, j := range q.working {
+		if !j.pausedAt.IsZero() {
+			j.waited, j.pausedAt = j.waited+now.Sub(j.pausedAt), time.Time{}
+		}
+		if urgent && left <= 0 && j.waited < patience {
+			j.pausedAt, crowded, soonest = now, true, min(soonest, patience-j.waited)
+		}
+		left, urgent = left-j.Cores, urgent || j.whole || j.due.Sub(now) <= urgentWithin
+	}
+	for _, j := range q.working {
+		j.Pause(!j.pausedAt.IsZero(), crowded)
+	}
+	if q.timer.Stop(); crowded {
+		q.timer.Reset(soonest)
+	}
+}

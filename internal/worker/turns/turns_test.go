@@ -1,0 +1,68 @@
+package turns
+
+import (
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+type fakeJob struct {
+	Job
+	paused atomic.Bool
+}
+
+func newJob() *fakeJob {
+	j := &fakeJob{Job: Job{Cores: 2}}
+	j.Pause = func(paused, _ bool) { j.paused.Store(paused) }
+	return j
+}
+
+func pass(d time.Duration) {
+	time.Sleep(d)
+	synctest.Wait()
+}
+
+func TestOnlyUrgentWorkPausesOthersAndOnlyWhenTheCoresAreFull(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, early, middle, ending, rerun := New(4), newJob(), newJob(), newJob(), newJob()
+		paused := func() [4]bool {
+			return [4]bool{early.paused.Load(), middle.paused.Load(), ending.paused.Load(), rerun.paused.Load()}
+		}
+		q.Chunk(&early.Job, 1900)
+		q.Chunk(&middle.Job, 1000)
+		q.Chunk(&ending.Job, 500)
+		require.Equal(t, [4]bool{}, paused())
+		q.Whole(&ending.Job, 100)
+		require.Equal(t, [4]bool{true}, paused())
+		q.Whole(&rerun.Job, 2000)
+		require.Equal(t, [4]bool{true, true}, paused())
+		q.Idle(&ending.Job)
+		require.Equal(t, [4]bool{true}, paused())
+		q.Idle(&rerun.Job)
+		require.Equal(t, [4]bool{}, paused())
+	})
+}
+
+func TestAJobWaitsOnlySoLongInAllUntilItHasCaughtUp(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		q, early, ending := New(2), newJob(), newJob()
+		q.Chunk(&early.Job, 1900)
+		q.Whole(&ending.Job, 100)
+		pass(patience / 2)
+		q.Idle(&ending.Job)
+		pass(patience)
+		q.Whole(&ending.Job, 100)
+		require.True(t, early.paused.Load())
+		pass(patience / 2)
+		require.False(t, early.paused.Load())
+		q.Chunk(&early.Job, 1600)
+		require.False(t, early.paused.Load())
+
+		q.Idle(&early.Job)
+		q.Chunk(&early.Job, 1300)
+		require.True(t, early.paused.Load())
+	})
+}
