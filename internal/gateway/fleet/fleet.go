@@ -194,7 +194,7 @@ func (f *Fleet) HearsWorkers() bool { return f.load.Load().Heard }
 // LineTrouble is empty unless most workers' lines limit them. Their credit does not tell, since a full line lowers it too.
 func (f *Fleet) LineTrouble() string {
 	if lossy, all := int(f.lossyLines.Load()), f.Load().Workers; 2*lossy > all {
-		return fmt.Sprintf("the lines to %d of its %d workers are full or lose packets", min(lossy, all), all)
+		return fmt.Sprintf("its own link, or the lines to %d of its %d workers, are full or lose packets", min(lossy, all), all)
 	}
 	return ""
 }
