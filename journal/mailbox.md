@@ -17,7 +17,7 @@ Readers hash and check outputs, and post. Writers sign tickets and encrypt. One 
 | Progress and heartbeats | Stamped when read, and left for the next turn | They are two thirds of the messages, and nothing waits for them |
 | What a reader knows of a task | A table that the link's writer fills before it sends the task | Asking the scheduler is the wait that had to go |
 | The payer | Its own short lock | Admitting a segment by the mailbox would add two wake-ups to each. But funds are *released* by the mailbox, or that could overtake the tickets that they were held for |
-| Deadlines | Scanned at each tick | A heap would save little. `BenchmarkScheduler` has the whole scheduler at 45 to 50 µs a segment from 600 to 6,000 channels, and 81 when 2,000 channels queue for 15 workers |
+| Deadlines | Scanned at each tick | A heap would save little. `BenchmarkScheduler` has the whole scheduler at 45 to 50 µs a segment from 600 to 6,000 channels, or 100 to 150 on one core of a busy machine with the collector. A long queue doubles that |
 
 The owner still makes two cheap system calls, and only for a link that already looks late or owes an answer: it asks how many bytes have arrived, and whether the socket is writable.
 
@@ -51,6 +51,9 @@ One run each, on machines of 8 cores that `base` keeps 80% busy. The second colu
 | An eighth of `kestrel` | 52, 151, 1.76 | 57, 172, 1.87; and 52, 160, 1.95 in the next build |
 
 So the mailbox costs 0 to 10% of a gateway's CPU in wake-ups, and no wait that these runs can tell from noise.
+
+`BenchmarkLinks` takes a segment through the mailbox, TLS and the checks, with the workers' end included. On one core of a busy machine that is 0.9 to 1.0 ms at 8 KiB and 10 ms at 1.5 MB,
+with 2 links or 64. Signatures are a third of the first.
 
 ## What failed
 

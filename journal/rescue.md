@@ -24,7 +24,7 @@ finish, so a withholder never fails it and a slow honest worker never passes.
 ## Probation, by the same means
 
 `slideshow` had a work ratio of 1.16 with nothing cancelled: 160 idle newcomers, each of whose first 20 jobs runs twice. Past 1% of jobs, a newcomer now has a handicap
-against proven workers. That gave 1.10, and preferring the newcomers nearest their end gave nothing more. The rest was my own bug. The allowance stopped at zero, so one token bought a ladder of four.
+against proven workers. That gave 1.10, and preferring the newcomers nearest their end gave nothing more. The rest was my own bug. The allowance stopped at zero, so one token bought a ladder of four. It is now 1.06.
 
 ## Results that cross a listing
 
