@@ -253,7 +253,7 @@ func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 
 // lineShares estimates the share of a worker's uplink that its tasks from all gateways take, and the share that these jobs would.
 func (w *Worker) lineShares(jobs []*job) (used, added float64) {
 	kbps := float64(w.link.Kbps())
-	if kbps == 0 {
+	if kbps == 0 || w.unmeasured > 0 && len(w.attempts) == 0 { // A line that is avoided would never be timed again.
 		return 0, 0
 	}
 	for _, j := range jobs {

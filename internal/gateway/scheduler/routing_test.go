@@ -269,3 +269,13 @@ func TestWorkGoesWhereTheLineCanCarryIt(t *testing.T) {
 		require.LessOrEqual(t, len(slices.DeleteFunc(slices.Clone(f.running), func(t *fakeTask) bool { return t.Profile.Height < 720 })), 2)
 	}
 }
+
+func TestLineThatOnceSeemedSlowIsTimedAgain(t *testing.T) {
+	w := warm(t, 8)
+	unlucky := w.fleet[0]
+	unlucky.kbps, unlucky.assigns = 100, 0
+	w.load(8, 30*time.Second)
+	require.Zero(t, unlucky.assigns)
+	w.load(8, measureEvery)
+	require.Positive(t, unlucky.assigns)
+}
