@@ -224,7 +224,7 @@ func (s *Scheduler) close(j *job) {
 			s.blame(j.seg, t.worker)
 		}
 		if t.state == running && t.purpose != purposeDispute {
-			if t.rescued = t.lagged && (!s.full() || t.withholds()) && j.has(func(o *task) bool { return o.rescue && o.state == delivered }); t.rescued {
+			if t.rescued = t.lagged && !t.laggedEarly && (!s.full() || t.withholds()) && j.has(func(o *task) bool { return o.rescue && o.state == delivered }); t.rescued {
 				s.hedges = min(s.hedges+rescueWorth, s.burst())
 			}
 			s.cancel(t)

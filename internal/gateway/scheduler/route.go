@@ -14,7 +14,8 @@ const (
 	// bounds. An attempt that is stuck may overdraw it by half as much.
 	hedgeShare             = 0.04
 	leastBurst, hedgeBurst = 8, 100
-	// A hedge that takes the place of an unpaid copy was no waste. It earns back more than it cost, so that only room limits a rescue.
+	// A hedge that takes the place of a copy that kept up until its end, and is unpaid, was no waste.
+	// It earns back more than it cost, so that only room limits a rescue.
 	rescueWorth = 2
 	// Beyond this share of jobs and this burst, a worker on probation must be trialHandicap less busy than a proven one, since all its jobs run twice.
 	trialShare, trialBurst, trialHandicap = 0.01, 100, 0.3

@@ -153,3 +153,19 @@ func TestBacklogOfAPauseIsNoCauseToTrim(t *testing.T) {
 	}
 	requireComplete(t, append(all, w.load(140, 10*time.Second)...)...)
 }
+
+// Hedges that catch up take the cores from others, which then lag in turn.
+func TestHedgesOfAttemptsThatLagInMidSegmentStayInBudgetThoughTheyWin(t *testing.T) {
+	t.Parallel()
+	w := warm(t, 20)
+	all := w.offer(40, 30*time.Second, func(channel int, _ ...func(*outcome)) *outcome {
+		w.everyWorker(func(f *fakeWorker) { f.failures, f.ejectedUntil = 0, time.Time{} })
+		o := w.stream(channel)
+		holder, _ := w.holder(o)
+		for _, task := range holder.running[len(holder.running)-len(o.attempts[0].tasks):] {
+			task.slow = 6
+		}
+		return o
+	})
+	require.Less(t, float64(w.Counts.Tasks[purposeHedge]), 0.15*4*float64(len(all)))
+}
