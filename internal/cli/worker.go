@@ -160,7 +160,7 @@ func (r workerStatusResult) Print(w io.Writer) {
 		"Rate", r.Rate, "Bond", r.Bond, "Jobs of probation left", r.Probation, "Gateways", strings.Join(r.Gateways, ", "),
 		"Jobs done", r.Jobs, "Jobs cancelled, unpaid", r.Cancelled, "Expected earnings", r.Expected, "Actual earnings", r.Earned, "Undrawn tickets, void ones too", r.PendingValue)
 	if r.HeldUntil > 0 {
-		lines(w, "Wins held with the bond", r.HeldWins, "Both forfeited in round", r.HeldUntil)
+		lines(w, "Wins held with the bond", r.HeldWins, "Both are forfeited", r.ForfeitAt.Format("2006-01-02 15:04 MST"))
 	}
 	if running := r.RunningEngine; running.ID != "" && running != r.Engine {
 		lines(w, "Engine", running.ID, "Build", running.Description, "On this shell's PATH", cmp.Or(r.EngineError, r.Engine.ID))

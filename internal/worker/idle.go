@@ -22,7 +22,7 @@ const (
 
 // standingCauses are those that the ledger's record of a worker shows.
 var standingCauses = map[pb.Worker_Standing]string{
-	pb.Worker_STANDING_BANNED:  "it was convicted of a wrong output; if that is a mistake, ask the network's staff to overturn it",
+	pb.Worker_STANDING_BANNED:  "it was convicted of a wrong output; see `tombola conviction list --operator NAME` and `conviction replay ID --operator NAME`, and ask the network's staff to overturn a mistake",
 	pb.Worker_STANDING_RETIRED: "it has been retired; run `tombola worker join` to bring it back",
 }
 

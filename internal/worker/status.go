@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/client"
@@ -29,6 +30,8 @@ type Status struct {
 	// HeldUntil is the round in which a convict's bond and HeldWins are forfeited. It is 0 if nothing is held.
 	HeldUntil ticket.Round  `json:"held_until_round"`
 	HeldWins  ticket.Amount `json:"held_wins"`
+	// ForfeitAt is the earliest that that round can come.
+	ForfeitAt time.Time `json:"held_until,omitzero"`
 	// Probation is how many more jobs are sure to be checked.
 	Probation uint32 `json:"probation"`
 	// Earned is all that the ledger has paid for this worker, with the wins that gateways redeemed for it.
@@ -99,6 +102,9 @@ func (s *Status) addLedger(reply *pb.PollResponse) {
 	s.Operator, s.Rate, s.Probation = w.GetOperator(), ticket.Rate(w.GetRate()), w.GetProbation()
 	s.Bond, s.Earned = ticket.Amount(w.GetBond()), ticket.Amount(w.GetWon())
 	s.HeldUntil, s.HeldWins = ticket.Round(w.GetHeldUntil()), ticket.Amount(w.GetHeldWins())
+	if left := w.GetHeldUntil() - min(reply.Round, w.GetHeldUntil()); s.HeldUntil > 0 {
+		s.ForfeitAt = time.Now().Add(time.Duration(left) * time.Duration(reply.GetRules().GetRoundMs()) * time.Millisecond).UTC().Truncate(time.Second)
+	}
 	for _, g := range reply.Gateways {
 		s.Gateways = append(s.Gateways, g.Name)
 	}
