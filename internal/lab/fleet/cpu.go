@@ -5,13 +5,15 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/worker/turns"
 )
 
 // A cpu is a machine's simulated cores. Busy threads share them equally, and none gets more than one.
 // It has one timer, set for the next burst that someone waits for, and so costs nothing while idle.
 type cpu struct {
 	cores int
-	turns turns
+	turns *turns.Queue
 
 	mu   sync.Mutex
 	busy []*thread
@@ -46,7 +48,7 @@ func (b *burst) alone() time.Duration {
 }
 
 func newCPU(cores int) *cpu {
-	c := &cpu{cores: cores}
+	c := &cpu{cores: cores, turns: turns.New(float64(cores))}
 	c.timer = time.AfterFunc(math.MaxInt64, func() { c.update(func() {}) })
 	return c
 }

@@ -3,11 +3,13 @@ package fleet
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/internal/worker/turns"
 )
 
 // A job is a rendition, and the work that it takes for a source of the nominal duration.
@@ -15,6 +17,9 @@ type job struct {
 	ctx  context.Context
 	work burst
 }
+
+// noticeAfter is how long the engine takes, on average, to see that a chunk is finished while others wait for it.
+const noticeAfter = 5 * time.Millisecond
 
 // A simulation spends cores as the ffmpeg engine does. Each rendition has a thread, which works until no rendition is wanted,
 // and all are answered together. A chunk goes on to the transcoder that makes the bytes once every thread has spent its share on it.
@@ -33,15 +38,16 @@ type simulation struct {
 	// It has had the source up to ms, and has finished it up to finishedMs. unfinished counts the chunks between.
 	ms, finishedMs uint32
 	unfinished     int
-	ended          bool
-	due            time.Time
 
-	// paused belongs to the cpu's turns.
-	paused bool
+	turn turns.Job
+	// paused belongs to the cpu's turns. crowded says that some simulation is paused.
+	paused  bool
+	crowded atomic.Bool
 }
 
 func simulate(c *cpu, nominalMs uint32, jobs []job, inner engine.Transcoder) *simulation {
 	s := &simulation{cpu: c, inner: inner, nominalMs: max(nominalMs, 1), jobs: jobs, wanted: len(jobs)}
+	s.turn = turns.Job{Cores: turns.Threaded(len(jobs)), Pause: s.pause}
 	for i, j := range jobs {
 		if s.threads = append(s.threads, c.newThread()); j.work.alone() > jobs[s.slowest].work.alone() {
 			s.slowest = i
@@ -82,19 +88,21 @@ func (s *simulation) spend(ms uint32, last bool, done func()) {
 	if s.ms += more; s.wanted == 0 {
 		return
 	}
-	left := float64(s.nominalMs - min(s.ms, s.nominalMs))
-	if last {
-		left = rerunPace * float64(s.ms-s.finishedMs)
+	if s.unfinished++; last {
+		s.cpu.turns.Whole(&s.turn, s.ms-s.finishedMs)
+	} else {
+		s.cpu.turns.Chunk(&s.turn, s.nominalMs-min(s.ms, s.nominalMs))
 	}
-	s.unfinished, s.ended, s.due = s.unfinished+1, last, time.Now().Add(time.Duration(left*float64(time.Millisecond)))
-	s.takeTurn()
 	upTo := s.ms
 	for i, t := range s.threads {
 		share := s.jobs[i].work
 		if share.cpu = share.cpu * time.Duration(more) / time.Duration(s.nominalMs); i == s.slowest {
 			share.done = func() {
-				done()
-				s.cpu.turns.notice(func() { s.finish(upTo) })
+				if done(); s.crowded.Load() {
+					time.AfterFunc(noticeAfter, func() { s.finish(upTo) })
+				} else {
+					s.finish(upTo) // Nobody waits for it, which spares the timer.
+				}
 			}
 		}
 		t.submit(share)
@@ -104,12 +112,16 @@ func (s *simulation) spend(ms uint32, last bool, done func()) {
 func (s *simulation) finish(ms uint32) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.unfinished, s.finishedMs = s.unfinished-1, max(s.finishedMs, ms)
-	s.takeTurn()
+	if s.unfinished, s.finishedMs = s.unfinished-1, max(s.finishedMs, ms); s.unfinished == 0 {
+		s.cpu.turns.Idle(&s.turn)
+	}
 }
 
-func (s *simulation) takeTurn() {
-	s.cpu.turns.set(turn{s, s.due, !s.ended && s.ms-s.finishedMs > mostBacklogMs}, s.unfinished > 0 && s.wanted > 0)
+func (s *simulation) pause(paused, crowded bool) {
+	if s.crowded.Store(crowded); paused != s.paused {
+		s.paused = paused
+		s.cpu.pause(s.threads, paused)
+	}
 }
 
 func (s *simulation) drop() {
@@ -119,6 +131,6 @@ func (s *simulation) drop() {
 		for _, t := range s.threads {
 			t.cancel()
 		}
-		s.takeTurn()
+		s.cpu.turns.Idle(&s.turn)
 	}
 }
