@@ -44,11 +44,15 @@ func (s *service) ListAccounts(ctx context.Context, r *pb.ListAccountsRequest) (
 }
 
 func (s *service) CreateChannel(ctx context.Context, r *pb.CreateChannelRequest) (*pb.Channel, error) {
-	broadcaster := peerOf(ctx).Key
+	account, err := optimistic(ctx, s, func() (*pb.Account, error) { return s.machine.Account(callerOf(ctx), r.Account) })
+	if err != nil {
+		return nil, err
+	}
+	broadcaster := proof.Key(account.Owner)
 	if len(r.Delegation) > 0 {
 		var d proof.Delegation
 		if canon.Unmarshal(r.Delegation, &d) != nil || d.Channel != r.Name || !broadcaster.Signs(s.network.Key, &d) {
-			return nil, money.Refuse(money.Invalid, "the delegation is not this key's for channel %.80q in this network", r.Name)
+			return nil, money.Refuse(money.Invalid, "the delegation is not the owner's for channel %.80q in this network", r.Name)
 		}
 	}
 	// The certificate leaves the ledger only in the record of a channel that the machine accepted.

@@ -61,7 +61,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"WithdrawFunds":      {"owner", &pb.WithdrawFundsRequest{Account: "acme"}},
 		"UpdateAccount":      {"admin", &pb.UpdateAccountRequest{Account: "acme"}},
 		"ListAccounts":       {"admin", &pb.ListAccountsRequest{}},
-		"CreateChannel":      {"owner", &pb.CreateChannelRequest{Account: "acme"}},
+		"CreateChannel":      {"owner admin", &pb.CreateChannelRequest{Account: "acme"}},
 		"UpdateChannel":      {"owner admin", &pb.UpdateChannelRequest{Name: "news"}},
 		"ListChannels":       {"owner admin", &pb.ListChannelsRequest{Account: "acme"}},
 		"CreateOperator":     {"admin", &pb.CreateOperatorRequest{}},
@@ -136,7 +136,14 @@ func TestForgedAndOversizedRequests(t *testing.T) {
 		}
 		require.Equal(t, connect.CodeInvalidArgument, code(create(forger, "news")))
 		require.Equal(t, connect.CodeInvalidArgument, code(create(n.owner.Signer, "sport")))
+		d := &proof.Delegation{Channel: "news"}
+		n.admin.Sign(n.public.Key, d)
+		staffs := &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32), Delegation: canon.Marshal(d)}
+		require.Equal(t, connect.CodeInvalidArgument, code(n.admin.CreateChannel(n.ctx, staffs)), "the admin cannot delegate for an owner")
 		var certificate proof.Channel
+		staffs.Name, staffs.Delegation = "staffs", nil
+		n.signed(must(n.admin.CreateChannel(n.ctx, staffs)).Certificate, &certificate)
+		require.Equal(t, n.owner.Key(), certificate.Broadcaster)
 		n.signed(must(create(n.owner.Signer, "news")).Certificate, &certificate)
 		require.Equal(t, n.owner.Key(), certificate.Broadcaster)
 	})

@@ -337,7 +337,9 @@ type UpdateAccountRequest struct {
 	Account   string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
 	Suspended *bool                  `protobuf:"varint,3,opt,name=suspended,proto3,oneof" json:"suspended,omitempty"`
 	// It must have no channels, no deposit and no reserve.
-	Delete        bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
+	Delete bool `protobuf:"varint,4,opt,name=delete,proto3" json:"delete,omitempty"`
+	// The caps and the priority that are present replace those of the account's limits. 0 lifts one. Channels that exist keep theirs.
+	Limits        *ChannelSettings `protobuf:"bytes,5,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -398,6 +400,13 @@ func (x *UpdateAccountRequest) GetDelete() bool {
 		return x.Delete
 	}
 	return false
+}
+
+func (x *UpdateAccountRequest) GetLimits() *ChannelSettings {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 type ListAccountsRequest struct {
@@ -4406,13 +4415,14 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x18\n" +
 	"\adeposit\x18\x03 \x01(\x04R\adeposit\x12\x18\n" +
-	"\areserve\x18\x04 \x01(\x04R\areserve\"\x98\x01\n" +
+	"\areserve\x18\x04 \x01(\x04R\areserve\"\xcd\x01\n" +
 	"\x14UpdateAccountRequest\x12\x1d\n" +
 	"\n" +
 	"request_id\x18\x01 \x01(\tR\trequestId\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12!\n" +
 	"\tsuspended\x18\x03 \x01(\bH\x00R\tsuspended\x88\x01\x01\x12\x16\n" +
-	"\x06delete\x18\x04 \x01(\bR\x06deleteB\f\n" +
+	"\x06delete\x18\x04 \x01(\bR\x06delete\x123\n" +
+	"\x06limits\x18\x05 \x01(\v2\x1b.tombola.v1.ChannelSettingsR\x06limitsB\f\n" +
 	"\n" +
 	"_suspended\"A\n" +
 	"\x13ListAccountsRequest\x12\x14\n" +
@@ -4825,9 +4835,9 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*ReportRequest_WorkerTally)(nil),  // 63: tombola.v1.ReportRequest.WorkerTally
 	(*Change_Payout)(nil),              // 64: tombola.v1.Change.Payout
 	(*GetNodeResponse_Group)(nil),      // 65: tombola.v1.GetNodeResponse.Group
-	(*Account)(nil),                    // 66: tombola.v1.Account
-	(*Profile)(nil),                    // 67: tombola.v1.Profile
-	(*ChannelSettings)(nil),            // 68: tombola.v1.ChannelSettings
+	(*ChannelSettings)(nil),            // 66: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 67: tombola.v1.Account
+	(*Profile)(nil),                    // 68: tombola.v1.Profile
 	(*Channel)(nil),                    // 69: tombola.v1.Channel
 	(*Gateway)(nil),                    // 70: tombola.v1.Gateway
 	(*Operator)(nil),                   // 71: tombola.v1.Operator
@@ -4844,153 +4854,154 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Payment)(nil),                    // 82: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	66,  // 0: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	67,  // 1: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	68,  // 2: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	67,  // 3: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	68,  // 4: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	69,  // 5: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	70,  // 6: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
-	12,  // 7: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	58,  // 8: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	58,  // 9: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	71,  // 10: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	72,  // 11: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	73,  // 12: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	74,  // 13: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	75,  // 14: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	76,  // 15: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
-	17,  // 16: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
-	18,  // 17: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	74,  // 18: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	77,  // 19: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	72,  // 20: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	70,  // 21: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	73,  // 22: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	74,  // 23: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	77,  // 24: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	66,  // 25: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	69,  // 26: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	72,  // 27: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	70,  // 28: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	73,  // 29: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	78,  // 30: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	59,  // 31: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	60,  // 32: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
-	36,  // 33: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	61,  // 34: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	62,  // 35: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	63,  // 36: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	74,  // 37: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	66,  // 38: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	71,  // 39: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	72,  // 40: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	70,  // 41: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	75,  // 42: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	69,  // 43: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	79,  // 44: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	77,  // 45: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	73,  // 46: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	78,  // 47: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	45,  // 48: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 49: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 50: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 51: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 52: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 53: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 54: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	64,  // 55: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	78,  // 56: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	5,   // 57: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 58: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	26,  // 59: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	51,  // 60: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	65,  // 61: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	78,  // 62: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	80,  // 63: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	81,  // 64: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	45,  // 65: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 66: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 67: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 68: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 69: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 70: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 71: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 72: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,   // 73: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 74: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 75: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 76: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 77: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 78: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 79: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 80: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 81: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 82: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 83: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 84: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 85: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 86: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 87: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 88: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 89: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 90: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 91: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 92: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 93: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 94: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 95: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	78,  // 96: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	56,  // 97: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 98: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 99: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 100: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 101: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	52,  // 102: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	54,  // 103: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	66,  // 104: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	66,  // 105: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	66,  // 106: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	66,  // 107: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	66,  // 108: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	66,  // 109: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 110: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	69,  // 111: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	69,  // 112: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 113: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	71,  // 114: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	71,  // 115: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 116: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	71,  // 117: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	72,  // 118: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	72,  // 119: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 120: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	82,  // 121: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	75,  // 122: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	75,  // 123: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 124: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 125: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 126: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 127: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 128: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 129: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 130: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 131: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	73,  // 132: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	73,  // 133: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	78,  // 134: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	57,  // 135: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 136: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 137: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 138: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 139: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	53,  // 140: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	55,  // 141: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	104, // [104:142] is the sub-list for method output_type
-	66,  // [66:104] is the sub-list for method input_type
-	66,  // [66:66] is the sub-list for extension type_name
-	66,  // [66:66] is the sub-list for extension extendee
-	0,   // [0:66] is the sub-list for field type_name
+	66,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	67,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	68,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	66,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	68,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	66,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	69,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	70,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
+	58,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	58,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	71,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	72,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	73,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	74,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	75,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	76,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
+	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
+	74,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	77,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	72,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	70,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	73,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	74,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	77,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	67,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	69,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	72,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	70,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	73,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	78,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	59,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	60,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	36,  // 34: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
+	61,  // 35: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	62,  // 36: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	63,  // 37: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	74,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	67,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	71,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	72,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	70,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	75,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	69,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	79,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	77,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	73,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	78,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	45,  // 49: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 50: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 51: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 52: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 53: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 54: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 55: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	64,  // 56: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	78,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	5,   // 58: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 59: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	26,  // 60: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	51,  // 61: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	65,  // 62: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	78,  // 63: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	80,  // 64: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	81,  // 65: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	45,  // 66: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 67: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 68: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 69: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 70: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 71: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 72: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 73: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,   // 74: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 75: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 76: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 77: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 78: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 79: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 80: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 81: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 82: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 83: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 84: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 85: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 86: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 87: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 88: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 89: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 90: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 91: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 92: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 93: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 94: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 95: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 96: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	78,  // 97: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	56,  // 98: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 99: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 100: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 101: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 102: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	52,  // 103: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	54,  // 104: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	67,  // 105: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	67,  // 106: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	67,  // 107: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	67,  // 108: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	67,  // 109: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	67,  // 110: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 111: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	69,  // 112: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	69,  // 113: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 114: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	71,  // 115: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	71,  // 116: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 117: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	71,  // 118: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	72,  // 119: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	72,  // 120: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 121: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	82,  // 122: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	75,  // 123: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	75,  // 124: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 125: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 126: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 127: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 128: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 129: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 130: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 131: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 132: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	73,  // 133: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	73,  // 134: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	78,  // 135: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	57,  // 136: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 137: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 138: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 139: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 140: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	53,  // 141: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	55,  // 142: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	105, // [105:143] is the sub-list for method output_type
+	67,  // [67:105] is the sub-list for method input_type
+	67,  // [67:67] is the sub-list for extension type_name
+	67,  // [67:67] is the sub-list for extension extendee
+	0,   // [0:67] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

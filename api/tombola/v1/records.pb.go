@@ -347,7 +347,10 @@ type Account struct {
 	// That of the request that created it.
 	Nonce []byte `protobuf:"bytes,14,opt,name=nonce,proto3" json:"nonce,omitempty"`
 	// It rises at each suspension, which ends the broadcasts of all its channels.
-	Ends          uint32 `protobuf:"varint,15,opt,name=ends,proto3" json:"ends,omitempty"`
+	Ends uint32 `protobuf:"varint,15,opt,name=ends,proto3" json:"ends,omitempty"`
+	// What a channel under a new name starts with, unless the admin creates it. The strictest caps and
+	// priority that the admin has set on any of its channels, or those of the last UpdateAccount.
+	Limits        *Limits `protobuf:"bytes,16,opt,name=limits,proto3" json:"limits,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -485,6 +488,13 @@ func (x *Account) GetEnds() uint32 {
 		return x.Ends
 	}
 	return 0
+}
+
+func (x *Account) GetLimits() *Limits {
+	if x != nil {
+		return x.Limits
+	}
+	return nil
 }
 
 type Profile struct {
@@ -2062,7 +2072,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\x80\x03\n" +
+	"holdRounds\"\xac\x03\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2079,7 +2089,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\tsuspended\x18\f \x01(\bR\tsuspended\x12\x18\n" +
 	"\adeleted\x18\r \x01(\bR\adeleted\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\fR\x05nonce\x12\x12\n" +
-	"\x04ends\x18\x0f \x01(\rR\x04ends\"\x87\x01\n" +
+	"\x04ends\x18\x0f \x01(\rR\x04ends\x12*\n" +
+	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\"\x87\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
@@ -2296,21 +2307,22 @@ var file_tombola_v1_records_proto_goTypes = []any{
 	(*Tally_Void)(nil),      // 21: tombola.v1.Tally.Void
 }
 var file_tombola_v1_records_proto_depIdxs = []int32{
-	5,  // 0: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
-	8,  // 1: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
-	7,  // 2: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
-	0,  // 3: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
-	14, // 4: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
-	1,  // 5: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
-	16, // 6: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
-	21, // 7: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
-	19, // 8: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
-	2,  // 9: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
-	10, // [10:10] is the sub-list for method output_type
-	10, // [10:10] is the sub-list for method input_type
-	10, // [10:10] is the sub-list for extension type_name
-	10, // [10:10] is the sub-list for extension extendee
-	0,  // [0:10] is the sub-list for field type_name
+	7,  // 0: tombola.v1.Account.limits:type_name -> tombola.v1.Limits
+	5,  // 1: tombola.v1.Channel.ladder:type_name -> tombola.v1.Profile
+	8,  // 2: tombola.v1.Channel.settings:type_name -> tombola.v1.ChannelSettings
+	7,  // 3: tombola.v1.Channel.limits:type_name -> tombola.v1.Limits
+	0,  // 4: tombola.v1.Worker.standing:type_name -> tombola.v1.Worker.Standing
+	14, // 5: tombola.v1.Book.voids:type_name -> tombola.v1.Slice
+	1,  // 6: tombola.v1.Book.state:type_name -> tombola.v1.Book.State
+	16, // 7: tombola.v1.Book.payment:type_name -> tombola.v1.Payment
+	21, // 8: tombola.v1.Tally.voids:type_name -> tombola.v1.Tally.Void
+	19, // 9: tombola.v1.Day.tally:type_name -> tombola.v1.Tally
+	2,  // 10: tombola.v1.Tally.Void.cause:type_name -> tombola.v1.Tally.Cause
+	11, // [11:11] is the sub-list for method output_type
+	11, // [11:11] is the sub-list for method input_type
+	11, // [11:11] is the sub-list for extension type_name
+	11, // [11:11] is the sub-list for extension extendee
+	0,  // [0:11] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_records_proto_init() }

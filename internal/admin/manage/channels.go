@@ -5,8 +5,6 @@ import (
 	"context"
 	"time"
 
-	"google.golang.org/protobuf/proto"
-
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/srt"
@@ -149,10 +147,15 @@ func newKey(channel string) (key string, hash []byte) {
 
 // NewChannel creates a channel with a new key. The client's key must own the account.
 func (c Client) NewChannel(ctx context.Context, request *pb.CreateChannelRequest, publisherOnly bool) (Channel, error) {
+	return c.NewChannelFor(ctx, c, request, publisherOnly)
+}
+
+// NewChannelFor creates a channel that its owner delegates. If the client is the admin, its caps, priority and ladder are limits.
+func (c Client) NewChannelFor(ctx context.Context, owner Client, request *pb.CreateChannelRequest, publisherOnly bool) (Channel, error) {
 	var key string
 	if key, request.StreamKeyHash = newKey(request.Name); !publisherOnly {
 		delegation := &proof.Delegation{Channel: request.Name}
-		c.ID.Sign(c.Network.Key, delegation)
+		owner.ID.Sign(c.Network.Key, delegation)
 		request.Delegation = canon.Marshal(delegation)
 	}
 	record, err := c.CreateChannel(ctx, request)
@@ -160,24 +163,6 @@ func (c Client) NewChannel(ctx context.Context, request *pb.CreateChannelRequest
 		return Channel{}, err
 	}
 	return c.changed(ctx, record, key), nil
-}
-
-// NewChannelFor has an owner create a channel, and then sets it up as the admin, so that its caps, priority and ladder are limits.
-func (c Client) NewChannelFor(ctx context.Context, owner Client, request *pb.CreateChannelRequest, publisherOnly bool) (Channel, error) {
-	limits := &pb.UpdateChannelRequest{Name: request.Name, Ladder: request.Ladder, Settings: proto.CloneOf(request.Settings)}
-	// An owner could be refused these, if the name had limits in an earlier life.
-	settings := request.Settings
-	settings.Priority, settings.MaxPixels, settings.MaxFrameRate, settings.MaxKbps = nil, nil, nil, nil
-	channel, err := owner.NewChannel(ctx, request, publisherOnly)
-	if err != nil || len(limits.Ladder) == 0 && proto.Equal(limits.Settings, settings) {
-		return channel, err
-	}
-	record, err := c.UpdateChannel(ctx, limits)
-	if err != nil {
-		return Channel{}, err
-	}
-	channel.describeSettings(record.Settings)
-	return channel, nil
 }
 
 // RotateKey gives a channel a new key. A broadcast under the old one is refused from its next segment.

@@ -114,6 +114,10 @@ func (s *state) updateAccount(caller *moneyv1.Caller, r *pb.UpdateAccountRequest
 		if r.GetSuspended() && s.upgraded {
 			a.Ends++
 		}
+		if r.Limits != nil {
+			a.Limits = cmp.Or(a.Limits, &pb.Limits{})
+			setLimits(a.Limits, r.Limits, nil)
+		}
 		s.orderChannels(a)
 		s.log(&pb.Change{Change: &pb.Change_UpdateAccount{UpdateAccount: r}})
 		s.feed.touch(a.Account)

@@ -50,7 +50,7 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 	}
 	if s.upgraded {
 		var err error
-		if c.Limits, err = limit(caller, old, c.Settings, c.Ladder); err != nil {
+		if c.Limits, err = s.accounts[c.Account].limit(caller, old, c.Settings, c.Ladder); err != nil {
 			return nil, err
 		}
 		inherit(c)
@@ -87,7 +87,7 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 			return err
 		}
 		if s.upgraded {
-			if changed.Limits, err = limit(caller, c, r.Settings, r.Ladder); err != nil {
+			if changed.Limits, err = s.accounts[c.Account].limit(caller, c, r.Settings, r.Ladder); err != nil {
 				return err
 			}
 		}

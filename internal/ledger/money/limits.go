@@ -23,7 +23,7 @@ func ladderSize(ladder []*pb.Profile) (size uint64) {
 
 func isStaff(caller *moneyv1.Caller) bool { return caller.GetAdmin() && !caller.GetTenant() }
 
-// limitsOf returns a copy of a channel's limits. A channel that never was has none.
+// limitsOf returns a copy of a channel's limits.
 func limitsOf(c *pb.Channel) *pb.Limits {
 	if c.GetLimits() != nil {
 		return proto.CloneOf(c.Limits)
@@ -61,14 +61,30 @@ func setLimits(limits *pb.Limits, asked *pb.ChannelSettings, ladder []*pb.Profil
 	limits.LadderSize = cmp.Or(ladderSize(ladder), limits.LadderSize)
 }
 
-// limit returns the limits that a channel has after a request. Staff set them, and anybody else must keep to them.
-func limit(caller *moneyv1.Caller, old *pb.Channel, asked *pb.ChannelSettings, ladder []*pb.Profile) (*pb.Limits, error) {
-	limits := limitsOf(old)
+// tighten carries staff's limits on a channel over to its account, or its owner would only need a channel under a new name.
+func (a *account) tighten(asked *pb.ChannelSettings) {
+	limits := cmp.Or(a.Limits, &pb.Limits{})
+	for _, c := range caps(asked, limits) {
+		if value := *c.asked; value != nil && *value > 0 {
+			*c.limit, a.Limits = min(*value, cmp.Or(*c.limit, *value)), limits
+		}
+	}
+	if asked.GetPriority() < min(limits.Priority, 0) {
+		limits.Priority, a.Limits = asked.GetPriority(), limits
+	}
+}
+
+// limit returns the limits that a channel has after a request. Staff set them, and anybody else must keep to them. old is nil for a new name.
+func (a *account) limit(caller *moneyv1.Caller, old *pb.Channel, asked *pb.ChannelSettings, ladder []*pb.Profile) (*pb.Limits, error) {
+	limits, asked := limitsOf(old), cmp.Or(asked, &pb.ChannelSettings{})
 	if isStaff(caller) {
 		setLimits(limits, asked, ladder)
+		a.tighten(asked)
 		return limits, nil
 	}
-	asked = cmp.Or(asked, &pb.ChannelSettings{})
+	if old == nil && a.Limits != nil {
+		limits = proto.CloneOf(a.Limits)
+	}
 	for _, c := range caps(asked, limits) {
 		if value := *c.asked; value != nil && *c.limit > 0 && (*value == 0 || *value > *c.limit) {
 			return nil, Refuse(Denied, "the network's staff have capped this channel's %s at %d; ask them to raise it", c.name, *c.limit)
@@ -84,7 +100,7 @@ func limit(caller *moneyv1.Caller, old *pb.Channel, asked *pb.ChannelSettings, l
 	return limits, nil
 }
 
-// inherit gives a channel that is created again the limits that its request leaves out.
+// inherit gives a channel that is being created the limits that its request leaves out.
 func inherit(c *pb.Channel) {
 	settings := cmp.Or(c.Settings, &pb.ChannelSettings{})
 	for _, each := range caps(settings, c.Limits) {

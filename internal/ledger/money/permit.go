@@ -55,7 +55,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	case *moneyv1.Command_WithdrawFunds:
 		_, err = s.accountFor(caller, c.WithdrawFunds.Account, ownerOnly)
 	case *moneyv1.Command_CreateChannel:
-		err = s.checkOpen(caller, c.CreateChannel.Account, ownerOnly)
+		err = s.checkOpen(caller, c.CreateChannel.Account, access(s.upgraded))
 		err = cmp.Or(err, permitPriority(caller, nil, c.CreateChannel.Settings))
 	case *moneyv1.Command_UpdateChannel:
 		channel := s.channels[c.UpdateChannel.Name]

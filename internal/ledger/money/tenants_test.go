@@ -69,3 +69,23 @@ func TestEveryEndAndSuspensionIsPassedOn(t *testing.T) {
 	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Suspended: new(false)})
 	require.Equal(t, "sport 1 false", last)
 }
+
+func TestANewNameIsNoWayOutOfStaffsLimits(t *testing.T) {
+	w := newWorld(t, shortRules())
+	channel := func(name string, settings *pb.ChannelSettings) *pb.Channel {
+		return &pb.Channel{Name: name, Account: "acme", StreamKeyHash: key("k"), Settings: settings}
+	}
+	kbps := func(n uint32) *pb.ChannelSettings { return &pb.ChannelSettings{MaxKbps: &n} }
+	created := func(by *moneyv1.Caller, name string, settings *pb.ChannelSettings) []any {
+		got := w.must(by, channel(name, settings)).(*pb.Channel).Settings
+		return []any{int(got.GetMaxKbps()), int(got.GetPriority())}
+	}
+	w.must(admin, channel("news", &pb.ChannelSettings{MaxKbps: new(uint32(3000)), Priority: new(int32(-1))}))
+	w.refused(money.Denied, as("acme"), w.settingsUpdate(kbps(0)))
+	require.Equal(t, []any{9000, 0}, created(admin, "staffs", kbps(9000)))
+	w.refused(money.Denied, as("acme"), channel("sport", kbps(3001)))
+	require.Equal(t, []any{3000, -1}, created(as("acme"), "sport", nil))
+
+	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "acme", Limits: kbps(0)})
+	require.Equal(t, []any{0, -1}, created(as("acme"), "film", nil))
+}

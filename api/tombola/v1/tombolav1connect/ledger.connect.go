@@ -150,7 +150,7 @@ type LedgerServiceClient interface {
 	UpdateAccount(context.Context, *v1.UpdateAccountRequest) (*v1.Account, error)
 	// Admin.
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
-	// The account's owner.
+	// The account's owner, or admin. The delegation is the owner's in either case.
 	CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
 	UpdateChannel(context.Context, *v1.UpdateChannelRequest) (*v1.Channel, error)
@@ -863,7 +863,7 @@ type LedgerServiceHandler interface {
 	UpdateAccount(context.Context, *v1.UpdateAccountRequest) (*v1.Account, error)
 	// Admin.
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
-	// The account's owner.
+	// The account's owner, or admin. The delegation is the owner's in either case.
 	CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
 	UpdateChannel(context.Context, *v1.UpdateChannelRequest) (*v1.Channel, error)
