@@ -3,6 +3,8 @@ package engine
 import (
 	"math"
 	"testing"
+
+	"github.com/tombola-live/tombola/internal/worker/turns"
 )
 
 // A Design is one way to spread a ladder over cores.
@@ -36,6 +38,6 @@ func Installed(t testing.TB) Engine { return installed(t) }
 // WithoutTurns returns an engine that pauses nothing.
 func WithoutTurns(t testing.TB) Engine {
 	engine := installed(t)
-	engine.turns = &turns{cores: math.Inf(1)}
+	engine.turns = turns.New(math.Inf(1))
 	return engine
 }

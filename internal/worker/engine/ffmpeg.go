@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/worker/turns"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -25,7 +26,7 @@ type ffmpeg struct {
 	// memoryBytes bounds a process's heap, for each of its outputs and once more for its input.
 	memoryBytes uint64
 	layout      layout
-	turns       *turns
+	turns       *turns.Queue
 	// tunables are added to glibc's.
 	tunables string
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
@@ -40,7 +41,7 @@ func newFFmpeg() (*ffmpeg, error) {
 	if err := checkAllocations(); err != nil {
 		return nil, fmt.Errorf("%w; ffmpeg would take a refused allocation for damage, and its output could convict this worker", err)
 	}
-	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes, turns: &turns{cores: float64(runtime.GOMAXPROCS(0))}}
+	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes, turns: turns.New(float64(runtime.GOMAXPROCS(0)))}
 	if f.hasThreads() {
 		f.layout = oneProcess
 	}
@@ -98,7 +99,7 @@ type ffmpegEncoder struct {
 	writes      int
 	captions    [][]byte
 	ended       bool
-	turn        turn
+	turn        turns.Job
 	tracks      []track
 	// milestones are those that have not been reached. newest is the last that was set, and finishedMs that of the last reached.
 	milestones []milestone
@@ -135,12 +136,14 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 		}
 		stages := e.recipe.stages(profiles)
 		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
-		e.turn = turn{pipeline: p, cores: busyCores(e.recipe.layout, len(stages), len(profiles))}
+		e.turn = turns.Job{Cores: busyCores(e.recipe.layout, len(stages), len(profiles)), Pause: p.setPace}
 		p.write(e.recipe.inputHeader())
 		e.pipeline.Store(p)
 	}
-	if !e.ended && (source.whole != nil || e.turn.due.IsZero() || source.prefix.Ms > e.newest.ms) {
-		e.turn.due = time.Now().Add(dueIn(source, e.finishedMs))
+	if nominal := source.header.NominalMs; !e.ended && source.whole != nil {
+		e.ffmpeg.turns.Whole(&e.turn, source.prefix.Ms-e.finishedMs)
+	} else if source.prefix.Ms > e.newest.ms {
+		e.ffmpeg.turns.Chunk(&e.turn, nominal-min(source.prefix.Ms, nominal))
 	}
 	if err := e.feed(p, source); err != nil {
 		return 0, false, err
@@ -173,8 +176,9 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	for len(e.milestones) > 0 && e.milestones[0].reached(p, least, len(encoded[0]) > 0) {
 		e.finishedMs, e.milestones = e.milestones[0].ms, e.milestones[1:]
 	}
-	e.turn.pressed = !e.ended && source.prefix.Ms-e.finishedMs > mostBacklogMs
-	e.ffmpeg.turns.set(e.turn, len(e.milestones) > 0)
+	if len(e.milestones) == 0 {
+		e.ffmpeg.turns.Idle(&e.turn)
+	}
 	return e.finishedMs, exited, nil
 }
 
@@ -247,7 +251,7 @@ func (e *ffmpegEncoder) feed(p *pipeline, source *arrival) error {
 
 func (e *ffmpegEncoder) stop() error {
 	if p := e.pipeline.Load(); p != nil {
-		e.ffmpeg.turns.set(e.turn, false)
+		e.ffmpeg.turns.Idle(&e.turn)
 		p.stop()
 	}
 	return e.vouch()
