@@ -58,8 +58,8 @@ gateway:
   cdn_url: ""
   # Bounds the process, and so its channels and connections. 0 means half of the memory of the machine, or of its cgroup.
   memory_mb: 0
-  # How long a segment stays listed.
-  window: 12s
+  # How long a segment may stay listed. This keeps six of 2 s.
+  window: 13.5s
   # A URL that must approve each broadcast, after its stream key has. "" means none.
   auth_webhook: ""
   # A URL that is told of broadcasts, gaps, low funds and convictions. "" means none.

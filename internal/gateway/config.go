@@ -62,7 +62,7 @@ func Defaults() Config {
 	return Config{
 		Network: "network.json", Key: "gateway.key",
 		HTTP: "127.0.0.1:8080", RTMP: "127.0.0.1:1935", SRT: "127.0.0.1:8890", Link: "127.0.0.1:7200",
-		Window: 12 * time.Second,
+		Window: 13500 * time.Millisecond,
 	}
 }
 
