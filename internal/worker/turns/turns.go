@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// patience is the most that a job is paused, in all, until it has caught up. A gateway allows a chunk 150 ms more than its usual time,
-	// and then buys the segment again. So pauses alone never cause that, and a worker that is behind pauses nothing.
-	patience = 100 * time.Millisecond
+	// A gateway buys a segment again if it lags in its second half. So a job is paused only while it is due later than leisure,
+	// which leaves it time to catch up, and only for patience in all until it has. A worker that is behind pauses nothing.
+	leisure, patience = 1250 * time.Millisecond, 100 * time.Millisecond
 	// A job is urgent once it has its whole source, or is due within urgentWithin.
 	urgentWithin = 150 * time.Millisecond
 	// A rerun is due after this share of its length. If it were due at once, it would stop segments that are about to end.
@@ -37,7 +37,7 @@ type Job struct {
 // Threaded returns the Cores of a job that has a thread for its decoder and for each rendition. The top one is half of a ladder's work.
 func Threaded(renditions int) float64 { return min(1+float64(renditions)/4, 2) }
 
-// A Queue runs the jobs that are due first, as many as fill the cores, and pauses the rest while any is urgent.
+// A Queue runs the jobs that are due first, as many as fill the cores, and pauses those that have just begun while any is urgent.
 type Queue struct {
 	cores float64
 
@@ -93,7 +93,7 @@ func (q *Queue) change(apply func(now time.Time)) {
 		if !j.pausedAt.IsZero() {
 			j.waited, j.pausedAt = j.waited+now.Sub(j.pausedAt), time.Time{}
 		}
-		if urgent && left <= 0 && j.waited < patience {
+		if urgent && left <= 0 && j.waited < patience && j.due.Sub(now) > leisure {
 			j.pausedAt, crowded, soonest = now, true, min(soonest, patience-j.waited)
 		}
 		left, urgent = left-j.Cores, urgent || j.whole || j.due.Sub(now) <= urgentWithin

@@ -32,7 +32,7 @@ func TestOnlyUrgentWorkPausesOthersAndOnlyWhenTheCoresAreFull(t *testing.T) {
 			return [4]bool{early.paused.Load(), middle.paused.Load(), ending.paused.Load(), rerun.paused.Load()}
 		}
 		q.Chunk(&early.Job, 1900)
-		q.Chunk(&middle.Job, 1000)
+		q.Chunk(&middle.Job, 1500)
 		q.Chunk(&ending.Job, 500)
 		require.Equal(t, [4]bool{}, paused())
 		q.Whole(&ending.Job, 100)
@@ -44,6 +44,13 @@ func TestOnlyUrgentWorkPausesOthersAndOnlyWhenTheCoresAreFull(t *testing.T) {
 		q.Idle(&rerun.Job)
 		require.Equal(t, [4]bool{}, paused())
 	})
+}
+
+func TestAJobThatAGatewayWillSoonJudgeIsNeverPaused(t *testing.T) {
+	q, middle, ending := New(2), newJob(), newJob()
+	q.Whole(&ending.Job, 100)
+	q.Chunk(&middle.Job, 1200)
+	require.False(t, middle.paused.Load())
 }
 
 func TestAJobWaitsOnlySoLongInAllUntilItHasCaughtUp(t *testing.T) {
