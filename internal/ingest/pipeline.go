@@ -122,6 +122,8 @@ type Result struct {
 	Gap bool
 	// Cause says why it is a gap, or lacks a rendition that was ordered.
 	Cause string
+	// Elsewhere is the base URL of a gateway that the channel would do better to move to, if there is one.
+	Elsewhere string
 	// Concealed says that the source was damaged.
 	Concealed bool
 	// Partial says that some of the ladder's renditions are missing.

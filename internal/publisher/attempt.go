@@ -30,6 +30,7 @@ type request struct {
 type reply struct {
 	outcome   push.Outcome
 	cause     string
+	elsewhere string
 	broadcast push.Broadcast
 }
 
@@ -180,6 +181,7 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 
 func readReply(g *gateway, r *request, resp *http.Response) (got reply, err error) {
 	got.outcome, got.cause = push.Outcome(resp.Header.Get(push.HeaderOutcome)), resp.Header.Get(push.HeaderCause)
+	got.elsewhere = resp.Header.Get(push.HeaderElsewhere)
 	switch {
 	case r.path == push.PathSegment && got.outcome != "", (r.path == push.PathEnd || r.path == push.PathClock || r.path == push.PathRoom) && resp.StatusCode == http.StatusNoContent:
 		return got, nil

@@ -131,7 +131,9 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 			if r.hear(e.gateway, e.sign); e.gateway != first && !r.lanes[first].spokeAgain {
 				s.settle(e.gateway)
 			}
-			s.answeredBy(e.gateway, req.path)
+			if s.answeredBy(e.gateway, req.path); e.reply.elsewhere != "" {
+				s.move(e.gateway, e.reply.elsewhere)
+			}
 			return e.reply, nil
 		}
 		if age := r.age(); err == nil && (age >= giveUpAfter || (age >= resendFor && r.running == 0)) {

@@ -106,6 +106,19 @@ func (s *Sender) refusedBy(gateway int) int {
 	return s.home.gateway
 }
 
+// move takes a gateway's advice to leave it. If the one that it names was not given, the next is tried. A refusal there leads back home.
+func (s *Sender) move(from int, url string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	to := slices.IndexFunc(s.gateways, func(g gateway) bool { return g.base == url })
+	if to < 0 {
+		to = (from + 1) % len(s.gateways)
+	}
+	if s.current == from && !s.isFull(to) {
+		s.current, s.home.known, s.home.gateway = to, true, from
+	}
+}
+
 // forgetHome is for a gateway that cannot be reached. It has no room set aside, so the others' refusals stand.
 func (s *Sender) forgetHome(gateway int) {
 	s.mu.Lock()

@@ -127,3 +127,21 @@ func TestAPublisherWhoseGatewayIsDeadReportsTheOthersRefusal(t *testing.T) {
 		assert.Less(f.t, time.Since(began), time.Second)
 	})
 }
+
+func TestAPublisherTakesAdviceToMoveAndLosesNothingIfItIsWrong(t *testing.T) {
+	for _, full := range []bool{false, true} {
+		withFleet(t, 3, func(f *fleet) {
+			f.gateways[0].set(behaviour{result: ingest.Result{Elsewhere: f.urls[2]}})
+			want := []int{1, 0, 2}
+			if full {
+				f.gateways[2].set(referTo(""))
+				want = []int{3, 0, 0}
+			}
+			s := f.sender("show.secret")
+			for range 3 {
+				f.listed(s, 100)
+			}
+			assert.Equal(f.t, want, f.counts())
+		})
+	}
+}

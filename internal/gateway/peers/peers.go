@@ -88,7 +88,7 @@ func (w *Watch) Run(ctx context.Context, sendAway func(cause func(channel string
 
 		var answers []*vitals.Readiness
 		turn++
-		if _, low := w.Headroom(); f.undecided(&own) || (low || w.Draining()) && turn%2 == 0 {
+		if _, low := w.Headroom(); f.undecided(&own) || (low || w.Draining() || w.survey.wanted(time.Now())) && turn%2 == 0 {
 			answers = w.ask(ctx, client, others)
 			split = slices.ContainsFunc(others, func(peer *v1.Gateway) bool {
 				heard := w.Store.Heard(peer.GetName())

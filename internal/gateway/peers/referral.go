@@ -13,6 +13,8 @@ import (
 const (
 	// An answer is believed for answerLife. A channel is referred to the same gateway until it has not asked for referralLife.
 	answerLife, referralLife = 5 * time.Second, 30 * time.Second
+	// A channel that is on air is advised to move only to a gateway with room for ample more, and only one in each adviseEvery.
+	ample, adviseEvery = 4, 500 * time.Millisecond
 )
 
 // A survey holds what other gateways have said of their room. Its zero value knows nothing.
@@ -22,6 +24,7 @@ type survey struct {
 	answers map[string]answer
 	// referrals is by channel. An uploader asks again with each file, and each change of gateway would start a new broadcast.
 	referrals map[string]referral
+	advisedAt time.Time
 }
 
 type answer struct {
@@ -57,6 +60,33 @@ func (s *survey) pick(now time.Time, channel string) (url string, known bool) {
 	return url, len(s.answers) > 0
 }
 
+// advise returns the gateway with the most room, or "".
+func (s *survey) advise(now time.Time) (url string) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Sub(s.advisedAt) < adviseEvery {
+		return ""
+	}
+	s.advisedAt = now
+	best := answer{headroom: ample - 1}
+	for other, a := range s.answers {
+		if a.headroom > best.headroom {
+			url, best = other, a
+		}
+	}
+	if url != "" {
+		s.answers[url] = answer{best.headroom - 1, best.at}
+	}
+	return url
+}
+
+// wanted reports whether advice has lately been asked for.
+func (s *survey) wanted(now time.Time) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return now.Sub(s.advisedAt) < answerLife
+}
+
 // note takes a gateway's answer. One that is in trouble has none.
 func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	s.mu.Lock()
@@ -83,6 +113,9 @@ func (w *Watch) Elsewhere(channel string) string {
 	url, _ := w.survey.pick(time.Now(), channel)
 	return url
 }
+
+// Advise returns the base URL of a gateway that a channel which lacks renditions here should move to, or "".
+func (w *Watch) Advise() string { return w.survey.advise(time.Now()) }
 
 // Refer adds to a refusal what is known of other gateways.
 func (w *Watch) Refer(channel string, refusal error) error {

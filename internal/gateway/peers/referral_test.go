@@ -39,3 +39,16 @@ func TestChannelsAreReferredWithinOtherGatewaysHeadroomAndStay(t *testing.T) {
 	_, known = s.pick(now, "late")
 	require.False(t, known)
 }
+
+func TestChannelsAreAdvisedToMoveOneAtATimeAndOnlyToAmpleRoom(t *testing.T) {
+	var s survey
+	now := time.Now()
+	for url, room := range map[string]int{"a": ample - 1, "b": ample + 1} {
+		s.note(now, url, &vitals.Readiness{Money: true, Copy: true, Workers: true, Headroom: room})
+	}
+	var got []string
+	for i := range time.Duration(5) {
+		got = append(got, s.advise(now.Add(i*adviseEvery/2)))
+	}
+	require.Equal(t, []string{"b", "", "b", "", ""}, got)
+}

@@ -82,7 +82,11 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	return p.conclude(t, &entry, renditions, abandoned), nil
+	r := p.conclude(t, &entry, renditions, abandoned)
+	if r.Partial && !in.Delegated && (t.Cut > 0 || p.Fleet.LineTrouble() != "") {
+		r.Elsewhere = p.Peers.Advise()
+	}
+	return r, nil
 }
 
 // accept checks a segment and its channel, and plans its jobs.

@@ -33,6 +33,9 @@ func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 	if result.Cause != "" {
 		w.Header().Set(push.HeaderCause, result.Cause)
 	}
+	if result.Elsewhere != "" {
+		w.Header().Set(push.HeaderElsewhere, result.Elsewhere)
+	}
 	w.WriteHeader(http.StatusNoContent)
 }
 

@@ -31,6 +31,8 @@ const (
 	HeaderOutcome = "Tombola-Outcome"
 	// HeaderCause says in words why the outcome is a gap, or partial.
 	HeaderCause = "Tombola-Cause"
+	// HeaderElsewhere may come with a partial outcome. It is the base URL of a gateway that has room for all of the ladder.
+	HeaderElsewhere = "Tombola-Elsewhere"
 	// HeaderRefusal names the cause of a refusal. The body says it in words.
 	HeaderRefusal = "Tombola-Refusal"
 )
