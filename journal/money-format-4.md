@@ -36,6 +36,9 @@ Two sign-ups at once share one hosted key, and looked like a retry. A nonce tell
 A channel records what the admin last set as its limits. Who set an older channel's caps is not known, so they count as staff's: the other guess would leave the hole open on every existing channel.
 No record is migrated. A channel without limits is judged by its settings.
 
+Limits by channel left a way out: a channel under a new name. So each cap that staff set also tightens the account's limits, which its owner's new channels start with.
+A separate setting would have left that open until staff thought of it. Staff's creation of a channel was two commits, the second of which could be lost, and is now one.
+
 ## Keys of small order
 
 Go's Ed25519 accepts them, and the signature (neutral point, 0) then passes for one message in eight or more. The check is on y alone, with `math/big`,

@@ -110,6 +110,18 @@ One leader adds about 1.5 ms to the median wait, since its batches rest for all 
 
 **Followers apply once a tick.** Each batch woke four goroutines on each follower, for commands that nobody there waits for. By itself, in two pairs on a shared machine, this took 693 µs to 615, and 539 to 470.
 
+With that, a quiet machine gave 447 to 474 µs on two threads and 517 to 589 on eight, with a median wait of 6.3 ms. A second machine gave 632 to 663 on eight. So the target of 500 holds only on small nodes.
+
+**The gateway's governor, again.** It would give every node two threads at this load. In turn with the plain build, on that second machine:
+
+| Load | Plain: µs; wait at p99 and p99.9, ms | Governed |
+|---|---|---|
+| 6,000 channels | 632, 663; 14, 17 | 546, 549; 15, 19 |
+| With payments and viewers | 739, 785; 15, 18 to 21 | 691, 660; 17, 23 to 25 |
+| 18,000 channels and 30 gateways, once | Fell 9 s behind. The load's own process was 4.8 s late, and an earlier run was whole | 293; 35, 49 |
+
+It saves a quarter of a core in the whole network, and adds 2 to 5 ms to the tail that matters. It is left out, and `GOMAXPROCS=2` gives the same trade to whoever wants it.
+
 The profile is now flat: a quarter is system calls, an eighth is waking threads, and no function has 3%. What is left to try each costs something.
 
 | Idea | Why not now |
