@@ -45,3 +45,21 @@ They follow the last result that was needed, and are means over the segments nea
 | Excuse a lone maker whenever the other copy was lost before its result | A build that waives the check when a copy is lost passed (an earlier trial found none of 144 cases) | Only if the maker's run may have replaced that copy. The same build has 153 findings in 8 s, and the true one none |
 | Let one slow playlist, at any gateway, excuse cases at all of them | Four records written for a test | Only at the gateway that was asked, or that had the segment |
 | Take a convict's discarded result for a check | Two records written for a test, with false findings of P3 | It counts only if the gateway surely had both results before the conviction |
+| Excuse a second purchase, or a closed source, after 375 ms of silence at a healthy gateway | Nothing: it hid a real fault. Once it was gone, a starved gateway was seen to lose positions that it had already bought, 83 times in one run | No silence excuses either, and no silence moves such a position |
+| Excuse a source that was closed after 2.5 to 3 s of its sender's silence | | It needs the full 3 s |
+
+It was also wrong twice the other way. It looked for a ledger's outage only when a read was sent, and so blamed a new leader's first answer.
+And it took a result for late only if its worker had read the cancel, which an aborted link takes with it.
+
+## Simulated policies
+
+Real workers began to pause segments that are not yet due, for up to 750 ms. I copied the rule into the simulated cores, with unit tests, and did not run a load before landing it.
+Gateways took the pauses for lag. Three runs of `half-kestrel` had a median of 103 to 115 ms, a p99.9 of 1.56 s and a `work_ratio` of 1.37, against 50 to 54, 0.3 s and 1.07 for the release beside them.
+Real ffmpeg had the same fault, more mildly, which a benchmark of the engine alone could not show. So the copy was useful, and one small run would have shown it sooner.
+The rule now pauses for at most 100 ms, and the lab calls the engine's own code.
+
+The lab's players step down past a trimmed rendition, as ours does in a browser. Before that, `fleet-lost` had about 1,400 stalls with no gap. It changes the measure and not the product, so compare incomplete segments across it.
+
+## A load that fits the machine
+
+I sized the capacity scenario from figures for camera footage, at 1.5 times what plain ffmpeg fits. On the machines that ran it, with the lab's grain, it was 2.7 times. `video.load` now measures first.

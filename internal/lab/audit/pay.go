@@ -73,6 +73,10 @@ func (c *channel) doubt(s *slot, r *attempt) allowance {
 		return resultLost
 	case mayBeListed && c.mayBeLate(s, r) && !c.covered[r.TaskKey] && !c.awaited(s, r):
 		return resultLate
+	// It was sent after its listing had been seen, and the cancel went down with the link.
+	case s.shows(r.Rendition) && c.before(s.shown[r.Rendition].read.Received, r.reply.At) && r.cancelled == record.Never &&
+		c.linkEnd(r) <= r.reply.At+taskLife:
+		return resultLate
 	}
 	return none
 }

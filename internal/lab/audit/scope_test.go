@@ -117,3 +117,21 @@ func TestAReadIsJudgedByTheLedgerThatAnsweredIt(t *testing.T) {
 		}},
 	})
 }
+
+// A link that is aborted takes with it the cancel that was queued behind the source.
+func TestAResultThatWasSentAfterItsListingIsLateWithNoCancel(t *testing.T) {
+	judge(t, []line{
+		{"it is void, and its link ends later", []rule{earnedStands}, func(w *world) mend {
+			_, reply := w.hedge()
+			w.voidLast()
+			w.disconnect(other, 3*sec)
+			return func() { reply.At = 600 * ms }
+		}},
+		{"it is void, and its link lasts", []rule{earnedStands}, func(w *world) mend {
+			_, reply := w.hedge()
+			reply.At = 600 * ms
+			w.voidLast()
+			return func() { w.disconnect(other, 3*sec) }
+		}},
+	})
+}
