@@ -18,7 +18,7 @@ func longestWait(all []*outcome) time.Duration {
 
 func TestLossOfMostOfTheFleetCostsTopRenditionsAndNoSegment(t *testing.T) {
 	t.Parallel()
-	for _, left := range []int{10, 6} {
+	for _, left := range []int{15, 11} {
 		w := warm(t, 30)
 		w.everyWorker(func(f *fakeWorker) { f.finite = true })
 		w.offer(220, 6*time.Second, w.stream)
@@ -44,7 +44,7 @@ func TestNewcomersAreTrimmedFirstAndThenEachPriority(t *testing.T) {
 	t.Parallel()
 	w := warm(t, 10) // It has room for about 112.
 	class := func(channel int) int { return channel % 3 }
-	for channels, want := range map[int][3]string{135: {"some", "none", "none"}, 210: {"all", "some", "none"}} {
+	for channels, want := range map[int][3]string{126: {"some", "none", "none"}, 180: {"all", "some", "none"}} {
 		submit := func(channel int, _ ...func(*outcome)) *outcome {
 			return w.stream(channel, func(o *outcome) { o.Newcomer, o.Priority = class(channel) == 0, []int32{9, -1, 2}[class(channel)] })
 		}

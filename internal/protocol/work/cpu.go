@@ -10,16 +10,18 @@ type CPU uint32
 const Core CPU = 1000
 
 const (
-	// These are for a million pixels a second. They give the default ladder 0.6 cores from 720p30, and 1.2 from 1080p60.
-	decodeCost, encodeCost = 2.6, 11.0
+	// These are for a million pixels a second. They give the default ladder 0.6 cores from 720p30, and 1.3 from 1080p60.
+	decodeCost, encodeCost = 4.4, 9.2
+	// startCost is for starting an engine, once in two seconds.
+	startCost CPU = 40
 	// leastCost is for the bytes and signatures of a task that has next to no pixels.
 	leastCost CPU = 10
 )
 
-// DecodeCost is what an attempt spends on its source, however many renditions it makes.
+// DecodeCost is what an attempt spends on starting and on its source, however many renditions it makes.
 func DecodeCost(h *proof.Header, width, height int) CPU {
 	preRoll := float64(h.LeadIn) * 1000 / float64(max(h.NominalMs, 1000))
-	return cost(decodeCost, float64(width*height)*(float64(h.FrameRate)/1000+preRoll))
+	return startCost + cost(decodeCost, float64(width*height)*(float64(h.FrameRate)/1000+preRoll))
 }
 
 // EncodeCost is what one rendition adds.

@@ -75,13 +75,13 @@ func TestCostsFollowPixelsAndAreBounded(t *testing.T) {
 	}
 	usual := proof.Header{FrameRate: 30_000, NominalMs: 2000}
 	require.InDelta(t, 600, float64(ladder(usual, 1280, 720)), 50)
-	require.InDelta(t, 1400, float64(ladder(proof.Header{FrameRate: 60_000, NominalMs: 2000}, 1920, 1080)), 50)
+	require.InDelta(t, 1500, float64(ladder(proof.Header{FrameRate: 60_000, NominalMs: 2000}, 1920, 1080)), 50)
 	require.Equal(t, ladder(usual, 1280, 720), ladder(usual, 720, 1280))
 	require.Greater(t, ladder(proof.Header{FrameRate: 30_000, NominalMs: 2000, LeadIn: 60}, 1280, 720), ladder(usual, 1280, 720))
 	capped := proof.Profile{Height: 720, MaxFrameRate: 30}
 	require.Equal(t, EncodeCost(&usual, 1280, 720, capped), EncodeCost(&proof.Header{FrameRate: 60_000}, 1280, 720, capped))
-	require.Equal(t, 4*leastCost, ladder(proof.Header{}, 0, 0))
-	require.Equal(t, 500*Core, ladder(proof.Header{FrameRate: math.MaxUint32, LeadIn: math.MaxUint32}, 4096, 4096))
+	require.Equal(t, startCost+4*leastCost, ladder(proof.Header{}, 0, 0))
+	require.Equal(t, startCost+500*Core, ladder(proof.Header{FrameRate: math.MaxUint32, LeadIn: math.MaxUint32}, 4096, 4096))
 }
 
 // FuzzMessages demands that whatever decodes has no second encoding.
