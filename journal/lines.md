@@ -27,9 +27,11 @@ The rate enters the score twice: as the share of the line that the worker's task
 | `home-uplinks` | p99, ms | p99.9 |
 |---|---|---|
 | Before, three runs | 651, 752, 790 | 1,210, 1,790, 2,110 |
-| By rate, one run | 619 | 1,280 |
+| By rate, five runs | 536, 619, 767, 798, 835 | 1,210, 1,240, 1,250, 1,280, 1,780 |
+| With the line's share squared, so that it counts only when nearly full; four runs, dropped | 721, 730, 959, 985 | 1,500, 1,820, 2,210, 2,840 |
 
-A second run, on a host whose shaper ran 73 ms late, had downlinks 4 s behind, and 26 incomplete segments.
+So the rate helps p99.9 and not p99, and the targets of 600 and 1,200 ms are missed. What is left is mostly fibre workers whose CPU is full of hard channels, and checks on slow lines.
+One more run, on a host whose shaper ran 73 ms late, had downlinks 4 s behind, and 26 incomplete segments.
 
 ## Naming it
 

@@ -233,10 +233,10 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 	return best, taken
 }
 
-// score is lower for a better worker. It is mostly how busy that is, so idle workers tie. A line counts for little until it is nearly full.
+// score is lower for a better worker. It is mostly how busy that is, so idle workers tie.
 // One that overstates its credit or its speed wins no more than the draws that it is in.
 func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 {
-	score := max(1-float64(w.room())/float64(w.load.Capacity), (used+added)*min(used+added, 1)) + 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1))
+	score := max(1-float64(w.room())/float64(w.load.Capacity), used+added) + 0.25*float64(w.Rate)/float64(max(seg.RateCap, 1))
 	if over := s.expectedWait(seg, w, added/max(1-used, leastLineShare)) - shortWait; over > 0 {
 		score += max(float64(over)-s.dice.Float64()*float64(waitNoise), 0) / float64(waitPerScore)
 	}
