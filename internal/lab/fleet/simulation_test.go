@@ -49,7 +49,7 @@ func TestWorkGoesOnUntilNoRenditionIsWanted(t *testing.T) {
 		defer cancel()
 		simulate(c, 2000, []job{{brief, burst{cpu: time.Second}}, {t.Context(), burst{cpu: 100 * milli}}}, sink{watch, "kept "}).Close(lasting(2000))
 		simulate(c, 2000, []job{{brief, burst{cpu: time.Second}}}, sink{watch, "abandoned "}).Close(lasting(2000))
-		require.Equal(t, map[string]time.Duration{"kept end": 1117 * milli}, watch.read())
+		require.Equal(t, map[string]time.Duration{"kept end": 1150 * milli}, watch.read())
 	})
 }
 
@@ -65,11 +65,11 @@ func TestASegmentThatEndsGoesBeforeOneThatHasJustBegun(t *testing.T) {
 		start("begun ").Write(segment.Prefix{Ms: 400})
 		ending.Close(lasting(2000))
 		time.Sleep(time.Second)
-		// One that is held back loses no more than the other took.
+		// One that is further on is not held back.
 		start("behind ").Write(segment.Prefix{Ms: 800})
 		start("short ").Close(lasting(200))
 		require.Equal(t, map[string]time.Duration{
-			"ending 1800": 900 * milli, "ending end": 1100 * milli, "begun 400": 1300 * milli, "short end": 2100 * milli, "behind 800": 2500 * milli,
+			"ending 1800": 900 * milli, "ending end": 1100 * milli, "begun 400": 1300 * milli, "short end": 2200 * milli, "behind 800": 2500 * milli,
 		}, watch.read())
 	})
 }
