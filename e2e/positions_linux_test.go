@@ -74,8 +74,35 @@ func TestGatewaysThatAreCutOffTogetherSendTheirEncodersAway(t *testing.T) {
 	eventually(t, "the encoder to be dropped", func() bool { return encoder.State() != nil })
 }
 
-// An upload fails its check, and its gateway dies. At the next, its retry has a new position, and both workers give those bytes.
-func TestADisputeFollowsAnUploadToItsNewPosition(t *testing.T) {
+func TestAnUploadWhoseGatewayDiesLeavesNoGapOnceItIsRetried(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2})
+	path, first, second := "/live/"+n.addAccount("news", plenty).StreamKey("news"), n.Gateways[0], n.Gateways[1]
+	piece := func(i uint64) []byte { data, _ := filler.Source(1, i, 20<<10, 2000); return data }
+	put(t, first.URL()+path, "0.ts", piece(0), "")
+
+	paused := slices.Concat(n.Workers, n.Referees)
+	for _, w := range paused {
+		w.Pause()
+	}
+	client := http.Client{Timeout: time.Second}
+	if response, err := client.Post(first.URL()+path+"/1.ts", "video/mp2t", bytes.NewReader(piece(1))); err == nil {
+		response.Body.Close()
+	}
+	first.Kill()
+	for _, w := range paused {
+		w.Resume()
+	}
+
+	put(t, second.URL()+path, "1.ts", piece(1), "")
+	entries, err := n.viewer("news").read(second, "720p")
+	require.NoError(t, err)
+	require.Len(t, entries, 2)
+	require.False(t, entries[1].gap)
+}
+
+// An upload fails its check, and its gateway dies. At the next, its retry begins a new broadcast, and both workers give those bytes.
+func TestADisputeFollowsAnUploadToItsRetry(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2, Rules: checkingAll(), Settings: map[cluster.Role]cluster.Settings{cluster.Referee: {"slots": 256}}})
 	honest, err := engine.New(n.Network)
@@ -104,7 +131,7 @@ func TestADisputeFollowsAnUploadToItsNewPosition(t *testing.T) {
 	put(t, second.URL()+path, "0.ts", piece, "")
 
 	require.NoError(t, cluster.Start(bounded(t), first))
-	listed := n.viewer("retried").review(2)[1]
+	listed := n.viewer("retried").review(1)[0]
 	require.NotNil(t, listed)
 	for _, receipt := range listed.Receipts {
 		require.Equal(t, n.Referees[0].Key, receipt.Worker, "%s was listed on the colluders' word", receipt.Job.Profile.Name)

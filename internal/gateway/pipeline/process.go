@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -129,6 +130,11 @@ func (p *Pipeline) explain(ctx context.Context, channel string, err error) error
 	return passing(err)
 }
 
+func (t *transcoding) endClaim(src *fleet.Source, in *ingest.Segment) {
+	t.claim.EndsIn(uploads(src).Last)
+	t.claim.End(&src.Source, src.Ingested, sole(in))
+}
+
 func sole(in *ingest.Segment) bool { return in.Sole != nil && in.Sole() }
 
 // refuse says why this gateway should not begin a segment now. The trailer is nil unless the segment has ended.
@@ -155,7 +161,7 @@ func (p *Pipeline) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
 // A lease waits for any other gateway that has the position, but no longer than the segment takes to end.
 func (p *Pipeline) takePosition(ctx context.Context, t *transcoding, in *ingest.Segment) (playlink.Opened, error) {
 	if t.source != nil {
-		t.claim.End(&t.source.Source, t.source.Ingested, sole(in))
+		t.endClaim(t.source, in)
 		return t.claim.Take(ctx)
 	}
 	ctx, cancel := context.WithCancel(ctx)

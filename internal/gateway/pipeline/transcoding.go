@@ -138,7 +138,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, in *ingest.Segmen
 			}
 			if err == nil {
 				defer p.admitExtra(ctx, t, src)()
-				t.claim.End(&src.Source, src.Ingested, sole(in))
+				t.endClaim(src, in)
 				if t.reopened && !sole(in) {
 					p.Fleet.CheckAll(&t.Segment)
 				}

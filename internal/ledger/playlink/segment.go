@@ -32,6 +32,7 @@ type Claim struct {
 	header     *proof.Header
 	nominalEnd time.Time
 	sentMs     uint32
+	upload     playlist.Upload
 	// ctx ends the calls that are made in the background.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -102,6 +103,9 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	return Opened{result.Entry, result.Reopened}, err
 }
 
+// EndsIn comes before End, and names the upload that the segment ends in, if there is one.
+func (cl *Claim) EndsIn(upload playlist.Upload) { cl.upload = upload }
+
 // End takes the segment's source, and its publisher's word on the trailer. A position that is leased is then opened in the
 // background, unless it is decided soon and the lease's expiry is close enough to the true deadline.
 func (cl *Claim) End(src *proof.Source, ingested time.Time, sole bool) {
@@ -110,7 +114,7 @@ func (cl *Claim) End(src *proof.Source, ingested time.Time, sole bool) {
 	cl.ended, cl.whole = ingested, &playlist.Command{
 		Op: playlist.OpOpen, Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position,
 		Source: proof.Digest(cl.client.network.Key, src), DurationMs: src.DurationMs, Discontinuity: src.Discontinuity,
-		Ingested: cl.client.reading(ingested), Sole: sole,
+		Ingested: cl.client.reading(ingested), Sole: sole, Upload: cl.upload,
 	}
 	if cl.asked.IsZero() {
 		return

@@ -71,8 +71,8 @@ type slot struct {
 	sentMs uint32
 	// disputer is the clock of the gateway at which an output failed a check, or zero.
 	disputer uint64
-	// retried is the lowest upload that a later broadcast began with.
-	retried Upload
+	// upload is the one that its segment ends in, and retried the lowest that a later broadcast began with.
+	upload, retried Upload
 }
 
 func (s *slot) opened() bool { return s.source != proof.Hash{} }
@@ -105,6 +105,7 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 	if cmd.released || ch.resumesWith(cmd.Upload) || !ch.lastShouldHaveEnded(now) {
 		ch.dropArriving()
 	}
+	ch.dropRetried(now, cmd.Upload)
 	for i := range ch.pending {
 		if s := &ch.pending[i]; s.leased() {
 			s.lease.expires = min(s.lease.expires, now.Add(fenceGrace))
@@ -267,7 +268,9 @@ func (ch *channel) lookUp(p proof.Position) (proof.Hash, *Entry) {
 func (ch *channel) open(now Time, cmd *Command) int {
 	i := ch.reach(cmd.Position)
 	s := &ch.pending[i]
-	s.hold(cmd)
+	if s.hold(cmd); !cmd.released && !s.opened() {
+		s.upload = cmd.Upload
+	}
 	if !s.opened() {
 		s.source, s.ingested, s.entry.DurationMs = cmd.Source, cmd.Ingested, cmd.DurationMs
 		s.lease = lease{}

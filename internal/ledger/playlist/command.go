@@ -95,7 +95,7 @@ type Command struct {
 	// End only. Stopped says that the broadcaster did not ask for it.
 	Stopped bool
 
-	// Start, Decide and Dispute. The upload that the broadcast begins with, or that the segment ends in.
+	// Start, Open, Decide and Dispute. The upload that the broadcast begins with, or that the segment ends in.
 	Upload Upload
 	// Decide and Dispute. EarlierUploads is how many before that one have a part of the segment.
 	EarlierUploads uint8
@@ -145,6 +145,7 @@ func (cmd *Command) Fields(c *canon.Codec) {
 		cmd.Bar.Fields(c)
 	case OpOpen:
 		c.Bool(&cmd.Sole)
+		cmd.Upload.Fields(c)
 	case OpDispute:
 		cmd.Upload.Fields(c)
 		canon.U8(c, &cmd.EarlierUploads)

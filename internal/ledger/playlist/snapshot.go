@@ -125,6 +125,7 @@ func (n *nonce) Fields(c *canon.Codec) { c.Fixed(n[:]) }
 func (s *slot) Fields(c *canon.Codec) {
 	s.fieldsV2(c)
 	c.Bool(&s.exposed)
+	s.upload.Fields(c)
 }
 
 func (s *slot) fieldsV2(c *canon.Codec) {

@@ -95,3 +95,17 @@ func (ch *channel) takeUpload(now Time, u Upload) (refusal Result, taken bool) {
 func (s *slot) superseded(u Upload) bool {
 	return u.Sum != 0 && s.retried.Sum != 0 && u.Number >= s.retried.Number
 }
+
+// dropRetried settles the positions of uploads that are being sent again, since nobody may list them now and they would hide the retry.
+// Those at the end go to the new broadcast, so that a gateway's death leaves no gap.
+func (ch *channel) dropRetried(now Time, u Upload) {
+	for i := len(ch.pending) - 1; i >= 0; i-- {
+		switch s := &ch.pending[i]; {
+		case s.decided || !s.superseded(s.upload):
+		case i == len(ch.pending)-1 && ch.resumesWith(u):
+			ch.pending = ch.pending[:i]
+		default:
+			ch.gap(now, i)
+		}
+	}
+}
