@@ -76,5 +76,8 @@ The bytes are the same with AVX-512, AVX2, AVX, SSE4 and SSSE3 hidden in turn. N
 
 - Finishing at ffmpeg's last frame, and not at its exit, would save 13 to 20 ms of wait (an earlier trial, not repeated). But a complaint can follow a capped rendition's last frame, and it changes the bytes.
 - A process that lasts would save at most 8% (the same), and gives up the fresh start that a replay rests on.
-- Costs were measured again. Used over estimated is 1.65, 1.37, 1.90 and 1.61 for ladders from 720p30, 720p60, 1080p30 and 1080p60, and 2.6 to 3.7 for a lone 240p.
-  Decoding at 4.4, encoding at 9.2 and 40 for a start would fit better. Prices share the formula, and a released worker declines a ticket under its own, so it was left.
+
+## Costs
+
+Used over estimated was 1.65, 1.37, 1.90 and 1.61 for ladders from 720p30, 720p60, 1080p30 and 1080p60, and 2.6 to 3.7 for a lone 240p.
+Decoding at 4.4, encoding at 9.2 and 40 for a start fitted better, and the estimate and prices now follow that.
