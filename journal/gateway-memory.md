@@ -30,6 +30,9 @@ That part of the gain is smaller once an unpaced heap has reached its size. An e
 
 Two of the three pushed runs had incomplete segments, 12 and 363. In the first, the unpaced gateway refused channels for CPU. The second's cause was not recorded. Both RTMP runs were whole, and so was a run with both gateways paced.
 
+On three quiet machines, with the later changes to RTMP's reading, the larger gateway peaked at 43 to 45 MB a channel, against 72 for the second release. So over RTMP the target of 42 is just missed.
+A floor of 9% in place of 15% did not help: in two paired runs the peak stayed at 41 to 42 MB, and the CPU rose by 8%. What sets the peak there was not found.
+
 ## The setting
 
 `memory_mb` gave the store half, so a channel still needed 80 MB of the setting while it used 39. A channel needs about 38 MB of the store and 13 of the budget.
