@@ -102,7 +102,7 @@ func TestAnUploadWhoseGatewayDiesLeavesNoGapOnceItIsRetried(t *testing.T) {
 }
 
 // An upload fails its check, and its gateway dies. At the next, its retry begins a new broadcast, and both workers give those bytes.
-func TestADisputeFollowsAnUploadToItsRetry(t *testing.T) {
+func TestADisputeFollowsAnUploadToItsNewPosition(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 3, Workers: 2, Rules: checkingAll(), Settings: map[cluster.Role]cluster.Settings{cluster.Referee: {"slots": 256}}})
 	honest, err := engine.New(n.Network)

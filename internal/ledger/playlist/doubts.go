@@ -6,7 +6,7 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// An upload that is retried at another gateway gets a new position, so what is known of its checks must follow the upload.
+// An upload that is retried at another gateway begins a new broadcast, so what is known of its checks must follow the upload.
 
 const maxDoubts = 16
 
