@@ -40,3 +40,9 @@ Nine runs of `narrow` then left none unpaid in seven, and 1.2% and 3.7% in two o
 
 I first counted the second from the review. A listing that has waited is reviewed again, so it waited again, until its publisher was let go and another gateway
 bought the segment: 54 findings of P10 in `checked`. It now counts from the cancel.
+
+## A refund that fed itself
+
+At first any hedge that won was refunded. Then workers began to pause segments in mid-course for urgent ones. A hedge is urgent, so it won, earned two more, and paused others:
+the work ratio of an eighth of `kestrel` went from 1.06 to 1.30. With refunds only for an attempt that had kept up until its last chunk it was 1.11, and the rest was the workers' rule.
+My simulator had that rule and showed none of this. I did not find out why.
