@@ -45,3 +45,9 @@ For the pause I first compared the load with what the fleet had lately carried w
 
 `fleet-lost` has no gap and no refusal, and is whole again within 5 s of the workers' return. About a third of its segments lack top renditions.
 The lab's players keep to one rendition, so those that watch a cut one stall until it returns.
+
+## Small fleets
+
+With two gateways on two small workers, a gateway's credit dips by a whole ladder whenever the other starts one. A wait of 150 ms then cut channels that fitted: 18 of 20 segments in a test.
+Established channels are now spared while they fit the recent peak of the credit, until a segment has waited a second. The allowance is at most two ladders. Without that bound,
+the peak from before a lost fleet would hold the budget up for some 20 s, by my arithmetic.

@@ -13,10 +13,10 @@ import (
 // A fakeWorker gives each task a core of its own. Its capacity is for 12 ladders.
 type fakeWorker struct {
 	*Worker
-	world    *world
-	capacity work.CPU
-	slow     float64
-	kbps     uint32
+	world                  *world
+	capacity, heldByOthers work.CPU
+	slow                   float64
+	kbps                   uint32
 	// frozen says that it does nothing, and unread that the gateway reads nothing that it sends.
 	frozen, unread bool
 	// flooding says that it sends without pause, which keeps the gateway half a second behind. All that it sent by drained has been read.
@@ -178,7 +178,7 @@ func (t *fakeTask) due(now time.Time) bool {
 
 func (f *fakeWorker) say(message func(now time.Time)) {
 	f.heard, f.pinged = f.world.clock, false
-	f.world.Heard(f.heard, f.Worker, work.Load{Capacity: f.capacity, Credit: f.capacity})
+	f.world.Heard(f.heard, f.Worker, work.Load{Capacity: f.capacity, Credit: f.capacity - f.heldByOthers})
 	message(f.heard)
 	f.world.act()
 }

@@ -109,6 +109,8 @@ type Scheduler struct {
 	budget, affordable float64
 	// spared is the least budget that trims only newcomers.
 	spared float64
+	// creditShare is the recent peak of the credit over the capacity.
+	creditShare float64
 	// busy says that little of the fleet was free at the last plan.
 	busy                 bool
 	fullSince, fullUntil time.Time

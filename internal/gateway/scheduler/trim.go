@@ -19,6 +19,8 @@ const (
 	backlogShare = 0.85
 	// Each second, the budget falls by one share while segments still wait, and otherwise probes upward by the other.
 	budgetFall, budgetProbe = 0.2, 0.01
+	// The gateway's share of the credit is taken at its recent peak, less this much of that each second.
+	shareFall = 0.05
 	// A segment that has waited scrapsAfter for room, and is lateAfter past its end, takes what fits, since it hides those behind it.
 	// If the plan spares its channel, it waits until it would be listed without the rest in any case.
 	scrapsAfter, lateAfter = 400 * time.Millisecond, time.Second
@@ -45,20 +47,22 @@ func (s *Scheduler) Afford(share float64) { s.affordable = share }
 // plan decides which channels lose which renditions. Estimates only size a cut. The sole proof that the fleet is short is that segments wait.
 func (s *Scheduler) plan() {
 	var sum demand
-	var ofNewcomers float64 // what trimming them saves
+	var ofNewcomers, dearest float64 // what trimming them saves, and the cost of one ladder
 	onAir := s.onAir[:0]
 	s.trim = Trim{}
 	for _, c := range s.channels {
 		if c.cut = 0; s.now.Before(c.onAirUntil) {
 			least := c.demands[len(c.demands)-1].cores
 			sum, onAir, s.trim.Least = sum.plus(c.demands[0], 1), append(onAir, c), s.trim.Least+least
-			if c.class < established {
+			if dearest = max(dearest, c.demands[0].cores); c.class < established {
 				ofNewcomers += c.demands[0].cores - least
 			}
 		}
 	}
 	s.onAir, s.trim.Demand, s.spared = onAir, sum.cores, 1.001*(sum.cores-ofNewcomers)
 	f, step := s.Fleet(), planEvery.Seconds()
+	// In a small fleet, one ladder that another gateway starts or ends is a large part of the credit. A larger dip is no such thing.
+	s.creditShare = max(f.Credit/max(f.Capacity, 1e-9), s.creditShare*(1-shareFall*step))
 	switch s.busy = f.Free < f.Capacity/someShare; {
 	case f.Capacity == 0: // An outage is no overload.
 		s.budget = math.Inf(1)
@@ -68,7 +72,8 @@ func (s *Scheduler) plan() {
 		}
 		// Room comes back only as segments end. Until that has had its time, established channels are spared if it may be enough.
 		floor, lasted := f.Least, s.now.Sub(s.fullSince)
-		if s.now.Sub(s.wokeAt) < gapAfter || s.spared < backlogShare*f.Credit && lasted < gapAfter || ofNewcomers >= sum.cores/someShare && lasted < fullFor {
+		fits := s.spared <= min(s.creditShare*f.Capacity, f.Credit+2*dearest) && f.Waited < lateAfter
+		if fits || s.now.Sub(s.wokeAt) < gapAfter || s.spared < backlogShare*f.Credit && lasted < gapAfter || ofNewcomers >= sum.cores/someShare && lasted < fullFor {
 			floor = s.spared
 		}
 		s.budget, s.fullUntil = max(min(s.budget, plannedShare*f.Credit)*(1-budgetFall*step), floor), s.now.Add(fullFor)

@@ -169,3 +169,37 @@ func TestHedgesOfAttemptsThatLagInMidSegmentStayInBudgetThoughTheyWin(t *testing
 	})
 	require.Less(t, float64(w.Counts.Tasks[purposeHedge]), 0.15*4*float64(len(all)))
 }
+
+func TestAnotherGatewaysLadderIsNoCauseToTrimInASmallFleet(t *testing.T) {
+	w := newWorld(1, 1)
+	f := w.fleet[0]
+	f.capacity = 2600 // Four ladders.
+	w.offer(4, 10*time.Second, w.stream)
+	var all []*outcome
+	for range 5 {
+		for channel := range 4 {
+			f.heldByOthers = work.CPU(channel / 3 * 1300)
+			f.say(func(time.Time) {})
+			all = append(all, w.stream(channel))
+			w.run(400 * time.Millisecond)
+			f.heldByOthers = 0
+			w.run(100 * time.Millisecond)
+		}
+	}
+	w.run(gapAfter)
+	requireComplete(t, all...)
+}
+
+func TestFailuresOfSomeWorkersPutTheirOperatorsOthersOnTrial(t *testing.T) {
+	w := warm(t, 10)
+	for range 40 {
+		w.join(Member{Operator: "large"}, false).answer = withhold
+	}
+	w.run(TickEvery)
+	w.offer(30, segmentTime, w.stream)
+	w.run(segmentTime + time.Second)
+	for _, f := range w.fleet[11:] {
+		require.True(t, f.onTrial())
+	}
+	require.True(t, slices.ContainsFunc(w.fleet[11:], func(f *fakeWorker) bool { return len(f.history) == 0 }))
+}
