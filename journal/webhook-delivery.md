@@ -22,9 +22,16 @@ The start command's flag was one byte, 0 or 1. It gained the value 2, so a relea
 
 ## Ids
 
-`Webhook-Id` is a hash of the batch's event ids. A failed batch is offered again as it was, though more notices have come. Another gateway that takes the notices over may cut a longer batch,
-which is then another message, so receivers must still drop repeats by each event's `id`. One request for each event would avoid that, but changes the body that receivers parse,
-and a lost gateway ends 600 broadcasts at once.
+A receiver that follows Standard Webhooks drops repeats by `Webhook-Id`, so one event must have one id at every gateway.
+
+| Option | Result |
+|---|---|
+| Hash the ids of a batch of up to 500 | Built first. It is stable over one gateway's retries, but a gateway that takes the notices over cuts a longer batch, and a conviction is batched with each gateway's own gaps |
+| Have the group fix where a batch ends | Not built. It covers notices, but not convictions or funds, and it changes a stored format |
+| **One event in each request** | Taken. The body is still an array, so receivers need no change |
+
+One at a time, the 600 ends of a lost gateway would take a minute at 100 ms a request. So up to 32 requests are open at once, no two of them for one channel's notices, which keeps their order. By arithmetic that is 19 rounds, or 2 s.
+Only the requests that failed are made again.
 
 After a restore, broadcast numbers and positions repeat. Ids then get the time of the restore as a suffix. A broadcast's nonce would have served for broadcasts, but not for gaps or convictions.
 

@@ -27,9 +27,9 @@ func (s *Server) describeWebhooks() {
 			"2XX": {Description: "It starts."}, "4XX": {Description: "It is refused."},
 			"429": {Description: "It is asked about again."}, "5XX": {Description: "It is asked about again."},
 		}),
-		"events": post("Report up to 500 events", reflect.TypeFor[[]webhook.Event](), map[string]*huma.Response{
-			"2XX": {Description: "They are delivered."}, "410": {Description: "The gateway sends no more until it restarts."},
-			"default": {Description: "They are sent again, and no sooner than Retry-After says."},
+		"events": post("Report an event, as an array of one", reflect.TypeFor[[]webhook.Event](), map[string]*huma.Response{
+			"2XX": {Description: "It is delivered."}, "410": {Description: "The gateway sends no more until it restarts."},
+			"default": {Description: "It is sent again, and no sooner than Retry-After says."},
 		}),
 	}
 }

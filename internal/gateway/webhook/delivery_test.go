@@ -1,10 +1,13 @@
 package webhook_test
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
+	"fmt"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -14,11 +17,13 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/proof"
 )
 
 type request struct {
 	id     string
 	at     time.Time
+	status int
 	events []webhook.Event
 }
 
@@ -30,15 +35,16 @@ func service(t *testing.T, statuses ...int) (*webhook.Events, <-chan request) {
 	}
 	close(answers)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		got := request{id: r.Header.Get("Webhook-Id"), at: time.Now()}
+		got := request{id: r.Header.Get("Webhook-Id"), at: time.Now(), status: cmp.Or(<-answers, http.StatusOK)}
 		assert.NoError(t, json.NewDecoder(r.Body).Decode(&got.events))
-		requests <- got
-		if status, ok := <-answers; ok {
-			if status == http.StatusTooManyRequests {
-				w.Header().Set("Retry-After", "2")
-			}
-			w.WriteHeader(status)
+		select {
+		case requests <- got:
+		case <-t.Context().Done():
 		}
+		if got.status == http.StatusTooManyRequests {
+			w.Header().Set("Retry-After", "2")
+		}
+		w.WriteHeader(got.status)
 	}))
 	t.Cleanup(server.Close)
 	return webhook.NewEvents(endpoint(t, server.URL), "one"), requests
@@ -112,4 +118,61 @@ func TestAServiceThatIsGoneGetsNothingMore(t *testing.T) {
 	running.Go(func() { events.Run(ctx) })
 	running.Wait()
 	require.Empty(t, requests)
+}
+
+// Gateways hear of one event among different others, and a receiver may drop repeats by the header alone.
+func TestAnEventHasOneWebhookIDAtEveryGateway(t *testing.T) {
+	t.Parallel()
+	idsOf := func(others int) map[string]string {
+		events, requests := service(t)
+		g := new(group)
+		for i := range others {
+			events.Gap("news", proof.Position(i))
+			_, _ = g.Collect(t.Context(), 0)
+		}
+		events.Convicted(proof.Key{1}, "alder", 0)
+		go events.Run(t.Context())
+		go events.Relay(t.Context(), g)
+		ids := map[string]string{}
+		for len(ids) < 2 {
+			r := next(t, requests)
+			for _, event := range r.events {
+				if event.Type == "worker.convicted" || event.ID == "broadcast.started/news/1" {
+					ids[event.ID] = r.id
+				}
+			}
+		}
+		return ids
+	}
+	require.Equal(t, idsOf(0), idsOf(3))
+}
+
+// backlog is a group that has all of its notices from the start.
+type backlog []playlist.Notice
+
+func (b *backlog) Collect(_ context.Context, delivered uint64) ([]playlist.Notice, error) {
+	*b = slices.DeleteFunc(*b, func(n playlist.Notice) bool { return n.Number < delivered })
+	return *b, nil
+}
+
+func (*backlog) Clock(string) playlist.Time { return 0 }
+
+func TestEachChannelsNoticesArriveOnceAndInOrderThoughSomeFail(t *testing.T) {
+	t.Parallel()
+	const channels = 20
+	var notices backlog
+	for i := range uint64(3 * channels) {
+		notices = append(notices, playlist.Notice{Number: i, Channel: fmt.Sprint(i % channels), Broadcast: i / channels, Turn: playlist.Started})
+	}
+	events, requests := service(t, 200, 500, 200, 503)
+	go events.Relay(t.Context(), &notices)
+	got := map[string][]uint64{}
+	for range 3*channels + 2 {
+		if r := next(t, requests); r.status == http.StatusOK {
+			got[r.events[0].Channel] = append(got[r.events[0].Channel], r.events[0].Broadcast)
+		}
+	}
+	for channel := range channels {
+		require.Equal(t, []uint64{0, 1, 2}, got[fmt.Sprint(channel)])
+	}
 }

@@ -1,6 +1,7 @@
 package webhook
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -16,8 +17,11 @@ import (
 
 const (
 	maxQueued = 10000
-	maxBatch  = 500
-	// A batch that the gateway holds is dropped after giveUpAfter, so that one which the service can never take does not block the rest.
+	// Each event has a request of its own, so that its Webhook-Id does not depend on what else a gateway knows. A batch of them is sent at once.
+	maxBatch = 32
+	// A gateway that is stopping goes on sending for this long.
+	lastCall = 4 * time.Second
+	// An event that the gateway holds is dropped after giveUpAfter, so that one which the service can never take does not block the rest.
 	giveUpAfter = time.Hour
 	// An account's funds are mentioned at most this often.
 	fundsEvery = 10 * time.Minute
@@ -27,7 +31,7 @@ var dropped = promauto.NewCounter(prometheus.CounterOpts{
 	Name: "tombola_webhook_events_dropped_total", Help: "Events that the event webhook did not take.",
 })
 
-// An Event is one element of the JSON array that the event webhook gets.
+// An Event is the one element of the JSON array that the event webhook gets.
 type Event struct {
 	// ID is the same wherever and however often one event is reported.
 	ID        string          `json:"id"`
@@ -120,6 +124,9 @@ func (e *Events) add(event Event, subject string, instance any) {
 
 // Run posts events until ctx ends, and then tries once more with those that are left.
 func (e *Events) Run(ctx context.Context) {
+	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
+	defer cancel()
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastCall, cancel) })()
 	for ctx.Err() == nil || len(e.queue) > 0 {
 		select {
 		case first := <-e.queue:
@@ -127,7 +134,7 @@ func (e *Events) Run(ctx context.Context) {
 			for len(batch) < maxBatch && len(e.queue) > 0 {
 				batch = append(batch, <-e.queue)
 			}
-			if !e.insist(ctx, batch) && ctx.Err() != nil {
+			if !e.insist(ctx, sending, batch) && ctx.Err() != nil {
 				return
 			}
 		case <-ctx.Done():
@@ -135,11 +142,11 @@ func (e *Events) Run(ctx context.Context) {
 	}
 }
 
-func (e *Events) insist(ctx context.Context, batch []Event) bool {
+func (e *Events) insist(ctx, sending context.Context, batch []Event) bool {
 	for began := time.Now(); ; {
 		// A gateway that is stopping makes one more attempt, unless the service has asked it to wait.
 		if e.pacer.await(ctx) || e.pacer.mayHurry() {
-			if e.deliver(context.WithoutCancel(ctx), batch) {
+			if batch = e.deliver(sending, batch); len(batch) == 0 {
 				return true
 			}
 			if ctx.Err() == nil && time.Since(began) < giveUpAfter {
@@ -151,15 +158,23 @@ func (e *Events) insist(ctx context.Context, batch []Event) bool {
 	}
 }
 
-// deliver makes one attempt. Its Webhook-Id follows from the events, so it is the same from any gateway, however often.
-func (e *Events) deliver(ctx context.Context, batch []Event) bool {
-	var ids []byte
-	for _, event := range batch {
-		ids = fmt.Appendln(ids, event.ID)
+// deliver makes one attempt at each event, and returns those that were not taken.
+func (e *Events) deliver(ctx context.Context, batch []Event) (failed []Event) {
+	answers, errs := make([]answer, len(batch)), make([]error, len(batch))
+	var posting sync.WaitGroup
+	for i, event := range batch {
+		posting.Go(func() {
+			answers[i], errs[i] = e.endpoint.post(ctx, proof.Sum([]byte(event.ID)).String()[:32], []Event{event})
+		})
 	}
-	a, err := e.endpoint.post(ctx, proof.Sum(ids).String()[:32], batch)
+	posting.Wait()
+	for i, err := range errs {
+		if err != nil {
+			failed = append(failed, batch[i])
+		}
+	}
 	if ctx.Err() == nil {
-		e.pacer.note(a, err)
+		e.pacer.note(answers, cmp.Or(errs...))
 	}
-	return err == nil
+	return failed
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -27,8 +28,8 @@ type Group interface {
 func (e *Events) Relay(ctx context.Context, group Group) {
 	const collectEvery = 500 * time.Millisecond
 	var delivered uint64
-	// failed is offered again as it was, though more notices have come.
-	var failed []Event
+	// unsent is what the service has not taken of the batch, which is offered again as it was.
+	var batch, unsent []Event
 	for idle := true; (!idle || pace.Sleep(ctx, collectEvery)) && (delivered > 0 || e.pacer.await(ctx)); {
 		notices, err := group.Collect(ctx, delivered)
 		confirming := delivered > 0
@@ -38,14 +39,24 @@ func (e *Events) Relay(ctx context.Context, group Group) {
 		if idle = len(notices) == 0; idle || confirming && e.pacer.waiting() {
 			continue
 		}
-		batch := e.describe(notices, group.Clock(notices[0].Channel))
-		if len(failed) > 0 && len(failed) <= len(batch) && failed[0].ID == batch[0].ID {
-			batch = failed
+		now := e.describe(independent(notices), group.Clock(notices[0].Channel))
+		if len(unsent) == 0 || len(now) < len(batch) || now[0].ID != batch[0].ID {
+			batch, unsent = now, now
 		}
-		if failed = batch; e.deliver(ctx, batch) {
-			failed, delivered = nil, notices[len(batch)-1].Number+1
+		if unsent = e.deliver(ctx, unsent); len(unsent) == 0 {
+			delivered = notices[len(batch)-1].Number + 1
 		}
 	}
+}
+
+// independent returns the first notices that may arrive in any order, since no two are one channel's.
+func independent(notices []playlist.Notice) []playlist.Notice {
+	for i, n := range notices {
+		if i == maxBatch || slices.ContainsFunc(notices[:i], func(earlier playlist.Notice) bool { return earlier.Channel == n.Channel }) {
+			return notices[:i]
+		}
+	}
+	return notices
 }
 
 func (e *Events) describe(notices []playlist.Notice, groupClock playlist.Time) []Event {

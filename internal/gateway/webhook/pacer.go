@@ -5,6 +5,7 @@ import (
 	"log/slog"
 	"math"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
@@ -29,7 +30,8 @@ type pacer struct {
 	ours, theirs time.Time
 }
 
-func (p *pacer) note(a answer, err error) {
+// note takes the answers to one batch, and any one of its errors.
+func (p *pacer) note(answers []answer, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	now := time.Now()
@@ -43,14 +45,17 @@ func (p *pacer) note(a answer, err error) {
 		p.pause = min(max(2*p.pause, firstPause), longestPause)
 		p.ours = now.Add(p.pause)
 	}
-	wait := min(a.retryAfter, longestRetryAfter)
-	if a.status == http.StatusGone {
+	var wait time.Duration
+	for _, a := range answers {
+		wait = max(wait, min(a.retryAfter, longestRetryAfter))
+	}
+	if slices.ContainsFunc(answers, func(a answer) bool { return a.status == http.StatusGone }) {
 		wait = math.MaxInt64 / 2
 		slog.Error("the event webhook says that it is gone, so it gets nothing more; correct gateway.event_webhook, and restart")
 	} else {
 		slog.Warn("the event webhook did not take events, which are kept", "error", err, "retry_in", max(wait, p.pause))
 	}
-	if until := now.Add(max(wait, 0)); until.After(p.theirs) {
+	if until := now.Add(wait); until.After(p.theirs) {
 		p.theirs = until
 	}
 }

@@ -21,6 +21,7 @@ import (
 
 // A redirect would turn the POST into a GET, and a login page into a yes.
 var client = http.Client{
+	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxBatch, IdleConnTimeout: time.Minute},
 	Timeout:       2 * time.Second,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
 }

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
+	"slices"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -50,7 +51,7 @@ func TestOnlySuccessApproves(t *testing.T) {
 
 func TestEventsAreRetriedAndFundsMentionedOnce(t *testing.T) {
 	var calls atomic.Int32
-	got := make(chan []webhook.Event, 1)
+	got := make(chan []webhook.Event, 3)
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if calls.Add(1) == 1 {
 			w.WriteHeader(http.StatusBadGateway)
@@ -69,9 +70,11 @@ func TestEventsAreRetriedAndFundsMentionedOnce(t *testing.T) {
 	defer stop()
 	go events.Run(ctx)
 
-	batch := <-got
-	require.Len(t, batch, 2)
-	require.Equal(t, "segment.gap/news/0", batch[0].ID)
-	require.NotNil(t, batch[0].Position)
-	require.Equal(t, "funds.low", batch[1].Type)
+	all := append(<-got, <-got...)
+	slices.SortFunc(all, func(a, b webhook.Event) int { return strings.Compare(b.ID, a.ID) })
+	require.Len(t, all, 2)
+	require.Equal(t, "segment.gap/news/0", all[0].ID)
+	require.NotNil(t, all[0].Position)
+	require.Equal(t, "funds.low", all[1].Type)
+	require.EqualValues(t, 3, calls.Load())
 }
