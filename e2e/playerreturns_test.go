@@ -3,6 +3,7 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"net/http"
 	"os/exec"
 	"testing"
 	"time"
@@ -59,10 +60,7 @@ func TestPlayerResumesAfterItsPlaylistHasDrained(t *testing.T) {
 	notices := p.recordNotices()
 
 	encoder.Kill()
-	eventually(t, "the playlist to drain", func() bool {
-		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
-		return !bytes.Contains(text, []byte("#EXTINF"))
-	})
+	awaitDrained(t, c)
 	time.Sleep(8 * time.Second) // The longer the outage, the less often hls.js would ask.
 	p.shows("#state", "Waiting for video")
 	last := p.await("the page", func(playerState) bool { return true })
@@ -153,4 +151,31 @@ func TestPlayerExplainsItselfInFullScreenAndOnAPhone(t *testing.T) {
 	p.shows("#notice", "^No gateway answers")
 	p.matches(seen("notice")+" && document.fullscreenElement !== null", "true")
 	p.photograph("full-screen-notice")
+}
+
+// Waiting for a second segment would put the first picture over 4 s after the encoder's return.
+func TestPlayerResumesOnOneSegment(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	c := n.createChannel("newsroom")
+	for number := range uint64(2) {
+		require.Equal(t, http.StatusOK, n.pushClipSegment(c.StreamKey, number))
+	}
+	p := openPlayer(t, c.WatchURL)
+	last := p.await("the last segment", func(s playerState) bool { return s.Position == 1 })
+	awaitDrained(t, c)
+	p.shows("#state", "Waiting for video")
+	time.Sleep(4 * time.Second) // The player must have read the empty playlist.
+
+	require.Equal(t, http.StatusOK, n.pushClipSegment(c.StreamKey, 2))
+	p.await("the one new segment", func(s playerState) bool { return s.Position > last.Position && s.Frames > 0 })
+	_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
+	require.NotContains(t, string(text), "#EXT-X-ENDLIST", "it must play while the broadcast is live")
+}
+
+func awaitDrained(t *testing.T, c channel) {
+	eventually(t, "the playlist to drain", func() bool {
+		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
+		return !bytes.Contains(text, []byte("#EXTINF"))
+	})
 }

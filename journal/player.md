@@ -102,3 +102,19 @@ The player now reads each playlist before hls.js does. A gap whose segment has a
 Putting a lower rendition's segments into the playlist would need no switch, but changes the picture's size with no discontinuity. It was not tried.
 
 A first set of runs after the change met a load of 87 on 24 cores. Most stood still for 0.35 to 0.9 s and skipped segments before the shortage began. Those on Auto were repeated, and those by hand were not.
+
+## The first picture within 4 s
+
+Times are from the start of an encoder that had been dead for 30 s, to the video's `playing` event, on a shared machine. The floor is the first listing, at 2.35 s on idle cores: 2 s of video and the encoder's own start.
+
+| Step | Runs, in s | Load on 24 cores |
+|---|---|---|
+| Poll each second, and wait for two segments | 4.49, 4.60, 4.74 | About 65 |
+| Start on one segment, 0.9 s after it is seen; poll every 0.25 s | 3.90, 4.20, 4.33 | About 70 |
+| The same after 0.6 s | 3.25, 3.69, 4.03; then 3.57, 3.74, 3.84, 4.46 | Cores of its own; then about 80 |
+| A blocking reload in place of the poll, and 0.7 s | FINAL | Cores of its own |
+
+The spread of the third row was first put down to load. The browser's own timings showed polls answered in 5 ms with the old text: its cache keeps a playlist for the `max-age` of 1 s, so polling faster gains nothing.
+A blocking reload has a new address for each position, is answered at the listing, passes through a CDN, and makes fewer requests. It is the loader's own function, so a late segment is still no reason to leave a gateway.
+
+The price is margin. After such a start the player has about 1 s in hand for a late segment, where it usually has 1.8, until a stall adds to it. Starting at once would leave none, and the second segment would stall it. No run stalled in the 15 s that followed.

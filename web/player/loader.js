@@ -32,6 +32,27 @@ export function renditionOf(playlistURL) {
 }
 
 /**
+ * Gets a playlist, with or without a blocking reload.
+ * @param {Attempt} at
+ * @param {string} path
+ * @param {(at: Attempt, path: string, options: { silenceMs?: number, held?: boolean }) => Promise<Uint8Array>} get
+ */
+export async function reload(at, path, get = download) {
+  const held = path.includes("_HLS_msn=");
+  for (let left = heldReloads; ; ) {
+    try {
+      return await get(at, path, { held });
+    } catch (error) {
+      if (!(error instanceof Silence && held)) throw error;
+    }
+    // A late segment is no reason to leave a gateway. A reload that does not block tells it from a dead one.
+    const playlist = await get(at, path.split("?")[0], { silenceMs: 1500 });
+    // Given nothing new, hls.js would look again only once a second.
+    if (--left === 0) return playlist;
+  }
+}
+
+/**
  * Makes the one loader through which hls.js gets anything. It hands over playlists,
  * and whole segments whose proofs hold, and nothing else.
  * @param {Source} source
@@ -105,7 +126,7 @@ export function verifyingLoader(source) {
           // At a broadcast's start, a gateway holds this for up to 6 s.
           return text(await get((at) => this.#download(at, path, { silenceMs: 8000, held: true })));
         case LoaderContextType.LEVEL: {
-          const playlist = text(await get((at) => this.#playlist(at, path)));
+          const playlist = text(await get((at) => reload(at, path, this.#download.bind(this))));
           await source.onPlaylist(renditionOf(href), playlist);
           return playlist;
         }
@@ -113,25 +134,6 @@ export function verifyingLoader(source) {
           return get((at) => this.#segment(at, path, /** @type {FragmentLoaderContext} */ (context).frag));
       }
       throw new Refusal(`no proof covers a ${context.type}`);
-    }
-
-    /**
-     * @param {Attempt} at
-     * @param {string} path
-     */
-    async #playlist(at, path) {
-      const held = path.includes("_HLS_msn=");
-      for (let left = heldReloads; ; ) {
-        try {
-          return await this.#download(at, path, { held });
-        } catch (error) {
-          if (!(error instanceof Silence && held)) throw error;
-        }
-        // A late segment is no reason to leave a gateway. A reload that does not block tells it from a dead one.
-        const playlist = await this.#download(at, path.split("?")[0], { silenceMs: 1500 });
-        // Given nothing new, hls.js would look again only once a second.
-        if (--left === 0) return playlist;
-      }
     }
 
     /**

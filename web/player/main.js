@@ -5,6 +5,7 @@ import { offerFullScreen } from "./fullscreen.js";
 import { Gateways } from "./gateways.js";
 import { ForeignProof } from "./proof.js";
 import { Session } from "./session.js";
+import { sleep } from "./sleep.js";
 import { states } from "./states.js";
 import * as view from "./view.js";
 
@@ -41,7 +42,7 @@ async function watch() {
   while (!stop.signal.aborted) {
     start = await new Session(video, { network, channel, base, gateways, onRefused }, start).run(stop.signal);
     view.element("go-live").hidden = true;
-    if (start.failed) await new Promise((resolve) => setTimeout(resolve, retryMs));
+    if (start.failed) await sleep(retryMs);
   }
 }
 

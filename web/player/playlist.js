@@ -24,6 +24,12 @@ function reaches(text, position) {
   return length > 0 && numberOf(text, "MEDIA-SEQUENCE") + length > position;
 }
 
+/**
+ * Returns the position that a playlist will list next.
+ * @param {string} text
+ */
+export const endOf = (text) => numberOf(text, "MEDIA-SEQUENCE") + split(text).segments.length;
+
 /** @type {(text: string, position: number, gap: boolean) => number | undefined} */
 function firstFrom(text, position, gap) {
   const first = numberOf(text, "MEDIA-SEQUENCE");

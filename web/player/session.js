@@ -1,15 +1,17 @@
 // A session is one hls.js instance. It lasts while the tracks stay the same, since a browser cannot add or drop one.
 /** @import { ErrorData, Fragment } from "hls.js" */
+/** @import { Attempt } from "./gateways.js" */
 /** @import { Source } from "./loader.js" */
 /** @import { Verdict } from "./proof.js" */
 /** @import { State } from "./states.js" */
 import Hls, { ErrorDetails, ErrorTypes, Events } from "hls.js";
 import { download } from "./gateways.js";
 import { liveness, over } from "./liveness.js";
-import { renditionOf, verifyingLoader } from "./loader.js";
-import { playableFrom, renditionsIn } from "./playlist.js";
+import { reload, renditionOf, verifyingLoader } from "./loader.js";
+import { endOf, playableFrom, renditionsIn } from "./playlist.js";
 import { audioRendition } from "./proof.js";
 import * as quality from "./quality.js";
+import { sleep } from "./sleep.js";
 import { stateOf, states } from "./states.js";
 import { Trims } from "./trims.js";
 import * as view from "./view.js";
@@ -26,6 +28,8 @@ const tickMs = 250;
 const explainAfterMs = 1000;
 const stuckAfterMs = 4000;
 const pollMs = 1000;
+/** The first segment after an outage waits this long once it is seen. With a session's start, the second may then be 1 s late. */
+const headStartMs = 700;
 /** hls.js reads the list of renditions only once, so the session looks this often for new ones. */
 const ladderMs = 10_000;
 
@@ -35,6 +39,7 @@ const ladderMs = 10_000;
  * @property {number} from the first position to play
  * @property {boolean} [soundOnly] play the audio rendition, which has its own playlist
  * @property {boolean} [paused] the viewer has paused, and only the viewer may undo that
+ * @property {boolean} [resumed] the first segment has had its head start, so the session does not wait for another
  * @property {boolean} [failed] the last session gave up, and the page shows why
  */
 
@@ -69,6 +74,7 @@ export class Session {
   #unstuckAt = performance.now();
   #stalledAt = Infinity;
   #polling = false;
+  #resumed = false;
   /** A video that has not begun, has ended or has failed is paused too, but not by the viewer. */
   #paused;
   /** @type {string[]} the renditions that hls.js was given, whether or not it can play them */
@@ -102,7 +108,7 @@ export class Session {
       loader,
       enableInterstitialPlayback: false,
       // At the start of a broadcast, one segment is too little to play on without stalling.
-      initialLiveManifestSize: 2,
+      initialLiveManifestSize: start.resumed ? 1 : 2,
       // Otherwise one gap keeps hls.js off that rendition for good.
       errorPenaltyExpireMs: 6000,
       preserveManualLevelOnError: true,
@@ -167,9 +173,9 @@ export class Session {
     return Math.max(this.#start.from, Number(this.#newest?.sn ?? -1) + 1);
   }
 
-  /** @param {string} path */
-  async #read(path) {
-    const bytes = await this.#source.gateways.withFailover(this.#stop.signal, (at) => download(at, path));
+  /** @type {(path: string, get?: (at: Attempt, path: string) => Promise<Uint8Array>) => Promise<string>} */
+  async #read(path, get = download) {
+    const bytes = await this.#source.gateways.withFailover(this.#stop.signal, (at) => get(at, path));
     return new TextDecoder().decode(bytes);
   }
 
@@ -268,12 +274,22 @@ export class Session {
     if (this.#polling) return;
     this.#polling = true;
     const path = `${encodeURIComponent(this.#renditions()[0])}.m3u8`;
+    /** @type {number | undefined} what an open playlist will list next */
+    let awaited;
     while (!this.#stop.signal.aborted && this.#next === undefined) {
-      await new Promise((resolve) => setTimeout(resolve, pollMs));
+      if (awaited === undefined) await sleep(pollMs);
+      const address = awaited === undefined ? path : `${path}?_HLS_msn=${awaited}`;
+      awaited = undefined;
       try {
-        const text = await this.#read(path);
-        this.#next ??= playableFrom(text, position);
-        if (this.#trouble === states.late && text.includes("#EXT-X-ENDLIST")) this.#trouble = states.ended;
+        const text = await this.#read(address, reload);
+        const first = playableFrom(text, position);
+        if (first !== undefined) {
+          await sleep(headStartMs);
+          [this.#next, this.#resumed] = [this.#next ?? first, true];
+          return this.#tick();
+        }
+        if (!text.includes("#EXT-X-ENDLIST")) awaited = endOf(text);
+        else if (this.#trouble === states.late) this.#trouble = states.ended;
       } catch {
         // The next broadcast may lack this rendition. A new session shows any other cause.
         const starved = !this.#paused && this.#video.readyState < this.#video.HAVE_FUTURE_DATA;
@@ -307,7 +323,7 @@ export class Session {
     const starved = !paused && video.readyState < video.HAVE_FUTURE_DATA;
 
     if (this.#next !== undefined && (video.ended || (!paused && stillMs > tickMs)))
-      return this.#end({ from: this.#next });
+      return this.#end({ from: this.#next, resumed: this.#resumed });
     // The browser has video that it does not play, as when one track has run out with no discontinuity.
     const ahead = this.#newest && this.#newest.start > video.currentTime + liveDelay && !video.paused;
     if (!ahead || stillMs === 0) this.#unstuckAt = now;

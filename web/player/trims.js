@@ -3,6 +3,7 @@
 /** @import Hls from "hls.js" */
 import { renditionOf } from "./loader.js";
 import { gapFrom, playableFrom } from "./playlist.js";
+import { sleep } from "./sleep.js";
 
 const pollMs = 1000;
 
@@ -54,7 +55,7 @@ export class Trims {
   /** @type {(level: number, path: string, next: () => number) => Promise<void>} */
   async #awaitReturn(level, path, next) {
     while (!this.#signal.aborted) {
-      await new Promise((resolve) => setTimeout(resolve, pollMs));
+      await sleep(pollMs);
       const text = await this.#read(path).catch(() => "");
       const newest = next() - 1;
       if (this.#signal.aborted || gapFrom(text, newest) !== undefined || playableFrom(text, newest) === undefined)
