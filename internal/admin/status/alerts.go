@@ -160,7 +160,7 @@ func (s *Summary) diagnoseAccounts() {
 		return a.LastsSeconds != nil && *a.LastsSeconds < uint64(time.Hour.Seconds()) && (!a.Dry || !a.refused)
 	})
 	if len(low) > 0 {
-		s.alert(AtRisk, "accounts", accountsThat(low, "runs", "run")+" dry within an hour.", "Its live channels will then stop.",
+		s.alert(AtRisk, "accounts", accountsThat(low, "runs", "run")+" dry within an hour.", "Channels stop when the money runs out.",
 			"Add to the deposit with `tombola account fund`.")
 	}
 }
