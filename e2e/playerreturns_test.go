@@ -3,8 +3,15 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
+	"net/http/httptest"
+	"net/http/httputil"
+	"net/url"
 	"os/exec"
+	"strings"
+	"sync/atomic"
+	"syscall"
 	"testing"
 	"time"
 
@@ -178,4 +185,48 @@ func awaitDrained(t *testing.T, c channel) {
 		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
 		return !bytes.Contains(text, []byte("#EXTINF"))
 	})
+}
+
+func TestPlayerBlamesTheConnectionOnlyIfItIsTooSlow(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	encoder := encode(t, n.createChannel("newsroom").RTMPURL, smallPicture, withSound)
+	origin, err := url.Parse(n.Gateways[0].URL())
+	require.NoError(t, err)
+	proxy := httputil.NewSingleHostReverseProxy(origin)
+	proxy.FlushInterval = -1
+	// A segment takes this many tenths of a second.
+	var tenths atomic.Int64
+	tenths.Store(4)
+	proxy.ModifyResponse = func(r *http.Response) error {
+		if strings.HasSuffix(r.Request.URL.Path, ".ts") {
+			r.Body = &trickle{r.Body, r.ContentLength/tenths.Load() + 1}
+		}
+		return nil
+	}
+	link := httptest.NewServer(proxy)
+	t.Cleanup(link.Close)
+	p := openPlayer(t, link.URL+"/watch/newsroom")
+	p.shows("#state", "Playing")
+	notices := p.recordNotices()
+
+	encoder.Signal(syscall.SIGSTOP)
+	p.shows("#state", "Waiting for video")
+	encoder.Signal(syscall.SIGCONT)
+	p.playsOn("after the encoder's pause")
+	require.NotContains(t, notices(), "too slowly")
+
+	tenths.Store(60)
+	p.shows("#notice", "too slowly")
+}
+
+// A trickle gives this many bytes in each tenth of a second.
+type trickle struct {
+	io.ReadCloser
+	bytes int64
+}
+
+func (t *trickle) Read(p []byte) (int, error) {
+	time.Sleep(100 * time.Millisecond)
+	return io.ReadAtLeast(t.ReadCloser, p[:min(int64(len(p)), t.bytes)], 1)
 }

@@ -79,7 +79,7 @@ Kill an encoder and start it 30 s later, with the quality on Auto. Times are fro
 | A silent stream returns with sound, after 0, 4 and 8 s | 7.0, 8.8 and 7.7 s, saying that the browser cannot decode it | 5.2, 6.6 and 6.8 s |
 
 Once a playlist has drained, hls.js has nothing by which to join the next segments to those that it holds. The session now stops it at the first empty playlist, polls by itself, and begins a new session at the first segment that is no gap.
-The viewer's connection is blamed only while a segment is being fetched.
+The viewer's connection was then blamed only while a segment was being fetched. That still blamed it for the first segment after any stall, as a run under load showed. Now the fetch must have taken longer than the segment lasts.
 
 The first test for this had a source of 160x90, and the old player came back in 4.6 s. So small a source has one rendition, and the freeze needs several. The tests now use a tall picture.
 

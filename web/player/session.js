@@ -363,8 +363,12 @@ export class Session {
     }
     // With video in hand, it is the browser that is behind.
     if (!starved && (this.#hls.mainForwardBufferInfo?.len ?? 0) > 1 && !this.#trouble) return states.buffering;
-    // The viewer's connection is to blame only while a segment is on its way.
-    if (this.#hls.inFlightFragments.main.state === "FRAG_LOADING") return this.#trouble ?? states.slow;
+    // The viewer's connection is to blame only while a segment is on its way, and has taken longer than it lasts.
+    const { frag, state } = this.#hls.inFlightFragments.main;
+    if (frag && state === "FRAG_LOADING") {
+      const slow = performance.now() - frag.stats.loading.start > 1000 * frag.duration;
+      return this.#trouble ?? (slow ? states.slow : states.buffering);
+    }
     return (
       this.#trouble ?? (playlist?.live === false && this.#newest?.sn === playlist.endSN ? states.ended : states.late)
     );
