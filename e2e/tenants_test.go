@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"context"
+	"errors"
 	"fmt"
 	"net/http"
 	"strings"
@@ -8,10 +10,15 @@ import (
 	"testing"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
+	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
 )
 
 func TestATenantKeepsToItsOwnAccountAndLimits(t *testing.T) {
@@ -66,6 +73,25 @@ func TestATenantKeepsToItsOwnAccountAndLimits(t *testing.T) {
 		root.call(200, "PATCH /v1/channels/show {"+huge+"}")
 	})
 
+	t.Run("a new name is no way out of them", func(t *testing.T) {
+		root := backend{t, root.url, root.token}
+		root.call(201, `POST /v1/accounts {"name": "sly"}`)
+		own := root.withToken(`{"name": "sly", "scopes": ["read", "channels"], "account": "sly"}`)
+		own.call(201, `POST /v1/channels {"name": "one", "account": "sly"}`)
+		root.call(200, `PATCH /v1/channels/one {"max_kbps": 900, "priority": -1}`)
+		own.call(204, "DELETE /v1/channels/one")
+		limits := object{"max_kbps": 900.0, "priority": -1.0, "max_frame_rate": 0.0}
+		require.Subset(t, own.call(201, `POST /v1/channels {"name": "two", "account": "sly"}`), limits)
+		own.call(403, `PATCH /v1/channels/two {"max_kbps": 0}`)
+		own.call(403, `POST /v1/channels {"name": "three", "account": "sly", "max_kbps": 901}`)
+		require.Subset(t, own.call(200, "GET /v1/accounts/sly")["limits"], limits)
+
+		own.call(403, `PATCH /v1/accounts/sly/limits {"max_kbps": 0}`)
+		root.call(200, `PATCH /v1/accounts/sly/limits {"max_kbps": 0}`)
+		require.Regexp(t, `New channels +priority -1, at most 30 frames a second\n`, n.tombola("account", "limit", "sly", "--max-frame-rate", "30").ok())
+		require.Subset(t, own.call(201, `POST /v1/channels {"name": "three", "account": "sly"}`), object{"max_kbps": 0.0, "priority": -1.0, "max_frame_rate": 30.0})
+	})
+
 	t.Run("staff create a channel with a priority", func(t *testing.T) {
 		made := backend{t, root.url, root.token}.call(201, `POST /v1/channels {"name": "first", "account": "demo", "priority": 5}`)
 		require.EqualValues(t, 5, made["priority"])
@@ -88,4 +114,29 @@ func TestATenantKeepsToItsOwnAccountAndLimits(t *testing.T) {
 		time.Sleep(5 * time.Second)
 		require.Contains(t, brief.call(401, "GET /v1/accounts")["detail"], "expired at "+expires)
 	})
+}
+
+// answersOnce is a ledger that is lost after its first change to a channel.
+type answersOnce struct {
+	tombolav1connect.LedgerServiceClient
+}
+
+func (answersOnce) UpdateChannel(context.Context, *tombolav1.UpdateChannelRequest) (*tombolav1.Channel, error) {
+	return nil, connect.NewError(connect.CodeUnavailable, errors.New("the ledger did not answer"))
+}
+
+func TestStaffsChannelNeverExistsWithoutItsCaps(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: -1})
+	key, err := identity.Load(n.AdminKey())
+	require.NoError(t, err)
+	admin, owner := manage.New(n.Network, key), manage.New(n.Network, n.accountOwner())
+	defer admin.Close()
+	defer owner.Close()
+	admin.LedgerServiceClient = answersOnce{admin.LedgerServiceClient}
+
+	request := &tombolav1.CreateChannelRequest{Name: "news", Account: "demo", Settings: &tombolav1.ChannelSettings{MaxKbps: new(uint32(900))}}
+	_, _ = admin.NewChannelFor(bounded(t), owner, request, false)
+	require.Regexp(t, `Most kbit/s +900\n`, n.tombola("channel", "show", "news").ok())
+	n.tombola("channel", "set", "news", "--max-kbps", "0", "--key", n.AccountKey("demo")).fails(1, "staff have capped")
 }

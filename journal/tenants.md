@@ -22,11 +22,18 @@ A platform gives each customer a token for one account. Tried as such a customer
 | Caps | A customer may only tighten | No | It needs no state, but a customer who lowers its own cap could never raise it back, and deleting the channel escapes it |
 | | The ledger keeps what staff last set | Yes | It covers an owner's own key too, and outlasts a deletion |
 
-Only an owner's key can create a channel, so staff create one in two steps: as the owner, and then an update as the admin, which makes the settings limits.
-That also ended the 403 for a priority at creation. The two are not atomic: after a 503 the channel may lack its caps.
+Staff first created a channel in two steps, as the owner and then as the admin, so a 503 between them left it without caps. Now the admin creates it in one commit, with the owner's delegation.
 
 Tokens of version 1 with `accounts` are read as having `money` too, so no backend loses a right in the upgrade. New files are version 2, so that an older build refuses them and cannot ignore an expiry.
 
-## Left open
+## A channel under a new name
 
-Limits belong to a channel. A customer's new channel has none but the ladder's. Limits for a whole account would close that.
+Limits belonged to a channel, so a customer needed only another name.
+
+| Option | Taken | Why |
+|---|---|---|
+| Limits on the account, which staff must set apart | No | Staff who cap one channel are still escaped |
+| Take the strictest of the account's channels at each creation | No | It needs no state, but a deleted channel's cap could never be lifted |
+| Limits on the account, which each cap on a channel tightens, and which staff can set outright | Yes | It is closed by default. The price is that a platform with all its customers in one account must lift it, or create channels as staff |
+
+Channels that exist keep their own limits, so a customer with two must be capped on both.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/admin/manage"
@@ -15,6 +16,7 @@ type accountCommands struct {
 	Fund     accountFund     `cmd:"" help:"Add to an account's deposit and reserve. Needs the admin key."`
 	Show     accountShow     `cmd:"" help:"Show an account's balances."`
 	Cap      accountCap      `cmd:"" help:"Set the highest rate that an account pays."`
+	Limit    accountLimit    `cmd:"" help:"Set or lift the limits of the channels that its owner creates from now on. Needs the admin key."`
 	Withdraw accountWithdraw `cmd:"" help:"Take money out, after the unlock period. Needs the owner's key."`
 	List     accountList     `cmd:"" help:"List accounts. Needs the admin key."`
 	Suspend  accountSuspend  `cmd:"" help:"End its channels' broadcasts, and refuse new ones. Needs the admin key."`
@@ -28,9 +30,22 @@ type accountResult struct {
 }
 
 func (r accountResult) Print(w io.Writer) {
-	lines(w, "Account", r.Name, "State", r.State, "Owner", r.Owner, "Owner's key file", r.KeyFile, "Rate cap", r.RateCap,
+	lines(w, "Account", r.Name, "State", r.State, "Owner", r.Owner, "Owner's key file", r.KeyFile, "Rate cap", r.RateCap, "New channels", describeLimits(r.Limits),
 		"Deposit", r.Deposit, "Reserve", r.Reserve, "In escrow", r.Escrow, "Unlocking", r.Unlocking,
 		"Funded in all", r.Funded, "Paid", r.Paid, "Refunded", r.Refunded, "Withdrawn", r.Withdrawn)
+}
+
+func describeLimits(l manage.AccountLimits) string {
+	var parts []string
+	if l.Priority != 0 {
+		parts = append(parts, fmt.Sprint("priority ", l.Priority))
+	}
+	for i, most := range []uint32{l.MaxPixels, l.MaxFrameRate, l.MaxKbps} {
+		if most > 0 {
+			parts = append(parts, fmt.Sprintf("at most %d %s", most, []string{"pixels", "frames a second", "kbit/s"}[i]))
+		}
+	}
+	return strings.Join(parts, ", ")
 }
 
 func (o Output) printAccount(w io.Writer, a *tombolav1.Account, err error) error {
@@ -152,6 +167,18 @@ func (c OneAccount) update(ctx context.Context, w io.Writer, request *tombolav1.
 		account, err := ledger.UpdateAccount(ctx, request)
 		return c.printAccount(w, account, err)
 	})
+}
+
+type accountLimit struct {
+	Limits
+	OneAccount
+}
+
+func (c accountLimit) Run(ctx context.Context, w io.Writer) error {
+	if c.Limits == (Limits{}) {
+		return misuse("name a limit to change, such as --max-kbps 6000; add --help for all of them")
+	}
+	return c.update(ctx, w, &tombolav1.UpdateAccountRequest{Limits: Settings{Limits: c.Limits}.record()})
 }
 
 type (

@@ -18,10 +18,15 @@ type Settings struct {
 	CheckPercent    *uint32 `help:"The share of jobs that run again under another operator, from 5, which is the default, to 100." placeholder:"N"`
 	SourceRendition *bool   `help:"Also list the source itself, from the next broadcast." negatable:""`
 	AudioRendition  *bool   `help:"Also list the sound alone, from the next broadcast." negatable:""`
-	Priority        *int32  `help:"When capacity is short, channels of a lower priority step down first. The default is 0." placeholder:"N"`
-	MaxPixels       *pixels `help:"Refuse a source with more pixels, such as 1920x1080. 0, the default, is no cap." placeholder:"WxH"`
-	MaxFrameRate    *uint32 `help:"Refuse a source with more frames a second. 0, the default, is no cap." placeholder:"N"`
-	MaxKbps         *uint32 `help:"Refuse a source with more kbit/s of video and sound. 0, the default, is no cap." placeholder:"N"`
+	Limits
+}
+
+// Limits holds the flags by which staff bind an owner.
+type Limits struct {
+	Priority     *int32  `help:"When capacity is short, channels of a lower priority step down first. The default is 0." placeholder:"N"`
+	MaxPixels    *pixels `help:"Refuse a source with more pixels, such as 1920x1080. 0, the default, is no cap." placeholder:"WxH"`
+	MaxFrameRate *uint32 `help:"Refuse a source with more frames a second. 0, the default, is no cap." placeholder:"N"`
+	MaxKbps      *uint32 `help:"Refuse a source with more kbit/s of video and sound. 0, the default, is no cap." placeholder:"N"`
 }
 
 func (s Settings) record() *tombolav1.ChannelSettings {

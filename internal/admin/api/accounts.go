@@ -60,6 +60,10 @@ func (s *Server) routeAccounts() {
 		func(ctx context.Context, _ Token, in *namedBody[accountChange]) (manage.Account, error) {
 			return manage.DescribeAccount(s.admin.SetRateCap(ctx, &pb.SetRateCapRequest{Account: in.Name, RateCap: in.Body.RateCap}))
 		})
+	route(s, call{"limitAccount", "PATCH /v1/accounts/{name}/limits", ScopeAccounts, "Set or lift the limits of the channels that its owner creates from now on", 0},
+		func(ctx context.Context, _ Token, in *namedBody[Limits]) (manage.Account, error) {
+			return manage.DescribeAccount(s.admin.UpdateAccount(ctx, &pb.UpdateAccountRequest{Account: in.Name, Limits: in.Body.record()}))
+		})
 	route(s, call{"fundAccount", "POST /v1/accounts/{name}/fund", ScopeMoney, "Add to the deposit and the reserve", 0},
 		func(ctx context.Context, _ Token, in *namedBody[transfer]) (manage.Account, error) {
 			t := in.Body

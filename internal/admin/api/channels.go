@@ -17,10 +17,19 @@ type ChannelChange struct {
 	CheckPercent    *uint32 `json:"check_percent,omitempty" maximum:"100" doc:"The share of jobs that run again under another operator, from 5 to 100. 0 takes the default."`
 	SourceRendition *bool   `json:"source_rendition,omitempty" doc:"Also list the source itself, from the next broadcast."`
 	AudioRendition  *bool   `json:"audio_rendition,omitempty" doc:"Also list the sound alone, from the next broadcast."`
-	Priority        *int32  `json:"priority,omitempty" minimum:"-2147483648" maximum:"2147483647" doc:"When capacity is short, lower priorities step down first. A token for one account cannot raise it past what staff set."`
-	MaxPixels       *uint32 `json:"max_pixels,omitempty" maximum:"4294967295" doc:"Refuse a source whose width times height is more. 0 is no cap."`
-	MaxFrameRate    *uint32 `json:"max_frame_rate,omitempty" maximum:"4294967295" doc:"Refuse a source with more frames a second. 0 is no cap."`
-	MaxKbps         *uint32 `json:"max_kbps,omitempty" maximum:"4294967295" doc:"Refuse a source with more kbit/s. 0 is no cap."`
+	Limits
+}
+
+// Limits holds the settings by which staff bind an owner.
+type Limits struct {
+	Priority     *int32  `json:"priority,omitempty" minimum:"-2147483648" maximum:"2147483647" doc:"When capacity is short, lower priorities step down first. A token for one account cannot raise it past what staff set."`
+	MaxPixels    *uint32 `json:"max_pixels,omitempty" maximum:"4294967295" doc:"Refuse a source whose width times height is more. 0 is no cap."`
+	MaxFrameRate *uint32 `json:"max_frame_rate,omitempty" maximum:"4294967295" doc:"Refuse a source with more frames a second. 0 is no cap."`
+	MaxKbps      *uint32 `json:"max_kbps,omitempty" maximum:"4294967295" doc:"Refuse a source with more kbit/s. 0 is no cap."`
+}
+
+func (l Limits) record() *pb.ChannelSettings {
+	return &pb.ChannelSettings{Priority: l.Priority, MaxPixels: l.MaxPixels, MaxFrameRate: l.MaxFrameRate, MaxKbps: l.MaxKbps}
 }
 
 type rung string
@@ -37,10 +46,9 @@ func (c ChannelChange) record() ([]*pb.Profile, *pb.ChannelSettings, error) {
 			return nil, nil, money.Refuse(money.Invalid, "ladder: %v", err)
 		}
 	}
-	return manage.Profiles(rungs), &pb.ChannelSettings{
-		CheckPercent: c.CheckPercent, SourceRendition: c.SourceRendition, AudioRendition: c.AudioRendition,
-		Priority: c.Priority, MaxPixels: c.MaxPixels, MaxFrameRate: c.MaxFrameRate, MaxKbps: c.MaxKbps,
-	}, nil
+	settings := c.Limits.record()
+	settings.CheckPercent, settings.SourceRendition, settings.AudioRendition = c.CheckPercent, c.SourceRendition, c.AudioRendition
+	return manage.Profiles(rungs), settings, nil
 }
 
 type newChannel struct {

@@ -9,18 +9,27 @@ import (
 
 // An Account is one as users see it.
 type Account struct {
-	Name      string `json:"name"`
-	State     string `json:"state" enum:"active,suspended,deleted"`
-	Owner     string `json:"owner" doc:"The owner's public key."`
-	RateCap   uint32 `json:"rate_cap"`
-	Deposit   uint64 `json:"deposit"`
-	Reserve   uint64 `json:"reserve"`
-	Escrow    uint64 `json:"escrow"`
-	Unlocking uint64 `json:"unlocking"`
-	Funded    uint64 `json:"funded"`
-	Paid      uint64 `json:"paid"`
-	Refunded  uint64 `json:"refunded"`
-	Withdrawn uint64 `json:"withdrawn"`
+	Name      string        `json:"name"`
+	State     string        `json:"state" enum:"active,suspended,deleted"`
+	Owner     string        `json:"owner" doc:"The owner's public key."`
+	RateCap   uint32        `json:"rate_cap"`
+	Deposit   uint64        `json:"deposit"`
+	Reserve   uint64        `json:"reserve"`
+	Escrow    uint64        `json:"escrow"`
+	Unlocking uint64        `json:"unlocking"`
+	Funded    uint64        `json:"funded"`
+	Paid      uint64        `json:"paid"`
+	Refunded  uint64        `json:"refunded"`
+	Withdrawn uint64        `json:"withdrawn"`
+	Limits    AccountLimits `json:"limits" doc:"What a new channel starts with, unless staff create it. Staff tighten them by limiting any of its channels."`
+}
+
+// AccountLimits are the most that an owner may give a new channel. A cap of 0 is none.
+type AccountLimits struct {
+	Priority     int32  `json:"priority"`
+	MaxPixels    uint32 `json:"max_pixels"`
+	MaxFrameRate uint32 `json:"max_frame_rate"`
+	MaxKbps      uint32 `json:"max_kbps"`
 }
 
 // DescribeAccount takes the results of any call that returns an account.
@@ -36,6 +45,7 @@ func describeAccount(a *pb.Account) Account {
 		Name: a.Name, State: "active", Owner: hex.EncodeToString(a.Owner), RateCap: a.RateCap,
 		Deposit: a.Deposit, Reserve: a.Reserve, Escrow: a.Escrow, Unlocking: a.Unlocking,
 		Funded: a.Funded, Paid: a.Paid, Refunded: a.Refunded, Withdrawn: a.Withdrawn,
+		Limits: AccountLimits{a.Limits.GetPriority(), a.Limits.GetMaxPixels(), a.Limits.GetMaxFrameRate(), a.Limits.GetMaxKbps()},
 	}
 	if a.Deleted {
 		r.State = "deleted"
