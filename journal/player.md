@@ -112,7 +112,7 @@ Times are from the start of an encoder that had been dead for 30 s, to the video
 | Poll each second, and wait for two segments | 4.49, 4.60, 4.74 | About 65 |
 | Start on one segment, 0.9 s after it is seen; poll every 0.25 s | 3.90, 4.20, 4.33 | About 70 |
 | The same after 0.6 s | 3.25, 3.69, 4.03; then 3.57, 3.74, 3.84, 4.46 | Cores of its own; then about 80 |
-| A blocking reload in place of the poll, and 0.7 s | FINAL | Cores of its own |
+| A blocking reload in place of the poll, and 0.7 s | 3.78 to 4.56, with the listing at 2.5 to 3.4 | About 150 |
 
 The spread of the third row was first put down to load. The browser's own timings showed polls answered in 5 ms with the old text: its cache keeps a playlist for the `max-age` of 1 s, so polling faster gains nothing.
 A blocking reload has a new address for each position, is answered at the listing, passes through a CDN, and makes fewer requests. It is the loader's own function, so a late segment is still no reason to leave a gateway.
