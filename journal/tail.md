@@ -48,3 +48,9 @@ The yardstick is the median worker.
 A fixed 230 ms had to suit the worst machine. Each worker is now allowed its own longest recent silence and one heartbeat, from 140 to 230 ms.
 A margin of 50 ms gave false stalls, since a pause can begin a whole heartbeat after the last message. The cost shows on lossy lines: TCP resends a last packet after 200 ms or more,
 so one lost there loses the segment to a rerun. A link that has done that once is allowed more.
+
+## Where it ended
+
+With workers that put urgent work first, three runs gave 42, 46 and 53 ms at p50, 114, 120 and 183 at p99, and 255, 278 and 385 at p99.9.
+The target of 218 ms is missed, and the released build had 294 to 345 in this scenario. Nearly all that is left is reruns. A freeze is noticed in about 140 ms,
+but the top rendition then takes 500 to 900 ms where it would take 400 alone, because a worker gives its cores first to segments that are about to end.
