@@ -143,7 +143,9 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 	g.Reading, g.usualDelay = r, g.usualDelay+(min(r.Delay, g.tuning.late)-g.usualDelay)/6
 	g.longDelay += time.Duration(float64(min(r.Delay, 2*g.harmful)-g.longDelay) * min(span, pause).Seconds() / longOver.Seconds())
 	push(g.delays[:], r.Delay)
-	push(g.estimates[:], r.Estimate)
+	for push(g.estimates[:], r.Estimate); g.estimates[0] == 0 && r.Estimate > 0; {
+		push(g.estimates[:], r.Estimate) // The first reading stands for those before it.
+	}
 	push(g.demands[:], demand)
 	if now.Sub(g.cutAt) <= takesEffect && g.cutDelay > 0 {
 		g.cutDelay = max(g.cutDelay, r.Delay)
@@ -168,9 +170,12 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 
 // estimate returns the most that channels could have.
 func (g *gauge) estimate(busy, demand, one float64) float64 {
-	switch free := g.Estimate - demand; {
+	// What is shared seems to have room whenever another gateway is between two segments.
+	switch free := slices.Min(g.estimates[:]) - demand; {
 	case g.shared && free > one:
 		return demand + max(ownShare*free, over*one)
+	case g.shared:
+		return demand + free
 	case g.exact:
 		return g.Estimate
 	case busy == 0:

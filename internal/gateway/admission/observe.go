@@ -87,6 +87,8 @@ func (c *Controller) relieve(now time.Time, r Resource) {
 	if most := slices.Max(g.estimates[:]); r == Memory && c.demand[r] > over*most { // Nothing waits for memory.
 		c.sendAway(now, r, most, false)
 		c.sendAway(now, r, over*most, true)
+	} else if r == Fleet && c.demand[r] > most { // A newcomer costs more than was guessed, and the wait may fall on another gateway.
+		c.sendAway(now, r, most, false)
 	}
 	before := c.taken(r)
 	newcomers, all := g.target(now, before)
