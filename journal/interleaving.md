@@ -11,7 +11,12 @@ left the first segment without it, which stops hls.js for good. A mute dropped t
 | **A stage before the timeline, in which only a track that is ahead waits** | Chosen. An ordinary stream passes at once, and the timeline's own rules did not change |
 
 The interleaver lets audio lead by 250 ms and video by 1.2 s, which is what ffmpeg's muxers need. Beyond that the leader queues. The other track is declared absent only when it is 2.5 s behind,
-or a second more than it has lately been, and never in a stream's first 5 s. From then on the leader is delayed only by the lag that was learnt. So a true pause costs one segment up to 2.25 s, once.
+or a second more than it has lately been, and never in a stream's first 5 s. From then on the leader is delayed only by the lag that was learnt.
+
+A true pause so delays one segment. With the whole 2.5 s, Chromium at the live edge was left with as little as 0.95 s in hand (three pauses, on a loaded machine where it played 5 to 6 s behind). The player aims at 3.8 s behind, where that would be a stall.
+So video that has been punctual is awaited only until 1.2 s past its segment's end, which costs a viewer nothing while the segment is not due. The same three pauses then left 1.9 s or more, and two mutes 2.0, against 2.5 for a steady stream. None stalled at its pause.
+The price is that a first clump of 2 s in mid-stream loses frames if it begins in the last 0.8 s of a segment.
+`ffmpeg -re` with a `select` filter is no sender for this trial: the gateway got nothing during its pauses, and the players stalled for 4 s.
 
 What had to be thought through:
 

@@ -13,7 +13,9 @@ const (
 	// Each track passes at once while it is no further ahead than this. Muxers gather audio, so video often leads by some.
 	audioLead, videoLead = pauseMargin, second + jitter
 	// A track may get basePatience ahead, or a second more than it has lately been, and must have waited leastWait.
-	basePatience, leastWait = 2500 * ms, second + jitter
+	basePatience, leastWait = 2500 * ms, second + jitter/4
+	// Video that has been punctual is awaited for no longer than viewerSlack past its segment's end. A player at the live edge has about 1.5 s in hand.
+	viewerSlack = 1200 * ms
 	// No wait runs out in a stream's opening, when an encoder's lookahead fills and nobody watches yet.
 	opening = 5 * second
 	// maxVideoLag bounds what is learnt of the video. The frames that a lookahead has kept through a pause can be any age.
@@ -120,6 +122,9 @@ func (s *Segmenter) interleave(own, other *lane, q queued) error {
 		}
 	}
 	own.expected, own.begun, own.newest, own.step, own.otherWas, m.now = true, true, q.at, step, other.newest, q.at
+	if !other.begun {
+		own.otherWas = q.at
+	}
 	if m.push(own, q); unordered {
 		return s.releaseQueues()
 	}
@@ -143,11 +148,11 @@ func (l *lane) learn(at, step, other ticks) {
 func (s *Segmenter) releaseReady() error {
 	m := &s.interleaver
 	for l := m.earlier(); l != nil; l = m.earlier() {
-		other, lead := &m.audio, videoLead
+		other, lead, patience := &m.audio, videoLead, basePatience
 		if l == other {
-			other, lead = &m.video, audioLead
+			other, lead, patience = &m.video, audioLead, min(patience, s.target-s.video.last+viewerSlack)
 		}
-		if len(other.queue) == 0 && m.waits(l, other, lead) {
+		if len(other.queue) == 0 && m.waits(l, other, lead, patience) {
 			return nil
 		}
 		if err := s.release(l); err != nil {
@@ -158,12 +163,12 @@ func (s *Segmenter) releaseReady() error {
 }
 
 // waits reports whether a lane's first frame must wait for the other lane, which is empty.
-func (m *interleaver) waits(l, other *lane, lead ticks) bool {
+func (m *interleaver) waits(l, other *lane, lead, patience ticks) bool {
 	at := l.queue[0].at
 	if !other.expected || other.begun && at <= other.newest+lead {
 		return false
 	}
-	far := !other.begun || l.newest-other.newest > max(basePatience, other.lag+second)
+	far := !other.begun || l.newest-other.newest > max(patience, other.lag+second)
 	other.absent = other.absent || far && l.waited > leastWait && max(m.age, l.waited) > opening
 	return !other.absent || at > l.newest-other.lag
 }

@@ -2,12 +2,14 @@ package segmenter_test
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 	"pgregory.net/rapid"
 
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
@@ -67,6 +69,19 @@ func TestHalfAFrameASecondIsDeclared(t *testing.T) {
 	for step, want := range map[int64]uint32{7200: 12_500, 12_000: 7500, 3003: 30_000, 6006: 15_000} {
 		for _, seg := range cutLive(t, encoder{step: step, frames: 200, gop: 25}.inputs(), always).segments {
 			require.Equal(t, want, seg.FrameRate)
+		}
+	}
+}
+
+func TestAPauseDelaysItsSegmentByLessThanAPlayerHasInHand(t *testing.T) {
+	for frames := 241; frames < 300; frames += 7 {
+		v := &viewer{t: t}
+		s := segmenter.New(joined(t, v.take))
+		for _, in := range (encoder{step: 3000, frames: 420, gop: 60, audio: true}).inputs() {
+			if in.codec == mpegts.AAC || numberOf(in.Frame) < frames {
+				require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance(true)))
+			}
+			require.Less(t, in.sent/90-v.durationMs, int64(2000+1400), "the video stopped after %d frames", frames)
 		}
 	}
 }
