@@ -21,8 +21,8 @@ Freeing the GOP before as soon as a segment has left halves the frames that a ch
 In the lab, those goroutines went from 30% of a gateway's profile to 15%, of which a third is the kernel's own read. What is left above the floor is two copies, 1.5% between them.
 On quiet machines of 8 cores, the gateways of `full-bitrate-rtmp` took 1.01, 1.16 and 1.09 cores against the last release's 1.19, 1.25 and 1.26, with median waits of 76, 90 and 76 ms against 78, 82 and 78. That includes every other change since.
 
-Forty `ffmpeg -re` senders of 3.9 Mbit/s, with one rendition passed through and no viewers, cost all gateways of `tombola dev` 25.2, 24.6 and 22.9 ms a segment. They cost MediaMTX 1.17.1 35.6, 33.4 and 33.3, packaging HLS, and the last release 34.1 and 30.2.
-The three took turns on 8 cores. That is 0.71 of MediaMTX, down from 0.93, and the target was 0.6. The gateways also send each source to a worker, take it back and keep a second copy, over TLS. Ingest is now a seventh of their profile, so the rest must come from there.
+Forty `ffmpeg -re` senders of 3.9 Mbit/s, with one rendition passed through and no viewers, cost all gateways of `tombola dev` 25.2, 24.6 and 22.9 ms a segment. They cost MediaMTX 1.17.1 35.6, 33.4 and 33.3, packaging HLS, and the last release 34.1, 30.2 and 35.0.
+The three took turns on 8 cores. That is 0.71 of MediaMTX, down from 0.97, and the target was 0.6. The gateways also send each source to a worker, take it back and keep a second copy, over TLS. Ingest is now a seventh of their profile, so the rest must come from there.
 
 Gathering uses `SO_RCVLOWAT` and a read deadline, and not a sleep. A backlog then ends the wait by itself, no encoder is slowed, and it works beneath TLS. The kernel's 256 KiB are charged to the budget.
 
