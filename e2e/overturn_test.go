@@ -102,7 +102,7 @@ func TestEnginesAreApprovedAndRetiredByCommand(t *testing.T) {
 
 	n.tombola("engine", "retire", other).ok()
 	n.tombola("operator", "create", "north").ok()
-	require.Regexp(t, `DESCRIPTION +RUN BY\n`+own.ID+` +live .*\n$`, n.tombola("engine", "list", "--operator", "north").ok())
+	require.Regexp(t, `DESCRIPTION\n`+own.ID+` +live .*\n$`, n.tombola("engine", "list", "--operator", "north").ok())
 }
 
 // Here the gateways hear of the verdict from the referee, and not only from the ledger.
