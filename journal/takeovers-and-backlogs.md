@@ -26,3 +26,6 @@ The same names are told apart by their numbering: an upload that would start it 
 The sender's address would do it, but behind a pool of proxies a retry comes from another address, and would be refused as a rival.
 
 A first chunk is also held against the channel's caps before the takeover, and an upload is cut once on trial. Both had ended the good broadcast, and were refused a moment later.
+
+**Waiting for a whole segment made a gap.** An encoder whose network fails comes back while its old connection is silent and has a segment open. The newcomer now started 2 s later, when that segment was past its end and its position could no longer be handed on.
+The fenced broadcast then abandoned it. So a connection that has been silent for 400 ms is no rival, and a fenced broadcast ends the segment that it has open, which the playlist takes for one more second.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/publisher"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -137,5 +138,35 @@ func TestAnUploadThatCannotBePlayedLeavesTheEncoderOnAir(t *testing.T) {
 		assert.Contains(u.t, u.put(0, mpegts.Write(mpegts.H264, info.Video.Frames()[1:], nil)).Body.String(), "no keyframe")
 		encoder.Wait()
 		assert.Equal(u.t, 240, u.frames())
+	})
+}
+
+func TestAnEncoderThatReconnectsDoesNotWaitForItsSilentConnection(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p, _ := watched()
+		var ended []uint32
+		p.submit = func(s submitted) error {
+			p.mu.Lock()
+			defer p.mu.Unlock()
+			if s.Source.Broadcast == 1 {
+				ended = append(ended, s.Source.Frames)
+			}
+			return nil
+		}
+		server := ingest.NewServer(p)
+		silent, hangUp := io.Pipe()
+		defer hangUp.Close()
+		var encoders sync.WaitGroup
+		encoders.Go(func() {
+			assert.ErrorIs(t, publisher.ServePipe(t.Context(), server, key, io.MultiReader(captured(piece(0, 3000), nil), silent)), playlist.ErrFenced)
+		})
+		time.Sleep(3100 * time.Millisecond)
+		encoders.Go(func() {
+			assert.NoError(t, publisher.ServePipe(t.Context(), server, key, captured(piece(0, 4000), nil)))
+		})
+		time.Sleep(1700 * time.Millisecond) // A stream without audio shows that after 1.5 s.
+		assert.EqualValues(t, 2, p.number())
+		encoders.Wait()
+		assert.Equal(t, []uint32{60, 29}, ended, "the segment that was open is ended, and not abandoned")
 	})
 }

@@ -60,7 +60,7 @@ func (b *Broadcast) Leisure() time.Duration {
 // mayLeaveEarly reports whether a segment may take a position before it is whole.
 func (b *Broadcast) mayLeaveEarly() bool {
 	waited := time.Since(b.lastCut)
-	if b.rivalled && !b.onAir {
+	if b.rivalled && !b.onAir && !b.rivalIsSilent() {
 		return false
 	}
 	if b.last == nil || closed(b.last.Done) {
@@ -72,7 +72,8 @@ func (b *Broadcast) mayLeaveEarly() bool {
 
 func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 	switch cause := context.Cause(b.ctx); {
-	case errors.Is(cause, playlist.ErrFenced), errors.Is(cause, ErrUnauthorized):
+	// A segment that has its position may still be ended. The playlist says whether that has gone to the next broadcast.
+	case errors.Is(cause, playlist.ErrFenced) && c.Header != nil, errors.Is(cause, ErrUnauthorized):
 		err = cause
 	case b.startRefused != nil:
 		err = b.startRefused

@@ -21,6 +21,18 @@ type stallWatch struct {
 	timer *time.Timer
 }
 
+// silence returns how long an open segment has waited for input, or 0 if that cannot be told at once.
+func (w *stallWatch) silence() time.Duration {
+	if !w.mu.TryLock() {
+		return 0
+	}
+	defer w.mu.Unlock()
+	if w.since.IsZero() {
+		return 0
+	}
+	return time.Since(w.since)
+}
+
 // Await runs wait, which blocks until there is more input and leaves the broadcast alone. Call it inside Feed.
 func (b *Broadcast) Await(wait func()) {
 	if !b.InSegment() {

@@ -20,6 +20,8 @@ const (
 	// A channel whose newest segment ended within rivalWithin has an encoder on air. rivalCheck bounds the wait to learn that.
 	rivalWithin = 2500 * time.Millisecond
 	rivalCheck  = 250 * time.Millisecond
+	// silentAfter is longer than input is ever left unread.
+	silentAfter = 400 * time.Millisecond
 )
 
 // A Previewer is a Pipeline that can judge a stream before it has a broadcast.
@@ -104,11 +106,7 @@ func (b *Broadcast) start(ctx context.Context) (started playlist.Broadcast, err 
 // hasRival reports whether another encoder is on air, here or at another gateway. The takeover then waits for a whole segment,
 // which covers the time of the one that it cuts off. Two encoders that keep replacing each other would otherwise finish none.
 func (b *Broadcast) hasRival() bool {
-	s := b.server
-	s.mu.Lock()
-	local := s.onAir[b.channel]
-	s.mu.Unlock()
-	if local != nil {
+	if local := b.localRival(); local != nil {
 		return local.ctx.Err() == nil
 	}
 	view := b.readPlaylist(rivalCheck)
@@ -117,6 +115,18 @@ func (b *Broadcast) hasRival() bool {
 	}
 	newest := &view.Entries[len(view.Entries)-1]
 	return time.Since(time.UnixMilli(int64(newest.Time)+int64(newest.DurationMs))) < rivalWithin
+}
+
+func (b *Broadcast) localRival() *Broadcast {
+	b.server.mu.Lock()
+	defer b.server.mu.Unlock()
+	return b.server.onAir[b.channel]
+}
+
+// rivalIsSilent reports whether the encoder on air here has stopped sending, as when the newcomer is that encoder on a new connection.
+func (b *Broadcast) rivalIsSilent() bool {
+	rival := b.localRival()
+	return rival != nil && rival.stall.silence() >= silentAfter
 }
 
 // readPlaylist returns nil if it cannot be read within the time.
