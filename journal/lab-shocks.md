@@ -48,7 +48,8 @@ They follow the last result that was needed, and are means over the segments nea
 | Excuse a second purchase, or a closed source, after 375 ms of silence at a healthy gateway | Nothing: it hid a real fault. Once it was gone, a starved gateway was seen to lose positions that it had already bought, 83 times in one run | No silence excuses either, and no silence moves such a position |
 | Excuse a source that was closed after 2.5 to 3 s of its sender's silence | | It needs the full 3 s |
 
-It was also wrong twice the other way. It looked for a ledger's outage only when a read was sent, and so blamed a new leader's first answer.
+It was also wrong three times the other way. It took for a fresh start the check that a gateway owes once another has had the whole segment.
+It looked for a ledger's outage only when a read was sent, and so blamed a new leader's first answer.
 And it took a result for late only if its worker had read the cancel, which an aborted link takes with it.
 
 ## Simulated policies

@@ -81,7 +81,7 @@ func (c *channel) whyBoughtAgain(s *slot, r *attempt, earlier []*attempt) allowa
 	switch {
 	case len(own) == 0:
 		return boughtAfterLoss
-	case confirmed || c.startedOver(s, r):
+	case confirmed || c.startedOver(s, r) && !c.mayOweCheck(s, r, own[0]):
 		return none
 	}
 	return boughtAsCheck
@@ -108,6 +108,14 @@ func (c *channel) mayHaveFailed(s *slot, r *attempt, by record.Time) bool {
 		// The gateway that was to keep its second copy may be the one in trouble.
 		return try.Gateway == r.Gateway && (c.countFaulted(c.run.Gateways, from, by) > 0 || c.sluggish(try.Gateway, try.Sent, try.Received))
 	})
+}
+
+// mayOweCheck reports whether r can be the check of first that a gateway owes once another has had the whole segment.
+func (c *channel) mayOweCheck(s *slot, r, first *attempt) bool {
+	return c.run.Workers[r.Worker].Operator != c.run.Workers[first.Worker].Operator && len(s.segments) > 0 &&
+		slices.ContainsFunc(slices.Concat(s.failed, s.silences), func(try *record.PushAttempt) bool {
+			return try.Gateway != r.Gateway && !c.before(try.Received, s.lastDue()) && !c.before(r.At, try.Sent)
+		})
 }
 
 // startedOver reports whether a gateway had every rendition when a push to it failed, and ran them all again after that.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -132,6 +133,32 @@ func TestAResultThatWasSentAfterItsListingIsLateWithNoCancel(t *testing.T) {
 			reply.At = 600 * ms
 			w.voidLast()
 			return func() { w.disconnect(other, 3*sec) }
+		}},
+	})
+}
+
+// A gateway that is given a whole segment may take its position, and buy nothing. The first must then check what it has.
+func TestACheckMayFollowAFailedPushOnlyIfAnotherGatewayHadTheSegment(t *testing.T) {
+	again := func(w *world, worker uint32) *record.Task {
+		w.first.Received = 4 * sec
+		w.failPush(0, 2*sec)
+		task, _ := w.work(worker, 3*sec, w.right)
+		return task
+	}
+	elsewhere := func(w *world, sent record.Time) *record.PushAttempt {
+		return add(w, &record.PushAttempt{Path: push.PathSegment, Gateway: 1, Sent: sent, Received: sent + 100*ms})
+	}
+	judge(t, []line{
+		{"the other gateway had only its start", []rule{boughtOnce}, func(w *world) mend {
+			again(w, other)
+			try := elsewhere(w, -sec)
+			return func() { try.Sent, try.Received = 2*sec, 2100*ms }
+		}},
+		{"the same operator runs it again", []rule{boughtOnce}, func(w *world) mend {
+			again(w, other)
+			elsewhere(w, 2*sec)
+			w.run.Workers[other].Operator = 0
+			return func() { w.run.Workers[other].Operator = 1 }
 		}},
 	})
 }
