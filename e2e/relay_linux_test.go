@@ -7,6 +7,7 @@ import (
 	"io"
 	"net"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -21,6 +22,8 @@ type relay struct {
 	// doomed says which connections carry nothing while cut is set.
 	doomed func(*tls.ClientHelloInfo) bool
 	cut    atomic.Bool
+	// While hold is locked, those connections keep their bytes, to pass them on afterwards.
+	hold sync.Mutex
 }
 
 // front moves a ledger node behind the relay, before its files are written.
@@ -63,6 +66,10 @@ func (r *relay) pump(to net.Conn, from io.Reader, doomed bool) {
 	defer to.Close()
 	for buffer, broken := make([]byte, 32<<10), false; ; {
 		size, err := from.Read(buffer)
+		if doomed {
+			r.hold.Lock()
+			r.hold.Unlock() //nolint:staticcheck // It only waits.
+		}
 		switch {
 		case err != nil:
 			return
