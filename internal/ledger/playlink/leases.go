@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"cmp"
 	"sync"
 	"time"
 
@@ -11,6 +12,8 @@ import (
 const (
 	// leaseTerm is how long after its nominal end a live gateway has to open a segment. One that does not is cut off from its sender.
 	leaseTerm = openAfter + 400*time.Millisecond
+	// slowGrace is added for one that has been heard since its sender turned to another. It may only be starved, and have bought the segment.
+	slowGrace = 1300 * time.Millisecond
 	// openTerm bounds the wait behind a gateway that has all of a segment, and has stopped asking to keep it.
 	openTerm = 2500 * time.Millisecond
 	// leaseSilence has passed by the time that a publisher gives up on a paused gateway. It moves no position that is opened:
@@ -40,18 +43,24 @@ type lease struct {
 	broadcast uint64
 	// opened says that the gateway has the whole segment, and wanted that it has not and that another has.
 	opened, wanted bool
+	// waited is when another gateway first waited behind it.
+	waited time.Time
 }
 
 func (l lease) holds(now time.Time) bool {
-	if !now.Before(l.until) {
+	if !now.Before(l.until.Add(slowGrace)) {
 		return false
 	}
 	select {
 	case <-l.by.Done():
 		return false
 	default:
-		return l.opened || now.Sub(l.by.Heard()) < leaseSilence
 	}
+	if l.opened {
+		return now.Before(l.until)
+	}
+	heard := l.by.Heard()
+	return !l.waited.IsZero() && heard.After(l.waited) || now.Before(l.until) && now.Sub(heard) < leaseSilence
 }
 
 type queue struct {
@@ -91,11 +100,15 @@ func (ls *leases) grant(now time.Time, by holder, cmd *playlist.Command) {
 	switch old, ok := ls.held[at]; {
 	case old.holds(now) && old.by != by && old.broadcast >= next.broadcast:
 		cmd.Waits, old.wanted = true, old.wanted || next.opened && !old.opened && old.broadcast == next.broadcast
+		old.waited = cmp.Or(old.waited, now)
 		ls.held[at] = old
 	case old.wanted && !next.opened && old.broadcast == next.broadcast:
 		cmd.Waits = true // The position is kept for the gateway that has the whole segment.
 	case old.holds(now) && old.by == by && (old.broadcast > next.broadcast || old.opened && !next.opened):
 	case ok || len(ls.held) < maxLeases:
+		if old.by == by && old.broadcast == next.broadcast {
+			next.waited = old.waited
+		}
 		ls.held[at] = next
 	}
 }
@@ -147,7 +160,7 @@ func (ls *leases) lapse(now time.Time) (freed []caller) {
 	if now.Sub(ls.swept) >= openTerm {
 		ls.swept = now
 		for at, l := range ls.held {
-			if now.Sub(l.until) >= leaseTerm {
+			if now.Sub(l.until) >= slowGrace+leaseTerm {
 				delete(ls.held, at)
 			}
 		}

@@ -32,7 +32,7 @@ func ask(ls *leases, now time.Time, by *fakeLink, id uint64, op playlist.Op) (wa
 
 func TestALeaseEnds(t *testing.T) {
 	began := time.Now()
-	for op, term := range map[playlist.Op]time.Duration{playlist.OpOpen: openTerm, playlist.OpLease: 2*time.Second + leaseTerm} {
+	for op, term := range map[playlist.Op]time.Duration{playlist.OpOpen: openTerm, playlist.OpLease: 2*time.Second + leaseTerm + slowGrace} {
 		with := func(op playlist.Op) func(*leases, *fakeLink) []caller {
 			return func(ls *leases, first *fakeLink) []caller {
 				_, freed := ask(ls, began, first, 0, op)
@@ -92,16 +92,17 @@ func TestAHolderKeepsItsPositionOnlyWhileItMakesProgress(t *testing.T) {
 	require.False(t, waits(2*openTerm, b, playlist.OpOpen))
 
 	// A gateway that is cut off from its sender never opens the position, however often it asks to keep it.
+	const term = leaseTerm + slowGrace
 	ls = newLeases()
 	require.False(t, waits(-2*time.Second, a, playlist.OpLease))
 	require.True(t, waits(0, b, playlist.OpOpen))
-	require.True(t, waits(leaseTerm, a, playlist.OpLease))
-	require.False(t, waits(leaseTerm, b, playlist.OpOpen))
-	require.False(t, waits(leaseTerm, b, playlist.OpLease))
-	require.False(t, waits(leaseTerm, a, playlist.OpYield))
-	require.True(t, waits(leaseTerm, a, playlist.OpOpen))
-	require.NotEmpty(t, ls.lapse(end.Add(leaseTerm+askAgainAfter)), "a long wait must not look like an outage")
-	require.True(t, waits(leaseTerm, a, playlist.OpLease))
+	require.True(t, waits(term, a, playlist.OpLease))
+	require.False(t, waits(term, b, playlist.OpOpen))
+	require.False(t, waits(term, b, playlist.OpLease))
+	require.False(t, waits(term, a, playlist.OpYield))
+	require.True(t, waits(term, a, playlist.OpOpen))
+	require.NotEmpty(t, ls.lapse(end.Add(term+askAgainAfter)), "a long wait must not look like an outage")
+	require.True(t, waits(term, a, playlist.OpLease))
 }
 
 func TestALaterBroadcastWaitsForNoLease(t *testing.T) {
@@ -171,4 +172,15 @@ func TestSilenceMovesNoOpenedPosition(t *testing.T) {
 	require.True(t, wait)
 	require.Empty(t, freed)
 	require.Len(t, ls.lapse(now.Add(openTerm)), 1)
+}
+
+func TestALeaseOutlastsASilenceOnlyIfItsHolderWasHeardAfterTheOtherCame(t *testing.T) {
+	came := time.Now()
+	for lastHeard, moves := range map[time.Duration]bool{-time.Millisecond: true, time.Millisecond: false} {
+		ls, a, b := newLeases(), &fakeLink{heard: came.Add(lastHeard)}, &fakeLink{heard: came}
+		ask(ls, came.Add(-2*time.Second), a, 0, playlist.OpLease)
+		ask(ls, came, b, 1, playlist.OpOpen)
+		wait, _ := ask(ls, came.Add(leaseTerm+slowGrace-1), b, 1, playlist.OpOpen)
+		require.Equal(t, moves, !wait)
+	}
 }
