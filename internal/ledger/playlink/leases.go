@@ -16,9 +16,10 @@ const (
 	slowGrace = 1300 * time.Millisecond
 	// openTerm bounds the wait behind a gateway that has all of a segment, and has stopped asking to keep it.
 	openTerm = 2500 * time.Millisecond
-	// leaseSilence has passed by the time that a publisher gives up on a paused gateway. It moves no position that is opened:
-	// a starved gateway is as silent, and has bought the segment.
+	// leaseSilence has passed by the time that a publisher gives up on a paused gateway.
 	leaseSilence = 300 * time.Millisecond
+	// openSilence is for one that has bought the whole segment. A starved gateway can be silent for most of a second.
+	openSilence = 1200 * time.Millisecond
 	// askAgainAfter keeps a wait within the client's timeout.
 	askAgainAfter = time.Second
 	maxLeases     = 1 << 16
@@ -56,11 +57,12 @@ func (l lease) holds(now time.Time) bool {
 		return false
 	default:
 	}
-	if l.opened {
-		return now.Before(l.until)
-	}
 	heard := l.by.Heard()
-	return !l.waited.IsZero() && heard.After(l.waited) || now.Before(l.until) && now.Sub(heard) < leaseSilence
+	slow := !l.waited.IsZero() && heard.After(l.waited)
+	if l.opened {
+		return now.Before(l.until) && (slow || now.Sub(heard) < openSilence)
+	}
+	return slow || now.Before(l.until) && now.Sub(heard) < leaseSilence
 }
 
 type queue struct {

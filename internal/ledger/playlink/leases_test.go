@@ -164,14 +164,14 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	require.True(t, b.list(source("c", 1, 1), time.Now()), "a paused gateway's work is taken over")
 }
 
-func TestSilenceMovesNoOpenedPosition(t *testing.T) {
+func TestOnlyALongSilenceMovesAnOpenedPosition(t *testing.T) {
 	ls, now := newLeases(), time.Now()
 	ask(ls, now, &fakeLink{heard: now}, 0, playlist.OpOpen)
-	late := now.Add(openTerm - 1)
+	late := now.Add(openSilence - 1)
 	wait, freed := ask(ls, late, &fakeLink{heard: late}, 1, playlist.OpOpen)
 	require.True(t, wait)
 	require.Empty(t, freed)
-	require.Len(t, ls.lapse(now.Add(openTerm)), 1)
+	require.Len(t, ls.lapse(now.Add(openSilence)), 1)
 }
 
 func TestALeaseOutlastsASilenceOnlyIfItsHolderWasHeardAfterTheOtherCame(t *testing.T) {

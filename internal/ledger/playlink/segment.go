@@ -86,8 +86,12 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	if cl.mustOpen = false; cl.whole != nil {
 		cmd = *cl.whole
 	}
+	// One that has held the position, and has all of the segment, may take it back from a later gateway that has failed.
+	if cl.whole == nil || cl.asked.IsZero() {
+		cmd.SentMs = cl.sentMs
+	}
 	cl.mu.Unlock()
-	if cmd.SentMs = cl.sentMs; !cmd.Valid() {
+	if !cmd.Valid() {
 		return Opened{}, playlist.ErrInvalid
 	}
 	result, asked, err := cl.group.timedCall(ctx, &cmd)
