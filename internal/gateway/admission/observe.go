@@ -70,7 +70,8 @@ func (c *Controller) review(now time.Time, span time.Duration) {
 		s.whole, s.least = Load{}, Load{}
 	}
 	slices.SortFunc(c.order, func(a, b *seat) int {
-		return cmp.Or(cmp.Compare(b.Priority, a.Priority), a.since.Compare(b.since), cmp.Compare(a.Name, b.Name))
+		sending := cmp.Compare(min(b.Duration, 1), min(a.Duration, 1)) // One that has sent nothing is only a guess, and loses least.
+		return cmp.Or(cmp.Compare(b.Priority, a.Priority), sending, a.since.Compare(b.since), cmp.Compare(a.Name, b.Name))
 	})
 	for r := range sum {
 		c.typical[r] = sum[r] / max(known[r], 1)
