@@ -48,6 +48,15 @@ func (p *player) recordNotices() func() string {
 	return func() string { return p.eval(`[...notices].join("\n")`) }
 }
 
+// pause waits for the picture to move, since the page says "Playing" a moment before the browser begins, and only then can it be paused.
+func (p *player) pause() {
+	p.t.Helper()
+	p.shows("#state", "Playing")
+	p.matches(fmt.Sprintf("!%[1]s.paused && %[1]s.played.length > 0", theVideo), "true")
+	p.eval(theVideo + ".pause()")
+	p.shows("#state", "Paused")
+}
+
 func (p *player) choose(quality string) {
 	p.t.Helper()
 	p.matches(fmt.Sprintf(`((menu, option = [...menu.options].find((o) => o.text === %q)) =>
@@ -60,8 +69,7 @@ func TestPlayerResumesAfterItsPlaylistHasDrained(t *testing.T) {
 	c := n.createChannel("newsroom")
 	encoder := encode(t, c.RTMPURL, tallPicture, withSound)
 	p, paused := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
-	paused.shows("#state", "Playing")
-	paused.eval(theVideo + ".pause()")
+	paused.pause()
 	p.shows("#state", "Playing")
 	p.playsOn("from the start")
 	notices := p.recordNotices()
@@ -89,8 +97,7 @@ func TestPlayerTakesSoundAndRenditionsThatComeLater(t *testing.T) {
 	c := n.createChannel("newsroom", "--ladder", "360p:360:700,240p:240:400", "--audio-rendition")
 	encoder := encode(t, c.RTMPURL, tallPicture, withoutSound)
 	p, paused := openPlayer(t, c.WatchURL), openPlayer(t, c.WatchURL)
-	paused.shows("#state", "Playing")
-	paused.eval(theVideo + ".pause()")
+	paused.pause()
 	p.shows("#state", "Playing")
 	notices := p.recordNotices()
 	reconnect := func(sound string) {
@@ -104,8 +111,7 @@ func TestPlayerTakesSoundAndRenditionsThatComeLater(t *testing.T) {
 	paused.shows("#notice", "A new broadcast has begun")
 	require.Equal(t, "true", paused.eval(theVideo+".paused"))
 	paused.click("#go-live")
-	paused.shows("#state", "Playing")
-	paused.eval(theVideo + ".pause()")
+	paused.pause()
 	source := paused.eval(theVideo + ".currentSrc")
 	paused.choose("Sound only")
 	paused.matches(fmt.Sprintf("%[1]s.currentSrc !== %[2]q && %[1]s.readyState", theVideo, source), "4")
@@ -229,4 +235,25 @@ type trickle struct {
 func (t *trickle) Read(p []byte) (int, error) {
 	time.Sleep(100 * time.Millisecond)
 	return io.ReadAtLeast(t.ReadCloser, p[:min(int64(len(p)), t.bytes)], 1)
+}
+
+func TestAPauseOutlastsABroadcastThatTimesOut(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, smallLiveSpec)
+	c := n.createChannel("newsroom")
+	encoder := encode(t, c.RTMPURL, smallPicture, withSound)
+	p := openPlayer(t, c.WatchURL)
+	p.pause()
+	p.eval(fmt.Sprintf(`(window.plays = 0, %s.addEventListener("play", () => plays++))`, theVideo))
+
+	encoder.Kill()
+	eventually(t, "the broadcast to time out", func() bool {
+		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
+		return bytes.Contains(text, []byte("#EXT-X-ENDLIST"))
+	})
+	encode(t, c.RTMPURL, smallPicture, withSound)
+	p.shows("#notice", "A new broadcast has begun")
+	require.Equal(t, "0", p.eval("plays"))
+	p.click("#go-live")
+	p.playsOn("once the viewer asks")
 }

@@ -112,9 +112,12 @@ Times are from the start of an encoder that had been dead for 30 s, to the video
 | Poll each second, and wait for two segments | 4.49, 4.60, 4.74 | About 65 |
 | Start on one segment, 0.9 s after it is seen; poll every 0.25 s | 3.90, 4.20, 4.33 | About 70 |
 | The same after 0.6 s | 3.25, 3.69, 4.03; then 3.57, 3.74, 3.84, 4.46 | Cores of its own; then about 80 |
-| A blocking reload in place of the poll, and 0.7 s | 3.78 to 4.56, with the listing at 2.5 to 3.4 | About 150 |
+| **A blocking reload in place of the poll, and 0.7 s** | **3.17, 3.19, 3.20**; and 3.78, 4.02, 4.39, 4.56 with the listing at 2.5 to 3.4 | Cores of its own; and about 150 |
 
 The spread of the third row was first put down to load. The browser's own timings showed polls answered in 5 ms with the old text: its cache keeps a playlist for the `max-age` of 1 s, so polling faster gains nothing.
 A blocking reload has a new address for each position, is answered at the listing, passes through a CDN, and makes fewer requests. It is the loader's own function, so a late segment is still no reason to leave a gateway.
 
 The price is margin. After such a start the player has about 1 s in hand for a late segment, where it usually has 1.8, until a stall adds to it. Starting at once would leave none, and the second segment would stall it. No run stalled in the 15 s that followed.
+
+A new test of a pause across a timed-out broadcast failed in two of its first four runs. The page says "Playing" a moment before the browser begins, and a script's `pause()` in that moment raises no event, so the player never heard of it.
+That cause is inferred: the failed run's video stood still and then started by itself. A viewer cannot press pause on a video that has not begun. The tests now wait for the picture to move, and passed 12 of 12.
