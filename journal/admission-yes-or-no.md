@@ -31,6 +31,8 @@ The simulation in `admission/world_test.go` found the first four. Runs were sing
 | Five slow senders shut an idle gateway | With no floor, late sources alone could make a link late | They count by account, and only while no copy has been on time for 3 s |
 | A gateway with 7 channels on a link for 4 read no delay, while its neighbour cut to one | Its link was full inwards, and it timed only the copies that left | It times those that arrive too |
 | A starved gateway shed almost nothing for 35 s, and the run had 10,038 gaps | Its delay went between 30 and 600 ms, so the least of five readings was seldom harmful | For CPU, a harmful mean over 6 s cuts too |
+| A channel that was sending was sent away for memory | Broadcasts that had only started counted as typical, and were older | Those go first |
+| With real video, 0.16 to 0.67 of what fits was whole | Shared credit seems free whenever the other gateway is between two segments | The least of five readings, less 5% for checks. With a change to the scheduler's trim, the median of seven runs was 0.82 |
 | Three gateways each took all of the fleet's free credit | Each sees it as its own | Two fifths for each reading |
 
 Second copies were queued again after 3 s, and sent to the next peer after 1.5 s, which on one's own full link only added bytes. A copy is now queued once, and not at all behind a queue that is longer than its time left.
@@ -43,16 +45,21 @@ Single runs on 8-core virtual machines. Other parts changed between the two colu
 |---|---|---|
 | `narrow-gateways`: gaps of 280; pay ratio | 132; 1.92 | 2, 2, 7 and 13; 1.07 to 1.16 |
 | `ledger-blackout`: refused of 42,000 | 8,734 | 0 to 115 |
-| `real-video-capacity`: whole, of what fits | 0.43 | 0.88 |
+| `real-video-capacity`: whole, of what fits | 0.43 | 0.88 at best, but see above |
 
 `flood` is not solved. It either refuses a few hundred segments of newcomers and stalls nobody, or refuses under a hundred, and those on air wait 2 to 5 s. The machine is about 80% busy before the flood.
 
-A gateway on four of those cores kept about 750 of 2,000 channels, which is what four cores carry there. On seven it kept 89% of segments whole, with no gap.
+A gateway on four of those cores kept about 750 of 2,000 channels, which is what four cores carry there. On seven, the last two runs had 0 and 3 gaps, but refused 68% and 46% of segments. An earlier one, on a faster machine, refused 11%.
 
 A gateway cannot tell its own full link from that of its only peer, since a copy crosses both. Late sources would tell them apart, but in a trace they were only 10 to 160 ms late while copies were 100 to 250 ms late, and as late without.
 
 On 60 real hosts, a third of the gateways refused some starts for their link during the ramp, with 5 to 46 channels. One copy's speed is a low estimate of a fast, distant link, and demand may pass it only slowly. The starts went elsewhere or later.
-A few gateways there trimmed all run long while their peers had room. Nothing moves a channel for that, since a move that is refused loses segments, and a trim does not.
+
+## Advice to move
+
+On those hosts a few gateways had drawn few workers, and trimmed all run long while the network was half idle: 402 of 115,200 segments lacked a rendition.
+Refusing the channel with a referral would lose segments whenever the peer refused too. So a partial reply only names a peer with room, for two channels a second. The publisher goes there at its next segment, and comes home if it is refused.
+In two local runs that lost most workers, 30 and 54 channels moved with no gap and no refusal. Their workers fell differently from run to run, so they show no gain by themselves. With 170 channels trimmed, two a second is slow. A faster rate would overshoot, since a mover shows in its new gateway's headroom only after seconds.
 
 ## The mechanisms that are left
 

@@ -29,9 +29,15 @@ So the gateway infers that nobody can have taken over: it is within its term, un
 | It waits until 700 ms after the nominal end. An opened position lapses after 300 ms of silence or 2 s | After an outage, starved gateways took positions from each other |
 | Silence does not count if the holder was heard within 150 ms before the other came | A test that froze the holder and resent at once lost its segment |
 | Silence does not count once the holder has been heard after the other came. It renews its term while it works | A survivor that was starved for under a second lost positions that it had bought: 83 double purchases in one run |
-| **Silence moves only a lease. An opened position moves when its link closes or its term ends** | |
+| Silence moves only a lease. An opened position moves when its link closes or its term ends | I reasoned that a frozen gateway holds almost no opened position. But a segment that comes whole is open from the start, and p99.9 for those was 3,480 ms. And a starved gateway still lost leases |
+| **A holder that is heard after the other came keeps its position, and a lease then lasts 1.3 s longer. Otherwise a lease moves after 300 ms of silence, and an opened position after 1.2 s** | A gateway that is starved for longer cannot be told from a frozen one, and its segment is bought twice |
 
-I had kept silence for the sake of a frozen gateway. But a position is opened only once it is 300 ms late, so a gateway that freezes holds almost none.
+The longer pause showed another fault. A gateway that woke asked to keep its position, was told that a later request had taken it, and dropped its outputs, though that gateway had died. Only a first request is now judged by its age.
+
+## A retried upload
+
+An upload that comes whole is open for all of its transcode. If its gateway died, the retry got the next position, and was hidden behind the first until that became a gap at 6 s.
+The group could not free the first, since it might have held the upload before. An Open now names its upload, and the retry takes the position.
 
 The second gateway used to say `opened` after waiting 200 ms, so the publisher dropped the first, which still had the position. It now says only that it is waiting. A gateway that had outputs let its publisher go after 2.5 s,
 even while it was checking them or short of CPU. An equally starved peer then took over, and everything was bought again and checked, too late. Only a wait that no shortage explains counts now.
