@@ -21,8 +21,9 @@ type Flight struct {
 	Result Result
 	Err    error
 	// Position is the one that the segment ended up with. If that was Opened for it, the playlist may list it in spite of Err.
-	Position proof.Position
-	Opened   bool
+	Position  proof.Position
+	Broadcast uint64
+	Opened    bool
 
 	// number counts the broadcast's segments from 1.
 	number int
@@ -83,7 +84,7 @@ func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 	if errors.Is(f.Err, errMoved) && b.place(f) {
 		f.Result, f.Err = b.offer(ctx, f)
 	}
-	f.Position, f.Opened = f.header.Position, f.accepted.Load() || f.Err == nil
+	f.Broadcast, f.Position, f.Opened = f.header.Broadcast, f.header.Position, f.accepted.Load() || f.Err == nil
 	if !fatal(f.Err) {
 		<-f.ended
 	}

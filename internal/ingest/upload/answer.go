@@ -42,8 +42,9 @@ type answer struct {
 }
 
 type doubt struct {
-	position proof.Position
-	err      error
+	broadcast uint64
+	position  proof.Position
+	err       error
 }
 
 func newAnswer(channel string, keepRenditions bool, held *budget.Hold) *answer {
@@ -85,7 +86,7 @@ func (a *answer) record(index int, f *ingest.Flight) {
 	}
 	switch {
 	case err != nil && f.Opened:
-		a.doubts = append(a.doubts, doubt{f.Position, err})
+		a.doubts = append(a.doubts, doubt{f.Broadcast, f.Position, err})
 	case err != nil:
 		a.err = cmp.Or(a.err, err)
 	case r.Gap:
@@ -166,6 +167,8 @@ func (a *answer) settle(view *playlist.View) error {
 			a.placed, a.err = true, cmp.Or(a.err, d.err)
 		case entries[i].Gap():
 			a.err = cmp.Or(a.err, d.err)
+		case view.Broadcast > d.broadcast: // A later broadcast may have been given the position, so the entry proves nothing.
+			a.placed, a.err = true, cmp.Or(a.err, d.err)
 		default:
 			a.placed, a.partial = true, a.partial || entries[i].Lacks(view.Ladder)
 		}
