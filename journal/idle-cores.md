@@ -29,7 +29,14 @@ The wait then fell on the other gateway, which had no newcomer to send away, and
 
 | Draft | ffmpeg 5.1 | ffmpeg 9.0 |
 |---|---|---|
-| Trim no established channel while their ladders fit the credit's recent peak; admit on its trough; send a newcomer away once its true cost does not fit | 0.34, and later 0.79, 0.82, 0.82 | 1.07, 0.72 |
+| Trim no established channel while their ladders fit the credit's recent peak; admit on its trough; send a newcomer away once its true cost does not fit | 0.34, and later 0.79, 0.82, 0.82, 0.83, 0.39 | 1.07, 0.72, 1.18, 0.79 |
+| Without those, beside the later runs | 0.16, 0.67 | 0.59, 0.29 |
+| **The first draft as it was kept, with costs refitted** | 0.75, 0.82, 0.87 | 0.70, 0.78, 0.74 |
 | That, and established channels may use each worker's tenth | 0.65 | 1.12, with a median wait of 1.9 s at 1080p60. Dropped |
+
+Three more runs on 9.0 gave 0, 0.40 and 0.89, while [long pauses](urgent-first.md) had workers ejected.
+
+As kept, the channels that are admitted nearly always stay whole, but the targets of 0.9 and 1.1 are missed. On 9.0 every 720p30 channel was carried, the workers were busy on only 4.0 to 4.8 cores, and both 1080p60 channels were refused.
+One would have fitted, narrowly. Admission takes the credit's trough and then 5% more for checks, which counts them twice.
 
 Each figure is one run, on machines whose speed moved by a quarter during it. A channel is a sixth of this fleet, so the runs say little about a large one.
