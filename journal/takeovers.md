@@ -15,6 +15,8 @@ All runs below are single runs on 8-core virtual machines that the steady load k
 | And CPU judged by the wait of messages | 1,420 and 1,640; 3 and 15 | 1,840 and 1,980; 210 and 64 | 6,939; 115 |
 | And waiting heartbeats, one repeat for a channel, more threads on any lag | 1,380 and 2,100; 0 and 903 | 2,660; 730, and a run with 126 gaps | 5,430; 2 |
 | And slow gateways keep their positions | 1,740; 9 | 1,450; 2 | 4,537 and 5,050; 0 |
+| And more threads only in a takeover | 1,810 and 1,930; 178 and 29 | 1,470 and 1,400; 0 | 5,178; 0 |
+| And the last rules for leases | 1,730; 9 | 1,388 gaps, on a machine that fell 2 s behind. Not traced | Not run |
 
 ## One claim for a position
 
