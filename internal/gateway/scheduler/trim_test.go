@@ -18,7 +18,7 @@ func longestWait(all []*outcome) time.Duration {
 
 func TestLossOfMostOfTheFleetCostsTopRenditionsAndNoSegment(t *testing.T) {
 	t.Parallel()
-	for _, left := range []int{15, 11} {
+	for _, left := range []int{10, 9} {
 		w := warm(t, 30)
 		w.everyWorker(func(f *fakeWorker) { f.finite = true })
 		w.offer(220, 6*time.Second, w.stream)
