@@ -22,27 +22,44 @@ const (
 	outlierFactor = 3.0
 	// The ratio of used to stated CPU stays within this factor of 1, so even an engine that costs nothing has a capacity.
 	ratioLimit = 32.0
+	// An attempt of fewer than ladderFrom renditions is mostly its start and its decoding, and says little of what a ladder takes.
+	// Such attempts may raise the capacity only as far as ladders would fill every core. That bound doubles in each ladderHalfLife with no ladder.
+	ladderFrom, ladderHalfLife = 3, 5 * time.Minute
 )
 
 // A meter turns cores into capacity, by what attempts have really used for each unit of their stated cost.
 type meter struct {
-	cores   int
-	samples []sample
+	cores int
+	all   series
+	// ladders has the latest attempts of ladderFrom renditions or more, and the last of them ended at ladderAt.
+	ladders  series
+	ladderAt time.Time
 }
+
+// A series has the latest samples, oldest first.
+type series []sample
 
 // A sample has how many times its stated CPU an attempt used. Its weight is that stated time, in seconds.
 type sample struct{ weight, ratio float64 }
 
 // observe takes an attempt that made that much of all of its outputs.
-func (m *meter) observe(cost work.CPU, media, used time.Duration) {
+func (m *meter) observe(now time.Time, renditions int, cost work.CPU, media, used time.Duration) {
 	if media < leastMeasured {
 		return
 	}
 	stated := float64(cost) / float64(work.Core) * media.Seconds()
-	m.samples = append(m.samples, sample{min(stated, heaviestSample), used.Seconds() / stated})
-	for len(m.samples) > mostSamples || worth(m.samples[1:]) > meterWindow-0.5 {
-		m.samples = slices.Delete(m.samples, 0, 1)
+	s := sample{min(stated, heaviestSample), used.Seconds() / stated}
+	if m.all = m.all.with(s); renditions >= ladderFrom {
+		m.ladders, m.ladderAt = m.ladders.with(s), now
 	}
+}
+
+func (ss series) with(s sample) series {
+	ss = append(ss, s)
+	for len(ss) > mostSamples || worth(ss[1:]) > meterWindow-0.5 {
+		ss = slices.Delete(ss, 0, 1)
+	}
+	return ss
 }
 
 // worth is how many samples of one weight would say as much as these. Light ones add little, so they push few out.
@@ -54,30 +71,35 @@ func worth(samples []sample) float64 {
 	return sum * sum / max(squares, math.SmallestNonzeroFloat64)
 }
 
-func (m *meter) capacity() work.CPU {
-	return work.CPU(float64(m.cores) * usableShare * float64(work.Core) / m.ratio())
+// capacity must hold for whole ladders even while gateways trim them, since they stop trimming on its word.
+func (m *meter) capacity(now time.Time) work.CPU {
+	ratio := m.all.ratio()
+	if len(m.ladders) > 0 {
+		ratio = max(ratio, usableShare*m.ladders.ratio()*math.Exp2(-now.Sub(m.ladderAt).Seconds()/ladderHalfLife.Seconds()))
+	}
+	return work.CPU(float64(m.cores) * usableShare * float64(work.Core) / ratio)
 }
 
-func (m *meter) ratio() float64 {
-	if len(m.samples) == 0 {
+func (ss series) ratio() float64 {
+	if len(ss) == 0 {
 		return 1
 	}
 	var total, used float64
-	for _, s := range m.samples {
+	for _, s := range ss {
 		total += s.weight
 	}
-	median := within(m.median(total), 1, ratioLimit)
-	for _, s := range m.samples {
+	median := within(ss.median(total), 1, ratioLimit)
+	for _, s := range ss {
 		used += s.weight * within(s.ratio, median, outlierFactor)
 	}
 	return within(used/total, 1, ratioLimit)
 }
 
 // median goes by weight. Until there are three samples, the nominal ratio stands in for the rest, so the first cannot set it.
-func (m *meter) median(total float64) float64 {
-	count := len(m.samples)
+func (ss series) median(total float64) float64 {
+	count := len(ss)
 	nominal := sample{total / float64(count) * float64(max(3-count, 0)), 1}
-	sorted := append(slices.Clone(m.samples), nominal)
+	sorted := append(slices.Clone(ss), nominal)
 	slices.SortFunc(sorted, func(a, b sample) int { return cmp.Compare(a.ratio, b.ratio) })
 	half := (total + nominal.weight) / 2
 	for half -= sorted[0].weight; half >= 0; half -= sorted[0].weight {
