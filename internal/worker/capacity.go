@@ -34,6 +34,8 @@ type meter struct {
 	// ladders has the latest attempts of ladderFrom renditions or more, and the last of them ended at ladderAt.
 	ladders  series
 	ladderAt time.Time
+	// leastRatio is the bound that they set.
+	leastRatio float64
 }
 
 // A series has the latest samples, oldest first.
@@ -43,14 +45,22 @@ type series []sample
 type sample struct{ weight, ratio float64 }
 
 // observe takes an attempt that made that much of all of its outputs.
-func (m *meter) observe(now time.Time, renditions int, cost work.CPU, media, used time.Duration) {
+func (m *meter) observe(cost work.CPU, media, used time.Duration) {
 	if media < leastMeasured {
 		return
 	}
 	stated := float64(cost) / float64(work.Core) * media.Seconds()
-	s := sample{min(stated, heaviestSample), used.Seconds() / stated}
-	if m.all = m.all.with(s); renditions >= ladderFrom {
-		m.ladders, m.ladderAt = m.ladders.with(s), now
+	m.all = m.all.with(sample{min(stated, heaviestSample), used.Seconds() / stated})
+}
+
+// observeSet is observe for an attempt of that many renditions. The capacity must hold for whole ladders
+// even while gateways trim them, since they stop trimming on its word.
+func (m *meter) observeSet(now time.Time, renditions int, cost work.CPU, media, used time.Duration) {
+	if m.observe(cost, media, used); renditions >= ladderFrom && media >= leastMeasured {
+		m.ladders, m.ladderAt = m.ladders.with(m.all[len(m.all)-1]), now
+	}
+	if len(m.ladders) > 0 {
+		m.leastRatio = usableShare * m.ladders.ratio() * math.Exp2(-now.Sub(m.ladderAt).Seconds()/ladderHalfLife.Seconds())
 	}
 }
 
@@ -71,13 +81,8 @@ func worth(samples []sample) float64 {
 	return sum * sum / max(squares, math.SmallestNonzeroFloat64)
 }
 
-// capacity must hold for whole ladders even while gateways trim them, since they stop trimming on its word.
-func (m *meter) capacity(now time.Time) work.CPU {
-	ratio := m.all.ratio()
-	if len(m.ladders) > 0 {
-		ratio = max(ratio, usableShare*m.ladders.ratio()*math.Exp2(-now.Sub(m.ladderAt).Seconds()/ladderHalfLife.Seconds()))
-	}
-	return work.CPU(float64(m.cores) * usableShare * float64(work.Core) / ratio)
+func (m *meter) capacity() work.CPU {
+	return work.CPU(float64(m.cores) * usableShare * float64(work.Core) / max(m.all.ratio(), m.leastRatio))
 }
 
 func (ss series) ratio() float64 {

@@ -79,7 +79,7 @@ func (l *link) release(cost work.CPU) {
 }
 
 func (w *worker) setCapacity() {
-	w.capacity = w.meter.capacity(time.Now())
+	w.capacity = w.meter.capacity()
 	capacityCores.Set(float64(w.capacity) / float64(work.Core))
 }
 

@@ -24,9 +24,9 @@ func TestTinyAttemptsDoNotSetTheCapacity(t *testing.T) {
 			if i < count {
 				a = tiny
 			}
-			m.observe(time.Time{}, ladderFrom, a.cost, a.media, a.used)
+			m.observe(a.cost, a.media, a.used)
 		}
-		return float64(m.capacity(time.Time{}))
+		return float64(m.capacity())
 	}
 	truth := capacity(ladder, 0)
 	for name, tiny := range map[string]attempt{
@@ -46,7 +46,7 @@ func TestAFloodOfLightAttemptsCountsByItsCPU(t *testing.T) {
 	truth := m.run(meterWindow, 0.8)
 	for range 100 {
 		for range 10 {
-			m.observe(time.Time{}, ladderFrom, 10, 500*time.Millisecond, 70*time.Millisecond)
+			m.observe(10, 500*time.Millisecond, 70*time.Millisecond)
 		}
 		require.InEpsilon(t, truth, m.run(1, 0.8), 0.25)
 	}

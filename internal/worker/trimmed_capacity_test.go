@@ -16,10 +16,10 @@ func TestTrimmedLaddersDoNotRaiseTheCapacityPastWhatWholeOnesFit(t *testing.T) {
 		for end := now.Add(length); now.Before(end); now = now.Add(100 * time.Millisecond) {
 			observe()
 		}
-		return float64(m.capacity(now)) / ladderCost * ladderUses.Seconds() / 2
+		return float64(m.capacity()) / ladderCost * ladderUses.Seconds() / 2
 	}
-	whole := func() { m.observe(now, 4, ladderCost, 2*time.Second, ladderUses) }
-	lowest := func(uses time.Duration) func() { return func() { m.observe(now, 1, 190, 2*time.Second, uses) } }
+	whole := func() { m.observeSet(now, 4, ladderCost, 2*time.Second, ladderUses) }
+	lowest := func(uses time.Duration) func() { return func() { m.observeSet(now, 1, 190, 2*time.Second, uses) } }
 
 	usual := after(5*time.Second, whole)
 	require.InEpsilon(t, usableShare*cores, usual, 0.01)
