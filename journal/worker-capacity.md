@@ -84,3 +84,8 @@ the ticket readers had found (under 1.8%). So each group now has its own figure.
 A window of 24 attempts let one tenant fill it with one-frame segments, each 85 times its stated cost, and every worker's capacity fell to a tenth. Audio, which costs nothing, did the opposite.
 Weighting the mean was not enough, since the median that bounds each sample went by count, and so did leaving the window.
 Now both go by stated CPU: the window holds as many samples as say as much as 24 of one weight. Audio and attempts under 0.5 s are left out, since they show only the engine's start.
+
+## Trimmed ladders
+
+After costs were refitted, a simulated lone 240p used 0.26 of its stated cost, and a ladder 0.72. A trimmed fleet then claimed 2.7 times its room, gateways stopped trimming, and `fleet-lost` had gaps.
+So attempts of one or two renditions may raise the capacity only as far as the last ladders would fill every core.
