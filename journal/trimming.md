@@ -51,3 +51,36 @@ The lab's players keep to one rendition, so those that watch a cut one stall unt
 With two gateways on two small workers, a gateway's credit dips by a whole ladder whenever the other starts one. A wait of 150 ms then cut channels that fitted: 18 of 20 segments in a test.
 Established channels are now spared while they fit the recent peak of the credit, until a segment has waited a second. The allowance is at most two ladders. Without that bound,
 the peak from before a lost fleet would hold the budget up for some 20 s, by my arithmetic.
+
+## Trimmed ladders fooled the workers' meters
+
+After the costs were refitted, `fleet-lost` had gaps again. Four changes were suspected, and runs of single builds on separate machines picked the refit.
+
+| Build | Gaps in each run | Compute near p99 |
+|---|---|---|
+| Before the refit | 0 | 1.2 s |
+| The refit | 1, 1 | 2.7 to 2.8 s |
+| With the allowance for a dip | 8, 15 | 2.7 to 3.0 s |
+| With the changes to admission too | 15, 2, 118, 7, and 171 on a noisy host | 2.0 to 2.9 s |
+
+The later rows are worse, and these few runs do not say whether that is chance.
+
+The first guess was that dearer lowest renditions no longer fitted. They take only about half of what is left. The slowest segments said otherwise:
+they were *whole* ladders, started at once in the middle of the shortage, and finished 4 to 5 s late.
+
+A worker divides its cores by one ratio, of used to stated CPU, over its last 24 attempts. In the lab a ladder uses 0.72 of its stated cost.
+A lone 240p uses 0.26, and used 0.47 before the refit, since simulated workers neither start an engine nor decode. So a few seconds of trimmed
+ladders raised a worker's capacity 2.7 times, by arithmetic. Gateways saw room and stopped trimming, and workers took far more ladders than they could make.
+The scheduler's own tests could not see it, because their workers have a fixed capacity.
+
+| Option | Outcome |
+|---|---|
+| Undo the refit, or give simulated workers a cost for starting | Not tried. Real video needs the refit, and any machine whose costs have another shape than the estimate would swing in the same way |
+| Ignore a small attempt that would raise the capacity | Not tried. Only the dear ones would count, so the capacity would sink to that of the hardest source |
+| **A second series, of attempts with three renditions or more, bounds the capacity** | Chosen. Small attempts may lower it freely, and raise it until ladders would fill every core. The bound doubles in each 5 minutes with no ladder |
+
+In the meter's test, ladders would have taken 2.5 times the worker's cores after 25 s of lone renditions, and now take 1.06 times.
+The price is that a fleet whose small renditions are cheaper than stated trims more than it must.
+
+The refit had also eased the scheduler's test of a lost fleet, from 10 and 6 workers left to 15 and 11. It now has 10 and 9.
+With 8 it settles in 8 s, where the test allows 6, and with 7 in over 14. With 6 the lowest renditions take 92% of the fleet before checks, and the backlog grows until there are gaps.
