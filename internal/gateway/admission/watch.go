@@ -25,8 +25,6 @@ const (
 	storeShare = 13.0 / 16
 	// A fleet that is less busy than this trims a ladder only because no worker suits it.
 	plenty = 0.7
-	// checkShare of a full fleet is taken by checks, which no channel's cost includes.
-	checkShare = 0.05
 )
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
@@ -71,7 +69,7 @@ func readFleet(f scheduler.Fleet, waiting float64, last *Status) Reading {
 		return Reading{Estimate: math.Inf(1)} // An outage is no overload.
 	}
 	carried := last.Carried()
-	r := Reading{Estimate: f.Credit - checkShare*f.Capacity, Busy: 1 - f.Free/f.Capacity, Delay: time.Duration(waiting / float64(max(carried, 1)) * float64(segmentTime))}
+	r := Reading{Estimate: f.Credit, Busy: 1 - f.Free/f.Capacity, Delay: time.Duration(waiting / float64(max(carried, 1)) * float64(segmentTime))}
 	if len(f.Cuts) > carried/50 && last.Share == 1 && r.Busy > plenty {
 		r.Delay = max(r.Delay, tunings[Fleet].late)
 	}
