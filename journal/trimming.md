@@ -80,7 +80,9 @@ The scheduler's own tests could not see it, because their workers have a fixed c
 | **A second series, of attempts with three renditions or more, bounds the capacity** | Chosen. Small attempts may lower it freely, and raise it until ladders would fill every core. The bound doubles in each 5 minutes with no ladder |
 
 In the meter's test, ladders would have taken 2.5 times the worker's cores after 25 s of lone renditions, and now take 1.06 times.
-The price is that a fleet whose small renditions are cheaper than stated trims more than it must.
+With this change alone, `fleet-lost` met all its targets in four runs of four, with clean audits. Compute near p99 was 0.5 to 0.6 s, and players stalled 1 to 47 times, against 770 to 1,500.
+The price is that a fleet whose small renditions are cheaper than stated trims more than it must: about 11,800 of 31,500 segments lack a rendition, against 8,000 to 8,800.
+Two more runs shared their machine with other work, and the lab called them unsound. They had 7 and 42 gaps, the second also 207 refusals, and both bought renditions twice.
 
 The refit had also eased the scheduler's test of a lost fleet, from 10 and 6 workers left to 15 and 11. It now has 10 and 9.
 With 8 it settles in 8 s, where the test allows 6, and with 7 in over 14. With 6 the lowest renditions take 92% of the fleet before checks, and the backlog grows until there are gaps.
