@@ -53,6 +53,12 @@ func TestAnOperatorListsAndReplaysItsConviction(t *testing.T) {
 		n.tombola(replay...)
 		return saved("worker.ts") == c.Wrong && saved("referee.ts") == c.Right
 	})
+	for _, node := range n.Ledgers { // One that has yet to hear of the conviction is sent the evidence again.
+		eventually(t, "the evidence to reach "+node.Name, func() bool {
+			parts, _ := filepath.Glob(filepath.Join(node.DataDir(), "evidence", c.ID+".*"))
+			return len(parts) == 3
+		})
+	}
 	n.Ledgers[0].Kill()
 	n.Referees[0].Kill()
 	require.Contains(t, n.tombola(replay...).ok(), "agrees with the referee")
