@@ -22,7 +22,7 @@ const (
 	// Each stall adds stallIncrease to that, up to a target duration, until calmAfter passes without one.
 	stallIncrease = time.Second
 	calmAfter     = 2 * time.Minute
-	// initialSegments must be listed before it starts.
+	// initialSegments must be listed before it starts. After an outage the web player resumes sooner, and this one does not.
 	initialSegments = 2
 	// It gives up a request after requestSilence, and the plain reload that follows a blocking one after recheckSilence.
 	requestSilence = 2500 * time.Millisecond

@@ -35,7 +35,7 @@ func TestPlayerHasTheWebPlayersSettings(t *testing.T) {
 		fmt.Sprintf("silenceMs = %d,", requestSilence.Milliseconds()), fmt.Sprintf(`path.split("?")[0], { silenceMs: %d })`, recheckSilence.Milliseconds()),
 		fmt.Sprintf("const hedgeMs = %d;", hedgeAfter.Milliseconds()), fmt.Sprintf("heldReloads = %d;", heldReloads),
 		fmt.Sprintf("maxAttempts = %d;", maxAttempts), fmt.Sprintf("retryMs = %d;", offAirRetry.Milliseconds()),
-		fmt.Sprintf("initialLiveManifestSize: %d,", initialSegments), fmt.Sprintf("maxLiveSyncPlaybackRate: %v,", catchUpRate),
+		fmt.Sprintf("initialLiveManifestSize: start.resumed ? 1 : %d,", initialSegments), fmt.Sprintf("maxLiveSyncPlaybackRate: %v,", catchUpRate),
 		fmt.Sprintf("const liveDelay = %v;", liveSync.Seconds()), "liveSyncDuration: liveDelay,",
 		fmt.Sprintf("liveSyncOnStallIncrease: %v,", stallIncrease.Seconds()), fmt.Sprintf("const calmMs = %v_000;", calmAfter.Seconds()),
 	} {
