@@ -33,7 +33,7 @@ though that is one duration earlier, and so reported a late listing that was on 
 | Reading | A new broadcast forgot the doubts on uploads that were still to come, so after two moves they could be listed unchecked | A doubt is kept while its uploads may come |
 | Reading | A withholder that ignored its cancel held each listing for a further second, at no cost | The wait counts from the cancel, and a worker on trial gets none |
 | Reading | A gateway whose only sender of copies has a narrow uplink takes its own link for full | Not fixed. With one sender, nothing tells the two ends apart |
-| The checker, in 2 runs of 6 | A position that a dead gateway had opened hid the retried upload behind it for the whole 6 s | See below |
+| The checker, in 2 runs of 6 | A position that a dead gateway had opened hid the retried upload behind it for the whole 6 s | Not fixed, and the last release has it too. The position does not record its upload, so the group cannot tell that it will never be listed |
 
 The slow senders came in with the removal of a floor, and one case of an existing test was dropped in the same change. A dropped case is the place to look first.
 
@@ -48,10 +48,11 @@ Every changed or deleted test, scenario bound and allowance was read against wha
 | A late gap is excused if the ledger was changing when the read was answered, and not only when it was sent | Sound: it is the limit of no quorum |
 | `check_elsewhere` was merged into `unsampled` and `check_late` | Three scenarios lose a bound of 0, on a case that breaks no promise |
 | The test of an outage encodes at ten times the bitrate | It tests order, and keeps its limit. But the cheaper recipe does code the first frame after a still picture more coarsely |
+| A silence no longer ends the term of an opened position | A trade: a starved gateway keeps what it has bought, and a frozen one holds it for 2.5 s, not 300 ms |
 | The lab's players step down past a trimmed rendition, and its workers take turns | These change the measure. Stalls and waits from before and after cannot be compared |
 
-The tests of admission, failover, the segmenter, the engine and the screens that changed for the last release had had no second reader. Of 73 names that vanished then,
-each has an heir or went with its mechanism, except that the one test of a real gateway that is short of CPU had become a test of memory.
+The tests of admission, failover, the segmenter, the engine and the screens that changed for the last release had had no second reader. Of the 70 tests that vanished then,
+which were matched by name, each has an heir or went with its mechanism, except that the one test of a real gateway that is short of CPU had become a test of memory.
 
 The new rule for `check_interrupted` is stricter than the old. A lost copy excuses a lone maker only if the maker's run may have replaced it.
 
