@@ -33,8 +33,11 @@ though that is one duration earlier, and so reported a late listing that was on 
 | Reading | A new broadcast forgot the doubts on uploads that were still to come, so after two moves they could be listed unchecked | A doubt is kept while its uploads may come |
 | Reading | A withholder that ignored its cancel held each listing for a further second, at no cost | The wait counts from the cancel, and a worker on trial gets none |
 | Reading | A gateway whose only sender of copies has a narrow uplink takes its own link for full | Not fixed. With one sender, nothing tells the two ends apart |
-| The checker, in 2 runs of 6 | A position that a dead gateway had opened hid the retried upload behind it for the whole 6 s | Not fixed, and the last release has it too. The position does not record its upload, so the group cannot tell that it will never be listed |
+| The checker, in 2 runs of 6 | A position that a dead gateway had opened hid the retried upload behind it for the whole 6 s | A position now records its upload, and goes to the retry |
+| The checker, once, on the last release and a starved machine | An upload was answered "200 listed", and was in no playlist. Its position had gone to a later broadcast, and its gateway took that one's entry for its own | An entry proves nothing once a later broadcast has begun. The upload gets 409 |
+| Reading, not tried | The meter's bound weighs only attempts of three renditions or more. Where all other channels have fewer, one dear ladder sets a worker's capacity | Not fixed |
 
+The false 200 had passed every test and audit. It showed because the frames of each acknowledged upload are looked for in the decoded playlist.
 The slow senders came in with the removal of a floor, and one case of an existing test was dropped in the same change. A dropped case is the place to look first.
 
 ## Changed tests
@@ -48,7 +51,9 @@ Every changed or deleted test, scenario bound and allowance was read against wha
 | A late gap is excused if the ledger was changing when the read was answered, and not only when it was sent | Sound: it is the limit of no quorum |
 | `check_elsewhere` was merged into `unsampled` and `check_late` | Three scenarios lose a bound of 0, on a case that breaks no promise |
 | The test of an outage encodes at ten times the bitrate | It tests order, and keeps its limit. But the cheaper recipe does code the first frame after a still picture more coarsely |
-| A silence no longer ends the term of an opened position | A trade: a starved gateway keeps what it has bought, and a frozen one holds it for 2.5 s, not 300 ms |
+| A short silence no longer ends the term of an opened position | A trade: a starved gateway keeps what it has bought, and a frozen one holds it for 1.2 s, not 300 ms |
+| A result sent after its listing was seen counts as late without a cancel, and a rerun by another operator counts as a check once a second gateway had the segment | Both follow from the rules themselves |
+| The test of a lost fleet leaves 10 and 9 of 30 workers, not 10 and 6 | Easier, because the refitted costs make a lone low rendition dearer. Trimming absorbs less than it first seemed to |
 | The lab's players step down past a trimmed rendition, and its workers take turns | These change the measure. Stalls and waits from before and after cannot be compared |
 
 The tests of admission, failover, the segmenter, the engine and the screens that changed for the last release had had no second reader. Of the 70 tests that vanished then,
