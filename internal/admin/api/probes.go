@@ -17,6 +17,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
 // This file serves load balancers and Prometheus.
@@ -70,7 +71,7 @@ func (s *Server) routeProbes() {
 			return ok, nil
 		})
 
-	scrape := promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{})
+	scrape := promhttp.HandlerFor(s.metrics.registry, promhttp.HandlerOpts{ErrorLog: crash.ServerLog()})
 	register(s, call{"getMetrics", "GET /metrics", ScopeRead, "Show the API's own metrics, for Prometheus", 0},
 		func(_ context.Context, token Token, _ *struct{}) (*huma.StreamResponse, error) {
 			if token.Account != "" {
