@@ -34,10 +34,11 @@ func ask(ctx context.Context, links []*link, r request) (answer, error) {
 	timer := time.NewTimer(silenceTimeout)
 	defer timer.Stop()
 	var (
-		current *link
-		asked   time.Time
-		owed    int
-		failure = errRefused
+		// last was asked last, and owes its answer. It is current until it seems silent or slow.
+		current, last *link
+		asked         time.Time
+		owed          int
+		failure       = errRefused
 	)
 	for {
 		for current == nil && len(links) > 0 {
@@ -45,7 +46,7 @@ func ask(ctx context.Context, links []*link, r request) (answer, error) {
 			case hasDeadline && links[0].answering() && links[0].queued() > time.Until(deadline):
 				failure = errSilent // It would come too late, and hold up those behind it.
 			case links[0].send(r, answers):
-				current, asked, owed = links[0], time.Now(), owed+1
+				current, last, asked, owed = links[0], links[0], time.Now(), owed+1
 			default:
 				failure = errNoLink
 			}
@@ -67,12 +68,15 @@ func ask(ctx context.Context, links []*link, r request) (answer, error) {
 			if owed--; !errors.Is(a.err, errRefused) {
 				failure = a.err
 			}
-			if a.link == current {
-				current = nil
+			if a.link == last {
+				current, last = nil, nil
 			}
 		case <-timer.C:
 			if current == nil {
-				return answer{}, errSilent
+				if !hasDeadline || last == nil || !last.answering() {
+					return answer{}, errSilent
+				}
+				current, asked = last, time.Now()
 			}
 			slow := time.Since(asked) >= slowAfter
 			if slow && current.answering() && hasDeadline && (len(links) == 0 || links[0].queued() > silenceTimeout) {

@@ -237,3 +237,24 @@ func TestACopyIsQueuedOnceAndNotAtAllIfItWouldComeTooLate(t *testing.T) {
 	f.nodes["g0"].readDelay.Store(0)
 	require.NoError(t, <-done)
 }
+
+func TestASlowCopyOutlivesOneSilenceOfItsOnlyPeer(t *testing.T) {
+	t.Parallel()
+	f := newFleet(t, 2)
+	slow, peer := f.favourite("g1", "late"), f.nodes["g0"]
+	peer.readDelay.Store(int64(10 * time.Millisecond))
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	done := make(chan error, 1)
+	go func() {
+		_, _, err := f.nodes["g1"].Hold(ctx, "late", randomBlobs(16<<20))
+		done <- err
+	}()
+	f.eventually("the copy is sent", func() bool { return slow.queued() > 0 })
+	peer.pauseLock.Lock()
+	f.eventually("the peer seems silent", func() bool { return slow.overdue() > silenceTimeout/2 })
+	peer.pauseLock.Unlock()
+	f.eventually("the copy outlasts a silent one", func() bool { return slow.queued() > giveUpAfter+silenceTimeout })
+	peer.readDelay.Store(0)
+	require.NoError(t, <-done)
+}
