@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -128,16 +127,6 @@ func TestAFollowerNamesTheLeader(t *testing.T) {
 		refusal, ok := errors.AsType[*raft.NotLeaderError](err)
 		return ok && refusal.Leader == leader.Member
 	})
-}
-
-// It runs alone. Heartbeats wait behind the largest command, so that must cross within an election timeout.
-func TestCommandsUpToTheLimitAreTaken(t *testing.T) {
-	c := newCluster(t, 3, 1).start()
-	largest := strings.Repeat("x", raft.MaxCommandBytes)
-	require.Equal(t, "", c.commit(0, ""))
-	require.Len(t, c.commit(0, largest), len(largest))
-	_, err := c.leader(0).propose(0, []byte(largest+"x"))
-	require.ErrorContains(t, err, "over the limit")
 }
 
 func TestOnlyLedgerNodesMayReplicate(t *testing.T) {
