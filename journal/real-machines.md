@@ -85,3 +85,28 @@ Each scenario at a fifth of `kestrel`'s size for 40 s, alternately with whole se
 
 Both builds lost one segment in two of the six slow runs. The same instant is limited by the machine: the lab itself ran 70 to 280 ms late.
 Among far workers, small ones fall behind on a ladder that has more threads than they have cores. A result that has lagged is sampled again, and then waits for a referee to start from nothing.
+
+## Again, with the mailbox and the trim
+
+65 machines could be had: five of 8 cores for the ledger, and 60 of 4 cores, each with a gateway and its share of the workers and the audience. With each sending to eight others, each received 1.8 to 3.5 Gbit/s,
+and 2.5 at the median. Other machines of ours were running shocks on the same hosts at the time, which probably slowed both. Every figure is one run, with `settle_s=0`.
+
+| Scenario | Channels | Build | Incomplete | Of which gaps; refused | p50, p99, p99.9, ms | Largest gateway, MB | Audit |
+|---|---|---|---|---|---|---|---|
+| `kestrel-real-size` | 2,400 | `586289e` | 3,183 of 144,000 | 210; 1,761 | 114, ∞, ∞ | 4,289 | P8, 7 times |
+| | 2,400 | `3c29e67` | 942 | 23; 0 | 111, 1,890, ∞ | 2,342 | Clean |
+| | 1,920 | `5c0721f` | 402 of 115,200 | 0; 0 | 90, 328, ∞ | 1,887 | Clean |
+| | 1,920 | `3b7c80e` | 577 | 277; 0 | 102, 1,540, ∞ | 2,081 | P10, once |
+| `kestrel`, 20 gateways | 6,000 | `49ba371` | 0 | | 99, 533, 1,010 | 527 | Clean |
+| `threefold`, 60 gateways | 18,000 | `49ba371` | 2 of 1,080,000 | 2; 0 | 139, 839, 1,400 | 602 | Clean |
+
+A job cost gateways 1.16 ms in `kestrel` and 1.18 ms in `threefold`, so that cost does not grow with the network. The ledger took 2.5 and 6.9 cores.
+
+No run at real sizes was whole, and the trouble was never general:
+
+- At 2,400, 36 of 43 sampled losses were at two gateways. One had a full link: 40 channels are 78% of the slowest. The other had drawn 6 workers where the mean was 11, since each worker gets 2 of 60 gateways, and it trimmed all run while the network was half idle.
+- Drawing more workers would change the assignment that collusion rests on. So a gateway that trims now advises publishers to move to one with room. The last run had that, and cannot show its gain: 160 of about 230 logged gaps were on four hosts whose traffic stalled for seconds.
+- That run's finding is one task that a worker read 7.2 s after the last byte. The record has no time of sending, so a stalled link is likely but not shown, and the finding stands.
+- In the tail of the small sizes, half of the wait is the listing: the copy and the commit cross a tunnel that has one thread.
+
+Three runs of `kestrel-real-size-peak` at this size were lost to mistakes in running it. In the first, the last run's ledger hosts had not ended. In the other two, the plan had been copied to the ledger hosts and not synced, so the power cut emptied their config files. Sync before cutting power.
