@@ -6,6 +6,9 @@ BUILD := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 BUF   := go tool -modfile=tools/buf/go.mod buf
 LINT  := go tool -modfile=tools/lint/go.mod golangci-lint
 
+# These packages are simulated on one goroutine, so the race detector would only slow their tests.
+SIMULATED := /gateway/scheduler|/raft/sim
+
 .PHONY: run build libraries quick test needs lint unit e2e generate dist clean
 .NOTPARALLEL:
 
@@ -45,7 +48,8 @@ lint:
 # comes first, and then about one package runs for every four cores.
 unit:
 	go build -race ./...
-	go test -race -p $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) / 4 + 2)) -timeout 20m $$(go list ./... | grep -v /e2e)
+	go test -race -p $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) / 4 + 2)) -timeout 20m $$(go list ./... | grep -vE '/e2e|$(SIMULATED)')
+	go test $$(go list ./... | grep -E '$(SIMULATED)')
 	go test ./internal/raft -run CommandsUpToTheLimit
 
 # These run real processes against real deadlines, so they get the machine to themselves.
