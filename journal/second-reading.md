@@ -1,7 +1,8 @@
 # A second reading, and a check from outside
 
 The lab's audit and the tests were written by the same hands as the product, and share its blind spots. So this release also had a checker
-that was written without reading the product's code, and a second reading of each change and of each changed test.
+that was written without reading the product's code, and a second reading of the changed tests and of the changes that bear on a promise.
+The changes to the console, the player, the commands and the HTTP API, and most of those to the parsers, were read only for their tests.
 
 ## The checker
 
@@ -24,11 +25,21 @@ had a fault are left out of P10, so that bound is loose for channels that lived 
 The checker was wrong twice. It counted books that were bought ahead, and not yet voided, as spent. It also took a whole upload's signed time for its arrival,
 though that is one duration earlier, and so reported a late listing that was on time.
 
+### On the final code
+
+| Run | Faults | Result |
+|---|---|---|
+| Four machines and a fifth for the clients, once | One machine loses power. Then two do, with two of the three ledger nodes. A partition of 12 s, a one-way cut of 10 s, and overload | No rule broken and none excused, in 16,624 reads, 2,009 fetches and 33 wins |
+| One machine of 8 cores, two seeds | About 20 each, and overload | No rule broken. One late listing is excused, because its gateway was paused with the frames unread |
+
+In all three, both cheats were convicted, and the two channels with a publisher lost nothing. A channel with a direct encoder lost up to 14 of its 150 s.
+Sampling let 4 to 20 wrong renditions be listed, and none on the channel that checks every job. Wrong clocks, full disks and narrow links were not tried.
+
 ## What was found
 
 | Found by | Fault | Done |
 |---|---|---|
-| The checker, in 4 runs of 4 | A trimmed ladder's tickets carried the whole decode, and its usage only a share: 3,253 against 3,178. The price was worked out in two places | Each output carries its price |
+| The checker, in 4 runs | A trimmed ladder's tickets carried the whole decode, and its usage only a share: 3,253 against 3,178. The price was worked out in two places | Each output carries its price |
 | Reading, then real video | Slow senders were taken for a full link. With five RTMP channels at 0.6 of real time on an idle loopback, a sixth lost its top rendition for 20 s, and new broadcasts were refused. The last release was unharmed | Late sources count by account, and only if no copy shows that the link is free |
 | Reading | A new broadcast forgot the doubts on uploads that were still to come, so after two moves they could be listed unchecked | A doubt is kept while its uploads may come |
 | Reading | A withholder that ignored its cancel held each listing for a further second, at no cost | The wait counts from the cancel, and a worker on trial gets none |
@@ -42,7 +53,7 @@ The slow senders came in with the removal of a floor, and one case of an existin
 
 ## Changed tests
 
-Every changed or deleted test, scenario bound and allowance was read against what it had demanded. Most follow a change of design and keep their equalities. These forgive more:
+Changed and deleted tests, scenario bounds and allowances were read against what they had demanded. Most follow a change of design and keep their equalities. These forgive more:
 
 | Change | Verdict |
 |---|---|
@@ -54,6 +65,7 @@ Every changed or deleted test, scenario bound and allowance was read against wha
 | A short silence no longer ends the term of an opened position | A trade: a starved gateway keeps what it has bought, and a frozen one holds it for 1.2 s, not 300 ms |
 | A result sent after its listing was seen counts as late without a cancel, and a rerun by another operator counts as a check once a second gateway had the segment | Both follow from the rules themselves |
 | The test of a lost fleet leaves 10 and 9 of 30 workers, not 10 and 6 | Easier, because the refitted costs make a lone low rendition dearer. Trimming absorbs less than it first seemed to |
+| The scheduler's and Raft's simulations, and the largest Raft command, run without the race detector | The assertions are the same. A simulation runs on one goroutine |
 | The lab's players step down past a trimmed rendition, and its workers take turns | These change the measure. Stalls and waits from before and after cannot be compared |
 
 The tests of admission, failover, the segmenter, the engine and the screens that changed for the last release had had no second reader. Of the 70 tests that vanished then,
