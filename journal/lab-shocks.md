@@ -64,3 +64,24 @@ The lab's players step down past a trimmed rendition, as ours does in a browser.
 ## A load that fits the machine
 
 I sized the capacity scenario from figures for camera footage, at 1.5 times what plain ffmpeg fits. On the machines that ran it, with the lab's grain, it was 2.7 times. `video.load` now measures first.
+
+## The reference on one machine
+
+All on virtual machines of 32 cores of AMD EPYC, with `settle_s=0`. Waits are p50, p99 and p99.9 in ms.
+
+| `half-kestrel`, alternately, each with its own lab | Three runs |
+|---|---|
+| The last release | 53, 149, 374; 52, 146, 326; 52, 153, 439 |
+| With turns on simulated workers | 47, 116, 251; 49, 117, 232; 49, 123, 231 |
+
+The target for p99.9 is 218. About two fifths of the segments near it were rerun.
+
+`kestrel` leaves such a machine no room. Each row is another machine, and the release was not run beside either.
+
+| | Incomplete, of 360,000 | Of which gaps | Findings of P10 |
+|---|---|---|---|
+| With the new admission, and an audit that excused silence | 53; 4; 0 | 0; 0; 0 | 7; 0; 0 |
+| At the end, with the stricter audit | 12,552; 0; 172 | 11,664; 0; 142 | 1,084; 0; 435 |
+
+In the first finding of each bad run, a starved gateway had its results and did not list them, and another bought the segment again 2 to 3 s after its last byte.
+The excess became gaps, and not refusals. Whether the change in gaps came from the code or from the machine is not known.
