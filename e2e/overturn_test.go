@@ -67,6 +67,7 @@ func TestAnOverturnedWorkerWorksAndIsPaidAgain(t *testing.T) {
 	require.Positive(t, banned.HeldWins)
 	require.True(t, n.Workers[0].Running())
 	require.Regexp(t, fmt.Sprintf(`Wins held with the bond +%d\n`, banned.HeldWins), tombola(t, "worker", "status", "--config", n.Workers[0].ConfigFile()).ok())
+	require.Regexp(t, fmt.Sprintf(` %d +\d{4}-\d\d-\d\d `, banned.HeldWins), n.tombola("operator", "statement", "operator-1").ok(), "held wins, and until when")
 
 	for range 2 {
 		n.tombola("conviction", "overturn", listed.Convictions[0].ID).ok()
