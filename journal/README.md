@@ -175,6 +175,8 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 | [baseline-whole-segments](baseline-whole-segments.md) | Whole segments, as the baseline for streaming | |
 | [scale](scale.md) | Ten times the load | |
 | [real-machines](real-machines.md) | Streaming on several machines | |
+| [shocks-measured](shocks-measured.md) | Each shock beside the last release, and what got worse | |
+| [streaming-figures](streaming-figures.md) | All figures of the first streaming release | By [the manual](../docs/performance.md) |
 | [failover-at-peak](failover-at-peak.md) | Lost gateways and ledger nodes at peak load | In part by [takeovers](takeovers.md) |
 
 ## Tests, reviews and words

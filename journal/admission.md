@@ -86,7 +86,7 @@ Three gateways with 240 channels were paused for 3 s. Publishers had meanwhile s
 
 ## Results
 
-[The manual](../docs/performance.md#past-capacity) has the last run of each sweep, with its curve. The controller changed a little between runs. These are all of them, as shares of the knee's load:
+[That release's figures](streaming-figures.md#past-capacity) have the last run of each sweep, with its curve. The controller changed a little between runs. These are all of them, as shares of the knee's load:
 
 | Short of | Knee | 1.2 × | 1.5 × | 2 × | 3 × |
 |---|---|---|---|---|---|

@@ -110,3 +110,6 @@ No run at real sizes was whole, and the trouble was never general:
 - In the tail of the small sizes, half of the wait is the listing: the copy and the commit cross a tunnel that has one thread.
 
 Three runs of `kestrel-real-size-peak` at this size were lost to mistakes in running it. In the first, the last run's ledger hosts had not ended. In the other two, the plan had been copied to the ledger hosts and not synced, so the power cut emptied their config files. Sync before cutting power.
+
+`kestrel-real-size-peak` then ran on `3e7337a` with 360 channels and 9 gateways. One ledger host started late, so the loss of the site cost the quorum for 20 s, and 3,352 of 25,200 segments were gaps.
+P1 to P9 held through that, a power cut on ledger hosts and a rolling restart. P10 broke for one segment: a gateway that had been paused for 20 s began its jobs a second after the position was decided. That is not traced.

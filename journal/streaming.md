@@ -84,7 +84,7 @@ It writes to no socket, but it still asks each link how far it has been read, an
 
 `real-video` ran alternately with [the baseline](baseline-whole-segments.md), three times each, on a machine with other work. Streaming, at `e166cb4`,
 waited 174, 129 and 130 ms over RTMP at 720p30, and 261, 170 and 175 at 1080p60. It kept 81%, 80% and 79% of what fits whole.
-[The manual](../docs/performance.md#real-video) has later runs, at `1d49eb3`, which admit fewer channels. These are the baseline's:
+[That release's figures](streaming-figures.md#real-video) have later runs, at `1d49eb3`, which admit fewer channels. These are the baseline's:
 
 | Median wait, ms | 720p30 | 1080p60 | Streaming is |
 |---|---|---|---|
