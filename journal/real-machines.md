@@ -113,3 +113,7 @@ Three runs of `kestrel-real-size-peak` at this size were lost to mistakes in run
 
 `kestrel-real-size-peak` then ran on `3e7337a` with 360 channels and 9 gateways. One ledger host started late, so the loss of the site cost the quorum for 20 s, and 3,352 of 25,200 segments were gaps.
 P1 to P9 held through that, a power cut on ledger hosts and a rolling restart. P10 broke for one segment: a gateway that had been paused for 20 s began its jobs a second after the position was decided. That is not traced.
+The gateway sent those jobs 6.4 s after the last byte, and cancelled them 53 ms later.
+
+A second try had the same flaw, because the last run's ledger node still held its port. It had 3,286 gaps and a clean audit. So a site's loss with the quorum intact has not been run on real machines with this build.
+In both, the rolling restart of 9 gateways made 2 gaps or fewer, but about one segment in eight lacked a top rendition meanwhile.
