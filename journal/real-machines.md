@@ -117,3 +117,4 @@ The gateway sent those jobs 6.4 s after the last byte, and cancelled them 53 ms 
 
 A second try had the same flaw, because the last run's ledger node still held its port. It had 3,286 gaps and a clean audit. So a site's loss with the quorum intact has not been run on real machines with this build.
 In both, the rolling restart of 9 gateways made 2 gaps or fewer, but about one segment in eight lacked a top rendition meanwhile.
+On one machine of 32 cores, with 240 channels and 9 gateways, the loss of a gateway, the largest operator and the site left none of 7,789 segments incomplete. p99.9 until listed was 1,220 ms, and the audit was clean.
