@@ -114,7 +114,7 @@ func (l *link) reserve(a *attempt) (taken bool, _ error) {
 	now := time.Now()
 	w.trouble.workedAt = now
 	a.rate, a.unanswered, a.beganAt, a.fedAt = w.terms.rate, len(a.tasks), now, now
-	l.arriving[a.id], a.timeout = a, time.AfterFunc(w.cfg.sourceTimeout, a.checkSource)
+	l.arriving[a.id], a.timeout = a, time.AfterFunc(w.cfg.patience.source, a.checkSource)
 	return true, nil
 }
 

@@ -155,7 +155,7 @@ func TestSignsNothingThatAFaultyEngineCouldGetItConvictedFor(t *testing.T) {
 
 func TestGivesUpASourceThatStopsComing(t *testing.T) {
 	w := newWorker(t)
-	w.cfg.sourceTimeout = 50 * time.Millisecond
+	w.cfg.patience.source = 50 * time.Millisecond
 	s := w.link()
 	o := s.begin(s.offer(2))
 	s.declined(work.Full, "stopped coming")

@@ -108,7 +108,7 @@ func TestAnIdleWorkerTakesAnAttemptOfAnyCost(t *testing.T) {
 
 func TestAFrozenGatewayHoldsNoCreditUntilItSpeaksAgain(t *testing.T) {
 	w := newWorker(t)
-	w.cfg.sourceTimeout = time.Minute
+	w.cfg.patience.silence = usualPatience.silence
 	second := w.gateway("gateway-2")
 	frozen := w.link()
 	other := second.welcome()
@@ -118,6 +118,23 @@ func TestAFrozenGatewayHoldsNoCreditUntilItSpeaksAgain(t *testing.T) {
 	other.awaitLoad(idle)
 	frozen.send(work.KindChunk, &work.Chunk{Attempt: o.Tasks[0].ID})
 	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+}
+
+func TestWhatASilentGatewayHasSentWholeKeepsItsCredit(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.cfg.patience.silence = usualPatience.silence
+	held, second := w.holdRenditions(), w.gateway("gateway-2")
+	frozen := w.link()
+	other := second.welcome()
+	frozen.dispute()
+	runs := []heldRendition{receive(t, held), receive(t, held)}
+	frozen.begin(frozen.offer(2))
+	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	credit := other.heartbeat().Credit
+	runs[0].release()
+	runs[1].release()
+	require.Equal(t, idle.Credit-taskCost, credit)
 }
 
 // A channel's next segment begins while its last is ending, and would otherwise need room for both.

@@ -8,6 +8,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -40,8 +41,18 @@ type Config struct {
 	WrapLink   func(gateway string, conn *transport.Conn) Link `yaml:"-"`
 	WrapLedger func(Ledger) Ledger                             `yaml:"-"`
 
-	sourceTimeout time.Duration
+	patience patience
 }
+
+// A patience is how long a worker waits for a gateway.
+type patience struct {
+	greeting time.Duration
+	// silence is how long a source may stop coming before it holds no credit, and source how long before it is given up.
+	silence, source time.Duration
+}
+
+// After two missed chunks a gateway is silent. An honest source may have a single frame, and be a second behind.
+var usualPatience = patience{greeting: 5 * time.Second, silence: 2 * segment.LongestChunkMs * time.Millisecond, source: 4 * time.Second}
 
 // A Link is what a worker uses of a transport.Conn. Send must not block.
 type Link interface {

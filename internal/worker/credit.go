@@ -1,9 +1,6 @@
 package worker
 
 import (
-	"time"
-
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -11,8 +8,6 @@ import (
 const (
 	// overbooking is how far past its capacity a worker goes when gateways spend the same credit at once.
 	overbooking = 1.25
-	// A gateway that owes a source and sends nothing for silentAfter has missed two chunks.
-	silentAfter = 2 * segment.LongestChunkMs * time.Millisecond
 	// A task holds at least leastCost, and at most dearestCost, whatever its gateway says.
 	leastCost, dearestCost = work.Core / 100, 400 * work.Core
 	// bytesPerCore bounds the sources in hand, and with them the outputs.
@@ -49,14 +44,26 @@ func (l *link) hasRoom(cost work.CPU) bool {
 	return !l.draining && (held == 0 || float64(held)+float64(cost) <= overbooking*float64(l.w.capacity))
 }
 
-// heldByOthers leaves out the gateways that have fallen silent. Their attempts have no input, and so use no CPU.
 func (w *worker) heldByOthers(l *link) (held work.CPU) {
 	for other := range w.links {
-		if other != l && !other.silent {
-			held += other.held - other.ending
+		if other != l {
+			held += other.held - other.ending - other.unfed()
 		}
 	}
 	return held
+}
+
+// unfed is the cost of the tasks that wait for a gateway that has fallen silent. They have no input, and so use no CPU.
+func (l *link) unfed() (cost work.CPU) {
+	if !l.silent {
+		return 0
+	}
+	for _, t := range l.tasks {
+		if t.attempt.statement == nil {
+			cost += t.cost
+		}
+	}
+	return cost
 }
 
 func (l *link) setSilent(silent bool) {

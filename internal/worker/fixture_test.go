@@ -27,7 +27,8 @@ import (
 )
 
 const (
-	testTimeout = 30 * time.Second
+	// testTimeout only ends a test that has failed.
+	testTimeout = 2 * time.Minute
 	// taskCost is that of each task in these tests, so three fit the worker, and a fourth overbooks it.
 	taskCost = 550
 )
@@ -68,8 +69,9 @@ func newWorld(t testing.TB, role proof.Role, kind string) *world {
 	w.cfg = Config{
 		Network: filepath.Join(dir, "network.json"), Key: filepath.Join(dir, "key"), Dir: filepath.Join(dir, "data"),
 		Slots: 2, DrainTimeout: testTimeout, WrapLedger: func(Ledger) Ledger { return w.ledger },
-		WrapLink:      func(_ string, conn *transport.Conn) Link { return wideLink{conn} },
-		sourceTimeout: testTimeout,
+		WrapLink: func(_ string, conn *transport.Conn) Link { return wideLink{conn} },
+		// A busy machine must not make a gateway seem silent.
+		patience: patience{time.Hour, time.Hour, time.Hour},
 	}
 	require.NoError(t, w.network.Save(w.cfg.Network))
 	require.NoError(t, w.id.Save(w.cfg.Key))
@@ -201,7 +203,8 @@ type fakeGateway struct {
 	conns       chan *transport.Conn
 }
 
-// gateway starts one, and has the ledger assign it.
+// gateway starts one, and has the ledger assign it in place of any of that name.
+// Each run of a worker needs its own, since the last may have dialled again as it stopped.
 func (w *world) gateway(name string) *fakeGateway {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(w.t, err)
@@ -216,6 +219,7 @@ func (w *world) gateway(name string) *fakeGateway {
 	}()
 	incarnation := g.incarnation.Key()
 	w.ledger.set(func() {
+		w.ledger.gateways = slices.DeleteFunc(w.ledger.gateways, func(g *pb.Gateway) bool { return g.Name == name })
 		w.ledger.gateways = append(w.ledger.gateways, &pb.Gateway{Name: name, LinkAddress: listener.Addr().String(), Run: incarnation[:]})
 	})
 	return g
@@ -247,6 +251,7 @@ func (g *fakeGateway) accept() *session {
 	s := &session{fakeGateway: g, conn: receive(g.t, g.conns), frames: make(chan message, 10_000)}
 	go func() {
 		defer close(s.frames)
+		defer s.conn.Close() // A worker that has drained waits for this.
 		for {
 			frame, err := s.conn.Next()
 			if err != nil {

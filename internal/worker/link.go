@@ -30,7 +30,7 @@ type link struct {
 	// heartbeat runs only while there are tasks.
 	heartbeat *time.Timer
 	draining  bool
-	// silent says that all of its attempts wait for a source that has stopped coming.
+	// silent says that the sources which it owes have stopped coming.
 	silent       bool
 	progressedAt time.Time
 	// outbox has the attempts with something to send, oldest first, and wake goes on with them.
@@ -139,7 +139,7 @@ func (l *link) cancelled(frame transport.Frame) error {
 func (l *link) sendHeartbeat() {
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
-	l.setSilent(len(l.arriving) > 0 && time.Since(l.conn.Heard()) >= silentAfter && time.Since(l.progressedAt) >= work.HeartbeatEvery)
+	l.setSilent(len(l.arriving) > 0 && time.Since(l.conn.Heard()) >= l.w.cfg.patience.silence && time.Since(l.progressedAt) >= work.HeartbeatEvery)
 	if l.flush(); len(l.tasks) > 0 {
 		l.sendLoad()
 	}

@@ -10,9 +10,9 @@ import (
 
 func TestWorksAgainInRoundsThatARestoredLedgerRepeats(t *testing.T) {
 	w := newWorker(t)
-	g := w.gateway("gateway-1")
 	for range 2 {
 		w.ledger.set(func() { w.ledger.round = 10 })
+		g := w.gateway("gateway-1")
 		stop, wait := w.start()
 		s := g.welcome()
 		s.newBook(draw)
@@ -24,6 +24,7 @@ func TestWorksAgainInRoundsThatARestoredLedgerRepeats(t *testing.T) {
 		require.NoError(t, wait())
 
 		w.ledger.set(func() { w.ledger.round = uint64(draw) + 500 })
+		g = w.gateway("gateway-1")
 		stop, wait = w.start()
 		require.Equal(t, winner, receive(t, w.ledger.redeemed))
 		s = g.welcome()

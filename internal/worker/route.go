@@ -22,10 +22,9 @@ import (
 
 const (
 	// A failed dial costs a gateway nothing, and is repeated sooner than a handshake that ends in a refusal.
-	minRedial     = 20 * time.Millisecond
-	maxRedial     = 250 * time.Millisecond
-	maxReapply    = time.Second
-	greetingLimit = 5 * time.Second
+	minRedial  = 20 * time.Millisecond
+	maxRedial  = 250 * time.Millisecond
+	maxReapply = time.Second
 )
 
 // A route keeps one link open to a gateway that the ledger has assigned.
@@ -145,7 +144,7 @@ func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *t
 
 // greet returns the key that signs the link's tickets.
 func (w *worker) greet(ctx context.Context, e *localEngine, conn Link) (proof.Key, error) {
-	ctx, cancel := context.WithTimeout(ctx, greetingLimit)
+	ctx, cancel := context.WithTimeout(ctx, w.cfg.patience.greeting)
 	defer cancel()
 	defer context.AfterFunc(ctx, conn.Close)()
 	host, _ := os.Hostname() // It only helps a person to find this machine.

@@ -14,12 +14,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	// defaultSourceTimeout is how long a source may stop coming. An honest one may have a single frame, and be a second behind.
-	defaultSourceTimeout = 4 * time.Second
-	// A source that keeps coming has this many timeouts in all.
-	sourceTimeouts = 8
-)
+// A source that keeps coming has this many timeouts in all.
+const sourceTimeouts = 8
 
 // A source is an attempt's input so far. It belongs to the link's reader.
 type source struct {
@@ -147,7 +143,7 @@ func (a *attempt) close(statement *proof.Source, whole *validate.Expectation) {
 // checkSource frees the credit of an attempt whose source has stopped coming. While any payload is
 // arriving on the link, the source may be waiting behind it.
 func (a *attempt) checkSource() {
-	l, timeout := a.link, a.link.w.cfg.sourceTimeout
+	l, timeout := a.link, a.link.w.cfg.patience.source
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
 	if l.arriving[a.id] != a {

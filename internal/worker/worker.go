@@ -60,7 +60,7 @@ type worker struct {
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
 // engine fails its self-test, the disk fails, or the worker is banned.
 func Run(ctx context.Context, cfg Config) (err error) {
-	cfg.sourceTimeout = cmp.Or(cfg.sourceTimeout, defaultSourceTimeout)
+	cfg.patience = cmp.Or(cfg.patience, usualPatience)
 	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
 	w.instance, w.trouble = rand.Uint64(), trouble{links: map[string]string{}, workedAt: time.Now()}
 	if w.network, w.id, err = cfg.load(); err != nil {

@@ -265,8 +265,8 @@ func TestCancelledJobsAreCountedOverRestarts(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, proof.RoleNone, engine.Builtin)
 	w.holdRenditions()
-	g := w.gateway("gateway-1")
 	for runs := range uint64(2) {
+		g := w.gateway("gateway-1")
 		stop, wait := w.start()
 		s := g.welcome()
 		s.assign(1)
