@@ -46,6 +46,8 @@ type Request struct {
 	Admitted bool
 	// Upload is the file that an HTTP broadcast begins with. It is refused if another gateway has listed it.
 	Upload segment.Upload
+	// Session, if not 0, is a number that the handshake proves. It starts one broadcast, so a recording of the connection starts none.
+	Session uint64
 }
 
 // A Start asks for a new broadcast, which fences the channel's last one.

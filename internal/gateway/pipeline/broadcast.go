@@ -182,7 +182,7 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 		return playlist.Broadcast{}, err
 	}
 	p.Fleet.BuyAhead(c.Account, c.Ladder)
-	broadcast, err := p.Playlists.Start(ctx, s.Channel, s.Nonce, c.Renditions, playlist.Upload(s.Upload))
+	broadcast, err := p.Playlists.Start(ctx, s.Channel, s.Nonce, s.Session, c.Renditions, playlist.Upload(s.Upload))
 	if err == nil {
 		p.state(s.Channel).started.Store(broadcast.Number)
 		slog.Info("broadcast admitted", "channel", s.Channel, "broadcast", broadcast.Number)

@@ -127,8 +127,8 @@ func (c *Client) Clock(channel string) playlist.Time {
 
 // Start begins a broadcast and fences the one before it. The same nonce gets the same answer.
 // If it would begin with an upload that is listed, the error is a *playlist.ListedUpload, and ErrTooLate if later ones are.
-func (c *Client) Start(ctx context.Context, channel string, nonce [16]byte, ladder []proof.Profile, first playlist.Upload) (playlist.Broadcast, error) {
-	result, err := c.call(ctx, playlist.Command{Op: playlist.OpStart, Channel: channel, Nonce: nonce, Ladder: ladder, Upload: first, Announce: c.Announce})
+func (c *Client) Start(ctx context.Context, channel string, nonce [16]byte, session uint64, ladder []proof.Profile, first playlist.Upload) (playlist.Broadcast, error) {
+	result, err := c.call(ctx, playlist.Command{Op: playlist.OpStart, Channel: channel, Nonce: nonce, Session: session, Ladder: ladder, Upload: first, Announce: c.Announce})
 	if result.Listed != nil {
 		err = result.Listed
 	}

@@ -146,7 +146,7 @@ func (g *gateway) lease(src *proof.Source, nominalEnd time.Time) bool {
 
 func (g *gateway) start(channel string, nonce byte) playlist.Broadcast {
 	g.cluster.t.Helper()
-	b, err := g.Start(g.ctx(), channel, [16]byte{nonce}, proof.DefaultLadder(), playlist.Upload{})
+	b, err := g.Start(g.ctx(), channel, [16]byte{nonce}, 0, proof.DefaultLadder(), playlist.Upload{})
 	require.NoError(g.cluster.t, err)
 	return b
 }

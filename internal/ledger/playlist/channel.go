@@ -9,6 +9,8 @@ import (
 const (
 	// rememberedNonces is how many broadcasts back a repeated Start is still recognised.
 	rememberedNonces = 8
+	// rememberedSessions is how many connections back a recording of one is refused.
+	rememberedSessions = 1024
 	// skippedDurationMs stands in for the length of a segment that never arrived.
 	skippedDurationMs = 2000
 )
@@ -24,10 +26,13 @@ const (
 
 type nonce [16]byte
 
-// Freeze relies on nonces and ladder never being changed in place.
+type session uint64
+
+// Freeze relies on nonces, sessions and ladder never being changed in place.
 type channel struct {
 	name      string
-	nonces    []nonce // of the last broadcasts, newest last
+	nonces    []nonce   // of the last broadcasts, newest last
+	sessions  []session // likewise, of those that had one
 	broadcast Broadcast
 	ladder    []proof.Profile
 	phase     phase
@@ -90,8 +95,14 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 	if ch.bar.Suspended {
 		return Result{Refusal: ErrSuspended}
 	}
+	if slices.Contains(ch.sessions, session(cmd.Session)) {
+		return Result{Refusal: ErrReplayed}
+	}
 	if refusal, taken := ch.takeUpload(now, cmd.Upload); !taken {
 		return refusal
+	}
+	if cmd.Session != 0 {
+		ch.sessions = append(ch.sessions[max(0, len(ch.sessions)+1-rememberedSessions):], session(cmd.Session))
 	}
 	if len(ch.nonces) == rememberedNonces {
 		ch.nonces = ch.nonces[1:]

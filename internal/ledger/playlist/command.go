@@ -28,7 +28,7 @@ const (
 	// MaxNameBytes bounds the name of a channel, a rendition or a holder, and a list of codecs.
 	MaxNameBytes = 255
 
-	// snapshotVersion 2 added leases, holders, uploads and the details of a listing, and 3 bars and doubted uploads.
+	// snapshotVersion 2 added leases, holders, uploads and the details of a listing, and 3 bars, doubted uploads and sessions.
 	snapshotVersion = 3
 	// logVersion 2 added OpSkip, and 3 and 4 the same as snapshots 2 and 3. An older entry means what it always did.
 	logVersion = 4
@@ -89,6 +89,8 @@ type Command struct {
 	// Start only.
 	Nonce  [16]byte
 	Ladder []proof.Profile
+	// Session, if not 0, is a number that the encoder's handshake proves, and that it draws anew for each connection.
+	Session uint64
 	// Announce asks for a Notice when the broadcast starts and ends.
 	Announce Announcement
 
@@ -141,6 +143,8 @@ type Command struct {
 // Fields implements canon.Value.
 func (cmd *Command) Fields(c *canon.Codec) {
 	switch cmd.fieldsV3(c); cmd.Op {
+	case OpStart:
+		canon.U64(c, &cmd.Session)
 	case OpBar:
 		cmd.Bar.Fields(c)
 	case OpOpen:

@@ -186,3 +186,25 @@ func BenchmarkSnapshot(b *testing.B) {
 	}
 	b.ReportMetric(float64(size)/1e6, "MB")
 }
+
+func TestASessionStartsOneBroadcast(t *testing.T) {
+	l := newLeader()
+	start := func(nonce string, session uint64) Result {
+		cmd := startOf("c", nonce)
+		cmd.Session = session
+		return l.apply(cmd).Results[0]
+	}
+	first := start("first", 1)
+	require.Zero(t, first.Refusal)
+	require.Equal(t, first, start("first", 1), "asking again is no replay")
+	for i := range rememberedSessions - 1 {
+		require.Zero(t, start(fmt.Sprint("encrypted-", i), uint64(2+i)).Refusal)
+		require.Zero(t, start(fmt.Sprint("plain-", i), 0).Refusal)
+	}
+	l.restart(t)
+	before := l.machine.View("c")
+	require.Equal(t, ErrReplayed, start("recording", 1).Refusal)
+	require.Equal(t, before, l.machine.View("c"))
+	require.Zero(t, start("one more", 1<<60).Refusal)
+	require.Len(t, l.machine.channels["c"].sessions, rememberedSessions)
+}

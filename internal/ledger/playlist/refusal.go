@@ -18,6 +18,7 @@ const (
 	ErrDisputed
 	ErrSuspended
 	ErrStale
+	ErrReplayed
 )
 
 func (r Refusal) Error() string {
@@ -44,6 +45,8 @@ func (r Refusal) Error() string {
 		return "the channel is suspended; ask the network's staff"
 	case ErrStale:
 		return "the listing waited too long for the ledger; review its outputs, and offer it again"
+	case ErrReplayed:
+		return "the connection is a copy of an earlier one; someone may be overhearing the encoder"
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

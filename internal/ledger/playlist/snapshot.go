@@ -116,11 +116,14 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 		ch.bar.Fields(c)
 		c.Bool(&ch.beganUnderBar)
 		canon.List(c, &ch.doubts, maxDoubts)
+		canon.List(c, &ch.sessions, rememberedSessions)
 	}
 	c.Require(ch.phase <= ended)
 }
 
 func (n *nonce) Fields(c *canon.Codec) { c.Fixed(n[:]) }
+
+func (s *session) Fields(c *canon.Codec) { canon.U64(c, s) }
 
 func (s *slot) Fields(c *canon.Codec) {
 	s.fieldsV2(c)
