@@ -17,9 +17,10 @@ var (
 )
 
 type reportFlags struct {
-	Report string `type:"path" placeholder:"FILE" help:"Write the report here, as JSON."`
-	Plot   string `type:"path" placeholder:"FILE" help:"Draw the waits here, as SVG."`
-	Strict bool   `help:"Also fail if a target is missed."`
+	Report   string `type:"path" placeholder:"FILE" help:"Write the report here, as JSON."`
+	Plot     string `type:"path" placeholder:"FILE" help:"Draw the waits here, as SVG."`
+	Timeline bool   `help:"Also print each window: its segments, waits and CPU. A run with window_s=1 has one for each second."`
+	Strict   bool   `help:"Also fail if a target is missed."`
 }
 
 // write saves the files that were asked for.
@@ -40,7 +41,9 @@ func (f reportFlags) report(dir string) error {
 		return err
 	}
 	err = f.write(r)
-	r.Summarize(os.Stdout)
+	if r.Summarize(os.Stdout); f.Timeline {
+		r.Timeline(os.Stdout)
+	}
 	switch {
 	case err != nil:
 		return err

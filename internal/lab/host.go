@@ -179,6 +179,7 @@ func (h *Host) play(ctx context.Context) error {
 	slog.Info("the load begins", "warmup", h.Plan.Warmup, "duration", h.Plan.Duration, "folder", h.Dir)
 	load, loading := errgroup.WithContext(ctx)
 	load.Go(func() error { return h.injectFaults(loading) })
+	load.Go(func() error { return h.squeeze(loading) })
 	load.Go(func() error { h.meter(loading, audiences); return nil })
 	for _, n := range h.local(h.Cluster.Gateways) {
 		load.Go(func() error { h.meterStages(loading, n); return nil })

@@ -22,8 +22,8 @@ func (c *channel) checkPurchases(s *slot) {
 		earlier := c.boughtBefore(s.attempts[:i], r)
 		if c.breaks(boughtOnce, len(earlier) > 0 && !c.hedges(s.attempts[:i], r)) && !c.excuse(c.whyBoughtAgain(s, r, earlier)) {
 			worker, gateway := c.ends(r)
-			c.report(boughtOnce, "%s bought %s from %s at %s, though %d earlier attempts gave right results, the first from %s at %s", gateway,
-				c.job(r.Position, r.Rendition), worker, at(r.At), len(earlier), c.run.Workers[earlier[0].Worker].Name, at(earlier[0].reply.At))
+			c.report(boughtOnce, "%s bought %s from %s at %s, though %d earlier attempts gave right results, the first from %s at %s%s", gateway,
+				c.job(r.Position, r.Rendition), worker, at(r.At), len(earlier), c.run.Workers[earlier[0].Worker].Name, at(earlier[0].reply.At), c.course(s))
 		}
 	}
 }

@@ -154,8 +154,8 @@ func (c *channel) checkCause(s *slot) {
 	case c.mayHaveFailed(s, r, r.ended()) || c.sluggish(r.Gateway, s.firstBegan(), r.ended()):
 		c.excuse(closedAfterFault)
 	default:
-		c.report(closedForCause, "%s closed %s position %d at %s, after %d ms, though its sender had kept up",
-			c.run.Gateways[r.Gateway], c.Name, s.position, at(r.ended()), r.trailer.DurationMs)
+		c.report(closedForCause, "%s closed %s position %d at %s, after %d ms, though its sender had kept up%s",
+			c.run.Gateways[r.Gateway], c.Name, s.position, at(r.ended()), r.trailer.DurationMs, c.course(s))
 	}
 }
 

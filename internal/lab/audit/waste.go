@@ -25,7 +25,7 @@ func (c *channel) checkListable(s *slot) {
 		case !c.before(since+grace+c.lossDelay(r), r.At), !c.before(since+grace, s.firstBegan()) && (c.delayed(r, since) || c.sluggish(r.Gateway, since, r.At)):
 			c.excuse(workInTransit)
 		default:
-			c.report(listable, "%s began %s at %s, though %s", c.run.Gateways[r.Gateway], c.job(r.Position, r.Rendition), at(r.At), cause)
+			c.report(listable, "%s began %s at %s, though %s%s", c.run.Gateways[r.Gateway], c.job(r.Position, r.Rendition), at(r.At), cause, c.course(s))
 		}
 	}
 }
@@ -88,7 +88,7 @@ func (c *channel) checkDeaths() {
 			s = c.slot(e.Source.Position)
 		}
 		if c.breaks(deathIsCheap, e.Outcome != record.Listed && s.listed != e) && !c.excuse(c.whyLost(s, e, c.run.Gateways[i])) {
-			c.report(deathIsCheap, "%s lost the segment that was ingested at %s, after %s had died: %s", c.Name, at(e.Due), c.run.Gateways[i], e.Error)
+			c.report(deathIsCheap, "%s lost the segment that was ingested at %s, after %s had died: %s%s", c.Name, at(e.Due), c.run.Gateways[i], e.Error, c.course(s))
 		}
 	}
 }

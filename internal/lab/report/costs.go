@@ -61,6 +61,27 @@ func (f *facts) costs(wholeSegments, jobs int) Costs {
 	return c
 }
 
+// coresByWindow shares out the CPU between two readings of a node by time, since a starved lab reads late.
+func (f *facts) coresByWindow(windows int) []map[string]Number {
+	cores, last := make([]map[string]Number, windows), map[[2]string]*record.Usage{}
+	for i := range cores {
+		cores[i] = map[string]Number{}
+	}
+	length := scenario.Seconds(f.plan.WindowS)
+	for _, u := range f.usage {
+		before := last[[2]string{u.Role, u.Node}]
+		if last[[2]string{u.Role, u.Node}] = u; before == nil || u.At <= before.At {
+			continue
+		}
+		for i := max(0, before.At/length); int(i) < windows && i*length < u.At; i++ {
+			from, until := i*length, min((i+1)*length, f.plan.Duration)
+			shared := max(0, min(until, u.At)-max(from, before.At))
+			cores[i][u.Role] += ratio(u.CPU-before.CPU, u.At-before.At) * ratio(shared, until-from)
+		}
+	}
+	return cores
+}
+
 // Overload covers the seconds in which the plan asked for more than the workers' cores can do.
 type Overload struct {
 	Seconds    int    `json:"seconds"`

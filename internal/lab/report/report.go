@@ -59,6 +59,8 @@ type Window struct {
 	FromS Number `json:"from_s"`
 	Counts
 	WaitMs Quantiles `json:"wait_ms"`
+	// Cores is by role.
+	Cores map[string]Number `json:"cores"`
 }
 
 // Build reads the record in dir, and audits it.
@@ -102,9 +104,10 @@ func figures(dir string) (*Report, error) {
 	r.Video, r.Scopes, r.StagesMs = f.video(), f.scopes(t), f.stages()
 	r.Audience = t.Audience.figures()
 	r.WaitOverFloor = r.WaitMs.over(r.FloorMs)
+	cores := f.coresByWindow(len(t.Windows))
 	for i, w := range t.Windows {
 		r.add(w.Counts)
-		r.Windows = append(r.Windows, Window{Number(float64(i) * f.plan.WindowS), w.Counts, w.Wait.quantiles()})
+		r.Windows = append(r.Windows, Window{Number(float64(i) * f.plan.WindowS), w.Counts, w.Wait.quantiles(), cores[i]})
 	}
 	listed := 0
 	for _, s := range t.Seconds {

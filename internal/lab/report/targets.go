@@ -107,6 +107,15 @@ func (q Quantiles) String() string {
 	return fmt.Sprintf("p50 %v, p99 %v, p99.9 %v, max %v", q.P50, q.P99, q.P999, q.Max)
 }
 
+// Timeline writes a line for each window.
+func (r *Report) Timeline(w io.Writer) {
+	fmt.Fprintln(w, "from s  offered refused    gaps trimmed   p50 ms   p99 ms | cores: gateways ledger workers audience")
+	for _, x := range r.Windows {
+		fmt.Fprintf(w, "%6v %8d %7d %7d %7d %8v %8v | %15.2f %6.2f %7.2f %8.2f\n", x.FromS, x.Segments, x.Refused, x.Gaps, x.Incomplete-x.Refused-x.Gaps,
+			x.WaitMs.P50, x.WaitMs.P99, x.Cores[scenario.RoleGateway], x.Cores[scenario.RoleLedger], x.Cores["worker"], x.Cores["audience"])
+	}
+}
+
 // Summarize writes the main figures.
 func (r *Report) Summarize(w io.Writer) {
 	line := func(label, format string, args ...any) {

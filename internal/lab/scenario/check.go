@@ -27,6 +27,7 @@ func (s *Scenario) check() error {
 	need(s.Viewers.Crowd >= 0 && s.Viewers.CrowdFromS >= 0, "viewers.crowd and crowd_from_s cannot be negative")
 	need(s.Viewers.Count >= 0 && s.Viewers.HotShare >= 0 && s.Viewers.HotShare <= 1, "viewers needs a count from 0 up, and a hot_share from 0 to 1")
 	need(s.Observer.RedialS >= 0, "observer.redial_s cannot be negative; 0 makes it as patient as a player")
+	need(s.Squeeze.Cores == 0 || s.Squeeze.Cores > 0 && s.Squeeze.ForS > 0 && len(s.CPUs) == 0, "squeeze needs cores and for_s above 0, and no cpus")
 	need(len(s.Channels) > 0, "channels has no group")
 	for name, g := range s.Accounts {
 		need(g.Count > 0 && g.DepositS >= 0 && g.ReserveS >= 0, "accounts.%s needs a count above 0, and no negative funds", name)

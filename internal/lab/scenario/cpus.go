@@ -62,3 +62,10 @@ func (p *Plan) members(group string, on []string, taken map[string]string) (node
 	}
 	return nodes, nil
 }
+
+// Squeeze leaves the whole run only some of its cores, for a while.
+type Squeeze struct {
+	Cores int     `yaml:"cores"`
+	AtS   float64 `yaml:"at_s"`
+	ForS  float64 `yaml:"for_s"`
+}

@@ -62,6 +62,9 @@ observer:
   scatter: false     # Follow a channel's renditions through four gateways, not through one.
   redial_s: 0        # Hang up this often while a segment is overdue, and dial the next gateway. 0 is as patient as a player.
 
+# Leaves every process of the run only this many cores, for a while. It is no node's fault, so the audit excuses nothing for it.
+squeeze: {cores: 0, at_s: 10, for_s: 10}
+
 # For tombola-lab sweep. A run ignores it.
 sweep:
   key: ""                  # The load: a key that takes a whole number, such as channels.main.count.

@@ -34,6 +34,7 @@ type Scenario struct {
 	Sites     map[string]Site     `yaml:"sites"`
 	Sweep     Sweep               `yaml:"sweep"`
 	CPUs      map[string]CPUs     `yaml:"cpus"`
+	Squeeze   Squeeze             `yaml:"squeeze"`
 	Targets   map[string]Target   `yaml:"targets"`
 }
 
