@@ -27,20 +27,19 @@ func (s *socket) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// CaughtUp reports whether this process owes the link nothing as of t: what was sent has been written, or
-// waits for the peer, and whatever came by then has been read and dealt with. It is for links that a port from Listen accepted.
+// CaughtUp reports whether whatever came by t has been read and dealt with. It is for links that a port from Listen accepted.
 // While bytes keep coming, only a later call can find that, and t must stay the same.
 func (c *Conn) CaughtUp(t time.Time) bool {
-	c.mu.Lock()
-	unsent := c.writing || c.tail != nil
-	c.mu.Unlock()
 	caughtUp := true
 	_ = c.setOption(func(fd int) error { // A closed socket is owed nothing.
-		caughtUp = (!unsent || !writable(fd)) && c.socket.mark.reached(fd, t)
+		caughtUp = c.socket.mark.reached(fd, t)
 		return nil
 	})
 	return caughtUp
 }
+
+// Full reports whether the kernel wants no more, so that what is unwritten waits for the peer and not for this process.
+func (c *Conn) Full() bool { return !c.socket.hasRoom(false) }
 
 func (m *readMark) reached(fd int, t time.Time) bool {
 	m.mu.Lock()

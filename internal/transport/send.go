@@ -57,6 +57,17 @@ func (c *Conn) Flush() {
 	c.flush(true)
 }
 
+// Drain writes the frames that are held, and waits until the kernel has them or the link has failed. It is for a link with one sender.
+func (c *Conn) Drain() {
+	c.mu.Lock()
+	idle := !c.writing
+	c.writing = true
+	c.mu.Unlock()
+	if idle {
+		c.write()
+	}
+}
+
 // flush writes a little at once if it may, and leaves the rest to a goroutine.
 func (c *Conn) flush(inline bool) {
 	if c.tail == nil || c.writing {

@@ -259,5 +259,5 @@ func TestLinkIsCaughtUpOnlyWhenItsReaderHasAskedForMore(t *testing.T) {
 	for range 3 {
 		require.NoError(t, server.Send(1, nil, make([]byte, 4<<20)))
 	}
-	require.Eventually(t, caughtUp, 5*time.Second, time.Millisecond, "a peer that does not read is not this end's lag")
+	require.Eventually(t, server.Full, 5*time.Second, time.Millisecond, "a peer that does not read is not this end's lag")
 }

@@ -14,8 +14,12 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// The scheduler is told of messages that the gateway wrote this late, so that it does not hold the delay against their worker.
-const lateWrite = 2 * scheduler.TickEvery
+const (
+	// The scheduler is told of messages that the gateway wrote this late, so that it does not hold the delay against their worker.
+	lateWrite = 2 * scheduler.TickEvery
+	// Messages share a system call until they have this much of sources.
+	batchBytes = 32 << 10
+)
 
 // A link implements scheduler.Link. A failed send ends it, which its reader then reports.
 type link struct {
@@ -91,7 +95,7 @@ func (l *link) leave(e event) {
 // CaughtUp follows the link's bytes through the kernel, the reader and the mailbox. Each stage is passed by a count
 // that was fixed beforehand, so nothing that the worker sends can put it off.
 func (l *link) CaughtUp(t time.Time) bool {
-	if l.pass() && l.caughtUp.Before(t) && l.wrote(t) && l.Conn.CaughtUp(t) {
+	if l.pass() && l.caughtUp.Before(t) && (l.wrote(t) || l.Full()) && l.Conn.CaughtUp(t) {
 		l.readTo, l.readPosted = t, l.posted.Load()
 		l.pass()
 	}
@@ -121,9 +125,11 @@ func (l *link) queue(now time.Time, send scheduler.Send) {
 	}
 }
 
-// write sends all that is queued with one system call, each time that it is woken, until the link has ended.
+// write sends what is queued until the link has ended. It gives the kernel only what the line can soon carry, so the
+// queue stays here, where what goes stale can be dropped.
 func (l *link) write() {
 	var sends []scheduler.Send
+	var drainedAt time.Time
 	for {
 		select {
 		case <-l.wake:
@@ -134,14 +140,25 @@ func (l *link) write() {
 		queuedAt := l.queuedAt
 		sends, l.outbox, l.takenAt, l.queuedAt = l.outbox, sends[:0], queuedAt, time.Time{}
 		l.mu.Unlock()
-		for _, send := range sends {
-			l.prepare(send)
-			l.HoldUntil(send.Expiry, send.Kind, send.Head, send.Payload)
+		if now := time.Now(); len(sends) > 0 && min(now.Sub(queuedAt), now.Sub(drainedAt)) > lateWrite {
+			l.leave(func(time.Time) { l.worker.Delayed(queuedAt, now) })
 		}
-		if wroteAt := time.Now(); len(sends) > 0 && wroteAt.Sub(queuedAt) > lateWrite {
-			l.leave(func(time.Time) { l.worker.Delayed(queuedAt, wroteAt) })
+		held := 0
+		for i, send := range sends {
+			if !send.Stale() {
+				l.prepare(send)
+				l.HoldUntil(send.Expiry, send.Kind, send.Head, send.Payload)
+				held += len(send.Payload)
+			} else if assign, ok := send.Head.(*work.Assign); ok {
+				for _, t := range assign.Tasks {
+					l.leave(func(now time.Time) { l.fleet.scheduler.Unsent(now, l.worker, t.ID) })
+				}
+			}
+			if held >= batchBytes || i == len(sends)-1 {
+				l.Drain()
+				held, drainedAt = 0, time.Now()
+			}
 		}
-		l.Flush()
 		clear(sends)
 		l.mu.Lock()
 		l.takenAt = time.Time{}
@@ -154,7 +171,7 @@ func (l *link) prepare(send scheduler.Send) {
 	switch m := send.Head.(type) {
 	case *work.Assign:
 		for _, offered := range m.Tasks {
-			t := &task{seg: send.Segment.Owner.(*Segment), attempt: m.Tasks[0].ID, profile: offered.Profile, paid: l.sign(offered.Pay)}
+			t := &task{seg: send.Segment().Owner.(*Segment), attempt: m.Tasks[0].ID, profile: offered.Profile, paid: l.sign(offered.Pay)}
 			l.mu.Lock()
 			l.tasks[offered.ID] = t
 			l.mu.Unlock()

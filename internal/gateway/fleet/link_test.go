@@ -4,9 +4,11 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/time/rate"
 
@@ -48,6 +50,7 @@ func newRig(t testing.TB) *rig {
 	serve := func(ctx context.Context, conn *transport.Conn) error {
 		l := r.newLink(conn, "", work.Process{})
 		l.chatter.SetLimit(rate.Inf)
+		assert.NoError(t, conn.LimitUnsent())
 		r.ask(func(now time.Time) {
 			l.worker = r.scheduler.Connect(now, scheduler.Member{Key: l.key, Operator: l.key.String()}, false, l)
 		})
@@ -190,4 +193,39 @@ func must[T any](value T, err error) T {
 		panic(err)
 	}
 	return value
+}
+
+// A worker whose line has backed up reads nothing of the segments that were given up, or that lost their lease, meanwhile.
+func TestNothingExpiredLeavesALinkThatHasBackedUp(t *testing.T) {
+	r := newRig(t)
+	conn, l := r.dial(t, identity.New())
+	var lost atomic.Bool
+	var assigned []proof.Position
+	readTo := func(last proof.Position) {
+		for frame, err := conn.Next(); assert.NoError(t, err); frame, err = conn.Next() {
+			if assign := new(work.Assign); frame.Kind == work.KindAssign && frame.Decode(assign) == nil {
+				if assigned = append(assigned, assign.Header.Position); assign.Header.Position == last {
+					return
+				}
+			}
+		}
+	}
+	// All of it is one turn, so that no timeout can come between.
+	r.ask(func(now time.Time) {
+		now = now.Add(time.Minute)
+		r.scheduler.Heard(now, l.worker, work.Load{Capacity: 100 * work.Core, Credit: 100 * work.Core})
+		segments := make([]Segment, 4)
+		for i := range segments {
+			seg := &segments[i]
+			seg.Header, seg.Ladder = &proof.Header{Position: proof.Position(i), NominalMs: 2000}, proof.DefaultLadder()
+			seg.Owner, seg.done, seg.MayBuy = seg, make(chan struct{}), func() bool { return i != 2 || !lost.Load() }
+			r.scheduler.Submit(now, &seg.Segment, segment.Prefix{Data: make([]byte, 16<<20)}, nil)
+		}
+		r.act()
+		readTo(0)
+		lost.Store(true)
+		r.scheduler.Abandon(now, &segments[1].Segment)
+		readTo(3)
+	})
+	require.Equal(t, []proof.Position{0, 3}, assigned)
 }

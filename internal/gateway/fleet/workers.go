@@ -75,7 +75,7 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 		return refusal
 	}
 	helloTimer.Stop()
-	if err := conn.DropUnacknowledged(work.AckTimeout); err != nil {
+	if err := cmp.Or(conn.DropUnacknowledged(work.AckTimeout), conn.LimitUnsent()); err != nil {
 		return err
 	}
 

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"sync/atomic"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -31,6 +32,11 @@ type attempt struct {
 	sentBytes int
 	trace     Trace
 	progress
+
+	// Its link's writer drops all of it after startBy, and the rest of its source once it is over. unsent is the writer's own.
+	startBy time.Time
+	over    atomic.Bool
+	unsent  bool
 }
 
 type taskState uint8
@@ -93,7 +99,10 @@ func (t *task) agrees(o *task) bool { return t.output.Receipt.Output == o.output
 // start gives a worker the jobs, or as many as the account can pay for, and reports whether that was any.
 func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
-	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine}
+	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine, startBy: s.freshUntil.Add(leaveWithin)}
+	if last := seg.lastStart(s.now); why != purposeDispute && last.Before(a.startBy) {
+		a.startBy = last
+	}
 	assign := &work.Assign{
 		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Tasks: make([]work.Task, 0, len(jobs)),
 	}
@@ -133,7 +142,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	}
 	w.attempts, seg.attempts, seg.history = append(w.attempts, a), append(seg.attempts, a), append(seg.history, a)
 	a.beginTrace(s.now, retry)
-	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Segment: seg})
+	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), attempt: a})
 	for _, t := range a.tasks {
 		s.sample(t)
 	}
@@ -159,10 +168,10 @@ func (s *Scheduler) feed(a *attempt) {
 	a.sentBytes = len(seg.input.Data)
 	if seg.trailer == nil {
 		a.sent(s.now, seg.input.Ms, false)
-		s.send(a.worker, work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
+		s.send(a, work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
 	} else if repays := s.repay(a); len(a.tasks) > 0 {
 		a.sent(s.now, seg.input.Ms, true)
-		s.send(a.worker, work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
+		s.send(a, work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
 		s.noteEnding(a)
 	}
 }
@@ -208,6 +217,7 @@ func (s *Scheduler) stop(t *task, state taskState) {
 			w.attempts, a.seg.attempts = remove(w.attempts, a), remove(a.seg.attempts, a)
 			w.unmeasured, w.idleAt, a.trace.Ended = max(w.unmeasured-1, 0), s.now, s.now
 			a.note(outcomes[state])
+			a.over.Store(!t.owed) // A source that is paid for is sent.
 		}
 	}
 	t.state = state
@@ -228,7 +238,7 @@ func (s *Scheduler) demandAnswer(t *task) {
 	w := t.worker
 	t.answerBy, w.tasks[t.id], w.cancelled = s.now.Add(cancelTimeout), t, append(w.cancelled, t)
 	if w.state < closing {
-		s.send(w, work.KindCancel, &work.Cancel{ID: t.id}, nil)
+		s.send(t.attempt, work.KindCancel, &work.Cancel{ID: t.id}, nil)
 	}
 }
 

@@ -143,3 +143,19 @@ func TestListingWaitsBrieflyForAResultThatWouldGoUnpaid(t *testing.T) {
 		require.False(t, w.Awaits(o.Segment, w.clock), "a second review waits no longer")
 	}
 }
+
+func TestAttemptThatNeverLeftCostsNothingAndStartsAgain(t *testing.T) {
+	w := warm(t, 20)
+	o := w.stream(0)
+	holder, _ := w.holder(o)
+	require.WithinRange(t, o.attempts[0].startBy, w.clock, w.clock.Add(gapAfter))
+	unsent := holder.running
+	holder.running = nil
+	for _, task := range unsent {
+		w.Unsent(w.clock, holder.Worker, task.ID)
+		require.True(t, w.void[w.tickets[task.Pay.Ticket.Offset]])
+	}
+	w.run(segmentTime + time.Second)
+	requireComplete(t, o)
+	require.Zero(t, holder.failures)
+}

@@ -35,9 +35,15 @@ func (s *Scheduler) pump() {
 	}
 }
 
-// tooLate reports whether an attempt that began now would end after the segment had become a gap.
-func (seg *Segment) tooLate(now time.Time) bool {
-	return seg.age(now)+min(seg.pace.of(seg.input.Ms), gapAfter/2) > gapAfter
+// lastStart is when an attempt must begin, to end before the segment becomes a gap.
+func (seg *Segment) lastStart(now time.Time) time.Time {
+	return now.Add(gapAfter - seg.age(now) - min(seg.pace.of(seg.input.Ms), gapAfter/2))
+}
+
+func (seg *Segment) tooLate(now time.Time) bool { return now.After(seg.lastStart(now)) }
+
+func (seg *Segment) mayBuy(why purpose) bool {
+	return why > purposeHedge || seg.MayBuy == nil || seg.MayBuy()
 }
 
 // shed gives up on jobs that could not be listed in time, and reports whether it did.

@@ -176,6 +176,17 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	}
 }
 
+// Unsent ends a task whose Assign went stale before it could leave. That is no fault of its worker.
+func (s *Scheduler) Unsent(now time.Time, w *Worker, id work.TaskID) {
+	s.at(now)
+	if t := w.answered(id); t != nil {
+		t.owed, t.job.tasks = false, remove(t.job.tasks, t)
+		s.void(t, v1.Tally_CAUSE_CANCELLED)
+		s.stop(t, cancelled)
+		s.enqueue(t.seg)
+	}
+}
+
 // Overran ends a task whose output has passed its bound. As when an engine fails, the source may be at fault.
 func (s *Scheduler) Overran(now time.Time, w *Worker, id work.TaskID) {
 	if t := w.tasks[id]; t != nil && t.state == running {

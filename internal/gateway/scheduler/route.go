@@ -74,7 +74,7 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 		return true
 	}
 	seg := jobs[0].seg
-	if s.now.After(s.freshUntil) || why != purposeDispute && seg.tooLate(s.now) || why <= purposeHedge && seg.MayBuy != nil && !seg.MayBuy() {
+	if s.now.After(s.freshUntil) || why != purposeDispute && seg.tooLate(s.now) || !seg.mayBuy(why) {
 		return false
 	}
 	from := 0

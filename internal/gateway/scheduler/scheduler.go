@@ -70,8 +70,22 @@ type Send struct {
 	Head    canon.Value
 	Payload []byte
 	Expiry  time.Time
-	// Segment is set for an Assign.
-	Segment *Segment
+	attempt *attempt
+}
+
+// Segment returns the one that an Assign is for.
+func (m Send) Segment() *Segment { return m.attempt.seg }
+
+// Stale reports whether the message is no longer worth sending. A link's writer asks once for each, in order and at the last moment.
+// If an Assign is stale, it calls Unsent for each of its tasks.
+func (m Send) Stale() bool {
+	a := m.attempt
+	if a == nil {
+		return false
+	} else if m.Kind == work.KindAssign {
+		a.unsent = a.over.Load() || time.Now().After(a.startBy) || !a.seg.mayBuy(a.purpose)
+	}
+	return a.unsent || m.Kind != work.KindCancel && a.over.Load()
 }
 
 // A Scheduler holds one gateway's segments and its view of its workers. It is not safe for concurrent use.
@@ -144,8 +158,8 @@ func (s *Scheduler) Take(into Actions) Actions {
 	return into
 }
 
-func (s *Scheduler) send(w *Worker, kind transport.Kind, head canon.Value, payload []byte) {
-	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: kind, Head: head, Payload: payload})
+func (s *Scheduler) send(a *attempt, kind transport.Kind, head canon.Value, payload []byte) {
+	s.actions.Sends = append(s.actions.Sends, Send{Link: a.worker.link, Kind: kind, Head: head, Payload: payload, attempt: a})
 }
 
 // Fresh allows new attempts until the given time, when the gateway's view of bans goes stale.

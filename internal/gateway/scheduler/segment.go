@@ -51,7 +51,8 @@ type Segment struct {
 	// Newcomers are trimmed before channels that are established, and then each Priority from the lowest.
 	Newcomer bool
 	Priority int32
-	// MayBuy, if set, is asked before each purchase that is no check or dispute. While it says no, the segment waits.
+	// MayBuy, if set, is asked before each purchase that is no check or dispute, and again as that leaves, by any goroutine.
+	// While it says no, the segment waits.
 	MayBuy func() bool
 	// Owner is for the caller's own state.
 	Owner any

@@ -343,7 +343,7 @@ func (s *Scheduler) stalled(w *Worker) {
 
 func (s *Scheduler) ping(w *Worker) {
 	w.pingedAt = s.now
-	s.send(w, work.KindPing, new(w.market), nil)
+	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindPing, Head: new(w.market)})
 }
 
 // poll pings an idle worker, so that one that has frozen is found before it is given a job, and a link that is cut fails.
