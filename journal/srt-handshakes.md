@@ -32,8 +32,16 @@ A listener sends no challenge that the key material depends on, so a copy of a h
 | The wrapped key | A refresh in mid-stream wraps other keys under the same salt, and could be sent as a handshake |
 | The last 8 bytes of the salt | Chosen: 1,024 for each channel, so that one tenant cannot push out another's |
 
-A salt is spent only when the caller is accepted, since one that missed its rejection sends the same handshake again.
-The memory is one gateway's. Sharing it would put a ledger write in every handshake, and an eavesdropper could still damage or end a connection. The docs say so, and point to RTMPS.
+At first each gateway kept that memory, so a recording played at another gateway, or at one that had restarted, took the channel over. I had thought that sharing it
+needs a ledger write in every handshake. It needs none: a handshake harms nobody, and a broadcast begins with a `Start` that the playlist group commits anyway.
+So the salt rides in that command, the group keeps the last 1,024, and the gateways' own lists are gone. The price is that a recording is refused at its first segment, not in its handshake.
+
+| Other ways | Why not |
+|---|---|
+| Use the salt as the `Start`'s nonce | Only 8 are kept, and the newest is answered as a repeat |
+| A challenge, by key refreshes that the listener sends, some of them wrongly wrapped | The library cannot send them, and encoders' answers are unspecified. Not tried |
+
+An eavesdropper can still damage or end a connection. The docs say so, and point to RTMPS.
 
 ## The stored secret
 

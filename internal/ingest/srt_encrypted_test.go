@@ -42,12 +42,16 @@ func (p keyHolder) Authorize(ctx context.Context, r ingest.Request) (string, err
 
 func serveEncryptedSRT(t *testing.T) (p *pipeline, address string) {
 	p = &pipeline{}
+	return p, serveSRTAt(t, ingest.NewServer(keyHolder{p}))
+}
+
+func serveSRTAt(t *testing.T, server *ingest.Server) (address string) {
 	udp, err := srt.Listen("127.0.0.1:0")
 	require.NoError(t, err)
 	done := make(chan error)
-	go func() { done <- srt.Serve(t.Context(), ingest.NewServer(keyHolder{p}), udp) }()
+	go func() { done <- srt.Serve(t.Context(), server, udp) }()
 	t.Cleanup(func() { assert.NoError(t, <-done) })
-	return p, udp.Addr().String()
+	return udp.Addr().String()
 }
 
 func dialEncrypted(address, id, passphrase string) (gosrt.Conn, error) {
@@ -75,10 +79,13 @@ func TestEncryptedSRTTakesTheUsualSpellingsOfAChannel(t *testing.T) {
 	require.ErrorContains(t, err, rejectedWith(1401), "a name alone opens nothing")
 }
 
-// An overheard is the last handshake that an encrypted caller sent.
-type overheard []byte
+// An overheard is the last handshake that an encrypted caller sent, and its packets of data.
+type overheard struct {
+	handshake []byte
+	data      [][]byte
+}
 
-const handshakeTypeAt, cookieAt = 36, 44
+const socketAt, handshakeTypeAt, cookieAt = 12, 36, 44
 
 // overhear has ffmpeg broadcast through a relay.
 func overhear(t *testing.T, p *pipeline, address string) overheard {
@@ -87,8 +94,10 @@ func overhear(t *testing.T, p *pipeline, address string) overheard {
 	tapped := relay(t, address, func(datagram []byte) {
 		mu.Lock()
 		defer mu.Unlock()
-		if binary.BigEndian.Uint32(datagram) == 1<<31 {
-			last = bytes.Clone(datagram)
+		if kind := binary.BigEndian.Uint32(datagram); kind == 1<<31 {
+			last.handshake = bytes.Clone(datagram)
+		} else if kind < 1<<31 {
+			last.data = append(last.data, bytes.Clone(datagram))
 		}
 	})
 	path, _ := samples.Named("hevc.ts").Make(t)
@@ -116,28 +125,37 @@ func (o overheard) replay(t *testing.T, address string) (net.Conn, *packet.CIFHa
 		require.NoError(t, answer.Unmarshal(buf[16:n]))
 		return answer
 	}
-	induction, conclusion := bytes.Clone(o[:64]), bytes.Clone(o)
+	induction, conclusion := bytes.Clone(o.handshake[:64]), bytes.Clone(o.handshake)
 	binary.BigEndian.PutUint32(induction[handshakeTypeAt:], packet.HSTYPE_INDUCTION.Val())
 	binary.BigEndian.PutUint32(conclusion[cookieAt:], ask(induction).SynCookie)
 	return conn, ask(conclusion)
 }
 
-func TestAnOverheardSRTHandshakeIsNotTakenTwice(t *testing.T) {
+// Each gateway here is new, as one is that has restarted. They share the playlist.
+func TestAnOverheardSRTConnectionStartsNoBroadcastAtAnyGateway(t *testing.T) {
 	t.Parallel()
 	p, address := serveEncryptedSRT(t)
-	handshake := overhear(t, p, address)
-	_, answer := handshake.replay(t, address)
-	require.Equal(t, rejectedWith(1401), answer.HandshakeType.String())
-
-	// The first half of the salt is not bound to the passphrase, so it can be changed unnoticed.
+	recording := overhear(t, p, address)
 	var parsed packet.CIFHandshake
-	require.NoError(t, parsed.Unmarshal(handshake[16:]))
-	handshake[bytes.Index(handshake, parsed.SRTKM.Salt)]++
-	_, answer = handshake.replay(t, address)
-	require.Equal(t, rejectedWith(1401), answer.HandshakeType.String())
+	require.NoError(t, parsed.Unmarshal(recording.handshake[16:]))
+	for _, cause := range []string{"a copy of an earlier one", "not MPEG-TS"} {
+		server := ingest.NewServer(keyHolder{p})
+		conn, answer := recording.replay(t, serveSRTAt(t, server))
+		require.Equal(t, packet.HSTYPE_CONCLUSION, answer.HandshakeType)
+		for _, datagram := range recording.data {
+			binary.BigEndian.PutUint32(datagram[socketAt:], answer.SRTSocketId)
+			_, _ = conn.Write(datagram)
+			time.Sleep(time.Millisecond)
+		}
+		await(t, "a refusal", func() bool { return len(server.Troubles.Of("show")) > 0 })
+		assert.Contains(t, server.Troubles.Of("show")[0].Cause, cause)
+		// The first half of the salt is not bound to the passphrase, so a change in it passes the handshake.
+		recording.handshake[bytes.Index(recording.handshake, parsed.SRTKM.Salt[8:])-1]++
+	}
+	assert.Equal(t, 120, p.frames())
 }
 
-// Another gateway has not seen the handshake. But whoever replays it cannot encrypt.
+// This network has not seen the handshake. But whoever replays it cannot encrypt.
 func TestAnOverheardSRTHandshakeLetsNoPlainPacketIn(t *testing.T) {
 	t.Parallel()
 	first, address := serveEncryptedSRT(t)

@@ -74,7 +74,8 @@ func (b *Broadcast) goOnAir() error {
 	b.mu.Lock()
 	b.current = started
 	b.mu.Unlock()
-	b.onAir, b.request.Admitted, b.request.Upload = true, false, segment.Upload{} // A restart is judged afresh.
+	b.onAir = true
+	b.request.Admitted, b.request.Upload, b.request.Session = false, segment.Upload{}, 0 // A restart is judged afresh.
 	b.log.Info("broadcast started", "position", started.Next)
 	broadcasts.WithLabelValues(b.request.Protocol).Inc()
 
@@ -100,6 +101,9 @@ func (b *Broadcast) start(ctx context.Context) (started playlist.Broadcast, err 
 		started, err = b.server.Pipeline.Start(ctx, start)
 		return err
 	})
+	if errors.Is(err, playlist.ErrReplayed) {
+		err = fmt.Errorf("%w: %w", ErrUnauthorized, err)
+	}
 	return started, err
 }
 

@@ -52,6 +52,7 @@ type pipeline struct {
 	revoked  bool
 	refusal  error
 	current  playlist.Broadcast
+	sessions []uint64
 	segments []submitted
 	ends     []proof.Position
 }
@@ -65,10 +66,14 @@ func (p *pipeline) Authorize(_ context.Context, r ingest.Request) (string, error
 	return ingest.ChannelOf(r.StreamKey), nil
 }
 
-func (p *pipeline) Start(context.Context, ingest.Start) (playlist.Broadcast, error) {
+func (p *pipeline) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, error) {
 	time.Sleep(p.startTakes)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	if s.Session != 0 && slices.Contains(p.sessions, s.Session) {
+		return playlist.Broadcast{}, playlist.ErrReplayed
+	}
+	p.sessions = append(p.sessions, s.Session)
 	p.current.Number++
 	return p.current, nil
 }

@@ -156,6 +156,11 @@ func (h handshake) number(line *regexp.Regexp) uint64 {
 	return n
 }
 
+// session tells an encrypted connection from a recording of another. A listener gives a caller no challenge, so a copy of a
+// handshake shows the passphrase as well as the first did, and the packets that followed it decrypt again.
+// An encoder draws a new salt for each connection. Its second half is bound to the passphrase, so a copy must keep that.
+func (h handshake) session() uint64 { return h.number(saltLine) }
+
 // checkSize refuses a packet size that has no room for the headers. gosrt would let it wrap, and allocate 4 GiB.
 func (h handshake) checkSize() error {
 	if h.number(packetSizeLine) < gosrt.MIN_MSS_SIZE {

@@ -4,8 +4,6 @@ import (
 	"context"
 	"crypto/subtle"
 	"fmt"
-	"slices"
-	"sync"
 
 	gosrt "github.com/datarhei/gosrt"
 
@@ -14,10 +12,7 @@ import (
 
 // SRT sends its stream id in the clear. So an encrypted caller puts only the channel's name there, and its passphrase is its credential.
 
-var (
-	errWrongPassphrase = fmt.Errorf("%w: the SRT passphrase is not this channel's", ingest.ErrUnauthorized)
-	errReplay          = fmt.Errorf("%w: the SRT handshake is a copy of an earlier one; someone may be overhearing the encoder", ingest.ErrUnauthorized)
-)
+var errWrongPassphrase = fmt.Errorf("%w: the SRT passphrase is not this channel's", ingest.ErrUnauthorized)
 
 // A KeyHolder is a Pipeline that knows each channel's passphrase.
 type KeyHolder interface {
@@ -50,26 +45,4 @@ func decrypt(ctx context.Context, p ingest.Pipeline, request gosrt.ConnRequest, 
 		return "", errWrongPassphrase
 	}
 	return standIn(channel, passphrase), nil
-}
-
-// salts remembers each channel's latest encrypted handshakes. A listener gives a caller no challenge, so a copy of a
-// handshake shows the passphrase as well as the first did, and the packets that followed it decrypt again.
-// An encoder draws a new salt for each connection. Its second half is bound to the passphrase, so a copy must keep that.
-type salts struct {
-	mu   sync.Mutex
-	used map[string][]uint64
-}
-
-const saltsPerChannel = 1024
-
-// spend refuses a salt that it has had before.
-func (s *salts) spend(channel string, salt uint64) error {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	used := s.used[channel]
-	if slices.Contains(used, salt) {
-		return errReplay
-	}
-	s.used[channel] = append(used[max(0, len(used)+1-saltsPerChannel):], salt)
-	return nil
 }

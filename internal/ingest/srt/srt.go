@@ -38,7 +38,6 @@ type Listener struct {
 	gosrt.Listener
 	log      *eavesdropper
 	relapses relapses
-	salts    salts
 }
 
 // Listen binds a UDP address.
@@ -50,7 +49,7 @@ func Listen(address string) (*Listener, error) {
 	if err != nil {
 		return nil, fmt.Errorf("SRT on %s: %w", address, err)
 	}
-	return &Listener{Listener: listener, log: g, relapses: relapses{last: map[string]relapse{}}, salts: salts{used: map[string][]uint64{}}}, nil
+	return &Listener{Listener: listener, log: g, relapses: relapses{last: map[string]relapse{}}}, nil
 }
 
 // widenSocket asks for room that gosrt does not. All channels share the socket, and Linux's default
@@ -115,6 +114,7 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 	id, err := parseStreamID(request.StreamId())
 	if r.StreamKey = id.key; err == nil && request.IsEncrypted() {
 		r.StreamKey, err = decrypt(ctx, s.Pipeline, request, id.channel)
+		r.Session = h.session()
 	}
 	if err == nil {
 		err = s.Admit(ctx, &r)
@@ -126,10 +126,6 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 	defer held.Release()
 	if err == nil {
 		err = held.Resize(queueBytes)
-	}
-	// This comes last, since a caller that missed its rejection sends the same handshake again.
-	if err == nil && request.IsEncrypted() {
-		err = listener.salts.spend(r.Channel, h.number(saltLine))
 	}
 	if err != nil {
 		reject(err)
