@@ -29,3 +29,12 @@ A first chunk is also held against the channel's caps before the takeover, and a
 
 **Waiting for a whole segment made a gap.** An encoder whose network fails comes back while its old connection is silent and has a segment open. The newcomer now started 2 s later, when that segment was past its end and its position could no longer be handed on.
 The fenced broadcast then abandoned it. So a connection that has been silent for 400 ms is no rival, and a fenced broadcast ends the segment that it has open, which the playlist takes for one more second.
+
+## Two uploaders with the same names
+
+A sender was known by its files' names and numbers, so two copies of one ffmpeg command were listed in turn, by whichever file came first. Nothing in HTTP names a sender, but each file follows on from its sender's last
+in up to four ways: number, address, timestamps and MPEG-TS continuity counters. Once a second file of a number has come, a file is taken only if one of those speaks for the sender on air and none for the other.
+
+- No single way is enough. Two runs of one command share address and timestamps, a load balancer hides or changes addresses, and `stream_segment` counts from 0 in each file. A way that the sender's own files have broken is ignored.
+- If nothing tells them apart, both are refused by name until one stops. Choosing by arrival time would keep the channel on air and sometimes list the wrong bytes.
+- A restart looks like such a twin until its next file fails to come twice, so it waits one file longer. The new test of that found that files which had waited together were taken in any order.

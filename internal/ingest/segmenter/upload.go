@@ -47,9 +47,15 @@ func (u *Upload) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 // Len returns how many frames the upload has.
 func (u *Upload) Len() int { return len(u.frames) }
 
-// Span returns the time from the first frame to the latest. There must be one.
+// Bounds returns the decoding times of the first frame and the latest. There must be one.
+func (u *Upload) Bounds() (first, last mpegts.Time) {
+	return u.frames[0].frame.DTS, u.frames[len(u.frames)-1].frame.DTS
+}
+
+// Span returns the time between the Bounds.
 func (u *Upload) Span() time.Duration {
-	return time.Duration(u.frames[len(u.frames)-1].frame.DTS.Sub(u.frames[0].frame.DTS)) * time.Second / time.Duration(second)
+	first, last := u.Bounds()
+	return time.Duration(last.Sub(first)) * time.Second / time.Duration(second)
 }
 
 // Sum extends a checksum by the frames in [from, to).

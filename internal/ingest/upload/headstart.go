@@ -6,6 +6,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
@@ -31,8 +32,9 @@ type incoming struct {
 	*uploader
 	seq int64
 	// sender is its name without its number, and followed the program that was read from it.
-	sender   string
-	followed uint16
+	sender, host string
+	followed     uint16
+	counters     mpegts.Counters
 	// whole asks for segments that hold all of it, and nothing that comes later.
 	whole bool
 	// unsized says that the sender did not state a length, and so may be making it as it goes.

@@ -20,11 +20,13 @@ const (
 // names, and by their numbers going on. Another is a restart if the first sends no more, so its upload waits until that shows.
 type senders struct {
 	mu sync.Mutex
-	// current sent the upload numbered seq, and its next is due by due. heard is closed when that comes.
-	current string
-	seq     int64
-	due     time.Time
-	heard   chan struct{}
+	// last is the current sender's newest file, and its next is due by due. heard is closed when that comes.
+	last  file
+	due   time.Time
+	heard chan struct{}
+	// broken has the ways in which its own files have failed to follow on, and which so say nothing of it.
+	broken ties
+	twin   *twin
 	// terms counts the senders.
 	terms int
 	// rivals have uploaded beside it. For those that are true, it has gone on all the same.
@@ -33,73 +35,90 @@ type senders struct {
 
 func shortened(sender string) string { return sender[max(0, len(sender)-maxSenderBytes):] }
 
+// isRival reports whether files of this name may be another sender's.
 func (s *senders) isRival(sender string) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, rival := s.rivals[shortened(sender)]
-	return rival && time.Now().Before(s.due)
+	twinned := s.twin != nil && time.Now().Before(s.twin.due)
+	return (rival || twinned) && time.Now().Before(s.due)
 }
 
-// follows reports whether an upload has the next name of the current sender.
-func (s *senders) follows(sender string, seq int64) bool {
+// follows reports whether a file has the next name of the current sender.
+func (s *senders) follows(f *file) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return shortened(sender) == s.current && seq == s.seq+1
+	return f.sender == s.last.sender && f.seq == s.last.seq+1
 }
 
-// contest takes an upload of that length. If another sender may be on air, it returns a function that waits to know, and refuses if one is.
-func (s *senders) contest(sender string, seq int64, length time.Duration, how arrival) (wait func() error) {
-	sender = shortened(sender)
+// contest takes a file. If another sender may be on air, it returns a function that waits to know, and refuses if one is.
+func (s *senders) contest(f *file, how arrival) (wait func() error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	refused, rival := s.rivals[sender]
-	switch same := sender == s.current; {
+	refused, rival := s.rivals[f.sender]
+	same := f.sender == s.last.sender
+	switch {
 	case same && (how == repeated || how == late):
 		return nil
 	// Some encoders put the time or a random word in each name, so the next number is proof enough.
-	case same && how == inOrder, !time.Now().Before(s.due), seq == s.seq+1 && !rival && how == inOrder:
-		s.take(sender, seq, length)
+	case !time.Now().Before(s.due), same && s.owns(f, how), !same && f.seq == s.last.seq+1 && !rival && how == inOrder:
+		s.take(f)
 		return nil
-	case refused:
-		refusal := s.refusal(sender)
+	case refused, same && s.twin.alike:
+		refusal := s.refusal(f.sender)
 		return func() error { return refusal }
 	}
-	if len(s.rivals) < maxRivals && sender != s.current {
-		s.rivals[sender] = false
+	if len(s.rivals) < maxRivals && !same {
+		s.rivals[f.sender] = false
 	}
-	heard, due, term := s.heard, s.due, s.terms
+	heard, term := s.heard, s.terms
 	return func() error {
-		select {
-		case <-heard:
-		case <-time.After(time.Until(due)):
-		}
 		s.mu.Lock()
 		defer s.mu.Unlock()
-		if sender == s.current && s.terms != term || !time.Now().Before(s.due) {
-			s.take(sender, seq, length)
+		for s.heard == heard && time.Now().Before(s.due) && !s.alike() {
+			left := time.Until(s.due)
+			s.mu.Unlock()
+			select {
+			case <-heard:
+			case <-time.After(left):
+			}
+			s.mu.Lock()
+		}
+		if f.sender == s.last.sender && s.terms != term || !time.Now().Before(s.due) && !s.alike() {
+			s.take(f)
 			return nil
 		}
-		if _, known := s.rivals[sender]; known {
-			s.rivals[sender] = true
+		if _, known := s.rivals[f.sender]; known {
+			s.rivals[f.sender] = true
 		}
-		return s.refusal(sender)
+		return s.refusal(f.sender)
 	}
 }
 
-func (s *senders) take(sender string, seq int64, length time.Duration) {
+func (s *senders) alike() bool { return s.twin != nil && s.twin.alike }
+
+func (s *senders) take(f *file) {
 	if s.heard != nil {
 		close(s.heard)
 	}
 	if !time.Now().Before(s.due) {
-		s.rivals, s.terms = map[string]bool{}, s.terms+1
+		s.rivals, s.terms, s.broken, s.twin = map[string]bool{}, s.terms+1, 0, nil
+	} else if kept := f.after(&s.last); kept&byNumber != 0 {
+		s.broken |= ^kept
 	}
-	s.current, s.seq, s.heard = sender, seq, make(chan struct{})
-	s.due = time.Now().Add(min(length+max(length/2, dueSlack), maxDue))
+	s.last, s.due, s.heard = *f, nextDue(f), make(chan struct{})
+}
+
+func nextDue(f *file) time.Time {
+	return time.Now().Add(min(f.length+max(f.length/2, dueSlack), maxDue))
 }
 
 func (s *senders) refusal(sender string) error {
-	return ingest.Reword(playlist.ErrConflict, fmt.Sprintf("this sender of %q is refused, because the channel is taking %q from another; send one stream for each key, with no variants",
-		sender+"N.ts", s.current+"N.ts"))
+	cause := fmt.Sprintf("this sender of %q is refused, because the channel is taking %q from another", sender+"N.ts", s.last.sender+"N.ts")
+	if s.alike() {
+		cause = fmt.Sprintf("two senders of %q are both refused, because nothing shows whose a file is", s.last.sender+"N.ts")
+	}
+	return ingest.Reword(playlist.ErrConflict, cause+"; send one stream for each key, with no variants")
 }
 
 // end says that the sender has finished.

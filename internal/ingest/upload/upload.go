@@ -88,7 +88,7 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) (err error)
 
 	name := r.PathValue("name")
 	if sender, seq, ok := splitName(name); ok {
-		return u.serveSegment(w, r, request, &incoming{uploader: u, seq: seq, sender: sender}, body)
+		return u.serveSegment(w, r, request, &incoming{uploader: u, seq: seq, sender: sender, host: hostOf(r)}, body)
 	}
 	if ext := path.Ext(name); ext == ".m3u8" || ext == "" {
 		return u.servePlaylist(path.Dir(name), body)
@@ -193,7 +193,7 @@ func (in *incoming) read(body io.Reader, held, unfinished *budget.Hold) (proof.H
 		}
 		return reader.Flush()
 	})
-	if in.followed = reader.Program(); err == nil && in.upload.Len() == 0 {
+	if in.followed, in.counters = reader.Program(), reader.Counters(); err == nil && in.upload.Len() == 0 {
 		err = errors.New("the upload has no video or audio")
 	}
 	if err != nil {

@@ -27,6 +27,8 @@ type uploader struct {
 	holders int
 	turns   reorderBuffer
 	senders senders
+	// contestant is closed when the last upload that had to wait for another sender is done. They keep their order.
+	contestant atomic.Pointer[chan struct{}]
 	// program is the one that the last upload had, among several.
 	program atomic.Uint32
 
@@ -82,8 +84,13 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		return reply{}, err
 	}
 	id, uploaded := uploadID{in.seq, hash}, time.Now()
-	if wait := u.contest(in, id); wait != nil {
+	if wait := u.contest(in.file(id)); wait != nil {
 		turn.leave() // The other sender's next upload must not wait for this one.
+		done := make(chan struct{})
+		defer close(done)
+		if before := u.contestant.Swap(&done); before != nil {
+			<-*before
+		}
 		err, turn = wait(), u.turns.join(in.seq)
 		if uploaded = time.Now(); err != nil {
 			return reply{}, err
@@ -123,16 +130,16 @@ func (u *uploader) classify(id uploadID) (arrival, *answer) {
 }
 
 // contest returns nil for an upload of the channel's sender. For one that may be another's, it returns a function that waits to know.
-func (u *uploader) contest(in *incoming, id uploadID) (wait func() error) {
+func (u *uploader) contest(f *file) (wait func() error) {
 	how := inOrder
-	if !u.senders.follows(in.sender, in.seq) {
+	if !u.senders.follows(f) {
 		u.mu.Lock()
 		if len(u.history.taken) > 0 {
-			how, _ = u.classify(id)
+			how, _ = u.classify(f.uploadID)
 		}
 		u.mu.Unlock()
 	}
-	return u.senders.contest(in.sender, in.seq, in.upload.Span(), how)
+	return u.senders.contest(f, how)
 }
 
 // add gives the broadcast all of an upload that it does not have yet.

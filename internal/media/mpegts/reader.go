@@ -65,8 +65,23 @@ type assembly struct {
 
 // continuity follows the packets of one PID.
 type continuity struct {
-	counter byte
-	last    []byte
+	// counter is the last packet's, and first the first's, if begun.
+	counter, first byte
+	begun          bool
+	last           []byte
+}
+
+// Counters has the continuity counters with which the video and the audio began, and those that would come next.
+type Counters struct{ First, Next [2]byte }
+
+// Counters returns those of the stream so far.
+func (r *Reader) Counters() (c Counters) {
+	for i, a := range []*assembly{&r.video, &r.audio} {
+		if a.begun {
+			c.First[i], c.Next[i] = a.first, (a.counter+1)&15
+		}
+	}
+	return c
 }
 
 // next reports whether a packet adds nothing, and whether others were lost before it.
@@ -75,6 +90,9 @@ func (c *continuity) next(p packet) (repeat, lost bool) {
 	payload, counter := p.payload(), p[3]&15
 	if len(payload) == 0 || counter == c.counter && bytes.Equal(payload, c.last) {
 		return true, false
+	}
+	if !c.begun {
+		c.first, c.begun = counter, true
 	}
 	lost = counter != (c.counter+1)&15 && !p.flagged(flagDiscontinuity)
 	c.counter, c.last = counter, append(c.last[:0], payload...)

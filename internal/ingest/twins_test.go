@@ -1,0 +1,105 @@
+package ingest_test
+
+import (
+	"bytes"
+	"fmt"
+	"net/http"
+	"slices"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+)
+
+// counted gives a piece's video the continuity counters of one long stream, which began with first.
+func counted(data []byte, seq int, first byte) []byte {
+	const videoPID = 0x100
+	var video [][]byte
+	for p := range slices.Chunk(data, mpegts.PacketBytes) {
+		if int(p[1]&31)<<8|int(p[2]) == videoPID {
+			video = append(video, p)
+		}
+	}
+	for i, p := range video {
+		p[3] = p[3]&^15 | (first+byte(seq*len(video)+i))&15
+	}
+	return data
+}
+
+// rival is like piece, with other pictures at the same times.
+func rival(seq int) []byte {
+	info, _ := mpegts.Scan(piece(100+seq, 2000))
+	frames := info.Video.Frames()
+	for i := range frames {
+		at := mpegts.Time(seq*2000*mpegts.TicksPerMs + i*3000)
+		frames[i].PTS, frames[i].DTS = at, at
+	}
+	return mpegts.Write(mpegts.H264, frames, nil)
+}
+
+func TestTwoSendersOfTheSameNamesAndNumbersAreNeverMixed(t *testing.T) {
+	plain := func(seq int) []byte { return piece(seq, 2000) }
+	for name, c := range map[string]struct {
+		first, second func(seq int) []byte
+		host          string
+		alike         bool
+	}{
+		"by timestamps": {first: plain, second: func(seq int) []byte { return piece(100+seq, 2000) }},
+		"by host":       {first: plain, second: rival, host: "192.0.2.7"},
+		"by counters": {
+			first:  func(seq int) []byte { return counted(plain(seq), seq, 0) },
+			second: func(seq int) []byte { return counted(rival(seq), seq, 5) },
+		},
+		"by nothing": {first: plain, second: rival, alike: true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withUploads(t, func(u *uploads) {
+				var requests sync.WaitGroup
+				want := func(status, seq int, data []byte, host string) func() {
+					return func() {
+						w := u.request(http.MethodPut, fmt.Sprintf("/live/%s/%d.ts", key, seq), bytes.NewReader(data), "X-Forwarded-For", host)
+						assert.Equal(u.t, status, w.Code, "%d: %s", seq, w.Body)
+					}
+				}
+				for seq := range 9 {
+					status := http.StatusOK
+					if c.alike && seq >= 3 && seq <= 7 {
+						status = http.StatusConflict
+					}
+					pair := []func(){want(status, seq, c.first(seq), ""), func() {}}
+					if seq >= 2 && seq <= 6 {
+						pair[1] = want(http.StatusConflict, seq, c.second(seq), c.host)
+					}
+					for i := range pair { // They overtake each other.
+						requests.Go(pair[(i+seq)%2])
+						time.Sleep(10 * time.Millisecond)
+					}
+					time.Sleep(1980 * time.Millisecond)
+				}
+				requests.Wait()
+				if c.alike {
+					assert.Equal(u.t, []int{2000, 2000, 2000, -2000}, u.shape())
+				} else {
+					assert.Equal(u.t, slices.Repeat([]int{2000}, 9), u.shape())
+				}
+			})
+		})
+	}
+}
+
+func TestASenderThatRestartsWithTheSameNumbersLosesNothing(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		var requests sync.WaitGroup
+		u.ok(0, piece(0, 2000))
+		for seq := range 4 {
+			time.Sleep(300 * time.Millisecond)
+			requests.Go(func() { u.ok(seq, rival(seq)) })
+			time.Sleep(1700 * time.Millisecond)
+		}
+		requests.Wait()
+		assert.Equal(u.t, []int{2000, -2000, 2000, 2000, 2000}, u.shape())
+	})
+}
