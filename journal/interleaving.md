@@ -31,4 +31,16 @@ What had to be thought through:
 Dropping until the next keyframe after any hole would freeze a 10 s GOP for one lost frame, and a gap in `frame_num` misses one hole in eight, since x264 counts to 16.
 What matters is what the decoder sees: a frame that is stamped after all before the hole, and whose order count is not. Only then are frames dropped. Three of eight holes failed before, and none after.
 
-**Known limits.** The first clump that is longer than the wait still loses or moves frames. The lag is learnt from it, so the next does not.
+## Why a first long lateness must lose frames
+
+Take two streams whose video stops at time T while the audio goes on. In one it has paused. In the other it comes W later. Until then their bytes and arrival times are the same, so any design does the same for both.
+Either it lists T to T+W without that video, which P1 makes final, or it waits, and the viewers of the first stream stall once W is past the 1.5 s that a player has in hand. So what is left to choose is what becomes of the late frames:
+
+| Choice | Cost |
+|---|---|
+| Wait longer | Every real pause or mute stalls viewers |
+| List them afterwards, beside silence or a still picture | Every frame appears, seconds out of sync, and the channel falls behind by W for good. The frames that a lookahead keeps through a real pause look the same, so each pause would do it again |
+| Go back, and list the other track twice | The same delay, and repeated speech |
+| **Drop them, learn the lag, and say so** | Chosen. It happens once, and the next lateness of that size loses nothing |
+
+The loss used to be silent. Now more than 8 such frames put the track's name in the channel's status and the log.

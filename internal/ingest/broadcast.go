@@ -189,6 +189,7 @@ func (b *Broadcast) newCutter() *segmenter.Segmenter {
 		return b.growing.stream.Room()
 	}
 	cutter.OnDamage = func() { b.server.Report(b.channel, ErrDamage) }
+	cutter.OnLate = func(audio bool) { b.server.Report(b.channel, lateTrack(audio)) }
 	return cutter
 }
 

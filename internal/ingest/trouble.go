@@ -33,6 +33,14 @@ func Gap(cause string) error { return fmt.Errorf("%w: %s", ErrGap, cause) }
 // ErrDamage is reported for a stream that goes on with pictures that are wrong or missing.
 var ErrDamage = errors.New("part of the video arrived damaged or not at all, and is concealed; check the encoder and its uplink")
 
+// lateTrack is the damage of a track that came after its time had been listed.
+func lateTrack(audio bool) error {
+	if audio {
+		return Reword(ErrDamage, "the audio came seconds behind the video, and silence was listed in its place; send the tracks interleaved")
+	}
+	return Reword(ErrDamage, "the video came seconds behind the audio, and the last picture was listed in its place; send the tracks interleaved, and a source that pauses with no lookahead (for x264, -tune zerolatency)")
+}
+
 // IsRefusal is false for the causes that cost a stream nothing but pictures or a segment that was taken.
 func IsRefusal(cause error) bool { return !errors.Is(cause, ErrGap) && !errors.Is(cause, ErrDamage) }
 

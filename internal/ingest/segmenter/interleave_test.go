@@ -85,3 +85,31 @@ func TestAPauseDelaysItsSegmentByLessThanAPlayerHasInHand(t *testing.T) {
 		}
 	}
 }
+
+func TestATrackThatComesTooLateIsNamedAndAPauseIsNot(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		track, paused := rapid.SampledFrom([]mpegts.Codec{mpegts.H264, mpegts.AAC}).Draw(t, "track"), rapid.Bool().Draw(t, "paused")
+		from := rapid.Int64Range(6*second, 8*second).Draw(t, "from")
+		to := from + rapid.Int64Range(3*second, 7*second).Draw(t, "length")
+		inputs := encoder{step: 3000, frames: 540, gop: 1, audio: true}.inputs()
+		held := func(in input) bool { return in.codec == track && in.sent >= from && in.sent < to }
+		for i, in := range inputs {
+			if held(in) && !paused {
+				inputs[i].sent = to
+			}
+		}
+		inputs = slices.DeleteFunc(inputs, held)
+		slices.SortStableFunc(inputs, func(a, b input) int { return cmp.Compare(a.sent, b.sent) })
+		var named []bool
+		s := segmenter.New(func(segmenter.Chunk) error { return nil })
+		s.OnLate = func(audio bool) { named = append(named, audio) }
+		for _, in := range inputs {
+			require.NoError(t, errors.Join(s.Add(in.codec, in.Frame), s.Advance(true)))
+		}
+		if paused {
+			require.Empty(t, named)
+		} else {
+			require.Equal(t, []bool{track == mpegts.AAC}, named)
+		}
+	})
+}

@@ -3,7 +3,7 @@ package segmenter
 // This file puts silence where the video goes on and the audio does not, as with an encoder that sends nothing while it is muted.
 // Some players never get a track back once a segment has lacked it.
 
-// maxKept is how many frames an audio encoder may have kept through a mute.
+// maxKept is how many frames any encoder may have kept through a mute or a pause.
 const maxKept = 8
 
 type mute struct {
@@ -45,7 +45,9 @@ func (s *Segmenter) passVideo(q queued) error {
 func (s *Segmenter) passAudio(q queued) error {
 	u := &s.interleaver.mute
 	if late := u.next - q.at; u.filling && late > q.length/2 && (late <= skew || u.dropped < maxKept) {
-		u.dropped++
+		if u.dropped++; u.dropped == maxKept+1 && s.OnLate != nil {
+			s.OnLate(true)
+		}
 		return nil
 	}
 	if u.begun && apart(q.at, u.last) <= skew {

@@ -59,7 +59,9 @@ func (s *Segmenter) admitLate(f *videoFrame) bool {
 		v.lateLeft = 0
 		return false
 	}
-	v.lateLeft--
+	if v.lateLeft--; v.lateLeft == maxLate-maxKept-1 && s.OnLate != nil {
+		s.OnLate(false)
+	}
 	f.pts = max(f.pts, s.start)
 	return true
 }

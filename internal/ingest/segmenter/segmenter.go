@@ -35,6 +35,8 @@ type Segmenter struct {
 	Charge func(bytes int) error
 	// OnDamage, if set, is called for each video frame of which a part is known to be missing.
 	OnDamage func()
+	// OnLate, if set, is called for a track that came after its time had been filled, and so lost frames.
+	OnLate func(audio bool)
 	// Room, if set, returns an empty buffer for a chunk that is not its segment's first. The chunk is written there if it fits.
 	Room func() []byte
 
