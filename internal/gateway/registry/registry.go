@@ -8,8 +8,7 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strings"
-	"sync"
+	"sync/atomic"
 	"time"
 
 	"connectrpc.com/connect"
@@ -47,6 +46,7 @@ type Channel struct {
 	// Settings may be nil, which its getters allow.
 	Settings *v1.ChannelSettings
 
+	name               string
 	suspended, deleted bool
 	ends               uint32
 }
@@ -70,30 +70,29 @@ func (c *Channel) With(renditions []proof.Profile) *Channel {
 type Registry struct {
 	ledger  Ledger
 	request v1.SyncRequest
+	view    atomic.Pointer[view]
 	hurry   chan struct{}
+	// next is closed once a read that has not begun yet is done.
+	next atomic.Pointer[chan struct{}]
+}
 
-	mu         sync.RWMutex
+// A view is the ledger as one read found it. It never changes, and shares with the next each map that has no news.
+type view struct {
 	freshUntil time.Time
 	channels   map[string]*Channel
 	accounts   map[string]*v1.Account
 	workers    map[proof.Key]*v1.Worker
 	gateways   map[string]*v1.Gateway
-	revoked    map[holder]bool
 	engines    map[string]*v1.Engine
-	// next is closed once a read that has not begun yet is done.
-	next chan struct{}
+	revoked    map[[2]string]*v1.Holder
 }
-
-type holder struct{ role, name string }
 
 // New returns an empty registry.
 func New(ledger Ledger) *Registry {
-	return &Registry{
-		ledger: ledger, hurry: make(chan struct{}, 1), next: make(chan struct{}),
-		channels: map[string]*Channel{}, accounts: map[string]*v1.Account{},
-		workers: map[proof.Key]*v1.Worker{}, gateways: map[string]*v1.Gateway{}, revoked: map[holder]bool{},
-		engines: map[string]*v1.Engine{},
-	}
+	d := &Registry{ledger: ledger, hurry: make(chan struct{}, 1)}
+	d.view.Store(new(view))
+	d.next.Store(new(make(chan struct{})))
+	return d
 }
 
 // An Update is what one read changed.
@@ -116,44 +115,47 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 		return Update{}, err
 	}
 	d.request.Version = changes.GetVersion()
+	old := d.view.Load()
+	update := Update{SyncResponse: changes, FreshUntil: asked.Add(MaxAge)}
+	update.Ended, update.Rotated = old.compare(channels, changes.GetAccounts())
+	d.view.Store(&view{
+		freshUntil: update.FreshUntil,
+		channels:   merged(old.channels, channels, func(c *Channel) string { return c.name }),
+		accounts:   merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),
+		workers:    merged(old.workers, changes.GetWorkers(), func(w *v1.Worker) proof.Key { return proof.Key(w.GetKey()) }),
+		gateways:   merged(old.gateways, changes.GetGateways(), (*v1.Gateway).GetName),
+		engines:    merged(old.engines, changes.GetEngines(), (*v1.Engine).GetId),
+		revoked:    merged(old.revoked, changes.GetRevoked(), func(h *v1.Holder) [2]string { return [2]string{h.GetRole(), h.GetName()} }),
+	})
+	return update, nil
+}
 
-	d.mu.Lock()
-	defer d.mu.Unlock()
-	d.freshUntil = asked.Add(MaxAge)
-	ended, rotated := d.compare(channels, changes.GetAccounts())
-	maps.Copy(d.channels, channels)
-	for _, a := range changes.GetAccounts() {
-		d.accounts[a.GetName()] = a
+func merged[K comparable, V any](old map[K]V, news []V, key func(V) K) map[K]V {
+	if old == nil {
+		old = map[K]V{}
+	} else if len(news) > 0 {
+		old = maps.Clone(old)
 	}
-	for _, w := range changes.GetWorkers() {
-		d.workers[proof.Key(w.GetKey())] = w
+	for _, record := range news {
+		old[key(record)] = record
 	}
-	for _, g := range changes.GetGateways() {
-		d.gateways[g.GetName()] = g
-	}
-	for _, e := range changes.GetEngines() {
-		d.engines[e.GetId()] = e
-	}
-	for _, h := range changes.GetRevoked() {
-		d.revoked[holder{h.GetRole(), h.GetName()}] = true
-	}
-	return Update{changes, d.freshUntil, ended, rotated}, nil
+	return old
 }
 
 // compare holds changed records against those that they are about to replace.
-func (d *Registry) compare(channels map[string]*Channel, accounts []*v1.Account) (ended, rotated []string) {
-	for name, c := range channels {
-		if old := d.channels[name]; old != nil && old.ends != c.ends {
-			ended = append(ended, name)
+func (v *view) compare(channels []*Channel, accounts []*v1.Account) (ended, rotated []string) {
+	for _, c := range channels {
+		if old := v.channels[c.name]; old != nil && old.ends != c.ends {
+			ended = append(ended, c.name)
 		} else if old != nil && old.StreamKeyHash != c.StreamKeyHash {
-			rotated = append(rotated, name)
+			rotated = append(rotated, c.name)
 		}
 	}
 	for _, a := range accounts {
-		if !a.GetSuspended() || d.accounts[a.GetName()].GetSuspended() {
+		if !a.GetSuspended() || v.accounts[a.GetName()].GetSuspended() {
 			continue
 		}
-		for name, c := range d.channels {
+		for name, c := range v.channels {
 			if c.Account == a.GetName() {
 				ended = append(ended, name)
 			}
@@ -162,22 +164,22 @@ func (d *Registry) compare(channels map[string]*Channel, accounts []*v1.Account)
 	return ended, rotated
 }
 
-func parseChannels(records []*v1.Channel) (map[string]*Channel, error) {
-	channels := make(map[string]*Channel, len(records))
+func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 	for _, record := range records {
-		c := &Channel{Account: record.GetAccount(), Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()), Settings: record.GetSettings()}
-		c.suspended, c.deleted, c.ends = record.GetSuspended(), record.GetDeleted(), record.GetEnds()
+		c := &Channel{
+			Account: record.GetAccount(), SRTPassphrase: record.GetSrtPassphrase(), Settings: record.GetSettings(),
+			Renditions: money.Renditions(record), Ladder: money.Ladder(record.GetLadder()),
+			name: record.GetName(), suspended: record.GetSuspended(), deleted: record.GetDeleted(), ends: record.GetEnds(),
+		}
 		copy(c.StreamKeyHash[:], record.GetStreamKeyHash())
-		c.SRTPassphrase = record.GetSrtPassphrase()
-		err := canon.Unmarshal(record.GetCertificate(), &c.Certificate)
-		if err == nil && len(record.GetDelegation()) > 0 {
+		if err = canon.Unmarshal(record.GetCertificate(), &c.Certificate); err == nil && len(record.GetDelegation()) > 0 {
 			c.Delegation = new(proof.Delegation)
 			err = canon.Unmarshal(record.GetDelegation(), c.Delegation)
 		}
 		if err != nil {
 			return nil, fmt.Errorf("channel %q from the ledger: %w", record.GetName(), err)
 		}
-		channels[record.GetName()] = c
+		channels = append(channels, c)
 	}
 	return channels, nil
 }
@@ -195,33 +197,25 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 		case <-d.hurry:
 			time.Sleep(refreshEvery)
 		}
-		d.mu.Lock()
-		done := d.next
-		d.next = make(chan struct{})
-		d.mu.Unlock()
-
+		done := *d.next.Swap(new(make(chan struct{})))
 		// An answer that took most of MaxAge would be stale on arrival, so ask again instead.
 		attempt, cancel := context.WithTimeout(ctx, MaxAge/2)
 		update, err := d.Sync(attempt)
 		cancel()
-		switch {
-		case err == nil:
+		if err == nil {
 			apply(update)
-		case connect.CodeOf(err) == connect.CodePermissionDenied:
-			close(done)
+		}
+		if close(done); connect.CodeOf(err) == connect.CodePermissionDenied {
 			return err
-		case ctx.Err() == nil:
+		} else if err != nil && ctx.Err() == nil {
 			slog.Warn("no answer from the ledger", "error", err)
 		}
-		close(done)
 	}
 }
 
 // Refresh waits for one more read, for a caller who may know of something just created.
 func (d *Registry) Refresh(ctx context.Context) {
-	d.mu.RLock()
-	done := d.next
-	d.mu.RUnlock()
+	done := *d.next.Load()
 	select {
 	case d.hurry <- struct{}{}:
 	default:
@@ -233,17 +227,11 @@ func (d *Registry) Refresh(ctx context.Context) {
 }
 
 // Fresh reports whether the copy is provably under MaxAge old.
-func (d *Registry) Fresh() bool {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return time.Now().Before(d.freshUntil)
-}
+func (d *Registry) Fresh() bool { return time.Now().Before(d.view.Load().freshUntil) }
 
 // Channel returns nil for a name that the ledger does not have, or has deleted.
 func (d *Registry) Channel(name string) *Channel {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	if c := d.channels[name]; c != nil && !c.deleted {
+	if c := d.view.Load().channels[name]; c != nil && !c.deleted {
 		return c
 	}
 	return nil
@@ -251,49 +239,47 @@ func (d *Registry) Channel(name string) *Channel {
 
 // Suspended reports whether a channel or its account is.
 func (d *Registry) Suspended(name string) bool {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	c := d.channels[name]
-	return c != nil && (c.suspended || d.accounts[c.Account].GetSuspended())
+	v := d.view.Load()
+	c := v.channels[name]
+	return c != nil && (c.suspended || v.accounts[c.Account].GetSuspended())
 }
 
 // RateCap returns the most that an account pays.
 func (d *Registry) RateCap(account string) ticket.Rate {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return ticket.Rate(d.accounts[account].GetRateCap())
+	return ticket.Rate(d.view.Load().accounts[account].GetRateCap())
+}
+
+// TopRateCap returns the most that any account pays, or 0 if there is none.
+func (d *Registry) TopRateCap() (top ticket.Rate) {
+	for _, account := range d.view.Load().accounts {
+		top = max(top, ticket.Rate(account.GetRateCap()))
+	}
+	return top
 }
 
 // Worker returns nil for a key that has not joined.
-func (d *Registry) Worker(key proof.Key) *v1.Worker {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return d.workers[key]
-}
+func (d *Registry) Worker(key proof.Key) *v1.Worker { return d.view.Load().workers[key] }
 
 // Revoked reports whether the keys of this role and name are refused.
 func (d *Registry) Revoked(role proof.Role, name string) bool {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	return d.revoked[holder{role.String(), name}]
+	return d.view.Load().revoked[[2]string{role.String(), name}] != nil
 }
 
 // Gateways returns those that are not absent, by name.
 func (d *Registry) Gateways() []*v1.Gateway {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	present := slices.DeleteFunc(slices.Collect(maps.Values(d.gateways)), (*v1.Gateway).GetAbsent)
-	slices.SortFunc(present, func(a, b *v1.Gateway) int { return strings.Compare(a.GetName(), b.GetName()) })
-	return present
+	return slices.DeleteFunc(inOrder(d.view.Load().gateways), (*v1.Gateway).GetAbsent)
 }
 
 // Engines returns those that are approved and not retired, by ID.
 func (d *Registry) Engines() []*v1.Engine {
-	d.mu.RLock()
-	defer d.mu.RUnlock()
-	live := slices.DeleteFunc(slices.Collect(maps.Values(d.engines)), (*v1.Engine).GetRetired)
-	slices.SortFunc(live, func(a, b *v1.Engine) int { return strings.Compare(a.GetId(), b.GetId()) })
-	return live
+	return slices.DeleteFunc(inOrder(d.view.Load().engines), (*v1.Engine).GetRetired)
+}
+
+func inOrder[V any](records map[string]V) (list []V) {
+	for _, key := range slices.Sorted(maps.Keys(records)) {
+		list = append(list, records[key])
+	}
+	return list
 }
 
 // Spares returns the base URLs to which a player may move. Behind a CDN there are none, since viewers must not learn of its origins.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"net/http"
 	"slices"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -18,7 +19,7 @@ import (
 func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, channels *Channels) http.Handler {
 	meter := vitals.NewMeter(prometheus.DefaultGatherer)
 	go meter.Run(ctx)
-	reports := vitals.Handler(func() vitals.Report {
+	report := func() vitals.Report {
 		report := meter.Read()
 		report.Incarnation = incarnation
 		if watch.Draining() {
@@ -28,11 +29,11 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		} else if !watch.Playlists.Ready() {
 			report.Problem = "out of touch with some of the ledger's playlist groups"
 		}
-		channels.describeChannels(&report)
+		channels.describeAll(&report, time.Now())
 		workers, referees := workforce.Linked()
 		report.Linked, report.Workers, report.Referees = slices.Concat(workers, referees), len(workers), len(referees)
 		report.Engines = workforce.Engines()
 		return report
-	})
-	return vitals.WithChannels(vitals.WithReadiness(reports, watch.Readiness), channels.channelHealth)
+	}
+	return vitals.WithChannels(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), func(name string) vitals.Channel { return channels.health(name, time.Now()) })
 }

@@ -6,10 +6,10 @@ import (
 	"encoding/json"
 	"fmt"
 	"net/http"
-	"net/http/httptest"
 	"slices"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
@@ -34,7 +34,7 @@ func service(t *testing.T, statuses ...int) (*webhook.Events, <-chan request) {
 		answers <- status
 	}
 	close(answers)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	url := webhook.Serve(func(w http.ResponseWriter, r *http.Request) {
 		got := request{id: r.Header.Get("Webhook-Id"), at: time.Now(), status: cmp.Or(<-answers, http.StatusOK)}
 		assert.NoError(t, json.NewDecoder(r.Body).Decode(&got.events))
 		select {
@@ -45,9 +45,15 @@ func service(t *testing.T, statuses ...int) (*webhook.Events, <-chan request) {
 			w.Header().Set("Retry-After", "2")
 		}
 		w.WriteHeader(got.status)
-	}))
-	t.Cleanup(server.Close)
-	return webhook.NewEvents(endpoint(t, server.URL), "one"), requests
+	})
+	return webhook.NewEvents(endpoint(t, url), "one"), requests
+}
+
+// run sends until the test has ended.
+func run(t *testing.T, events *webhook.Events) {
+	var running sync.WaitGroup
+	running.Go(func() { events.Run(t.Context()) })
+	t.Cleanup(running.Wait)
 }
 
 func next(t *testing.T, requests <-chan request) request {
@@ -61,21 +67,22 @@ func next(t *testing.T, requests <-chan request) request {
 }
 
 func TestARetryKeepsItsIDAndWaitsAsItIsTold(t *testing.T) {
-	t.Parallel()
-	events, requests := service(t, 429, 404, 500, 500)
-	events.Gap("news", 7)
-	go events.Run(t.Context())
-	first, second := next(t, requests), next(t, requests)
-	require.GreaterOrEqual(t, second.at.Sub(first.at), 2*time.Second)
-	for _, retry := range []request{second, next(t, requests), next(t, requests), next(t, requests)} {
-		require.Equal(t, first.id, retry.id)
-		require.Equal(t, first.events, retry.events)
-	}
-	events.Restored(1234)
-	events.Gap("news", 7)
-	after := next(t, requests)
-	require.NotEqual(t, first.id, after.id)
-	require.Equal(t, "segment.gap/news/7@1234", after.events[0].ID)
+	synctest.Test(t, func(t *testing.T) {
+		events, requests := service(t, 429, 404, 500, 500)
+		events.Gap("news", 7)
+		run(t, events)
+		first, second := next(t, requests), next(t, requests)
+		require.GreaterOrEqual(t, second.at.Sub(first.at), 2*time.Second)
+		for _, retry := range []request{second, next(t, requests), next(t, requests), next(t, requests)} {
+			require.Equal(t, first.id, retry.id)
+			require.Equal(t, first.events, retry.events)
+		}
+		events.Restored(1234)
+		events.Gap("news", 7)
+		after := next(t, requests)
+		require.NotEqual(t, first.id, after.id)
+		require.Equal(t, "segment.gap/news/7@1234", after.events[0].ID)
+	})
 }
 
 // group makes one more notice each time that it is asked.
@@ -96,55 +103,58 @@ func (g *group) Collect(_ context.Context, delivered uint64) ([]playlist.Notice,
 func (*group) Clock(string) playlist.Time { return 0 }
 
 func TestNoticesAreOfferedAgainAsTheyWere(t *testing.T) {
-	t.Parallel()
-	events, requests := service(t, 503)
-	go events.Relay(t.Context(), new(group))
-	first, retry := next(t, requests), next(t, requests)
-	require.Equal(t, "broadcast.started/news/1", first.events[0].ID)
-	require.Equal(t, []any{first.id, first.events}, []any{retry.id, retry.events})
-	require.Equal(t, "broadcast.started/news/2", next(t, requests).events[0].ID)
+	synctest.Test(t, func(t *testing.T) {
+		events, requests := service(t, 503)
+		go events.Relay(t.Context(), new(group))
+		first, retry := next(t, requests), next(t, requests)
+		require.Equal(t, "broadcast.started/news/1", first.events[0].ID)
+		require.Equal(t, []any{first.id, first.events}, []any{retry.id, retry.events})
+		require.Equal(t, "broadcast.started/news/2", next(t, requests).events[0].ID)
+	})
 }
 
 func TestAServiceThatIsGoneGetsNothingMore(t *testing.T) {
-	t.Parallel()
-	events, requests := service(t, 410)
-	ctx, stop := context.WithTimeout(t.Context(), 3*time.Second)
-	defer stop()
-	var running sync.WaitGroup
-	running.Go(func() { events.Relay(ctx, new(group)) })
-	next(t, requests)
-	time.Sleep(time.Second)
-	events.Gap("news", 7)
-	running.Go(func() { events.Run(ctx) })
-	running.Wait()
-	require.Empty(t, requests)
+	synctest.Test(t, func(t *testing.T) {
+		events, requests := service(t, 410)
+		ctx, stop := context.WithTimeout(t.Context(), 3*time.Second)
+		defer stop()
+		var running sync.WaitGroup
+		running.Go(func() { events.Relay(ctx, new(group)) })
+		next(t, requests)
+		time.Sleep(time.Second)
+		events.Gap("news", 7)
+		running.Go(func() { events.Run(ctx) })
+		running.Wait()
+		require.Empty(t, requests)
+	})
 }
 
 // Gateways hear of one event among different others, and a receiver may drop repeats by the header alone.
 func TestAnEventHasOneWebhookIDAtEveryGateway(t *testing.T) {
-	t.Parallel()
-	idsOf := func(others int) map[string]string {
-		events, requests := service(t)
-		g := new(group)
-		for i := range others {
-			events.Gap("news", proof.Position(i))
-			_, _ = g.Collect(t.Context(), 0)
-		}
-		events.Convicted(proof.Key{1}, "alder", 0)
-		go events.Run(t.Context())
-		go events.Relay(t.Context(), g)
-		ids := map[string]string{}
-		for len(ids) < 2 {
-			r := next(t, requests)
-			for _, event := range r.events {
-				if event.Type == "worker.convicted" || event.ID == "broadcast.started/news/1" {
-					ids[event.ID] = r.id
+	synctest.Test(t, func(t *testing.T) {
+		idsOf := func(others int) map[string]string {
+			events, requests := service(t)
+			g := new(group)
+			for i := range others {
+				events.Gap("news", proof.Position(i))
+				_, _ = g.Collect(t.Context(), 0)
+			}
+			events.Convicted(proof.Key{1}, "alder", 0)
+			run(t, events)
+			go events.Relay(t.Context(), g)
+			ids := map[string]string{}
+			for len(ids) < 2 {
+				r := next(t, requests)
+				for _, event := range r.events {
+					if event.Type == "worker.convicted" || event.ID == "broadcast.started/news/1" {
+						ids[event.ID] = r.id
+					}
 				}
 			}
+			return ids
 		}
-		return ids
-	}
-	require.Equal(t, idsOf(0), idsOf(3))
+		require.Equal(t, idsOf(0), idsOf(3))
+	})
 }
 
 // backlog is a group that has all of its notices from the start.
@@ -158,21 +168,51 @@ func (b *backlog) Collect(_ context.Context, delivered uint64) ([]playlist.Notic
 func (*backlog) Clock(string) playlist.Time { return 0 }
 
 func TestEachChannelsNoticesArriveOnceAndInOrderThoughSomeFail(t *testing.T) {
-	t.Parallel()
-	const channels = 20
-	var notices backlog
-	for i := range uint64(3 * channels) {
-		notices = append(notices, playlist.Notice{Number: i, Channel: fmt.Sprint(i % channels), Broadcast: i / channels, Turn: playlist.Started})
-	}
-	events, requests := service(t, 200, 500, 200, 503)
-	go events.Relay(t.Context(), &notices)
-	got := map[string][]uint64{}
-	for range 3*channels + 2 {
-		if r := next(t, requests); r.status == http.StatusOK {
-			got[r.events[0].Channel] = append(got[r.events[0].Channel], r.events[0].Broadcast)
+	synctest.Test(t, func(t *testing.T) {
+		const channels = 20
+		var notices backlog
+		for i := range uint64(3 * channels) {
+			notices = append(notices, playlist.Notice{Number: i, Channel: fmt.Sprint(i % channels), Broadcast: i / channels, Turn: playlist.Started})
 		}
+		events, requests := service(t, 200, 500, 200, 503)
+		go events.Relay(t.Context(), &notices)
+		got := map[string][]uint64{}
+		for range 3*channels + 2 {
+			if r := next(t, requests); r.status == http.StatusOK {
+				got[r.events[0].Channel] = append(got[r.events[0].Channel], r.events[0].Broadcast)
+			}
+		}
+		for channel := range channels {
+			require.Equal(t, []uint64{0, 1, 2}, got[fmt.Sprint(channel)])
+		}
+	})
+}
+
+func TestAStoppingGatewayTriesOnceMoreUnlessItWasAskedToWait(t *testing.T) {
+	for status, more := range map[int]int{500: 1, 429: 0} {
+		synctest.Test(t, func(t *testing.T) {
+			events, requests := service(t, status, 500, 500)
+			events.Gap("news", 7)
+			ctx, stop := context.WithTimeout(t.Context(), 100*time.Millisecond)
+			defer stop()
+			events.Run(ctx)
+			require.Len(t, requests, 1+more, status)
+		})
 	}
-	for channel := range channels {
-		require.Equal(t, []uint64{0, 1, 2}, got[fmt.Sprint(channel)])
-	}
+}
+
+func TestAnEventThatIsNeverTakenHoldsUpTheRestForAnHour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		events, requests := service(t, slices.Repeat([]int{400}, 1000)...)
+		events.Gap("news", 7)
+		run(t, events)
+		first := next(t, requests)
+		events.Gap("news", 8)
+		r := first
+		for last := first; r.id == first.id; last = r {
+			r = next(t, requests)
+			require.LessOrEqual(t, r.at.Sub(last.at), 8*time.Second)
+		}
+		require.InDelta(t, time.Hour, r.at.Sub(first.at), float64(8*time.Second))
+	})
 }

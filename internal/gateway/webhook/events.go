@@ -1,7 +1,6 @@
 package webhook
 
 import (
-	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
@@ -12,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -27,9 +27,14 @@ const (
 	fundsEvery = 10 * time.Minute
 )
 
-var dropped = promauto.NewCounter(prometheus.CounterOpts{
-	Name: "tombola_webhook_events_dropped_total", Help: "Events that the event webhook did not take.",
-})
+var (
+	dropped = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_webhook_events_dropped_total", Help: "Events that the event webhook did not take.",
+	})
+	failing = promauto.NewGauge(prometheus.GaugeOpts{
+		Name: "tombola_webhook_failing", Help: "1 if the event webhook did not take the last request.",
+	})
+)
 
 // An Event is the one element of the JSON array that the event webhook gets.
 type Event struct {
@@ -52,18 +57,19 @@ type Events struct {
 	endpoint Endpoint
 	gateway  string
 	queue    chan Event
-	pacer    pacer
 	// restored marks the ids of events that follow a restore of the ledger, which uses numbers again.
 	restored atomic.Int64
+	// told has the period in which each account's funds were last mentioned.
+	told sync.Map
 
-	mu     sync.Mutex
-	period time.Time
-	told   map[string]bool
+	mu sync.Mutex
+	// quietUntil is the time for which the service has asked to be left alone. All of the gateway's senders obey it.
+	quietUntil time.Time
 }
 
 // NewEvents returns a sender. With no address, it only logs.
 func NewEvents(endpoint Endpoint, gateway string) *Events {
-	return &Events{endpoint: endpoint, gateway: gateway, queue: make(chan Event, maxQueued), told: map[string]bool{}}
+	return &Events{endpoint: endpoint, gateway: gateway, queue: make(chan Event, maxQueued)}
 }
 
 // Restored says when the ledger was last restored from a backup, or 0.
@@ -76,11 +82,15 @@ func (e *Events) Gap(channel string, position proof.Position) {
 
 // Convicted reports a ban. A worker is convicted again only after an overturn, and that is a new event.
 func (e *Events) Convicted(worker proof.Key, operator string, overturned uint32) {
-	instance := worker.String()
-	if overturned > 0 {
-		instance += fmt.Sprint("/", overturned+1)
+	e.add(Event{Type: "worker.convicted", Worker: worker, Operator: operator}, operator, again(worker, overturned))
+}
+
+// again names an instance of an event that has happened so many times before.
+func again(instance any, before uint32) string {
+	if before == 0 {
+		return fmt.Sprint(instance)
 	}
-	e.add(Event{Type: "worker.convicted", Worker: worker, Operator: operator}, operator, instance)
+	return fmt.Sprint(instance, "/", before+1)
 }
 
 // LowFunds reports an account whose books are shrinking, or which can buy none.
@@ -89,15 +99,9 @@ func (e *Events) LowFunds(account string, empty bool) {
 	if empty {
 		kind = "funds.empty"
 	}
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	if period := time.Now().Truncate(fundsEvery); !period.Equal(e.period) {
-		e.period = period
-		clear(e.told)
-	}
-	if !e.told[kind+account] {
-		e.told[kind+account] = true
-		e.add(Event{Type: kind, Account: account}, account, e.period.Unix())
+	period := time.Now().Truncate(fundsEvery).Unix()
+	if last, _ := e.told.Swap(kind+account, period); last != period {
+		e.add(Event{Type: kind, Account: account}, account, period)
 	}
 }
 
@@ -122,59 +126,77 @@ func (e *Events) add(event Event, subject string, instance any) {
 	}
 }
 
-// Run posts events until ctx ends, and then tries once more with those that are left.
+// Run posts events until ctx ends, and then tries once more with those that are left, unless the service has asked it to wait.
 func (e *Events) Run(ctx context.Context) {
 	sending, cancel := context.WithCancel(context.WithoutCancel(ctx))
 	defer cancel()
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastCall, cancel) })()
 	for ctx.Err() == nil || len(e.queue) > 0 {
+		var batch []Event
 		select {
 		case first := <-e.queue:
-			batch := []Event{first}
-			for len(batch) < maxBatch && len(e.queue) > 0 {
+			for batch = []Event{first}; len(batch) < maxBatch && len(e.queue) > 0; {
 				batch = append(batch, <-e.queue)
-			}
-			if !e.insist(ctx, sending, batch) && ctx.Err() != nil {
-				return
 			}
 		case <-ctx.Done():
 		}
-	}
-}
-
-func (e *Events) insist(ctx, sending context.Context, batch []Event) bool {
-	for began := time.Now(); ; {
-		// A gateway that is stopping makes one more attempt, unless the service has asked it to wait.
-		if e.pacer.await(ctx) || e.pacer.mayHurry() {
-			if batch = e.deliver(sending, batch); len(batch) == 0 {
-				return true
+		for began, pause := time.Now(), time.Duration(0); len(batch) > 0 && time.Since(began) < giveUpAfter; pause = longer(pause) {
+			if pace.Sleep(ctx, pause); !e.await(ctx) {
+				return
 			}
-			if ctx.Err() == nil && time.Since(began) < giveUpAfter {
-				continue
+			if batch = e.deliver(sending, batch); len(batch) > 0 && ctx.Err() != nil {
+				return
 			}
 		}
 		dropped.Add(float64(len(batch)))
-		return false
 	}
+}
+
+// longer returns a sender's pause after one more failure.
+func longer(pause time.Duration) time.Duration {
+	return min(max(2*pause, 500*time.Millisecond), 8*time.Second)
+}
+
+// quiet returns how much longer the service is to be left alone, which is at least so long.
+func (e *Events) quiet(least time.Duration) time.Duration {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	left := max(time.Until(e.quietUntil), least)
+	e.quietUntil = time.Now().Add(left)
+	return left
+}
+
+// await reports whether the service may be called, as it may not if ctx ended first.
+func (e *Events) await(ctx context.Context) bool {
+	for left := e.quiet(0); left > 0; left = e.quiet(0) {
+		if !pace.Sleep(ctx, left) {
+			return false
+		}
+	}
+	return true
 }
 
 // deliver makes one attempt at each event, and returns those that were not taken.
 func (e *Events) deliver(ctx context.Context, batch []Event) (failed []Event) {
-	answers, errs := make([]answer, len(batch)), make([]error, len(batch))
+	answers := make([]answer, len(batch))
 	var posting sync.WaitGroup
 	for i, event := range batch {
-		posting.Go(func() {
-			answers[i], errs[i] = e.endpoint.post(ctx, proof.Sum([]byte(event.ID)).String()[:32], []Event{event})
-		})
+		posting.Go(func() { answers[i] = e.endpoint.post(ctx, proof.Sum([]byte(event.ID)).String()[:32], []Event{event}) })
 	}
 	posting.Wait()
-	for i, err := range errs {
-		if err != nil {
-			failed = append(failed, batch[i])
+	var worst answer
+	for i, a := range answers {
+		if a.err != nil {
+			if failed = append(failed, batch[i]); a.wait >= worst.wait {
+				worst = a
+			}
 		}
 	}
-	if ctx.Err() == nil {
-		e.pacer.note(answers, cmp.Or(errs...))
+	failing.Set(float64(min(len(failed), 1)))
+	if e.quiet(worst.wait); worst.wait == never {
+		slog.Error("the event webhook says that it is gone, so it gets nothing more; correct gateway.event_webhook, and restart")
+	} else if worst.err != nil && ctx.Err() == nil {
+		slog.Warn("the event webhook did not take events, which are kept", "error", worst.err, "retry_after", worst.wait)
 	}
 	return failed
 }

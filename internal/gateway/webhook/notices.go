@@ -3,7 +3,6 @@ package webhook
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"time"
 
@@ -30,48 +29,37 @@ func (e *Events) Relay(ctx context.Context, group Group) {
 	var delivered uint64
 	// unsent is what the service has not taken of the batch, which is offered again as it was.
 	var batch, unsent []Event
-	for idle := true; (!idle || pace.Sleep(ctx, collectEvery)) && (delivered > 0 || e.pacer.await(ctx)); {
+	// While the service is to be left alone, a gateway only confirms what it has delivered, so that another may have the rest.
+	for pause := collectEvery; pace.Sleep(ctx, pause) && (delivered > 0 || e.await(ctx)); {
 		notices, err := group.Collect(ctx, delivered)
-		confirming := delivered > 0
 		if err == nil {
 			delivered = 0 // A ledger that is restored from a backup numbers them afresh.
 		}
-		if idle = len(notices) == 0; idle || confirming && e.pacer.waiting() {
+		if len(notices) == 0 || e.quiet(0) > 0 {
+			pause = collectEvery
 			continue
 		}
-		now := e.describe(independent(notices), group.Clock(notices[0].Channel))
-		if len(unsent) == 0 || len(now) < len(batch) || now[0].ID != batch[0].ID {
+		if now := e.describe(notices, group.Clock(notices[0].Channel)); len(unsent) == 0 || len(now) < len(batch) || now[0].ID != batch[0].ID {
 			batch, unsent = now, now
 		}
-		if unsent = e.deliver(ctx, unsent); len(unsent) == 0 {
-			delivered = notices[len(batch)-1].Number + 1
+		if unsent, pause = e.deliver(ctx, unsent), longer(pause); len(unsent) == 0 {
+			delivered, pause = notices[len(batch)-1].Number+1, 0
 		}
 	}
 }
 
-// independent returns the first notices that may arrive in any order, since no two are one channel's.
-func independent(notices []playlist.Notice) []playlist.Notice {
-	for i, n := range notices {
-		if i == maxBatch || slices.ContainsFunc(notices[:i], func(earlier playlist.Notice) bool { return earlier.Channel == n.Channel }) {
-			return notices[:i]
-		}
-	}
-	return notices
-}
-
-func (e *Events) describe(notices []playlist.Notice, groupClock playlist.Time) []Event {
-	batch := make([]Event, len(notices))
-	for i, n := range notices {
-		instance := fmt.Sprint(n.Broadcast)
-		if n.Resumes > 0 {
-			instance += fmt.Sprint("/", n.Resumes+1)
+// describe returns the first notices that may arrive in any order, since no two are one channel's.
+func (e *Events) describe(notices []playlist.Notice, groupClock playlist.Time) (batch []Event) {
+	for _, n := range notices {
+		if len(batch) == maxBatch || slices.ContainsFunc(batch, func(earlier Event) bool { return earlier.Channel == n.Channel }) {
+			break
 		}
 		kind := cmp.Or(kinds[n.Turn], "broadcast.ended")
 		age := time.Duration(max(groupClock, n.At)-n.At) * time.Millisecond
-		batch[i] = Event{
-			ID: e.id(kind, n.Channel, instance), Type: kind, Time: time.Now().Add(-age).UTC(), Gateway: e.gateway,
+		batch = append(batch, Event{
+			ID: e.id(kind, n.Channel, again(n.Broadcast, n.Resumes)), Type: kind, Time: time.Now().Add(-age).UTC(), Gateway: e.gateway,
 			Channel: n.Channel, Broadcast: n.Broadcast, Reason: reasons[n.Turn],
-		}
+		})
 	}
 	return batch
 }

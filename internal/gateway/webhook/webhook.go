@@ -11,7 +11,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"net/url"
+	"os"
 	"strconv"
 	"strings"
 	"time"
@@ -58,57 +58,58 @@ func (e Endpoint) Approve(ctx context.Context, b Broadcast) (bool, error) {
 	if e.URL == "" {
 		return true, nil
 	}
-	a, err := e.post(ctx, rand.Text(), b)
-	if refused := a.status/100 == 4 && a.status != http.StatusRequestTimeout && a.status != http.StatusTooManyRequests; err != nil && !refused {
-		return false, fmt.Errorf("the auth webhook failed: %w", err)
+	a := e.post(ctx, rand.Text(), b)
+	if refused := a.status/100 == 4 && a.status != http.StatusRequestTimeout && a.status != http.StatusTooManyRequests; a.err != nil && !refused {
+		return false, fmt.Errorf("the auth webhook failed: %w", a.err)
 	}
-	return err == nil, nil
+	return a.err == nil, nil
 }
 
-// An answer has a status of 0 if none came.
+// An answer has a status of 0 if none came, and an error unless that is 2xx. The error does not show the address, which may hold a secret.
 type answer struct {
-	status     int
-	retryAfter time.Duration
+	status int
+	err    error
+	// wait is how long the service asks to be left alone: up to an hour, or never to be called again.
+	wait time.Duration
 }
 
-// post fails unless the status is 2xx. Its error does not show the address, which may hold a secret.
-func (e Endpoint) post(ctx context.Context, id string, v any) (answer, error) {
-	body, err := json.Marshal(v)
-	if err != nil {
-		return answer{}, err
-	}
-	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.URL, bytes.NewReader(body))
-	if err != nil {
-		return answer{}, errors.New("its URL is invalid")
-	}
+const never = 100 * 365 * 24 * time.Hour
+
+func (e Endpoint) post(ctx context.Context, id string, v any) answer {
 	id, now := "msg_"+id, time.Now()
-	signature, err := e.Signer.Sign(id, now, body)
-	if err != nil {
-		return answer{}, err
+	body, unwritten := json.Marshal(v)
+	signature, unsigned := e.Signer.Sign(id, now, body)
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, e.URL, bytes.NewReader(body))
+	if errors.Join(unwritten, unsigned, err) != nil {
+		return answer{err: errors.New("no request can be made for its URL")}
 	}
 	request.Header.Set("Content-Type", "application/json")
 	request.Header.Set(standard.HeaderWebhookID, id)
 	request.Header.Set(standard.HeaderWebhookTimestamp, strconv.FormatInt(now.Unix(), 10))
 	request.Header.Set(standard.HeaderWebhookSignature, signature)
 	response, err := client.Do(request)
-	if failure, ok := errors.AsType[*url.Error](err); ok && failure.Timeout() {
-		return answer{}, fmt.Errorf("no answer in %s", client.Timeout)
+	if os.IsTimeout(err) {
+		return answer{err: fmt.Errorf("no answer in %s", client.Timeout)}
 	} else if err != nil {
-		return answer{}, errors.New("it cannot be reached")
+		return answer{err: errors.New("it cannot be reached")}
 	}
 	defer response.Body.Close()
 	_, _ = io.CopyN(io.Discard, response.Body, 4096)
-	if response.StatusCode/100 != 2 {
-		err = fmt.Errorf("status %d", response.StatusCode)
+	if response.StatusCode/100 == 2 {
+		return answer{status: response.StatusCode}
 	}
-	return answer{response.StatusCode, retryAfter(response.Header.Get("Retry-After"))}, err
+	return answer{response.StatusCode, fmt.Errorf("status %d", response.StatusCode), retryAfter(response)}
 }
 
-// retryAfter reads seconds or a date. It returns 0 or less for anything else.
-func retryAfter(header string) time.Duration {
-	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
-		return time.Duration(seconds) * time.Second
+// retryAfter reads seconds or a date. It returns 0 for anything else.
+func retryAfter(response *http.Response) time.Duration {
+	if response.StatusCode == http.StatusGone {
+		return never
 	}
+	header := response.Header.Get("Retry-After")
 	date, _ := http.ParseTime(header)
-	return time.Until(date)
+	if seconds, err := strconv.ParseUint(header, 10, 32); err == nil {
+		date = time.Now().Add(time.Duration(seconds) * time.Second)
+	}
+	return min(max(time.Until(date), 0), time.Hour)
 }

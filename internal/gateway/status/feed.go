@@ -1,0 +1,118 @@
+package status
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+const (
+	feedSpan = time.Minute
+	// An uplink stalls if it has fallen leastStall behind real time within stallSpan.
+	leastStall, stallSpan = time.Second, 30 * time.Second
+)
+
+func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
+	recent, incidents := c.of(name, now)
+	for _, s := range incidents {
+		health.Incidents = append(health.Incidents, s.describe(now))
+	}
+	for _, t := range c.Troubles.Of(name) {
+		health.Troubles = append(health.Troubles, describeTrouble(t))
+	}
+	health.Feed = c.feed(recent, now)
+	return health
+}
+
+// describeAll adds each channel's newest trouble and its pulse to a report.
+func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
+	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, map[string]vitals.Pulse{}
+	for name, t := range c.Troubles.Recent() {
+		report.Troubles[name] = describeTrouble(t)
+	}
+	c.mu.Lock()
+	names := slices.Collect(maps.Keys(c.channels))
+	c.mu.Unlock()
+	for _, name := range names {
+		recent, _ := c.of(name, now)
+		var p vitals.Pulse
+		for _, s := range recent {
+			if p.Next = max(p.Next, s.position+1); !s.Result.Gap {
+				p.Price, p.Ms = p.Price+s.Price, p.Ms+uint64(s.duration.Milliseconds())
+			}
+		}
+		if p.StallMs = c.stallMs(name, timeline(recent, now)); p.Next > 0 {
+			report.Feeds[name] = p
+		}
+	}
+}
+
+func describeTrouble(t ingest.Trouble) vitals.Trouble {
+	return vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
+}
+
+func (c *Channels) feed(recent []*segment, now time.Time) *vitals.Feed {
+	recent = since(recent, now.Add(-feedSpan))
+	var waits []int64
+	var bytes, ms, frames int
+	for _, s := range recent {
+		if bytes, ms, frames = bytes+s.FreshBytes, ms+int(s.duration.Milliseconds()), frames+int(s.frames); !s.Result.Gap {
+			waits = append(waits, s.wait().Milliseconds())
+		}
+	}
+	if ms == 0 {
+		return nil
+	}
+	newest := recent[len(recent)-1]
+	f := &vitals.Feed{
+		AgeMs: now.Sub(newest.Decided).Milliseconds(), Level: newest.Level.String(), Recent: timeline(recent, now),
+		Codecs: strings.Trim(newest.video+","+newest.audio, ","), Width: newest.width, Height: newest.height,
+		Segments: len(recent), Gaps: len(recent) - len(waits), Kbps: 8 * bytes / ms, FrameRate: float64(frames*100_000/ms) / 100,
+	}
+	f.StallMs = c.stallMs(newest.channel, f.Recent)
+	if slices.Sort(waits); len(waits) > 0 {
+		f.MedianWaitMs, f.LongestWaitMs = &waits[len(waits)/2], &waits[len(waits)-1]
+	}
+	return f
+}
+
+// timeline puts segments in order of position.
+func timeline(recent []*segment, now time.Time) (list []vitals.Segment) {
+	slices.SortFunc(recent, func(a, b *segment) int { return cmp.Compare(a.position, b.position) })
+	for i, s := range recent {
+		var late time.Duration
+		if i > 0 && s.broadcast == recent[i-1].broadcast {
+			late = s.lateAfter(recent[i-1])
+			late -= min(max(late, 0), s.paused) // A pause of this gateway is none of the uplink's doing.
+		}
+		list = append(list, vitals.Segment{
+			Position: uint64(s.position), AgeMs: now.Sub(s.ingested).Milliseconds(), LateMs: late.Milliseconds(), WaitMs: s.wait().Milliseconds(),
+			Kbps: 8 * s.FreshBytes / max(int(s.duration.Milliseconds()), 1), Gap: s.Result.Gap,
+		})
+	}
+	return list
+}
+
+// stallMs adds lateness up, so that a link that is a little too slow counts as one that stops does.
+func (c *Channels) stallMs(name string, segments []vitals.Segment) (most int64) {
+	var behind int64
+	for _, s := range segments {
+		if s.AgeMs < stallSpan.Milliseconds() {
+			behind = max(behind+s.LateMs, 0)
+			most = max(most, behind)
+		}
+	}
+	// The segments of a channel that was lately refused here are late through no fault of its uplink.
+	if most < leastStall.Milliseconds() || slices.ContainsFunc(c.Troubles.Of(name), func(t ingest.Trouble) bool {
+		return time.Since(t.At) < stallSpan+playlist.Deadline && !slices.Contains([]string{"gap", "damage", "broke-off"}, t.Kind)
+	}) {
+		return 0
+	}
+	return most
+}
