@@ -39,7 +39,19 @@ A search of 720p30 took 0.6 to 0.9 s on a busy machine. It starts with the refer
 What still convicts nobody: a source with real damage; one that decodes to more than half of the referee's memory, or 16 GiB; one with pixels of Y = U = V = 0; one whose colour tags change inside a segment;
 and grey or RGB with true black that cannot be decoded twice in a row, such as RGB H.264 from an open group.
 
-One hole is known in the proof. An HEVC keyframe may name references that never came, for which the decoder makes grey pictures that it never shows. A hole in one of those buffers is grey in both of the search's runs. Only the referee's two runs stand against that.
+## Pictures that are never shown
+
+An open group's keyframe names references that never came, and the decoder makes grey pictures for them. `reverse` never sees those, so their buffers went back to the pool.
+A hole in a picture that inherited one was grey in both of the search's runs, and passed: the third frame of an x265 stream, on 5.1 and 9.0.
+
+| Option | Why not, or why |
+|---|---|
+| Suspect grey as zero is suspected | The smallest hole is four samples, and sound video has those |
+| Rewrite the keyframe to name no reference | It takes the whole slice header and its parameter sets, and does nothing for a later keyframe or for H.264's gaps |
+| Decode each picture in a process of its own | Seconds for each dispute |
+| **Give the decoder a thread for each frame** | Each thread keeps the references of its frame until its next, which never comes. So no buffer returns, whatever the reason that it was not shown |
+
+It is one flag. The search of two seconds of 1080p60 went from 0.43 to 0.7–0.8 GB, and took no longer.
 
 ## Memory
 

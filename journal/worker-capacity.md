@@ -88,4 +88,4 @@ Now both go by stated CPU: the window holds as many samples as say as much as 24
 ## Trimmed ladders
 
 After costs were refitted, a simulated lone 240p used 0.26 of its stated cost, and a ladder 0.72. A trimmed fleet then claimed 2.7 times its room, gateways stopped trimming, and `fleet-lost` had gaps.
-So attempts of one or two renditions may raise the capacity only as far as the last ladders would fill every core.
+So narrow attempts may raise the capacity only as far as the widest of late would fill every core. At first only three renditions or more counted as wide, and a network whose ladders have two had no bound.

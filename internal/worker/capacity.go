@@ -22,18 +22,20 @@ const (
 	outlierFactor = 3.0
 	// The ratio of used to stated CPU stays within this factor of 1, so even an engine that costs nothing has a capacity.
 	ratioLimit = 32.0
-	// An attempt of fewer than ladderFrom renditions is mostly its start and its decoding, and says little of what a ladder takes.
-	// Such attempts may raise the capacity only as far as ladders would fill every core. That bound doubles in each ladderHalfLife with no ladder.
-	ladderFrom, ladderHalfLife = 3, 5 * time.Minute
+	// A trimmed attempt is mostly its start and its decoding, and says little of what a whole ladder takes. So attempts may raise
+	// the capacity only as far as the widest would fill every core. That bound doubles in each ladderHalfLife with none so wide.
+	ladderHalfLife = 5 * time.Minute
 )
 
 // A meter turns cores into capacity, by what attempts have really used for each unit of their stated cost.
 type meter struct {
 	cores int
 	all   series
-	// ladders has the latest attempts of ladderFrom renditions or more, and the last of them ended at ladderAt.
-	ladders  series
-	ladderAt time.Time
+	// ladders has the latest attempts of three renditions or more, and then those of two. The last of each ended at that time.
+	ladders [2]struct {
+		series
+		at time.Time
+	}
 	// leastRatio is the bound that they set.
 	leastRatio float64
 }
@@ -56,11 +58,16 @@ func (m *meter) observe(cost work.CPU, media, used time.Duration) {
 // observeSet is observe for an attempt of that many renditions. The capacity must hold for whole ladders
 // even while gateways trim them, since they stop trimming on its word.
 func (m *meter) observeSet(now time.Time, renditions int, cost work.CPU, media, used time.Duration) {
-	if m.observe(cost, media, used); renditions >= ladderFrom && media >= leastMeasured {
-		m.ladders, m.ladderAt = m.ladders.with(m.all[len(m.all)-1]), now
+	if m.observe(cost, media, used); renditions > 1 && media >= leastMeasured {
+		l := &m.ladders[max(3-renditions, 0)]
+		l.series, l.at = l.with(m.all[len(m.all)-1]), now
 	}
-	if len(m.ladders) > 0 {
-		m.leastRatio = usableShare * m.ladders.ratio() * math.Exp2(-now.Sub(m.ladderAt).Seconds()/ladderHalfLife.Seconds())
+	// Two renditions are a whole ladder only as far as wider ones have faded.
+	unexplained := 1.0
+	m.leastRatio = 0
+	for _, l := range m.ladders {
+		fresh := math.Exp2(-now.Sub(l.at).Seconds() / ladderHalfLife.Seconds())
+		m.leastRatio, unexplained = max(m.leastRatio, unexplained*fresh*usableShare*l.ratio()), 1-fresh
 	}
 }
 

@@ -28,3 +28,14 @@ func TestTrimmedLaddersDoNotRaiseTheCapacityPastWhatWholeOnesFit(t *testing.T) {
 	require.Greater(t, after(2*ladderHalfLife, lowest(100*time.Millisecond)), 2.5*usual, "old ladders do not bind for good")
 	require.InEpsilon(t, cores, after(100*time.Millisecond, whole), 0.01, "one ladder brings the bound back")
 }
+
+func TestALadderOfTwoRenditionsBoundsTheCapacityToo(t *testing.T) {
+	m, now := &meter{cores: 6}, time.Unix(1e9, 0)
+	for range meterWindow {
+		m.observeSet(now, 2, 500, 2*time.Second, time.Second)
+	}
+	for range 10 * meterWindow {
+		m.observeSet(now, 1, 190, 2*time.Second, 100*time.Millisecond)
+	}
+	require.InEpsilon(t, 6000, float64(m.capacity()), 0.01)
+}

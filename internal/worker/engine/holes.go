@@ -28,6 +28,9 @@ import (
 const (
 	// holdFilter ends only with its input, so the decoder never has a buffer back. Each new one is zeroed.
 	holdFilter = "reverse"
+	// holdFlags give each frame a thread. Each thread keeps the pictures that its frame could refer to, so also those that are never shown:
+	// the grey ones that stand in for references which never came, and those to which film grain is yet to be added.
+	holdFlags = "-thread_type frame -threads %d "
 	// sampleFilter takes every third sample, and so meets both fields of the smallest block.
 	sampleFilter = "setparams=colorspace=%s,scale=ceil(iw/6)*2:ceil(ih/3):in_range=pc:out_range=pc:flags=neighbor,format=%s"
 	// dyeFilter writes over a picture in its own buffer.
@@ -39,6 +42,8 @@ const (
 
 	// spacers is more frames than a decoder holds back.
 	spacers = h26x.MaxReorder + 4
+	// stackBytes is what a thread reserves. It touches little of that, but the kernel's limit counts it all.
+	stackBytes = 8 << 20
 )
 
 // searchBytes bounds the pictures that all searches hold.
@@ -70,6 +75,8 @@ type search struct {
 	recipe recipe
 	track  *mpegts.Track
 	frames []mpegts.Frame
+	// flags are added to the decoder's.
+	flags string
 }
 
 func (f *ffmpeg) findHoles(ctx context.Context, whole *validate.Expectation) error {
@@ -88,7 +95,8 @@ func (f *ffmpeg) findHoles(ctx context.Context, whole *validate.Expectation) err
 	if s.hidesPictures() {
 		return errors.New("one of its frames holds a second picture")
 	}
-	need := int64(len(s.frames)+4*spacers) * int64(s.recipe.coding.BufferBytes)
+	// A thread's tables are smaller than a picture.
+	need := int64(2*len(s.frames)+4*spacers) * int64(s.recipe.coding.BufferBytes)
 	if need > searchBytes {
 		return fmt.Errorf("its pictures take %d MiB, and this machine has %d for a search", need>>20, searchBytes>>20)
 	}
@@ -155,7 +163,8 @@ func (s *search) run(ctx context.Context) error {
 }
 
 // inFreshBuffers returns each picture's hash, and whether any has a pixel that is zero in every plane.
-func (s *search) inFreshBuffers(ctx context.Context) (hashes []string, zeros bool, err error) {
+func (s search) inFreshBuffers(ctx context.Context) (hashes []string, zeros bool, err error) {
+	s.flags, s.memoryBytes = fmt.Sprintf(holdFlags, len(s.frames)), s.memoryBytes+uint64(len(s.frames))*stackBytes
 	matrix, format, pixelBytes := "bt709", "yuyv422", 4
 	if s.recipe.isRGB() {
 		matrix, format, pixelBytes = "gbr", "rgb24", 3
@@ -239,7 +248,7 @@ func (s *search) decode(ctx context.Context, hashed, others []string, talk func(
 		line.output(others, "-c:v rawvideo -f rawvideo")
 	}
 	// A conversion would copy each picture, and hand its buffer back.
-	args := line.args("-noauto_conversion_filters -flags2 +ignorecrop " + s.recipe.inputFlags())
+	args := line.args("-noauto_conversion_filters -flags2 +ignorecrop " + s.flags + s.recipe.inputFlags())
 	proc, outputs, err := s.startProcess(ctx, kill, args, len(line.outputs), nil)
 	if err != nil {
 		return nil, err

@@ -156,3 +156,19 @@ func TestALongPreRollIsSearched(t *testing.T) {
 	require.NoError(t, err)
 	require.NoError(t, Doubt(t.Context(), installed(t), e))
 }
+
+// A decoder makes grey pictures for the references that an open group's keyframe names, and never shows them.
+// A hole in a picture that inherits one of their buffers is grey, and not zero.
+func TestAHoleSoonAfterAnOpenGroupsKeyframeIsInDoubt(t *testing.T) {
+	t.Parallel()
+	track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x192:r=30 -frames 30 -threads 1 -c:v libx265 -preset ultrafast -x265-params "+
+		"log-level=none:slices=3:keyint=20:bframes=2:ref=3:b-adapt=0:scenecut=0:repeat-headers=1 -f mpegts -")).Video
+	for holed := 1; holed < 6; holed++ {
+		video := track.Frames()
+		video = video[1+slices.IndexFunc(video[1:], func(f mpegts.Frame) bool { return f.Key }):]
+		first := video[0].PTS
+		video = slices.DeleteFunc(video, func(f mpegts.Frame) bool { return f.PTS < first })
+		video[holed].Data = video[holed].Data[:bytes.LastIndex(video[holed].Data, []byte{0, 0, 1})]
+		require.Error(t, doubtOf(t, track.Codec, video), "in frame %d", holed)
+	}
+}
