@@ -50,7 +50,6 @@ unit:
 	go build -race ./...
 	go test -race -p $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) / 4 + 2)) -timeout 20m $$(go list ./... | grep -vE '/e2e|$(SIMULATED)')
 	go test $$(go list ./... | grep -E '$(SIMULATED)')
-	go test ./internal/raft -run CommandsUpToTheLimit
 
 # These run real processes against real deadlines, so they get the machine to themselves.
 e2e:

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -19,6 +18,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -64,7 +64,7 @@ func (d *diary) read() []string {
 	return slices.Clone(d.lines)
 }
 
-// A cluster runs nodes in this process, over real sockets and Pebble.
+// A cluster runs nodes in this process, over simnet and real Pebble.
 type cluster struct {
 	t       testing.TB
 	signer  *proof.Signer
@@ -114,8 +114,7 @@ func (c *cluster) members() (members []raft.Member) {
 }
 
 func (c *cluster) newHost() *host {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(c.t, err)
+	listener := simnet.Listen(c.t)
 	name := string(rune('A' + len(c.hosts)))
 	h := &host{
 		Member: raft.Member{Name: name, Address: listener.Addr().String()}, cluster: c,

@@ -1,5 +1,3 @@
-//go:build !race
-
 package raft_test
 
 import (
@@ -9,15 +7,17 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
-// Heartbeats wait behind the largest command, so that must cross within an election timeout. Under the race detector it cannot,
-// so `make test` runs this alone and without it.
+// Heartbeats wait behind the largest command, so that must cross within an election timeout.
 func TestCommandsUpToTheLimitAreTaken(t *testing.T) {
-	c := newCluster(t, 3, 1).start()
-	largest := strings.Repeat("x", raft.MaxCommandBytes)
-	require.Equal(t, "", c.commit(0, ""))
-	require.Len(t, c.commit(0, largest), len(largest))
-	_, err := c.leader(0).propose(0, []byte(largest+"x"))
-	require.ErrorContains(t, err, "over the limit")
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1).start()
+		largest := strings.Repeat("x", raft.MaxCommandBytes)
+		require.Equal(t, "", c.commit(0, ""))
+		require.Len(t, c.commit(0, largest), len(largest))
+		_, err := c.leader(0).propose(0, []byte(largest+"x"))
+		require.ErrorContains(t, err, "over the limit")
+	})
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
 // change repeats a change of members until the leader gives a final answer.
@@ -31,40 +32,42 @@ func (c *cluster) remove(name string) error {
 }
 
 func TestEveryMemberIsReplacedInTurn(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 3).start()
-	c.commit(2, "from the founders")
-	for i, old := range c.hosts {
-		if i == 0 {
-			old.stop() // The first is dead when it is replaced; the others are running.
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 3).start()
+		c.commit(2, "from the founders")
+		for i, old := range c.hosts {
+			if i == 0 {
+				old.stop() // The first is dead when it is replaced; the others are running.
+			}
+			h := c.newHost()
+			h.start()
+			c.until(h.Name+" is added", func() bool { return c.add(h.Member) == nil })
+			c.until(old.Name+" is removed", func() bool { return c.remove(old.Name) == nil })
+			c.network = &identity.Network{Key: c.network.Key, Ledgers: []string{h.Address}}
+			c.commit(2, "after "+old.Name)
+			old.stop()
 		}
-		h := c.newHost()
-		h.start()
-		c.until(h.Name+" is added", func() bool { return c.add(h.Member) == nil })
-		c.until(old.Name+" is removed", func() bool { return c.remove(old.Name) == nil })
-		c.network = &identity.Network{Key: c.network.Key, Ledgers: []string{h.Address}}
-		c.commit(2, "after "+old.Name)
-		old.stop()
-	}
-	c.stop()
-	c.hosts = c.hosts[3:]
-	c.start().commit(1, "from their heirs")
-	for _, h := range c.hosts {
-		h.awaitLine(2, "from the founders")
-		require.Equal(t, c.members(), h.Members())
-	}
+		c.stop()
+		c.hosts = c.hosts[3:]
+		c.start().commit(1, "from their heirs")
+		for _, h := range c.hosts {
+			h.awaitLine(2, "from the founders")
+			require.Equal(t, c.members(), h.Members())
+		}
+	})
 }
 
 func TestHarmfulChangesOfMembersAreRefused(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1).start()
-	founders := c.members()
-	stranger := c.newHost()
-	require.ErrorContains(t, c.add(raft.Member{Name: "typo", Address: stranger.Address}), `is "D", not "typo"`)
-	require.ErrorContains(t, c.add(raft.Member{Name: "D", Address: "no port"}), "start D first")
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1).start()
+		founders := c.members()
+		stranger := c.newHost()
+		require.ErrorContains(t, c.add(raft.Member{Name: "typo", Address: stranger.Address}), `is "D", not "typo"`)
+		require.ErrorContains(t, c.add(raft.Member{Name: "D", Address: "no port"}), "start D first")
 
-	require.Equal(t, founders, c.leader(0).Members())
+		require.Equal(t, founders, c.leader(0).Members())
 
-	alone := newCluster(t, 1, 1).start()
-	require.ErrorContains(t, alone.remove("A"), "last ledger node")
+		alone := newCluster(t, 1, 1).start()
+		require.ErrorContains(t, alone.remove("A"), "last ledger node")
+	})
 }

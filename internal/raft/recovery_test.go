@@ -18,6 +18,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/testutil/mutant"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
 func TestAWinSurvivesAnEmptyDisk(t *testing.T) {
@@ -94,31 +95,33 @@ func (c *cluster) drawWinner() *moneyv1.Claim {
 }
 
 func TestANodeRestartsWhileAnotherOfFiveIsDownForGood(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 5, 2).start()
-	c.commit(1, "before")
-	c.hosts[0].stop()
-	h := c.hosts[1]
-	h.stop()
-	require.NoError(t, os.RemoveAll(h.dir))
-	h.start()
-	h.awaitServing()
-	h.awaitLine(1, "before")
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 5, 2).start()
+		c.commit(1, "before")
+		c.hosts[0].stop()
+		h := c.hosts[1]
+		h.stop()
+		require.NoError(t, os.RemoveAll(h.dir))
+		h.start()
+		h.awaitServing()
+		h.awaitLine(1, "before")
+	})
 }
 
 func TestADamagedFolderIsRefusedAndCanBeReplaced(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1).start()
-	c.commit(0, "kept")
-	h := c.hosts[2]
-	h.stop()
-	require.NoError(t, os.WriteFile(filepath.Join(h.dir, "snapshots", "0-1"), []byte("what a bad sector left"), 0o600))
-	_, err := raft.Open(h.config())
-	require.ErrorContains(t, err, h.dir+" is damaged")
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1).start()
+		c.commit(0, "kept")
+		h := c.hosts[2]
+		h.stop()
+		require.NoError(t, os.WriteFile(filepath.Join(h.dir, "snapshots", "0-1"), []byte("what a bad sector left"), 0o600))
+		_, err := raft.Open(h.config())
+		require.ErrorContains(t, err, h.dir+" is damaged")
 
-	require.NoError(t, os.Rename(h.dir, h.dir+".damaged"))
-	h.start()
-	h.awaitLine(0, "kept")
+		require.NoError(t, os.Rename(h.dir, h.dir+".damaged"))
+		h.start()
+		h.awaitLine(0, "kept")
+	})
 }
 
 func TestAFullDiskStopsItsNodeAndLosesNothing(t *testing.T) {
@@ -153,31 +156,32 @@ func TestAFullDiskStopsItsNodeAndLosesNothing(t *testing.T) {
 }
 
 func TestANewClusterCarriesOnFromABackup(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 2)
-	c.adjust = func(cfg *raft.Config) { cfg.SnapshotBytes = 500 }
-	c.start()
-	lines := []string{"a", "b", "c", "d", "e", "f", "g", "h", "i"}
-	for _, line := range lines {
-		c.commit(1, line)
-	}
-	c.hosts[0].awaitLine(1, "i")
-	backup, err := c.hosts[0].Backup()
-	require.NoError(t, err)
-	c.stop()
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 2)
+		c.adjust = func(cfg *raft.Config) { cfg.SnapshotBytes = 500 }
+		c.start()
+		lines := []string{"a", "b", "c", "d", "e", "f", "g", "h", "i"}
+		for _, line := range lines {
+			c.commit(1, line)
+		}
+		c.hosts[0].awaitLine(1, "i")
+		backup, err := c.hosts[0].Backup()
+		require.NoError(t, err)
+		c.stop()
 
-	c.hosts = nil
-	c.newHost()
-	c.newHost()
-	require.ErrorContains(t, raft.Restore(c.hosts[0].dir, "A", c.members(), backup[:len(backup)-1]), "not a whole ledger backup")
-	for _, h := range c.hosts {
-		require.NoError(t, raft.Restore(h.dir, h.Name, c.members(), backup))
-	}
-	c.start().commit(1, "new")
-	for _, line := range append(lines, "new") {
-		c.hosts[1].awaitLine(1, line)
-	}
-	require.Equal(t, c.members(), c.hosts[1].Members())
+		c.hosts = nil
+		c.newHost()
+		c.newHost()
+		require.ErrorContains(t, raft.Restore(c.hosts[0].dir, "A", c.members(), backup[:len(backup)-1]), "not a whole ledger backup")
+		for _, h := range c.hosts {
+			require.NoError(t, raft.Restore(h.dir, h.Name, c.members(), backup))
+		}
+		c.start().commit(1, "new")
+		for _, line := range append(lines, "new") {
+			c.hosts[1].awaitLine(1, line)
+		}
+		require.Equal(t, c.members(), c.hosts[1].Members())
+	})
 }
 
 func TestTheWinIsLostWithoutTheRecoveryRule(t *testing.T) {

@@ -11,10 +11,12 @@ import (
 // keepAlive lets an idle dialler learn soon that its peer dropped the link during a partition.
 var keepAlive = net.KeepAliveConfig{Enable: true, Idle: 2 * time.Second, Interval: time.Second, Count: 15}
 
+// DialContext makes the connection under a link. Only simnet replaces it.
+var DialContext = (&net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}).DialContext
+
 // Dial opens a link. The config comes from Identity.ClientTLS, and names one protocol.
 func Dial(ctx context.Context, address string, config *tls.Config, limits Limits) (*Conn, error) {
-	dialer := net.Dialer{Timeout: handshakeTimeout, KeepAliveConfig: keepAlive}
-	raw, err := dialer.DialContext(ctx, "tcp", address)
+	raw, err := DialContext(ctx, "tcp", address)
 	if err != nil {
 		return nil, fmt.Errorf("dial %s: %w", address, err)
 	}
