@@ -66,6 +66,7 @@ func open(config Config) (*gateway, error) {
 		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
 		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Awake: g.cores.Awake, TakingOver: g.cores.ExpectBurst,
 	}
+	g.Playlists.Awake, g.Playlists.Lag = g.cores.Awake, g.cores.Lag
 	if config.EventWebhook != "" {
 		g.Playlists.Announce = playlist.AnnounceAll
 	}

@@ -28,7 +28,7 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 	lists := func(b playlist.Broadcast, position proof.Position) bool {
 		source := &proof.Source{Channel: "news", Broadcast: b.Number, Position: position, DurationMs: 2000}
 		listing := playlist.Listing{Holders: [2]string{"a", "b"}, Renditions: []playlist.Rendition{{Name: "240p", Bytes: 188}}}
-		claim := gateway.Claim(n.ctx, new(source.Header()), time.Now(), 0)
+		claim := gateway.Claim(n.ctx, new(source.Header()), time.Now(), nil)
 		defer claim.Close()
 		claim.End(source, time.Now(), true)
 		entry, err := claim.Decide(n.ctx, playlink.Offer{Listing: listing, Until: gateway.Clock("news").Add(time.Minute), Checked: true})

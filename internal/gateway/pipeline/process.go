@@ -40,7 +40,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	t.claim = p.Playlists.Claim(ctx, t.Header, t.nominalEnd(), in.SentMs)
+	t.claim = p.Playlists.Claim(ctx, t.Header, t.nominalEnd(), p.yields(s, in))
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t, in)
 	if err == nil && opened.Entry == nil {
@@ -59,7 +59,6 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 		return result(opened.Entry, t.channel, nil), nil
 	}
 	t.times.Leased = time.Now()
-	s.claim.Store(t.claim)
 	if in.Overdue > 0 {
 		// If this fails, the deadline of this position settles them.
 		go p.Playlists.Skip(ctx, t.Header.Channel, t.Header.Broadcast, in.Overdue) //nolint:errcheck // See above.

@@ -10,7 +10,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
@@ -21,6 +20,8 @@ const (
 	submitTimeout = 12 * time.Second
 	// checkEvery is how often whoever waits for a segment looks for an outage.
 	checkEvery = 200 * time.Millisecond
+	// A sender that has turned to another gateway, and sent this one nothing for senderGone since, is cut off from it.
+	senderGone = time.Second
 	// listTimeout rides out an election, and leaves a publisher time to try another gateway.
 	listTimeout = 2500 * time.Millisecond
 )
@@ -39,7 +40,6 @@ type submission struct {
 	supersede    context.CancelCauseFunc
 	opened, done chan struct{}
 	opening      sync.Once
-	claim        atomic.Pointer[playlink.Claim]
 	// transcoded says that the workers have finished. offered is when they last did, and nil while outputs are checked further.
 	transcoded atomic.Bool
 	offered    atomic.Pointer[time.Time]
@@ -174,16 +174,9 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 			}
 		case <-ctx.Done():
 			err = ctx.Err()
-			go p.keepOutputs(s)
 		case <-check.C:
 			check.Reset(checkEvery)
-			if err = p.letGo(s, in); err != nil {
-				break
-			}
-			// A gateway that is only slow keeps its sender and its position. Another would buy the segment again, and be no faster.
-			if claim := s.claim.Load(); claim != nil && p.stuckFor(s) == 0 {
-				claim.Keep()
-			} else if claim == nil && in.Waiting != nil && p.Peers.InTouch(in.Header.Channel) {
+			if err = p.letGo(s, in); err == nil && opened != nil && in.Waiting != nil && p.Peers.InTouch(in.Header.Channel) {
 				in.Waiting()
 			}
 		}
@@ -193,13 +186,16 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 	}
 }
 
-// keepOutputs keeps the position of a segment that has been transcoded, after its sender has left a gateway that is only slow.
-func (p *Pipeline) keepOutputs(s *submission) {
-	for !closed(s.done) {
-		if s.transcoded.Load() && p.stuckFor(s) == 0 {
-			s.claim.Load().Keep()
+// yields answers for a submission whose position another gateway waits for. One that is only slow keeps it:
+// the other would buy the segment again, and be no faster.
+func (p *Pipeline) yields(s *submission, in *ingest.Segment) func() bool {
+	seenBytes, seenAt := -1, time.Duration(0)
+	return func() bool {
+		now := in.Stream.Snapshot()
+		if len(now.Data) != seenBytes {
+			seenBytes, seenAt = len(now.Data), p.Awake()
 		}
-		time.Sleep(checkEvery)
+		return now.Trailer == nil && p.Awake()-seenAt > senderGone || !s.transcoded.Load() && p.Peers.PassingOn() || p.letGo(s, in) != nil
 	}
 }
 

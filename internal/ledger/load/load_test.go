@@ -121,7 +121,7 @@ func (t *traffic) channel(i int) {
 	l := listing()
 	for p := proof.Position(0); t.ctx.Err() == nil; p++ {
 		src := &proof.Source{Channel: name, Broadcast: 1, Position: p, Hash: l.Renditions[0].Hash, DurationMs: 2000}
-		claim := home.Claim(t.ctx, new(src.Header()), due(p), 0)
+		claim := home.Claim(t.ctx, new(src.Header()), due(p), nil)
 		if !*whole {
 			// The segment before it is still to be decided.
 			go func() {

@@ -20,18 +20,19 @@ var ErrUnavailable = errors.New("the playlist group cannot be reached from this 
 
 var errBusy = fmt.Errorf("too many playlist requests are waiting: %w", ErrUnavailable)
 
-// The client counts its timeouts in ticks, not by a clock. A gateway that wakes from
-// a pause then reads its links before it concludes that anyone else was silent.
 const (
 	clientTick = 50 * time.Millisecond
-	// timeoutTicks outlasts an election, and leaves a sender time to try another gateway.
-	timeoutTicks = int(2500 * time.Millisecond / clientTick)
+	// timeout outlasts an election, and leaves a sender time to try another gateway.
+	timeout = 2500 * time.Millisecond
 )
 
 // A Client is a gateway's side. Any goroutine may call it.
 type Client struct {
 	// Announce asks for notices of the start and the end of each broadcast that Start begins. Set it before any call.
 	Announce playlist.Announcement
+	// Awake times the nodes' silences, and Lag says how long messages lie unread here. Set them before Run, or else this process is taken never to be late.
+	Awake func() time.Duration
+	Lag   func(now time.Time) time.Duration
 
 	network      *identity.Network
 	id           *identity.Identity
@@ -51,6 +52,7 @@ func NewClient(network *identity.Network, id *identity.Identity) *Client {
 		network: network, id: id, clock: rand.Uint64() | 1, born: time.Now(), writeBatcher: newWriteBatcher(),
 		links: map[string]*link{}, names: map[string]bool{},
 	}
+	c.Awake, c.Lag = func() time.Duration { return time.Since(c.born) }, func(time.Time) time.Duration { return 0 }
 	for i := range max(network.PlaylistGroups, 1) {
 		c.groups = append(c.groups, newRemote(i, c.writeBatcher))
 	}
@@ -68,20 +70,23 @@ func (c *Client) Run(ctx context.Context) error {
 	}()
 	defer crash.OnPanic()
 	running.Go(func() { c.writeBatcher.run(ctx) })
+	running.Go(func() { c.pulse(ctx) })
 	for _, address := range c.network.Ledgers {
 		c.connect(ctx, &running, address, true)
 	}
 	ticker := time.NewTicker(clientTick)
 	defer ticker.Stop()
-	for {
+	for last := c.Awake(); ; {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
 		}
-		c.tickLinks()
+		elapsed := c.Awake() - last
+		last += elapsed
+		c.tickLinks(elapsed)
 		for _, g := range c.groups {
-			if name, address := g.tick(); address != "" && !c.listed(name) {
+			if name, address := g.tick(elapsed); address != "" && !c.listed(name) {
 				c.connect(ctx, &running, address, false)
 			}
 		}
@@ -114,7 +119,7 @@ func (c *Client) InTouch() []bool {
 	heard := make([]bool, len(c.groups))
 	for i, g := range c.groups {
 		g.mu.Lock()
-		heard[i] = g.leader != nil && g.silent <= hintTicks
+		heard[i] = g.leader != nil && g.silent <= hintAfter
 		g.mu.Unlock()
 	}
 	return heard

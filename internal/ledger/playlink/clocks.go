@@ -58,6 +58,13 @@ func (c *clocks) observe(now time.Duration, e echo) bool {
 	return true
 }
 
+func (c *clocks) knows(clock uint64) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_, ok := c.known[clock]
+	return ok
+}
+
 func (c *clocks) count() uint64 {
 	c.mu.Lock()
 	defer c.mu.Unlock()

@@ -2,6 +2,7 @@ package playlink
 
 import (
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -170,7 +171,7 @@ func TestAGatewayFindsALeaderThatItsFileDoesNotName(t *testing.T) {
 	c, a, _ := twoGateways(t)
 	a.start("c", 1)
 	leader := c.leader("c")
-	partial, _ := c.client(slices.DeleteFunc(slices.Clone(c.network.Ledgers), func(address string) bool { return address == leader.Address })...)
+	partial, _ := c.client(new(atomic.Int64), slices.DeleteFunc(slices.Clone(c.network.Ledgers), func(address string) bool { return address == leader.Address })...)
 	_, err := partial.Read(a.ctx(), "c", nil)
 	require.NoError(t, err)
 }

@@ -22,6 +22,7 @@ type gateway struct {
 	name    string
 	stop    func()
 	frozen  map[*host]*atomic.Bool
+	lag     atomic.Int64
 	mute    atomic.Bool // freezes only what the gateway sends
 }
 
@@ -34,7 +35,7 @@ func (c *cluster) gateway(name string) *gateway {
 		addresses = append(addresses, listener.Addr().String())
 		go relay(c.t.Context(), listener, h.Address, g.frozen[h], &g.mute)
 	}
-	g.Client, g.stop = c.client(addresses...)
+	g.Client, g.stop = c.client(&g.lag, addresses...)
 	c.until("every node knows the gateway's clock", func() bool {
 		for _, h := range c.hosts {
 			if run := h.run.Load(); run != nil && !run.server.clocks.knows(g.clock) {
@@ -44,13 +45,6 @@ func (c *cluster) gateway(name string) *gateway {
 		return true
 	})
 	return g
-}
-
-func (c *clocks) knows(id uint64) bool {
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	_, ok := c.known[id]
-	return ok
 }
 
 // relay holds bytes back while it is frozen, and delivers them late.
@@ -107,22 +101,22 @@ func listingBy(holder string) playlist.Listing {
 	return l
 }
 
-func (g *gateway) whole(ctx context.Context, src *proof.Source, ingested time.Time, sentMs uint32) *Claim {
-	claim := g.Claim(ctx, new(src.Header()), ingested, sentMs)
+func (g *gateway) whole(ctx context.Context, src *proof.Source, ingested time.Time) *Claim {
+	claim := g.Claim(ctx, new(src.Header()), ingested, nil)
 	claim.End(src, ingested, false)
 	return claim
 }
 
-func (g *gateway) Lease(ctx context.Context, h *proof.Header, nominalEnd time.Time, sentMs uint32) (Opened, error) {
-	return g.Claim(ctx, h, nominalEnd, sentMs).Take(ctx)
+func (g *gateway) Lease(ctx context.Context, h *proof.Header, nominalEnd time.Time) (Opened, error) {
+	return g.Claim(ctx, h, nominalEnd, nil).Take(ctx)
 }
 
-func (g *gateway) Open(ctx context.Context, src *proof.Source, ingested time.Time, sentMs uint32) (Opened, error) {
-	return g.whole(ctx, src, ingested, sentMs).Take(ctx)
+func (g *gateway) Open(ctx context.Context, src *proof.Source, ingested time.Time) (Opened, error) {
+	return g.whole(ctx, src, ingested).Take(ctx)
 }
 
 func (g *gateway) Decide(ctx context.Context, src *proof.Source, ingested time.Time, offer Offer) (playlist.Entry, error) {
-	return g.whole(ctx, src, ingested, 0).Decide(ctx, offer)
+	return g.whole(ctx, src, ingested).Decide(ctx, offer)
 }
 
 func (g *gateway) decide(ctx context.Context, src *proof.Source, ingested time.Time) (playlist.Entry, error) {
@@ -138,7 +132,7 @@ func (g *gateway) decideUnchecked(src *proof.Source, ingested time.Time) (playli
 // lease reports whether the position was reopened.
 func (g *gateway) lease(src *proof.Source, nominalEnd time.Time) bool {
 	g.cluster.t.Helper()
-	opened, err := g.Lease(g.ctx(), new(src.Header()), nominalEnd, 0)
+	opened, err := g.Lease(g.ctx(), new(src.Header()), nominalEnd)
 	require.NoError(g.cluster.t, err)
 	require.Nil(g.cluster.t, opened.Entry)
 	return opened.Reopened
@@ -153,7 +147,7 @@ func (g *gateway) start(channel string, nonce byte) playlist.Broadcast {
 
 func (g *gateway) open(src *proof.Source, ingested time.Time) {
 	g.cluster.t.Helper()
-	decided, err := g.Open(g.ctx(), src, ingested, 0)
+	decided, err := g.Open(g.ctx(), src, ingested)
 	require.NoError(g.cluster.t, err)
 	require.Nil(g.cluster.t, decided.Entry)
 }

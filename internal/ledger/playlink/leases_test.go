@@ -1,7 +1,7 @@
 package playlink
 
 import (
-	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,127 +11,92 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-type fakeLink struct {
-	heard time.Time
-	done  chan struct{}
+// fakeHolders stands for one gateway, whose clock is 1.
+type fakeHolders struct {
+	isGone bool
+	asked  int
 }
 
-func (l *fakeLink) Heard() time.Time      { return l.heard }
-func (l *fakeLink) Done() <-chan struct{} { return l.done }
+func (h *fakeHolders) gone(uint64) bool  { return h.isGone }
+func (h *fakeHolders) ask(uint64, place) { h.asked++ }
 
-// ask puts a command for one position through the table, and reports whether its answer is held back.
-func ask(ls *leases, now time.Time, by *fakeLink, id uint64, op playlist.Op) (wait bool, freed []caller) {
-	cmd := &playlist.Command{Op: op, Channel: "c", Position: 7, DurationMs: 2000}
-	var r playlist.Result
-	if op == playlist.OpDecide {
-		r.Entry = new(playlist.Entry)
-	}
-	ls.grant(now, by, cmd)
-	return ls.note(now, by, caller{ref: ref{ID: id}}, cmd, &r)
-}
+func TestAWaitForAPositionEnds(t *testing.T) {
+	began, at, second := time.Now(), place{"c", 7}, caller{ref: ref{ID: 2}}
+	cmd := &playlist.Command{Op: playlist.OpOpen, Channel: "c", Position: 7}
+	for name, test := range map[string]struct {
+		end       func(*leases, *fakeHolders) []caller
+		takesOver bool
+	}{
+		"with the decision": {func(ls *leases, _ *fakeHolders) []caller {
+			_, freed := ls.note(began, caller{}, cmd, &playlist.Result{Entry: new(playlist.Entry)})
+			return freed
+		}, false},
+		"before it looks like an outage": {func(ls *leases, _ *fakeHolders) []caller { return ls.poll(began.Add(askAgainAfter)) }, false},
+		"when the holder is gone": {func(ls *leases, h *fakeHolders) []caller {
+			h.isGone = true
+			return ls.poll(began)
+		}, true},
+		"when the holder lets go": {func(ls *leases, _ *fakeHolders) []caller {
+			ls.release(1, at)
+			return nil
+		}, true},
+	} {
+		t.Run(name, func(t *testing.T) {
+			var displaced []uint64
+			h := new(fakeHolders)
+			ls := &leases{holders: h, waiting: map[place][]*waiter{}, submit: func(_ caller, cmd *playlist.Command) { displaced = append(displaced, cmd.Displaces) }}
+			wait, _ := ls.note(began, second, cmd, &playlist.Result{Behind: 1})
+			require.True(t, wait)
+			require.Empty(t, ls.poll(began.Add(askHolderEvery)))
+			ls.release(3, at)
+			require.Empty(t, displaced, "only the holder can let go")
+			require.Equal(t, 2, h.asked)
 
-func TestALeaseEnds(t *testing.T) {
-	began := time.Now()
-	for op, term := range map[playlist.Op]time.Duration{playlist.OpOpen: openTerm, playlist.OpLease: 2*time.Second + leaseTerm + slowGrace} {
-		with := func(op playlist.Op) func(*leases, *fakeLink) []caller {
-			return func(ls *leases, first *fakeLink) []caller {
-				_, freed := ask(ls, began, first, 0, op)
-				return freed
+			if freed := test.end(ls, h); test.takesOver {
+				require.Equal(t, []uint64{1}, displaced)
+				require.Empty(t, freed)
+			} else {
+				require.Empty(t, displaced)
+				require.Equal(t, []caller{second}, freed)
 			}
-		}
-		ends := map[string]func(*leases, *fakeLink) []caller{
-			"with the decision": with(playlist.OpDecide),
-			"when its link closes": func(ls *leases, first *fakeLink) []caller {
-				close(first.done)
-				return ls.lapse(began)
-			},
-			"after its term": func(ls *leases, first *fakeLink) []caller {
-				first.heard = began.Add(term)
-				require.True(t, ls.held[place{"c", 7}].holds(began.Add(term-1)))
-				return ls.lapse(began.Add(term))
-			},
-		}
-		if op == playlist.OpLease {
-			ends["when it is yielded"] = with(playlist.OpYield)
-			ends["when its gateway goes quiet"] = func(ls *leases, _ *fakeLink) []caller { return ls.lapse(began.Add(leaseSilence)) }
-		}
-		for name, end := range ends {
-			t.Run(fmt.Sprint(op, " ", name), func(t *testing.T) {
-				ls := newLeases()
-				links := []*fakeLink{{began, make(chan struct{})}, {heard: began}, {heard: began}}
-				waits := func(i int) bool {
-					wait, _ := ask(ls, began, links[i], uint64(i), op)
-					return wait
-				}
-				require.Equal(t, []bool{false, true, true}, []bool{waits(0), waits(1), waits(2)})
-				require.Empty(t, ls.lapse(began.Add(leaseSilence-1)))
-				require.Equal(t, []caller{{ref: ref{ID: 1}}, {ref: ref{ID: 2}}}, end(ls, links[0]))
-				require.Equal(t, []bool{false, true}, []bool{waits(2), waits(1)}, "only one takes over")
-				ls.lapse(began.Add(time.Hour))
-				require.Empty(t, ls.held)
-				require.Empty(t, ls.waiting)
-			})
-		}
+			require.Empty(t, ls.waiting)
+		})
 	}
 }
 
-func TestAHolderKeepsItsPositionOnlyWhileItMakesProgress(t *testing.T) {
-	var ls *leases
-	end := time.Now().Add(2 * time.Second)
-	a, b := &fakeLink{heard: end.Add(time.Hour)}, &fakeLink{heard: end.Add(time.Hour)}
-	waits := func(afterEnd time.Duration, by *fakeLink, op playlist.Op) bool {
-		wait, _ := ask(ls, end.Add(afterEnd), by, 0, op)
-		return wait
+func TestANodeBlamesNoGatewayForItsOwnPause(t *testing.T) {
+	heard := time.Now()
+	v := vigil{heard, heard}.extend(heard.Add(time.Minute))
+	for range leastPatience / pollInterval {
+		v = v.extend(v.until.Add(pollInterval))
+		require.False(t, v.silent(heard, leastPatience))
 	}
-	ls = newLeases()
-	require.False(t, waits(-2*time.Second, a, playlist.OpLease))
-	require.True(t, waits(leaseTerm-1, b, playlist.OpOpen), "a short pause costs no second purchase")
-	require.False(t, waits(leaseTerm-1, a, playlist.OpOpen))
-	require.False(t, waits(openTerm, a, playlist.OpOpen))
-	require.True(t, waits(2*openTerm-1, b, playlist.OpOpen), "the holder has asked again")
-	require.False(t, waits(2*openTerm, b, playlist.OpOpen))
-
-	// A gateway that is cut off from its sender never opens the position, however often it asks to keep it.
-	const term = leaseTerm + slowGrace
-	ls = newLeases()
-	require.False(t, waits(-2*time.Second, a, playlist.OpLease))
-	require.True(t, waits(0, b, playlist.OpOpen))
-	require.True(t, waits(term, a, playlist.OpLease))
-	require.False(t, waits(term, b, playlist.OpOpen))
-	require.False(t, waits(term, b, playlist.OpLease))
-	require.False(t, waits(term, a, playlist.OpYield))
-	require.True(t, waits(term, a, playlist.OpOpen))
-	require.NotEmpty(t, ls.lapse(end.Add(term+askAgainAfter)), "a long wait must not look like an outage")
-	require.True(t, waits(term, a, playlist.OpLease))
+	require.True(t, v.extend(v.until.Add(pollInterval)).silent(heard, leastPatience))
 }
 
-func TestALaterBroadcastWaitsForNoLease(t *testing.T) {
-	ls, now := newLeases(), time.Now()
-	waits := func(broadcast uint64) bool {
-		cmd := &playlist.Command{Op: playlist.OpLease, Channel: "c", Broadcast: broadcast, Position: 7}
-		ls.grant(now, &fakeLink{heard: now}, cmd)
-		return cmd.Waits
-	}
-	require.Equal(t, []bool{false, false, true, true}, []bool{waits(1), waits(2), waits(1), waits(2)})
-}
-
-// pin keeps the lease on a position from lapsing, however busy the machine is, and returns whether a gateway waits for it.
-func (c *cluster) pin(p proof.Position) (waiting func() bool) {
+// pin keeps a gateway from being taken for gone, however busy the machine is, and returns whether another waits for a position.
+func (c *cluster) pin(g *gateway, p proof.Position) (waiting func() bool) {
+	g.lag.Store(int64(time.Hour))
+	c.until("the gateway has asked for patience", func() bool { return c.patience(g) == mostPatience })
 	ls := c.leader("c").run.Load().server.groups[groupOf("c", c.network.PlaylistGroups)].proposer.leases
-	ls.mu.Lock()
-	defer ls.mu.Unlock()
-	later := time.Now().Add(time.Hour)
-	pinned := ls.held[place{"c", p}]
-	pinned.by, pinned.until = &fakeLink{heard: later}, later
-	ls.held[place{"c", p}] = pinned
 	return func() bool {
 		ls.mu.Lock()
 		defer ls.mu.Unlock()
-		return len(ls.waiting[place{"c", p}].callers) > 0
+		return len(ls.waiting[place{"c", p}]) > 0
 	}
 }
 
-// underOneLeader has a lone node, since an election on a busy machine would lose what pin has set.
+func (c *cluster) patience(g *gateway) time.Duration {
+	s := c.leader("c").run.Load().server
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l := s.byClock[g.clock]; l != nil {
+		return time.Duration(l.patience.Load())
+	}
+	return 0
+}
+
+// underOneLeader has a lone node, so that a busy machine causes no election.
 func underOneLeader(t *testing.T) (c *cluster, a, b *gateway) {
 	t.Parallel()
 	c = newCluster(t, 1, 2)
@@ -143,13 +108,13 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	a.start("c", 1)
 	src, ingested := source("c", 1, 0), time.Now()
 	a.open(src, ingested)
-	waiting := c.pin(0)
+	waiting := c.pin(a, 0)
 
 	var second Opened
 	opened := make(chan error)
 	go func() {
 		var err error
-		second, err = b.Open(b.ctx(), src, ingested, 0)
+		second, err = b.Open(b.ctx(), src, ingested)
 		opened <- err
 	}()
 	c.until("the second open is held", waiting)
@@ -164,23 +129,31 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	require.True(t, b.list(source("c", 1, 1), time.Now()), "a paused gateway's work is taken over")
 }
 
-func TestOnlyALongSilenceMovesAnOpenedPosition(t *testing.T) {
-	ls, now := newLeases(), time.Now()
-	ask(ls, now, &fakeLink{heard: now}, 0, playlist.OpOpen)
-	late := now.Add(openSilence - 1)
-	wait, freed := ask(ls, late, &fakeLink{heard: late}, 1, playlist.OpOpen)
-	require.True(t, wait)
-	require.Empty(t, freed)
-	require.Len(t, ls.lapse(now.Add(openSilence)), 1)
-}
+func TestAGatewayThatLagsKeepsItsPositionThroughASilenceUntilItLetsGo(t *testing.T) {
+	c, a, b := underOneLeader(t)
+	a.start("c", 1)
+	var asked atomic.Int32
+	var yields atomic.Bool
+	src, ended := source("c", 1, 0), time.Now().Add(time.Hour)
+	claim := a.Claim(a.ctx(), new(src.Header()), ended, func() bool {
+		asked.Add(1)
+		return yields.Load()
+	})
+	_, err := claim.Take(a.ctx())
+	require.NoError(t, err)
+	c.pin(a, 0)
 
-func TestALeaseOutlastsASilenceOnlyIfItsHolderWasHeardAfterTheOtherCame(t *testing.T) {
-	came := time.Now()
-	for lastHeard, moves := range map[time.Duration]bool{-time.Millisecond: true, time.Millisecond: false} {
-		ls, a, b := newLeases(), &fakeLink{heard: came.Add(lastHeard)}, &fakeLink{heard: came}
-		ask(ls, came.Add(-2*time.Second), a, 0, playlist.OpLease)
-		ask(ls, came, b, 1, playlist.OpOpen)
-		wait, _ := ask(ls, came.Add(leaseTerm+slowGrace-1), b, 1, playlist.OpOpen)
-		require.Equal(t, moves, !wait)
-	}
+	a.freeze(true, c.hosts...)
+	time.AfterFunc(2*leastPatience, func() { a.freeze(false, c.hosts...) })
+	tookOver := make(chan bool, 1)
+	go func() {
+		opened, _ := b.Lease(b.ctx(), new(src.Header()), ended)
+		tookOver <- opened.Reopened
+	}()
+	c.until("the holder is asked again and again", func() bool { return asked.Load() > 5 || len(tookOver) > 0 })
+	require.Empty(t, tookOver)
+
+	yields.Store(true)
+	require.True(t, <-tookOver)
+	require.False(t, claim.Sure(), "it buys nothing more")
 }

@@ -19,16 +19,16 @@ import (
 const (
 	dialTimeout = 2 * time.Second
 	redialDelay = 100 * time.Millisecond
-	// linkTimeoutTicks is how many ticks a link may be silent. After a cut, a new link beats TCP's back-off.
-	linkTimeoutTicks = int(3 * time.Second / clientTick)
-	maxLinks         = 32
+	// linkTimeout is how long a link may be silent. After a cut, a new link beats TCP's back-off.
+	linkTimeout = 3 * time.Second
+	maxLinks    = 32
 )
 
 // A link is the client's continuing attempt to reach one address. Client.mu guards it.
 type link struct {
-	conn   *transport.Conn // nil between connections
-	heard  time.Time
-	silent int // ticks
+	*pulser // nil between connections
+	heard   time.Time
+	silent  time.Duration
 }
 
 // connect keeps a link to an address. One that is not listed in the network file is given up when it fails.
@@ -64,16 +64,27 @@ func (c *Client) listed(name string) bool {
 	return c.names[name]
 }
 
-func (c *Client) tickLinks() {
+func (c *Client) pulsers(into []*pulser) []*pulser {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, l := range c.links {
-		if l.conn == nil {
+		if l.pulser != nil {
+			into = append(into, l.pulser)
+		}
+	}
+	return into
+}
+
+func (c *Client) tickLinks(elapsed time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, l := range c.links {
+		if l.pulser == nil {
 			continue
 		}
 		if heard := l.conn.Heard(); !heard.Equal(l.heard) {
 			l.heard, l.silent = heard, 0
-		} else if l.silent++; l.silent > linkTimeoutTicks {
+		} else if l.silent += elapsed; l.silent > linkTimeout {
 			l.conn.Close()
 		}
 	}
@@ -81,8 +92,9 @@ func (c *Client) tickLinks() {
 
 // use reads a connection until it fails.
 func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn, listed bool) error {
+	r := receiver{client: c, pulser: &pulser{conn: conn}}
 	c.mu.Lock()
-	*l = link{conn: conn}
+	*l = link{pulser: r.pulser}
 	if listed {
 		c.names[conn.Peer().Name] = true
 	}
@@ -95,7 +107,6 @@ func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn, listed 
 	}()
 	defer context.AfterFunc(ctx, conn.Close)()
 
-	r := receiver{client: c, conn: conn}
 	for {
 		frame, err := conn.Next()
 		if err != nil {
@@ -110,14 +121,22 @@ func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn, listed 
 
 // A receiver handles the frames of one connection.
 type receiver struct {
-	client  *Client
-	conn    *transport.Conn
+	client *Client
+	*pulser
 	payload []byte
 }
 
 func (r *receiver) handle(frame transport.Frame) error {
 	if frame.Kind == kindHeartbeat {
 		return r.heartbeat(frame)
+	}
+	if frame.Kind == kindWanted {
+		var at place
+		err := frame.Decode(&at)
+		if err == nil && r.client.group(at.channel).letsGo(at) {
+			r.client.writeBatcher.send(r.conn, kindRelease, &at)
+		}
+		return err
 	}
 	var answer reply
 	var head canon.Value = &answer.ref
@@ -164,14 +183,13 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	if len(b.Groups) != len(r.client.groups) {
 		return fmt.Errorf("the node has %d playlist groups and the network file %d; use the network's own file", len(b.Groups), len(r.client.groups))
 	}
-	if slices.ContainsFunc(b.Groups, func(s groupStatus) bool { return s.Term != 0 }) {
+	if r.leads.Store(slices.ContainsFunc(b.Groups, func(s groupStatus) bool { return s.Term != 0 })); r.leads.Load() {
 		r.client.writeBatcher.spacing.Store(int64(min(b.Spacing, maxSpacing)))
 	}
 	// The first echo goes before any command, so the node can always tell a command's age.
-	// The rest keep this gateway's leases alive.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})
 	for i, g := range r.client.groups {
-		g.observe(r.conn, &b.Groups[i])
+		g.observe(r.pulser, &b.Groups[i])
 	}
 	return nil
 }

@@ -32,7 +32,7 @@ func TestOneSegmentAtTwoGatewaysIsListedOnce(t *testing.T) {
 		for i, g := range []*gateway{a, b} {
 			both.Go(func() {
 				now := time.Now()
-				_, errs[i] = g.Open(g.ctx(), source("c", 1, p), now, 0)
+				_, errs[i] = g.Open(g.ctx(), source("c", 1, p), now)
 				entries[i], errs[2+i] = g.decide(g.ctx(), source("c", 1, p), now)
 			})
 		}
@@ -47,7 +47,7 @@ func TestOneSegmentAtTwoGatewaysIsListedOnce(t *testing.T) {
 	}
 	other := source("c", 1, 19)
 	other.Hash[0]++
-	_, err := b.Open(b.ctx(), other, time.Now(), 0)
+	_, err := b.Open(b.ctx(), other, time.Now())
 	require.ErrorIs(t, err, playlist.ErrConflict)
 }
 
@@ -64,7 +64,7 @@ func TestTwoBroadcastsClaimOneChannel(t *testing.T) {
 	both.Wait()
 	require.NoError(t, errors.Join(errs[:]...))
 	require.ElementsMatch(t, []playlist.Broadcast{{Number: 1}, {Number: 2}}, leases[:])
-	_, err := a.Open(a.ctx(), source("c", 1, 0), time.Now(), 0)
+	_, err := a.Open(a.ctx(), source("c", 1, 0), time.Now())
 	require.ErrorIs(t, err, playlist.ErrFenced)
 	require.True(t, b.list(source("c", 2, 0), time.Now()))
 }
@@ -80,7 +80,7 @@ func TestAnOldBroadcastCannotBeReplayed(t *testing.T) {
 	require.True(t, a.list(source("c", 1, 1), began), "what was open is still settled")
 
 	for p := range proof.Position(5) {
-		_, err := b.Open(b.ctx(), source("c", 1, p), time.Now(), 0)
+		_, err := b.Open(b.ctx(), source("c", 1, p), time.Now())
 		require.ErrorIs(t, err, playlist.ErrFenced)
 	}
 	_, err := b.Start(b.ctx(), "c", [16]byte{1}, 0, proof.DefaultLadder(), playlist.Upload{})
@@ -106,7 +106,7 @@ func TestAResultJustBeforeAndJustAfterSixSeconds(t *testing.T) {
 	require.False(t, b.list(source("c", 1, 2), time.Now()), "a resend does not start the time again")
 	require.Equal(t, "0 1g 2g", b.playlist(new(proof.Position(2))), "the group needs no gateway to declare a gap")
 
-	decided, err := a.Open(a.ctx(), source("c", 1, 3), time.Now().Add(-playlist.Deadline), 0)
+	decided, err := a.Open(a.ctx(), source("c", 1, 3), time.Now().Add(-playlist.Deadline))
 	require.NoError(t, err)
 	require.True(t, decided.Entry.Gap())
 	require.EqualValues(t, 1900, decided.Entry.DurationMs)
@@ -190,7 +190,7 @@ func TestRolesAndBadInput(t *testing.T) {
 	require.ErrorIs(t, err, playlist.ErrInvalid)
 	_, err = a.Read(a.ctx(), long, nil)
 	require.ErrorIs(t, err, playlist.ErrUnknownChannel)
-	_, err = a.Open(a.ctx(), source("c", 1, 1<<63), time.Now(), 0)
+	_, err = a.Open(a.ctx(), source("c", 1, 1<<63), time.Now())
 	require.ErrorIs(t, err, playlist.ErrTooFarAhead)
 
 	a.stop()

@@ -50,7 +50,9 @@ type epoch struct {
 }
 
 func newProposer(s *Server, id raft.GroupID) *proposer {
-	return &proposer{server: s, id: id, leases: newLeases()}
+	p := &proposer{server: s, id: id}
+	p.leases = &leases{holders: s, submit: p.submit, waiting: map[place][]*waiter{}}
+	return p
 }
 
 func (p *proposer) submit(c caller, cmd *playlist.Command) {
@@ -75,9 +77,9 @@ func (p *proposer) readIndex(c caller) {
 	p.schedule()
 }
 
-// poll keeps the clock of an idle group going, and ends leases.
+// poll keeps the clock of an idle group going, and tends to those who wait for a position.
 func (p *proposer) poll(leading bool) {
-	p.retry(p.leases.lapse(time.Now()))
+	p.retry(p.leases.poll(time.Now()))
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	if leading && p.tickDue() {
@@ -159,13 +161,9 @@ func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, c
 		*e = epoch{id: rand.Uint64() | 1, term: term, clocks: learned, began: now}
 	}
 	e.last = now
-	granted := time.Now()
 	batch := playlist.Batch{Epoch: e.id, Begins: begins, Elapsed: playlist.Time(0).Add(now - e.began), Commands: commands}
-	batch.Hour = uint32(granted.Unix() / 3600)
+	batch.Hour = uint32(time.Now().Unix() / 3600)
 	p.server.clocks.stamp(now, &batch)
-	for i, c := range callers {
-		p.leases.grant(granted, c.conn, &commands[i])
-	}
 
 	id := e.id
 	p.inFlight.Add(1)
@@ -192,7 +190,7 @@ func (p *proposer) answer(commands []playlist.Command, callers []caller, results
 		if c.conn == nil {
 			continue
 		}
-		wait, freed := p.leases.note(now, c.conn, c, &commands[i], &results[i])
+		wait, freed := p.leases.note(now, c, &commands[i], &results[i])
 		tellAll(freed, kindRetry)
 		if wait {
 			opensHeld.Inc()

@@ -37,6 +37,8 @@ const (
 	kindWatch                               // watchRequest
 	kindUnwatch                             // watchRequest
 	kindLeave                               // ref without an id: forget all watches in the group
+	kindPulse                               // pulse
+	kindRelease                             // place that the gateway does not work on
 )
 
 // From a ledger node.
@@ -46,6 +48,7 @@ const (
 	kindCurrent                              // ref of a read index request: all changes committed before it was sent have been pushed. With no id, a sign of life
 	kindRetry                                // ref of a command or a read index request that may not have taken effect
 	kindChange                               // ref of a watch, and a playlist.Change as the payload
+	kindWanted                               // place that the gateway holds, and that another waits for
 )
 
 // groupOf returns the index of a channel's group. It must never change, since stored state depends on it.
@@ -97,6 +100,25 @@ func (w *watchRequest) Fields(c *canon.Codec) {
 	c.String(&w.Channel)
 	canon.U64(c, &w.Next)
 	c.Require(len(w.Channel) <= playlist.MaxNameBytes)
+}
+
+// A place is one position of a channel.
+type place struct {
+	channel  string
+	position proof.Position
+}
+
+func (p *place) Fields(c *canon.Codec) {
+	c.String(&p.channel)
+	canon.U64(c, &p.position)
+}
+
+// A pulse says that a gateway is alive, and for how long it may be silent before it should be taken for gone.
+type pulse struct{ Patience time.Duration }
+
+func (p *pulse) Fields(c *canon.Codec) {
+	canon.U64(c, &p.Patience)
+	c.Require(p.Patience >= 0 && p.Patience <= mostPatience)
 }
 
 // A heartbeat is a node's report on itself.

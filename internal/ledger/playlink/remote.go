@@ -16,10 +16,8 @@ import (
 
 const (
 	maxCalls = 1 << 14
-	// longestLapse leaves an echo time to reach the leader within leaseSilence.
-	longestLapse = leaseSilence - 2*maxSpacing
-	// hintTicks is how many ticks without a leader make a gateway look beyond its network file.
-	hintTicks = int(500 * time.Millisecond / clientTick)
+	// hintAfter is how long without a leader makes a gateway look beyond its network file.
+	hintAfter = 500 * time.Millisecond
 )
 
 // remote is one playlist group as a gateway sees it.
@@ -28,20 +26,23 @@ type remote struct {
 	writeBatcher *writeBatcher
 	clock        atomic.Uint64
 	ready        atomic.Bool
-	// beat is when the leader's last heartbeat was echoed, and steadySince when the last was that followed a lapse or an election.
-	beat, steadySince atomic.Pointer[time.Time]
+	// following is nil while there is no leader.
+	following atomic.Pointer[following]
 
 	mu         sync.Mutex
 	leader     *transport.Conn // nil while there is none
 	term       uint64
-	hint       groupStatus // the last word on who leads
-	silent     int         // ticks since the leader last said that it leads
-	unanswered int         // ticks for which requests have waited, with no answer to any
-	down       bool        // either went on too long: everything fails at once
+	hint       groupStatus   // the last word on who leads
+	silent     time.Duration // since the leader last said that it leads
+	unanswered time.Duration // for which requests have waited, with no answer to any
+	down       bool          // either went on too long: everything fails at once
 	ticks      int
 	lastID     uint64
 	calls      map[uint64]*call
 	copies
+
+	claimsMu sync.Mutex
+	claims   map[place][]*Claim
 }
 
 // A call is a command that waits for its result.
@@ -56,7 +57,7 @@ type call struct {
 
 func newRemote(index int, writeBatcher *writeBatcher) *remote {
 	return &remote{
-		index: uint16(index), writeBatcher: writeBatcher, calls: map[uint64]*call{},
+		index: uint16(index), writeBatcher: writeBatcher, calls: map[uint64]*call{}, claims: map[place][]*Claim{},
 		copies: copies{watches: map[string]*watch{}, watchByID: map[uint64]*watch{}},
 	}
 }
@@ -159,7 +160,8 @@ func (g *remote) bounced(conn *transport.Conn, id uint64) {
 
 // observe takes a node's status. The leader with the highest term wins, so a dead
 // or paused leader is left as soon as its successor speaks.
-func (g *remote) observe(conn *transport.Conn, s *groupStatus) {
+func (g *remote) observe(from *pulser, s *groupStatus) {
+	conn := from.conn
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.clock.Store(max(g.clock.Load(), uint64(s.Clock)))
@@ -174,23 +176,24 @@ func (g *remote) observe(conn *transport.Conn, s *groupStatus) {
 		return
 	case s.Term > g.term || g.leader == nil:
 		g.term = s.Term
-		g.follow(conn)
+		g.follow(from)
 	}
 	if conn == g.leader {
 		g.silent, g.down = 0, false
 		g.ready.Store(true)
-		now := time.Now()
-		if last := g.beat.Load(); last == nil || now.Sub(*last) >= longestLapse {
-			g.steadySince.Store(&now)
-		}
-		g.beat.Store(&now)
 	}
 }
 
-// heardSince reports whether the leader has had no cause since then to take this gateway for silent.
-func (g *remote) heardSince(since, now time.Time) bool {
-	beat := g.beat.Load()
-	return beat != nil && (now.Sub(since) < longestLapse || now.Sub(*beat) < longestLapse && !g.steadySince.Load().After(since))
+// A following is this gateway's time with one leader.
+type following struct {
+	*pulser
+	since time.Time
+}
+
+// heardSince reports whether the leader that answered a request which was sent then still leads, and has had no cause to take this gateway for gone.
+func (g *remote) heardSince(sent, now time.Time) bool {
+	f := g.following.Load()
+	return f != nil && !f.since.After(sent) && f.heardSince(sent, now)
 }
 
 func (g *remote) lost(conn *transport.Conn) {
@@ -203,12 +206,14 @@ func (g *remote) lost(conn *transport.Conn) {
 
 // follow moves everything to a new leader, or to none. Watches go first, so that
 // every answer from the new leader covers them.
-func (g *remote) follow(conn *transport.Conn) {
+func (g *remote) follow(leader *pulser) {
 	g.send(kindLeave, &ref{Group: g.index})
-	g.beat.Store(nil)
-	if g.leader = conn; conn == nil {
+	if g.leader = nil; leader == nil {
+		g.following.Store(nil)
 		return
 	}
+	g.leader = leader.conn
+	g.following.Store(&following{leader, time.Now()})
 	leaderChanges.Inc()
 	g.unanswered = 0
 	g.rewatch()
@@ -217,15 +222,15 @@ func (g *remote) follow(conn *transport.Conn) {
 }
 
 // tick does the group's timed work. While no leader is heard, it returns who others say leads.
-func (g *remote) tick() (name, address string) {
+func (g *remote) tick(elapsed time.Duration) (name, address string) {
 	g.mu.Lock()
 	defer g.mu.Unlock()
 	g.ticks++
-	g.silent++
-	if g.unanswered++; len(g.calls) == 0 && g.wanted == 0 {
+	g.silent += elapsed
+	if g.unanswered += elapsed; len(g.calls) == 0 && g.wanted == 0 {
 		g.unanswered = 0
 	}
-	if max(g.silent, g.unanswered) > timeoutTicks && !g.down {
+	if max(g.silent, g.unanswered) > timeout && !g.down {
 		slog.Warn("no leader of a playlist group is within reach", "group", g.index+1)
 		outages.Inc()
 		g.giveUp()
@@ -234,7 +239,7 @@ func (g *remote) tick() (name, address string) {
 		g.reissue(false)
 	}
 	g.tickCopies()
-	if g.silent > hintTicks {
+	if g.silent > hintAfter {
 		return g.hint.Leader, g.hint.LeaderAddress
 	}
 	return "", ""

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"sync"
 	"time"
 
@@ -20,8 +21,6 @@ const (
 	// that much too late, or more than lateLimit after, since its lease will soon make one.
 	earlyLimit = 100 * time.Millisecond
 	lateLimit  = playlist.Deadline / 2
-	// A gateway trusts a term until termMargin before its end, since the leader takes a segment for a little older than it is.
-	termMargin = 200 * time.Millisecond
 )
 
 // A Claim is this gateway's hold on one position, from its segment's first frame to its decision.
@@ -31,7 +30,7 @@ type Claim struct {
 	group      *remote
 	header     *proof.Header
 	nominalEnd time.Time
-	sentMs     uint32
+	yields     func() bool
 	upload     playlist.Upload
 	// ctx ends the calls that are made in the background.
 	ctx    context.Context
@@ -43,28 +42,55 @@ type Claim struct {
 	whole *playlist.Command
 	ended time.Time
 	slow  *time.Timer
-	// The leader granted a request that was sent at asked, for a term that can be trusted up to until.
-	asked, until         time.Time
+	// The leader granted a request that was sent at asked. That counts for nothing if it was before doubted, when the position was let go or lost.
+	asked, doubted       time.Time
 	confirming, deciding bool
 	// mustOpen says that an Open is owed.
 	mustOpen bool
 }
 
-// Claim makes no request. sentMs is as in a playlist.Command. Call Close when the position is decided or given up.
-func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, sentMs uint32) *Claim {
-	claim := &Claim{client: c, group: c.group(h.Channel), header: h, nominalEnd: nominalEnd, sentMs: sentMs, lost: make(chan struct{})}
-	claim.ctx, claim.cancel = context.WithCancel(ctx)
-	return claim
+// Claim makes no request. Call Close when the position is decided or given up. Until then no other gateway gets it while this one is alive, unless
+// yields says so. That is asked, on one goroutine at a time, again and again while another waits. It must not block or call the claim.
+func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, yields func() bool) *Claim {
+	cl := &Claim{client: c, group: c.group(h.Channel), header: h, nominalEnd: nominalEnd, yields: yields, lost: make(chan struct{})}
+	cl.ctx, cl.cancel = context.WithCancel(ctx)
+	cl.group.claimsMu.Lock()
+	defer cl.group.claimsMu.Unlock()
+	cl.group.claims[cl.place()] = append(cl.group.claims[cl.place()], cl)
+	return cl
 }
 
-// Close ends what the claim does in the background.
+func (cl *Claim) place() place { return place{cl.header.Channel, cl.header.Position} }
+
+// Close ends what the claim does in the background, and lets the position go to any gateway that wants it.
 func (cl *Claim) Close() {
 	cl.cancel()
+	g, at := cl.group, cl.place()
+	g.claimsMu.Lock()
+	if g.claims[at] = slices.DeleteFunc(g.claims[at], func(other *Claim) bool { return other == cl }); len(g.claims[at]) == 0 {
+		delete(g.claims, at)
+	}
+	g.claimsMu.Unlock()
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
 	if cl.slow != nil {
 		cl.slow.Stop()
 	}
+}
+
+// letsGo answers a leader that has another gateway waiting for a position.
+func (g *remote) letsGo(at place) bool {
+	g.claimsMu.Lock()
+	defer g.claimsMu.Unlock()
+	if slices.ContainsFunc(g.claims[at], func(cl *Claim) bool { return cl.yields == nil || !cl.yields() }) {
+		return false
+	}
+	for _, cl := range g.claims[at] {
+		cl.mu.Lock()
+		cl.doubted = time.Now()
+		cl.mu.Unlock()
+	}
+	return true
 }
 
 // Opened answers Take.
@@ -78,17 +104,13 @@ type Opened struct {
 // Take leases the position of a segment that is arriving, which becomes a gap if it is neither opened nor decided 6 s after
 // its nominal end. After End it opens the position, which binds the source and starts the 6 s.
 //
-// While another gateway works on the position, Take waits for that one to decide it or to fail. It returns playlist.ErrTakenOver
-// if the other's sentMs is later. Every Open but the first is Reopened, even after a try of this call whose answer was lost.
+// While another gateway works on the position, Take waits for that one to decide it, to let it go or to fail.
+// Every Open but the first is Reopened, even after a try of this call whose answer was lost.
 func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	cl.mu.Lock()
 	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd)
 	if cl.mustOpen = false; cl.whole != nil {
 		cmd = *cl.whole
-	}
-	// One that has held the position, and has all of the segment, may take it back from a later gateway that has failed.
-	if cl.whole == nil || cl.asked.IsZero() {
-		cmd.SentMs = cl.sentMs
 	}
 	cl.mu.Unlock()
 	if !cmd.Valid() {
@@ -96,13 +118,9 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	}
 	result, asked, err := cl.group.timedCall(ctx, &cmd)
 	if err == nil && result.Entry == nil {
-		until := asked.Add(openTerm)
-		if cmd.Op == playlist.OpLease {
-			until = asked.Add(max(cl.nominalEnd.Sub(asked), 0) + leaseTerm)
-		}
 		cl.mu.Lock()
 		defer cl.mu.Unlock()
-		cl.asked, cl.until = asked, until.Add(-termMargin)
+		cl.asked = asked
 	}
 	return Opened{result.Entry, result.Reopened}, err
 }
@@ -139,21 +157,11 @@ func (cl *Claim) End(src *proof.Source, ingested time.Time, sole bool) {
 func (cl *Claim) Sure() bool {
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
-	now := time.Now()
-	if now.Before(cl.until) && cl.group.heardSince(cl.asked, now) {
+	if cl.asked.After(cl.doubted) && cl.group.heardSince(cl.asked, time.Now()) {
 		return true
 	}
 	cl.confirm()
 	return false
-}
-
-// Keep renews the term of a position that is opened, in good time. Call it while the work goes on.
-func (cl *Claim) Keep() {
-	cl.mu.Lock()
-	defer cl.mu.Unlock()
-	if cl.whole != nil && time.Since(cl.asked) > openTerm/3 && time.Since(cl.ended) > openAfter {
-		cl.confirm()
-	}
 }
 
 // Lost is closed once the group has said, in the background, that the position is decided or is not this gateway's to take.
@@ -175,7 +183,7 @@ func (cl *Claim) confirm() {
 			case err != nil || opened.Entry != nil:
 				cl.mu.Lock()
 				defer cl.mu.Unlock()
-				cl.until = time.Time{}
+				cl.doubted = time.Now()
 				close(cl.lost)
 				return
 			case cl.confirmed():
@@ -269,7 +277,7 @@ func (c *Client) Dispute(ctx context.Context, h *proof.Header, uploads Uploads) 
 	return err
 }
 
-// Yield lets another gateway take a leased position at once. It is for a segment that broke off, but that its sender may still have.
+// Yield is for a segment that broke off, but that its sender may still have. It makes a gap only if the broadcast is fenced.
 func (c *Client) Yield(ctx context.Context, h *proof.Header) error {
 	_, err := c.call(ctx, c.aboutHeader(playlist.OpYield, h))
 	return err

@@ -30,10 +30,10 @@ func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
 	a.start("c", 1)
 	src, end := source("c", 1, 0), time.Now().Add(2*time.Second)
 	a.lease(src, end)
-	waiting := c.pin(0)
+	waiting := c.pin(a, 0)
 	second := make(chan Opened)
 	go func() {
-		opened, _ := b.Lease(b.ctx(), new(src.Header()), end, 0)
+		opened, _ := b.Lease(b.ctx(), new(src.Header()), end)
 		second <- opened
 	}()
 	c.until("the second lease is held", waiting)
@@ -42,10 +42,8 @@ func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
 	require.Equal(t, &first, (<-second).Entry)
 
 	src, end = source("c", 1, 1), time.Now().Add(2*time.Second)
-	a.lease(src, end)
-	require.NoError(t, a.Yield(a.ctx(), new(src.Header())))
-	require.True(t, b.lease(src, end))
-	require.NoError(t, b.Yield(b.ctx(), new(src.Header())))
+	a.claim(src, end).Close()
+	b.claim(src, end).Close()
 	require.True(t, a.lease(src, end))
 	require.True(t, a.list(src, time.Now()))
 
@@ -64,15 +62,15 @@ func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
 	a.start("c", 1)
 	takeOver := func(p proof.Position) (*proof.Source, time.Time) {
 		src, ended := source("c", 1, p), time.Now()
-		a.lease(src, ended)
-		opened, err := b.Open(b.ctx(), src, ended, 0)
-		require.NoError(t, err, "the whole segment takes a lease over once its term is up")
+		a.claim(src, ended).Close()
+		opened, err := b.Open(b.ctx(), src, ended)
+		require.NoError(t, err)
 		require.True(t, opened.Reopened)
 		return src, ended
 	}
 
 	src, ended := takeOver(0)
-	waiting := c.pin(0)
+	waiting := c.pin(b, 0)
 	stands := make(chan playlist.Entry)
 	go func() {
 		entry, _ := a.decideUnchecked(src, ended)
@@ -121,7 +119,7 @@ func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
 }
 
 func (g *gateway) claim(src *proof.Source, nominalEnd time.Time) *Claim {
-	claim := g.Claim(g.ctx(), new(src.Header()), nominalEnd, 0)
+	claim := g.Claim(g.ctx(), new(src.Header()), nominalEnd, nil)
 	_, err := claim.Take(g.ctx())
 	require.NoError(g.cluster.t, err)
 	return claim

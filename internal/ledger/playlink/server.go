@@ -45,13 +45,16 @@ type Server struct {
 
 	mu    sync.Mutex
 	links map[*transport.Conn]struct{}
+	// byClock has each gateway's newest link.
+	byClock map[uint64]*gatewayLink
+	vigil   vigil
 }
 
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
 		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, writeBatcher: newWriteBatcher(),
-		links: map[*transport.Conn]struct{}{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
+		links: map[*transport.Conn]struct{}{}, byClock: map[uint64]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	for i := range network.PlaylistGroups {
 		s.groups = append(s.groups, newHosted(s, i))
@@ -104,6 +107,9 @@ func (s *Server) Run(ctx context.Context) error {
 			return nil
 		case <-poll.C:
 		}
+		s.mu.Lock()
+		s.vigil = s.vigil.extend(time.Now())
+		s.mu.Unlock()
 		b := s.heartbeat()
 		for i, g := range s.groups {
 			g.proposer.poll(b.Groups[i].Term != 0)
@@ -159,13 +165,16 @@ func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
 	if conn.Peer().Role != proof.RoleGateway {
 		return errors.New("only a gateway may use the playlist link")
 	}
+	l := &gatewayLink{conn: conn}
 	s.mu.Lock()
 	s.links[conn] = struct{}{}
 	_ = conn.Send(kindHeartbeat, new(s.heartbeat()))
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
-		delete(s.links, conn)
+		if delete(s.links, conn); s.byClock[l.clock] == l {
+			delete(s.byClock, l.clock)
+		}
 		s.mu.Unlock()
 		for _, g := range s.groups {
 			g.leave(conn)
@@ -177,18 +186,35 @@ func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
 		if err != nil {
 			return err
 		}
-		if err := s.handle(conn, frame); err != nil {
+		if err := s.handle(l, frame); err != nil {
 			return err
 		}
 	}
 }
 
-func (s *Server) handle(conn *transport.Conn, frame transport.Frame) error {
-	switch frame.Kind {
+func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
+	switch conn := l.conn; frame.Kind {
+	case kindPulse:
+		var p pulse
+		if err := frame.Decode(&p); err != nil {
+			return err
+		}
+		l.patience.Store(int64(p.Patience))
+	case kindRelease:
+		var at place
+		if err := frame.Decode(&at); err != nil {
+			return err
+		}
+		s.groups[groupOf(at.channel, len(s.groups))].proposer.leases.release(l.clock, at)
 	case kindEcho:
 		var e echo
 		if err := frame.Decode(&e); err != nil {
 			return err
+		}
+		if l.clock == 0 {
+			s.mu.Lock()
+			l.clock, s.byClock[e.Received.Clock] = e.Received.Clock, l
+			s.mu.Unlock()
 		}
 		if !s.clocks.observe(s.now(), e) {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
@@ -205,6 +231,7 @@ func (s *Server) handle(conn *transport.Conn, frame transport.Frame) error {
 		if r.Command.Op != playlist.OpCollect && groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
 			return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", r.Command.Channel, g.id)
 		}
+		r.Command.Displaces = 0 // Only the leader says so.
 		g.proposer.submit(caller{s.writeBatcher, conn, r.ref}, &r.Command)
 	case kindReadIndex, kindLeave:
 		var r ref

@@ -22,7 +22,7 @@ func TestASlowLedgerIsSentNoOpenBehindADecision(t *testing.T) {
 			defer c.groups[0].mu.Unlock()
 			return len(c.groups[0].calls)
 		}
-		claim := c.Claim(t.Context(), new(src.Header()), ended, 0)
+		claim := c.Claim(t.Context(), new(src.Header()), ended, nil)
 		defer claim.Close()
 		claim.asked = ended // As if it were leased.
 		claim.End(src, ended, false)

@@ -72,7 +72,7 @@ type slot struct {
 	contested bool
 	// exposed says that two gateways may have had the trailer.
 	exposed bool
-	// sentMs is the latest SentMs of a holder.
+	// sentMs is the latest of a holder.
 	sentMs uint32
 	// disputer is the clock of the gateway at which an output failed a check, or zero.
 	disputer uint64

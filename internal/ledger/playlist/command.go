@@ -65,9 +65,6 @@ const (
 	OpNote
 )
 
-// EndsLease reports whether the operation says that a leased segment will not be decided by its gateway.
-func (op Op) EndsLease() bool { return op == OpYield || op == OpAbort }
-
 // A Reading is a moment on one gateway's monotonic clock.
 type Reading struct {
 	// Clock is a random number, not zero, that a gateway picks at each start.
@@ -116,10 +113,8 @@ type Command struct {
 	Ingested      Reading
 	// AgeMs is the leader's upper bound on the time from Ingested to the making of the Batch.
 	AgeMs uint32
-	// Waits is the leader's word that another gateway is still at work, so this Lease or Open does not take over.
-	Waits bool
-	// SentMs is when a publisher made the request behind a Lease or an Open, counted from the segment's start, or else 0.
-	SentMs uint32
+	// Displaces is the leader's word that the gateway with this clock is gone, or has let the position go. Behind any other holder, a Lease or an Open waits.
+	Displaces uint64
 	// Sole is a publisher's word, in an Open or a Decide, that no other gateway had been sent the trailer.
 	// No worker signs for an output before the trailer, so nothing of this segment can have failed a check elsewhere.
 	Sole bool
@@ -136,8 +131,9 @@ type Command struct {
 	Expires int64
 	Stale   bool
 
-	// released marks a command of log 3 or earlier.
-	released bool
+	// released marks a command of log 3 or earlier, whose leader said whether it waits. sentMs dated its publisher's request.
+	released, waits bool
+	sentMs          uint32
 }
 
 // Fields implements canon.Value.
@@ -147,7 +143,10 @@ func (cmd *Command) Fields(c *canon.Codec) {
 		canon.U64(c, &cmd.Session)
 	case OpBar:
 		cmd.Bar.Fields(c)
+	case OpLease:
+		canon.U64(c, &cmd.Displaces)
 	case OpOpen:
+		canon.U64(c, &cmd.Displaces)
 		c.Bool(&cmd.Sole)
 		cmd.Upload.Fields(c)
 	case OpDispute:
@@ -162,11 +161,11 @@ func (cmd *Command) Fields(c *canon.Codec) {
 }
 
 func (cmd *Command) fieldsV3(c *canon.Codec) {
-	cmd.fieldsV2(c)
-	c.Bool(&cmd.Waits)
-	c.Bool(&cmd.Checked)
-	if cmd.Op == OpLease || cmd.Op == OpOpen {
-		canon.U32(c, &cmd.SentMs)
+	if cmd.fieldsV2(c); cmd.released {
+		c.Bool(&cmd.waits)
+	}
+	if c.Bool(&cmd.Checked); cmd.released && (cmd.Op == OpLease || cmd.Op == OpOpen) {
+		canon.U32(c, &cmd.sentMs)
 	}
 	if cmd.Op == OpDecide {
 		c.Bool(&cmd.Refereed)
@@ -285,6 +284,8 @@ type Result struct {
 	Entry *Entry
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
+	// Behind is the clock of the gateway that a Lease or an Open must wait for, or 0. It is for the leader, which keeps such an answer back.
+	Behind uint64
 	// Notices answers Collect.
 	Notices []Notice
 }

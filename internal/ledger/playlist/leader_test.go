@@ -38,6 +38,13 @@ func (l *leader) commit(b *Batch) Outcome {
 
 func (l *leader) apply(commands ...Command) Outcome { return l.commit(&Batch{Commands: commands}) }
 
+func (l *leader) holder(channel string, p proof.Position) uint64 {
+	if ch := l.machine.channels[channel]; ch != nil && ch.slot(p) != nil {
+		return ch.slot(p).holder
+	}
+	return 0
+}
+
 func (l *leader) wait(ms int64) Outcome {
 	l.real += ms
 	return l.apply()

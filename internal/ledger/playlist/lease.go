@@ -31,25 +31,51 @@ func (s *slot) expires() Time {
 // nominal is how long after its ingested a leased slot's segment should end.
 func (s *slot) nominal() time.Duration { return time.Duration(s.entry.DurationMs) * time.Millisecond }
 
+// behind returns the holder that a Lease or an Open must wait for, or 0.
+func (ch *channel) behind(cmd *Command) uint64 {
+	s := ch.slot(cmd.Position)
+	if s == nil || s.holder == cmd.Ingested.Clock || s.holder == cmd.Displaces || cmd.Op == OpDecide {
+		return 0
+	}
+	return s.holder
+}
+
+// take runs a Lease, an Open or a Decide.
+func (ch *channel) take(now Time, hour uint32, cmd Command) (r Result) {
+	holder := ch.behind(&cmd)
+	if !cmd.released {
+		cmd.waits = holder != 0
+	}
+	if cmd.Op == OpLease {
+		r = ch.lease(now, &cmd)
+	} else {
+		r = ch.segment(now, hour, &cmd)
+	}
+	if cmd.waits && r.Refusal == 0 && r.Entry == nil {
+		r.Behind = holder
+	}
+	return r
+}
+
 // hold makes a command's gateway the holder, if there is none or the command takes over.
 func (s *slot) hold(cmd *Command) {
 	switch gateway := cmd.Ingested.Clock; {
 	case s.outdates(cmd):
 	case s.holder == 0:
 		s.holder = gateway
-	case s.holder != gateway && cmd.Op != OpDecide && !cmd.Waits:
+	case s.holder != gateway && cmd.Op != OpDecide && !cmd.waits:
 		s.holder, s.contested = gateway, true
 		s.exposed = s.exposed || cmd.released || cmd.Op == OpOpen && !cmd.Sole
 	}
 	if s.holder == cmd.Ingested.Clock {
-		s.sentMs = max(s.sentMs, cmd.SentMs)
+		s.sentMs = max(s.sentMs, cmd.sentMs)
 	}
 }
 
-// outdates reports whether a command would take over for a request that its publisher made before the holder's.
+// outdates reports whether a released command would take over for a request that its publisher made before the holder's.
 // It lay in a slow gateway while the publisher went elsewhere, and would buy the segment again.
 func (s *slot) outdates(cmd *Command) bool {
-	return s.holder != cmd.Ingested.Clock && !cmd.Waits && cmd.SentMs != 0 && cmd.SentMs < s.sentMs
+	return s.holder != cmd.Ingested.Clock && !cmd.waits && cmd.sentMs != 0 && cmd.sentMs < s.sentMs
 }
 
 // accepts reports whether a Decide may stand. Once two gateways have worked on a position,
@@ -91,7 +117,7 @@ func (ch *channel) lease(now Time, cmd *Command) Result {
 	if refusal := ch.checkPosition(cmd.Position); refusal != 0 {
 		return Result{Refusal: refusal}
 	}
-	if _, decided := ch.lookUp(cmd.Position); decided != nil || cmd.Waits {
+	if _, decided := ch.lookUp(cmd.Position); decided != nil || cmd.waits {
 		return Result{Entry: decided}
 	}
 	i := ch.reach(cmd.Position)

@@ -104,8 +104,6 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		return m.end(ch, cmd)
 	case OpSkip:
 		return ch.skip(m.now, cmd)
-	case OpLease:
-		return ch.lease(m.now, cmd)
 	case OpNote:
 		return ch.note(m.now, cmd)
 	case OpBar:
@@ -115,7 +113,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	case OpYield, OpAbort:
 		return ch.endLease(m.now, cmd)
 	default:
-		return ch.segment(m.now, hour, cmd)
+		return ch.take(m.now, hour, *cmd)
 	}
 }
 

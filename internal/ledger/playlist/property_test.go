@@ -134,13 +134,15 @@ func (m *model) draw(t *rapid.T, h *history) Command {
 	age := rapid.SampledFrom([]int64{0, 0, 400, 4000, 5999, 6000}).Draw(t, "age")
 	cmd := m.openOf(h.name, broadcast, p, source, rapid.Uint64Range(1, testGateways).Draw(t, "gateway"), age)
 	cmd.Discontinuity = rapid.Bool().Draw(t, "discontinuity")
-	cmd.Waits = rapid.IntRange(0, 4).Draw(t, "waits") == 4
+	if rapid.IntRange(0, 4).Draw(t, "waits") < 4 {
+		cmd.Displaces = m.holder(h.name, p)
+	}
 	return cmd
 }
 
 // goAhead checks the answer to a Lease or an Open that lets its gateway start work.
 func (h *history) goAhead(t *rapid.T, cmd *Command, r Result) {
-	if cmd.Waits {
+	if r.Behind != 0 {
 		return
 	}
 	p := cmd.Position
@@ -160,7 +162,7 @@ func (m *model) lease(t *rapid.T, h *history) {
 	case r.Refusal != 0:
 	case r.Entry != nil:
 		h.learn(t, *r.Entry)
-	case !cmd.Waits:
+	case r.Behind == 0:
 		require.Equal(t, h.broadcast.Number, cmd.Broadcast, "a fenced broadcast leases nothing")
 		h.goAhead(t, &cmd, r)
 		expires := m.machine.Now().Add(Deadline) + Time(cmd.DurationMs) - Time(cmd.AgeMs)

@@ -24,7 +24,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //	bar ENDS
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
-// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, sent=MS, waits=1, checked=1 (or 2, by referees), upload=NUMBER, sum=N,
+// Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=NUMBER, sum=N,
 // earlier=UPLOADS, sole=1, stale=1, suspended=1, and for elect, lost=GATEWAY.
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
@@ -87,12 +87,15 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		cmd = Command{Op: op, Channel: "c", Broadcast: uint64(number(words[1])), Position: proof.Position(number(words[2]))}
 	default:
 		cmd = l.openOf("c", uint64(number(words[1])), proof.Position(number(words[2])), words[3], uint64(option["via"]), option["age"])
-		cmd.DurationMs, cmd.SentMs, cmd.Discontinuity = uint32(option["ms"]), uint32(option["sent"]), option["break"] == 1
-		cmd.Waits, cmd.Checked, cmd.Refereed = option["waits"] == 1, option["checked"] >= 1, option["checked"] == 2
+		cmd.DurationMs, cmd.Discontinuity = uint32(option["ms"]), option["break"] == 1
+		cmd.Checked, cmd.Refereed = option["checked"] >= 1, option["checked"] == 2
 		cmd.Sole, cmd.Stale, cmd.EarlierUploads = option["sole"] == 1, option["stale"] == 1, uint8(option["earlier"])
 		cmd.Op = map[string]Op{
 			"open": OpOpen, "list": OpDecide, "gap": OpDecide, "lease": OpLease, "dispute": OpDispute, "yield": OpYield, "abort": OpAbort, "note": OpNote,
 		}[words[0]]
+		if option["waits"] == 0 {
+			cmd.Displaces = l.holder("c", cmd.Position)
+		}
 		if words[0] == "list" {
 			cmd.Listing, cmd.Until = listingBy(fmt.Sprint("gw", option["via"])), l.machine.Now()+Time(option["hold"])
 		}
@@ -107,6 +110,8 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		return fmt.Sprintf("%d ms to %d", r.Listed.Ms, r.Listed.Position)
 	case cmd.Op == OpStart:
 		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
+	case r.Behind != 0:
+		return fmt.Sprint("behind ", r.Behind)
 	case r.Reopened:
 		return "reopened"
 	case r.Entry == nil:

@@ -13,15 +13,15 @@ func (old *commandV2) Fields(c *canon.Codec) {
 	if cmd.Op > OpSkip {
 		cmd.Op = 0 // It was refused as invalid.
 	}
-	cmd.Waits, cmd.Checked, cmd.released = cmd.Op == OpOpen, cmd.Op == OpDecide, true
+	cmd.waits, cmd.Checked, cmd.released = cmd.Op == OpOpen, cmd.Op == OpDecide, true
 }
 
 type commandV3 Command
 
 func (old *commandV3) Fields(c *canon.Codec) {
 	cmd := (*Command)(old)
-	cmd.fieldsV3(c)
-	if cmd.released = true; cmd.Op > OpCollect {
+	cmd.released = true
+	if cmd.fieldsV3(c); cmd.Op > OpCollect {
 		cmd.Op = 0
 	}
 }

@@ -1,0 +1,127 @@
+package playlink
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/transport"
+)
+
+// This file tells a gateway that is slow from one that is gone. Nothing here waits behind other work: a timer
+// drives the pulse, since Go runs a timer's goroutine before those that are queued, and both sides go by what the kernel has received.
+
+const (
+	pulseEvery = 50 * time.Millisecond
+	// leastPatience has passed by the time that a publisher gives up on a paused gateway. mostPatience leaves another the time to list.
+	leastPatience, mostPatience = 300 * time.Millisecond, 3 * time.Second
+	// A gateway asks for lateTimes its worst recent delay on top, and forgets half of that in 3.5 s.
+	lateTimes, forgetOneIn = 4, 100
+	// pulseMargin leaves a pulse the time to reach the leader.
+	pulseMargin = 50 * time.Millisecond
+	// A node that has been held up for ownPause starts again to time every silence.
+	ownPause = 100 * time.Millisecond
+	// newcomerGrace lets the gateways find a node that has just started.
+	newcomerGrace = time.Second
+)
+
+// A steadiness says that a node has had no cause to take this gateway for gone from since on, nor will before until.
+type steadiness struct{ since, until time.Time }
+
+// A pulser is a gateway's side of one connection.
+type pulser struct {
+	conn *transport.Conn
+	// leads says that the node leads a group. Any other hears only echoes.
+	leads  atomic.Bool
+	steady atomic.Pointer[steadiness]
+
+	// These are for Client.pulse alone.
+	arrived   uint64
+	arrivedAt time.Time
+}
+
+// pulse runs until ctx ends.
+func (c *Client) pulse(ctx context.Context) {
+	var worst time.Duration
+	var pulsers []*pulser
+	last := time.Now()
+	pace.Repeat(ctx, pulseEvery, func() {
+		now := time.Now()
+		worst = min(max(worst-worst/forgetOneIn, now.Sub(last)-pulseEvery, c.Lag(now)), (mostPatience-leastPatience)/lateTimes)
+		last, pulsers = now, c.pulsers(pulsers[:0])
+		for _, p := range pulsers {
+			p.beat(now, leastPatience+lateTimes*worst)
+		}
+	})
+}
+
+func (p *pulser) beat(now time.Time, patience time.Duration) {
+	if !p.leads.Load() {
+		return
+	}
+	if arrived := p.conn.Arrived(); arrived != p.arrived {
+		p.arrived, p.arrivedAt = arrived, now
+	}
+	if now.Sub(p.arrivedAt) > patience {
+		return // A gateway that is deaf to the leader can list nothing.
+	}
+	_ = p.conn.Send(kindPulse, &pulse{patience})
+	next := steadiness{time.Now(), p.arrivedAt.Add(patience - pulseMargin)}
+	if was := p.steady.Load(); was != nil && next.since.Before(was.until) {
+		next.since = was.since
+	}
+	p.steady.Store(&next)
+}
+
+// heardSince reports whether the node, which got something that was sent then, has had no cause to take this gateway for gone.
+func (p *pulser) heardSince(sent, now time.Time) bool {
+	s := p.steady.Load()
+	return now.Sub(sent) < leastPatience-pulseMargin || s != nil && now.Before(s.until) && s.since.Before(sent.Add(leastPatience-pulseMargin))
+}
+
+// A gatewayLink is a node's side of one connection.
+type gatewayLink struct {
+	conn *transport.Conn
+	// clock is known from the first echo on.
+	clock    uint64
+	patience atomic.Int64
+}
+
+// A vigil is a stretch of time for which a node has run without a pause of its own.
+type vigil struct{ since, until time.Time }
+
+func (v vigil) extend(now time.Time) vigil {
+	if now.Sub(v.until) > pollInterval+ownPause {
+		v.since = now
+	}
+	return vigil{v.since, now}
+}
+
+// silent reports whether a gateway that was last heard then has run out of patience.
+func (v vigil) silent(heard time.Time, patience time.Duration) bool {
+	return min(v.until.Sub(heard), v.until.Sub(v.since)) > patience
+}
+
+// gone reports whether a gateway's link has closed, or has been silent for longer than the gateway asked.
+func (s *Server) gone(clock uint64) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	l := s.byClock[clock]
+	if l == nil {
+		return s.now() > newcomerGrace || s.clocks.knows(clock)
+	}
+	silent := func() bool {
+		return s.vigil.silent(l.conn.Heard(), max(time.Duration(l.patience.Load()), leastPatience))
+	}
+	// What is unread now, or was read meanwhile, ends the silence.
+	return silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
+}
+
+func (s *Server) ask(clock uint64, at place) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if l := s.byClock[clock]; l != nil {
+		s.writeBatcher.hold(l.conn, kindWanted, &at)
+	}
+}
