@@ -24,7 +24,7 @@ type Budget struct {
 
 	mu     sync.Mutex
 	owners map[string]*account
-	// committed sums the larger of each owner's use and its reservation, and never exceeds limit.
+	// committed sums the larger of each owner's use and its reservation, and exceeds limit only by an overdraft.
 	committed, used, reserved int
 	swept                     time.Time
 }
@@ -98,10 +98,13 @@ func (b *Budget) set(owner string, a *account, used, reserved int) {
 	}
 }
 
-// refusal returns why an account may not hold more bytes, or nil.
-func (b *Budget) refusal(a *account, more int) error {
-	shared := a.used + more - a.reserved
+// refusal returns why the hold's account may not have more bytes, or nil.
+func (h *Hold) refusal(a *account, more int) error {
+	b, shared := h.budget, a.used+more-a.reserved
 	free := b.limit - b.committed + max(a.used-a.reserved, 0) - shared
+	if h.paidFor.Load() {
+		free += b.limit / 4
+	}
 	if more <= 0 || shared <= 0 || shared <= free {
 		return nil
 	}
@@ -116,10 +119,14 @@ type Hold struct {
 	size   int
 	// sharers counts the calls of Share that Release has yet to match.
 	sharers atomic.Int32
+	paidFor atomic.Bool
 }
 
 // Hold returns an empty hold.
 func (b *Budget) Hold(owner string) *Hold { return &Hold{budget: b, owner: owner} }
+
+// PaidFor says that a refusal would now waste work, so the hold may share an overdraft of a quarter of the budget. Any goroutine may call it.
+func (h *Hold) PaidFor() { h.paidFor.Store(true) }
 
 // Grow adds bytes to the hold, or is refused.
 func (h *Hold) Grow(bytes int) error { return h.Resize(h.size + bytes) }
@@ -133,7 +140,7 @@ func (h *Hold) Resize(size int) error {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	a := b.account(h.owner)
-	if err := b.refusal(a, size-h.size); err != nil {
+	if err := h.refusal(a, size-h.size); err != nil {
 		return err
 	}
 	b.set(h.owner, a, a.used+size-h.size, a.reserved)
@@ -148,6 +155,7 @@ func (h *Hold) Share() { h.sharers.Add(1) }
 func (h *Hold) Release() {
 	if h.sharers.Add(-1) < 0 {
 		h.sharers.Store(0)
+		h.paidFor.Store(false)
 		_ = h.Resize(0)
 	}
 }
@@ -165,5 +173,5 @@ func (h *Hold) Check(bytes int) (reserved bool, err error) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	a := b.account(h.owner)
-	return a.used+bytes <= a.reserved, b.refusal(a, bytes)
+	return a.used+bytes <= a.reserved, h.refusal(a, bytes)
 }

@@ -19,6 +19,20 @@ func grab(b *budget.Budget, owner string) (h *budget.Hold, bytes int) {
 	return h, bytes
 }
 
+func TestAHoldThatIsPaidForGrowsOnAFullBudgetButNotWithoutEnd(t *testing.T) {
+	b := budget.New(1000)
+	paid := b.Hold("paid")
+	require.NoError(t, paid.Grow(10))
+	paid.PaidFor()
+	for i := range 10 {
+		grab(b, fmt.Sprint("greedy-", i))
+	}
+	require.ErrorIs(t, b.Hold("paid").Grow(1), budget.ErrFull)
+	require.NoError(t, paid.Grow(100))
+	require.ErrorIs(t, paid.Grow(100), budget.ErrFull)
+	require.ErrorIs(t, b.Hold("new").Grow(1), budget.ErrFull, "nothing starts until the overdraft is repaid")
+}
+
 func TestAnOwnerLeavesAsMuchAsItTakes(t *testing.T) {
 	b := budget.New(1000)
 	first, got := grab(b, "first")

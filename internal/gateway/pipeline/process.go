@@ -47,6 +47,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 		// The sender may have left during the waits above. The position is this gateway's to yield all the same.
 		if s.open(); in.Stream.Snapshot().Err == nil {
 			p.count(t)
+			in.Memory.PaidFor()
 			t.MayBuy, t.reopened, t.Resent = t.claim.Sure, opened.Reopened, opened.Reopened && t.source != nil && !sole(in)
 			p.Fleet.Start(&t.Segment, t.input, t.source)
 		} else {
@@ -91,7 +92,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 
 // accept checks a segment and its channel, and plans its jobs.
 func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding, error) {
-	first, arrived := in.Stream.Snapshot(), time.Now()
+	first := in.Stream.Snapshot()
 	if err := cmp.Or(first.Err, p.refuse(in, first.Trailer)); err != nil {
 		return nil, err
 	}
@@ -111,7 +112,6 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	if err := p.checkInput(t, t.source); err != nil {
 		return nil, err
 	}
-	t.times.Arrived = arrived
 	refusal, err := p.seat(ctx, channel, view)
 	if err == nil && refusal == nil {
 		refusal = p.Admission.Weigh(time.Now(), in.Header.Channel, t.cost())

@@ -26,10 +26,16 @@ type clocks struct {
 	learned uint64
 }
 
-// A timedEcho knows how loose its bound may be.
+// A timedEcho also bounds the clock from below: it had read leastMs by leastAt. That may be from another echo, which came back sooner.
 type timedEcho struct {
 	echo
-	roundTrip time.Duration
+	leastMs int64
+	leastAt time.Duration
+}
+
+func (e *timedEcho) least(now time.Duration) int64 {
+	since := now - e.leastAt
+	return e.leastMs + (since - since/driftDivisor).Milliseconds()
 }
 
 // bound returns the most that the gateway's clock can read at now.
@@ -53,8 +59,13 @@ func (c *clocks) observe(now time.Duration, e echo) bool {
 	}
 	// An echo that is past the bound means that this node's clock stood still.
 	if !ok || e.bound(now) <= best.bound(now) || e.Received.Ms > best.bound(now) || now-best.Sent > clockMemory/2 {
-		c.known[e.Received.Clock] = timedEcho{e, now - e.Sent}
+		best.echo = e
 	}
+	// A lower bound that is past the upper means that the gateway's did.
+	if least := best.least(now); !ok || e.Received.Ms >= least || least > e.bound(now) {
+		best.leastMs, best.leastAt = e.Received.Ms, now
+	}
+	c.known[e.Received.Clock] = best
 	return true
 }
 
@@ -85,7 +96,7 @@ func (c *clocks) stamp(now time.Duration, b *playlist.Batch) {
 		cmd.AgeMs, cmd.Stale = math.MaxUint32, false
 		if e, ok := c.known[cmd.Ingested.Clock]; ok {
 			cmd.AgeMs = uint32(min(max(e.bound(now)-cmd.Ingested.Ms, 0), math.MaxUint32))
-			cmd.Stale = cmd.Expires != 0 && e.bound(now)-e.roundTrip.Milliseconds() > cmd.Expires
+			cmd.Stale = cmd.Expires != 0 && e.least(now) > cmd.Expires
 		}
 	}
 }

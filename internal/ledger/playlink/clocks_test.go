@@ -40,6 +40,15 @@ func TestNoDelayOrDriftMakesASegmentLookYoung(t *testing.T) {
 	})
 }
 
+func TestAnEchoThatWasHeldUpHidesNoStaleListing(t *testing.T) {
+	c := clocks{known: map[uint64]timedEcho{}}
+	c.observe(time.Millisecond, echo{Received: playlist.Reading{Clock: 1}})
+	c.observe(1100*time.Millisecond, echo{Sent: 100 * time.Millisecond, Received: playlist.Reading{Clock: 1, Ms: 100}})
+	b := playlist.Batch{Commands: []playlist.Command{{Ingested: playlist.Reading{Clock: 1}, Expires: 200}, {Ingested: playlist.Reading{Clock: 1}, Expires: 1100}}}
+	c.stamp(1100*time.Millisecond, &b)
+	require.Equal(t, []bool{true, false}, []bool{b.Commands[0].Stale, b.Commands[1].Stale})
+}
+
 func TestAnUnknownClockProvesNothing(t *testing.T) {
 	c := clocks{known: map[uint64]timedEcho{}}
 	require.Equal(t, math.MaxUint32*time.Millisecond, c.age(0, playlist.Reading{Clock: 7}))

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/proof"
 )
 
 // fakeHolders stands for one gateway, whose clock is 1.
@@ -74,15 +73,15 @@ func TestANodeBlamesNoGatewayForItsOwnPause(t *testing.T) {
 	require.True(t, v.extend(v.until.Add(pollInterval)).silent(heard, leastPatience))
 }
 
-// pin keeps a gateway from being taken for gone, however busy the machine is, and returns whether another waits for a position.
-func (c *cluster) pin(g *gateway, p proof.Position) (waiting func() bool) {
+// pin keeps a gateway from being taken for gone, however busy the machine is, and returns whether another waits for position 0.
+func (c *cluster) pin(g *gateway) (waiting func() bool) {
 	g.lag.Store(int64(time.Hour))
 	c.until("the gateway has asked for patience", func() bool { return c.patience(g) == mostPatience })
 	ls := c.leader("c").run.Load().server.groups[groupOf("c", c.network.PlaylistGroups)].proposer.leases
 	return func() bool {
 		ls.mu.Lock()
 		defer ls.mu.Unlock()
-		return len(ls.waiting[place{"c", p}]) > 0
+		return len(ls.waiting[place{"c", 0}]) > 0
 	}
 }
 
@@ -108,7 +107,7 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	a.start("c", 1)
 	src, ingested := source("c", 1, 0), time.Now()
 	a.open(src, ingested)
-	waiting := c.pin(a, 0)
+	waiting := c.pin(a)
 
 	var second Opened
 	opened := make(chan error)
@@ -141,7 +140,7 @@ func TestAGatewayThatLagsKeepsItsPositionThroughASilenceUntilItLetsGo(t *testing
 	})
 	_, err := claim.Take(a.ctx())
 	require.NoError(t, err)
-	c.pin(a, 0)
+	c.pin(a)
 
 	a.freeze(true, c.hosts...)
 	time.AfterFunc(2*leastPatience, func() { a.freeze(false, c.hosts...) })

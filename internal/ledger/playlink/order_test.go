@@ -96,7 +96,10 @@ func TestAResultJustBeforeAndJustAfterSixSeconds(t *testing.T) {
 	a.start("c", 1)
 	ingested := time.Now()
 	for p := range proof.Position(3) {
-		a.open(source("c", 1, p), ingested)
+		claim := a.whole(a.ctx(), source("c", 1, p), ingested)
+		_, err := claim.Take(a.ctx())
+		require.NoError(t, err)
+		claim.Close()
 	}
 	time.Sleep(time.Until(ingested.Add(time.Second)))
 	b.open(source("c", 1, 2), time.Now())

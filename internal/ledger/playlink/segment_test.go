@@ -30,7 +30,7 @@ func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
 	a.start("c", 1)
 	src, end := source("c", 1, 0), time.Now().Add(2*time.Second)
 	a.lease(src, end)
-	waiting := c.pin(a, 0)
+	waiting := c.pin(a)
 	second := make(chan Opened)
 	go func() {
 		opened, _ := b.Lease(b.ctx(), new(src.Header()), end)
@@ -70,7 +70,7 @@ func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
 	}
 
 	src, ended := takeOver(0)
-	waiting := c.pin(b, 0)
+	waiting := c.pin(b)
 	stands := make(chan playlist.Entry)
 	go func() {
 		entry, _ := a.decideUnchecked(src, ended)
