@@ -51,6 +51,12 @@ func openState(dir string) (*stateFile, error) {
 	return &stateFile{dir: dir, running: running, written: last}, nil
 }
 
+// close also takes the lock from any child that is just being started.
+func (f *stateFile) close() {
+	_ = unix.Flock(int(f.running.Fd()), unix.LOCK_UN) // It fails only for a file that is closed.
+	f.running.Close()
+}
+
 func (f *stateFile) update(state State) {
 	path := filepath.Join(f.dir, stateName)
 	if state == f.written && os.Chtimes(path, time.Time{}, time.Now()) == nil {

@@ -89,7 +89,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		if err != nil {
 			return fmt.Errorf("worker.dir: %w", err)
 		}
-		defer state.running.Close()
+		defer state.close()
 		w.cancelled = state.written.Cancelled
 		watching, stop := context.WithCancel(context.WithoutCancel(ctx))
 		var watcher sync.WaitGroup

@@ -192,7 +192,8 @@ func (w *Wallet) Close() error {
 	w.due.Reset(0)
 	w.mu.Unlock()
 	<-w.done
-	closed := errors.Join(w.log.Close(), w.dir.Close())
+	// Closing alone would leave the lock with any child that is just being started.
+	closed := errors.Join(w.log.Close(), unix.Flock(int(w.dir.Fd()), unix.LOCK_UN), w.dir.Close())
 	if errors.Is(w.err, errClosed) {
 		return closed
 	}

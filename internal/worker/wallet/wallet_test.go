@@ -4,6 +4,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -177,4 +178,15 @@ func BenchmarkHoldAndAwait(b *testing.B) {
 		hold(b, w, pay(round, 0, 1))
 		w.Settle(round, nil)
 	}
+}
+
+// A child has copies of its parent's files until it has started its own program.
+func TestClosingUnlocksThoughAChildHasTheFolderOpen(t *testing.T) {
+	dir := t.TempDir()
+	w := open(t, dir)
+	inherited, err := syscall.Dup(int(w.dir.Fd()))
+	require.NoError(t, err)
+	defer syscall.Close(inherited)
+	require.NoError(t, w.Close())
+	require.NoError(t, open(t, dir).Close())
 }
