@@ -40,15 +40,17 @@ func main() {
 // The rest are the processes that a run starts.
 
 type workerCommand struct {
-	Part string `arg:""`
+	Parts []string `arg:""`
 }
 
-func (c workerCommand) Run(ctx context.Context) error {
-	part, err := fleet.LoadPart(c.Part)
-	if err != nil {
-		return err
+func (c workerCommand) Run(ctx context.Context) (err error) {
+	parts := make([]fleet.Part, len(c.Parts))
+	for i, path := range c.Parts {
+		if parts[i], err = fleet.LoadPart(path); err != nil {
+			return err
+		}
 	}
-	return fleet.Run(ctx, part)
+	return fleet.Run(ctx, parts)
 }
 
 type audienceCommand struct {

@@ -8,7 +8,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"slices"
 	"strconv"
 	"sync"
 	"time"
@@ -17,7 +16,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/lab/audience"
-	"github.com/tombola-live/tombola/internal/lab/fleet"
 	"github.com/tombola-live/tombola/internal/lab/footage"
 	"github.com/tombola-live/tombola/internal/lab/network"
 	"github.com/tombola-live/tombola/internal/lab/record"
@@ -124,21 +122,7 @@ func (h *Host) start(ctx context.Context) error {
 	}
 	slog.Info("the ledger and the gateways are ready", "took", time.Since(began).Round(time.Millisecond))
 
-	// Workers start before the zero is known. They wait for the file that holds it.
-	workers := slices.Concat(h.Cluster.Workers, h.Cluster.Referees)
-	for i, n := range workers {
-		if h.nodes[n.Name] == nil {
-			continue
-		}
-		part := filepath.Join(n.Dir(), "part.json")
-		if err := fleet.NewPart(h.Dir, h.Plan, h.Cluster, n, i).Save(part); err != nil {
-			return err
-		}
-		if n.Binary, n.Args = h.Self, []string{"worker", part}; !h.Plan.RunsFFmpeg() {
-			n.Env = []string{"GOMAXPROCS=1"}
-		}
-	}
-	if err := cluster.Start(ctx, h.local(workers)...); err != nil {
+	if err := h.startWorkers(ctx); err != nil {
 		return err
 	}
 	slog.Info("the workers are ready", "took", time.Since(began).Round(time.Millisecond))

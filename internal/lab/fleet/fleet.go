@@ -20,18 +20,23 @@ import (
 	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
-// A machine is one process.
-type machine struct {
-	Part
+// A process has what its machines share.
+type process struct {
 	network  *identity.Network
 	scenario *scenario.Scenario
 	costs    []float32
 	poison   scenario.Poison
 	builtin  engine.Engine
-	cpu      *cpu
-	record   *record.Writer
 	// clock waits for the run's zero, which is chosen once all workers are up.
 	clock func() record.Clock
+}
+
+// A machine is one worker of the plan.
+type machine struct {
+	*process
+	Part
+	cpu    *cpu
+	record *record.Writer
 	// gang is nil for a strategy that needs no shared knowledge.
 	gang *gang
 }
@@ -55,22 +60,38 @@ type agent struct {
 	gateways []*tombolav1.Gateway
 }
 
-// Run plays one part until ctx ends.
-func Run(ctx context.Context, part Part) (err error) {
-	m := &machine{Part: part, cpu: newCPU(part.Cores)}
-	if m.network, err = identity.LoadNetwork(part.Network); err != nil {
+// Run plays some parts of one run, until ctx ends or one of them fails.
+func Run(ctx context.Context, parts []Part) (err error) {
+	p, dir := new(process), parts[0].RunDir
+	if p.network, err = identity.LoadNetwork(parts[0].Network); err != nil {
 		return err
 	}
-	if m.builtin, err = engine.New(m.network); err != nil {
+	if p.builtin, err = engine.New(p.network); err != nil {
 		return err
 	}
-	if m.scenario, err = scenario.Saved(part.RunDir); err != nil {
+	if p.scenario, err = scenario.Saved(dir); err != nil {
 		return err
 	}
-	if !m.scenario.RunsFFmpeg() {
+	if !p.scenario.RunsFFmpeg() {
 		calmMonitor()
 	}
-	m.costs, m.poison = m.scenario.Costs(), m.scenario.Poison()
+	p.costs, p.poison = p.scenario.Costs(), p.scenario.Poison()
+	p.clock = sync.OnceValue(func() record.Clock {
+		clock, err := record.SharedClock(context.Background(), dir)
+		if err != nil {
+			panic(err)
+		}
+		return clock
+	})
+	machines, ctx := errgroup.WithContext(ctx)
+	for _, part := range parts {
+		machines.Go(func() error { return p.play(ctx, part) })
+	}
+	return machines.Wait()
+}
+
+func (p *process) play(ctx context.Context, part Part) (err error) {
+	m := &machine{process: p, Part: part, cpu: newCPU(part.Cores)}
 	if m.gang, err = openGang(part); err != nil {
 		return err
 	}
@@ -78,13 +99,6 @@ func Run(ctx context.Context, part Part) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, m.record.Close()) }()
-	m.clock = sync.OnceValue(func() record.Clock {
-		clock, err := record.SharedClock(context.Background(), part.RunDir)
-		if err != nil {
-			panic(err)
-		}
-		return clock
-	})
 	return ops.Run(ctx, part.Ops, func(probe *ops.Probe) error {
 		agents, ctx := errgroup.WithContext(ctx)
 		m.start(ctx, agents, probe, 0)

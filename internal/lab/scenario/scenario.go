@@ -13,8 +13,9 @@ type Scenario struct {
 	WindowS   float64 `yaml:"window_s"`
 	CPUFloor  bool    `yaml:"cpu_floor"`
 
-	Scratch        string `yaml:"scratch"`
-	MergedSegments int    `yaml:"merged_segments"`
+	Scratch           string `yaml:"scratch"`
+	WorkersPerProcess int    `yaml:"workers_per_process"`
+	MergedSegments    int    `yaml:"merged_segments"`
 
 	Network  Network        `yaml:"network"`
 	Gateway  map[string]any `yaml:"gateway"`
