@@ -63,6 +63,8 @@ type node struct {
 // Run starts the nodes, plays the plan, waits for pay to settle and ends every process.
 func (h *Host) Run(ctx context.Context) (err error) {
 	defer h.Cluster.Close()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	if h.run, err = record.LoadRun(h.Dir); err != nil {
 		return err
 	}
@@ -91,7 +93,7 @@ func (h *Host) Run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, h.record.Close()) }()
-	if err := h.start(ctx); err != nil {
+	if err := h.together(ctx, h.start); err != nil {
 		return err
 	}
 	return h.play(ctx)
@@ -101,6 +103,11 @@ func (h *Host) start(ctx context.Context) error {
 	ctx, cancel := context.WithTimeout(ctx, max(startTimeout, time.Until(h.Start)))
 	defer cancel()
 	began := time.Now()
+	if len(h.Hosts) > 0 {
+		if err := errors.Join(h.checkPorts(), h.syncLedgers()); err != nil {
+			return err
+		}
+	}
 	if err := cluster.Start(ctx, h.local(h.Cluster.Ledgers)...); err != nil {
 		return err
 	}

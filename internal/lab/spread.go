@@ -1,8 +1,14 @@
 package lab
 
 import (
+	"errors"
+	"fmt"
 	"math/big"
+	"net"
+	"os"
+	"path/filepath"
 	"slices"
+	"strconv"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
@@ -27,9 +33,45 @@ func placement(plan *scenario.Plan, hosts []string) func(*cluster.Node) {
 			n.Host = others[dealt%len(others)]
 			dealt++
 		}
-		n.Bind, n.Port = "0.0.0.0", firstHostPort+ports[n.Host]
+		n.Bind, n.Port = bindOf(n.Host), firstHostPort+ports[n.Host]
 		ports[n.Host] += n.Role.Ports()
 	}
+}
+
+// bindOf returns where a host listens. Loopback addresses let one machine play several hosts, as a rehearsal.
+func bindOf(host string) string {
+	if net.ParseIP(host).IsLoopback() {
+		return host
+	}
+	return "0.0.0.0"
+}
+
+// checkPorts finds a node of an earlier run, which would otherwise answer for this run's that it is ready.
+func (h *Host) checkPorts() error {
+	for _, n := range h.local(h.Cluster.Nodes()) {
+		listener, err := net.Listen("tcp", net.JoinHostPort(n.Bind, strconv.Itoa(n.Port)))
+		if err != nil {
+			return fmt.Errorf("the port of %s: %w; end the process that holds it", n.Name, err)
+		}
+		listener.Close()
+	}
+	return nil
+}
+
+// syncLedgers puts on disk what this host's ledger nodes need to start again after a power cut. A copied plan is only in the page cache.
+func (h *Host) syncLedgers() error {
+	for _, n := range h.local(h.Cluster.Ledgers) {
+		for _, path := range []string{n.ConfigFile(), n.KeyFile(), h.Cluster.NetworkFile(), filepath.Join(h.Dir, "cluster", "network.key")} {
+			file, err := os.Open(path)
+			if err != nil {
+				return err
+			}
+			if err := errors.Join(file.Sync(), file.Close()); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 // sharedHosts returns the hosts of gateways, workers and the audience.
