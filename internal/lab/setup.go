@@ -79,7 +79,7 @@ func Prepare(dir string, resolved []byte, hosts []string) error {
 		return err
 	}
 	if len(hosts) > 0 {
-		run.ClockError, run.Sample, run.AllWins = hostClockError, sampleOf(plan, hosts), true
+		run.ClockError, run.Sample = hostClockError, sampleOf(plan, hosts)
 	}
 	list, _ := json.Marshal(hosts)
 	return errors.Join(
@@ -123,6 +123,9 @@ func rulesOf(plan *scenario.Plan) (*tombolav1.Rules, error) {
 			}
 		}
 		err = money.CheckRules(rules)
+	}
+	if least := money.DefaultRules().ReceiptRounds; err == nil && rules.ReceiptRounds < least {
+		err = fmt.Errorf("receipt_rounds must be at least %d, since the audit has to see every receipt", least)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("scenario %s: network.rules: %w", plan.Name, err)

@@ -30,8 +30,6 @@ type ledgerHistory struct {
 	// paid holds the books that the last inspection showed as paid. The sums are of all that ever were.
 	paid        map[ticket.BookID]bool
 	paidBy, won map[string]uint64
-	// blind says that a book may have been paid and forgotten between two inspections.
-	blind bool
 }
 
 type funded struct {
@@ -56,7 +54,6 @@ func (a *audit) inspect(e *record.Inspection) {
 		lastRound = h.views[len(h.views)-1].round
 	}
 	h.views, h.rules = append(h.views, v), e.Ledger.Rules
-	h.blind = h.blind || a.sampled() && !a.run.AllWins || v.round >= lastRound+ticket.Round(h.rules.GetReceiptRounds())
 	if a.breaks(seedStays, v.round < lastRound) {
 		a.report(seedStays, "the ledger went back from round %d to round %d by %s", lastRound, v.round, at(e.Received))
 	}
@@ -104,9 +101,7 @@ func (a *audit) checkPayouts(e *record.Inspection) {
 	}
 	h.paid = paid
 	compare := func(who string, total, receipts uint64) {
-		if more := a.breaks(paidOnce, total > receipts); more && h.blind {
-			a.excuse(receiptsUnseen)
-		} else if more {
+		if a.breaks(paidOnce, total > receipts) {
 			a.report(paidOnce, "at %s, %s %d, but its books' receipts add up to %d", at(e.Received), who, total, receipts)
 		}
 		if a.breaks(winSurvives, total < receipts) {

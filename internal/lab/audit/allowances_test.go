@@ -43,14 +43,19 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			}
 			return func() { w.drop(f) }
 		}},
-		{"a ledger fault does not explain bytes that never come", []rule{fetchable}, func(w *world) mend {
+		{"a ledger fault does not explain a failed fetch", []rule{fetchable}, func(w *world) mend {
 			w.fault("kill", "ledger-1", sec, 4*sec)
-			var f *record.Fetch
-			for at := sec; at < 7*sec; at += 2 * sec {
-				f = w.fetch(1, at, http.StatusServiceUnavailable)
-				w.read(1, at+10*ms, at+20*ms, *w.entry)
-			}
+			f := w.fetch(1, sec, http.StatusServiceUnavailable)
+			w.read(1, sec+10*ms, sec+20*ms, *w.entry)
 			return func() { w.drop(f) }
+		}},
+		{"an earlier position hides a listing only while there may be no leader", []rule{gapOnTime, listedOnTime}, func(w *world) mend {
+			second, output := w.send(t, 1, 1)
+			task, _ := w.work(other, 20*ms, output)
+			task.Position, second.Due, w.first.Received = 1, -2*sec, 7*sec
+			w.read(1, 5*sec, 5*sec+ms)
+			w.read(1, 6*sec, 7*sec, *w.entry, record.Entry{Position: 1, Named: 1, Hash: output})
+			return func() { w.fault("kill", "ledger-1", 4*sec, 5*sec) }
 		}},
 		{"a paused gateway loses nothing", []rule{fetchable}, func(w *world) mend {
 			w.fault("kill", "gateway-1", sec, 2*sec)
@@ -158,10 +163,11 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			ban := add(w, &record.Ban{Worker: honest, After: 20 * sec, By: 21 * sec})
 			return func() { ban.After = 9 * sec }
 		}},
-		{"a worker that is away does not explain an unpaid win while its gateway lives", []rule{earnedPaid}, func(w *world) mend {
+		{"a worker that is away does not explain an unpaid win, even if its gateway died", []rule{earnedPaid}, func(w *world) mend {
 			w.leaveUnpaid(tombolav1.Book_STATE_ESCROWED)
 			w.fault("kill", "honest", 5*sec, 59*sec)
-			return func() { w.fault("kill", "gateway-1", 7*sec, 8*sec) }
+			w.fault("kill", "gateway-1", 7*sec, 8*sec)
+			return func() { w.ledger.Round = 16 }
 		}},
 	})
 }
@@ -169,7 +175,7 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 // The sample has channel 0, of the account "acme". The account "rival" has none of it.
 func TestASampledRecordAccountsForEveryWin(t *testing.T) {
 	sample := func(w *world) (*record.Redemption, *tombolav1.Account) {
-		w.run.Sample, w.run.AllWins = 7, true
+		w.run.Sample = 7
 		win := *w.win
 		win.Book = ticket.BookID{99}
 		add(w, &win)
@@ -187,10 +193,10 @@ func TestASampledRecordAccountsForEveryWin(t *testing.T) {
 			add(w, &lost)
 			return func() { w.drop(&lost) }
 		}},
-		{"a book outside the sample pays twice, unless the record predates whole wins", []rule{paidOnce}, func(w *world) mend {
+		{"a book outside the sample pays twice", []rule{paidOnce}, func(w *world) mend {
 			_, rival := sample(w)
 			rival.Escrow, rival.Paid, w.ledger.Operators[0].Balance = deposit-2*prize, 2*prize, 3*prize
-			return func() { w.run.AllWins = false }
+			return func() { rival.Escrow, rival.Paid, w.ledger.Operators[0].Balance = deposit-prize, prize, 2*prize }
 		}},
 		{"an open book of the sample is not in escrow", []rule{moneyConserved}, func(w *world) mend {
 			sample(w)

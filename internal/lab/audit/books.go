@@ -194,12 +194,8 @@ func (b *book) checkRefusal(e, paid *record.Redemption) {
 	}
 	name := b.run.Workers[e.Worker].Name
 	if paid != nil && paid.Slice == e.Slice && b.before(paid.Received, e.Sent) {
-		forgotten := b.seeds[paid.PaidRound+ticket.Round(b.ledger.rules.GetReceiptRounds())-1]
-		if b.breaks(winSurvives, true); forgotten != nil && e.Received >= forgotten.At {
-			b.excuse(receiptExpired)
-		} else {
-			b.report(winSurvives, "%s: %s was paid at %s, and refused at %s: %s", b, name, at(paid.Received), at(e.Received), e.Error)
-		}
+		b.breaks(winSurvives, true)
+		b.report(winSurvives, "%s: %s was paid at %s, and refused at %s: %s", b, name, at(paid.Received), at(e.Received), e.Error)
 		return
 	}
 	point, drawn := b.point()

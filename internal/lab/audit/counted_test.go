@@ -4,7 +4,6 @@ import (
 	"net/http"
 	"testing"
 
-	"connectrpc.com/connect"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -41,19 +40,9 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			w.fault("kill", "ledger-1", 4*sec, 5*sec)
 			w.read(1, 6*sec, 7*sec, *w.entry, record.Entry{Position: 1, Named: 1, Hash: output})
 		},
-		unsampled:       func(w *world) { w.falsify() },
-		checkLate:       func(w *world) { w.falsify(); task, _ := w.hedge(); w.cancel(task, 460*ms) },
-		checkMayBeRerun: func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
-		receiptsUnseen: func(w *world) {
-			w.ledger.Rules.ReceiptRounds = 20
-			w.ledger.Books = nil
-		},
-		receiptExpired: func(w *world) {
-			w.ledger.Rules.ReceiptRounds = 10
-			again := *w.win
-			again.Sent, again.Received, again.Code = 50*sec, 51*sec, uint32(connect.CodeNotFound)
-			add(w, &again)
-		},
+		unsampled:        func(w *world) { w.falsify() },
+		checkLate:        func(w *world) { w.falsify(); task, _ := w.hedge(); w.cancel(task, 460*ms) },
+		checkMayBeRerun:  func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
 		banNoLedger:      func(w *world) { banned(w, 21*sec); w.stopLedger(sec, 17*sec) },
 		banRefereeAway:   func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec) },
 		taskRefereeAway:  func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec); w.feed(t, 18*sec, 18*sec) },
@@ -65,14 +54,9 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			w.cancel(task, 460*ms)
 			w.ledger.Books[1].VoidTotal = prize // No inspection caught the void itself.
 		},
-		winLost:    func(w *world) { w.hedge(); w.leaveUnpaid(returned); w.sever(honest, 420*ms) },
-		winLate:    func(w *world) { w.hedge(); w.leaveUnpaid(returned); w.cancel(w.task, 420*ms) },
-		winPending: func(w *world) { w.leaveUnpaid(escrowed); w.ledger.Round = 16 },
-		winWorkerAway: func(w *world) {
-			w.leaveUnpaid(escrowed)
-			w.fault("kill", "honest", 5*sec, 59*sec)
-			w.fault("kill", "gateway-1", 7*sec, 8*sec)
-		},
+		winLost:          func(w *world) { w.hedge(); w.leaveUnpaid(returned); w.sever(honest, 420*ms) },
+		winLate:          func(w *world) { w.hedge(); w.leaveUnpaid(returned); w.cancel(w.task, 420*ms) },
+		winPending:       func(w *world) { w.leaveUnpaid(escrowed); w.ledger.Round = 16 },
 		fetchUnlisted:    func(w *world) { w.fetch(1, sec, http.StatusNotFound) },
 		fetchGatewayDown: func(w *world) { failFetch(w, 0); w.fault("kill", "gateway-3", sec, 3*sec) },
 		fetchRetried:     func(w *world) { failFetch(w, 0); w.fetch(1, 3*sec, http.StatusOK) },
@@ -87,7 +71,6 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			w.fault("kill", "gateway-1", sec, 3*sec)
 			w.fault("kill", "gateway-2", sec, 3*sec)
 		},
-		fetchNoLeader: func(w *world) { failFetch(w, 0); w.fault("kill", "ledger-1", sec, 3*sec) },
 		fetchSlow: func(w *world) {
 			failFetch(w, 0).Received = 4 * sec
 			w.read(2, 2*sec, 3*sec, *w.entry).Blocking = false

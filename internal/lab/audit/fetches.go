@@ -13,7 +13,7 @@ import (
 const (
 	// timedOut is the least that a request took whose viewer gave up on it.
 	timedOut = time.Second
-	// maxRounds is how often one thing may fail, with a playlist served after each, and still be blamed on an election or a slow machine.
+	// maxRounds is how often one thing may fail, with a playlist served after each, and still be blamed on a slow machine.
 	maxRounds = 2
 	// recopy is how long a holder may take to notice that the other has died, and to make a new copy.
 	recopy = 2 * time.Second
@@ -74,15 +74,13 @@ func (c *channel) checkFailures() {
 		if last := rounds[f.wish]; last.number == 0 || c.before(last.ended, f.Sent) {
 			rounds[f.wish] = round{last.number + 1, later.Received}
 		}
-		switch passing := f.Status != http.StatusNotFound && rounds[f.wish].number <= maxRounds; {
-		case passing && c.ledgerShaky(f.Sent, f.Received):
-			c.excuse(fetchNoLeader)
-		case passing && f.Status == 0 && f.Received-f.Sent >= timedOut && (c.sluggish(f.Gateway, f.Sent, f.Received) || c.takerSluggish(s, f.Sent, f.Received)):
+		timeout := f.Status == 0 && f.Received-f.Sent >= timedOut
+		if timeout && rounds[f.wish].number <= maxRounds && (c.sluggish(f.Gateway, f.Sent, f.Received) || c.takerSluggish(s, f.Sent, f.Received)) {
 			c.excuse(fetchSlow)
-		default:
-			c.report(fetchable, "%s: %s (proof: %t) had status %d, though %s still listed it",
-				c.job(f.position, seen.read.Rendition), c.describe(f.Request), f.proof, f.Status, c.describe(later.Request))
+			continue
 		}
+		c.report(fetchable, "%s: %s (proof: %t) had status %d, though %s still listed it",
+			c.job(f.position, seen.read.Rendition), c.describe(f.Request), f.proof, f.Status, c.describe(later.Request))
 	}
 }
 

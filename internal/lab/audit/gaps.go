@@ -53,7 +53,7 @@ func (c *channel) checkListedOnTime(s *slot, r read) {
 	case s.listed == nil || !c.breaks(listedOnTime, c.before(s.listed.Due+gapAfter, r.Sent)):
 	case !c.before(s.listed.Due+gapAfter+transit, r.Sent):
 		c.excuse(listingInTransit)
-	case r.end < s.position:
+	case r.end < s.position && c.ledgerShaky(r.Sent, r.Received):
 		c.excuse(listingHidden)
 	default:
 		c.report(listedOnTime, "%s position %d was ingested at %s, was undecided in %s, and was listed after that",

@@ -198,8 +198,7 @@ func (b *book) checkPaid(t *issued) {
 }
 
 func (b *book) whyUnpaid(t *issued) allowance {
-	last, worker := b.ledger.views[b.lastView], b.run.Workers[t.Worker].Name
-	since := b.seeds[last.round-redeemRounds]
+	last := b.ledger.views[b.lastView]
 	switch doubt := b.doubts[t.TaskKey]; {
 	case doubt == resultLost:
 		return winLost
@@ -207,12 +206,8 @@ func (b *book) whyUnpaid(t *issued) allowance {
 		return winLate
 	case b.last.State != tombolav1.Book_STATE_ESCROWED:
 		return none
-	case last.round < t.Book.Draw+redeemRounds || since == nil:
+	case last.round < t.Book.Draw+redeemRounds:
 		return winPending
-	// A gateway that died may have left the ticket with its worker alone, who needs time to redeem it.
-	case b.faulted(b.run.Gateways[t.Gateway], t.At, last.received, deaths...) && b.faulted(worker, since.At-recovery, last.received) &&
-		!b.faulted(worker, t.At, last.received, "wipe"):
-		return winWorkerAway
 	}
 	return none
 }

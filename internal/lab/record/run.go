@@ -28,10 +28,8 @@ type Run struct {
 	ClockError Time `json:"clock_error_ns"`
 	// Sample, if above 1, says that events about a channel were kept only where its index is a
 	// multiple of Sample, and only for a few of its viewers. Of the Inspections there is then only
-	// the final one, with the books of those channels' accounts.
+	// the final one, with every paid book and those of the sample's accounts.
 	Sample uint32 `json:"sample,omitempty"`
-	// AllWins says that a sampled record has every Redemption and every paid book all the same.
-	AllWins bool `json:"all_wins,omitempty"`
 	// CheckPercent and Ladder are the same for all channels. Renditions that need no worker come last.
 	CheckPercent uint32          `json:"check_percent,omitempty"`
 	Ladder       []proof.Profile `json:"ladder"`
