@@ -128,7 +128,9 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 			err = r.fail(ctx, e.gateway, e.err)
 		default:
 			// One that has only waited for the first gateway's decision is no better than it.
-			if r.hear(e.gateway, e.sign); e.gateway != first && !r.lanes[first].spokeAgain {
+			if r.hear(e.gateway, e.sign); r.lanes[first].spokeAgain {
+				s.settle(first)
+			} else if e.gateway != first {
 				s.settle(e.gateway)
 			}
 			if s.answeredBy(e.gateway, req.path); e.reply.elsewhere != "" {

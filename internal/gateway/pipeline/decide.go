@@ -29,7 +29,7 @@ const shortestCheck = 700 * time.Millisecond
 
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
-func (p *Pipeline) list(ctx context.Context, s *submission, t *transcoding, delegated, resent bool, renditions []rendition) (playlist.Entry, []rendition, error) {
+func (p *Pipeline) list(ctx context.Context, t *transcoding, delegated, resent bool, renditions []rendition) (playlist.Entry, []rendition, error) {
 	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
 	defer cancel()
 	standard, lasts := scheduler.Sampled, reviewLasts
@@ -40,9 +40,7 @@ func (p *Pipeline) list(ctx context.Context, s *submission, t *transcoding, dele
 		if timely.Err() != nil {
 			offer = playlink.Offer{}
 		} else if !offer.Listing.Gap() && p.Fleet.Review(&t.Segment, standard) {
-			s.offered.Store(nil)
 			p.awaitOutputs(t)
-			s.offered.Store(new(time.Now()))
 			renditions = p.renditions(t)
 			offer = p.offer(timely, t, delegated, renditions)
 			continue

@@ -40,7 +40,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	t.claim = p.Playlists.Claim(ctx, t.Header, t.nominalEnd(), p.yields(s, in))
+	t.claim = p.Playlists.Claim(ctx, t.Header, t.nominalEnd(), p.yields(in))
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t, in)
 	if err == nil && opened.Entry == nil {
@@ -70,8 +70,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 	}
 	abandoned := p.awaitOutputs(t)
 	t.times.Made = time.Now()
-	s.transcoded.Store(true)
-	s.offered.Store(new(t.times.Made))
+	s.transcoded = true
 	renditions := p.renditions(t)
 	if abandoned && !in.Delegated {
 		// Its publisher has gone to a gateway that can list all of it.
@@ -79,7 +78,7 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
 	}
 
-	entry, renditions, err := p.list(ctx, s, t, in.Delegated, t.reopened && !sole(in), renditions)
+	entry, renditions, err := p.list(ctx, t, in.Delegated, t.reopened && !sole(in), renditions)
 	if err != nil {
 		return ingest.Result{}, err
 	}

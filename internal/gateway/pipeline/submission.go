@@ -5,10 +5,8 @@ import (
 	"errors"
 	"fmt"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -22,11 +20,9 @@ const (
 	checkEvery = 200 * time.Millisecond
 	// A sender that has turned to another gateway, and sent this one nothing for senderGone since, is cut off from it.
 	senderGone = time.Second
-	// listTimeout rides out an election, and leaves a publisher time to try another gateway.
-	listTimeout = 2500 * time.Millisecond
 )
 
-var errStuck = fmt.Errorf("%w: it has not been able to lodge, copy and list the segment", ingest.ErrUnavailable)
+var errSenderGone = errors.New("its sender has turned to that gateway")
 
 var errSuperseded = fmt.Errorf("%w: the segment was sent again before its end had come", ingest.ErrUnavailable)
 
@@ -40,9 +36,8 @@ type submission struct {
 	supersede    context.CancelCauseFunc
 	opened, done chan struct{}
 	opening      sync.Once
-	// transcoded says that the workers have finished. offered is when they last did, and nil while outputs are checked further.
-	transcoded atomic.Bool
-	offered    atomic.Pointer[time.Time]
+	// transcoded says that the workers have finished.
+	transcoded bool
 	// These are set before done is closed.
 	result ingest.Result
 	err    error
@@ -98,7 +93,7 @@ func (p *Pipeline) run(ctx context.Context, s *submission, in *ingest.Segment) (
 			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
 		}
 	}
-	if errors.Is(err, ingest.ErrUnavailable) && !s.transcoded.Load() {
+	if errors.Is(err, ingest.ErrUnavailable) && !s.transcoded {
 		p.Note(ctx, in)
 	}
 	// If these fail, the lease runs out. They do nothing to a position that has its source.
@@ -106,7 +101,7 @@ func (p *Pipeline) run(ctx context.Context, s *submission, in *ingest.Segment) (
 	case err == nil || !closed(s.opened) || errors.Is(context.Cause(s.arriving), errSuperseded):
 	case in.Delegated && in.Stream.Snapshot().Err != nil:
 		_ = p.Playlists.Abort(ctx, &in.Header)
-	case !s.transcoded.Load():
+	case !s.transcoded:
 		_ = p.Playlists.Yield(ctx, &in.Header)
 	}
 	return r, err
@@ -176,7 +171,7 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 			err = ctx.Err()
 		case <-check.C:
 			check.Reset(checkEvery)
-			if err = p.letGo(s, in); err == nil && opened != nil && in.Waiting != nil && p.Peers.InTouch(in.Header.Channel) {
+			if err = p.letGo(in); err == nil && opened != nil && in.Waiting != nil && p.Peers.InTouch(in.Header.Channel) {
 				in.Waiting()
 			}
 		}
@@ -188,14 +183,20 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 
 // yields answers for a submission whose position another gateway waits for. One that is only slow keeps it:
 // the other would buy the segment again, and be no faster.
-func (p *Pipeline) yields(s *submission, in *ingest.Segment) func() bool {
+func (p *Pipeline) yields(in *ingest.Segment) func(grace time.Duration) error {
 	seenBytes, seenAt := -1, time.Duration(0)
-	return func() bool {
+	return func(grace time.Duration) error {
 		now := in.Stream.Snapshot()
 		if len(now.Data) != seenBytes {
 			seenBytes, seenAt = len(now.Data), p.Awake()
 		}
-		return now.Trailer == nil && p.Awake()-seenAt > senderGone || !s.transcoded.Load() && p.Peers.PassingOn() || p.letGo(s, in) != nil
+		switch {
+		case now.Trailer == nil && p.Awake()-seenAt > senderGone+grace:
+			return errSenderGone
+		case p.Peers.PassingOn():
+			return errNoWorkers
+		}
+		return p.letGo(in)
 	}
 }
 
@@ -209,25 +210,9 @@ func closed(c <-chan struct{}) bool {
 }
 
 // letGo says why a caller should wait no longer. A publisher can try another gateway at no loss, and an encoder cannot.
-func (p *Pipeline) letGo(s *submission, in *ingest.Segment) error {
+func (p *Pipeline) letGo(in *ingest.Segment) error {
 	if in.Delegated {
 		return p.Peers.SentAway(in.Header.Channel)
 	}
-	if err := p.Peers.CannotList(in.Header.Channel); err != nil {
-		return err
-	}
-	if p.stuckFor(s) > listTimeout {
-		return errStuck
-	}
-	return nil
-}
-
-// stuckFor is how long a segment has been waiting to be lodged, copied and listed, unless a shortage explains that.
-// A publisher that sent it again would then only add to the shortage.
-func (p *Pipeline) stuckFor(s *submission) time.Duration {
-	at := s.offered.Load()
-	if short := p.Admission.Status().Short; at == nil || short[admission.Link] || short[admission.CPU] {
-		return 0
-	}
-	return time.Since(*at)
+	return p.Peers.CannotList(in.Header.Channel)
 }

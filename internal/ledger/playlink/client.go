@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/identity"
@@ -40,6 +41,8 @@ type Client struct {
 	born         time.Time
 	groups       []*remote
 	writeBatcher *writeBatcher
+	// grace is what the gateway's recent delays add to the least patience.
+	grace atomic.Int64
 
 	mu    sync.Mutex
 	links map[string]*link // by address

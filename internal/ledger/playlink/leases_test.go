@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"io"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -134,9 +135,11 @@ func TestAGatewayThatLagsKeepsItsPositionThroughASilenceUntilItLetsGo(t *testing
 	var asked atomic.Int32
 	var yields atomic.Bool
 	src, ended := source("c", 1, 0), time.Now().Add(time.Hour)
-	claim := a.Claim(a.ctx(), new(src.Header()), ended, func() bool {
-		asked.Add(1)
-		return yields.Load()
+	claim := a.Claim(a.ctx(), new(src.Header()), ended, func(time.Duration) error {
+		if asked.Add(1); yields.Load() {
+			return io.EOF
+		}
+		return nil
 	})
 	_, err := claim.Take(a.ctx())
 	require.NoError(t, err)

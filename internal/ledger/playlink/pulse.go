@@ -2,6 +2,7 @@ package playlink
 
 import (
 	"context"
+	"log/slog"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,7 @@ func (c *Client) pulse(ctx context.Context) {
 		now := time.Now()
 		worst = min(max(worst-worst/forgetOneIn, now.Sub(last)-pulseEvery, c.Lag(now)), (mostPatience-leastPatience)/lateTimes)
 		last, pulsers = now, c.pulsers(pulsers[:0])
+		c.grace.Store(int64(lateTimes * worst))
 		for _, p := range pulsers {
 			p.beat(now, leastPatience+lateTimes*worst)
 		}
@@ -86,6 +88,8 @@ type gatewayLink struct {
 	// clock is known from the first echo on.
 	clock    uint64
 	patience atomic.Int64
+	// mourned is when the last silence began that was logged. Server.mu guards it.
+	mourned time.Time
 }
 
 // A vigil is a stretch of time for which a node has run without a pause of its own.
@@ -115,7 +119,12 @@ func (s *Server) gone(clock uint64) bool {
 		return s.vigil.silent(l.conn.Heard(), max(time.Duration(l.patience.Load()), leastPatience))
 	}
 	// What is unread now, or was read meanwhile, ends the silence.
-	return silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
+	gone := silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
+	if gone && !l.conn.Heard().Equal(l.mourned) {
+		l.mourned = l.conn.Heard()
+		slog.Warn("a gateway has fallen silent, so others may take its segments", "gateway", l.conn.Peer().Name, "silent", time.Since(l.mourned).Round(time.Millisecond))
+	}
+	return gone
 }
 
 func (s *Server) ask(clock uint64, at place) {

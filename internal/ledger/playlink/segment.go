@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"log/slog"
 	"slices"
 	"sync"
 	"time"
@@ -30,7 +31,7 @@ type Claim struct {
 	group      *remote
 	header     *proof.Header
 	nominalEnd time.Time
-	yields     func() bool
+	yields     func(grace time.Duration) error
 	upload     playlist.Upload
 	// ctx ends the calls that are made in the background.
 	ctx    context.Context
@@ -50,8 +51,9 @@ type Claim struct {
 }
 
 // Claim makes no request. Call Close when the position is decided or given up. Until then no other gateway gets it while this one is alive, unless
-// yields says so. That is asked, on one goroutine at a time, again and again while another waits. It must not block or call the claim.
-func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, yields func() bool) *Claim {
+// yields gives a cause. That is asked, on one goroutine at a time, again and again while another waits. It must not block or call the claim.
+// Its grace is how much longer than usual anything may take, by this process's recent delays.
+func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, yields func(grace time.Duration) error) *Claim {
 	cl := &Claim{client: c, group: c.group(h.Channel), header: h, nominalEnd: nominalEnd, yields: yields, lost: make(chan struct{})}
 	cl.ctx, cl.cancel = context.WithCancel(ctx)
 	cl.group.claimsMu.Lock()
@@ -82,10 +84,16 @@ func (cl *Claim) Close() {
 func (g *remote) letsGo(at place) bool {
 	g.claimsMu.Lock()
 	defer g.claimsMu.Unlock()
-	if slices.ContainsFunc(g.claims[at], func(cl *Claim) bool { return cl.yields == nil || !cl.yields() }) {
-		return false
+	var cause error
+	for _, cl := range g.claims[at] {
+		if cl.yields == nil {
+			return false
+		} else if cause = cl.yields(time.Duration(cl.client.grace.Load())); cause == nil {
+			return false
+		}
 	}
 	for _, cl := range g.claims[at] {
+		slog.Info("left a segment to another gateway", "channel", at.channel, "position", at.position, "cause", cause)
 		cl.mu.Lock()
 		cl.doubted = time.Now()
 		cl.mu.Unlock()
