@@ -2,7 +2,6 @@ package fleet
 
 import (
 	"slices"
-	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
@@ -15,22 +14,22 @@ func includes(engines []*v1.Engine, id string) bool {
 // drainRetiredEngines gives no more jobs to links whose engine is not live, and drops each once it has answered
 // all that it holds. A referee goes after its engine's workers, whose last outputs it may have to judge.
 // It follows each read of the ledger.
-func (f *Fleet) drainRetiredEngines(now time.Time) {
+func (f *Fleet) drainRetiredEngines() {
 	live, hasWorkers := f.config.Registry.Engines(), map[string]bool{}
 	var draining []*link
 	for _, l := range f.links {
 		if l.draining = l.draining || !includes(live, l.worker.Engine); l.draining {
 			draining = append(draining, l)
-			hasWorkers[l.worker.Engine] = hasWorkers[l.worker.Engine] || !l.worker.IsReferee()
+			hasWorkers[l.worker.Engine] = hasWorkers[l.worker.Engine] || !l.worker.Referee
 		}
 	}
 	for _, l := range draining {
 		m := l.worker.Member
-		if l.worker.IsReferee() && hasWorkers[m.Engine] {
+		if l.worker.Referee && hasWorkers[m.Engine] {
 			continue
 		}
 		m.Retired = true
-		f.scheduler.Update(now, m)
+		f.scheduler.Update(m)
 		if l.worker.Idle() {
 			go l.Close()
 		}
@@ -40,7 +39,7 @@ func (f *Fleet) drainRetiredEngines(now time.Time) {
 // Engines returns the engine of each worker and referee that is linked.
 func (f *Fleet) Engines() map[proof.Key]string {
 	engines := map[proof.Key]string{}
-	f.ask(func(time.Time) {
+	f.ask(func() {
 		for key, l := range f.links {
 			engines[key] = l.engine
 		}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"log/slog"
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
@@ -22,6 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -39,47 +41,46 @@ type Config struct {
 	Registry    *registry.Registry
 	Ledger      *client.Client
 	Events      *webhook.Events
-	// Lag says how late the process is reading its sockets.
+	// Lag is no longer read.
 	Lag func(now time.Time) time.Duration
 }
 
 // A Fleet is safe for concurrent use.
 type Fleet struct {
-	config     Config
-	office     *payments.Office
-	mailbox    chan event
-	wake       chan struct{}
-	stopped    chan struct{}
-	load       atomic.Pointer[Load]
-	lossyLines atomic.Int32
+	*payments.Payer
+	config  Config
+	mailbox chan func()
+	wake    chan struct{}
+	stopped chan struct{}
+	load    atomic.Pointer[Load]
 
 	// The rest belongs to the goroutine that takes turns.
 	scheduler *scheduler.Scheduler
-	actions   scheduler.Actions
 	links     map[proof.Key]*link
+	// unwoken holds the links that this turn has given something to write.
+	unwoken []*link
 	// verdicts counts those against each worker that the registry may not show yet.
 	verdicts map[proof.Key]int
-	reviews  []review
+	// Each review is tried at every turn, until it reports that it is over.
+	reviews []func() bool
 }
-
-// An event runs on the goroutine that owns the scheduler.
-type event func(now time.Time)
 
 // A Load is the state of the workers, and of the queue for them, at the last tick.
 type Load struct {
 	scheduler.Fleet
-	// Lag is how late the gateway is in dealing with its messages.
-	Lag time.Duration
+	// Lag is no longer set.
+	Lag        time.Duration
+	lossyLines int
 }
 
 // New returns a fleet with no links. It takes posts at once, and acts on them while Run runs.
 func New(config Config) *Fleet {
 	f := &Fleet{
-		config: config, mailbox: make(chan event, mailboxEvents), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
-		office: payments.NewOffice(config.Ledger, config.Incarnation.Key(), payments.New(config.Rules, secretRandom()), config.Events.LowFunds),
-		links:  map[proof.Key]*link{}, verdicts: map[proof.Key]int{},
+		config: config, mailbox: make(chan func(), mailboxEvents), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		Payer: payments.New(config.Ledger, config.Incarnation.Key(), config.Rules, secretRandom(), config.Events.LowFunds),
+		links: map[proof.Key]*link{}, verdicts: map[proof.Key]int{},
 	}
-	f.scheduler = scheduler.New(f.office, secretRandom())
+	f.scheduler = scheduler.New(f.Payer, secretRandom())
 	f.publish()
 	return f
 }
@@ -95,54 +96,44 @@ func secretRandom() mathrand.Source {
 func (f *Fleet) Run(ctx context.Context) {
 	var books sync.WaitGroup
 	defer books.Wait()
-	books.Go(func() { f.office.Run(ctx) })
-	books.Go(func() { f.report(ctx) })
+	books.Go(func() { f.Payer.Run(ctx) })
+	books.Go(func() {
+		pace.Repeat(ctx, time.Duration(f.config.Rules.GetRoundMs())*time.Millisecond, func() {
+			if err := f.Report(ctx, f.beginReport); err != nil && ctx.Err() == nil {
+				slog.Error("the ledger refused a report", "error", err)
+			}
+		})
+	})
 	f.takeTurns(ctx)
 }
 
 func (f *Fleet) takeTurns(ctx context.Context) {
 	defer close(f.stopped)
 	defer crash.OnPanic()
-	ticker := time.NewTicker(scheduler.TickEvery)
-	defer ticker.Stop()
-	for ticked := time.Now(); ctx.Err() == nil; f.act() {
+	for ticked, tick := time.Now(), time.Tick(scheduler.TickEvery); ctx.Err() == nil; f.wakeWriters() {
 		select {
 		case <-f.wake:
-		case <-ticker.C:
+		case <-tick:
 		}
 		for range len(f.mailbox) {
-			(<-f.mailbox)(time.Now())
+			f.scheduler.At(time.Now())
+			(<-f.mailbox)()
 		}
 		if now := time.Now(); now.Sub(ticked) >= scheduler.TickEvery*9/10 {
-			f.scheduler.Tick(now, f.config.Lag(now))
+			f.scheduler.At(now)
+			f.scheduler.Tick()
 			f.publish()
 			ticked = now
 		}
-		f.reviews = slices.DeleteFunc(f.reviews, f.finishReview)
+		f.reviews = slices.DeleteFunc(f.reviews, func(review func() bool) bool { return review() })
 	}
 }
 
-// act carries out a turn's actions. It wakes each link's writer once.
-func (f *Fleet) act() {
-	a := f.scheduler.Take(f.actions)
-	now := time.Now()
-	for _, send := range a.Sends {
-		send.Link.(*link).queue(now, send)
+func (f *Fleet) wakeWriters() {
+	for _, l := range f.unwoken {
+		signal(l.wake)
 	}
-	for _, send := range a.Sends {
-		signal(send.Link.(*link).wake)
-	}
-	for _, l := range a.Aborts {
-		go l.(*link).Abort()
-	}
-	for _, seg := range a.Disputed {
-		go seg.Owner.(*Segment).Disputed()
-	}
-	for _, seg := range a.Done {
-		close(seg.Owner.(*Segment).done)
-	}
-	clear(a.Sends)
-	f.actions = scheduler.Actions{Sends: a.Sends[:0]}
+	f.unwoken = f.unwoken[:0]
 }
 
 func signal(c chan<- struct{}) {
@@ -153,23 +144,23 @@ func signal(c chan<- struct{}) {
 }
 
 // leave posts an event that can wait for the next turn, which is at most a tick away.
-func (f *Fleet) leave(e event) {
+func (f *Fleet) leave(e func()) {
 	select {
 	case f.mailbox <- e:
 	case <-f.stopped:
 	}
 }
 
-func (f *Fleet) post(e event) {
+func (f *Fleet) post(e func()) {
 	f.leave(e)
 	signal(f.wake)
 }
 
 // ask returns once an event has run, or never will.
-func (f *Fleet) ask(e event) {
+func (f *Fleet) ask(e func()) {
 	done := make(chan struct{})
-	f.post(func(now time.Time) {
-		e(now)
+	f.post(func() {
+		e()
 		close(done)
 	})
 	select {
@@ -179,7 +170,13 @@ func (f *Fleet) ask(e event) {
 }
 
 func (f *Fleet) publish() {
-	f.load.Store(&Load{f.scheduler.Fleet(), f.config.Lag(time.Now())})
+	load := &Load{Fleet: f.scheduler.Fleet()}
+	for _, l := range f.links {
+		if l.line.lossy.Load() {
+			load.lossyLines++
+		}
+	}
+	f.load.Store(load)
 }
 
 // Load never waits.
@@ -193,21 +190,28 @@ func (f *Fleet) HearsWorkers() bool { return f.load.Load().Heard }
 
 // LineTrouble is empty unless most workers' lines limit them. Their credit does not tell, since a full line lowers it too.
 func (f *Fleet) LineTrouble() string {
-	if lossy, all := int(f.lossyLines.Load()), f.Load().Workers; 2*lossy > all {
-		return fmt.Sprintf("its own link, or the lines to %d of its %d workers, are full or lose packets", min(lossy, all), all)
+	if load := f.Load(); 2*load.lossyLines > load.Workers {
+		return fmt.Sprintf("its own link, or the lines to %d of its %d workers, are full or lose packets", min(load.lossyLines, load.Workers), load.Workers)
 	}
 	return ""
 }
 
 // Afford says what share of the bytes of all whole ladders the gateway's link and memory can take. Ladders are trimmed to that.
-func (f *Fleet) Afford(share float64) { f.leave(func(time.Time) { f.scheduler.Afford(share) }) }
-
-// Cut returns how many top renditions a channel's next segment will lose.
-func (f *Fleet) Cut(channel string) int { return f.load.Load().Cuts[channel] }
+func (f *Fleet) Afford(share float64) { f.leave(func() { f.scheduler.Afford(share) }) }
 
 // Linked returns the workers and the referees that are linked and not frozen.
 func (f *Fleet) Linked() (workers, referees []proof.Key) {
-	f.ask(func(time.Time) { workers, referees = f.scheduler.Responsive() })
+	f.ask(func() {
+		for key, l := range f.links {
+			if !f.scheduler.Responds(l.worker) {
+				continue
+			} else if l.worker.Referee {
+				referees = append(referees, key)
+			} else {
+				workers = append(workers, key)
+			}
+		}
+	})
 	return workers, referees
 }
 
@@ -218,14 +222,14 @@ func (f *Fleet) Apply(update registry.Update) {
 			f.config.Events.Convicted(proof.Key(w.GetKey()), w.GetOperator(), w.GetOverturned())
 		}
 	}
-	f.office.Advance(ticket.Round(update.GetRound()), update.GetAccounts())
+	f.Advance(ticket.Round(update.GetRound()), update.GetAccounts())
 	topCap := f.config.Registry.TopRateCap()
-	f.post(func(now time.Time) {
+	f.post(func() {
 		f.scheduler.Survey(topCap)
 		for _, w := range update.GetWorkers() {
-			f.scheduler.Update(now, f.member(proof.Key(w.GetKey())))
+			f.scheduler.Update(f.member(proof.Key(w.GetKey())))
 		}
-		f.drainRetiredEngines(now)
+		f.drainRetiredEngines()
 		f.scheduler.Fresh(update.FreshUntil)
 	})
 }

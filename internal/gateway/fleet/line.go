@@ -19,7 +19,7 @@ type line struct {
 	bytes, seconds float64
 	lost, packets  uint32
 	countedAt      time.Time
-	lossy          bool
+	lossy          atomic.Bool
 	// kbps is 0 until it is known.
 	kbps atomic.Uint32
 }
@@ -39,19 +39,11 @@ func (l *link) timePayload(bytes int, began time.Time) {
 }
 
 func (l *link) countLosses(now time.Time) {
-	n := &l.line
-	n.countedAt = now
-	if lost, packets := l.Losses(); packets-n.packets >= lossOver {
-		l.setLossy(lossyShare*(lost-n.lost) >= packets-n.packets)
-		n.lost, n.packets = lost, packets
+	if n := &l.line; now.Sub(n.countedAt) >= time.Second {
+		n.countedAt = now
+		if lost, packets := l.Losses(); packets-n.packets >= lossOver {
+			n.lossy.Store(lossyShare*(lost-n.lost) >= packets-n.packets)
+			n.lost, n.packets = lost, packets
+		}
 	}
-}
-
-func (l *link) setLossy(lossy bool) {
-	if lossy && !l.line.lossy {
-		l.fleet.lossyLines.Add(1)
-	} else if l.line.lossy && !lossy {
-		l.fleet.lossyLines.Add(-1)
-	}
-	l.line.lossy = lossy
 }

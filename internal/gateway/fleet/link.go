@@ -57,6 +57,8 @@ type task struct {
 	seg     *Segment
 	attempt work.TaskID
 	profile proof.Profile
+	// evidence holds the outputs on which a referee is ruling.
+	evidence []*scheduler.Output
 	// The link's lock guards these. paid names the ticket in force, and ended says that the trailer was sent.
 	paid  proof.Hash
 	ended bool
@@ -79,16 +81,15 @@ func (l *link) run(ctx context.Context) (err error) {
 	for err == nil {
 		err = l.receive(ctx)
 	}
-	l.setLossy(false)
 	return err
 }
 
 // leave posts one of the link's events, and wakes nobody.
-func (l *link) leave(e event) {
+func (l *link) leave(e func()) {
 	l.posted.Add(1)
-	l.fleet.leave(func(now time.Time) {
+	l.fleet.leave(func() {
 		l.handled++
-		e(now)
+		e()
 	})
 }
 
@@ -117,11 +118,12 @@ func (l *link) wrote(t time.Time) bool {
 	return (l.takenAt.IsZero() || l.takenAt.After(t)) && (l.queuedAt.IsZero() || l.queuedAt.After(t))
 }
 
-func (l *link) queue(now time.Time, send scheduler.Send) {
+// Queue implements scheduler.Link. The writer is woken at the end of the turn.
+func (l *link) Queue(send scheduler.Send) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if l.outbox = append(l.outbox, send); len(l.outbox) == 1 {
-		l.queuedAt = now
+		l.queuedAt, l.fleet.unwoken = time.Now(), append(l.fleet.unwoken, l)
 	}
 }
 
@@ -140,8 +142,8 @@ func (l *link) write() {
 		queuedAt := l.queuedAt
 		sends, l.outbox, l.takenAt, l.queuedAt = l.outbox, sends[:0], queuedAt, time.Time{}
 		l.mu.Unlock()
-		if now := time.Now(); len(sends) > 0 && min(now.Sub(queuedAt), now.Sub(drainedAt)) > lateWrite {
-			l.leave(func(time.Time) { l.worker.Delayed(queuedAt, now) })
+		if late := min(time.Since(queuedAt), time.Since(drainedAt)); len(sends) > 0 && late > lateWrite {
+			l.leave(func() { l.worker.Excuse(late) })
 		}
 		held := 0
 		for i, send := range sends {
@@ -151,7 +153,7 @@ func (l *link) write() {
 				held += len(send.Payload)
 			} else if assign, ok := send.Head.(*work.Assign); ok {
 				for _, t := range assign.Tasks {
-					l.leave(func(now time.Time) { l.fleet.scheduler.Unsent(now, l.worker, t.ID) })
+					l.leave(func() { l.fleet.scheduler.Unsent(l.worker, t.ID) })
 				}
 			}
 			if held >= batchBytes || i == len(sends)-1 {
@@ -171,7 +173,7 @@ func (l *link) prepare(send scheduler.Send) {
 	switch m := send.Head.(type) {
 	case *work.Assign:
 		for _, offered := range m.Tasks {
-			t := &task{seg: send.Segment().Owner.(*Segment), attempt: m.Tasks[0].ID, profile: offered.Profile, paid: l.sign(offered.Pay)}
+			t := &task{seg: send.Owner.(*Segment), evidence: send.Evidence, attempt: m.Tasks[0].ID, profile: offered.Profile, paid: l.sign(offered.Pay)}
 			l.mu.Lock()
 			l.tasks[offered.ID] = t
 			l.mu.Unlock()

@@ -29,8 +29,7 @@ type freePayer struct{}
 func (freePayer) Issue(_ string, _ bool, price ticket.Amount, _ proof.Key, _ proof.Hash) *work.Pay {
 	return &work.Pay{Ticket: ticket.Ticket{Slice: ticket.Slice{Size: price}}}
 }
-func (freePayer) Void(*work.Pay, v1.Tally_Cause) {}
-func (freePayer) Trim(*work.Pay, ticket.Amount)  {}
+func (freePayer) Void(*work.Pay, ticket.Amount, v1.Tally_Cause) {}
 
 // A rig is a fleet with no ledger, whose workers link over loopback and are not vetted.
 type rig struct {
@@ -41,7 +40,7 @@ type rig struct {
 
 func newRig(t testing.TB) *rig {
 	network := proof.NewSigner()
-	r := &rig{Fleet: New(Config{Network: network.Key(), Incarnation: identity.New(), Lag: func(time.Time) time.Duration { return 0 }}), linked: make(chan *link)}
+	r := &rig{Fleet: New(Config{Network: network.Key(), Incarnation: identity.New()}), linked: make(chan *link)}
 	r.scheduler = scheduler.New(freePayer{}, secretRandom())
 	r.scheduler.Fresh(time.Now().Add(time.Hour))
 	listener, err := transport.Listen("127.0.0.1:0")
@@ -51,8 +50,8 @@ func newRig(t testing.TB) *rig {
 		l := r.newLink(conn, "", work.Process{})
 		l.chatter.SetLimit(rate.Inf)
 		assert.NoError(t, conn.LimitUnsent())
-		r.ask(func(now time.Time) {
-			l.worker = r.scheduler.Connect(now, scheduler.Member{Key: l.key, Operator: l.key.String()}, false, l)
+		r.ask(func() {
+			l.worker = r.scheduler.Connect(scheduler.Member{Key: l.key, Operator: l.key.String()}, false, l)
 		})
 		r.linked <- l
 		return l.run(ctx)
@@ -79,7 +78,7 @@ func TestLinkIsReadWhileTheSchedulerIsBusyAndCaughtUpOnlyOnceThatHasHeardAll(t *
 	conn, l := r.dial(t, identity.New())
 	var asOf time.Time
 	var read, early bool
-	r.ask(func(time.Time) {
+	r.ask(func() {
 		for range 100 {
 			_ = conn.Send(work.KindHeartbeat, &work.Load{})
 		}
@@ -94,8 +93,8 @@ func TestLinkIsReadWhileTheSchedulerIsBusyAndCaughtUpOnlyOnceThatHasHeardAll(t *
 
 	// A worker that always has a message in the mailbox does not put that off.
 	require.Eventually(t, func() (caughtUp bool) {
-		r.ask(func(time.Time) {
-			l.leave(func(time.Time) {})
+		r.ask(func() {
+			l.leave(func() {})
 			caughtUp = l.CaughtUp(asOf)
 		})
 		return caughtUp
@@ -211,20 +210,21 @@ func TestNothingExpiredLeavesALinkThatHasBackedUp(t *testing.T) {
 		}
 	}
 	// All of it is one turn, so that no timeout can come between.
-	r.ask(func(now time.Time) {
-		now = now.Add(time.Minute)
+	r.ask(func() {
+		now := time.Now().Add(time.Minute)
+		r.scheduler.At(now)
 		r.scheduler.Heard(now, l.worker, work.Load{Capacity: 100 * work.Core, Credit: 100 * work.Core})
 		segments := make([]Segment, 4)
 		for i := range segments {
 			seg := &segments[i]
 			seg.Header, seg.Ladder = &proof.Header{Position: proof.Position(i), NominalMs: 2000}, proof.DefaultLadder()
 			seg.Owner, seg.done, seg.MayBuy = seg, make(chan struct{}), func() bool { return i != 2 || !lost.Load() }
-			r.scheduler.Submit(now, &seg.Segment, segment.Prefix{Data: make([]byte, 16<<20)}, nil)
+			r.scheduler.Submit(&seg.Segment, segment.Prefix{Data: make([]byte, 16<<20)}, nil)
 		}
-		r.act()
+		r.wakeWriters()
 		readTo(0)
 		lost.Store(true)
-		r.scheduler.Abandon(now, &segments[1].Segment)
+		r.scheduler.Abandon(&segments[1].Segment)
 		readTo(3)
 	})
 	require.Equal(t, []proof.Position{0, 3}, assigned)

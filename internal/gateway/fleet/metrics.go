@@ -1,30 +1,27 @@
 package fleet
 
 import (
-	"time"
-
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 )
 
-// Describe implements prometheus.Collector.
+const linksHelp = "Links to workers and referees, answering or not."
+
+// Describe implements prometheus.Collector. One metric is enough to name it, and Collect cannot answer before Run.
 func (f *Fleet) Describe(descs chan<- *prometheus.Desc) {
-	f.each(scheduler.Counts{}, 0, 0, 0, func(m prometheus.Metric) { descs <- m.Desc() })
+	descs <- prometheus.NewDesc("tombola_gateway_worker_links", linksHelp, nil, nil)
 }
 
 // Collect implements prometheus.Collector.
 func (f *Fleet) Collect(metrics chan<- prometheus.Metric) {
 	var counts scheduler.Counts
 	var links int
-	f.ask(func(time.Time) { counts, links = f.scheduler.Counts, len(f.links) })
+	f.ask(func() { counts, links = f.scheduler.Counts, len(f.links) })
 	workers, referees := f.Linked()
-	f.each(counts, links, len(workers), len(referees), func(m prometheus.Metric) { metrics <- m })
-}
-
-func (f *Fleet) each(counts scheduler.Counts, links, workers, referees int, do func(prometheus.Metric)) {
+	issued, voided := f.Totals()
 	emit := func(kind prometheus.ValueType, name, help string, labels prometheus.Labels, value uint64) {
-		do(prometheus.MustNewConstMetric(prometheus.NewDesc("tombola_gateway_"+name, help, nil, labels), kind, float64(value)))
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tombola_gateway_"+name, help, nil, labels), kind, float64(value))
 	}
 	count := func(name, help string, value uint64) { emit(prometheus.CounterValue, name, help, nil, value) }
 	for i, purpose := range scheduler.Purposes {
@@ -35,10 +32,9 @@ func (f *Fleet) each(counts scheduler.Counts, links, workers, referees int, do f
 	count("shed_total", "Jobs dropped because no worker had room in time.", counts.Shed)
 	count("trimmed_total", "Renditions cut from their ladders because workers, the link or memory were short.", counts.Trimmed)
 	count("found_wrong_total", "Outputs that a referee found wrong.", counts.FoundWrong)
-	issued, voided := f.office.Totals()
 	count("issued_total", "Value of the tickets issued.", uint64(issued))
 	count("voided_total", "Value of the tickets made void.", uint64(voided))
-	emit(prometheus.GaugeValue, "worker_links", "Links to workers and referees, answering or not.", nil, uint64(links))
-	emit(prometheus.GaugeValue, "workers", "Workers that are connected and answering.", nil, uint64(workers))
-	emit(prometheus.GaugeValue, "referees", "Referees that are connected and answering.", nil, uint64(referees))
+	emit(prometheus.GaugeValue, "worker_links", linksHelp, nil, uint64(links))
+	emit(prometheus.GaugeValue, "workers", "Workers that are connected and answering.", nil, uint64(len(workers)))
+	emit(prometheus.GaugeValue, "referees", "Referees that are connected and answering.", nil, uint64(len(referees)))
 }

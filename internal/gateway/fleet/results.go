@@ -55,7 +55,7 @@ func (l *link) receive(ctx context.Context) error {
 	case work.KindDecline:
 		var m work.Decline
 		if err = frame.Decode(&m); err == nil && l.task(m.ID, true) != nil {
-			l.answer(m.Load, func(now time.Time) { l.fleet.scheduler.Declined(now, l.worker, m.ID, m.Cause, m.Detail) })
+			l.answer(m.Load, func() { l.fleet.scheduler.Declined(l.worker, m.ID, m.Cause, m.Detail) })
 		}
 	case work.KindVerdict:
 		var m work.Verdict
@@ -70,17 +70,15 @@ func (l *link) receive(ctx context.Context) error {
 
 func (l *link) hear(load work.Load) {
 	came := l.Heard()
-	l.leave(func(time.Time) { l.fleet.scheduler.Heard(came, l.worker, load) })
+	l.leave(func() { l.fleet.scheduler.Heard(came, l.worker, load) })
 }
 
 // answer posts the end of a task, for which a segment may be waiting.
-func (l *link) answer(load work.Load, e event) {
+func (l *link) answer(load work.Load, e func()) {
 	l.hear(load)
 	l.leave(e)
 	signal(l.fleet.wake)
-	if now := time.Now(); now.Sub(l.line.countedAt) >= time.Second {
-		l.countLosses(now)
-	}
+	l.countLosses(l.Heard())
 }
 
 func (l *link) receiveProgress(frame transport.Frame) error {
@@ -95,7 +93,7 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 	if total != frame.PayloadBytes {
 		return errors.New("the payload is not the sum of its parts")
 	}
-	l.leave(func(time.Time) {
+	l.leave(func() {
 		l.fleet.scheduler.Heard(came, l.worker, m.Load)
 		l.fleet.scheduler.Progress(came, l.worker, m.Attempt, m.Ms)
 	})
@@ -113,7 +111,7 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 			unwanted += int(part.Bytes)
 		}
 		if t.overran != overran {
-			l.answer(m.Load, func(now time.Time) { l.fleet.scheduler.Overran(now, l.worker, part.Task) })
+			l.answer(m.Load, func() { l.fleet.scheduler.Overran(l.worker, part.Task) })
 		}
 	}
 	l.timePayload(total, came)
@@ -160,7 +158,7 @@ func (l *link) receiveResult(frame transport.Frame) error {
 		out.Shape, flaw = t.seg.source.Load().Expect.Check(t.profile, data)
 		out.Data, out.Missing, out.Malformed = data, false, flaw != nil
 	}
-	l.answer(m.Load, func(now time.Time) { l.fleet.scheduler.Delivered(now, l.worker, m.ID, out) })
+	l.answer(m.Load, func() { l.fleet.scheduler.Delivered(l.worker, m.ID, out) })
 	return err
 }
 

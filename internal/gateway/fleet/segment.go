@@ -37,6 +37,12 @@ type Segment struct {
 // Done is closed once Outputs is ready. After Review has taken the segment back, it must be called again.
 func (seg *Segment) Done() <-chan struct{} { return seg.done }
 
+// OnDone implements scheduler.Owner.
+func (seg *Segment) OnDone() { close(seg.done) }
+
+// OnDispute implements scheduler.Owner.
+func (seg *Segment) OnDispute() { go seg.Disputed() }
+
 // maxBytes bounds a rendition of what has come.
 func (seg *Segment) maxBytes(profile proof.Profile) int {
 	if src := seg.source.Load(); src != nil {
@@ -53,73 +59,66 @@ func (f *Fleet) Start(seg *Segment, input segment.Prefix, src *Source) {
 	if seg.source.Store(src); src != nil {
 		trailer, seg.WorkMs = &src.Trailer, src.Expect.WorkMs
 	}
-	f.post(func(now time.Time) { f.scheduler.Submit(now, &seg.Segment, input, trailer) })
+	f.post(func() { f.scheduler.Submit(&seg.Segment, input, trailer) })
 }
 
 // Feed passes on more of a source.
 func (f *Fleet) Feed(seg *Segment, input segment.Prefix) {
 	seg.input.Store(&input)
-	f.post(func(now time.Time) { f.scheduler.Input(now, &seg.Segment, input) })
+	f.post(func() { f.scheduler.Input(&seg.Segment, input) })
 }
 
 // End passes on the rest of a source, and sets Width and Height, which the caller must not read again until Done.
 // If the segment is not wanted, its trailer is the gateway's own, and only lets the workers sign for what they have done.
 func (f *Fleet) End(seg *Segment, src *Source, wanted bool) {
 	seg.source.Store(src)
-	f.post(func(now time.Time) {
+	f.post(func() {
 		// If sound came first, the picture was not known until now.
 		seg.Width, seg.Height, seg.WorkMs = src.Expect.Info.Picture.Width, src.Expect.Info.Picture.Height, src.Expect.WorkMs
-		f.scheduler.End(now, &seg.Segment, src.Whole, &src.Trailer, wanted)
+		f.scheduler.End(&seg.Segment, src.Whole, &src.Trailer, wanted)
 	})
 }
 
 // CheckAll has every job of a segment checked from its End on, and not only once Review asks for that.
-func (f *Fleet) CheckAll(seg *Segment) { f.leave(func(time.Time) { seg.CheckAll() }) }
+func (f *Fleet) CheckAll(seg *Segment) { f.leave(func() { seg.CheckAll() }) }
 
 // Abandon cancels a segment's tasks. It is then done, with the outputs that it has.
 func (f *Fleet) Abandon(seg *Segment) {
-	f.post(func(now time.Time) { f.scheduler.Abandon(now, &seg.Segment) })
+	f.post(func() { f.scheduler.Abandon(&seg.Segment) })
 }
 
 // Damaged abandons a segment whose source the gateway itself cannot read, and pays for what its workers have had of it.
 func (f *Fleet) Damaged(seg *Segment) {
-	f.post(func(now time.Time) { f.scheduler.Damaged(now, &seg.Segment) })
+	f.post(func() { f.scheduler.Damaged(&seg.Segment) })
 }
 
 // Listed says that workers can now fetch the segment's outputs.
 func (f *Fleet) Listed(seg *Segment) {
-	f.leave(func(time.Time) { f.scheduler.Listed(&seg.Segment) })
-}
-
-// A review waits until all that had come by its time, on the links that may still answer for its segment, has been read.
-type review struct {
-	seg       *Segment
-	standard  scheduler.Standard
-	asked     time.Time
-	takenBack chan bool
+	f.leave(func() { f.scheduler.Listed(&seg.Segment) })
 }
 
 // Review comes before each try to list a segment, and reports whether it was taken back to have some outputs checked.
+// It waits until all that has come by now, on the links that may still answer for the segment, has been read.
 func (f *Fleet) Review(seg *Segment, standard scheduler.Standard) (takenBack bool) {
-	r := review{seg, standard, time.Now(), make(chan bool, 1)}
-	f.post(func(time.Time) { f.reviews = append(f.reviews, r) })
+	asked, answer := time.Now(), make(chan bool, 1)
+	review := func() bool {
+		if f.scheduler.Awaits(&seg.Segment, asked) {
+			return false
+		}
+		seg.done = make(chan struct{})
+		takenBack := f.scheduler.Review(&seg.Segment, standard)
+		if !takenBack {
+			seg.OnDone()
+		}
+		answer <- takenBack
+		return true
+	}
+	f.post(func() { f.reviews = append(f.reviews, review) })
 	select {
-	case takenBack = <-r.takenBack:
+	case takenBack = <-answer:
 	case <-f.stopped:
 	}
 	return takenBack
-}
-
-func (f *Fleet) finishReview(r review) (finished bool) {
-	if f.scheduler.Awaits(&r.seg.Segment, r.asked) {
-		return false
-	}
-	takenBack := f.scheduler.Review(time.Now(), &r.seg.Segment, r.standard)
-	if takenBack {
-		r.seg.done = make(chan struct{})
-	}
-	r.takenBack <- takenBack
-	return true
 }
 
 // Cause says why workers did not make all of a segment that is done, in words for its broadcaster.

@@ -5,10 +5,11 @@ import (
 	"context"
 	"errors"
 	"log/slog"
-	"time"
+	"slices"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -25,8 +26,7 @@ func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 		return nil
 	}
 	f.countVerdict(cheat, 1)
-	claimed := make(chan []byte, 1)
-	f.post(func(time.Time) { claimed <- f.scheduler.Claimed(l.Peer().Key, &verdict.Claim) })
+	output := l.claimed(&verdict.Claim)
 	go func() {
 		defer f.countVerdict(cheat, -1)
 		request := verdict.Request()
@@ -35,8 +35,9 @@ func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 			slog.Warn("could not file a referee's verdict", "worker", cheat, "error", err)
 			return
 		}
-		if bytes.Equal(conviction.Receipt, request.Receipt) {
-			go f.deposit(ctx, conviction, claimed)
+		if output != nil && bytes.Equal(conviction.Receipt, request.Receipt) {
+			// The referee gives the ledger the rest.
+			go f.config.Ledger.Deposit(ctx, &v1.Evidence{Conviction: conviction.Id, WorkerOutput: output})
 		}
 		// After this, any view of the ledger that is fresh enough to dispatch under has the conviction.
 		pace.Sleep(ctx, registry.MaxAge)
@@ -44,22 +45,23 @@ func (l *link) takeVerdict(ctx context.Context, verdict *work.Verdict) error {
 	return nil
 }
 
-// deposit gives the ledger the convict's output, if the dispute was this gateway's. The referee gives it the rest.
-func (f *Fleet) deposit(ctx context.Context, conviction *v1.Conviction, claimed <-chan []byte) {
-	select {
-	case output := <-claimed:
-		if output != nil {
-			f.config.Ledger.Deposit(ctx, &v1.Evidence{Conviction: conviction.Id, WorkerOutput: output})
+// claimed returns the bytes of a disputed output, if the dispute is this gateway's.
+func (l *link) claimed(claim *proof.Receipt) []byte {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	for _, t := range l.tasks {
+		if i := slices.IndexFunc(t.evidence, func(out *scheduler.Output) bool { return out.Receipt == *claim }); i >= 0 {
+			return t.evidence[i].Data
 		}
-	case <-ctx.Done():
 	}
+	return nil
 }
 
 func (f *Fleet) countVerdict(cheat proof.Key, change int) {
-	f.post(func(now time.Time) {
+	f.post(func() {
 		if f.verdicts[cheat] += change; f.verdicts[cheat] == 0 {
 			delete(f.verdicts, cheat)
 		}
-		f.scheduler.Update(now, f.member(cheat))
+		f.scheduler.Update(f.member(cheat))
 	})
 }

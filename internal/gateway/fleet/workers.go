@@ -123,7 +123,7 @@ func (f *Fleet) vet(peer identity.Peer, hello *work.Hello) error {
 
 // vetTwin refuses a second process with one key while the first answers. They would otherwise take the link from each other for ever.
 func (f *Fleet) vetTwin(peer identity.Peer, process work.Process) (err error) {
-	f.ask(func(time.Time) {
+	f.ask(func() {
 		if old := f.links[peer.Key]; old != nil && old.process != process && f.scheduler.Responds(old.worker) {
 			err = fmt.Errorf("a duplicate: another process, on the machine %.64q, is working with this key; "+
 				"give each machine its own, by running `tombola worker join` with a new --home", old.process.Host)
@@ -134,7 +134,7 @@ func (f *Fleet) vetTwin(peer identity.Peer, process work.Process) (err error) {
 
 // connect adds a link, or returns the one that its worker still has.
 func (f *Fleet) connect(l *link, peer identity.Peer, hello *work.Hello) (old *link) {
-	f.ask(func(now time.Time) {
+	f.ask(func() {
 		if old = f.links[l.key]; old != nil {
 			return
 		}
@@ -143,16 +143,16 @@ func (f *Fleet) connect(l *link, peer identity.Peer, hello *work.Hello) (old *li
 			m = f.member(l.key) // A ban is either in this record, or in an event that follows.
 		}
 		m.Engine, m.Cores = hello.Engine, int(hello.Cores)
-		f.links[l.key], l.worker = l, f.scheduler.Connect(now, m, referee, l)
+		f.links[l.key], l.worker = l, f.scheduler.Connect(m, referee, l)
 		f.publish()
 	})
 	return old
 }
 
 func (f *Fleet) disconnect(l *link) {
-	f.ask(func(now time.Time) {
+	f.ask(func() {
 		delete(f.links, l.key)
-		f.scheduler.Disconnect(now, l.worker)
+		f.scheduler.Disconnect(l.worker)
 		f.publish()
 	})
 	close(l.ended)

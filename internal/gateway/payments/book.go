@@ -15,12 +15,12 @@ type book struct {
 	// lanes holds the parts not yet issued, and left their sum.
 	lanes []ticket.Slice
 	left  ticket.Amount
-	// trimmed holds, by offset, what stands of each ticket that was trimmed.
-	trimmed map[ticket.Amount]ticket.Amount
+	// voided holds, by offset, how much of a ticket is void.
+	voided map[ticket.Amount]ticket.Amount
 }
 
 func newBook(b ticket.Book, lanes ticket.Amount) *book {
-	nb := &book{Book: b, left: b.Prize, trimmed: map[ticket.Amount]ticket.Amount{}}
+	nb := &book{Book: b, left: b.Prize, voided: map[ticket.Amount]ticket.Amount{}}
 	width := b.Prize / lanes
 	for i := range lanes {
 		nb.lanes = append(nb.lanes, ticket.Slice{Offset: i * width, Size: width})

@@ -1,11 +1,15 @@
 package payments
 
 import (
+	"context"
 	"encoding/binary"
+	"fmt"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 const (
@@ -26,6 +30,14 @@ const (
 	maxOrders  = 1000
 )
 
+var errNoTickets = fmt.Errorf("%w: it could not buy tickets from the ledger", ingest.ErrUnavailable)
+
+// A Need is what one segment may cost: all of its jobs, and the dearest one.
+type Need struct {
+	All, One ticket.Amount
+	Jobs     int
+}
+
 type account struct {
 	first, rerun pool
 	// need is that of its dearest recent segment, so that a cheap channel does not shrink the books of the others.
@@ -37,8 +49,8 @@ type account struct {
 	poor bool
 }
 
-func (a *account) idle(now time.Time) bool {
-	unused := now.Sub(a.usedAt)
+func (a *account) idle() bool {
+	unused := time.Since(a.usedAt)
 	return (unused > idleAfter || a.poor && unused > poorIdleAfter) && a.promised == 0 && !a.first.ordered && !a.rerun.ordered
 }
 
@@ -67,64 +79,94 @@ func (k *pool) left() (sum ticket.Amount) {
 	return sum
 }
 
-func (k *pool) dry(now time.Time) bool { return now.Sub(k.refusedAt) < askAgainAfter }
+func (k *pool) dry() bool { return time.Since(k.refusedAt) < askAgainAfter }
 
 // Expect notes that an account is about to have segments, so that its books are bought ahead.
-func (p *Payer) Expect(now time.Time, name string, need Need) {
+func (p *Payer) Expect(name string, need Need) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.expect(name, need)
+}
+
+func (p *Payer) expect(name string, need Need) *account {
+	if p.accounts[name] == nil {
+		p.accounts[name] = &account{}
+	}
 	a := p.accounts[name]
-	if a == nil {
-		a = &account{}
-		p.accounts[name] = a
+	if a.usedAt = time.Now(); need.All >= a.need.All || a.usedAt.Sub(a.neededAt) > needLasts {
+		a.need, a.neededAt = need, a.usedAt
 	}
-	if a.usedAt = now; need.All >= a.need.All || now.Sub(a.neededAt) > needLasts {
-		a.need, a.neededAt = need, now
-	}
-	p.short[name] = a
+	a.need.One = max(a.need.One, need.One)
+	return a
 }
 
-// Funded notes that an account may have money again.
-func (p *Payer) Funded(name string) {
-	if a := p.accounts[name]; a != nil {
-		a.first.refusedAt, a.rerun.refusedAt = time.Time{}, time.Time{}
-	}
-}
-
-// Orders returns the books to buy now. Each must be answered by Bought or Refused.
-func (p *Payer) Orders(now time.Time) []*v1.BuyBooksRequest_Order {
-	var orders []*v1.BuyBooksRequest_Order
-	for name, a := range p.short {
-		if len(orders) > maxOrders-2 {
-			break
+// Admit sets funds aside for a segment, if there are also funds to check it. It waits for a book if one is being bought.
+// Call release once the segment's tickets are issued or it has failed.
+func (p *Payer) Admit(ctx context.Context, name string, need Need) (release func(), err error) {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoTickets)
+	defer cancel()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for {
+		a := p.expect(name, need)
+		switch first, rerun := a.first.left() >= a.promised+need.All, a.rerun.left() >= need.One; {
+		case first && rerun:
+			a.promised += need.All
+			return func() {
+				p.mu.Lock()
+				defer p.mu.Unlock()
+				a.promised -= need.All
+			}, nil
+		case !first && a.first.dry(), !rerun && a.rerun.dry():
+			return nil, fmt.Errorf("%w: account %q cannot pay for a segment and its checks; add to its deposit", ingest.ErrNoFunds, name)
+		case p.stopping:
+			return nil, errNoTickets
+		case !p.await(ctx, &p.buying):
+			return nil, context.Cause(ctx)
 		}
-		delete(p.short, name)
+	}
+}
+
+// buy looks at every account, since a trailer may need new tickets and the next book cannot wait for the next segment.
+func (p *Payer) buy(ctx context.Context) (err error) {
+	var orders []*v1.BuyBooksRequest_Order
+	for name, a := range p.accounts {
 		// Re-runs come first, or an account's last coins could all go to jobs that cannot be checked.
 		for _, rerun := range []bool{true, false} {
-			if p.wants(now, a, rerun) {
-				orders = append(orders, p.order(now, name, a, rerun))
+			if len(orders) < maxOrders && p.wants(a, rerun) {
+				orders = append(orders, p.order(name, a, rerun))
 			}
 		}
 	}
-	return orders
+	var bought *v1.BuyBooksResponse
+	if len(orders) > 0 {
+		// The client repeats the same orders until it has an answer, so no book is bought and lost.
+		p.unlocked(func() {
+			bought, err = p.ledger.BuyBooks(ctx, &v1.BuyBooksRequest{Run: p.incarnation[:], Orders: orders})
+		})
+	}
+	sales := append(bought.GetSales(), make([]*v1.BuyBooksResponse_Sale, len(orders))...)
+	for i, order := range orders {
+		p.take(order, sales[i])
+	}
+	return err
 }
 
-func (p *Payer) wants(now time.Time, a *account, rerun bool) bool {
-	k := a.pool(rerun)
-	if p.stopping || k.ordered || k.dry(now) {
+func (p *Payer) wants(a *account, rerun bool) bool {
+	k, low := a.pool(rerun), a.need.All+a.promised
+	if p.stopping || k.ordered || k.dry() {
 		return false
-	}
-	if len(k.books) == 0 {
+	} else if len(k.books) == 0 {
 		return true
-	}
-	newest := k.books[len(k.books)-1]
-	low := a.need.All + a.promised
-	if rerun {
+	} else if rerun {
 		low = a.need.One
 	}
+	newest := k.books[len(k.books)-1]
 	return k.left() < max(low, newest.Prize/4) || newest.Draw <= p.round+p.margin()+p.lead()
 }
 
-func (p *Payer) order(now time.Time, name string, a *account, rerun bool) *v1.BuyBooksRequest_Order {
-	k := a.pool(rerun)
+func (p *Payer) order(name string, a *account, rerun bool) *v1.BuyBooksRequest_Order {
+	k, now := a.pool(rerun), time.Now()
 	if k.spent > 0 {
 		k.perSecond = float64(k.spent) / max(now.Sub(k.since), 2*time.Second).Seconds()
 	}
@@ -160,32 +202,27 @@ func (p *Payer) margin() ticket.Round {
 // lead is how many rounds before a book is closed the next one is bought.
 func (p *Payer) lead() ticket.Round { return max(1, p.margin()/3) }
 
-// Bought adds the book that an order brought.
-func (p *Payer) Bought(order *v1.BuyBooksRequest_Order, bought ticket.Book) {
+// take ends an order. The sale is nil if the ledger gave no answer to it.
+func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_Sale) {
 	a := p.accounts[order.GetAccount()]
 	k := a.pool(order.GetRerun())
-	k.ordered = false
-	p.short[order.GetAccount()] = a
-	a.poor = uint64(bought.Prize) < min(order.GetMost(), 4*order.GetLeast())
+	if k.ordered = false; sale.GetNoFunds() {
+		k.refusedAt = time.Now()
+		p.lowFunds(order.GetAccount(), true)
+	}
+	var bought ticket.Book
+	if canon.Unmarshal(sale.GetBook(), &bought) != nil || p.books[bought.ID] != nil || bought.Draw <= p.round {
+		return
+	}
+	// The ledger grants less than was asked as an account's funds run low.
+	if a.poor = uint64(bought.Prize) < min(order.GetMost(), 4*order.GetLeast()); uint64(bought.Prize) < order.GetMost() {
+		p.lowFunds(order.GetAccount(), false)
+	}
 	lanes := ticket.Amount(1)
 	if order.GetRerun() {
 		lanes = min(max(bought.Prize/(2*a.need.One), 1), maxLanes)
 	}
-	if p.books[bought.ID] != nil || bought.Draw <= p.round {
-		return
-	}
 	b := newBook(bought, lanes)
-	p.books[b.ID] = b
-	p.byDraw[b.Draw] = append(p.byDraw[b.Draw], b)
-	k.books = append(k.books, b)
-	p.closeWhere(a, p.nearDraw)
-}
-
-// Refused ends an order that brought no book.
-func (p *Payer) Refused(now time.Time, order *v1.BuyBooksRequest_Order, noFunds bool) {
-	k := p.accounts[order.GetAccount()].pool(order.GetRerun())
-	k.ordered = false
-	if noFunds {
-		k.refusedAt = now
-	}
+	p.books[b.ID], k.books = b, append(k.books, b)
+	p.closeBooks(a, p.stopping)
 }

@@ -1,9 +1,15 @@
 package payments
 
 import (
+	"context"
+	"fmt"
 	"slices"
 
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
@@ -12,8 +18,9 @@ import (
 // maxUnlodged stops the issuing of tickets while the ledger takes none.
 const maxUnlodged = 2 * money.MaxStubs
 
-// A Mark is a place in the order in which tickets were issued.
-type Mark uint64
+var lodgeWaits = promauto.NewCounter(prometheus.CounterOpts{
+	Name: "tombola_gateway_lodge_waits_total", Help: "Segments that were ready before the ledger had their tickets.",
+})
 
 type stub struct {
 	*ticket.Ticket
@@ -21,26 +28,35 @@ type stub struct {
 	void bool
 }
 
-// Unlodged returns one request's worth of the oldest stubs that the ledger lacks, and the mark to pass to Lodged once it has them.
-func (p *Payer) Unlodged() ([]*v1.Stub, Mark) {
+// lodge gives the ledger a stub of each new ticket, so that a win outlives this process and its worker's disk.
+func (p *Payer) lodge(ctx context.Context) (err error) {
 	batch := p.unlodged[:min(len(p.unlodged), money.MaxStubs)]
-	stubs := make([]*v1.Stub, 0, len(batch))
+	request, end := &v1.LodgeRequest{Run: p.incarnation[:]}, p.lodged+len(batch)
 	for _, s := range batch {
 		if !s.void {
-			stubs = append(stubs, &v1.Stub{Book: s.Book[:], Offset: uint64(s.Offset), Size: uint64(s.Size), Worker: s.Worker[:]})
+			request.Stubs = append(request.Stubs, &v1.Stub{Book: s.Book[:], Offset: uint64(s.Offset), Size: uint64(s.Size), Worker: s.Worker[:]})
 		}
 	}
-	return stubs, p.lodged + Mark(len(batch))
-}
-
-// Lodged notes that the ledger has every ticket up to a mark.
-func (p *Payer) Lodged(mark Mark) {
-	if mark > p.lodged {
-		p.unlodged, p.lodged = slices.Delete(p.unlodged, 0, int(mark-p.lodged)), mark
+	if len(request.Stubs) > 0 {
+		p.unlocked(func() { _, err = p.ledger.Lodge(ctx, request) })
 	}
+	if err == nil && end > p.lodged {
+		p.unlodged, p.lodged = slices.Delete(p.unlodged, 0, end-p.lodged), end
+	}
+	return err
 }
 
-// Safe reports whether the ledger has every valid ticket of these jobs.
-func (p *Payer) Safe(jobs []proof.Hash) bool {
-	return !slices.ContainsFunc(p.unlodged, func(s stub) bool { return !s.void && slices.Contains(jobs, s.Job) })
+// AwaitLodged returns once the ledger has every valid ticket of these jobs. Their outputs are not used before.
+func (p *Payer) AwaitLodged(ctx context.Context, jobs []proof.Hash) error {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for first := true; slices.ContainsFunc(p.unlodged, func(s stub) bool { return !s.void && slices.Contains(jobs, s.Job) }); first = false {
+		if first {
+			lodgeWaits.Inc()
+		}
+		if !p.await(ctx, &p.lodging) {
+			return fmt.Errorf("%w: it could not lodge its tickets with the ledger", ingest.ErrUnavailable)
+		}
+	}
+	return nil
 }

@@ -1,188 +1,181 @@
-// Package payments holds one gateway incarnation's books: it issues their tickets, notes the void
-// ones, and works out what to buy, lodge and report. A Payer does no I/O and reads no clock. An Office does both for it.
+// Package payments holds one gateway incarnation's books: it buys them, issues their tickets, lodges those with the ledger, and reports the void ones.
 package payments
 
 import (
+	"context"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// voidsPerReport keeps a report well under the 4 MiB that the ledger takes.
-const voidsPerReport = 50_000
-
-const keptEnds = 4
-
-// A Payer is not safe for concurrent use.
-type Payer struct {
-	random *rand.Rand
-
-	rules *v1.Rules
-	round ticket.Round
-
-	accounts map[string]*account
-	// short holds the accounts that may need a book.
-	short map[string]*account
-	// books holds every book that is not yet drawn.
-	books  map[ticket.BookID]*book
-	byDraw map[ticket.Round][]*book
-	unsaid map[*book][]ticket.Slice
-	// unlodged holds the tickets that the ledger has not acknowledged, oldest first. lodged counts the others.
-	unlodged []stub
-	lodged   Mark
-	// tallies holds what the ledger has not been told of each worker's tickets.
-	tallies map[proof.Key]*v1.Tally
-	// stopping ends buying, since nobody would close the books.
-	stopping bool
-
-	// Issued and Voided are the total values of tickets.
-	Issued, Voided ticket.Amount
-}
-
-// New returns an empty payer. Workers must not be able to predict random.
-func New(rules *v1.Rules, random rand.Source) *Payer {
-	return &Payer{
-		rules: rules, random: rand.New(random),
-		accounts: map[string]*account{}, short: map[string]*account{},
-		books: map[ticket.BookID]*book{}, byDraw: map[ticket.Round][]*book{}, unsaid: map[*book][]ticket.Slice{},
-		tallies: map[proof.Key]*v1.Tally{},
-	}
-}
-
-// A Need is what one segment may cost: all of its jobs, and the dearest one.
-type Need struct {
-	All, One ticket.Amount
-	Jobs     int
-}
-
-// An Answer says whether a segment can be paid for.
-type Answer int
-
-// The answers of Admit.
 const (
-	Admitted Answer = iota
-	// Buying means that it is worth asking again after the next purchase.
-	Buying
-	NoFunds
+	// Books that are wanted ahead of need are bought together this often, and tickets lodged, unless a segment waits for either.
+	batchEvery = 100 * time.Millisecond
+	// patience rides out an election, and leaves time to try another gateway.
+	patience = 2 * time.Second
+	// A poor account keeps this many ends of books for cheaper jobs, since a closed one is locked until its draw.
+	keptEnds = 4
 )
 
-// Admit sets funds aside for a segment, if there are also funds to check it. Release gives them up.
-func (p *Payer) Admit(now time.Time, name string, need Need) Answer {
-	p.Expect(now, name, need)
-	a := p.accounts[name]
-	first, rerun := a.first.left() >= a.promised+need.All, a.rerun.left() >= need.One
-	switch {
-	case first && rerun:
-		a.promised += need.All
-		return Admitted
-	case !first && a.first.dry(now), !rerun && a.rerun.dry(now):
-		return NoFunds
-	}
-	return Buying
+// A Ledger is what a Payer uses of the ledger's client.
+type Ledger interface {
+	BuyBooks(context.Context, *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error)
+	Lodge(context.Context, *v1.LodgeRequest) (*v1.LodgeResponse, error)
+	Report(context.Context, *v1.ReportRequest) (*v1.ReportResponse, error)
 }
 
-// Release follows Admit, once the segment's tickets are issued or it has failed.
-func (p *Payer) Release(name string, need Need) { p.accounts[name].promised -= need.All }
+// A Payer implements scheduler.Payer. It is safe for concurrent use, and its unexported methods need the lock.
+type Payer struct {
+	ledger          Ledger
+	incarnation     proof.Key
+	rules           *v1.Rules
+	lowFunds        func(account string, none bool)
+	buying, lodging errand
+
+	mu       sync.Mutex
+	random   *rand.Rand
+	round    ticket.Round
+	accounts map[string]*account
+	// books holds every book that is not yet drawn. unsaid and tallies hold what the ledger has not been told of books and of workers.
+	books   map[ticket.BookID]*book
+	unsaid  map[*book][]*v1.Slice
+	tallies map[proof.Key]*v1.Tally
+	reports uint64
+	// unlodged holds the tickets that the ledger has not acknowledged, oldest first. lodged counts the others.
+	unlodged []stub
+	lodged   int
+	// stopping ends buying, since nobody would close the books.
+	stopping       bool
+	issued, voided ticket.Amount
+}
+
+// New returns an empty payer. Workers must not be able to predict random. It calls lowFunds when the ledger grants an account less than was asked, or none.
+func New(ledger Ledger, incarnation proof.Key, rules *v1.Rules, random rand.Source, lowFunds func(account string, none bool)) *Payer {
+	return &Payer{
+		ledger: ledger, incarnation: incarnation, rules: rules, random: rand.New(random), lowFunds: lowFunds,
+		buying: errand{make(chan struct{}, 1), make(chan struct{})}, lodging: errand{make(chan struct{}, 1), make(chan struct{})},
+		accounts: map[string]*account{}, books: map[ticket.BookID]*book{}, unsaid: map[*book][]*v1.Slice{}, tallies: map[proof.Key]*v1.Tally{},
+	}
+}
+
+// An errand is run at intervals, and at once if somebody waits for it.
+type errand struct {
+	now chan struct{}
+	// ran is closed when the next run ends. The payer's lock guards it.
+	ran chan struct{}
+}
+
+// Run buys books and lodges tickets until ctx ends.
+func (p *Payer) Run(ctx context.Context) {
+	var errands sync.WaitGroup
+	errands.Go(func() { p.repeat(ctx, &p.buying, p.buy, "the ledger refused to sell books", batchEvery) })
+	p.repeat(ctx, &p.lodging, p.lodge, "the ledger refused to take tickets, so nothing can be listed", time.Second)
+	errands.Wait()
+}
+
+func (p *Payer) repeat(ctx context.Context, e *errand, run func(context.Context) error, refused string, rest time.Duration) {
+	for tick := time.Tick(batchEvery); ctx.Err() == nil; {
+		select {
+		case <-tick:
+		case <-e.now:
+		}
+		p.mu.Lock()
+		if err := run(ctx); err != nil && ctx.Err() == nil {
+			slog.Error(refused, "error", err)
+			p.unlocked(func() { pace.Sleep(ctx, rest) })
+		}
+		close(e.ran)
+		e.ran = make(chan struct{})
+		p.mu.Unlock()
+	}
+}
+
+// await hurries an errand, and reports whether a run of it ended before ctx did.
+func (p *Payer) await(ctx context.Context, e *errand) bool {
+	select {
+	case e.now <- struct{}{}:
+	default:
+	}
+	ran := e.ran
+	p.unlocked(func() {
+		select {
+		case <-ran:
+		case <-ctx.Done():
+		}
+	})
+	return ctx.Err() == nil
+}
+
+func (p *Payer) unlocked(wait func()) {
+	p.mu.Unlock()
+	defer p.mu.Lock()
+	wait()
+}
 
 // Issue returns a ticket that has yet to be signed, or nil if the account has no book with room for it.
 func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
+	p.mu.Lock()
+	defer p.mu.Unlock()
 	a := p.accounts[name]
 	if a == nil || len(p.unlodged) >= maxUnlodged {
 		return nil
 	}
-	p.short[name] = a
 	pool := a.pool(rerun)
 	for i := 0; i < len(pool.books); {
 		b := pool.books[i]
-		slice, ok := b.cut(price, p.random)
-		if !ok {
-			// A poor account keeps a few ends for cheaper jobs, since a closed one is locked until its draw.
-			if a.poor && b.left >= a.need.One/4 && len(pool.books) <= keptEnds && i < len(pool.books)-1 {
-				i++
-			} else {
-				p.close(pool, b)
-			}
-			continue
+		if slice, ok := b.cut(price, p.random); ok {
+			pay, tally := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}, p.tallyOf(worker)
+			pool.spent, p.issued, p.unlodged = pool.spent+price, p.issued+price, append(p.unlodged, stub{Ticket: &pay.Ticket})
+			tally.Tickets, tally.Value = tally.Tickets+1, tally.Value+uint64(price)
+			return pay
+		} else if a.poor && b.left >= a.need.One/4 && len(pool.books) <= keptEnds && i < len(pool.books)-1 {
+			i++
+		} else {
+			p.close(b)
+			pool.books = slices.Delete(pool.books, i, i+1)
 		}
-		pool.spent += price
-		p.Issued += price
-		pay := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}
-		p.tallyIssued(&pay.Ticket)
-		p.unlodged = append(p.unlodged, stub{Ticket: &pay.Ticket})
-		return pay
 	}
 	return nil
 }
 
-// Void is called at most once for a ticket, and is too late once the book is drawn.
-func (p *Payer) Void(pay *work.Pay, cause v1.Tally_Cause) {
-	if i := slices.Index(p.unlodged, stub{Ticket: &pay.Ticket}); i >= 0 {
-		p.unlodged[i].void = true
-	}
-	if b := p.books[pay.Book.ID]; b != nil {
-		p.unsaid[b] = append(p.unsaid[b], pay.Ticket.Slice)
-		p.Voided += pay.Ticket.Size
-		p.tallyVoid(b, pay, 0, cause)
-	}
+// Totals returns the value of all tickets, and of those that were made void.
+func (p *Payer) Totals() (issued, voided ticket.Amount) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.issued, p.voided
 }
 
-// Trim voids all of a ticket but a lower price, which takes no room in a book. The ticket may still be voided whole.
-func (p *Payer) Trim(pay *work.Pay, price ticket.Amount) {
-	if b, slice := p.books[pay.Book.ID], pay.Ticket.Slice; b != nil && price < slice.Size {
-		p.unsaid[b] = append(p.unsaid[b], ticket.Slice{Offset: slice.Offset + price, Size: slice.Size - price})
-		p.Voided += slice.Size - price
-		p.tallyVoid(b, pay, price, v1.Tally_CAUSE_REPRICED)
-	}
-}
-
-// close voids what is left of a book.
-func (p *Payer) close(pool *pool, b *book) {
-	pool.books = slices.DeleteFunc(pool.books, func(o *book) bool { return o == b })
-	for _, lane := range b.lanes {
-		if lane.Size > 0 {
-			p.unsaid[b] = append(p.unsaid[b], lane)
+// Advance takes the ledger's round, and the accounts that have changed and so may have money again.
+func (p *Payer) Advance(round ticket.Round, changed []*v1.Account) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, account := range changed {
+		if a := p.accounts[account.GetName()]; a != nil {
+			a.first.refusedAt, a.rerun.refusedAt = time.Time{}, time.Time{}
 		}
 	}
-	b.lanes, b.left = nil, 0
-}
-
-// CloseAll voids what is left of every book, before the gateway stops.
-func (p *Payer) CloseAll() {
-	p.stopping = true
-	for _, a := range p.accounts {
-		p.closeWhere(a, func(*book) bool { return true })
+	if round == p.round {
+		return
 	}
-}
-
-func (p *Payer) closeWhere(a *account, done func(*book) bool) {
-	for _, pool := range []*pool{&a.first, &a.rerun} {
-		for _, b := range slices.Clone(pool.books) {
-			if done(b) {
-				p.close(pool, b)
-			}
+	p.round = round
+	for name, a := range p.accounts {
+		idle := a.idle()
+		if p.closeBooks(a, idle); idle {
+			delete(p.accounts, name)
 		}
 	}
-}
-
-// TakeVoids returns one report's worth of the voids that the ledger has not been told of, and whether there are more.
-func (p *Payer) TakeVoids() (report []*v1.ReportRequest_Voids, more bool) {
-	taken := 0
-	for b, voids := range p.unsaid {
-		if taken >= voidsPerReport {
-			return report, true
+	for id, b := range p.books {
+		if b.Draw <= round {
+			delete(p.books, id)
+			delete(p.unsaid, b)
 		}
-		taken += len(voids)
-		delete(p.unsaid, b)
-		entry := &v1.ReportRequest_Voids{Book: b.ID[:]}
-		for _, s := range voids {
-			entry.Slices = append(entry.Slices, &v1.Slice{Offset: uint64(s.Offset), Size: uint64(s.Size)})
-		}
-		report = append(report, entry)
 	}
-	return report, false
 }

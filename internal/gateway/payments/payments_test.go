@@ -1,10 +1,12 @@
 package payments
 
 import (
+	"context"
 	"math/rand/v2"
 	"slices"
 	"strconv"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -12,55 +14,99 @@ import (
 	"pgregory.net/rapid"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 var need = Need{All: 499, One: 200, Jobs: 4}
 
-// A shop sells whatever is ordered while it has funds, and keeps what it is told.
+// A shop is a ledger that sells whatever is ordered while it has funds, and keeps what it is told.
 type shop struct {
 	*Payer
-	now   time.Time
-	funds ticket.Amount
-	sold  map[ticket.BookID]ticket.Book
-	voids map[ticket.BookID][]ticket.Slice
+	funds   ticket.Amount
+	sold    map[ticket.BookID]ticket.Book
+	voids   map[ticket.BookID][]ticket.Slice
+	stubs   map[ticket.Ticket]bool
+	largest int
+	// meanwhile, if set, runs while a lodging is on its way.
+	meanwhile func()
 }
+
+type ledger struct{ *shop }
 
 func newShop(funds ticket.Amount) *shop {
-	return &shop{
-		Payer: New(money.DefaultRules(), rand.NewPCG(1, 2)), now: time.Unix(1e9, 0), funds: funds,
-		sold: map[ticket.BookID]ticket.Book{}, voids: map[ticket.BookID][]ticket.Slice{},
-	}
+	s := &shop{funds: funds, sold: map[ticket.BookID]ticket.Book{}, voids: map[ticket.BookID][]ticket.Slice{}, stubs: map[ticket.Ticket]bool{}}
+	s.Payer = New(ledger{s}, proof.Key{}, money.DefaultRules(), rand.NewPCG(1, 2), func(string, bool) {})
+	return s
 }
 
-func (s *shop) sell() {
-	for _, order := range s.Orders(s.now) {
-		prize := min(ticket.Amount(order.GetMost()), s.funds)
-		if prize < ticket.Amount(order.GetLeast()) {
-			s.Refused(s.now, order, true)
-			continue
+func (s ledger) BuyBooks(_ context.Context, r *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error) {
+	reply := &v1.BuyBooksResponse{}
+	for _, order := range r.GetOrders() {
+		b := ticket.Book{ID: ticket.BookID(order.GetId()), Prize: min(ticket.Amount(order.GetMost()), s.funds), Draw: ticket.Round(order.GetDraw())}
+		sale := &v1.BuyBooksResponse_Sale{NoFunds: b.Prize < ticket.Amount(order.GetLeast())}
+		if reply.Sales = append(reply.Sales, sale); !sale.GetNoFunds() {
+			s.funds, s.sold[b.ID], sale.Book = s.funds-b.Prize, b, canon.Marshal(&b)
 		}
-		s.funds -= prize
-		b := ticket.Book{ID: ticket.BookID(order.GetId()), Prize: prize, Draw: ticket.Round(order.GetDraw())}
-		s.sold[b.ID] = b
-		s.Bought(order, b)
 	}
+	return reply, nil
 }
 
-func (s *shop) nextRound() {
-	report, _ := s.TakeVoids()
-	for _, voids := range report {
+func (s ledger) Lodge(_ context.Context, r *v1.LodgeRequest) (*v1.LodgeResponse, error) {
+	if s.meanwhile != nil {
+		s.meanwhile()
+	}
+	for _, stub := range r.GetStubs() {
+		slice := ticket.Slice{Offset: ticket.Amount(stub.GetOffset()), Size: ticket.Amount(stub.GetSize())}
+		s.stubs[ticket.Ticket{Book: ticket.BookID(stub.GetBook()), Slice: slice, Worker: proof.Key(stub.GetWorker())}] = true
+	}
+	return nil, nil
+}
+
+func (s ledger) Report(_ context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
+	s.largest = max(s.largest, proto.Size(r))
+	for _, voids := range r.GetVoids() {
 		id := ticket.BookID(voids.GetBook())
 		for _, v := range voids.GetSlices() {
 			s.voids[id] = append(s.voids[id], ticket.Slice{Offset: ticket.Amount(v.GetOffset()), Size: ticket.Amount(v.GetSize())})
 		}
 	}
-	s.now = s.now.Add(2 * time.Second)
-	s.Advance(s.now, s.round+1)
+	return nil, nil
 }
+
+func (s *shop) run(errand func(context.Context) error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	_ = errand(context.Background()) // A shop never fails.
+}
+
+func (s *shop) sell() { s.run(s.buy) }
+
+func blank() *v1.ReportRequest { return &v1.ReportRequest{} }
+
+// nextRound takes two seconds off the accounts' times, in place of waiting.
+func (s *shop) nextRound() {
+	_ = s.Report(context.Background(), blank) // A shop never fails.
+	for _, a := range s.accounts {
+		for _, at := range []*time.Time{&a.neededAt, &a.usedAt, &a.first.since, &a.rerun.since, &a.first.refusedAt, &a.rerun.refusedAt} {
+			*at = at.Add(-2 * time.Second)
+		}
+	}
+	s.Advance(s.round+1, nil)
+}
+
+// over is a context that has ended, so a call that would wait fails.
+var over = func() context.Context {
+	ctx, cancel := context.WithCancel(context.Background())
+	cancel()
+	return ctx
+}()
+
+func (s *shop) safe(jobs ...proof.Hash) bool { return s.AwaitLodged(over, jobs) == nil }
 
 // Valid tickets and voids tile each book exactly, and a job is safe exactly when its ticket is lodged.
 func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
@@ -68,55 +114,49 @@ func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 		s := newShop(rapid.SampledFrom([]ticket.Amount{3000, 1e9}).Draw(t, "funds"))
 		var valid []*work.Pay
 		var issued uint64
-		lodged := map[ticket.Ticket]bool{}
 		stubOf := func(pay *work.Pay) ticket.Ticket {
 			return ticket.Ticket{Book: pay.Book.ID, Slice: pay.Ticket.Slice, Worker: pay.Ticket.Worker}
 		}
-		// A lodging is answered only when the next one is sent.
-		stubs, mark := s.Unlodged()
-		lodge := func(*rapid.T) {
-			for _, stub := range stubs {
-				slice := ticket.Slice{Offset: ticket.Amount(stub.GetOffset()), Size: ticket.Amount(stub.GetSize())}
-				lodged[ticket.Ticket{Book: ticket.BookID(stub.GetBook()), Slice: slice, Worker: proof.Key(stub.GetWorker())}] = true
+		issue := func(t *rapid.T) {
+			rerun, price := rapid.Bool().Draw(t, "rerun"), ticket.Amount(rapid.IntRange(1, 400).Draw(t, "price"))
+			for range rapid.IntRange(1, 20).Draw(t, "tickets") {
+				issued++
+				if pay := s.Issue("a", rerun, price, proof.Key{byte(issued)}, proof.Sum(strconv.AppendUint(nil, issued, 10))); pay != nil {
+					require.Equal(t, price, pay.Ticket.Size)
+					require.Greater(t, pay.Book.Draw, s.round+ticket.WorkerMargin)
+					valid = append(valid, pay)
+				}
 			}
-			s.Lodged(mark)
-			stubs, mark = s.Unlodged()
 		}
 		t.Repeat(map[string]func(*rapid.T){
-			"buy": func(*rapid.T) { s.Expect(s.now, "a", need); s.sell() },
-			"issue": func(t *rapid.T) {
-				rerun, price := rapid.Bool().Draw(t, "rerun"), ticket.Amount(rapid.IntRange(1, 400).Draw(t, "price"))
-				for range rapid.IntRange(1, 20).Draw(t, "tickets") {
-					issued++
-					if pay := s.Issue("a", rerun, price, proof.Key{byte(issued)}, proof.Sum(strconv.AppendUint(nil, issued, 10))); pay != nil {
-						require.Equal(t, price, pay.Ticket.Size)
-						require.Greater(t, pay.Book.Draw, s.round+ticket.WorkerMargin)
-						valid = append(valid, pay)
-					}
-				}
-			},
+			"buy":   func(*rapid.T) { s.Expect("a", need); s.sell() },
+			"issue": issue,
 			"void": func(*rapid.T) {
 				if last := len(valid) - 1; last >= 0 && valid[last].Book.Draw > s.round {
-					s.Void(valid[last], 0)
-					require.True(t, s.Safe([]proof.Hash{valid[last].Ticket.Job}), "a void ticket is waited for")
+					s.Void(valid[last], 0, 0)
+					require.True(t, s.safe(valid[last].Ticket.Job), "a void ticket is waited for")
 					valid = valid[:last]
 				}
 			},
 			"round": func(*rapid.T) { s.nextRound() },
-			"lodge": lodge,
+			"lodge": func(t *rapid.T) {
+				s.meanwhile = func() { issue(t) }
+				s.run(s.lodge)
+				s.meanwhile = nil
+			},
 			"": func(t *rapid.T) {
 				for _, pay := range valid {
-					require.Equal(t, lodged[stubOf(pay)], s.Safe([]proof.Hash{{}, pay.Ticket.Job}))
+					require.Equal(t, s.stubs[stubOf(pay)], s.safe(proof.Hash{}, pay.Ticket.Job))
 				}
 			},
 		})
 		for range s.rules.GetBookRounds() + 1 {
 			s.nextRound()
-			lodge(t)
+			s.run(s.lodge)
 		}
 		for _, pay := range valid {
 			s.voids[pay.Book.ID] = append(s.voids[pay.Book.ID], pay.Ticket.Slice)
-			require.True(t, lodged[stubOf(pay)])
+			require.True(t, s.stubs[stubOf(pay)])
 		}
 		require.Empty(t, s.unlodged)
 		for id, book := range s.sold {
@@ -134,37 +174,56 @@ func TestTicketsNeverOverlapAndVoidsCoverTheRest(t *testing.T) {
 	})
 }
 
-func TestSteadyUseNeverWaitsForABook(t *testing.T) {
+func TestSteadyUseNeverWaitsForABook(t *testing.T) { synctest.Test(t, steadyUse) }
+
+func steadyUse(t *testing.T) {
 	for _, channels := range []int{1, 90} {
 		s := newShop(1e12)
-		s.Expect(s.now, "a", need)
+		s.Expect("a", need)
 		s.sell()
 		for range 700 {
 			for i := range channels {
-				require.Equal(t, Admitted, s.Admit(s.now, "a", need))
+				release, err := s.Admit(over, "a", need)
+				require.NoError(t, err)
 				require.NotNil(t, s.Issue("a", false, need.All, proof.Key{}, proof.Hash{}))
-				s.Release("a", need)
+				release()
 				if i%4 == 0 {
 					s.sell()
 				}
 			}
 			s.nextRound()
-			_, mark := s.Unlodged()
-			s.Lodged(mark)
+			s.run(s.lodge)
 		}
 		require.Less(t, len(s.sold), 10+700*channels*need.Jobs/500, "books cover hundreds of jobs")
 	}
 }
 
-func TestRefusesWhenDryAndResumesWhenFunded(t *testing.T) {
+func TestRefusesWhenDryAndResumesWhenFunded(t *testing.T) { synctest.Test(t, refusesWhenDry) }
+
+func refusesWhenDry(t *testing.T) {
 	s := newShop(0)
-	require.Equal(t, Buying, s.Admit(s.now, "a", need))
+	_, err := s.Admit(over, "a", need)
+	require.ErrorIs(t, err, context.Canceled)
 	s.sell()
-	require.Equal(t, NoFunds, s.Admit(s.now, "a", need))
+	_, err = s.Admit(over, "a", need)
+	require.ErrorIs(t, err, ingest.ErrNoFunds)
 	s.funds = 1e6
-	s.Funded("a")
+	s.Advance(s.round, []*v1.Account{{Name: "a"}})
 	s.sell()
-	require.Equal(t, Admitted, s.Admit(s.now, "a", need))
+	_, err = s.Admit(over, "a", need)
+	require.NoError(t, err)
+}
+
+// Its dearest job is dearer than any of the account's dearest segment.
+func TestSegmentOfOneDearJobGetsABookForItsCheck(t *testing.T) {
+	s := newShop(1e12)
+	s.Expect("a", Need{All: 100_000, One: 10, Jobs: 10_000})
+	s.sell()
+	dear := Need{All: 50_000, One: 50_000, Jobs: 1}
+	s.Expect("a", dear)
+	s.sell()
+	_, err := s.Admit(over, "a", dear)
+	require.NoError(t, err)
 }
 
 func TestSuccessiveRerunTicketsAreRarelySideBySide(t *testing.T) {
@@ -172,7 +231,7 @@ func TestSuccessiveRerunTicketsAreRarelySideBySide(t *testing.T) {
 	var last ticket.Ticket
 	adjacent := 0
 	for range 2000 {
-		s.Expect(s.now, "a", need)
+		s.Expect("a", need)
 		s.sell()
 		next := s.Issue("a", true, 100, proof.Key{}, proof.Hash{}).Ticket
 		if next.Book == last.Book && next.Offset == last.Offset+last.Size {
@@ -186,32 +245,30 @@ func TestSuccessiveRerunTicketsAreRarelySideBySide(t *testing.T) {
 func TestEachReportOfVoidsFitsInARequest(t *testing.T) {
 	s := newShop(1e12)
 	for i := range 30_000 {
-		s.Expect(s.now, strconv.Itoa(i), need)
-		s.sell()
+		if s.Expect(strconv.Itoa(i), need); i%(maxOrders/2) == 0 {
+			s.sell()
+		}
 	}
-	s.CloseAll()
-	reported := 0
-	for more := true; more; {
-		var report v1.ReportRequest
-		report.Voids, more = s.TakeVoids()
-		require.Less(t, proto.Size(&report), 4<<20)
-		reported += len(report.GetVoids())
-	}
-	require.Equal(t, len(s.sold), reported)
+	s.sell()
+	require.Len(t, s.sold, 60_000)
+	require.NoError(t, s.Close(t.Context(), blank))
+	require.Less(t, s.largest, 4<<20)
+	require.Len(t, s.voids, len(s.sold))
 }
 
 func TestStoppingGatewayBuysNoMoreBooks(t *testing.T) {
 	s := newShop(1e12)
-	s.Expect(s.now, "a", need)
+	s.Expect("a", need)
 	s.sell()
-	s.CloseAll()
-	require.Zero(t, len(s.Orders(s.now)))
+	require.NoError(t, s.Close(t.Context(), blank))
+	s.sell()
+	require.Len(t, s.sold, 2)
 }
 
 func TestNoTicketIsIssuedWhileTooManyAreUnlodged(t *testing.T) {
 	s := newShop(1e12)
 	issue := func() *work.Pay {
-		s.Expect(s.now, "a", need)
+		s.Expect("a", need)
 		s.sell()
 		return s.Issue("a", false, 1, proof.Key{}, proof.Hash{})
 	}
@@ -219,17 +276,20 @@ func TestNoTicketIsIssuedWhileTooManyAreUnlodged(t *testing.T) {
 		require.NotNil(t, issue())
 	}
 	require.Nil(t, issue())
-	stubs, mark := s.Unlodged()
-	require.Len(t, stubs, money.MaxStubs)
-	s.Lodged(mark)
+	s.run(s.lodge)
+	require.Len(t, s.stubs, money.MaxStubs)
 	require.NotNil(t, issue())
 }
 
 // A segment may need new tickets at its trailer, though its account has had no other since its header.
 func TestBookIsReplacedBeforeItsDrawThoughNothingIsIssued(t *testing.T) {
+	synctest.Test(t, bookIsReplaced)
+}
+
+func bookIsReplaced(t *testing.T) {
 	s := newShop(1e9)
 	s.rules.BookRounds = 16
-	s.Expect(s.now, "acme", need)
+	s.Expect("acme", need)
 	s.sell()
 	s.sell()
 	for range idleAfter / (2 * time.Second) {
@@ -248,11 +308,11 @@ func TestTicketCanBeVoidedThoughItsWorkerWithholdsToTheEnd(t *testing.T) {
 
 func TestTrimVoidsOnlyWhatIsBeyondThePrice(t *testing.T) {
 	s := newShop(1e9)
-	s.Expect(s.now, "acme", need)
+	s.Expect("acme", need)
 	s.sell()
 	pay := s.Issue("acme", false, 200, proof.Key{2}, proof.Hash{3})
-	s.Trim(pay, 200)
-	s.Trim(pay, 30)
+	s.Void(pay, 200, 0)
+	s.Void(pay, 30, 0)
 	s.nextRound()
 	require.Equal(t, []ticket.Slice{{Offset: pay.Ticket.Offset + 30, Size: 170}}, s.voids[pay.Book.ID])
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -37,6 +36,26 @@ type attempt struct {
 	startBy time.Time
 	over    atomic.Bool
 	unsent  bool
+}
+
+// A Trace tells staff what became of one attempt.
+type Trace struct {
+	Worker   proof.Key
+	Operator string
+	// Purpose is one of Purposes, or "retry".
+	Purpose string
+	// Outcome is "delivered", "failed", "declined", "stalled", "link lost", "convicted", "cancelled" or "pending".
+	Outcome        string
+	Started, Ended time.Time
+}
+
+const pending = "pending"
+
+// note keeps the first outcome that it is given.
+func (a *attempt) note(outcome string) {
+	if a.trace.Outcome == pending {
+		a.trace.Outcome = outcome
+	}
 }
 
 type taskState uint8
@@ -87,7 +106,7 @@ func (t *task) onTime() bool { return t.state == running && t.lag == keepingUp }
 // awaited reports whether a referee's output waits for the task's. On a link that loses packets, one that
 // is behind has probably been sent, and would go unpaid if it came after the listing.
 func (t *task) awaited() bool {
-	return t.onTime() || t.state == running && t.lag == behind && t.worker.extraSilence > progressGrace
+	return t.onTime() || t.state == running && t.lag == behind && t.worker.lossy()
 }
 
 func (t *task) isDoubted() bool { return t.doubted }
@@ -106,11 +125,16 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	assign := &work.Assign{
 		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Tasks: make([]work.Task, 0, len(jobs)),
 	}
-	retry := jobs[0].started()
+	send := Send{Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Owner: seg.Owner, attempt: a}
+	if a.trace = (Trace{Worker: w.Key, Operator: w.Operator, Purpose: Purposes[why], Outcome: pending, Started: s.now}); why == purposeFirst && jobs[0].started() {
+		a.trace.Purpose = "retry"
+	}
 	for i, j := range jobs {
-		j.useEngine(w.Engine)
+		if len(j.tasks) == 0 {
+			j.engine, j.id = w.Engine, new(work.JobOf(seg.Header, seg.Digest, j.profile, w.Engine)).ID()
+		}
 		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
-		if !w.referee {
+		if !w.Referee {
 			if t.pay = s.pay(t, seg.firstPrice(w.Rate, j.profile)); t.pay == nil {
 				break
 			}
@@ -123,11 +147,9 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		offered := work.Task{ID: t.id, Profile: j.profile, Cost: t.cost, Pay: t.pay}
 		for _, o := range j.tasks {
 			if why == purposeDispute && o.doubted && len(t.claims) < work.MaxClaims {
-				t.claims, offered.Claims = append(t.claims, o), append(offered.Claims, o.output.Receipt)
+				t.claims, offered.Claims, offered.Beside = append(t.claims, o), append(offered.Claims, o.output.Receipt), j.beside()
+				send.Evidence = append(send.Evidence, o.output)
 			}
-		}
-		if why == purposeDispute {
-			offered.Beside = j.beside()
 		}
 		w.lastTask, w.held, w.tasks[t.id] = t.id, w.held+t.cost, t
 		a.tasks, j.tasks, assign.Tasks = append(a.tasks, t), append(j.tasks, t), append(assign.Tasks, offered)
@@ -138,27 +160,15 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		return false
 	}
 	if len(w.attempts) == 0 {
-		w.busyFrom(s.now, len(seg.input.Data))
+		w.quietFrom, w.excused = s.now.Add(w.roundTrip+time.Duration(len(seg.input.Data))*time.Second/slowestBytesPerSecond), 0
 	}
 	w.attempts, seg.attempts, seg.history = append(w.attempts, a), append(seg.attempts, a), append(seg.history, a)
-	a.beginTrace(s.now, retry)
-	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), attempt: a})
+	w.link.Queue(send)
 	for _, t := range a.tasks {
 		s.sample(t)
 	}
 	s.feed(a)
 	return true
-}
-
-// pay keeps checks out of the books of first tasks, where the gaps would give the sample away.
-func (s *Scheduler) pay(t *task, price ticket.Amount) *work.Pay {
-	w, account := t.worker, t.seg.Account
-	if t.purpose == purposeFirst {
-		if pay := s.payer.Issue(account, false, price, w.Key, t.job.id); pay != nil {
-			return pay
-		}
-	}
-	return s.payer.Issue(account, true, price, w.Key, t.job.id)
 }
 
 // feed sends an attempt all of the source that it lacks, as one chunk.
@@ -168,10 +178,10 @@ func (s *Scheduler) feed(a *attempt) {
 	a.sentBytes = len(seg.input.Data)
 	if seg.trailer == nil {
 		a.sent(s.now, seg.input.Ms, false)
-		s.send(a, work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
+		a.send(work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
 	} else if repays := s.repay(a); len(a.tasks) > 0 {
 		a.sent(s.now, seg.input.Ms, true)
-		s.send(a, work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
+		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
 		s.noteEnding(a)
 	}
 }
@@ -187,28 +197,6 @@ func (s *Scheduler) noteEnding(a *attempt) {
 
 func (s *Scheduler) release(t *task) { t.worker.held, t.cost, s.noRoomFor = t.worker.held-t.cost, 0, 0 }
 
-// repay brings an attempt's pay to the price of the frames that were really sent. A task whose
-// extra frames no book can pay for is cancelled, and its job starts again when one can.
-func (s *Scheduler) repay(a *attempt) (repays []work.Repay) {
-	basis := a.seg.final()
-	for _, t := range slices.Clone(a.tasks) {
-		price := basis.Price(a.worker.Rate, t.job.profile)
-		if t.pay == nil || t.pay.Ticket.Size == price {
-			continue
-		}
-		switch pay := s.pay(t, price); {
-		case pay != nil:
-			s.void(t, v1.Tally_CAUSE_REPRICED)
-			t.pay, repays = pay, append(repays, work.Repay{Task: t.id, Pay: *pay})
-		case price < t.pay.Ticket.Size:
-			s.payer.Trim(t.pay, price)
-		default:
-			s.cancel(t)
-		}
-	}
-	return repays
-}
-
 // stop takes a task off its attempt, and frees its credit.
 func (s *Scheduler) stop(t *task, state taskState) {
 	if a, w := t.attempt, t.worker; t.state == running {
@@ -216,7 +204,7 @@ func (s *Scheduler) stop(t *task, state taskState) {
 		if a.tasks = remove(a.tasks, t); len(a.tasks) == 0 {
 			w.attempts, a.seg.attempts = remove(w.attempts, a), remove(a.seg.attempts, a)
 			w.unmeasured, w.idleAt, a.trace.Ended = max(w.unmeasured-1, 0), s.now, s.now
-			a.note(outcomes[state])
+			a.note([]string{cancelled: "cancelled", delivered: "delivered", flawed: "failed"}[state])
 			a.over.Store(!t.owed) // A source that is paid for is sent.
 		}
 	}
@@ -238,25 +226,7 @@ func (s *Scheduler) demandAnswer(t *task) {
 	w := t.worker
 	t.answerBy, w.tasks[t.id], w.cancelled = s.now.Add(cancelTimeout), t, append(w.cancelled, t)
 	if w.state < closing {
-		s.send(t.attempt, work.KindCancel, &work.Cancel{ID: t.id}, nil)
-	}
-}
-
-// payForDamage lets a job's tickets stand, for as much of the source as each task was sent. No receipt can
-// come of a damaged source, and its sender would otherwise have the workers' time for nothing.
-func (s *Scheduler) payForDamage(j *job) {
-	for _, t := range slices.Concat(j.tasks, j.failed) {
-		if t.pay != nil && t.output == nil {
-			t.owed = true
-			s.payer.Trim(t.pay, j.seg.dispatched().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.worker.Rate, j.profile))
-		}
-	}
-}
-
-func (s *Scheduler) void(t *task, cause v1.Tally_Cause) {
-	if t.pay != nil && !t.owed {
-		s.payer.Void(t.pay, cause)
-		t.pay = nil
+		t.send(work.KindCancel, &work.Cancel{ID: t.id}, nil)
 	}
 }
 

@@ -17,15 +17,24 @@ import (
 type instantWorker struct {
 	*Worker
 	s     *Scheduler
+	sends *[]instantSend
 	tasks map[work.TaskID][]work.Task
 }
 
-func (w *instantWorker) Heard() time.Time             { return w.s.now }
-func (*instantWorker) CaughtUp(time.Time) bool        { return true }
-func (*instantWorker) Arrived() uint64                { return 0 }
-func (*instantWorker) Kbps() uint32                   { return 0 }
-func (*instantWorker) Void(*work.Pay, v1.Tally_Cause) {}
-func (*instantWorker) Trim(*work.Pay, ticket.Amount)  {}
+type instantSend struct {
+	*instantWorker
+	Send
+}
+
+func (w *instantWorker) Heard() time.Time                            { return w.s.now }
+func (*instantWorker) CaughtUp(time.Time) bool                       { return true }
+func (*instantWorker) Arrived() uint64                               { return 0 }
+func (*instantWorker) Kbps() uint32                                  { return 0 }
+func (*instantWorker) Void(*work.Pay, ticket.Amount, v1.Tally_Cause) {}
+func (*instantWorker) Abort()                                        {}
+func (*instantWorker) OnDone()                                       {}
+func (*instantWorker) OnDispute()                                    {}
+func (w *instantWorker) Queue(send Send)                             { *w.sends = append(*w.sends, instantSend{w, send}) }
 func (*instantWorker) Issue(_ string, _ bool, price ticket.Amount, _ proof.Key, _ proof.Hash) *work.Pay {
 	return &work.Pay{Ticket: ticket.Ticket{Slice: ticket.Slice{Size: price}}}
 }
@@ -40,11 +49,11 @@ func (w *instantWorker) answer(send Send) {
 		s.Progress(s.now, w.Worker, m.Attempt, m.Ms)
 	case *work.Trailer:
 		for _, task := range w.tasks[m.Attempt] {
-			s.Delivered(s.now, w.Worker, task.ID, &Output{})
+			s.Delivered(w.Worker, task.ID, &Output{})
 		}
 		delete(w.tasks, m.Attempt)
 	case *work.Cancel:
-		s.Declined(s.now, w.Worker, m.ID, work.Cancelled, "")
+		s.Declined(w.Worker, m.ID, work.Cancelled, "")
 	}
 }
 
@@ -53,9 +62,11 @@ func BenchmarkScheduler(b *testing.B) {
 	for _, c := range []struct{ channels, workers int }{{600, 240}, {2000, 240}, {6000, 800}, {2000, 60}, {2000, 15}} {
 		b.Run(fmt.Sprintf("%d channels on %d workers", c.channels, c.workers), func(b *testing.B) {
 			s, now, source := New(&instantWorker{}, rand.NewChaCha8([32]byte{})), time.Unix(1e9, 0), prefix(2000).Data
+			var sends []instantSend
+			s.At(now)
 			for i := range c.workers + c.workers/20 + 1 {
-				w := &instantWorker{s: s, tasks: map[work.TaskID][]work.Task{}}
-				w.Worker = s.Connect(now, Member{Key: proof.Key{byte(i), byte(i >> 8)}, Operator: fmt.Sprint(i % 50), Cores: 6}, i >= c.workers, w)
+				w := &instantWorker{s: s, sends: &sends, tasks: map[work.TaskID][]work.Task{}}
+				w.Worker = s.Connect(Member{Key: proof.Key{byte(i), byte(i >> 8)}, Operator: fmt.Sprint(i % 50), Cores: 6}, i >= c.workers, w)
 				w.answer(Send{})
 			}
 			const ticks = int(segmentTime / TickEvery)
@@ -64,28 +75,28 @@ func BenchmarkScheduler(b *testing.B) {
 				for tick := range ticks {
 					now = now.Add(TickEvery)
 					s.Fresh(now)
-					s.Tick(now, 0)
+					s.At(now)
+					s.Tick()
 					for chunk := range 10 {
 						input := segment.Prefix{Data: source[:200*chunk], Ms: uint32(200 * chunk)}
 						for i := (tick + ticks - chunk*ticks/10) % ticks; i < c.channels; i += ticks {
 							switch seg := segments[i]; {
 							case chunk == 0:
 								if seg != nil {
-									s.End(now, seg, segment.Prefix{Data: source, Ms: 2000}, &segment.Trailer{Source: seg.Header.Source(proof.Hash{}, &proof.Source{DurationMs: 2000}), Ingested: now}, true)
+									s.End(seg, segment.Prefix{Data: source, Ms: 2000}, &segment.Trailer{Source: seg.Header.Source(proof.Hash{}, &proof.Source{DurationMs: 2000}), Ingested: now}, true)
 								}
 								header := &proof.Header{Channel: fmt.Sprint(i), NominalMs: 2000, FrameRate: 30_000}
-								segments[i] = &Segment{Header: header, Width: 1280, Height: 720, Ladder: ladder}
-								s.Submit(now, segments[i], input, nil)
+								segments[i] = &Segment{Header: header, Width: 1280, Height: 720, Ladder: ladder, Owner: (*instantWorker)(nil)}
+								s.Submit(segments[i], input, nil)
 							case seg != nil:
-								s.Input(now, seg, input)
+								s.Input(seg, input)
 							}
 						}
 					}
-					for a := s.Take(Actions{}); len(a.Sends) > 0; a = s.Take(Actions{}) {
-						for _, send := range a.Sends {
-							send.Link.(*instantWorker).answer(send)
-						}
+					for i := 0; i < len(sends); i++ {
+						sends[i].answer(sends[i].Send)
 					}
+					sends = sends[:0]
 				}
 			}
 			b.ReportMetric(100*b.Elapsed().Seconds()/segmentTime.Seconds()/float64(b.N), "%core")

@@ -95,9 +95,9 @@ func TestFrozenWorkerIsFoundWithNoJobAtIt(t *testing.T) {
 	w.fleet[1].frozen = true
 	w.run(1700 * time.Millisecond)
 	require.False(t, w.Fleet().Heard)
-	workers, referees := w.Responsive()
-	require.Len(t, workers, 1)
-	require.Empty(t, referees)
+	for i, f := range w.fleet {
+		require.Equal(t, i == 1, w.Responds(f.Worker))
+	}
 	w.fleet[0].frozen = false
 	w.run(2 * TickEvery)
 	require.True(t, w.fleet[0].usable())
@@ -108,7 +108,7 @@ func TestOutputThatOverrunsEverywhereBlamesNobody(t *testing.T) {
 	o := w.stream(0)
 	for !o.done {
 		for _, a := range slices.Clone(o.attempts) {
-			w.Overran(w.clock, a.worker, a.tasks[0].id)
+			w.Overran(a.worker, a.tasks[0].id)
 		}
 		w.act()
 		w.run(TickEvery)
@@ -152,7 +152,7 @@ func TestAttemptThatNeverLeftCostsNothingAndStartsAgain(t *testing.T) {
 	unsent := holder.running
 	holder.running = nil
 	for _, task := range unsent {
-		w.Unsent(w.clock, holder.Worker, task.ID)
+		w.Unsent(holder.Worker, task.ID)
 		require.True(t, w.void[w.tickets[task.Pay.Ticket.Offset]])
 	}
 	w.run(segmentTime + time.Second)

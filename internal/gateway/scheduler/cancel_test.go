@@ -30,18 +30,16 @@ func TestResultThatCrossesItsCancelIsEarnedUntilItsRenditionIsListed(t *testing.
 }
 
 func TestResultsAfterListingArePaidOneForEveryTwentyOnTime(t *testing.T) {
-	for _, lag := range []time.Duration{0, time.Second} {
-		for onTime, paid := range map[int]bool{19: false, 20: true} {
-			w := warm(t, 20)
-			o, holder, task := w.silenced()
-			holder.onTime, w.lag = onTime, lag
-			w.run(time.Second)
-			require.True(t, o.done)
-			holder.deliver(task)
-			require.Equal(t, paid, !w.void[task.Pay], "%d on time, lag %v", onTime, lag)
-			require.Less(t, holder.onTime, 20)
-			require.NotZero(t, holder.failures)
-		}
+	for onTime, paid := range map[int]bool{19: false, 20: true} {
+		w := warm(t, 20)
+		o, holder, task := w.silenced()
+		holder.onTime = onTime
+		w.run(time.Second)
+		require.True(t, o.done)
+		holder.deliver(task)
+		require.Equal(t, paid, !w.void[task.Pay], "%d on time", onTime)
+		require.Less(t, holder.onTime, 20)
+		require.NotZero(t, holder.failures)
 	}
 }
 
@@ -77,7 +75,7 @@ func TestUnansweredCancelAbortsTheLinkAndWhatHadComeStillCounts(t *testing.T) {
 func TestWorkerThatOwesAnAnswerGetsNoMore(t *testing.T) {
 	w := warm(t, 3)
 	idler := w.fleet[0]
-	idler.flooding, idler.deaf, idler.answer, w.lag = true, true, withhold, time.Second
+	idler.flooding, idler.deaf, idler.answer = true, true, withhold
 	owed, tried := 0, 0
 	for range 1800 {
 		idler.failures, idler.ejectedUntil = 0, time.Time{}
@@ -99,7 +97,7 @@ func TestAbandonedSegmentCostsNothingMore(t *testing.T) {
 	issued := len(w.tickets)
 	o := w.stream(0)
 	for range 2 {
-		w.Abandon(w.clock, o.Segment)
+		w.Abandon(o.Segment)
 		w.act()
 	}
 	require.True(t, o.done)

@@ -127,7 +127,7 @@ func TestOverturnedBanIsLifted(t *testing.T) {
 	w.ban(f.Key)
 	w.load(2, 4*time.Second)
 	require.Empty(t, f.history)
-	w.Update(w.clock, innocent)
+	w.Update(innocent)
 	requireComplete(t, w.load(2, 4*time.Second)...)
 	require.NotEmpty(t, f.history)
 }
@@ -249,7 +249,7 @@ func TestMatchedOutputsAreListedWhenTheirRefereeLeaves(t *testing.T) {
 	w.advance(o.Segment)
 	w.run(500 * time.Millisecond)
 	require.Nil(t, o.jobs[3].accepted)
-	w.Disconnect(w.clock, referee.Worker)
+	w.Disconnect(referee.Worker)
 	w.run(TickEvery)
 	requireComplete(t, o)
 }
@@ -275,7 +275,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 			"leave": func(*rapid.T) {
 				for _, o := range w.arriving {
 					o.lastMs = o.input.Ms
-					w.End(w.clock, o.Segment, o.input, w.trailer(o), false)
+					w.End(o.Segment, o.input, w.trailer(o), false)
 					w.act()
 				}
 			},
@@ -289,7 +289,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 				anyone.Draw(t, "worker").answer = answers[rapid.IntRange(0, len(answers)-1).Draw(t, "answer")]
 			},
 			"ban": func(t *rapid.T) {
-				if f := anyone.Draw(t, "worker"); !f.referee {
+				if f := anyone.Draw(t, "worker"); !f.Referee {
 					w.ban(f.Key)
 				}
 			},
@@ -327,7 +327,7 @@ func TestDisputeThatARefereeNeverRulesOnIsLetGo(t *testing.T) {
 	w := warm(t, 2)
 	for _, f := range w.fleet {
 		f.answer = lie
-		if f.referee {
+		if f.Referee {
 			f.answer = withhold
 		}
 	}

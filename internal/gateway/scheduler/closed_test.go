@@ -17,7 +17,7 @@ func TestSenderThatDamagesItsLastFrameAndLeavesPays(t *testing.T) {
 		holder, _ := w.holder(o)
 		w.run(time.Second)
 		o.lastMs = o.input.Ms
-		w.End(w.clock, o.Segment, o.input, w.trailer(o), false)
+		w.End(o.Segment, o.input, w.trailer(o), false)
 		w.act()
 		for _, f := range w.fleet {
 			if f == holder || damaged {

@@ -41,7 +41,7 @@ func TestARefereesOutputWaitsALittleLongerOnlyForALossyLink(t *testing.T) {
 	for extra, waits := range map[time.Duration]bool{0: false, 2 * time.Second: true} {
 		w := warm(t, 1)
 		f := w.fleet[0]
-		f.extraSilence = extra
+		f.longestGap += extra
 		o := w.stream(0, func(o *outcome) { o.Resent = true })
 		w.run(segmentTime - TickEvery)
 		f.frozen = true

@@ -18,11 +18,11 @@ const (
 // Only receipts are compared, so nothing that a worker sends before its own has any effect that it could see.
 func (s *Scheduler) compare(t *task) {
 	j := t.job
-	if t.worker.referee {
+	if t.worker.Referee {
 		j.verdict = t
 		s.rule(t)
 	}
-	if c := j.seg.channel; validate.Concealed(t.output.Data) && (t.worker.referee || s.now.Before(c.checkUntil)) {
+	if c := j.seg.channel; validate.Concealed(t.output.Data) && (t.worker.Referee || s.now.Before(c.checkUntil)) {
 		c.checkUntil = s.now.Add(checkFullyFor)
 	}
 	differs := t.output.Malformed || j.has(func(o *task) bool { return o.output != nil && !o.agrees(t) })
@@ -30,7 +30,7 @@ func (s *Scheduler) compare(t *task) {
 		// Its job may end with nothing to compare it with, and its worker must not know that it is safe.
 		suspect := t.worker.probation > 0 || t.worker.accusations > 0
 		// A worker's word that the source is damaged would double its channel's cost, so a referee confirms it first.
-		damaged := !t.worker.referee && s.now.After(j.seg.channel.checkUntil) && validate.Concealed(t.output.Data) && !j.seg.damageDoubted
+		damaged := !t.worker.Referee && s.now.After(j.seg.channel.checkUntil) && validate.Concealed(t.output.Data) && !j.seg.damageDoubted
 		if t.state == late && (suspect && !j.confirms(t) || s.flip(checkRate)) || damaged {
 			j.seg.damageDoubted = j.seg.damageDoubted || damaged
 			s.doubt(t)
@@ -38,13 +38,13 @@ func (s *Scheduler) compare(t *task) {
 		return
 	}
 	if !j.disputed && !j.seg.unwanted && j.seg.stage < listed {
-		s.actions.Disputed = append(s.actions.Disputed, j.seg)
+		j.seg.Owner.OnDispute()
 	}
 	if j.disputed = true; j.seg.stage < done && j.accepted != j.verdict {
 		j.accepted = nil
 	}
 	for _, o := range j.tasks {
-		if o.output != nil && !o.worker.referee && (j.verdict == nil || !o.agrees(j.verdict)) {
+		if o.output != nil && !o.worker.Referee && (j.verdict == nil || !o.agrees(j.verdict)) {
 			s.accuse(o)
 		}
 	}
@@ -134,7 +134,7 @@ func (s *Scheduler) dropStaleEvidence(seg *Segment) {
 	if seg.stage < done {
 		return
 	}
-	for _, j := range seg.allJobs() {
+	for _, j := range seg.allJobs {
 		for _, t := range j.tasks {
 			if seg.age(s.now) > disputeFor || s.disputes > maxDisputes || !t.accused && s.disputes > maxDisputes/2 {
 				s.acquit(t)

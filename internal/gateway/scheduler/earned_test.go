@@ -81,7 +81,7 @@ func TestWorkerThatCallsASoundSourceDamagedIsNotPaid(t *testing.T) {
 // foundDamaged reports whether a referee said of the job, on any engine, that its source is damaged.
 func (w *world) foundDamaged(job proof.Job) bool {
 	return slices.ContainsFunc(w.fleet, func(f *fakeWorker) bool {
-		return f.referee && slices.ContainsFunc(f.history, func(t *fakeTask) bool {
+		return f.Referee && slices.ContainsFunc(f.history, func(t *fakeTask) bool {
 			return t.decline == work.BadSource && t.job.Position == job.Position && t.job.Profile == job.Profile
 		})
 	})

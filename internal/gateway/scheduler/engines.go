@@ -1,19 +1,8 @@
 package scheduler
 
-import (
-	"slices"
+import "slices"
 
-	"github.com/tombola-live/tombola/internal/protocol/work"
-)
-
-// A job's first task chooses its engine, and a job that has lost all of its tasks chooses again.
-
-func (j *job) useEngine(engine string) {
-	if len(j.tasks) == 0 {
-		named := work.JobOf(j.seg.Header, j.seg.Digest, j.profile, engine)
-		j.engine, j.id = engine, named.ID()
-	}
-}
+// All of a job's tasks use one engine, since two may make different bytes. Its first task chooses it.
 
 // hasReferee reports whether a referee on the engine is linked and answering.
 func (s *Scheduler) hasReferee(engine string) bool {
@@ -23,44 +12,31 @@ func (s *Scheduler) hasReferee(engine string) bool {
 // fits reports whether a worker's output could be compared with the job's others.
 func (j *job) fits(w *Worker) bool {
 	if len(j.tasks) == 0 {
-		return j.left == nil || w.Engine != j.left.engine
+		return !j.left || w.Engine != j.engine
 	}
 	return w.Engine == j.engine
 }
 
-// stranded reports whether a job has an output that nobody on its engine can check, while another engine could start afresh.
-func (s *Scheduler) stranded(j *job, why purpose) bool {
-	others := len(s.engines)
-	if s.engines[j.engine] > 0 {
-		others--
+// leaveStranded finds a job with an output that nobody on its engine can check, while another engine could start afresh.
+// It starts that job again, with a check, and reports whether there was one. The outputs stay paid for, and their disputes go on.
+func (s *Scheduler) leaveStranded(jobs []*job, why purpose) bool {
+	for _, j := range jobs {
+		if len(s.engines) > min(s.engines[j.engine], 1) && !j.closed() && !j.left && len(j.tasks) > 0 && !s.hasReferee(j.engine) &&
+			!j.has(func(t *task) bool { return t.state == running }) &&
+			(why.forReferee() || !slices.ContainsFunc(s.workers, func(w *Worker) bool { return w.usable() && j.allows(w) })) {
+			j.setAside(j.tasks...)
+			j.tasks, j.left, j.disputed, j.check = nil, true, false, true
+			return true
+		}
 	}
-	if others == 0 || j.closed() || j.left != nil || len(j.tasks) == 0 || s.hasReferee(j.engine) ||
-		j.has(func(t *task) bool { return t.state == running }) {
-		return false
-	}
-	return why.forReferee() || !slices.ContainsFunc(s.workers, func(w *Worker) bool { return w.usable() && j.allows(w) })
+	return false
 }
 
-// leaveEngine starts a job again, with a check. Its outputs stay paid for, and their disputes go on.
-func (j *job) leaveEngine() {
-	j.left = j.forDisputes(j.engine)
-	j.left.tasks, j.tasks = j.tasks, nil
-	for _, t := range j.left.tasks {
-		t.job = j.left
+// setAside moves tasks on an engine that the job no longer uses to a closed job of their own.
+func (j *job) setAside(tasks ...*task) {
+	old := &job{seg: j.seg, profile: j.profile, engine: tasks[0].engine, hopeless: true, tasks: tasks}
+	j.seg.allJobs = append(j.seg.allJobs, old)
+	for _, t := range tasks {
+		t.job = old
 	}
-	j.disputed, j.check = false, true
-}
-
-// forDisputes adds a closed job that holds tasks on an engine that j no longer uses.
-func (j *job) forDisputes(engine string) *job {
-	old := &job{seg: j.seg, profile: j.profile, engine: engine, hopeless: true}
-	j.seg.oldJobs = append(j.seg.oldJobs, old)
-	return old
-}
-
-func (seg *Segment) allJobs() []*job {
-	if len(seg.oldJobs) == 0 {
-		return seg.jobs
-	}
-	return slices.Concat(seg.jobs, seg.oldJobs)
 }

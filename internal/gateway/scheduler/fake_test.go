@@ -79,18 +79,24 @@ func (w *world) join(m Member, referee bool) *fakeWorker {
 	} else if m.Rate == 0 {
 		m.Rate = ticket.DefaultRate
 	}
-	f.Worker = w.Connect(w.clock, m, referee, f)
+	f.Worker = w.Connect(m, referee, f)
 	w.fleet = append(w.fleet, f)
 	return f
 }
 
 func (f *fakeWorker) reconnect(engine string) {
 	w, m := f.world, f.Member
-	w.Disconnect(w.clock, f.Worker)
+	w.Disconnect(f.Worker)
 	w.act()
 	f.running, f.declines, f.pinged, f.aborted, m.Engine = nil, nil, true, false, engine
-	w.Connect(w.clock, m, f.referee, f)
+	w.Connect(m, f.Referee, f)
 }
+
+func (f *fakeWorker) Queue(send Send) {
+	f.world.sends = append(f.world.sends, func() { f.receive(send) })
+}
+
+func (f *fakeWorker) Abort() { f.aborted = true }
 
 func (f *fakeWorker) Heard() time.Time { return f.heard }
 
@@ -186,7 +192,7 @@ func (f *fakeWorker) say(message func(now time.Time)) {
 func (f *fakeWorker) step() {
 	w := f.world
 	for ; len(f.declines) > 0; f.declines = f.declines[1:] {
-		f.say(func(now time.Time) { w.Declined(now, f.Worker, f.declines[0].ID, f.declines[0].Cause, "") })
+		f.say(func(now time.Time) { w.Declined(f.Worker, f.declines[0].ID, f.declines[0].Cause, "") })
 	}
 	for _, t := range slices.Clone(f.running) {
 		behind := func(o *fakeTask) bool {
@@ -227,7 +233,7 @@ func (f *fakeWorker) deliver(t *fakeTask) {
 	}
 	f.say(func(now time.Time) {
 		if t.decline != 0 {
-			w.Declined(now, f.Worker, t.ID, t.decline, "")
+			w.Declined(f.Worker, t.ID, t.decline, "")
 			return
 		}
 		for _, claim := range t.Claims {
@@ -236,6 +242,6 @@ func (f *fakeWorker) deliver(t *fakeTask) {
 			}
 		}
 		t.signed, out.Offset = true, uint64(t.ready.UnixMilli())
-		w.Delivered(now, f.Worker, t.ID, out)
+		w.Delivered(f.Worker, t.ID, out)
 	})
 }

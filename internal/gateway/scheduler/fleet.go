@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -28,13 +29,11 @@ type Fleet struct {
 // Fleet reports on the workers, and on the queue for them.
 func (s *Scheduler) Fleet() (f Fleet) {
 	f.Trim = s.trim
-	f.Capacity, f.Credit, f.Free = s.credit()
+	f.Capacity, f.Credit, f.Free, _ = s.credit()
 	for i, w := range s.workers {
-		if i == 0 || w.Rate < f.LowestRate {
-			f.LowestRate = w.Rate
-		}
-		f.Workers, f.Largest, f.TopRate = i+1, max(f.Largest, w.load.Capacity), max(f.TopRate, w.Rate)
-		f.Heard = f.Heard || s.silence(w) < 2*pingAfter
+		f.Workers, f.Largest = i+1, max(f.Largest, w.load.Capacity)
+		f.LowestRate, f.TopRate = min(cmp.Or(f.LowestRate, w.Rate), w.Rate), max(f.TopRate, w.Rate)
+		f.Heard = f.Heard || s.silence(w, w.heardAt) < 2*pingAfter
 	}
 	for _, seg := range s.waiting {
 		if !seg.noRoomAt.Before(s.pumpedAt) && seg.stage < done {
@@ -44,36 +43,24 @@ func (s *Scheduler) Fleet() (f Fleet) {
 	return f
 }
 
-func (s *Scheduler) credit() (capacity, credit, free float64) {
+// credit sums up the fleet. What is unbooked is what is free, less what this gateway has overbooked.
+func (s *Scheduler) credit() (capacity, credit, free, unbooked float64) {
 	for _, w := range s.workers {
 		if w.usable() && !s.now.Before(w.ejectedUntil) {
 			capacity, credit, free = capacity+cores(w.load.Capacity), credit+cores(w.load.Credit), free+cores(w.room())
+			unbooked += cores(w.room()) - cores(w.held-min(w.load.Credit, w.held))
 		}
 	}
-	return capacity, credit, free
+	return capacity, credit, free, unbooked
 }
 
-// unbooked is the fleet's free credit, less what this gateway has overbooked.
-func (s *Scheduler) unbooked() (total float64) {
-	for _, w := range s.workers {
-		if w.usable() && !s.now.Before(w.ejectedUntil) {
-			total += cores(w.room()) - cores(w.held-min(w.load.Credit, w.held))
-		}
+// Survey sets what idle workers are told with their pings. topCap is the highest of all accounts.
+func (s *Scheduler) Survey(topCap ticket.Rate) {
+	s.market = work.Market{OnAir: len(s.segments) > 0, LowestRate: s.Fleet().LowestRate}
+	for _, seg := range s.segments {
+		s.market.TopCap = max(s.market.TopCap, seg.RateCap)
 	}
-	return total
-}
-
-// Responsive returns the workers and referees that are linked, but for those that have long been silent.
-func (s *Scheduler) Responsive() (workers, referees []proof.Key) {
-	keys := func(all []*Worker) (keys []proof.Key) {
-		for _, w := range all {
-			if s.Responds(w) {
-				keys = append(keys, w.Key)
-			}
-		}
-		return keys
-	}
-	return keys(s.workers), keys(s.referees)
+	s.market.TopCap = cmp.Or(s.market.TopCap, topCap)
 }
 
 // Cost returns what some rungs of a segment cost on one worker, in nominal cores. Checks past the usual share count too.

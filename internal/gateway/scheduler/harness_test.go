@@ -29,7 +29,8 @@ type world struct {
 	position proof.Position
 	// stale stops the view of bans from being renewed, and unlisted stops segments that are done from being listed.
 	stale, unlisted bool
-	lag             time.Duration
+	sends           []func()
+	finished        []*outcome
 	// expiry is that of the last attempt sent.
 	expiry time.Time
 
@@ -42,6 +43,7 @@ type world struct {
 // An outcome is a segment, and what became of it.
 type outcome struct {
 	*Segment
+	world *world
 	first time.Time
 	// lastMs is where its sender ends it.
 	lastMs uint32
@@ -55,6 +57,7 @@ func seeded(seed uint64, workers, referees int) *world {
 	w := &world{clock: time.Unix(1e9, 0), noise: rand.New(rand.NewPCG(seed, 1)), rerun: map[*work.Pay]bool{}, void: map[*work.Pay]bool{}}
 	w.trimmed = map[*work.Pay]ticket.Amount{}
 	w.Scheduler = New(w, rand.NewPCG(seed, 2))
+	w.At(w.clock)
 	for i := range workers {
 		w.join(Member{Operator: fmt.Sprint("operator", i)}, false)
 	}
@@ -98,26 +101,37 @@ func (w *world) Issue(_ string, rerun bool, price ticket.Amount, worker proof.Ke
 	return pay
 }
 
-func (w *world) Void(pay *work.Pay, _ v1.Tally_Cause) {
-	if w.void[pay] {
+func (w *world) Void(pay *work.Pay, stands ticket.Amount, _ v1.Tally_Cause) {
+	if stands > 0 {
+		w.trimmed[pay] = stands
+	} else if w.void[pay] {
 		panic("a ticket was made void twice")
+	} else {
+		w.void[pay] = true
 	}
-	w.void[pay] = true
 }
 
-func (w *world) Trim(pay *work.Pay, price ticket.Amount) { w.trimmed[pay] = price }
+func (o *outcome) OnDone()  { o.world.finished = append(o.world.finished, o) }
+func (*outcome) OnDispute() {}
 
-// act carries out the scheduler's actions.
+// TakePasses returns the checks that each worker has passed on probation.
+func (w *world) TakePasses() map[proof.Key]uint32 {
+	passes := map[proof.Key]uint32{}
+	for _, passed := range w.Report().GetPassed() {
+		passes[proof.Key(passed.GetWorker())] = passed.GetJobs()
+	}
+	return passes
+}
+
+// act passes on what the scheduler has sent and finished.
 func (w *world) act() {
-	actions := w.Take(Actions{})
-	for _, send := range actions.Sends {
-		send.Link.(*fakeWorker).receive(send)
+	sends, finished := w.sends, w.finished
+	w.sends, w.finished = nil, nil
+	for _, receive := range sends {
+		receive()
 	}
-	for _, link := range actions.Aborts {
-		link.(*fakeWorker).aborted = true
-	}
-	for _, seg := range actions.Done {
-		o := seg.Owner.(*outcome)
+	for _, o := range finished {
+		seg := o.Segment
 		if o.done {
 			panic("a segment was done twice")
 		}
@@ -128,8 +142,9 @@ func (w *world) act() {
 }
 
 func (w *world) newSegment(channel int, changes []func(*outcome)) *outcome {
+	w.At(w.clock)
 	w.position++
-	o := &outcome{first: w.clock, lastMs: 2000, Segment: &Segment{
+	o := &outcome{world: w, first: w.clock, lastMs: 2000, Segment: &Segment{
 		Header: &proof.Header{Channel: fmt.Sprint("channel", channel), Position: w.position, NominalMs: 2000, FrameRate: 30_000},
 		Width:  1280, Height: 720, Ladder: proof.DefaultLadder(), RateCap: ticket.DefaultRateCap,
 	}}
@@ -152,7 +167,7 @@ func (w *world) trailer(o *outcome) *segment.Trailer {
 // whole submits a segment as one chunk.
 func (w *world) whole(channel int, changes ...func(*outcome)) *outcome {
 	o := w.newSegment(channel, changes)
-	w.Submit(w.clock, o.Segment, prefix(o.lastMs), w.trailer(o))
+	w.Submit(o.Segment, prefix(o.lastMs), w.trailer(o))
 	w.act()
 	return o
 }
@@ -161,7 +176,7 @@ func (w *world) whole(channel int, changes ...func(*outcome)) *outcome {
 func (w *world) stream(channel int, changes ...func(*outcome)) *outcome {
 	o := w.newSegment(channel, changes)
 	w.arriving = append(w.arriving, o)
-	w.Submit(w.clock, o.Segment, prefix(30), nil)
+	w.Submit(o.Segment, prefix(30), nil)
 	w.act()
 	return o
 }
@@ -171,9 +186,9 @@ func (w *world) arrive(o *outcome) (ended bool) {
 	case o.stage != arriving:
 		return true
 	case ms >= o.lastMs:
-		w.End(w.clock, o.Segment, prefix(o.lastMs), w.trailer(o), true)
+		w.End(o.Segment, prefix(o.lastMs), w.trailer(o), true)
 	case ms >= o.input.Ms+250 || ms >= 1880 && o.input.Ms < 1880:
-		w.Input(w.clock, o.Segment, prefix(ms))
+		w.Input(o.Segment, prefix(ms))
 	}
 	w.act()
 	return false
@@ -203,7 +218,8 @@ func (w *world) run(length time.Duration) {
 		if !w.stale {
 			w.Fresh(w.clock.Add(5 * time.Second))
 		}
-		w.Tick(w.clock, w.lag)
+		w.At(w.clock)
+		w.Tick()
 		w.act()
 		w.arriving = slices.DeleteFunc(w.arriving, w.arrive)
 		for _, f := range w.fleet {
@@ -228,7 +244,7 @@ func (w *world) until(t *testing.T, condition func() bool) {
 func (w *world) ban(key proof.Key) {
 	m := w.known[key].Member
 	m.Banned = true
-	w.Update(w.clock, m)
+	w.Update(m)
 	w.act()
 }
 
@@ -242,7 +258,7 @@ func (w *world) find(t *task) (*fakeWorker, *fakeTask) {
 
 func (w *world) everyWorker(change func(*fakeWorker)) {
 	for _, f := range w.fleet {
-		if !f.referee {
+		if !f.Referee {
 			change(f)
 		}
 	}

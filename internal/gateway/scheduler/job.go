@@ -40,18 +40,16 @@ func (p purpose) forReferee() bool { return p == purposeReferee || p == purposeD
 type job struct {
 	seg     *Segment
 	profile proof.Profile
-	// All of its tasks use one engine, since two may make different bytes. Its tickets name it by id.
+	// Its tickets name it by id, which follows from its engine.
 	engine string
 	id     proof.Hash
 	tasks  []*task
-	// left holds its tasks on an engine where they could not be checked, if any.
-	left *job
+	// left says that it has left an engine on which it could not be checked.
+	left bool
 
 	// avoid holds the workers that failed it. engineFailures counts those whose failure may be the source's.
 	avoid          []*Worker
 	engineFailures int
-	// failed holds the tasks of those failures until it closes. Their tickets stand if the source is found damaged.
-	failed []*task
 
 	// Once set, these stay set: losing a copy never waives a check.
 	check, spot, disputed bool
@@ -90,7 +88,7 @@ func (j *job) listable() *task {
 // confirms reports whether a referee or another operator delivered the same output as t.
 func (j *job) confirms(t *task) bool {
 	return j.has(func(o *task) bool {
-		return o.state == delivered && o.agrees(t) && (o.worker.referee || o.worker.Operator != t.worker.Operator)
+		return o.state == delivered && o.agrees(t) && (o.worker.Referee || o.worker.Operator != t.worker.Operator)
 	})
 }
 
@@ -125,7 +123,7 @@ func (s *Scheduler) lack(j *job, borne lag) (why purpose, lacking bool) {
 		case t.state == running && t.lag > borne:
 			lagging = true
 		case t.state != running && t.state != delivered:
-		case t.worker.referee:
+		case t.worker.Referee:
 			referee = true
 			dispute = dispute || t.purpose == purposeDispute && t.state == running
 		default:
@@ -152,7 +150,7 @@ func (s *Scheduler) lack(j *job, borne lag) (why purpose, lacking bool) {
 
 // awaitsLastWord reports whether the source may be damaged, and no more workers will try it.
 func (j *job) awaitsLastWord() bool {
-	return j.engineFailures >= maxEngineFailures || j.seg.unwanted && len(j.failed) > 0
+	return j.engineFailures >= maxEngineFailures || j.seg.unwanted && j.engineFailures > 0
 }
 
 // hedging reports whether the job needs another task only because one lags. Whatever its purpose, that comes out of the budget for hedges.
@@ -211,13 +209,14 @@ func (s *Scheduler) giveUp(j *job) {
 
 // close cancels every running task of a closed job but its disputes.
 func (s *Scheduler) close(j *job) {
-	for _, t := range j.failed {
-		s.void(t, v1.Tally_CAUSE_REFUSED)
+	for _, t := range j.seg.failed {
+		if t.job == j {
+			s.void(t, v1.Tally_CAUSE_REFUSED)
+		}
 	}
-	j.failed = nil
 	// A worker that fell behind is at fault only if another kept up. Otherwise the source may be, or the whole fleet's links.
 	anotherKeptUp := j.has(func(t *task) bool {
-		return !t.lagged && !t.worker.referee && (t.state == running && t.finished > 0 || t.state == delivered)
+		return !t.lagged && !t.worker.Referee && (t.state == running && t.finished > 0 || t.state == delivered)
 	})
 	for _, t := range slices.Backward(j.tasks) {
 		if t.lagged && anotherKeptUp && j.accepted != nil && (!s.full() || t.withholds()) {

@@ -218,7 +218,7 @@ func TestSegmentThatItsSenderLeftIsPaidForAndNotBoughtAgain(t *testing.T) {
 		holder, task := w.holder(o)
 		w.run(time.Second)
 		o.lastMs = o.input.Ms
-		w.End(w.clock, o.Segment, o.input, w.trailer(o), false)
+		w.End(o.Segment, o.input, w.trailer(o), false)
 		w.act()
 		firsts := w.Counts.Tasks[purposeFirst]
 		if lost {
@@ -259,7 +259,6 @@ func TestGatewayThatReadsLateVoidsNothingAndBlamesNobody(t *testing.T) {
 	for _, f := range w.fleet {
 		f.unread = true
 	}
-	w.lag = time.Second
 	w.run(gapAfter + 2*cancelTimeout)
 	require.Equal(t, before.Stalls, w.Counts.Stalls)
 	require.Equal(t, before.Tasks[purposeHedge], w.Counts.Tasks[purposeHedge])
@@ -279,7 +278,7 @@ func TestGatewayThatLagsStillMovesAndHedgesJobs(t *testing.T) {
 		w := warm(t, 20)
 		o := w.whole(0)
 		holder, task := w.holder(o)
-		holder.frozen, task.withheld, w.lag = frozen, true, time.Second
+		holder.frozen, task.withheld, w.laggedAt = frozen, true, w.clock.Add(time.Minute)
 		w.run(1500 * time.Millisecond)
 		requireComplete(t, o)
 	}

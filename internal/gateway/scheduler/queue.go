@@ -25,7 +25,7 @@ func (s *Scheduler) pump() {
 	s.pumpedAt = s.now
 	for _, started := range []bool{true, false} {
 		s.waiting = slices.DeleteFunc(s.waiting, func(seg *Segment) bool {
-			if started != slices.ContainsFunc(seg.allJobs(), func(j *job) bool { return len(j.tasks) > 0 }) {
+			if started != slices.ContainsFunc(seg.allJobs, func(j *job) bool { return len(j.tasks) > 0 }) {
 				return false
 			}
 			s.dropStaleEvidence(seg)

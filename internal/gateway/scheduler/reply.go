@@ -34,11 +34,10 @@ type Output struct {
 }
 
 // Progress takes a worker's word that an attempt has finished its chunks up to ms.
-func (s *Scheduler) Progress(now time.Time, w *Worker, id work.TaskID, ms uint32) {
-	s.at(now)
+func (s *Scheduler) Progress(came time.Time, w *Worker, id work.TaskID, ms uint32) {
 	for _, a := range w.attempts {
 		if a.id == id {
-			a.reach(now, ms)
+			a.reach(came, ms)
 			s.noteEnding(a)
 		}
 	}
@@ -55,23 +54,21 @@ func (w *Worker) answered(id work.TaskID) *task {
 }
 
 // Delivered takes a task's output.
-func (s *Scheduler) Delivered(now time.Time, w *Worker, id work.TaskID, out *Output) {
-	s.at(now)
+func (s *Scheduler) Delivered(w *Worker, id work.TaskID, out *Output) {
 	t := w.answered(id)
 	if t == nil || t.state == cancelled && w.Banned {
 		return // A convict's ticket is held with its others.
 	}
-	j, wasCancelled := t.job, t.state == cancelled
-	if wasCancelled {
-		if t.engine != j.engine {
-			j = j.forDisputes(t.engine)
-		}
-		t.job, j.tasks = j, append(j.tasks, t)
+	wasCancelled := t.state == cancelled
+	if t.engine != t.job.engine {
+		t.job.setAside(t)
+	} else if wasCancelled {
+		t.job.tasks = append(t.job.tasks, t)
 	}
 	switch t.output = out; {
 	case out.Malformed || out.Missing:
 		s.takeFlawed(t)
-	case wasCancelled && w.referee:
+	case wasCancelled && w.Referee:
 		t.state = delivered // A referee gains nothing by choosing its moment.
 	case wasCancelled:
 		s.takeLate(t)
@@ -81,14 +78,14 @@ func (s *Scheduler) Delivered(now time.Time, w *Worker, id work.TaskID, out *Out
 	if t.output != nil {
 		s.compare(t)
 	}
-	s.advance(j.seg)
+	s.advance(t.seg)
 }
 
 func (s *Scheduler) takeFlawed(t *task) {
 	t.note("failed")
 	s.stop(t, flawed)
 	s.void(t, v1.Tally_CAUSE_REJECTED)
-	if t.worker.referee {
+	if t.worker.Referee {
 		t.output, t.job.tasks = nil, remove(t.job.tasks, t)
 		s.giveUp(t.job)
 		return
@@ -128,8 +125,7 @@ func (s *Scheduler) takeOnTime(t *task) {
 }
 
 // Declined takes a worker's word that a task will have no output.
-func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause work.Cause, detail string) {
-	s.at(now)
+func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail string) {
 	t := w.answered(id)
 	if t == nil {
 		return
@@ -137,13 +133,12 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	// A worker that is on trial has no benefit of the doubt.
 	engineFailed, trusted := cause == work.BadSource || cause == work.Failed, !w.onTrial()
 	j := t.job
-	switch {
-	case t.state == cancelled:
+	if t.state == cancelled {
 		s.void(t, v1.Tally_CAUSE_CANCELLED)
 		return
-	case t.state == running && engineFailed && trusted && t.pay != nil:
-		j.failed = append(j.failed, t)
-	default:
+	} else if engineFailed && trusted {
+		j.seg.failed = append(j.seg.failed, t)
+	} else {
 		s.void(t, v1.Tally_CAUSE_REFUSED)
 	}
 	if s.Counts.Declined++; engineFailed {
@@ -156,14 +151,13 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 	case cause == work.Full && trusted && t.finished == 0 && !t.lagged:
 		w.load.Credit = 0
 		s.fail(w, fullFailure)
-	case w.referee && cause == work.BadSource:
+	case w.Referee && cause == work.BadSource:
 		s.payForDamage(j)
 		s.giveUp(j)
-	case w.referee && engineFailed && j.engineFailures >= maxEngineFailures:
+	case w.Referee && engineFailed && j.engineFailures >= maxEngineFailures:
 		s.giveUp(j)
 	case engineFailed && trusted:
 		j.engineFailures++
-		j.seg.suspects = append(j.seg.suspects, w)
 		s.avoid(j, w)
 	default:
 		s.blame(j.seg, w)
@@ -177,8 +171,7 @@ func (s *Scheduler) Declined(now time.Time, w *Worker, id work.TaskID, cause wor
 }
 
 // Unsent ends a task whose Assign went stale before it could leave. That is no fault of its worker.
-func (s *Scheduler) Unsent(now time.Time, w *Worker, id work.TaskID) {
-	s.at(now)
+func (s *Scheduler) Unsent(w *Worker, id work.TaskID) {
 	if t := w.answered(id); t != nil {
 		t.owed, t.job.tasks = false, remove(t.job.tasks, t)
 		s.void(t, v1.Tally_CAUSE_CANCELLED)
@@ -188,9 +181,9 @@ func (s *Scheduler) Unsent(now time.Time, w *Worker, id work.TaskID) {
 }
 
 // Overran ends a task whose output has passed its bound. As when an engine fails, the source may be at fault.
-func (s *Scheduler) Overran(now time.Time, w *Worker, id work.TaskID) {
+func (s *Scheduler) Overran(w *Worker, id work.TaskID) {
 	if t := w.tasks[id]; t != nil && t.state == running {
-		s.Declined(now, w, id, work.Failed, "the output is larger than any that the source should give")
+		s.Declined(w, id, work.Failed, "the output is larger than any that the source should give")
 		// Its ticket now follows the job's fate. The worker still owes an answer, and a receipt in that is evidence.
 		s.demandAnswer(&task{attempt: t.attempt, id: id, job: t.job, state: cancelled})
 	}

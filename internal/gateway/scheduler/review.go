@@ -1,9 +1,6 @@
 package scheduler
 
-import (
-	"slices"
-	"time"
-)
+import "slices"
 
 // A Standard is what every output of a segment must have been through.
 type Standard uint8
@@ -19,8 +16,7 @@ const (
 // Review comes before each try to list a segment that is done. If an output is below the standard, or has since
 // been disputed or had its maker convicted, it takes the segment back and reports true. The outputs in hand are then
 // checked, not bought again, and the segment is done once more.
-func (s *Scheduler) Review(now time.Time, seg *Segment, standard Standard) (takenBack bool) {
-	s.at(now)
+func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 	var convicts []*Worker
 	for _, j := range seg.jobs {
 		if j.accepted == nil {
@@ -35,12 +31,12 @@ func (s *Scheduler) Review(now time.Time, seg *Segment, standard Standard) (take
 		if t.worker.Banned {
 			convicts = append(convicts, t.worker)
 		}
-		if !t.worker.referee && (j.disputed || t.worker.Banned || standard >= Checked && !j.confirms(t)) {
+		if !t.worker.Referee && (j.disputed || t.worker.Banned || standard >= Checked && !j.confirms(t)) {
 			j.accepted, j.handedOver, takenBack = nil, false, true
 		}
 	}
 	if takenBack {
-		seg.stage, seg.Outputs, seg.Tickets = ended, nil, nil
+		seg.stage, seg.Outputs, seg.Tickets, seg.Attempts = ended, nil, nil, nil
 		if !slices.Contains(s.segments, seg) {
 			s.segments = append(s.segments, seg)
 		}

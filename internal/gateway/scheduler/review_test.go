@@ -41,7 +41,7 @@ func TestNoOutputIsListedAgainstAReceiptThatWasReadOrACheckThatIsOwed(t *testing
 				// Convictions are overturned at once, or there would soon be no cheats.
 				if m := f.Member; m.Banned && len(f.tasks) == 0 {
 					m.Banned, f.history = false, nil
-					w.Update(w.clock, m)
+					w.Update(m)
 				}
 			}
 			w.run(TickEvery)
@@ -49,7 +49,7 @@ func TestNoOutputIsListedAgainstAReceiptThatWasReadOrACheckThatIsOwed(t *testing
 				if !o.done || w.noise.IntN(30) > 0 {
 					return false
 				}
-				if w.Review(w.clock, o.Segment, Sampled) {
+				if w.Review(o.Segment, Sampled) {
 					o.done = false
 					withdrawn++
 					w.act()
@@ -77,7 +77,7 @@ func (w *world) requireUnopposed(t *testing.T, seed uint64, o *outcome) (wrong i
 		for _, f := range w.fleet {
 			for _, task := range f.history {
 				if task.job == out.Receipt.Job {
-					require.False(t, task.signed && !task.wrong && !f.Banned, "seed %d: the right output had been read (from a referee: %t)", seed, f.referee)
+					require.False(t, task.signed && !task.wrong && !f.Banned, "seed %d: the right output had been read (from a referee: %t)", seed, f.Referee)
 				}
 			}
 		}
@@ -100,14 +100,14 @@ func TestOutputsInHandAreCheckedToAHigherStandardAndNotBoughtAgain(t *testing.T)
 	firsts := w.Counts.Tasks[purposeFirst]
 	review := func(standard Standard) (wrong int) {
 		o.done = false
-		require.True(t, w.Review(w.clock, o.Segment, standard))
+		require.True(t, w.Review(o.Segment, standard))
 		w.until(t, func() bool { return o.done })
-		require.False(t, w.Review(w.clock, o.Segment, standard))
+		require.False(t, w.Review(o.Segment, standard))
 		complete, wrong := count([]*outcome{o})
 		require.Equal(t, 1, complete)
 		return wrong
 	}
-	require.False(t, w.Review(w.clock, o.Segment, Sampled))
+	require.False(t, w.Review(o.Segment, Sampled))
 	require.Positive(t, review(Checked), "colluders pass a second run")
 	require.Zero(t, review(Refereed))
 	require.Equal(t, firsts, w.Counts.Tasks[purposeFirst])
@@ -121,7 +121,7 @@ func TestOutputOfAWorkerThatIsConvictedBeforeTheListingIsReplaced(t *testing.T) 
 	w.run(time.Second)
 	w.ban(convict.Key)
 	o.done = false
-	require.True(t, w.Review(w.clock, o.Segment, Sampled))
+	require.True(t, w.Review(o.Segment, Sampled))
 	w.act()
 	w.until(t, func() bool { return o.done })
 	requireComplete(t, o)

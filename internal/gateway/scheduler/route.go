@@ -46,7 +46,7 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 	for again := true; again; {
 		var lacking [purposes][]*job
 		waits := false
-		for _, j := range seg.allJobs() {
+		for _, j := range seg.allJobs {
 			if why, ok := s.lack(j, keepingUp); ok {
 				if s.hedging(j) && !s.mayHedge(j) {
 					waits = true
@@ -131,17 +131,6 @@ func (s *Scheduler) awaitsReading(jobs []*job) bool {
 	return false
 }
 
-// leaveStranded moves the first job that cannot go on with its engine to another, and reports whether there was one.
-func (s *Scheduler) leaveStranded(jobs []*job, why purpose) bool {
-	for _, j := range jobs {
-		if s.stranded(j, why) {
-			j.leaveEngine()
-			return true
-		}
-	}
-	return false
-}
-
 func (s *Scheduler) burst() float64 {
 	return float64(min(max(len(s.segments), leastBurst), hedgeBurst))
 }
@@ -167,7 +156,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	seg, pace := jobs[0].seg, jobs[0].seg.pace
 	// A late rerun ends with its top rendition, so that gets a worker to itself. It costs one more copy and decode.
 	if len(jobs) > 1 && jobs[0] == seg.jobs[0] && jobs[0].started() && why <= purposeHedge && 3*seg.input.Ms >= 2*seg.Header.NominalMs && !s.full() && s.affordable >= 1 {
-		if capacity, _, free := s.credit(); free >= capacity/someShare {
+		if capacity, _, free, _ := s.credit(); free >= capacity/someShare {
 			return s.choose(jobs[:1], why)
 		}
 	}
@@ -175,12 +164,11 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if w != nil && pace.suits(w) {
 		return w, taken
 	}
-	capacity, _, free := s.credit()
-	spare := s.unbooked()
+	capacity, _, free, spare := s.credit()
 	if why == purposeCheck {
 		spare += capacity / slackShare
 	}
-	if spare >= cores(all) && (len(s.trim.Cuts) == 0 || seg.channel.class >= established && s.budget >= s.spared) {
+	if spare >= cores(all) && (len(s.trim.Cuts) == 0 || seg.channel.class >= established && s.spares) {
 		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && (w == nil || pace.suits(o)) {
 			return o, taken
 		}
@@ -277,7 +265,7 @@ func (w *Worker) share(jobs []*job, why purpose, room work.CPU) []*job {
 
 // allows reports whether w may run the job: within the cap, on its engine, and under an operator that holds no other copy.
 func (j *job) allows(w *Worker) bool {
-	if w.referee {
+	if w.Referee {
 		return j.fits(w) && !j.has(func(t *task) bool { return t.worker == w && t.state == running })
 	}
 	return w.Rate <= j.seg.RateCap && j.fits(w) && !slices.Contains(j.avoid, w) &&

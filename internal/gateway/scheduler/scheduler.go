@@ -3,8 +3,7 @@
 // A segment has a job for each rendition. An attempt sends the source to one worker, chunk by chunk, and has a task for
 // each job that the worker makes of it. A job gets more tasks when one is lost, falls behind, or must be checked.
 //
-// A Scheduler reads no clock and writes to no socket. Events go in through its methods, one at a time, and the caller
-// carries out the Actions that Take returns.
+// A Scheduler reads no clock and waits for nothing. Its owner tells it the time, and then passes it events, one at a time.
 package scheduler
 
 import (
@@ -29,8 +28,11 @@ const (
 	ownStallAfter = 80 * time.Millisecond
 )
 
-// A Link says how far the gateway has read a worker's connection.
+// A Link is a worker's connection. No method waits.
 type Link interface {
+	Queue(Send)
+	// Abort gives the link up. What has come on it is still passed on, and then Disconnect is called.
+	Abort()
 	// Heard returns when bytes last came from the worker.
 	Heard() time.Time
 	// CaughtUp reports whether the gateway has written all that it sent, and passed on all that came by t.
@@ -46,35 +48,21 @@ type Link interface {
 type Payer interface {
 	// Issue returns a ticket, which the caller signs as it sends it, or nil if the account has no book with room for it.
 	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
-	Void(*work.Pay, v1.Tally_Cause)
-	// Trim voids what a ticket has beyond a price.
-	Trim(pay *work.Pay, price ticket.Amount)
-}
-
-// Actions are what the caller must do after an event.
-type Actions struct {
-	// Sends must reach each link in this order.
-	Sends []Send
-	// Aborts are links to give up. What has come on each is still passed on, and then Disconnect is called.
-	Aborts []Link
-	// Done holds the segments whose Outputs are ready.
-	Done []*Segment
-	// Disputed holds those that have just had an output fail a check, which no other gateway knows yet.
-	Disputed []*Segment
+	// Void voids what a ticket has beyond the price that stands.
+	Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause)
 }
 
 // A Send is one message to a worker. If it has an Expiry it must not leave later, though the process be paused meanwhile.
 type Send struct {
-	Link    Link
 	Kind    transport.Kind
 	Head    canon.Value
 	Payload []byte
 	Expiry  time.Time
-	attempt *attempt
+	// An Assign has its segment's Owner, and the Evidence that it asks a referee to rule on.
+	Owner    Owner
+	Evidence []*Output
+	attempt  *attempt
 }
-
-// Segment returns the one that an Assign is for.
-func (m Send) Segment() *Segment { return m.attempt.seg }
 
 // Stale reports whether the message is no longer worth sending. A link's writer asks once for each, in order and at the last moment.
 // If an Assign is stale, it calls Unsent for each of its tasks.
@@ -92,13 +80,12 @@ func (m Send) Stale() bool {
 type Scheduler struct {
 	payer Payer
 	// dice route and sample jobs, so they must be unpredictable to workers.
-	dice    *rand.Rand
-	actions Actions
+	dice *rand.Rand
 
-	now                                  time.Time
-	freshUntil                           time.Time
-	laggedAt                             time.Time // when the gateway last stalled, or read its messages late
-	wokeAt, sweptAt, plannedAt, pumpedAt time.Time
+	now, freshUntil, sweptAt, plannedAt, pumpedAt time.Time
+	// laggedAt is when the gateway last stalled, or read its messages late.
+	laggedAt time.Time
+	market   work.Market
 
 	known             map[proof.Key]*Worker
 	workers, referees []*Worker          // those that are linked
@@ -119,17 +106,7 @@ type Scheduler struct {
 	hedges, trials float64
 	disputes       int
 
-	// budget is the cores to which ladders are trimmed, and affordable the share of their bytes.
-	budget, affordable float64
-	// spared is the least budget that trims only newcomers.
-	spared float64
-	// creditShare is the recent peak of the credit over the capacity.
-	creditShare float64
-	// busy says that little of the fleet was free at the last plan.
-	busy                 bool
-	fullSince, fullUntil time.Time
-	trim                 Trim
-	onAir                []*channel
+	planner
 
 	// Counts only ever rise.
 	Counts Counts
@@ -144,32 +121,21 @@ type Counts struct {
 // New returns a scheduler that starts nothing until Fresh is called.
 func New(payer Payer, dice rand.Source) *Scheduler {
 	return &Scheduler{
-		payer: payer, dice: rand.New(dice), hedges: leastBurst, trials: trialBurst, budget: math.Inf(1), affordable: 1,
+		payer: payer, dice: rand.New(dice), hedges: leastBurst, trials: trialBurst, planner: planner{share: math.Inf(1), affordable: 1},
 		known: map[proof.Key]*Worker{}, operators: map[string]float64{}, engines: map[string]int{}, channels: map[string]*channel{},
 	}
 }
 
-// Take appends the actions of the events since it was last called to those given, and returns them.
-func (s *Scheduler) Take(into Actions) Actions {
-	a := &s.actions
-	into = Actions{append(into.Sends, a.Sends...), append(into.Aborts, a.Aborts...), append(into.Done, a.Done...), append(into.Disputed, a.Disputed...)}
-	clear(a.Sends)
-	*a = Actions{Sends: a.Sends[:0]}
-	return into
-}
-
-func (s *Scheduler) send(a *attempt, kind transport.Kind, head canon.Value, payload []byte) {
-	s.actions.Sends = append(s.actions.Sends, Send{Link: a.worker.link, Kind: kind, Head: head, Payload: payload, attempt: a})
+func (a *attempt) send(kind transport.Kind, head canon.Value, payload []byte) {
+	a.worker.link.Queue(Send{Kind: kind, Head: head, Payload: payload, attempt: a})
 }
 
 // Fresh allows new attempts until the given time, when the gateway's view of bans goes stale.
 func (s *Scheduler) Fresh(until time.Time) { s.freshUntil = until }
 
-// Tick acts on whatever has become overdue. The lag is how late the gateway is reading its messages.
-func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
-	if s.at(now); lag > ownStallAfter {
-		s.laggedAt = now
-	}
+// Tick acts on whatever has become overdue.
+func (s *Scheduler) Tick() {
+	now := s.now
 	s.noRoomFor = 0
 	for _, w := range slices.Concat(s.workers, s.referees) {
 		s.watch(w)
@@ -191,18 +157,16 @@ func (s *Scheduler) Tick(now time.Time, lag time.Duration) {
 	}
 }
 
-// at starts every event. It takes a stall of the gateway's own out of every worker's time: the
+// At comes before every event. It takes a stall of the gateway's own out of every worker's time: the
 // whole machine may have stalled, and then what they sent meanwhile has not even reached its sockets.
-func (s *Scheduler) at(now time.Time) {
+func (s *Scheduler) At(now time.Time) {
 	if pause := now.Sub(s.now); !s.now.IsZero() && pause > ownStallAfter {
-		if s.laggedAt = now; pause > lateAfter {
-			s.wokeAt = now
-		}
+		s.laggedAt = now
 		for _, w := range slices.Concat(s.workers, s.referees) {
-			w.excuse(pause)
+			w.Excuse(pause)
 		}
 	}
-	s.now = later(s.now, now)
+	s.now = now
 }
 
 // overdue reports whether a time has passed, and not only for a message that waits unread.
@@ -216,12 +180,10 @@ func (s *Scheduler) sweep() {
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()
 	}
 	for _, w := range slices.Concat(s.workers, s.referees) {
-		w.extraSilence, w.longestGap = w.extraSilence*19/20, max(w.longestGap*19/20, work.HeartbeatEvery)
+		w.longestGap = max(w.longestGap*19/20, work.HeartbeatEvery)
 		if len(w.attempts) == 0 && s.now.Sub(w.idleAt) > measureEvery {
 			w.unmeasured = max(w.unmeasured, 1)
 		}
-	}
-	for _, w := range s.referees {
 		s.dropStuckDisputes(w)
 	}
 	for name, c := range s.channels {

@@ -29,6 +29,12 @@ const (
 	listed         // Workers can fetch them.
 )
 
+// An Owner hears that its segment's Outputs are ready, or that one which is not yet listed has failed a check. Neither call may wait.
+type Owner interface {
+	OnDone()
+	OnDispute()
+}
+
 // A Segment is one source and its jobs. The caller fills in the first group of fields, and changes none after Submit.
 type Segment struct {
 	Header *proof.Header
@@ -54,8 +60,7 @@ type Segment struct {
 	// MayBuy, if set, is asked before each purchase that is no check or dispute, and again as that leaves, by any goroutine.
 	// While it says no, the segment waits.
 	MayBuy func() bool
-	// Owner is for the caller's own state.
-	Owner any
+	Owner  Owner
 
 	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
 	Outputs []Output
@@ -72,9 +77,8 @@ type Segment struct {
 	began   time.Time
 	input   segment.Prefix
 	trailer *segment.Trailer
-	jobs    []*job
-	// oldJobs hold outputs on engines that its jobs have left.
-	oldJobs []*job
+	// allJobs also has those that hold outputs on engines that its jobs have left.
+	jobs, allJobs []*job
 	// attempts holds those that are running, and history all.
 	attempts, history []*attempt
 	// cancelled holds the tasks whose result may yet cross their cancel.
@@ -92,16 +96,17 @@ type Segment struct {
 	waitingSince, noRoomAt time.Time
 	// priced is how many jobs its first attempt left it. They share the price of the decoding.
 	priced int
-	// suspects are the workers whose engines failed on it. That is their fault only if others make every rendition.
-	suspects, blamed []*Worker
+	// failed holds the tasks whose engines failed on it. That is their workers' fault only if others make every
+	// rendition, and their tickets stand if the source is found damaged.
+	failed []*task
+	blamed []*Worker
 }
 
 // Submit starts a segment's jobs on what has come of it. With a trailer, that is all of it.
-func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, trailer *segment.Trailer) {
-	s.at(now)
+func (s *Scheduler) Submit(seg *Segment, input segment.Prefix, trailer *segment.Trailer) {
 	c := s.channelOf(seg.Header.Channel)
-	seg.began, seg.input, seg.channel, seg.pace = now, input, c, &c.pace
-	c.note(now, seg)
+	seg.began, seg.input, seg.channel, seg.pace = s.now, input, c, &c.pace
+	c.note(s.now, seg)
 	if trailer != nil {
 		seg.stage, seg.trailer = ended, trailer
 		seg.began = trailer.Ingested.Add(-time.Duration(input.Ms) * time.Millisecond)
@@ -111,10 +116,10 @@ func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, tr
 	}
 	jobs := make([]job, len(seg.Ladder))
 	for i, profile := range seg.Ladder {
-		jobs[i] = job{seg: seg, profile: profile, check: seg.Resent || now.Before(c.checkUntil)}
+		jobs[i] = job{seg: seg, profile: profile, check: seg.Resent || s.now.Before(c.checkUntil)}
 		seg.jobs = append(seg.jobs, &jobs[i])
 	}
-	s.segments = append(s.segments, seg)
+	s.segments, seg.allJobs = append(s.segments, seg), slices.Clip(seg.jobs)
 	s.hedges = min(s.burst(), s.hedges+hedgeShare*float64(len(jobs)))
 	s.trials = min(trialBurst, s.trials+trialShare*float64(len(jobs)))
 	if s.short() {
@@ -125,8 +130,7 @@ func (s *Scheduler) Submit(now time.Time, seg *Segment, input segment.Prefix, tr
 }
 
 // Input passes more of a source on to its workers.
-func (s *Scheduler) Input(now time.Time, seg *Segment, input segment.Prefix) {
-	s.at(now)
+func (s *Scheduler) Input(seg *Segment, input segment.Prefix) {
 	seg.input = input
 	for _, a := range slices.Clone(seg.attempts) {
 		s.feed(a)
@@ -135,10 +139,10 @@ func (s *Scheduler) Input(now time.Time, seg *Segment, input segment.Prefix) {
 
 // End passes on the rest of a source, whose trailer the caller has checked. If it is not wanted, the trailer is
 // the gateway's own, and only lets the workers sign for what they have done.
-func (s *Scheduler) End(now time.Time, seg *Segment, input segment.Prefix, trailer *segment.Trailer, wanted bool) {
+func (s *Scheduler) End(seg *Segment, input segment.Prefix, trailer *segment.Trailer, wanted bool) {
 	if seg.stage == arriving {
 		seg.stage, seg.trailer, seg.unwanted = ended, trailer, !wanted
-		s.Input(now, seg, input)
+		s.Input(seg, input)
 		s.advance(seg)
 	}
 }
@@ -151,18 +155,18 @@ func (seg *Segment) CheckAll() {
 }
 
 // Abandon cancels a segment's tasks. It is then done, with the outputs that it has.
-func (s *Scheduler) Abandon(now time.Time, seg *Segment) {
-	if s.at(now); seg.stage < done {
+func (s *Scheduler) Abandon(seg *Segment) {
+	if seg.stage < done {
 		s.finish(seg)
 	}
 }
 
 // Damaged abandons a segment whose source the gateway itself cannot read, and pays for what its workers have had of it.
-func (s *Scheduler) Damaged(now time.Time, seg *Segment) {
+func (s *Scheduler) Damaged(seg *Segment) {
 	for _, j := range seg.jobs {
 		s.payForDamage(j)
 	}
-	s.Abandon(now, seg)
+	s.Abandon(seg)
 }
 
 // Listed says that the segment's position is decided, so workers can fetch its outputs.
@@ -182,7 +186,7 @@ func (s *Scheduler) Awaits(seg *Segment, ready time.Time) bool {
 		w := t.worker
 		unpaid := t.pay != nil && w.onTime < onTimePerLate*len(w.cancelled)
 		// A withholder that ignores its cancels is soon on trial, and then delays nothing.
-		alive := !w.onTrial() && (w.state == serving || w.state == silent && w.extraSilence > progressGrace)
+		alive := !w.onTrial() && (w.state == serving || w.state == silent && w.lossy())
 		return unpaid && alive && t.answerBy.Sub(s.now) > cancelTimeout-answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
 	})
 }
@@ -235,7 +239,7 @@ func (s *Scheduler) finish(seg *Segment) {
 		seg.Tickets = append(seg.Tickets, j.id)
 		for _, t := range j.tasks {
 			// It owes a check that has run out of time. Otherwise a cheat on a late segment would risk nothing.
-			if t.state == delivered && !t.worker.referee && j.accepted == nil && !j.hopeless {
+			if t.state == delivered && !t.worker.Referee && j.accepted == nil && !j.hopeless {
 				s.doubt(t)
 			} else if t.doubted {
 				s.enqueue(seg)
@@ -243,13 +247,15 @@ func (s *Scheduler) finish(seg *Segment) {
 		}
 		s.close(j)
 	}
-	seg.Attempts = seg.traces()
-	if len(seg.Outputs) == seg.priced {
-		for _, w := range seg.suspects {
-			s.blame(seg, w)
+	for _, a := range seg.history {
+		seg.Attempts = append(seg.Attempts, a.trace)
+	}
+	for _, t := range seg.failed {
+		if len(seg.Outputs) == seg.priced {
+			s.blame(seg, t.worker)
 		}
 	}
-	s.actions.Done = append(s.actions.Done, seg)
+	seg.Owner.OnDone()
 }
 
 // blame counts a failure once for each segment, or one hard source would eject a worker that had all of its renditions.

@@ -13,14 +13,11 @@ const (
 	shortAfter = 150 * time.Millisecond
 	// What was started by then is over after fullFor.
 	fullFor = 3 * time.Second
-	// Ladders are then cut to this share of the credit, which leaves the rest to checks and to the backlog.
-	plannedShare = 0.9
-	// While the load is under this share of the credit, or the gateway has just been paused, what waits is only a backlog.
-	backlogShare = 0.85
-	// Each second, the budget falls by one share while segments still wait, and otherwise probes upward by the other.
-	budgetFall, budgetProbe = 0.2, 0.01
-	// The gateway's share of the credit is taken at its recent peak, less this much of that each second.
-	shareFall = 0.05
+	// Ladders are cut to a share of the credit. Each second it falls by one part while segments wait, from no more than
+	// plannedShare, which leaves the rest to checks. Otherwise it rises by the other.
+	plannedShare, shareFall, shareRise = 0.95, 0.2, 0.01
+	// The credit is taken at its recent peak, less this much of that each second.
+	peakFall = 0.05
 	// A segment that has waited scrapsAfter for room, and is lateAfter past its end, takes what fits, since it hides those behind it.
 	// If the plan spares its channel, it waits until it would be listed without the rest in any case.
 	scrapsAfter, lateAfter = 400 * time.Millisecond, time.Second
@@ -33,6 +30,8 @@ func (d demand) plus(o demand, times float64) demand {
 	return demand{d.cores + times*o.cores, d.kbps + times*o.kbps}
 }
 
+func (d demand) within(o demand) bool { return d.cores <= o.cores && d.kbps <= o.kbps }
+
 // A Trim says how the channels on air fit the fleet.
 type Trim struct {
 	// Demand is the nominal cores for their whole ladders, and Least for their lowest renditions alone.
@@ -41,75 +40,69 @@ type Trim struct {
 	Cuts map[string]int
 }
 
-// Afford says what share of the bytes of all whole ladders the gateway's link and memory can take.
-func (s *Scheduler) Afford(share float64) { s.affordable = share }
+// A planner decides which channels lose which renditions. Estimates only size a cut. The sole proof that the fleet is short is that segments wait.
+type planner struct {
+	trim Trim
+	// Ladders are trimmed to a share of the peak credit, and to the affordable share of their bytes.
+	share, peak, affordable float64
+	// busy says that little of the fleet was free at the last plan, and spares that it cut no established channel.
+	busy, spares         bool
+	fullSince, fullUntil time.Time
+}
 
-// plan decides which channels lose which renditions. Estimates only size a cut. The sole proof that the fleet is short is that segments wait.
+// Afford says what share of the bytes of all whole ladders the gateway's link and memory can take.
+func (p *planner) Afford(share float64) { p.affordable = share }
+
 func (s *Scheduler) plan() {
 	var sum demand
-	var ofNewcomers, dearest float64 // what trimming them saves, and the cost of one ladder
-	onAir := s.onAir[:0]
+	var kept, spared, dearest float64 // what established channels take, that with newcomers at their least, and the cost of one ladder
+	onAir := make([]*channel, 0, len(s.channels))
 	s.trim = Trim{}
 	for _, c := range s.channels {
 		if c.cut = 0; s.now.Before(c.onAirUntil) {
-			least := c.demands[len(c.demands)-1].cores
-			sum, onAir, s.trim.Least = sum.plus(c.demands[0], 1), append(onAir, c), s.trim.Least+least
-			if dearest = max(dearest, c.demands[0].cores); c.class < established {
-				ofNewcomers += c.demands[0].cores - least
+			whole, least := c.demands[0].cores, c.demands[len(c.demands)-1].cores
+			sum, onAir, dearest, s.trim.Least = sum.plus(c.demands[0], 1), append(onAir, c), max(dearest, whole), s.trim.Least+least
+			if c.class >= established {
+				kept, least = kept+whole, whole
 			}
+			spared += 1.001 * least
 		}
 	}
-	s.onAir, s.trim.Demand, s.spared = onAir, sum.cores, 1.001*(sum.cores-ofNewcomers)
+	s.trim.Demand = sum.cores
 	f, step := s.Fleet(), planEvery.Seconds()
 	// In a small fleet, one ladder that another gateway starts or ends is a large part of the credit. A larger dip is no such thing.
-	s.creditShare = max(f.Credit/max(f.Capacity, 1e-9), s.creditShare*(1-shareFall*step))
+	s.peak = min(max(f.Credit, s.peak*(1-peakFall*step)), f.Credit+2*dearest, f.Capacity)
 	switch s.busy = f.Free < f.Capacity/someShare; {
 	case f.Capacity == 0: // An outage is no overload.
-		s.budget = math.Inf(1)
+		s.share = math.Inf(1)
 	case f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare:
 		if s.now.After(s.fullUntil.Add(time.Second - fullFor)) {
 			s.fullSince = s.now
 		}
-		// Room comes back only as segments end. Until that has had its time, established channels are spared if it may be enough.
-		floor, lasted := f.Least, s.now.Sub(s.fullSince)
-		fits := s.spared <= min(s.creditShare*f.Capacity, f.Credit+2*dearest) && f.Waited < lateAfter
-		if fits || s.now.Sub(s.wokeAt) < gapAfter || s.spared < backlogShare*f.Credit && lasted < gapAfter || ofNewcomers >= sum.cores/someShare && lasted < fullFor {
-			floor = s.spared
+		// Room comes back only as segments end, and what waits may be only a backlog. So established channels that fit are spared for a while.
+		floor := f.Least
+		if kept <= s.peak && s.now.Sub(s.fullSince) < gapAfter {
+			floor = spared
 		}
-		s.budget, s.fullUntil = max(min(s.budget, plannedShare*f.Credit)*(1-budgetFall*step), floor), s.now.Add(fullFor)
+		s.share, s.fullUntil = max(min(s.share, plannedShare)*(1-shareFall*step), floor/max(s.peak, 1e-9)), s.now.Add(fullFor)
 	default:
 		// Other gateways take their part of what is free.
-		s.budget += (budgetProbe*s.budget + max(f.Free-f.Capacity/someShare, 0)/2) * step
+		s.share += (shareRise + max(f.Free/f.Capacity-1.0/someShare, 0)/2) * step
 	}
-	if most := (demand{s.budget, s.affordable * sum.kbps}); sum.cores > most.cores || sum.kbps > most.kbps {
-		s.trim.Cuts = cutLadders(onAir, sum, most)
+	most := demand{s.share * max(s.peak, 1e-9), s.affordable * sum.kbps}
+	if s.spares = most.cores >= spared/1.001; sum.within(most) {
+		return
 	}
-}
-
-// cutLadders takes one class of channels at a time, and has all of them lose one rendition before any loses two. The youngest goes first.
-func cutLadders(channels []*channel, sum, most demand) map[string]int {
-	slices.SortFunc(channels, func(a, b *channel) int {
+	// One channel loses all but its lowest rendition before the next loses any, so that as many as can be stay whole, and the same ones.
+	slices.SortFunc(onAir, func(a, b *channel) int {
 		return cmp.Or(cmp.Compare(a.class, b.class), b.since.Compare(a.since), cmp.Compare(a.name, b.name))
 	})
-	cuts := map[string]int{}
-	for len(channels) > 0 {
-		class := channels
-		if end := slices.IndexFunc(class, func(c *channel) bool { return c.class != class[0].class }); end > 0 {
-			class = class[:end]
-		}
-		cutAny := false
-		for _, c := range class {
-			if c.cut+1 < len(c.demands) && (sum.cores > most.cores || sum.kbps > most.kbps) {
-				sum = sum.plus(c.demands[c.cut], -1).plus(c.demands[c.cut+1], 1)
-				c.cut++
-				cuts[c.name], cutAny = c.cut, true
-			}
-		}
-		if !cutAny {
-			channels = channels[len(class):]
+	s.trim.Cuts = map[string]int{}
+	for _, c := range onAir {
+		for ; c.cut+1 < len(c.demands) && !sum.within(most); c.cut++ {
+			sum, s.trim.Cuts[c.name] = sum.plus(c.demands[c.cut], -1).plus(c.demands[c.cut+1], 1), c.cut+1
 		}
 	}
-	return cuts
 }
 
 // uncut returns the jobs that the plan leaves to their channel.

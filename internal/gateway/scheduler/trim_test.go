@@ -67,7 +67,7 @@ func TestShortLinkTrimsTheSameChannelsEachTimeAndPaysForTheWholeDecode(t *testin
 	w.Afford(0.8)
 	w.offer(40, 4*time.Second, w.stream)
 	cuts := w.Fleet().Cuts
-	require.Len(t, cuts, 15)
+	require.Len(t, cuts, 9)
 	for _, o := range w.load(40, 10*time.Second) {
 		require.Equal(t, cuts[o.Header.Channel], o.Cut)
 		require.Len(t, o.Outputs, len(o.Ladder)-o.Cut)

@@ -12,11 +12,10 @@ import (
 )
 
 const (
-	// A busy worker must speak every work.HeartbeatEvery. It may be silent for that much more than it has lately been, and at most stallAfter.
-	stallAfter = 230 * time.Millisecond
-	// A full link loses packets, and is silent until they are sent again. Moving its segments would only fill others.
-	// So a worker that speaks again within briefSilence is allowed twice that silence from then on, less a twentieth each second.
-	briefSilence = 2 * time.Second
+	// A busy worker must speak every work.HeartbeatEvery. It may be silent for that much more than it has lately been, or half as much again.
+	// A full link loses packets, and is silent until they are sent again. Moving its segments would only fill others. So silences up to
+	// briefSilence count, and wear off by a twentieth each second. A link begins with firstGap, and one with over lossyGap is losing packets.
+	firstGap, lossyGap, briefSilence = 150 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second
 	// An idle link is pinged after this much silence. The answer has the worker's credit, of which it tells only large changes unasked.
 	pingAfter = 500 * time.Millisecond
 	// A worker's first sign of life cannot come before the start of the source has reached it.
@@ -58,22 +57,19 @@ const (
 // A Worker is the gateway's view of a worker or a referee. It outlives its links, so reconnecting clears no record.
 type Worker struct {
 	Member
-	market  work.Market
-	referee bool
+	Referee bool
 
 	link      Link
 	state     linkState
 	roundTrip time.Duration
 	// timedFrom is when it was sent the message whose answer times its round trip, or zero.
 	timedFrom, pingedAt time.Time
-	// Its silence counts from quietFrom, or from when it was last heard and then excused, whichever is later.
+	// Its silence counts from quietFrom, or from when it was last heard, and the gateway's own pauses since are excused.
 	quietFrom, heardAt time.Time
-	// longestGap is about its longest recent silence while it was busy.
+	excused            time.Duration
+	// longestGap is about its longest recent silence while it owed a word, and stalled says that this one has cost it its tasks.
 	longestGap time.Duration
-	excused    time.Duration
-	// silentSince is the start of the silence that it has stalled for, and extraSilence what it is allowed past stallAfter.
-	silentSince  time.Time
-	extraSilence time.Duration
+	stalled    bool
 
 	load work.Load
 	// held is the cost of its tasks, less those that are ending.
@@ -99,27 +95,25 @@ type Worker struct {
 }
 
 // Connect adds a link on which a Welcome has just been sent. Any earlier link of that worker must be disconnected first.
-func (s *Scheduler) Connect(now time.Time, m Member, referee bool, link Link) *Worker {
-	s.at(now)
+func (s *Scheduler) Connect(m Member, referee bool, link Link) *Worker {
 	w := s.known[m.Key]
 	if w == nil {
-		w = &Worker{referee: referee, tasks: map[work.TaskID]*task{}}
+		w = &Worker{Referee: referee, tasks: map[work.TaskID]*task{}}
 		s.known[m.Key] = w
 	}
-	w.link, w.state, w.timedFrom, w.roundTrip, w.load, w.Engine, w.Cores = link, silent, now, 0, work.Load{}, m.Engine, m.Cores
-	w.unmeasured, w.pingedAt, w.longestGap = measuredAfter, now, stallAfter
+	w.link, w.state, w.timedFrom, w.roundTrip, w.load, w.Engine, w.Cores = link, silent, s.now, 0, work.Load{}, m.Engine, m.Cores
+	w.unmeasured, w.pingedAt, w.longestGap = measuredAfter, s.now, firstGap
 	if s.engines[w.Engine]++; referee {
 		s.referees = append(s.referees, w)
 	} else {
 		s.workers = append(s.workers, w)
 	}
-	s.Update(now, m)
+	s.Update(m)
 	return w
 }
 
 // Disconnect follows the last message of a link. It moves the worker's tasks elsewhere.
-func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
-	s.at(now)
+func (s *Scheduler) Disconnect(w *Worker) {
 	w.state, s.workers, s.referees = gone, remove(s.workers, w), remove(s.referees, w)
 	if s.engines[w.Engine]--; s.engines[w.Engine] == 0 {
 		delete(s.engines, w.Engine)
@@ -137,8 +131,7 @@ func (s *Scheduler) Disconnect(now time.Time, w *Worker) {
 }
 
 // Update applies a change on the ledger, or a referee's verdict. Only a new link changes a worker's engine.
-func (s *Scheduler) Update(now time.Time, m Member) {
-	s.at(now)
+func (s *Scheduler) Update(m Member) {
 	w := s.known[m.Key]
 	if w == nil {
 		return
@@ -156,41 +149,26 @@ func (s *Scheduler) Update(now time.Time, m Member) {
 }
 
 // Heard takes the Load in any message from a worker. It comes before what the message says. The time is when it was read.
-func (s *Scheduler) Heard(now time.Time, w *Worker, load work.Load) {
-	s.at(now)
-	if took := now.Sub(w.timedFrom); !w.timedFrom.IsZero() && took >= 0 {
+func (s *Scheduler) Heard(came time.Time, w *Worker, load work.Load) {
+	if s.now.Sub(came) > ownStallAfter {
+		s.laggedAt = s.now
+	}
+	if took := came.Sub(w.timedFrom); !w.timedFrom.IsZero() && took >= 0 {
 		// An answer that took longer than the next ping shows a freeze, and no distance.
 		if w.timedFrom = (time.Time{}); took < pingAfter {
 			w.roundTrip = min(took, maxRoundTrip)
 		}
 	}
-	if len(w.attempts) > 0 || !w.silentSince.IsZero() {
-		w.longestGap = min(max(w.longestGap, now.Sub(later(w.heardAt, w.quietFrom))), stallAfter)
+	if gap := came.Sub(later(w.heardAt, w.quietFrom)) - w.excused; gap < briefSilence && (w.stalled || len(w.attempts) > 0) {
+		w.longestGap = max(w.longestGap, gap)
 	}
-	if w.heardAt = now; w.state == silent {
-		if silence := now.Sub(w.silentSince); silence < briefSilence {
-			w.extraSilence = max(w.extraSilence, 2*silence-stallAfter)
-		}
-		w.state, w.silentSince = serving, time.Time{}
+	if w.heardAt, w.stalled = came, false; w.state == silent {
+		w.state = serving
 	}
 	load.Capacity = min(load.Capacity, maxCapacity)
 	load.Credit = min(load.Credit, load.Capacity)
 	w.load, w.excused = load, 0
 }
-
-// TakePasses returns and resets each worker's count of checked jobs that were right while it was on probation.
-func (s *Scheduler) TakePasses() map[proof.Key]uint32 {
-	passes := map[proof.Key]uint32{}
-	for key, w := range s.known {
-		if w.passed > 0 {
-			passes[key], w.passed = w.passed, 0
-		}
-	}
-	return passes
-}
-
-// IsReferee reports whether the worker is one of the network's own.
-func (w *Worker) IsReferee() bool { return w.referee }
 
 // Idle reports whether the worker has answered every task.
 func (w *Worker) Idle() bool { return len(w.tasks) == 0 }
@@ -227,7 +205,7 @@ func (s *Scheduler) available(w *Worker) bool {
 
 // fail adds to a worker's score. Failures during an ejection are the rest of one burst, and do not count.
 func (s *Scheduler) fail(w *Worker, weight float64) {
-	if w.referee || s.now.Before(w.ejectedUntil) {
+	if w.Referee || s.now.Before(w.ejectedUntil) {
 		return
 	}
 	if w.failures += weight; w.failures >= ejectAt {
@@ -237,7 +215,7 @@ func (s *Scheduler) fail(w *Worker, weight float64) {
 
 // failOperator puts all of an operator's workers on trial once several have failed, or each key would cost segments of its own.
 func (s *Scheduler) failOperator(w *Worker) {
-	if w.referee || w.onTrial() {
+	if w.Referee || w.onTrial() {
 		return
 	}
 	if s.operators[w.Operator]++; s.operators[w.Operator] >= operatorTrialAt {
@@ -261,27 +239,22 @@ func (s *Scheduler) succeed(w *Worker) {
 
 func (w *Worker) onTrial() bool { return w.failures >= ejectAt }
 
-func (w *Worker) busyFrom(now time.Time, sourceBytes int) {
-	w.quietFrom, w.excused = now.Add(w.roundTrip+time.Duration(sourceBytes)*time.Second/slowestBytesPerSecond), 0
+func (w *Worker) lossy() bool { return w.longestGap > lossyGap }
+
+// silence is how long the worker has not been heard since a time, less the gateway's own pauses.
+func (s *Scheduler) silence(w *Worker, since time.Time) time.Duration {
+	return s.now.Sub(later(w.link.Heard(), since)) - w.excused
 }
 
-// Delayed says that what the worker was sent from one time on left the gateway only at another.
-func (w *Worker) Delayed(from, to time.Time) {
-	from = from.Add(-TickEvery) // The turn that sent it began earlier.
-	if w.quietFrom.After(from) {
-		w.quietFrom = later(w.quietFrom, to.Add(w.roundTrip))
-	}
-	for _, a := range w.attempts {
-		for i := len(a.chunks) - 1; i >= a.finished && a.chunks[i].sentAt.After(from); i-- {
-			a.chunks[i].sentAt = later(a.chunks[i].sentAt, to)
-		}
-	}
+// Responds reports whether a worker has answered lately. An idle one is pinged.
+func (s *Scheduler) Responds(w *Worker) bool { return s.silence(w, w.heardAt) < pingAfter+briefSilence }
+
+func (s *Scheduler) quiet(w *Worker) bool {
+	return s.silence(w, w.quietFrom) >= w.longestGap+max(work.HeartbeatEvery, w.longestGap/2)
 }
 
-// silence is how long the worker has not been heard, less the gateway's own pauses.
-func (s *Scheduler) silence(w *Worker) time.Duration { return s.now.Sub(w.link.Heard()) - w.excused }
-
-func (w *Worker) excuse(pause time.Duration) {
+// Excuse takes a delay of the gateway's own out of the worker's time.
+func (w *Worker) Excuse(pause time.Duration) {
 	w.excused += pause
 	for _, a := range w.attempts {
 		if a.finished < len(a.chunks) && a.lag == keepingUp {
@@ -294,46 +267,50 @@ func (w *Worker) excuse(pause time.Duration) {
 }
 
 // watch applies a worker's three timeouts: to answer a cancel, to show that it is alive, and to keep up.
+// It pings an idle worker, so that one that has frozen is found before it is given a job, and a link that is cut fails.
 func (s *Scheduler) watch(w *Worker) {
-	// Heard is asked again, since it may have moved while the link caught up.
-	quiet := func() bool {
-		return s.now.Sub(later(w.link.Heard(), w.quietFrom)) >= min(w.longestGap+work.HeartbeatEvery, stallAfter)+w.extraSilence+w.excused
-	}
-	switch {
+	switch owes := len(w.attempts) > 0 || w.state == serving && !w.timedFrom.IsZero(); {
 	case w.state == closing:
+		return
 	case len(w.cancelled) > 0 && s.overdue(w, w.cancelled[0].answerBy):
-		w.state, s.actions.Aborts = closing, append(s.actions.Aborts, w.link)
+		w.state = closing
+		w.link.Abort()
 		s.reassign(w, "link lost")
-	case len(w.attempts) > 0 && quiet() && w.link.CaughtUp(s.now) && quiet():
-		s.stalled(w)
-	default:
-		s.poll(w)
-		var changed []*Segment
-		var lagging *pace
-		w.congested = len(w.cancelled) > 0 && w.cancelled[0].answerBy.Sub(s.now) < cancelTimeout-progressGrace-w.roundTrip
-		for _, a := range w.attempts {
-			if lag := s.lagOf(a); lag != a.lag {
-				a.lag, a.lagged, changed = lag, true, append(changed, a.seg)
-				a.laggedEarly = a.laggedEarly || !a.hasAll() || a.finished < len(a.chunks)-1
-			}
-			if a.lag > keepingUp {
-				w.congested, lagging = w.congested || lagging != nil && lagging != a.seg.pace, a.seg.pace
-			}
+	case owes && s.quiet(w) && w.link.CaughtUp(s.now) && s.quiet(w): // It may have been heard while the link caught up.
+		s.stall(w)
+	case len(w.attempts) == 0 && s.now.Sub(later(w.link.Heard(), w.pingedAt)) >= pingAfter:
+		s.ping(w)
+		w.timedFrom = cmp.Or(w.timedFrom, s.now)
+		w.quietFrom = s.now.Add(w.roundTrip)
+	}
+	var changed []*Segment
+	var lagging *pace
+	w.congested = len(w.cancelled) > 0 && w.cancelled[0].answerBy.Sub(s.now) < cancelTimeout-progressGrace-w.roundTrip
+	for _, a := range w.attempts {
+		if lag := s.lagOf(a); lag != a.lag {
+			a.lag, a.lagged, changed = lag, true, append(changed, a.seg)
+			a.laggedEarly = a.laggedEarly || !a.hasAll() || a.finished < len(a.chunks)-1
 		}
-		for _, seg := range changed {
-			s.advance(seg)
+		if a.lag > keepingUp {
+			w.congested, lagging = w.congested || lagging != nil && lagging != a.seg.pace, a.seg.pace
 		}
+	}
+	for _, seg := range changed {
+		s.advance(seg)
 	}
 }
 
-func (s *Scheduler) stalled(w *Worker) {
+func (s *Scheduler) stall(w *Worker) {
+	if w.state = silent; len(w.attempts) == 0 {
+		return
+	}
 	s.Counts.Stalls++
 	s.fail(w, 1)
-	w.state, w.silentSince = silent, later(w.link.Heard(), w.quietFrom)
+	w.stalled = true
 	s.ping(w)
 	// An operator's machines often fail together, so each must answer before it gets another job.
 	for _, sibling := range s.workers {
-		if sibling.Operator == w.Operator && sibling.state == serving && !w.referee {
+		if sibling.Operator == w.Operator && sibling.state == serving && !w.Referee {
 			sibling.state = silent
 			s.ping(sibling)
 		}
@@ -342,22 +319,9 @@ func (s *Scheduler) stalled(w *Worker) {
 }
 
 func (s *Scheduler) ping(w *Worker) {
-	w.pingedAt = s.now
-	s.actions.Sends = append(s.actions.Sends, Send{Link: w.link, Kind: work.KindPing, Head: new(w.market)})
-}
-
-// poll pings an idle worker, so that one that has frozen is found before it is given a job, and a link that is cut fails.
-func (s *Scheduler) poll(w *Worker) {
-	if len(w.attempts) > 0 {
-		return
-	}
-	if s.silence(w) >= pingAfter && s.now.Sub(w.pingedAt) >= pingAfter {
-		s.ping(w)
-		w.timedFrom = cmp.Or(w.timedFrom, s.now)
-	}
-	if w.state == serving && !w.timedFrom.IsZero() && s.overdue(w, w.timedFrom.Add(stallAfter+w.roundTrip+w.extraSilence+w.excused)) {
-		w.state = silent
-	}
+	market := s.market
+	w.pingedAt, market.Unrefereed = s.now, len(s.referees) > 0 && !s.hasReferee(w.Engine)
+	w.link.Queue(Send{Kind: work.KindPing, Head: &market})
 }
 
 // reassign cancels a worker's running tasks, and starts their jobs elsewhere. Those nearest their end choose first.

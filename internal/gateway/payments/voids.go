@@ -1,0 +1,132 @@
+package payments
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
+)
+
+const (
+	// voidsPerReport keeps a report well under the 4 MiB that the ledger takes.
+	voidsPerReport = 50_000
+	// tallyEvery is in reports. A gateway that dies takes at most that many rounds' tallies with it.
+	tallyEvery = 5
+)
+
+// Void voids all of a ticket but the price that stands, which takes no room in a book. It is too late once the book is drawn.
+func (p *Payer) Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	t, b := &pay.Ticket, p.books[pay.Book.ID]
+	if i := slices.Index(p.unlodged, stub{Ticket: t}); i >= 0 {
+		p.unlodged[i].void = stands == 0
+	}
+	if b != nil && stands < t.Size-b.voided[t.Offset] {
+		value := t.Size - b.voided[t.Offset] - stands
+		p.unsaid[b] = append(p.unsaid[b], &v1.Slice{Offset: uint64(t.Offset + stands), Size: uint64(t.Size - stands)})
+		b.voided[t.Offset], p.voided = t.Size-stands, p.voided+value
+		money.AddTally(p.tallyOf(t.Worker), &v1.Tally{Voids: []*v1.Tally_Void{{Cause: cause, Tickets: 1, Value: uint64(value)}}})
+	}
+}
+
+// The ledger keeps no losing ticket, so only gateways can tell an operator what it should have expected.
+// A tally is of one worker's own tickets, whatever they paid for, so it tells nothing of which jobs were checked.
+func (p *Payer) tallyOf(worker proof.Key) *v1.Tally {
+	if p.tallies[worker] == nil {
+		p.tallies[worker] = &v1.Tally{}
+	}
+	return p.tallies[worker]
+}
+
+// close voids what is left of a book.
+func (p *Payer) close(b *book) {
+	for _, lane := range b.lanes {
+		if lane.Size > 0 {
+			p.unsaid[b] = append(p.unsaid[b], &v1.Slice{Offset: uint64(lane.Offset), Size: uint64(lane.Size)})
+		}
+	}
+	b.lanes, b.left = nil, 0
+}
+
+// closeBooks closes all of an account's books, or those that are near their draw.
+func (p *Payer) closeBooks(a *account, all bool) {
+	for _, pool := range []*pool{&a.first, &a.rerun} {
+		pool.books = slices.DeleteFunc(pool.books, func(b *book) bool {
+			if all || b.Draw <= p.round+p.margin() {
+				p.close(b)
+			}
+			return b.lanes == nil
+		})
+	}
+}
+
+// Report tells the ledger of void tickets. Each request begins as the one that begin returns, whose Unsettled is the
+// first draw of a ticket that may yet be made void.
+func (p *Payer) Report(ctx context.Context, begin func() *v1.ReportRequest) error {
+	for more := true; more; {
+		p.mu.Lock()
+		open := p.round + p.margin() + 1 // This covers the tickets that are issued after begin.
+		p.mu.Unlock()
+		request := begin()
+		more = p.fill(request, open)
+		reply, err := p.ledger.Report(ctx, request)
+		if err != nil {
+			return err
+		}
+		if late := len(reply.GetTooLate()); late > 0 {
+			slog.Warn("voids reached the ledger after the draw, so their tickets stand", "books", late)
+		}
+		if refused := len(reply.GetRefused()); refused > 0 {
+			slog.Warn("the ledger refused voids, so their tickets stand", "books", refused)
+		}
+	}
+	return nil
+}
+
+// fill adds one report's worth of voids, and reports whether there are more. No open book is drawn before the round given.
+func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	taken := 0
+	for b, voids := range p.unsaid {
+		if more = taken >= voidsPerReport; more {
+			open = min(open, b.Draw)
+			continue
+		}
+		request.Voids, taken = append(request.Voids, &v1.ReportRequest_Voids{Book: b.ID[:], Slices: voids}), taken+len(voids)
+		delete(p.unsaid, b)
+	}
+	if p.reports++; p.reports%tallyEvery == 0 || p.stopping {
+		for worker, tally := range p.tallies {
+			request.Tallies = append(request.Tallies, &v1.ReportRequest_WorkerTally{Worker: worker[:], Tally: tally})
+		}
+		clear(p.tallies)
+	}
+	if p.stopping {
+		open = 0 // The books are closed for good.
+	}
+	request.Run, request.Sequence, request.Unsettled = p.incarnation[:], p.reports, min(request.Unsettled, uint64(open))
+	return more
+}
+
+// Close gives back what a stopping gateway has not spent. Without the ledger that cannot be done, and does not hold up the stop.
+func (p *Payer) Close(ctx context.Context, begin func() *v1.ReportRequest) error {
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.stopping = true
+	for _, a := range p.accounts {
+		p.closeBooks(a, true)
+	}
+	var err error
+	p.unlocked(func() { err = p.Report(ctx, begin) })
+	return errors.Join(err, p.lodge(ctx))
+}
