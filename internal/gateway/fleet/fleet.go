@@ -203,11 +203,9 @@ func (f *Fleet) Afford(share float64) { f.leave(func() { f.scheduler.Afford(shar
 func (f *Fleet) Linked() (workers, referees []proof.Key) {
 	f.ask(func() {
 		for key, l := range f.links {
-			if !f.scheduler.Responds(l.worker) {
-				continue
-			} else if l.worker.Referee {
+			if responds := f.scheduler.Responds(l.worker); responds && l.worker.Referee {
 				referees = append(referees, key)
-			} else {
+			} else if responds {
 				workers = append(workers, key)
 			}
 		}

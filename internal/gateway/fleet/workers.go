@@ -69,10 +69,7 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 		refusal = f.vetTwin(peer, process)
 	}
 	if refusal != nil {
-		_ = conn.Send(work.KindRefusal, &work.Refusal{Reason: refusal.Error()})
-		conn.Finish()
-		_, _ = conn.Next() // Closing first could drop the refusal.
-		return refusal
+		return refuse(conn, refusal)
 	}
 	helloTimer.Stop()
 	if err := cmp.Or(conn.DropUnacknowledged(work.AckTimeout), conn.LimitUnsent()); err != nil {
@@ -156,4 +153,22 @@ func (f *Fleet) disconnect(l *link) {
 		f.publish()
 	})
 	close(l.ended)
+}
+
+// Outdated tells workers of the first protocol why they get no jobs. TLS would only say "no application protocol".
+func Outdated() transport.Protocol {
+	return transport.Protocol{Name: "tombola-work/1", Limits: work.Limits, Serve: func(_ context.Context, conn *transport.Conn) error {
+		defer time.AfterFunc(helloTimeout, conn.Close).Stop()
+		if _, err := conn.Next(); err != nil {
+			return err
+		}
+		return refuse(conn, errors.New("this worker's version of Tombola is too old for the network; upgrade it, and keep its key and its folder"))
+	}}
+}
+
+func refuse(conn *transport.Conn, reason error) error {
+	_ = conn.Send(work.KindRefusal, &work.Refusal{Reason: reason.Error()})
+	conn.Finish()
+	_, _ = conn.Next() // Closing first could drop the refusal.
+	return reason
 }

@@ -154,11 +154,12 @@ func (p *Payer) buy(ctx context.Context) (err error) {
 
 func (p *Payer) wants(a *account, rerun bool) bool {
 	k, low := a.pool(rerun), a.need.All+a.promised
-	if p.stopping || k.ordered || k.dry() {
+	switch {
+	case p.stopping || k.ordered || k.dry():
 		return false
-	} else if len(k.books) == 0 {
+	case len(k.books) == 0:
 		return true
-	} else if rerun {
+	case rerun:
 		low = a.need.One
 	}
 	newest := k.books[len(k.books)-1]

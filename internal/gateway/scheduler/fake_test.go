@@ -192,7 +192,7 @@ func (f *fakeWorker) say(message func(now time.Time)) {
 func (f *fakeWorker) step() {
 	w := f.world
 	for ; len(f.declines) > 0; f.declines = f.declines[1:] {
-		f.say(func(now time.Time) { w.Declined(f.Worker, f.declines[0].ID, f.declines[0].Cause, "") })
+		f.say(func(time.Time) { w.Declined(f.Worker, f.declines[0].ID, f.declines[0].Cause, "") })
 	}
 	for _, t := range slices.Clone(f.running) {
 		behind := func(o *fakeTask) bool {
@@ -231,7 +231,7 @@ func (f *fakeWorker) deliver(t *fakeTask) {
 	if t.wrong || t.malformed {
 		out.Receipt.Output = proof.Hash{}
 	}
-	f.say(func(now time.Time) {
+	f.say(func(time.Time) {
 		if t.decline != 0 {
 			w.Declined(f.Worker, t.ID, t.decline, "")
 			return

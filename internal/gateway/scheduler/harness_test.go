@@ -102,12 +102,11 @@ func (w *world) Issue(_ string, rerun bool, price ticket.Amount, worker proof.Ke
 }
 
 func (w *world) Void(pay *work.Pay, stands ticket.Amount, _ v1.Tally_Cause) {
-	if stands > 0 {
-		w.trimmed[pay] = stands
-	} else if w.void[pay] {
+	if w.void[pay] {
 		panic("a ticket was made void twice")
-	} else {
-		w.void[pay] = true
+	}
+	if w.void[pay] = stands == 0; stands > 0 {
+		w.trimmed[pay] = stands
 	}
 }
 

@@ -133,12 +133,13 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 	// A worker that is on trial has no benefit of the doubt.
 	engineFailed, trusted := cause == work.BadSource || cause == work.Failed, !w.onTrial()
 	j := t.job
-	if t.state == cancelled {
+	switch {
+	case t.state == cancelled:
 		s.void(t, v1.Tally_CAUSE_CANCELLED)
 		return
-	} else if engineFailed && trusted {
+	case engineFailed && trusted:
 		j.seg.failed = append(j.seg.failed, t)
-	} else {
+	default:
 		s.void(t, v1.Tally_CAUSE_REFUSED)
 	}
 	if s.Counts.Declined++; engineFailed {
