@@ -12,7 +12,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/testutil/prooftest"
@@ -63,8 +62,8 @@ func (b *broadcast) Read(_ context.Context, _ string, wait *proof.Position) (*pl
 	return view, nil
 }
 
-func (b *broadcast) Get(_ context.Context, _ string, hash proof.Hash, _ [2]string, _ playlist.Time) ([]byte, error) {
-	return b.blobs[hash], nil
+func (b *broadcast) Lend(_ context.Context, _ string, _ *playlist.Entry, hash proof.Hash, _ func()) ([]byte, func(), error) {
+	return b.blobs[hash], func() {}, nil
 }
 
 // A cdn may change what it passes on. fetch gets another path from the gateway.
@@ -72,7 +71,7 @@ type cdn func(path string, body []byte, fetch func(path string) []byte) []byte
 
 func serve(t *testing.T, alter cdn) string {
 	b := newBroadcast()
-	gateway := hls.NewHandler(b, b, func(context.Context, string) bool { return true }, budget.New(64<<20))
+	gateway := http.Handler(&hls.Handler{Playlists: b, Bytes: b, Known: func(context.Context, string) bool { return true }, Turn: func(*http.Request, string, int) error { return nil }})
 	fetch := func(path string) *httptest.ResponseRecorder {
 		w := httptest.NewRecorder()
 		gateway.ServeHTTP(w, httptest.NewRequest(http.MethodGet, path, nil))

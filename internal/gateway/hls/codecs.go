@@ -13,42 +13,36 @@ import (
 // A codec's name comes from a worker's output, and goes between quotes.
 var codecName = regexp.MustCompile(`^[A-Za-z0-9.+-]+$`)
 
-// codecs holds RFC 6381 names in order, which puts video first. H.264 has one, for a decoder that can play all of it.
-type codecs []string
-
-const avcPrefix = "avc1."
+// codecs holds RFC 6381 names. H.264 has one, for a decoder that can play all of it: avc is its profile, constraints and level.
+type codecs struct {
+	avc    []byte
+	others []string
+}
 
 func (c *codecs) add(list string) {
 	for name := range strings.SplitSeq(list, ",") {
-		if name = strings.TrimSpace(name); !codecName.MatchString(name) || slices.Contains(*c, name) {
-			continue
+		name = strings.TrimSpace(name)
+		digits, isAVC := strings.CutPrefix(name, "avc1.")
+		switch next, err := hex.DecodeString(digits); {
+		case isAVC && err == nil && len(next) == 3:
+			if c.avc != nil {
+				next = []byte{max(c.avc[0], next[0]), c.avc[1] & next[1], max(c.avc[2], next[2])}
+			}
+			c.avc = next
+		case codecName.MatchString(name) && !slices.Contains(c.others, name):
+			c.others = append(c.others, name)
 		}
-		i, had := c.avc()
-		if next := parseAVC(name); had != nil && next != nil {
-			(*c)[i] = avcPrefix + hex.EncodeToString([]byte{max(had[0], next[0]), had[1] & next[1], max(had[2], next[2])})
-			continue
-		}
-		*c = append(*c, name)
-		slices.Sort(*c)
 	}
 }
 
-// avc finds the name of H.264, and returns its profile, constraints and level, or nil.
-func (c codecs) avc() (index int, fields []byte) {
-	for i, name := range c {
-		if fields = parseAVC(name); fields != nil {
-			return i, fields
-		}
+// String puts the names in order, and so video first.
+func (c *codecs) String() string {
+	names := slices.Clone(c.others)
+	if c.avc != nil {
+		names = append(names, "avc1."+hex.EncodeToString(c.avc))
 	}
-	return 0, nil
-}
-
-func parseAVC(name string) []byte {
-	digits, ok := strings.CutPrefix(name, avcPrefix)
-	if fields, err := hex.DecodeString(digits); ok && err == nil && len(fields) == 3 {
-		return fields
-	}
-	return nil
+	slices.Sort(names)
+	return strings.Join(names, ",")
 }
 
 // avcLevels is part of table A-1 of H.264: macroblocks in a frame and in a second, and kbit/s in the High profile.
@@ -62,18 +56,13 @@ var avcLevels = []struct {
 
 // cover raises H.264's level to what the rung needs at 16:9 and its highest usual frame rate.
 // An encoder takes the level from the source's size and rate, and the declaration should not change with those.
-func (c codecs) cover(rung proof.Profile) {
-	i, fields := c.avc()
-	if fields == nil {
-		return
-	}
+func (c *codecs) cover(rung proof.Profile) {
 	height := int(rung.Height)
 	blocks := (height + 15) / 16 * ((height*16/9 + 15) / 16)
 	for _, l := range avcLevels {
-		if blocks <= l.perFrame && blocks*int(cmp.Or(rung.MaxFrameRate, 60)) <= l.rate && int(rung.Kbps) <= l.kbits {
-			fields[2] = max(fields[2], l.level)
-			break
+		if c.avc != nil && blocks <= l.perFrame && blocks*int(cmp.Or(rung.MaxFrameRate, 60)) <= l.rate && int(rung.Kbps) <= l.kbits {
+			c.avc[2] = max(c.avc[2], l.level)
+			return
 		}
 	}
-	c[i] = avcPrefix + hex.EncodeToString(fields)
 }

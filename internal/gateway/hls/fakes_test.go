@@ -9,7 +9,6 @@ import (
 	"net/http/httptest"
 	"sync"
 
-	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -21,6 +20,8 @@ type origin struct {
 	err     error
 	changed chan struct{}
 	reads   int
+	busy    bool
+	lent    int
 	blobs   map[proof.Hash][]byte
 	handler http.Handler
 }
@@ -33,7 +34,15 @@ func newOrigin() *origin {
 
 // restart stands for a gateway that has never read the channel.
 func (o *origin) restart() {
-	o.handler = NewHandler(o, o, func(_ context.Context, channel string) bool { return channel == "news" }, budget.New(64<<20))
+	o.handler = &Handler{
+		Playlists: o, Bytes: o, Known: func(_ context.Context, channel string) bool { return channel == "news" },
+		Turn: func(_ *http.Request, _ string, bytes int) error {
+			if o.busy && bytes > 0 {
+				return errors.New("no CPU")
+			}
+			return nil
+		},
+	}
 }
 
 func (o *origin) show(view playlist.View) {
@@ -68,11 +77,12 @@ func (o *origin) Read(ctx context.Context, _ string, wait *proof.Position) (*pla
 	}
 }
 
-func (o *origin) Get(_ context.Context, _ string, hash proof.Hash, holders [2]string, _ playlist.Time) ([]byte, error) {
-	if data, ok := o.blobs[hash]; ok && holders[0] == "g1" {
-		return data, nil
+func (o *origin) Lend(_ context.Context, _ string, entry *playlist.Entry, hash proof.Hash, _ func()) ([]byte, func(), error) {
+	if data, ok := o.blobs[hash]; ok && entry.Holders[0] == "g1" {
+		o.lent++
+		return data, func() { o.lent-- }, nil
 	}
-	return nil, errors.New("no holder")
+	return nil, nil, errors.New("no holder")
 }
 
 func (o *origin) keep(data []byte) proof.Hash {

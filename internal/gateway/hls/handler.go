@@ -6,19 +6,21 @@ import (
 	"errors"
 	"net/http"
 	"net/url"
-	"slices"
 	"strconv"
 	"strings"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
 const (
 	// blockLimit is the three target durations after which a blocking reload must answer 503.
 	blockLimit = 3 * targetSeconds * time.Second
+	// briefLimit replaces it once the channel has stopped. It is under the second after which an impatient reader hangs up,
+	// because a new connection costs as much as four requests.
+	briefLimit = 750 * time.Millisecond
 	// readLimit is enough to ride out an election in a playlist group.
 	readLimit = 3 * time.Second
 	// After a blocking reload in vain, a read that is done in recheckLimit shows that the channel is late, and not the gateway.
@@ -30,32 +32,33 @@ type Playlists interface {
 	Read(ctx context.Context, channel string, wait *proof.Position) (*playlist.View, error)
 }
 
-// Bytes fetches what a playlist entry names.
+// Bytes lends what a playlist entry names, until done is called. Before then it may call cut, to have it back.
 type Bytes interface {
-	Get(ctx context.Context, channel string, hash proof.Hash, holders [2]string, until playlist.Time) ([]byte, error)
+	Lend(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (data []byte, done func(), err error)
 }
 
-type handler struct {
-	playlists Playlists
-	bytes     Bytes
-	known     func(ctx context.Context, channel string) bool
-	pages     pages
-	transfers *transfers
+// A Handler serves all paths under /hls/.
+type Handler struct {
+	Playlists Playlists
+	Bytes     Bytes
+	// Known keeps requests for made-up channels away from the ledger.
+	Known func(ctx context.Context, channel string) bool
+	// Turn returns when there is CPU for an answer of this size.
+	Turn func(r *http.Request, channel string, bytes int) error
+
+	pages pages
 }
 
-// NewHandler serves all paths under /hls/. known keeps requests for made-up channels away from the ledger.
-// Segments on their way to viewers count against memory.
-func NewHandler(playlists Playlists, bytes Bytes, known func(ctx context.Context, channel string) bool, memory *budget.Budget) http.Handler {
-	return &handler{playlists: playlists, bytes: bytes, known: known, transfers: newTransfers(memory)}
-}
-
-func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 2 {
+		_ = r.Body.Close() // HTTP/2 would keep a body in memory, read or not.
+	}
 	if !admit(w, r) {
 		return
 	}
 	channel, file, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/hls/"), "/")
 	var err error
-	if !h.known(r.Context(), channel) {
+	if !h.Known(r.Context(), channel) {
 		err = errNoChannel
 	} else if name, ok := strings.CutSuffix(file, ".m3u8"); ok && name == "index" {
 		err = h.serveMultivariant(w, r, channel)
@@ -68,39 +71,47 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else {
 		err = errNoFile
 	}
-	if err != nil {
-		refuse(w, r, err)
+	if err == nil {
+		return
 	}
+	if r.Context().Err() != nil || !errors.Is(err, errBusy) && h.Turn(r, channel, 0) != nil {
+		panic(http.ErrAbortHandler) // The viewer has left, and even an empty answer would cost a write.
+	}
+	refuse(w, err)
 }
 
 // read returns the channel's page as of some moment after the call.
-func (h *handler) read(ctx context.Context, channel string, wait *proof.Position) (*page, error) {
+func (h *Handler) read(ctx context.Context, channel string, wait *proof.Position) (*page, error) {
 	limit := readLimit
 	if wait != nil {
 		limit = blockLimit
+		if p := h.pages.last(channel); p != nil && time.Since(p.since) > blockLimit {
+			limit = briefLimit
+		}
 	}
 	view, err := h.readWithin(ctx, limit, channel, wait)
 	if wait != nil && errors.Is(err, context.DeadlineExceeded) {
-		if view, err = h.readWithin(ctx, recheckLimit, channel, nil); err == nil && !view.Ended && view.Next() <= *wait {
-			return nil, errLate
-		}
+		view, err = h.readWithin(ctx, recheckLimit, channel, nil)
 	}
-	switch {
-	case err == nil:
-		return h.pages.of(channel, view), nil
-	case errors.Is(err, playlist.ErrUnknownChannel):
+	if errors.Is(err, playlist.ErrUnknownChannel) {
 		return nil, errOffAir
+	} else if err != nil {
+		return nil, errNotCurrent
 	}
-	return nil, errNotCurrent
+	p := h.pages.of(channel, view)
+	if wait != nil && !p.satisfies(*wait) {
+		return nil, errLate
+	}
+	return p, nil
 }
 
-func (h *handler) readWithin(ctx context.Context, limit time.Duration, channel string, wait *proof.Position) (*playlist.View, error) {
+func (h *Handler) readWithin(ctx context.Context, limit time.Duration, channel string, wait *proof.Position) (*playlist.View, error) {
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
-	return h.playlists.Read(ctx, channel, wait)
+	return h.Playlists.Read(ctx, channel, wait)
 }
 
-func (h *handler) serveMultivariant(w http.ResponseWriter, r *http.Request, channel string) error {
+func (h *Handler) serveMultivariant(w http.ResponseWriter, r *http.Request, channel string) error {
 	p, err := h.read(r.Context(), channel, nil)
 	if err == nil && p.multivariant() == nil && !p.view.Ended {
 		// Nothing can be measured until a broadcast's first segment is listed.
@@ -113,11 +124,10 @@ func (h *handler) serveMultivariant(w http.ResponseWriter, r *http.Request, chan
 	if text == nil {
 		return errOffAir
 	}
-	send(w, r, livePlaylist, text)
-	return nil
+	return h.send(w, r, channel, livePlaylist, text, nil)
 }
 
-func (h *handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, rendition string) error {
+func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, rendition string) error {
 	wait, err := blockingPosition(r.URL.RawQuery)
 	if err != nil {
 		return err
@@ -127,6 +137,9 @@ func (h *handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 	current := wait == nil || p == nil || !p.mayWait(*wait) || p.rung(rendition) < 0
 	if current {
 		if p, err = h.read(r.Context(), channel, nil); err != nil {
+			if wait != nil && errors.Is(err, errOffAir) {
+				pace.Sleep(r.Context(), briefLimit) // Its reader is ready to wait, and would ask again at once.
+			}
 			return err
 		}
 	}
@@ -146,8 +159,7 @@ func (h *handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 	if wait != nil && !p.view.Ended {
 		kind = awaitedPlaylist
 	}
-	send(w, r, kind, p.media(rung))
-	return nil
+	return h.send(w, r, channel, kind, p.media[rung](), nil)
 }
 
 // blockingPosition returns the media sequence number that a query asks to wait for, if any.
@@ -166,7 +178,7 @@ func blockingPosition(rawQuery string) (*proof.Position, error) {
 	return new(proof.Position(n)), nil
 }
 
-func (h *handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, name string) error {
+func (h *Handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, name string) error {
 	rendition, name, _ := strings.Cut(name, "/")
 	number, digest, _ := strings.Cut(name, "-")
 	var hash proof.Hash
@@ -177,23 +189,22 @@ func (h *handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, 
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(entry.Renditions, func(r playlist.Rendition) bool { return r.Name == rendition && r.Hash == hash })
-	if i < 0 {
+	if listed := find(entry, rendition); listed == nil || listed.Hash != hash {
 		return errNoSegment
 	}
-	return h.serveBlob(w, r, segment, channel, entry, hash, int(entry.Renditions[i].Bytes))
+	return h.serveBlob(w, r, segment, channel, entry, hash)
 }
 
-func (h *handler) serveProof(w http.ResponseWriter, r *http.Request, channel, number string) error {
+func (h *Handler) serveProof(w http.ResponseWriter, r *http.Request, channel, number string) error {
 	entry, err := h.entry(r.Context(), channel, number)
 	if err != nil {
 		return err
 	}
-	return h.serveBlob(w, r, proofFile, channel, entry, entry.Proof, smallBytes)
+	return h.serveBlob(w, r, proofFile, channel, entry, entry.Proof)
 }
 
 // entry finds a position that is listed or was lately. A decision is final, so an old page serves as well as a current one.
-func (h *handler) entry(ctx context.Context, channel, number string) (*playlist.Entry, error) {
+func (h *Handler) entry(ctx context.Context, channel, number string) (*playlist.Entry, error) {
 	n, err := strconv.ParseUint(number, 10, 64)
 	if err != nil {
 		return nil, errNoFile
@@ -205,24 +216,19 @@ func (h *handler) entry(ctx context.Context, channel, number string) (*playlist.
 			return nil, err
 		}
 	}
-	if entry := p.entry(position); entry != nil && !entry.Gap() {
+	if entry := p.entry(position); entry != nil {
 		return entry, nil
 	}
 	return nil, errNoSegment
 }
 
-func (h *handler) serveBlob(w http.ResponseWriter, r *http.Request, kind *resource, channel string, entry *playlist.Entry, hash proof.Hash, size int) error {
+func (h *Handler) serveBlob(w http.ResponseWriter, r *http.Request, kind *resource, channel string, entry *playlist.Entry, hash proof.Hash) error {
 	control := http.NewResponseController(w)
 	_ = control.SetWriteDeadline(time.Now().Add(sendLimit))
-	end, err := h.transfers.begin(hash, size, func() { _ = control.SetWriteDeadline(time.Now()) })
-	if err != nil {
-		return err
-	}
-	defer end()
-	data, err := h.bytes.Get(r.Context(), channel, hash, entry.Holders, entry.Until)
+	data, done, err := h.Bytes.Lend(r.Context(), channel, entry, hash, func() { _ = control.SetWriteDeadline(time.Now()) })
 	if err == nil {
-		sendBlob(w, r, kind, hash, data)
-		return nil
+		defer done()
+		return h.send(w, r, channel, kind, data, &hash)
 	}
 	// Players give up on a 404, so it is only for bytes that the playlist provably no longer lists.
 	if p, err := h.read(r.Context(), channel, nil); err == nil && entry.Position < p.view.First {

@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"net/http"
@@ -144,11 +145,62 @@ func TestSegmentHeaders(t *testing.T) {
 }
 
 func TestUnreadChannelsAreForgotten(t *testing.T) {
-	var c pages
-	view := new(playlist.View)
-	for i := range 3 * generationSize {
-		c.of(fmt.Sprint(i), view)
-	}
-	require.LessOrEqual(t, len(c.young)+len(c.old), 2*generationSize)
-	require.Nil(t, c.last("0"))
+	synctest.Test(t, func(t *testing.T) {
+		var c pages
+		view := new(playlist.View)
+		c.of("unread", view)
+		for range 2 {
+			time.Sleep(generationAge + time.Second)
+			c.of("read", view)
+		}
+		require.Nil(t, c.last("unread"))
+		require.NotNil(t, c.last("read"))
+	})
+}
+
+func TestAnAnswerThatGetsNoTurnIsRefusedAndNotCached(t *testing.T) {
+	o := newOrigin()
+	o.show(playlist.View{Entries: o.entries(0, 1)})
+	o.busy = true
+	w := o.get(segmentPath(0, "720p"))
+	requireRefused(t, 503, w)
+	require.Contains(t, w.Body.String(), "more viewers than CPU")
+	require.Empty(t, w.Header().Get("Etag")+w.Header().Get("Content-Length"))
+	require.Zero(t, o.lent)
+}
+
+func TestAStoppedChannelsReadersNeitherHangUpNorSpin(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOrigin()
+		answers := func(status int, after time.Duration, file string) {
+			t.Helper()
+			start := time.Now()
+			require.Equal(t, status, o.get(file).Code)
+			require.Equal(t, after, time.Since(start))
+		}
+		answers(404, 0, "720p.m3u8")
+		answers(404, briefLimit, "720p.m3u8?_HLS_msn=0")
+
+		entries := o.entries(0, 3)
+		o.show(playlist.View{Entries: entries[:2]})
+		answers(503, blockLimit, "720p.m3u8?_HLS_msn=2")
+		time.Sleep(time.Millisecond)
+		o.show(playlist.View{First: 1, Entries: entries[1:2]}) // An entry's leaving is no sign of life.
+		for range 50 {
+			answers(503, briefLimit, "720p.m3u8?_HLS_msn=2")
+		}
+		time.AfterFunc(briefLimit/2, func() { o.show(playlist.View{First: 1, Entries: entries[1:]}) })
+		answers(200, briefLimit/2, "720p.m3u8?_HLS_msn=2")
+		answers(503, blockLimit, "720p.m3u8?_HLS_msn=3")
+	})
+}
+
+func TestAViewerWhoHasLeftIsNotAnswered(t *testing.T) {
+	o := newOrigin()
+	o.show(playlist.View{Entries: o.entries(0, 1)})
+	ctx, leave := context.WithCancel(t.Context())
+	leave()
+	require.PanicsWithValue(t, http.ErrAbortHandler, func() {
+		o.handler.ServeHTTP(httptest.NewRecorder(), httptest.NewRequestWithContext(ctx, http.MethodGet, "/hls/news/720p.m3u8?_HLS_msn=1", nil))
+	})
 }

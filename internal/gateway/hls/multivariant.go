@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"net/url"
 	"slices"
-	"strings"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
@@ -36,8 +35,8 @@ func renderMultivariant(view *playlist.View) []byte {
 
 func (v *variant) append(b []byte, captions bool) []byte {
 	b = fmt.Appendf(b, "#EXT-X-STREAM-INF:BANDWIDTH=%d,AVERAGE-BANDWIDTH=%d", v.bandwidth, v.average)
-	if len(v.codecs) > 0 {
-		b = fmt.Appendf(b, `,CODECS="%s"`, strings.Join(v.codecs, ","))
+	if names := v.codecs.String(); names != "" {
+		b = fmt.Appendf(b, `,CODECS="%s"`, names)
 	}
 	if v.hasVideo() {
 		b = fmt.Appendf(b, ",RESOLUTION=%dx%d", v.width, v.height)

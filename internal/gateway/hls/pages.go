@@ -1,6 +1,7 @@
 package hls
 
 import (
+	"cmp"
 	"slices"
 	"sync"
 	"time"
@@ -9,33 +10,24 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A channel that nobody reads is forgotten after two generations, each of which ends at an age or a size.
-const (
-	generationAge  = 15 * time.Second
-	generationSize = 20_000
-)
+// A channel that nobody reads is forgotten after one or two generations.
+const generationAge = 15 * time.Second
 
 // A page is a view and its playlists, each rendered on first use.
 type page struct {
-	view  *playlist.View
-	index lazyText
-	rungs []lazyText
+	view *playlist.View
+	// since is when this gateway first saw its last position.
+	since        time.Time
+	multivariant func() []byte
+	media        []func() []byte
 }
 
-type lazyText struct {
-	once sync.Once
-	text []byte
-}
-
-func (p *page) multivariant() []byte {
-	p.index.once.Do(func() { p.index.text = renderMultivariant(p.view) })
-	return p.index.text
-}
-
-func (p *page) media(rung int) []byte {
-	t := &p.rungs[rung]
-	t.once.Do(func() { t.text = renderMedia(p.view, p.view.Ladder[rung].Name) })
-	return t.text
+func newPage(view *playlist.View) *page {
+	p := &page{view: view, since: time.Now(), multivariant: sync.OnceValue(func() []byte { return renderMultivariant(view) })}
+	for i := range view.Ladder {
+		p.media = append(p.media, sync.OnceValue(func() []byte { return renderMedia(view, view.Ladder[i].Name) }))
+	}
+	return p
 }
 
 // rung returns the rendition's index in the ladder, or -1.
@@ -50,15 +42,16 @@ func (p *page) satisfies(position proof.Position) bool {
 	return p.view.Ended || position < p.view.Next()
 }
 
+// entry returns a position that is listed or was lately, or nil. A gap has nothing to fetch.
 func (p *page) entry(position proof.Position) *playlist.Entry {
-	for _, entries := range [][]playlist.Entry{p.view.Entries, p.view.Removed} {
-		for i := range entries {
-			if entries[i].Position == position {
-				return &entries[i]
-			}
-		}
+	entries, i := p.view.Entries, position-p.view.First
+	if position < p.view.First {
+		entries, i = p.view.Removed, i+proof.Position(len(p.view.Removed))
 	}
-	return nil
+	if i >= proof.Position(len(entries)) || entries[i].Gap() {
+		return nil
+	}
+	return &entries[i]
 }
 
 // pages remembers the last page that was read of each channel.
@@ -71,23 +64,21 @@ type pages struct {
 func (c *pages) last(channel string) *page {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := c.young[channel]; p != nil {
-		return p
-	}
-	return c.old[channel]
+	return cmp.Or(c.young[channel], c.old[channel])
 }
 
 func (c *pages) of(channel string, view *playlist.View) *page {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if p := c.young[channel]; p != nil && p.view == view {
-		return p
-	}
-	if c.young == nil || len(c.young) >= generationSize || time.Since(c.born) > generationAge {
+	p := cmp.Or(c.young[channel], c.old[channel])
+	if time.Since(c.born) > generationAge {
 		c.young, c.old, c.born = map[string]*page{}, c.young, time.Now()
 	}
-	p := &page{view: view, rungs: make([]lazyText, len(view.Ladder))}
+	if last := p; last == nil || last.view != view {
+		if p = newPage(view); last != nil && last.view.Next() == view.Next() && last.view.Ended == view.Ended {
+			p.since = last.since
+		}
+	}
 	c.young[channel] = p
-	delete(c.old, channel)
 	return p
 }

@@ -22,8 +22,6 @@ var (
 		Name: "tombola_hls_served_total", Help: "Requests of viewers that were answered, by what was asked for."}, []string{"kind"})
 	refused = promauto.NewCounterVec(prometheus.CounterOpts{
 		Name: "tombola_hls_refused_total", Help: "Requests of viewers that were refused, by HTTP status."}, []string{"status"})
-	cutOff = promauto.NewCounter(prometheus.CounterOpts{
-		Name: "tombola_hls_cut_off_total", Help: "Slow downloads of segments that were cut off, to free their memory for newer ones."})
 )
 
 // A resource is a kind of response. Its header values are shared by all responses.
@@ -67,7 +65,7 @@ var (
 	errNoSegment    = &refusal{http.StatusNotFound, "the playlist lists no such segment"}
 	errLate         = &refusal{http.StatusServiceUnavailable, "the channel's next segment is late; reload without _HLS_msn"}
 	errNotCurrent   = &refusal{http.StatusServiceUnavailable, "no current playlist came in time; try again, or try another gateway"}
-	errNoMemory     = &refusal{http.StatusServiceUnavailable, "this gateway has no memory for so large a segment now; try again, or try another gateway"}
+	errBusy         = &refusal{http.StatusServiceUnavailable, "this gateway has more viewers than CPU for them; try again, or try another gateway"}
 	errNoHolder     = &refusal{http.StatusServiceUnavailable, "the gateways that hold the segment did not answer; try again, or try another gateway"}
 )
 
@@ -81,7 +79,7 @@ func admit(w http.ResponseWriter, r *http.Request) bool {
 	}
 	header.Set("Allow", "GET, HEAD, OPTIONS")
 	if r.Method != http.MethodOptions {
-		refuse(w, r, errMethod)
+		refuse(w, errMethod)
 		return false
 	}
 	header["Access-Control-Allow-Headers"] = everything
@@ -95,12 +93,10 @@ func admit(w http.ResponseWriter, r *http.Request) bool {
 // A cache may keep them as long as a playlist. The others are one gateway's trouble, or would make a player skip a segment.
 var everywhere = []*refusal{errNoChannel, errOffAir, errNoRendition, errNoFile, errLate}
 
-func refuse(w http.ResponseWriter, r *http.Request, err error) {
+func refuse(w http.ResponseWriter, err error) {
 	cause := errNotCurrent
 	errors.As(err, &cause)
-	if r.Context().Err() == nil {
-		refused.WithLabelValues(strconv.Itoa(cause.status)).Inc()
-	}
+	refused.WithLabelValues(strconv.Itoa(cause.status)).Inc()
 	if w.Header().Set("Cache-Control", "no-store"); slices.Contains(everywhere, cause) {
 		w.Header()["Cache-Control"] = livePlaylist.cacheControl
 	}
@@ -110,26 +106,24 @@ func refuse(w http.ResponseWriter, r *http.Request, err error) {
 	http.Error(w, cause.text, cause.status)
 }
 
-func (kind *resource) describe(header http.Header) {
+// send answers in its turn. A body with a hash can be asked for in part, or on a condition.
+func (h *Handler) send(w http.ResponseWriter, r *http.Request, channel string, kind *resource, body []byte, hash *proof.Hash) error {
+	header, whole := w.Header(), body
+	if r.Method == http.MethodHead {
+		body = nil
+	}
+	if h.Turn(r, channel, len(body)) != nil {
+		return errBusy
+	}
 	header["Content-Type"], header["Cache-Control"], header["X-Content-Type-Options"] = kind.contentType, kind.cacheControl, noSniff
-	kind.served.Inc()
-}
-
-func send(w http.ResponseWriter, r *http.Request, kind *resource, body []byte) {
-	kind.describe(w.Header())
-	w.Header()["Content-Length"] = []string{strconv.Itoa(len(body))}
-	if r.Method != http.MethodHead {
-		_, _ = w.Write(body) // It fails only if the viewer has left.
+	if kind.served.Inc(); hash != nil {
+		header["Etag"], header["Accept-Ranges"] = []string{`"` + hash.String() + `"`}, []string{"bytes"}
+		if r.Header["Range"] != nil || r.Header["If-None-Match"] != nil || r.Header["If-Match"] != nil {
+			http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(whole))
+			return nil
+		}
 	}
-}
-
-func sendBlob(w http.ResponseWriter, r *http.Request, kind *resource, hash proof.Hash, data []byte) {
-	w.Header().Set("Etag", `"`+hash.String()+`"`)
-	w.Header().Set("Accept-Ranges", "bytes")
-	if r.Header["Range"] == nil && r.Header["If-None-Match"] == nil && r.Header["If-Match"] == nil {
-		send(w, r, kind, data) // One write, where ServeContent would copy through a buffer.
-		return
-	}
-	kind.describe(w.Header())
-	http.ServeContent(w, r, "", time.Time{}, bytes.NewReader(data))
+	header["Content-Length"] = []string{strconv.Itoa(len(whole))}
+	_, _ = w.Write(body) // One write, where ServeContent would copy through a buffer. It fails only if the viewer has left.
+	return nil
 }

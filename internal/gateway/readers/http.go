@@ -5,8 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"strconv"
-	"strings"
 	"sync"
 	"time"
 
@@ -22,6 +20,8 @@ const (
 	kibCost, tlsKiBCost, framedKiBCost = 400 * time.Nanosecond, 700 * time.Nanosecond, 900 * time.Nanosecond
 	// It saves too little to refuse an answer that costs less than largeCost.
 	largeCost = 3 * requestCost / 2
+	// playerBytes is about the mean size of the player's files.
+	playerBytes = 128 << 10
 )
 
 var (
@@ -81,69 +81,34 @@ func (l *listener) Close() error {
 	return l.Listener.Close()
 }
 
-// Handler makes each of next's answers wait for its turn. That is when it is ready, so that
-// the blocking reloads of a popular channel do not all take the cores at one moment.
+// Turn returns when an answer of this size may be sent. It fails if the viewer has left, or if a large answer has waited too long.
+// Ask once the answer is ready, so that the blocking reloads of a popular channel do not all take the cores at one moment.
+func (q *Queue) Turn(r *http.Request, channel string, bytes int) error {
+	c, _ := r.Context().Value(connectionKey{}).(connection)
+	each := kibCost
+	if c.tls {
+		each += tlsKiBCost
+	}
+	if r.ProtoMajor == 2 {
+		each += framedKiBCost
+	}
+	err := q.wait(r.Context(), channel, c.number, requestCost+each*time.Duration(bytes>>10))
+	if errors.Is(err, errBusy) {
+		shed.Inc()
+	}
+	return err
+}
+
+// Handler makes the answers of next wait for their turns, as the player's files.
 func (q *Queue) Handler(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.ProtoMajor == 2 {
 			_ = r.Body.Close() // HTTP/2 would keep a body in memory, read or not.
 		}
-		next.ServeHTTP(&answer{ResponseWriter: w, queue: q, request: r}, r)
+		if err := q.Turn(r, "", playerBytes); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+		next.ServeHTTP(w, r)
 	})
-}
-
-type answer struct {
-	http.ResponseWriter
-	queue   *Queue
-	request *http.Request
-	begun   bool
-	err     error
-}
-
-func (a *answer) Unwrap() http.ResponseWriter { return a.ResponseWriter }
-
-func (a *answer) Write(p []byte) (int, error) {
-	if a.WriteHeader(http.StatusOK); a.err != nil {
-		return 0, a.err
-	}
-	return a.ResponseWriter.Write(p)
-}
-
-func (a *answer) WriteHeader(status int) {
-	if a.begun {
-		return
-	}
-	ctx := a.request.Context()
-	c, _ := ctx.Value(connectionKey{}).(connection)
-	channel, _, _ := strings.Cut(strings.TrimPrefix(a.request.URL.Path, "/hls/"), "/") // It is empty for the player's files.
-	if a.begun, a.err = true, a.queue.wait(ctx, channel, c.number, a.cost(c)); a.err == nil {
-		a.ResponseWriter.WriteHeader(status)
-		return
-	}
-	if errors.Is(a.err, errBusy) {
-		shed.Inc()
-	}
-	header := a.Header()
-	for _, name := range []string{"Etag", "Accept-Ranges", "Content-Range"} {
-		delete(header, name)
-	}
-	header.Set("Cache-Control", "no-store") // Another gateway may have the CPU.
-	header.Set("Retry-After", "1")
-	http.Error(a.ResponseWriter, errBusy.Error(), http.StatusServiceUnavailable)
-}
-
-func (a *answer) cost(c connection) time.Duration {
-	length := a.Header()["Content-Length"]
-	if len(length) == 0 || a.request.Method == http.MethodHead {
-		return requestCost
-	}
-	each := kibCost
-	if c.tls {
-		each += tlsKiBCost
-	}
-	if a.request.ProtoMajor == 2 {
-		each += framedKiBCost
-	}
-	bytes, _ := strconv.Atoi(length[0]) // It is the handler's own.
-	return requestCost + each*time.Duration(bytes>>10)
 }

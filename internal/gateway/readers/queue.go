@@ -5,7 +5,6 @@
 package readers
 
 import (
-	"container/list"
 	"context"
 	"errors"
 	"runtime"
@@ -37,7 +36,8 @@ type Queue struct {
 	batch, credit, acceptCredit time.Duration
 	nextRound                   chan struct{}
 	lanes                       map[string]*lane
-	rotation                    list.List
+	rotation                    []*lane
+	turns                       uint64
 }
 
 // New returns a queue, which gives out only one batch until it is run.
@@ -81,12 +81,16 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 	q.batch, q.credit, q.acceptCredit = batch, max(batch-accepted, batch-forAccepts(batch)), forAccepts(batch)
 	close(q.nextRound)
 	q.nextRound = make(chan struct{})
-	for q.credit > 0 && len(q.lanes) > 0 {
-		l := q.rotation.Front().Value.(*lane)
-		q.rotation.MoveToBack(l.place)
+	for q.credit > 0 && len(q.rotation) > 0 {
+		l := q.rotation[0]
+		if q.rotation = q.rotation[1:]; len(l.byAge) == 0 {
+			delete(q.lanes, l.channel)
+			continue
+		}
 		t, refusal := l.next(now)
-		q.remove(t)
+		l.remove(t)
 		q.spend(&q.credit, t.cost)
+		q.rotation = append(q.rotation, l)
 		t.given <- refusal
 	}
 }
@@ -114,9 +118,10 @@ func (q *Queue) wait(ctx context.Context, channel string, connection uint64, cos
 	l := q.lanes[channel]
 	if l == nil {
 		l = &lane{channel: channel}
-		q.lanes[channel], l.place = l, q.rotation.PushBack(l)
+		q.lanes[channel], q.rotation = l, append(q.rotation, l)
 	}
-	t := &turn{connection: connection, cost: cost, since: time.Now(), given: make(chan error, 1)}
+	q.turns++
+	t := &turn{connection: connection, number: q.turns, cost: cost, since: time.Now(), given: make(chan error, 1)}
 	l.add(t)
 	q.mu.Unlock()
 
@@ -128,18 +133,8 @@ func (q *Queue) wait(ctx context.Context, channel string, connection uint64, cos
 	case <-ctx.Done():
 		q.mu.Lock()
 		defer q.mu.Unlock()
-		if t.lane != nil {
-			q.remove(t)
-		}
+		l.remove(t)
 		return ctx.Err()
-	}
-}
-
-func (q *Queue) remove(t *turn) {
-	l := t.lane
-	if l.remove(t); len(l.byAge) == 0 {
-		q.rotation.Remove(l.place)
-		delete(q.lanes, l.channel)
 	}
 }
 

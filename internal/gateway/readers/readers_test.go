@@ -6,7 +6,6 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"runtime"
-	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -48,6 +47,7 @@ func TestOneChannelsCrowdDoesNotHoldUpAnother(t *testing.T) {
 			q.round(time.Now(), requestCost)
 			require.Equal(t, want, <-served)
 		}
+		q.round(time.Now(), requestCost)
 		require.Empty(t, q.lanes)
 	})
 }
@@ -64,29 +64,17 @@ func TestAViewerWhoLeavesTakesNoTurn(t *testing.T) {
 func TestOnlyALargeAnswerToANewcomerIsRefused(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := spentQueue()
-		get := func(bytes int) *httptest.ResponseRecorder {
-			w, r := httptest.NewRecorder(), httptest.NewRequestWithContext(q.Connected(t.Context(), false), http.MethodGet, "/", nil)
-			go q.Handler(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
-				w.Header().Set("Content-Length", strconv.Itoa(bytes))
-				w.Header().Set("Cache-Control", "immutable")
-				w.Header().Set("Etag", `"x"`)
-				_, _ = w.Write(make([]byte, bytes))
-			})).ServeHTTP(w, r)
+		ask := func(bytes int) <-chan error {
+			given, r := make(chan error, 1), httptest.NewRequestWithContext(q.Connected(t.Context(), false), http.MethodGet, "/", nil)
+			go func() { given <- q.Turn(r, "news", bytes) }()
 			synctest.Wait()
-			return w
+			return given
 		}
-		old, segment, playlist := get(1<<20), get(1<<20), get(500)
-		require.Zero(t, old.Body.Len()+segment.Body.Len()+playlist.Body.Len())
+		old, segment, playlist := ask(1<<20), ask(1<<20), ask(500)
+		require.Zero(t, len(old)+len(segment)+len(playlist))
 		time.Sleep(2 * holdFor)
 		q.round(time.Now(), time.Second)
-		synctest.Wait()
-
-		require.Equal(t, 1<<20, old.Body.Len())
-		require.Equal(t, 500, playlist.Body.Len())
-		require.Equal(t, http.StatusServiceUnavailable, segment.Code)
-		require.Equal(t, errBusy.Error()+"\n", segment.Body.String())
-		require.Equal(t, "no-store", segment.Header().Get("Cache-Control"))
-		require.Empty(t, segment.Header().Get("Etag")+segment.Header().Get("Content-Length"))
+		require.Equal(t, []error{nil, errBusy, nil}, []error{<-old, <-segment, <-playlist})
 	})
 }
 

@@ -2,6 +2,7 @@ package segmentstore
 
 import (
 	"encoding/binary"
+	"fmt"
 	"runtime"
 	"testing"
 
@@ -25,7 +26,7 @@ func BenchmarkHold(b *testing.B) {
 				require.NoError(b, err)
 				if n%64 == 0 {
 					for _, node := range f.nodes {
-						node.cache.expire(at(1 << 40))
+						node.cache.sweep(at(1<<40), nil)
 					}
 				}
 			}
@@ -40,12 +41,12 @@ func BenchmarkSweep(b *testing.B) {
 	runtime.ReadMemStats(&before)
 	s := newCache(1 << 30)
 	for n := range uint64(300 * (28 + 14)) {
-		s.put(&segment{id: segmentID{1, n}, channel: "news", blobs: randomBlobs(4_400, 2_100, 1_100, 600, 1_800)})
+		s.hold(&segment{id: segmentID{1, n}, channel: fmt.Sprint(n % 1200), custody: custody{partner: 1}, blobs: randomBlobs(4_400, 2_100, 1_100, 600, 1_800)})
 	}
 	runtime.GC()
 	runtime.ReadMemStats(&after)
 	for b.Loop() {
-		s.expire(at(0))
+		s.sweep(at(0), []incarnation{1})
 	}
 	b.ReportMetric(float64(s.heldBytes.Load())/1e6, "counted-MB")
 	b.ReportMetric(float64(after.HeapAlloc-before.HeapAlloc)/1e6, "heap-MB")

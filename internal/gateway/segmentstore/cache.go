@@ -11,14 +11,12 @@ import (
 )
 
 const (
-	sweepInterval = 500 * time.Millisecond
-	longestFiling = 8 * time.Second
 	// A removed segment must stay for the length of the playlist plus its own (RFC 8216, 6.2.2).
 	// The first holder keeps it for another window and this much more.
 	lingerMargin = 2500 * time.Millisecond
 	// secondGrace covers a viewer who read the playlist just before the segment left it.
-	secondGrace playlist.Time = 2000
-	// blobOverhead is what the maps cost for a blob, so that tiny blobs are bounded too.
+	secondGrace = 2 * time.Second
+	// blobOverhead is what the bookkeeping costs for a blob, so that tiny blobs are bounded too.
 	blobOverhead = 192
 )
 
@@ -27,7 +25,7 @@ type segmentID struct {
 	serial uint64
 }
 
-// A segment is the blobs of one Hold. Only its custody changes, under the cache's lock.
+// A segment is the blobs of one Hold, or one blob that was fetched. Only its custody changes, under the cache's lock.
 type segment struct {
 	id                 segmentID
 	channel            string
@@ -40,222 +38,213 @@ type custody struct {
 	// partner has the other copy, or is zero.
 	partner incarnation
 	// first is set on the holder that keeps the bytes until lingerUntil.
-	first   bool
-	copying bool
+	first, copying bool
+	// held says that it goes only when it expires. Otherwise it is spare: it was fetched, or viewers still download it.
+	held, spare bool
+	// viewers has a function for each download, which cuts it off.
+	viewers map[*func()]struct{}
 }
 
-func (seg *segment) listable(now playlist.Time) bool { return now <= seg.until+secondGrace }
+func (seg *segment) listable(now playlist.Time) bool { return now <= seg.until.Add(secondGrace) }
 
-// expiry is the last moment at which this holder needs the bytes.
-func (seg *segment) expiry() playlist.Time {
-	if seg.first {
-		return max(seg.until+secondGrace, seg.lingerUntil)
-	}
-	return seg.until + secondGrace
+func (seg *segment) expired(now playlist.Time) bool {
+	return !seg.listable(now) && (!seg.first || now > seg.lingerUntil)
 }
 
-func (seg *segment) expired(now playlist.Time) bool { return now > seg.expiry() }
-
-// distinct drops repeats: the renditions of a stream without video are all the same bytes.
-func distinct(blobs []Blob) []Blob {
-	kept := make([]Blob, 0, len(blobs))
-	for _, b := range blobs {
-		if !slices.ContainsFunc(kept, func(k Blob) bool { return k.Hash == b.Hash }) {
-			kept = append(kept, b)
-		}
-	}
-	return kept
-}
-
-func cost(blobs ...Blob) (bytes int64) {
-	for _, b := range blobs {
+func (seg *segment) cost() (bytes int64) {
+	for _, b := range seg.blobs {
 		bytes += int64(len(b.Data)) + blobOverhead
 	}
 	return bytes
 }
 
-type counted struct {
-	data []byte
-	refs int
+func (seg *segment) blob(hash proof.Hash) int {
+	return slices.IndexFunc(seg.blobs, func(b Blob) bool { return b.Hash == hash })
 }
 
-type cachedBlob struct {
-	Blob
-	channel string
-	until   playlist.Time
+// A shelf has one channel's segments, oldest first. reader is the gateway that last fetched one of them.
+type shelf struct {
+	segments []*segment
+	reader   string
 }
 
-// A cache has the held segments, which go only when they expire, and fetched blobs in the space that they leave.
+// A cache has the held segments, and spare ones in the room that those leave.
 type cache struct {
-	limit     int64
-	heldBytes atomic.Int64 // written under mu
+	limit int64
+	// These are written under mu.
+	heldBytes, spareBytes atomic.Int64
 
-	mu          sync.RWMutex
-	blobs       map[proof.Hash]counted
-	segments    map[segmentID]*segment
-	cached      []cachedBlob // oldest first
-	cachedBytes int64
-	// expiries files each segment under the first sweep that could find it expired.
-	expiries map[uint64][]*segment
-	sweeps   uint64
+	mu      sync.Mutex
+	shelves map[string]*shelf
+	spares  []*segment // oldest first
 }
 
-func newCache(limit int64) *cache {
-	return &cache{limit: limit, blobs: map[proof.Hash]counted{}, segments: map[segmentID]*segment{}, expiries: map[uint64][]*segment{}}
+// find returns the newest segment that has a blob, or nil. reader, if any, is the gateway that asks.
+func (c *cache) find(channel string, hash proof.Hash, reader string) *segment {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if sh := c.shelves[channel]; sh != nil {
+		for _, seg := range slices.Backward(sh.segments) {
+			if seg.blob(hash) >= 0 {
+				if reader != "" {
+					sh.reader = reader
+				}
+				return seg
+			}
+		}
+	}
+	return nil
 }
 
-func (s *cache) get(hash proof.Hash) ([]byte, bool) {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	b, ok := s.blobs[hash]
-	return b.data, ok
+func (c *cache) reader(channel string) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.shelf(channel).reader
 }
 
-// put holds seg, unless memory is full. A segment that is already here only learns of its new custody.
-func (s *cache) put(seg *segment) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if have := s.segments[seg.id]; have != nil {
-		have.first = have.first || seg.first
-		if seg.partner != 0 {
+func (c *cache) shelf(channel string) *shelf {
+	if c.shelves[channel] == nil {
+		c.shelves[channel] = new(shelf)
+	}
+	return c.shelves[channel]
+}
+
+// hold takes seg, unless memory is full. A segment that is held already only learns of its new custody.
+func (c *cache) hold(seg *segment) bool {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	sh := c.shelf(seg.channel)
+	if i := slices.IndexFunc(sh.segments, func(have *segment) bool { return have.id == seg.id && have.held }); i >= 0 {
+		have := sh.segments[i]
+		if have.first = have.first || seg.first; seg.partner != 0 {
 			have.partner = seg.partner
 		}
 		return true
 	}
-	bytes := cost(seg.blobs...)
-	if s.heldBytes.Load()+bytes > s.limit {
+	if c.heldBytes.Load()+seg.cost() > c.limit {
 		return false
 	}
-	s.segments[seg.id] = seg
-	s.file(seg, 0)
-	for i, b := range seg.blobs {
-		seg.blobs[i].Data = s.retain(b)
-	}
-	s.account(bytes)
-	s.trimCache()
+	sh.segments, seg.held = append(sh.segments, seg), true
+	c.heldBytes.Add(seg.cost())
+	c.trim()
 	return true
 }
 
-func (s *cache) remove(seg *segment) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.drop(seg)
-}
-
-func (s *cache) drop(seg *segment) {
-	delete(s.segments, seg.id)
-	for _, b := range seg.blobs {
-		s.release(b.Hash)
-	}
-	s.account(-cost(seg.blobs...))
-}
-
-func (s *cache) account(bytes int64) {
-	s.heldBytes.Add(bytes)
-	heldBytes.Add(float64(bytes))
-}
-
-// retain returns the one slice that stands for b's hash.
-func (s *cache) retain(b Blob) []byte {
-	c, ok := s.blobs[b.Hash]
-	if !ok {
-		c.data = b.Data
-	}
-	c.refs++
-	s.blobs[b.Hash] = c
-	return c.data
-}
-
-func (s *cache) release(hash proof.Hash) {
-	if c := s.blobs[hash]; c.refs > 1 {
-		c.refs--
-		s.blobs[hash] = c
-	} else {
-		delete(s.blobs, hash)
-	}
-}
-
 // copied ends an attempt to copy seg. partner is zero if it failed.
-func (s *cache) copied(seg *segment, partner incarnation) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	seg.copying = false
-	if partner != 0 {
+func (c *cache) copied(seg *segment, partner incarnation) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if seg.copying = false; partner != 0 {
 		seg.partner = partner
 	}
 }
 
-// orphans returns the segments that may still be listed and whose partner is lost.
+// forget drops a new segment that found no second holder.
+func (c *cache) forget(seg *segment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.drop(seg)
+}
+
+// lend counts seg's bytes for as long as a viewer downloads them. cut ends that download, and must not block.
+func (c *cache) lend(seg *segment, cut func()) (done func()) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if seg.viewers == nil {
+		seg.viewers = map[*func()]struct{}{}
+	}
+	if seg.viewers[&cut] = struct{}{}; !seg.held && !seg.spare {
+		c.addSpare(seg)
+	}
+	return func() {
+		c.mu.Lock()
+		defer c.mu.Unlock()
+		delete(seg.viewers, &cut)
+	}
+}
+
+func (c *cache) addSpare(seg *segment) {
+	sh := c.shelf(seg.channel)
+	sh.segments, c.spares, seg.spare = append(sh.segments, seg), append(c.spares, seg), true
+	c.spareBytes.Add(seg.cost())
+	c.trim()
+}
+
+// trim drops the oldest spare segments that nobody downloads, and then the oldest downloads.
+// Refusing the newest instead would let a few viewers who never read keep all others out.
+func (c *cache) trim() {
+	for len(c.spares) > 1 && c.spareBytes.Load() > max(c.limit/16, min(c.limit/4, c.limit-c.heldBytes.Load())) {
+		seg := c.spares[max(0, slices.IndexFunc(c.spares, func(seg *segment) bool { return len(seg.viewers) == 0 }))]
+		for cut := range seg.viewers {
+			cutOff.Inc()
+			(*cut)()
+		}
+		clear(seg.viewers)
+		c.drop(seg)
+	}
+}
+
+// drop takes seg off its shelf. One that viewers still download comes back as a spare.
+func (c *cache) drop(seg *segment) {
+	sh := c.shelf(seg.channel)
+	if sh.segments = without(sh.segments, seg); seg.held {
+		c.heldBytes.Add(-seg.cost())
+	} else {
+		c.spares = without(c.spares, seg)
+		c.spareBytes.Add(-seg.cost())
+	}
+	if seg.held, seg.spare = false, false; len(seg.viewers) > 0 {
+		c.addSpare(seg)
+	}
+}
+
+// without removes seg, which is usually near the front, by moving those before it.
+func without(list []*segment, seg *segment) []*segment {
+	copy(list[1:], list[:slices.Index(list, seg)])
+	list[0] = nil
+	return list[1:]
+}
+
+// sweep drops what the playlists no longer need. While a group's clock stands still, its bytes stay.
+// It returns the segments that may still be listed and whose partner is lost.
 // This cache becomes their first holder, and the caller must call copied for each.
-func (s *cache) orphans(clock func(string) playlist.Time, alive func(incarnation) bool) (found []*segment) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	for _, seg := range s.segments {
-		if !seg.copying && !alive(seg.partner) && seg.listable(clock(seg.channel)) {
-			seg.first, seg.copying = true, true
-			found = append(found, seg)
+func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (orphans []*segment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	var expired []*segment
+	for channel, sh := range c.shelves {
+		if len(sh.segments) == 0 {
+			delete(c.shelves, channel)
+		}
+		now := clock(channel)
+		for _, seg := range sh.segments {
+			switch {
+			case seg.copying, seg.spare && len(seg.viewers) > 0:
+			case seg.expired(now):
+				expired = append(expired, seg)
+			case seg.held && seg.listable(now) && !slices.Contains(alive, seg.partner):
+				seg.first, seg.copying, orphans = true, true, append(orphans, seg)
+			}
 		}
 	}
-	return found
+	for _, seg := range expired {
+		if seg.held || seg.spare { // A trim may have taken it.
+			c.drop(seg)
+		}
+	}
+	return orphans
 }
 
 // inventory returns a copy of each held segment, as it is now.
-func (s *cache) inventory() []*segment {
-	s.mu.RLock()
-	defer s.mu.RUnlock()
-	all := make([]*segment, 0, len(s.segments))
-	for _, seg := range s.segments {
-		all = append(all, new(*seg))
-	}
-	return all
-}
-
-func (s *cache) putFetched(channel string, b Blob, until playlist.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	b.Data = s.retain(b)
-	s.cached = append(s.cached, cachedBlob{b, channel, until})
-	s.cachedBytes += cost(b)
-	cachedBytes.Add(float64(cost(b)))
-	s.trimCache()
-}
-
-func (s *cache) trimCache() {
-	for s.cachedBytes > min(s.limit/4, s.limit-s.heldBytes.Load()) {
-		s.evict()
-	}
-}
-
-func (s *cache) evict() {
-	oldest := s.cached[0].Blob
-	s.cached[0], s.cached = cachedBlob{}, s.cached[1:]
-	s.release(oldest.Hash)
-	s.cachedBytes -= cost(oldest)
-	cachedBytes.Sub(float64(cost(oldest)))
-}
-
-// file halves the wait, which allows for a clock that was read late and catches up.
-func (s *cache) file(seg *segment, left time.Duration) {
-	sweep := s.sweeps + 1 + uint64(min(left/2, longestFiling)/sweepInterval)
-	s.expiries[sweep] = append(s.expiries[sweep], seg)
-}
-
-// expire drops what the playlists no longer need. While a group's clock stands still, its bytes stay.
-func (s *cache) expire(clock func(string) playlist.Time) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	s.sweeps++
-	for _, seg := range s.expiries[s.sweeps] {
-		switch now := clock(seg.channel); {
-		case s.segments[seg.id] != seg:
-		case seg.expired(now) && !seg.copying:
-			s.drop(seg)
-		default:
-			s.file(seg, time.Duration(seg.expiry()-min(now, seg.expiry()))*time.Millisecond)
+func (c *cache) inventory() (all []*segment) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, sh := range c.shelves {
+		for _, seg := range sh.segments {
+			if seg.held {
+				all = append(all, new(*seg))
+			}
 		}
 	}
-	delete(s.expiries, s.sweeps)
-	for len(s.cached) > 0 && clock(s.cached[0].channel) > s.cached[0].until {
-		s.evict()
-	}
+	return all
 }

@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -12,49 +13,84 @@ func at(now playlist.Time) func(string) playlist.Time {
 	return func(string) playlist.Time { return now }
 }
 
-func has(s *cache, b Blob) bool {
-	_, ok := s.get(b.Hash)
-	return ok
+func newCache(limit int64) *cache { return &cache{limit: limit, shelves: map[string]*shelf{}} }
+
+func has(c *cache, b Blob) bool { return c.find("news", b.Hash, "") != nil }
+
+// fetched adds a blob as a fetch does, with a viewer.
+func fetched(c *cache, b Blob, cut func()) (done func()) {
+	return c.lend(&segment{channel: "news", blobs: []Blob{b}, until: 12_000}, cut)
 }
 
 func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
-	s, blobs := newCache(1<<20), randomBlobs(10, 20, 30, 40)
+	c, blobs := newCache(1<<20), randomBlobs(10, 20, 30, 40)
 	first, second, shared, cached := blobs[0], blobs[1], blobs[2], blobs[3]
-	s.put(&segment{id: segmentID{1, 1}, blobs: []Blob{first, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{first: true}})
-	s.put(&segment{id: segmentID{2, 1}, blobs: []Blob{second, shared}, until: 12_000, lingerUntil: 28_000})
-	s.putFetched("news", cached, 12_000)
+	c.hold(&segment{id: segmentID{1, 1}, channel: "news", blobs: []Blob{first, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5, first: true}})
+	c.hold(&segment{id: segmentID{2, 1}, channel: "news", blobs: []Blob{second, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
+	fetched(c, cached, nil)()
 
 	for _, step := range []struct {
-		now                   playlist.Time
-		first, second, cached bool
-	}{{12_000, true, true, true}, {14_000, true, true, false}, {14_001, true, false, false}, {28_000, true, false, false}, {28_001, false, false, false}} {
-		for range longestFiling/sweepInterval + 1 {
-			s.expire(at(step.now))
-		}
-		require.Equal(t, []bool{step.first, step.first, step.second, step.cached},
-			[]bool{has(s, first), has(s, shared), has(s, second), has(s, cached)}, "at %d", step.now)
+		now           playlist.Time
+		first, second bool
+	}{{12_000, true, true}, {14_000, true, true}, {14_001, true, false}, {28_000, true, false}, {28_001, false, false}} {
+		require.Empty(t, c.sweep(at(step.now), []incarnation{5}))
+		require.Equal(t, []bool{step.first, step.first, step.second, step.second},
+			[]bool{has(c, first), has(c, shared), has(c, second), has(c, cached)}, "at %d", step.now)
 	}
-	require.Zero(t, s.heldBytes.Load()+s.cachedBytes)
-	require.Empty(t, s.blobs)
+	c.sweep(at(28_001), nil)
+	require.Zero(t, c.heldBytes.Load()+c.spareBytes.Load())
+	require.Empty(t, c.shelves)
 }
 
 func TestASurvivorLingersInPlaceOfTheFirstHolder(t *testing.T) {
-	s, blobs := newCache(1<<20), randomBlobs(10)
-	s.put(&segment{blobs: blobs, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
-	require.Empty(t, s.orphans(at(0), func(l incarnation) bool { return l == 5 }))
-	orphans := s.orphans(at(0), func(incarnation) bool { return false })
+	c, blobs := newCache(1<<20), randomBlobs(10)
+	c.hold(&segment{channel: "news", blobs: blobs, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
+	require.Empty(t, c.sweep(at(0), []incarnation{5}))
+	orphans := c.sweep(at(0), nil)
 	require.Len(t, orphans, 1)
-	s.copied(orphans[0], 7)
-	s.expire(at(28_000))
-	require.True(t, has(s, blobs[0]))
+	require.Empty(t, c.sweep(at(0), nil), "it is being copied")
+	c.copied(orphans[0], 7)
+	c.sweep(at(28_000), nil)
+	require.True(t, has(c, blobs[0]))
 }
 
 func TestTheCacheYieldsToHeldBytes(t *testing.T) {
-	s, blobs := newCache(100_000), randomBlobs(10_000, 10_000, 10_000, 85_000)
+	c, blobs := newCache(100_000), randomBlobs(10_000, 10_000, 10_000, 85_000)
 	for _, b := range blobs[:3] {
-		s.putFetched("news", b, 12_000)
+		fetched(c, b, nil)()
 	}
-	require.Equal(t, []bool{false, true, true}, []bool{has(s, blobs[0]), has(s, blobs[1]), has(s, blobs[2])})
-	require.True(t, s.put(&segment{blobs: blobs[3:]}))
-	require.Equal(t, []bool{false, true, true}, []bool{has(s, blobs[1]), has(s, blobs[2]), has(s, blobs[3])})
+	require.Equal(t, []bool{false, true, true}, []bool{has(c, blobs[0]), has(c, blobs[1]), has(c, blobs[2])})
+	require.True(t, c.hold(&segment{channel: "news", blobs: blobs[3:]}))
+	require.Equal(t, []bool{false, true, true}, []bool{has(c, blobs[1]), has(c, blobs[2]), has(c, blobs[3])})
+}
+
+func TestViewersWhoNeverReadLoseTheirSegmentsToNewOnes(t *testing.T) {
+	const size = 10_000
+	c := newCache(40 * (size + blobOverhead))
+	var cut []int
+	for i, b := range randomBlobs(slices.Repeat([]int{size}, 100)...) {
+		done := fetched(c, b, func() { cut = append(cut, i) })
+		if i >= 5 && i < 80 {
+			done()
+		}
+		if i < 80 {
+			require.Empty(t, cut, "what nobody downloads goes first")
+		}
+	}
+	require.EqualValues(t, 10*(size+blobOverhead), c.spareBytes.Load())
+	require.Equal(t, []int{0, 1, 2, 3, 4, 80, 81, 82, 83, 84, 85, 86, 87, 88, 89}, cut)
+}
+
+func TestADownloadThatOutlastsItsSegmentGoesOnAndIsCounted(t *testing.T) {
+	c, seg := newCache(1<<20), &segment{channel: "news", blobs: randomBlobs(10_000)}
+	c.hold(seg)
+	done := c.lend(seg, func() { t.Error("it was cut off") })
+	require.Zero(t, c.spareBytes.Load(), "held bytes count once")
+	for range 2 {
+		c.sweep(at(60_000), nil)
+		require.Equal(t, [2]int64{0, seg.cost()}, [2]int64{c.heldBytes.Load(), c.spareBytes.Load()})
+	}
+	done()
+	c.sweep(at(60_000), nil)
+	require.Zero(t, c.spareBytes.Load())
 }

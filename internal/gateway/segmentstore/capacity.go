@@ -66,24 +66,21 @@ func (s *Store) roomFor(inFlight, newest int64) bool {
 	if s.cache.heldBytes.Load()+2*inFlight > s.cfg.LimitBytes-s.cfg.LimitBytes/32 {
 		return false
 	}
-	peers, linked, shares := s.others(), false, int64(0)
-	for _, p := range peers {
-		if l := p.link.Load(); l != nil {
-			linked = true
-			if spare := l.fill().spare(); spare > newest {
-				if shares += spare / int64(3*len(peers)); shares >= inFlight {
-					return true
-				}
+	links, shares := s.links(), int64(0)
+	for _, l := range links {
+		if spare := l.fill().spare(); spare > newest {
+			if shares += spare / int64(3*max(len(s.others()), 1)); shares >= inFlight {
+				return true
 			}
 		}
 	}
-	return !linked // Having no link is for CanHold to report.
+	return len(links) == 0 // Having no link is for CanHold to report.
 }
 
 // Room returns how many bytes this store has for segments, and how many are free. Where its peers together have fewer, it returns theirs.
 func (s *Store) Room() (size, spare int64) {
 	own, peers := s.fill(), fill{}
-	for _, l := range s.ranked("") {
+	for _, l := range s.links() {
 		told := l.fill()
 		peers = fill{peers.used + told.used, peers.limit + told.limit}
 	}
@@ -94,6 +91,4 @@ func (s *Store) Room() (size, spare int64) {
 }
 
 // Keeps returns how long a segment's bytes stay in memory, summed over its two holders.
-func (s *Store) Keeps() time.Duration {
-	return 3*s.cfg.Window + lingerMargin + time.Duration(secondGrace)*time.Millisecond
-}
+func (s *Store) Keeps() time.Duration { return 3*s.cfg.Window + lingerMargin + secondGrace }

@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
 func hasRoom(n *node, bytes int) bool {
@@ -42,8 +44,7 @@ func (f *fleet) awaitFills() {
 func TestWhatWasReservedIsHeldThoughAllReserveAtOnce(t *testing.T) {
 	const size, mb = 20_000, 1 << 20
 	for _, limits := range [][]int64{{mb}, {mb, mb}, {8 * mb, mb}, {mb, mb, mb}, {mb, mb, mb, mb, mb, mb, 4 * mb}} {
-		t.Run(fmt.Sprint(limits), func(t *testing.T) {
-			t.Parallel()
+		simnet.Run(t, fmt.Sprint(limits), func(t *testing.T) {
 			f := sizedFleet(t, limits...)
 			for admitted := true; admitted; f.awaitFills() {
 				inFlight := map[string]int{}
@@ -71,31 +72,34 @@ func TestWhatWasReservedIsHeldThoughAllReserveAtOnce(t *testing.T) {
 }
 
 func TestBroadcastsAreRefusedBeforeSegments(t *testing.T) {
-	t.Parallel()
-	f := sizedFleet(t, 10_000_000, 1_000_000)
-	f.hold("g0", "news", 800_000)
-	require.False(t, nearlyFull(f.nodes["g0"]) || nearlyFull(f.nodes["g1"]))
-	f.hold("g0", "news", 20_000)
-	for _, n := range f.nodes {
-		require.True(t, nearlyFull(n))
-		require.True(t, hasRoom(n, 20_000))
-	}
+	simnet.Test(t, func(t *testing.T) {
+		f := sizedFleet(t, 10_000_000, 1_000_000)
+		f.hold("g0", "news", 800_000)
+		require.False(t, nearlyFull(f.nodes["g0"]) || nearlyFull(f.nodes["g1"]))
+		f.hold("g0", "news", 20_000)
+		for _, n := range f.nodes {
+			require.True(t, nearlyFull(n))
+			require.True(t, hasRoom(n, 20_000))
+		}
+	})
 }
 
 func TestCopiesLeaveReservedRoomAlone(t *testing.T) {
-	t.Parallel()
-	f := sizedFleet(t, 10_000_000, 1_000_000)
-	_, ok := f.nodes["g1"].Reserve(100_000)
-	require.True(t, ok)
-	_, _, err := f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(950_000))
-	require.ErrorIs(t, err, ErrNoCopy)
-	f.hold("g1", "news", 99_000)
+	simnet.Test(t, func(t *testing.T) {
+		f := sizedFleet(t, 10_000_000, 1_000_000)
+		_, ok := f.nodes["g1"].Reserve(100_000)
+		require.True(t, ok)
+		_, _, err := f.nodes["g0"].Hold(t.Context(), "news", randomBlobs(950_000))
+		require.ErrorIs(t, err, ErrNoCopy)
+		f.hold("g1", "news", 99_000)
+	})
 }
 
 func TestADrainingPeerOffersNoRoom(t *testing.T) {
-	t.Parallel()
-	f := sizedFleet(t, 0, 0)
-	require.NoError(t, f.nodes["g1"].Drain(t.Context()))
-	f.eventually("it takes no work", func() bool { return !hasRoom(f.nodes["g0"], 0) })
-	require.True(t, hasRoom(f.nodes["g1"], 1_000), "an encoder's last segments are still taken")
+	simnet.Test(t, func(t *testing.T) {
+		f := sizedFleet(t, 0, 0)
+		require.NoError(t, f.nodes["g1"].Drain(t.Context()))
+		f.eventually("it takes no work", func() bool { return !hasRoom(f.nodes["g0"], 0) })
+		require.True(t, hasRoom(f.nodes["g1"], 1_000), "an encoder's last segments are still taken")
+	})
 }

@@ -1,6 +1,7 @@
 package segmentstore
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"fmt"
@@ -15,15 +16,19 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A fleet is stores that talk over loopback, and share one clock that the test moves.
+const usualLimit = 256 << 20
+
+// A fleet is stores that talk over simnet, and share one clock that the test moves.
 type fleet struct {
 	t       testing.TB
 	network *proof.Signer
 	clock   atomic.Uint64
+	born    time.Time
 	nodes   map[string]*node
 }
 
@@ -31,14 +36,16 @@ type node struct {
 	*Store
 	peer Peer
 	kill func()
-	// While pauseLock is locked the node's link port reads nothing, as if it were paused.
-	pauseLock sync.RWMutex
+	// While this is set the node's link port reads nothing, as if it were paused.
+	paused atomic.Bool
 	// Each read on the link port takes this long.
 	readDelay atomic.Int64
+	// slept is how long the node itself has been paused.
+	slept atomic.Int64
 }
 
 func newFleet(t testing.TB, size int) *fleet {
-	f := &fleet{t: t, network: proof.NewSigner(), nodes: map[string]*node{}}
+	f := &fleet{t: t, born: time.Now(), network: proof.NewSigner(), nodes: map[string]*node{}}
 	for i := range size {
 		f.start(fmt.Sprint("g", i), 0)
 	}
@@ -47,12 +54,12 @@ func newFleet(t testing.TB, size int) *fleet {
 }
 
 func (f *fleet) start(name string, limitBytes int64) *node {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(f.t, err)
+	listener := simnet.Listen(f.t)
 	id := identity.Issue(f.network, proof.RoleGateway, name)
 	n := &node{peer: Peer{name, listener.Addr().String(), id.Key()}}
 	n.Store = New(Config{
-		Self: name, Identity: id, Network: f.network.Key(), LimitBytes: limitBytes,
+		Self: name, Identity: id, Network: f.network.Key(), LimitBytes: cmp.Or(limitBytes, usualLimit), Window: 12 * time.Second,
+		Awake: func() time.Duration { return time.Since(f.born) - time.Duration(n.slept.Load()) },
 		Clock: func(string) playlist.Time { return playlist.Time(f.clock.Load()) },
 	})
 	ctx, cancel := context.WithCancel(context.Background())
@@ -77,7 +84,9 @@ func (f *fleet) announce() {
 		n.SetPeers(peers)
 	}
 	for _, n := range f.nodes {
-		f.eventually("links are up", func() bool { return len(n.answeringLives()) == len(peers)-1 })
+		f.eventually("links are up", func() bool {
+			return len(slices.DeleteFunc(n.links(), func(l *link) bool { return !l.answering() })) == len(peers)-1
+		})
 	}
 }
 
@@ -89,8 +98,8 @@ func (f *fleet) kill(name string) {
 
 func (f *fleet) pause(name string) (resume func()) {
 	n := f.nodes[name]
-	n.pauseLock.Lock()
-	resume = sync.OnceFunc(n.pauseLock.Unlock)
+	n.paused.Store(true)
+	resume = func() { n.paused.Store(false) }
 	f.t.Cleanup(resume)
 	return resume
 }
@@ -136,10 +145,19 @@ func (f *fleet) hold(name, channel string, sizes ...int) held {
 	return h
 }
 
+func (f *fleet) get(name string, h held, hash proof.Hash) ([]byte, error) {
+	entry := &playlist.Entry{Listing: playlist.Listing{Holders: h.holders}, Until: h.until}
+	data, done, err := f.nodes[name].Lend(f.t.Context(), h.channel, entry, hash, func() {})
+	if err == nil {
+		done()
+	}
+	return data, err
+}
+
 func (f *fleet) requireGets(name string, h held) {
 	f.t.Helper()
 	for _, b := range h.blobs {
-		data, err := f.nodes[name].Get(f.t.Context(), h.channel, b.Hash, h.holders, h.until)
+		data, err := f.get(name, h, b.Hash)
 		require.NoError(f.t, err, "through %s, held by %v", name, h.holders)
 		require.Equal(f.t, b.Hash, proof.Sum(data))
 	}
@@ -165,8 +183,9 @@ type gatedConn struct {
 
 func (c gatedConn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
-	c.node.pauseLock.RLock()
-	defer c.node.pauseLock.RUnlock()
+	for c.node.paused.Load() {
+		time.Sleep(5 * time.Millisecond)
+	}
 	time.Sleep(time.Duration(c.node.readDelay.Load()))
 	return n, err
 }

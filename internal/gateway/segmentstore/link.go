@@ -14,9 +14,11 @@ import (
 const (
 	// silenceTimeout is how long past its round trip a peer that owes an answer may be silent before it is avoided.
 	silenceTimeout = 200 * time.Millisecond
-	// refusalMemory is how long a full or draining peer is avoided for copies.
-	refusalMemory = time.Second
-	maxPending    = 8192
+	// After lostAfter, a peer's copies are made again. hangUpAfter ends its link, so that a healed network is not left to TCP's back-off.
+	lostAfter, hangUpAfter = 500 * time.Millisecond, 5 * time.Second
+	// pingAfter is how long a link may be idle.
+	pingAfter  = 750 * time.Millisecond
+	maxPending = 8192
 )
 
 var (
@@ -27,23 +29,9 @@ var (
 
 // An answer is how one request to one peer ended.
 type answer struct {
-	link *link
+	from greeting
 	data []byte
 	err  error
-}
-
-func (a answer) name() string {
-	if a.link == nil {
-		return ""
-	}
-	return a.link.name
-}
-
-func (a answer) incarnation() incarnation {
-	if a.link == nil {
-		return 0
-	}
-	return a.link.incarnation
 }
 
 type request struct {
@@ -53,7 +41,6 @@ type request struct {
 }
 
 type pending struct {
-	kind    transport.Kind
 	sent    time.Time
 	answers chan<- answer // has room, or is nil
 }
@@ -61,40 +48,43 @@ type pending struct {
 // A link carries this gateway's requests to one incarnation of one peer.
 type link struct {
 	greeting
-	conn *transport.Conn
+	conn   *transport.Conn
+	awake  func() time.Duration
+	seed   uint64
+	closed atomic.Bool // written under mu
 
-	// leastRoundTrip is the quickest answer that the link has had.
-	leastRoundTrip atomic.Int64
-
-	mu        sync.Mutex
-	pending   []pending // oldest first, which is the order of the answers
-	roundTrip time.Duration
-	refused   time.Time
-	told      fill
-	closed    bool
+	mu      sync.Mutex
+	pending []pending // oldest first, which is the order of the answers
+	// owes is when the peer last answered, began to owe an answer or lost the link, by the clock of awake.
+	owes                      time.Duration
+	roundTrip, leastRoundTrip time.Duration
+	told                      fill
 }
 
 // send reports whether the request went out, in which case exactly one answer will follow.
 func (l *link) send(r request, answers chan<- answer) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	if l.closed || len(l.pending) >= maxPending || l.conn.Send(r.kind, r.head, r.payload...) != nil {
+	if l.closed.Load() || len(l.pending) >= maxPending || l.conn.Send(r.kind, r.head, r.payload...) != nil {
 		return false
 	}
-	l.pending = append(l.pending, pending{r.kind, time.Now(), answers})
+	if l.pending = append(l.pending, pending{time.Now(), answers}); len(l.pending) == 1 {
+		l.owes = l.awake()
+	}
 	return true
 }
 
-// overdue returns how far the peer is past the silence allowed to one that owes an answer; negative if it is not.
-func (l *link) overdue() time.Duration {
+// silence returns how long past its round trip the peer has owed an answer, and sent nothing. This gateway's own pauses do not count.
+func (l *link) silence() time.Duration {
 	l.mu.Lock()
 	defer l.mu.Unlock()
-	allowed := silenceTimeout + l.roundTrip
-	if len(l.pending) == 0 {
-		return -allowed
+	if len(l.pending) == 0 && !l.closed.Load() {
+		return 0
 	}
-	return min(time.Since(l.pending[0].sent), time.Since(l.conn.Heard())) - allowed
+	return min(l.awake()-l.owes, time.Since(l.conn.Heard())) - l.roundTrip
 }
+
+func (l *link) answering() bool { return l.silence() < silenceTimeout }
 
 // queued returns how long the oldest request has waited, which is about how long a new one would.
 func (l *link) queued() time.Duration {
@@ -106,9 +96,13 @@ func (l *link) queued() time.Duration {
 	return time.Since(l.pending[0].sent)
 }
 
-func (l *link) answering() bool { return l.overdue() < 0 }
+func (l *link) prompt() bool { return l.queued() < silenceTimeout }
 
-func (l *link) distance() time.Duration { return time.Duration(l.leastRoundTrip.Load()) }
+func (l *link) distance() time.Duration {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return l.leastRoundTrip
+}
 
 func (l *link) fill() fill {
 	l.mu.Lock()
@@ -116,11 +110,15 @@ func (l *link) fill() fill {
 	return l.told
 }
 
-func (l *link) takesCopies() bool {
-	l.mu.Lock()
-	refusing := time.Since(l.refused) < refusalMemory
-	l.mu.Unlock()
-	return !refusing && l.answering()
+// tend pings an idle link, and ends a silent one. It reports whether the peer's copies can still be counted on.
+func (l *link) tend() (alive bool) {
+	silence := l.silence()
+	if silence > hangUpAfter {
+		l.conn.Close()
+	} else if silence == 0 && time.Since(l.conn.Heard()) > pingAfter {
+		l.send(request{kind: kindPing}, nil)
+	}
+	return silence < lostAfter
 }
 
 // read hands out answers until the link fails, then fails those still owed.
@@ -134,10 +132,14 @@ func (l *link) read() error {
 	defer l.mu.Unlock()
 	for _, p := range l.pending {
 		if p.answers != nil {
-			p.answers <- answer{link: l, err: errNoLink}
+			p.answers <- answer{from: l.greeting, err: errNoLink}
 		}
 	}
-	l.pending, l.closed = nil, true
+	if len(l.pending) == 0 {
+		l.owes = l.awake()
+	}
+	l.pending = nil
+	l.closed.Store(true)
 	return err
 }
 
@@ -146,7 +148,7 @@ func (l *link) readAnswer() error {
 	if err != nil || frame.Kind == kindHeartbeat {
 		return err
 	}
-	a := answer{link: l}
+	a := answer{from: l.greeting}
 	if frame.Kind != kindYes {
 		a.err = errRefused
 	} else if a.data, err = l.conn.Payload(); err != nil {
@@ -163,11 +165,8 @@ func (l *link) readAnswer() error {
 	p := l.pending[0]
 	l.pending[0], l.pending = pending{}, l.pending[1:]
 	// The estimate falls at once and rises slowly, so that a pause does not buy the peer a longer timeout.
-	l.roundTrip = min(time.Since(p.sent), l.roundTrip+time.Millisecond)
-	l.leastRoundTrip.Store(int64(min(l.distance(), time.Since(p.sent))))
-	if p.kind == kindCopy && a.err != nil {
-		l.refused = time.Now()
-	}
+	took := time.Since(p.sent)
+	l.roundTrip, l.leastRoundTrip, l.owes = min(took, l.roundTrip+time.Millisecond), min(took, l.leastRoundTrip), l.awake()
 	if p.answers != nil {
 		p.answers <- a
 	}

@@ -9,7 +9,9 @@ var (
 	heldBytes = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_store_held_bytes", Help: "Memory in segments that this gateway holds."})
 	cachedBytes = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "tombola_store_cached_bytes", Help: "Memory in bytes fetched from other gateways."})
+		Name: "tombola_store_cached_bytes", Help: "Memory in bytes that are kept only for viewers."})
+	cutOff = promauto.NewCounter(prometheus.CounterOpts{
+		Name: "tombola_hls_cut_off_total", Help: "Slow downloads of segments that were cut off, to free their memory for newer ones."})
 	singleCopies = promauto.NewGauge(prometheus.GaugeOpts{
 		Name: "tombola_store_single_copy_segments", Help: "Listed segments here for which no second holder can be found."})
 	copyFailures = promauto.NewCounter(prometheus.CounterOpts{

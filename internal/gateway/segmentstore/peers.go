@@ -1,28 +1,19 @@
 package segmentstore
 
 import (
-	"cmp"
 	"context"
 	"fmt"
-	"hash/fnv"
 	"log/slog"
 	"slices"
-	"sync"
 	"sync/atomic"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	pingInterval = time.Second
-	// hangUpAfter ends a silent link, so that a healed network is not left to TCP's back-off.
-	hangUpAfter                = 5 * time.Second
-	firstRedial, slowestRedial = 25 * time.Millisecond, 400 * time.Millisecond
-)
+const firstRedial, slowestRedial = 25 * time.Millisecond, 400 * time.Millisecond
 
 // A Peer is a gateway of the network.
 type Peer struct {
@@ -35,31 +26,32 @@ type Peer struct {
 
 type peer struct {
 	Peer
-	seed uint64
-	link atomic.Pointer[link] // nil while there is none
-	// lastHeard is that of the last link that has ended.
-	lastHeard atomic.Pointer[time.Time]
+	stop context.CancelFunc
+	// link is the newest, and may have closed. It is nil before the first.
+	link atomic.Pointer[link]
 }
 
-// SetPeers replaces the list of gateways, which may include this one.
+// SetPeers replaces the list of gateways, which may include this one, and keeps a link to each of the others.
 func (s *Store) SetPeers(gateways []Peer) {
 	s.peersMu.Lock()
 	defer s.peersMu.Unlock()
-	known := map[Peer]*peer{}
+	peers := []*peer{}
 	for _, p := range s.others() {
-		known[p.Peer] = p
+		if slices.Contains(gateways, p.Peer) {
+			peers = append(peers, p)
+		} else {
+			p.stop()
+		}
 	}
-	peers := make([]*peer, 0, len(gateways))
 	for _, g := range gateways {
-		if g.Name != s.cfg.Self {
-			peers = append(peers, cmp.Or(known[g], &peer{Peer: g, seed: seed(g.Name)}))
+		if g.Name != s.cfg.Self && s.life.Err() == nil && !slices.ContainsFunc(peers, func(p *peer) bool { return p.Peer == g }) {
+			ctx, stop := context.WithCancel(s.life)
+			p := &peer{Peer: g, stop: stop}
+			peers = append(peers, p)
+			s.tasks.Go(func() { s.keepLink(ctx, p) })
 		}
 	}
 	s.peers.Store(&peers)
-	select {
-	case s.changed <- struct{}{}:
-	default:
-	}
 }
 
 func (s *Store) others() []*peer {
@@ -69,74 +61,52 @@ func (s *Store) others() []*peer {
 	return nil
 }
 
-func seed(name string) uint64 {
-	h := fnv.New64a()
-	h.Write([]byte(name))
-	return h.Sum64()
-}
+// alone is false until the peers are known.
+func (s *Store) alone() bool { return s.peers.Load() != nil && len(s.others()) == 0 }
 
-// ranked returns the links to other gateways in the channel's rendezvous order, on which all gateways agree.
-func (s *Store) ranked(channel string) []*link {
-	type scored struct {
-		score uint64
-		link  *link
-	}
-	peers, channelSeed := s.others(), seed(channel)
-	scores := make([]scored, 0, len(peers))
-	for _, p := range peers {
-		if l := p.link.Load(); l != nil {
-			scores = append(scores, scored{mix(mix(p.seed) ^ channelSeed), l})
+// links returns those that are open.
+func (s *Store) links() []*link {
+	links := make([]*link, 0, len(s.others()))
+	for _, p := range s.others() {
+		if l := p.link.Load(); l != nil && !l.closed.Load() {
+			links = append(links, l)
 		}
-	}
-	slices.SortFunc(scores, func(a, b scored) int { return cmp.Compare(a.score, b.score) })
-	links := make([]*link, len(scores))
-	for i := range scores {
-		links[i] = scores[i].link
 	}
 	return links
 }
 
-// mix is SplitMix64's finaliser. FNV alone ranks similar names alike.
-func mix(x uint64) uint64 {
-	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
-	x = (x ^ x>>27) * 0x94d049bb133111eb
-	return x ^ x>>31
+// CanHold reports whether Hold has a chance: whether this gateway is alone, or has a link to another.
+func (s *Store) CanHold() bool { return s.alone() || len(s.links()) > 0 }
+
+// InTouch reports whether this gateway is alone, or another answers it just now. CanHold is slower to turn false.
+func (s *Store) InTouch() bool {
+	return len(s.others()) == 0 || slices.ContainsFunc(s.links(), (*link).answering)
 }
 
-// keepLinks runs keepLink for each peer, for as long as it is one.
-func (s *Store) keepLinks(ctx context.Context) {
-	var wg sync.WaitGroup
-	defer wg.Wait()
-	defer crash.OnPanic()
-	running := map[*peer]context.CancelFunc{}
-	for {
-		peers := s.others()
-		for p, stop := range running {
-			if !slices.Contains(peers, p) {
-				stop()
-				delete(running, p)
-			}
-		}
-		for _, p := range peers {
-			if running[p] == nil {
-				peerCtx, stop := context.WithCancel(ctx)
-				running[p] = stop
-				wg.Go(func() { s.keepLink(peerCtx, p) })
-			}
-		}
-		select {
-		case <-s.changed:
-		case <-ctx.Done():
-			return
+// Silent reports whether every other gateway owes an answer, and has sent nothing for that long. A full link is never silent for long.
+func (s *Store) Silent(limit time.Duration) bool {
+	return !s.InTouch() && !slices.ContainsFunc(s.links(), func(l *link) bool { return time.Since(l.conn.Heard()) < limit })
+}
+
+// Heard returns when another gateway last sent anything on its link, or zero. An idle link is pinged every second.
+func (s *Store) Heard(name string) time.Time {
+	for _, p := range s.others() {
+		if l := p.link.Load(); p.Name == name && l != nil {
+			return l.conn.Heard()
 		}
 	}
+	return time.Time{}
 }
 
 func (s *Store) keepLink(ctx context.Context, p *peer) {
 	for wait := firstRedial; ; wait = min(2*wait, slowestRedial) {
 		l, err := s.dial(ctx, p)
 		if err == nil {
-			wait, err = firstRedial, use(ctx, p, l)
+			stop := context.AfterFunc(ctx, l.conn.Close)
+			l.send(request{kind: kindPing}, nil) // The answer gives the distance.
+			p.link.Store(l)
+			wait, err = firstRedial, l.read()
+			stop()
 		}
 		slog.Debug("no store link", "gateway", p.Name, "error", err)
 		if !pace.Sleep(ctx, wait) {
@@ -153,7 +123,7 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	defer context.AfterFunc(ctx, conn.Close)()
-	l, start := &link{conn: conn}, time.Now()
+	l, start := &link{conn: conn, awake: s.cfg.Awake, seed: mix(seed(p.Name)), leastRoundTrip: silenceTimeout}, time.Now()
 	frame, err := conn.Next()
 	if err == nil {
 		err = frame.Decode(&l.greeting)
@@ -166,34 +136,5 @@ func (s *Store) dial(ctx context.Context, p *peer) (*link, error) {
 		return nil, err
 	}
 	l.told, l.roundTrip = l.offered, min(time.Since(start), silenceTimeout)
-	l.leastRoundTrip.Store(int64(silenceTimeout)) // Until the first answer.
 	return l, nil
-}
-
-// use offers l for requests, and pings it while it is idle, until it fails.
-func use(ctx context.Context, p *peer, l *link) error {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	context.AfterFunc(ctx, l.conn.Close)
-	go func() {
-		// Counting turns, not time, keeps this gateway's own pause from looking like the peer's.
-		silentTurns := 0
-		pace.Repeat(ctx, pingInterval, func() {
-			if silentTurns++; l.answering() {
-				silentTurns = 0
-			}
-			if time.Duration(silentTurns)*pingInterval >= hangUpAfter {
-				l.conn.Close()
-			} else if time.Since(l.conn.Heard()) > pingInterval/2 {
-				l.send(request{kind: kindPing}, nil)
-			}
-		})
-	}()
-	l.send(request{kind: kindPing}, nil) // The answer says how full the peer is.
-	p.link.Store(l)
-	defer func() {
-		p.lastHeard.Store(new(l.conn.Heard()))
-		p.link.Store(nil)
-	}()
-	return l.read()
 }

@@ -1,78 +1,53 @@
 package segmentstore
 
 import (
-	"maps"
+	"cmp"
+	"hash/fnv"
 	"slices"
-	"sync"
 	"time"
 )
 
-const (
-	// A peer is in the same site if its round trip is within sameSite of the nearest one's.
-	sameSite = 20 * time.Millisecond
-	// A channel's reader is forgotten once the channel has had no segment and no fetch for readerMemory.
-	readerMemory = time.Minute
-)
+// A peer is in the same site if its round trip is within sameSite of the nearest one's.
+const sameSite = 20 * time.Millisecond
 
-// readers remembers which gateway last fetched each channel from this one. Its zero value is ready.
-type readers struct {
-	mu        sync.Mutex
-	byChannel map[string]reader
-	swept     time.Time
+// ranked returns the links to other gateways in the channel's rendezvous order, on which all gateways agree.
+func (s *Store) ranked(channel string) []*link {
+	links, channelSeed := s.links(), seed(channel)
+	slices.SortFunc(links, func(a, b *link) int { return cmp.Compare(mix(a.seed^channelSeed), mix(b.seed^channelSeed)) })
+	return links
 }
 
-type reader struct {
-	name string
-	used time.Time
+func seed(name string) uint64 {
+	h := fnv.New64a()
+	h.Write([]byte(name))
+	return h.Sum64()
 }
 
-func (rs *readers) note(channel, name string, now time.Time) {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	if rs.byChannel == nil {
-		rs.byChannel = map[string]reader{}
-	}
-	if now.Sub(rs.swept) > readerMemory {
-		rs.swept = now
-		maps.DeleteFunc(rs.byChannel, func(_ string, r reader) bool { return now.Sub(r.used) > readerMemory })
-	}
-	rs.byChannel[channel] = reader{name, now}
-}
-
-// of returns a channel's reader, or "". One that gets the copies fetches no more, so asking keeps it.
-func (rs *readers) of(channel string, now time.Time) string {
-	rs.mu.Lock()
-	defer rs.mu.Unlock()
-	r, ok := rs.byChannel[channel]
-	if ok {
-		rs.byChannel[channel] = reader{r.name, now}
-	}
-	return r.name
+// mix is SplitMix64's finaliser. FNV alone ranks similar names alike.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
 }
 
 // takers returns where a new segment's copy should go, best first. Its listing waits for the copy, so this site comes first.
-// Within it, the gateway that reads the channel would fetch the bytes anyway.
+// Within it, the gateway that reads the channel would fetch the bytes anyway, but viewers who all read at one must not fill it.
 func (s *Store) takers(seg *segment) []*link {
-	links, reader := s.ranked(seg.channel), s.readers.of(seg.channel, time.Now())
-	// Viewers who all read at one gateway must not fill it.
-	if i := slices.IndexFunc(links, func(l *link) bool { return l.name == reader }); i > 0 && links[i].fill().underHalf() {
-		first := links[i]
-		copy(links[1:], links[:i])
-		links[0] = first
-	}
-	nearest := time.Hour
+	links, reader, nearest := s.ranked(seg.channel), s.cache.reader(seg.channel), time.Hour
 	for _, l := range links {
 		nearest = min(nearest, l.distance())
 	}
-	return willing(preferring(links, len(links), func(l *link) bool { return l.distance() <= nearest+sameSite }), seg)
+	preferring(links, 1, func(l *link) bool { return l.name == reader && l.fill().underHalf() })
+	preferring(links, len(links), func(l *link) bool { return l.distance() <= nearest+sameSite })
+	return preferring(links, searchDepth, seg.fitsAt)
 }
 
 // repairTakers keeps to the channel's order, since no playlist will name the taker.
-func (s *Store) repairTakers(seg *segment) []*link { return willing(s.ranked(seg.channel), seg) }
-
-func willing(links []*link, seg *segment) []*link {
-	bytes := cost(seg.blobs...)
-	return preferring(links, searchDepth, func(l *link) bool { return l.takesCopies() && l.fill().spare() >= bytes })
+func (s *Store) repairTakers(seg *segment) []*link {
+	links := slices.DeleteFunc(s.ranked(seg.channel), func(l *link) bool { return !seg.fitsAt(l) })
+	return links[:min(len(links), searchDepth)]
 }
+
+func (seg *segment) fitsAt(l *link) bool { return l.answering() && l.fill().spare() >= seg.cost() }
 
 func (m fill) underHalf() bool { return m.used < m.limit/2 }

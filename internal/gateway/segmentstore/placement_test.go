@@ -3,10 +3,17 @@ package segmentstore
 import (
 	"fmt"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
+
+// readBy has g0 see a gateway fetch a channel.
+func (f *fleet) readBy(name, channel string) {
+	h := f.hold("g0", channel, 100)
+	require.NotNil(f.t, f.nodes["g0"].cache.find(channel, h.blobs[0].Hash, name))
+}
 
 // nearby waits until a node has measured all of its peers as near.
 func (f *fleet) nearby(name string) {
@@ -22,48 +29,51 @@ func (f *fleet) nearby(name string) {
 }
 
 func TestTheCopyGoesToTheGatewayThatReadsTheChannel(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 4)
-	f.nearby("g0")
-	order := f.nodes["g0"].ranked("news")
-	reader := order[2].name
-	f.eventually("the reader gets the copy", func() bool {
-		h := f.hold("g0", "news", 100)
-		f.requireGets(reader, h)
-		return h.holders[1] == reader
-	})
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 4)
+		f.nearby("g0")
+		order := f.nodes["g0"].ranked("news")
+		reader := order[2].name
+		f.eventually("the reader gets the copy", func() bool {
+			h := f.hold("g0", "news", 100)
+			f.requireGets(reader, h)
+			return h.holders[1] == reader
+		})
 
-	// A reader who finds both holders gone looks only in the channel's order, so a repair keeps to that.
-	seg := &segment{channel: "news"}
-	f.eventually("repairs ignore the reader", func() bool { return f.nodes["g0"].repairTakers(seg)[0] == order[0] })
+		// A reader who finds both holders gone looks only in the channel's order, so a repair keeps to that.
+		seg := &segment{channel: "news"}
+		f.eventually("repairs ignore the reader", func() bool { return f.nodes["g0"].repairTakers(seg)[0] == order[0] })
+	})
 }
 
 func TestAReaderThatIsHalfFullGetsNoMoreThanItsShare(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 3)
-	f.nearby("g0")
-	order := f.nodes["g0"].ranked("news")
-	f.nodes["g0"].readers.note("news", order[1].name, time.Now())
-	f.nodes[order[1].name].reserved.Add(DefaultLimitBytes * 3 / 5)
-	f.eventually("the copy goes by the channel's order", func() bool { return f.hold("g0", "news", 100).holders[1] == order[0].name })
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 3)
+		f.nearby("g0")
+		order := f.nodes["g0"].ranked("news")
+		f.readBy(order[1].name, "news")
+		f.nodes[order[1].name].reserved.Add(usualLimit * 3 / 5)
+		f.eventually("the copy goes by the channel's order", func() bool { return f.hold("g0", "news", 100).holders[1] == order[0].name })
+	})
 }
 
 func TestTheCopyStaysInTheSiteWhileItCan(t *testing.T) {
-	t.Parallel()
-	f := newFleet(t, 0)
-	f.start("g0", 0)
-	f.start("near", 0)
-	f.start("far", 0).readDelay.Store(int64(3 * sameSite))
-	f.announce()
-	f.eventually("the near one is measured", func() bool {
-		order := f.nodes["g0"].ranked("")
-		return max(order[0].distance(), order[1].distance()) > min(order[0].distance(), order[1].distance())+sameSite
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 0)
+		f.start("g0", 0)
+		f.start("near", 0)
+		f.start("far", 0).readDelay.Store(int64(3 * sameSite))
+		f.announce()
+		f.eventually("the near one is measured", func() bool {
+			order := f.nodes["g0"].ranked("")
+			return max(order[0].distance(), order[1].distance()) > min(order[0].distance(), order[1].distance())+sameSite
+		})
+		for i := range 20 {
+			channel := fmt.Sprint("channel-", i)
+			f.readBy("far", channel)
+			f.eventually("the near one comes first", func() bool { return f.nodes["g0"].takers(&segment{channel: channel})[0].name == "near" })
+		}
+		f.kill("near")
+		require.Equal(t, "far", f.hold("g0", "news", 100).holders[1])
 	})
-	for i := range 20 {
-		channel := fmt.Sprint("channel-", i)
-		f.nodes["g0"].readers.note(channel, "far", time.Now())
-		f.eventually("the near one comes first", func() bool { return f.nodes["g0"].takers(&segment{channel: channel})[0].name == "near" })
-	}
-	f.kill("near")
-	require.Equal(t, "far", f.hold("g0", "news", 100).holders[1])
 }

@@ -10,11 +10,11 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sync/semaphore"
 	"golang.org/x/sync/singleflight"
 
 	"github.com/tombola-live/tombola/internal/identity"
@@ -23,7 +23,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Errors of Hold, Get and Drain.
+// Errors of Hold, Lend and Drain.
 var (
 	ErrFull        = errors.New("this gateway's memory for segments is full; raise its memory or add gateways")
 	ErrNoCopy      = errors.New("no other gateway took a copy; check that they are up, reachable and not full")
@@ -31,11 +31,8 @@ var (
 	ErrUnreachable = errors.New("a gateway that may hold these bytes cannot be reached")
 )
 
-// Defaults for a Config's zero values.
-const (
-	DefaultWindow     = 12 * time.Second
-	DefaultLimitBytes = 256 << 20
-)
+// fetchLimit ends a fetch that its viewers have long given up on.
+const fetchLimit = 6 * time.Second
 
 // Config describes one gateway's store.
 type Config struct {
@@ -43,12 +40,14 @@ type Config struct {
 	Self     string
 	Identity *identity.Identity
 	Network  proof.Key
-	// LimitBytes bounds held and cached bytes together.
+	// LimitBytes bounds the held bytes. Those for viewers take what they leave, from a sixteenth to a quarter of it.
 	LimitBytes int64
 	// Window is how long a segment stays in its playlist.
 	Window time.Duration
 	// Clock reads the clock of a channel's playlist group. It may lag, but must never be ahead.
 	Clock func(channel string) playlist.Time
+	// Awake is a clock that stands still while this process is paused.
+	Awake func() time.Duration
 	// Receiving, if set, is told of each copy that begins to arrive, and end of its end.
 	Receiving func(bytes int) (end func(ok bool))
 }
@@ -67,39 +66,33 @@ type Store struct {
 	cfg         Config
 	incarnation incarnation
 	tls         *tls.Config
-	cache       *cache
+	cache       cache
 	serial      atomic.Uint64
 	reserved    atomic.Int64
 	draining    atomic.Bool
 	fetches     singleflight.Group
-	readers     readers
+	bulk        *semaphore.Weighted
 
-	peersMu sync.Mutex // orders writers of peers
+	// life ends with Run, which then waits for tasks.
+	life  context.Context
+	end   context.CancelFunc
+	tasks sync.WaitGroup
+
+	peersMu sync.Mutex // orders writers of peers, and the end of life
 	peers   atomic.Pointer[[]*peer]
-	changed chan struct{}
 }
 
 // New makes a store. It talks to other gateways once Run and SetPeers have been called.
 func New(cfg Config) *Store {
-	if cfg.Window <= 0 {
-		cfg.Window = DefaultWindow
+	if born := time.Now(); cfg.Awake == nil {
+		cfg.Awake = func() time.Duration { return time.Since(born) }
 	}
-	if cfg.LimitBytes <= 0 {
-		cfg.LimitBytes = DefaultLimitBytes
+	s := &Store{
+		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
+		cache: cache{limit: cfg.LimitBytes, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
 	}
-	return &Store{
-		cfg:         cfg,
-		incarnation: incarnation(rand.Uint64() | 1),
-		tls:         cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
-		cache:       newCache(cfg.LimitBytes),
-		changed:     make(chan struct{}, 1),
-	}
-}
-
-// CanHold reports whether Hold has a chance: whether this gateway is alone, or has a link to another.
-func (s *Store) CanHold() bool {
-	peers := s.peers.Load()
-	return peers != nil && (len(*peers) == 0 || slices.ContainsFunc(*peers, func(p *peer) bool { return p.link.Load() != nil }))
+	s.life, s.end = context.WithCancel(context.Background())
+	return s
 }
 
 // Hold keeps a segment's blobs here and on a second gateway, until the channel's clock has passed until.
@@ -110,67 +103,73 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 	}
 	until = s.cfg.Clock(channel).Add(s.cfg.Window)
 	seg := &segment{
-		id: segmentID{s.incarnation, s.serial.Add(1)}, channel: channel, blobs: distinct(blobs),
-		until: until, lingerUntil: until.Add(s.cfg.Window + lingerMargin),
-		custody: custody{first: true, copying: true},
+		id: segmentID{s.incarnation, s.serial.Add(1)}, channel: channel, blobs: make([]Blob, 0, len(blobs)),
+		until: until, lingerUntil: until.Add(s.cfg.Window + lingerMargin), custody: custody{first: true, copying: true},
 	}
-	if !s.cache.put(seg) {
+	for _, b := range blobs {
+		if seg.blob(b.Hash) < 0 { // The renditions of a stream without video are all the same bytes.
+			seg.blobs = append(seg.blobs, b)
+		}
+	}
+	if !s.cache.hold(seg) {
 		return holders, 0, ErrFull
 	}
 	var second answer
-	if peers := s.peers.Load(); peers == nil || len(*peers) > 0 {
-		second, err = awaitingLinks(ctx, func() (answer, error) {
-			return s.copyTo(ctx, s.takers(seg), seg, s.incarnation, false)
-		})
+	if !s.alone() {
+		second, err = awaitingLinks(ctx, func() (answer, error) { return copyTo(ctx, s.takers(seg), seg, s.incarnation, false) })
 		if err != nil {
-			s.cache.remove(seg)
+			s.cache.forget(seg)
 			copyFailures.Inc()
 			return holders, 0, fmt.Errorf("%w (%w)", ErrNoCopy, err)
 		}
 	}
-	s.cache.copied(seg, second.incarnation())
-	return [2]string{s.cfg.Self, second.name()}, until, nil
+	s.cache.copied(seg, second.from.incarnation)
+	return [2]string{s.cfg.Self, second.from.name}, until, nil
 }
 
-// Get returns a blob, which the caller must not change. holders and until are what Hold returned for it.
-func (s *Store) Get(ctx context.Context, channel string, hash proof.Hash, holders [2]string, until playlist.Time) ([]byte, error) {
-	if data, ok := s.cache.get(hash); ok {
-		return data, nil
-	}
-	// One viewer who hangs up must not fail the others who wait for the same bytes.
-	shared := context.WithoutCancel(ctx)
-	result := s.fetches.DoChan(string(hash[:]), func() (any, error) {
-		if data, ok := s.cache.get(hash); ok {
-			return data, nil
+// Lend returns one of an entry's blobs, which the caller must not change. It counts as in use until done is called.
+// If its memory is needed before then, the store calls cut, which must end that use and must not block.
+func (s *Store) Lend(ctx context.Context, channel string, entry *playlist.Entry, hash proof.Hash, cut func()) (data []byte, done func(), err error) {
+	seg := s.cache.find(channel, hash, "")
+	if seg == nil {
+		select {
+		case r := <-s.fetches.DoChan(channel+string(hash[:]), func() (any, error) { return s.fetchSegment(channel, entry, hash) }):
+			if seg, err = r.Val.(*segment), r.Err; err != nil {
+				return nil, nil, err
+			}
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
 		}
-		found, err := awaitingLinks(shared, func() (answer, error) { return s.fetch(shared, channel, hash, holders) })
-		switch {
-		case errors.Is(err, errRefused):
-			fetchesMissed.Inc()
+	}
+	return seg.blobs[seg.blob(hash)].Data, s.cache.lend(seg, cut), nil
+}
+
+// fetchSegment has a context of its own, so that one viewer who hangs up does not fail the others who wait for the same bytes.
+func (s *Store) fetchSegment(channel string, entry *playlist.Entry, hash proof.Hash) (*segment, error) {
+	if seg := s.cache.find(channel, hash, ""); seg != nil {
+		return seg, nil
+	}
+	ctx, cancel := context.WithTimeout(s.life, fetchLimit)
+	defer cancel()
+	found, err := awaitingLinks(ctx, func() (answer, error) { return s.fetch(ctx, channel, hash, entry.Holders) })
+	if err != nil {
+		if fetchesMissed.Inc(); errors.Is(err, errRefused) {
 			return nil, ErrNotFound
-		case err != nil:
-			fetchesMissed.Inc()
-			return nil, fmt.Errorf("%w (%w)", ErrUnreachable, err)
 		}
-		fetchedBytes.Add(float64(len(found.data)))
-		s.cache.putFetched(channel, Blob{hash, found.data}, until)
-		return found.data, nil
-	})
-	select {
-	case r := <-result:
-		data, _ := r.Val.([]byte)
-		return data, r.Err
-	case <-ctx.Done():
-		return nil, ctx.Err()
+		return nil, fmt.Errorf("%w (%w)", ErrUnreachable, err)
 	}
+	fetchedBytes.Add(float64(len(found.data)))
+	seg := &segment{channel: channel, blobs: []Blob{{hash, found.data}}, until: entry.Until}
+	s.cache.lend(seg, func() {})()
+	return seg, nil
 }
 
 // Run keeps the links to other gateways, drops expired bytes and replaces lost copies, until ctx ends.
 func (s *Store) Run(ctx context.Context) error {
-	var wg sync.WaitGroup
-	wg.Go(func() { s.keepLinks(ctx) })
-	wg.Go(func() { pace.Repeat(ctx, sweepInterval, func() { s.cache.expire(s.cfg.Clock) }) })
-	wg.Go(func() { s.keepCopies(ctx) })
-	wg.Wait()
+	pace.Repeat(ctx, sweepInterval, s.sweep)
+	s.peersMu.Lock()
+	s.end()
+	s.peersMu.Unlock()
+	s.tasks.Wait()
 	return nil
 }

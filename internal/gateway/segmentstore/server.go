@@ -46,11 +46,10 @@ func (s *Store) respond(conn *transport.Conn, peer string, frame transport.Frame
 		if err := frame.Decode(&m); err != nil {
 			return err
 		}
-		data, ok := s.cache.get(m.hash)
-		if ok {
-			s.readers.note(m.channel, peer, time.Now())
+		if seg := s.cache.find(m.channel, m.hash, peer); seg != nil {
+			return s.reply(conn, true, seg.blobs[seg.blob(m.hash)].Data)
 		}
-		return s.reply(conn, ok, data)
+		return s.reply(conn, false)
 	case kindCopy:
 		ok, err := s.takeCopy(conn, frame)
 		if err != nil {
@@ -82,12 +81,9 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	if total != frame.PayloadBytes {
 		return false, fmt.Errorf("a copy of %d bytes came with a payload of %d", total, frame.PayloadBytes)
 	}
-	if s.offered().spare() <= int64(total) {
-		return false, nil
-	}
 	// Copies arrive from all peers at once, so each takes its room before it is read.
 	defer s.Release(int64(total))
-	if s.reserved.Add(int64(total)); s.fill().spare() <= 0 {
+	if s.reserved.Add(int64(total)); s.offered().spare() <= 0 {
 		return false, nil
 	}
 	seg := &segment{
@@ -115,5 +111,5 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 		}
 	}
 	// A drain that began meanwhile may have missed this copy, so the sender must not count on it.
-	return s.cache.put(seg) && !s.draining.Load(), nil
+	return s.cache.hold(seg) && !s.draining.Load(), nil
 }
