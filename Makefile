@@ -6,11 +6,18 @@ BUILD := CGO_ENABLED=0 go build -trimpath -ldflags '-X main.version=$(VERSION)'
 BUF   := go tool -modfile=tools/buf/go.mod buf
 LINT  := go tool -modfile=tools/lint/go.mod golangci-lint
 
-# These packages are simulated on one goroutine, so the race detector would only slow their tests.
-SIMULATED := /gateway/scheduler|/raft/sim
+CORES := $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)
 
-.PHONY: run build libraries quick test needs lint unit e2e generate dist clean
-.NOTPARALLEL:
+# The tests of these packages are long, and no real clock can fail them. So they take only the CPU that other tests leave.
+PATIENT := $(addprefix ./internal/,ingest/segmenter ledger/money raft/storage gateway/admission ledger/playlist lab/audit lab/report lab/scenario)
+# So do these, which are simulated on one goroutine, where the race detector would only slow them.
+SIMULATED := ./internal/raft/sim ./internal/gateway/scheduler
+# The longest of the rest start first.
+LONGEST := ./internal/worker/engine ./internal/worker ./internal/ledger ./internal/ingest
+OTHERS = $(filter-out $(PATIENT) $(SIMULATED) $(LONGEST) ./e2e%,$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
+IDLE := nice -n 19
+
+.PHONY: run build libraries quick test needs lint unit race-build unit-timed unit-patient unit-simulated e2e generate dist clean
 
 # Starts a whole network on this machine, with a demo channel on air.
 run: build
@@ -33,27 +40,40 @@ quick: libraries
 	go vet ./...
 	go test $$(go list ./... | grep -v /e2e)
 
-test: needs libraries lint unit e2e
+test: needs
+	@$(MAKE) --no-print-directory libraries
+	@$(MAKE) --no-print-directory -j4 lint unit
+	@$(MAKE) --no-print-directory e2e
 
 needs:
 	tools/install-test-needs
 
 lint:
-	go vet ./...
-	$(LINT) run --allow-parallel-runners
-	$(BUF) lint
-	cd web && npm run --silent lint
+	$(IDLE) go vet ./...
+	$(IDLE) $(LINT) run --allow-parallel-runners
+	$(IDLE) $(BUF) lint
+	cd web && $(IDLE) npm run --silent lint
 
-# Many tests run real nodes, whose timeouts a crowded machine would set off. So the compiling
-# comes first, and then about one package runs for every four cores.
-unit:
+unit: unit-timed unit-patient unit-simulated
+
+# Compiling comes first, since it would crowd tests that run real nodes.
+race-build:
 	go build -race ./...
-	go test -race -p $$(($$(nproc 2>/dev/null || sysctl -n hw.ncpu) / 4 + 2)) -timeout 20m $$(go list ./... | grep -vE '/e2e|$(SIMULATED)')
-	go test $$(go list ./... | grep -E '$(SIMULATED)')
 
-# These run real processes against real deadlines, so they get the machine to themselves.
+unit-timed: race-build
+	go test -race -timeout 30m -p $$(($(CORES) / 4 + 1)) $(LONGEST) $(OTHERS)
+
+unit-patient: race-build
+	$(IDLE) go test -race -timeout 60m $(PATIENT)
+
+unit-simulated:
+	$(IDLE) go test -timeout 60m $(SIMULATED)
+
+# These run real processes against real deadlines, so nothing else runs beside them.
+# A large machine runs the lab's long scenarios, which need few cores, beside the short ones.
 e2e:
-	go test -timeout 60m -p 1 ./e2e/...
+	go test -timeout 90m ./e2e
+	go test -timeout 60m -p $$(($(CORES) < 24 ? 1 : 2)) ./e2e/*/
 
 generate:
 	$(BUF) generate

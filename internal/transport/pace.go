@@ -73,11 +73,10 @@ func (s *socket) hasRoom(wait bool) bool {
 }
 
 func (c *Conn) setOption(set func(fd int) error) error {
-	raw, err := c.socket.tcp.SyscallConn()
-	if err != nil {
-		return err
+	if c.socket.raw == nil {
+		return errors.ErrUnsupported
 	}
-	return setOption(raw, set)
+	return setOption(c.socket.raw, set)
 }
 
 func setOption(raw syscall.RawConn, set func(fd int) error) error {

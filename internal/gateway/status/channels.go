@@ -46,7 +46,7 @@ type Decision struct {
 }
 
 // Times are the ends of a segment's steps. Its last byte came at its source's Ingested. One that it did not finish has no time.
-type Times struct{ Arrived, Leased, Made, Lodged, Copied, Decided time.Time }
+type Times struct{ Leased, Made, Lodged, Copied, Decided time.Time }
 
 // A segment is a Decision without its media. It never changes once it is kept.
 type segment struct {

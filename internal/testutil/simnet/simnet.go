@@ -21,7 +21,7 @@ import (
 const (
 	host = "127.77.0.1"
 	// Each direction takes delay, and holds this many writes of up to packetBytes.
-	delay, packets, packetBytes = 100 * time.Microsecond, 256, 16 << 10
+	delay, packets, packetBytes = 500 * time.Microsecond, 256, 16 << 10
 )
 
 var (
