@@ -116,7 +116,7 @@ with [`prepare`, `host` and `merge`](../docs/lab.md#several-hosts). The machines
 | Ledger CPU for a job, all five nodes, µs | 214 | 148 | 51 |
 | Largest gateway and ledger node, MB | 374, 630 | 406, 1,776 | **421**, 2,930 |
 
-At ten times the load the median misses its 432 ms, and a gateway its 400 MB. What holds the median up is the ledger's [wider batches](../docs/ledger.md#commits-and-reads) for 100 gateways.
+At ten times the load the median misses its 432 ms, and a gateway its 400 MB. What holds the median up is the ledger's [wider batches](../docs/ledger.md) for 100 gateways.
 No machine was over 42% busy. The next limit is the ledger nodes, each of which holds every group. `kestrel` was not run on those machines, so the target of 1.3 times its CPU for a job
 is not checked there; on the one machine above it costs gateways 500 to 560 µs. An earlier commit [collapsed on slower machines](scale.md), where this one has not been tried.
 
