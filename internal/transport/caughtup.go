@@ -39,7 +39,13 @@ func (c *Conn) CaughtUp(t time.Time) bool {
 }
 
 // Full reports whether the kernel wants no more, so that what is unwritten waits for the peer and not for this process.
-func (c *Conn) Full() bool { return !c.socket.hasRoom(false) }
+func (c *Conn) Full() (full bool) {
+	_ = c.setOption(func(fd int) error { // A closed socket holds nothing up.
+		full = !writable(fd)
+		return nil
+	})
+	return full
+}
 
 func (m *readMark) reached(fd int, t time.Time) bool {
 	m.mu.Lock()

@@ -260,4 +260,9 @@ func TestLinkIsCaughtUpOnlyWhenItsReaderHasAskedForMore(t *testing.T) {
 		require.NoError(t, server.Send(1, nil, make([]byte, 4<<20)))
 	}
 	require.Eventually(t, server.Full, 5*time.Second, time.Millisecond, "a peer that does not read is not this end's lag")
+	// The writer is soon parked in the socket, and asking must not wait for it.
+	for range 100 {
+		server.Full()
+		time.Sleep(time.Millisecond)
+	}
 }
