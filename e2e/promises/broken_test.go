@@ -44,7 +44,7 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{
 		{File: "internal/ledger/playlist/command.go", Old: "Deadline = 6 *", New: "Deadline = 9 *"},
 		{File: "internal/gateway/scheduler/segment.go", Old: "= 6 * time.Second", New: "= 9 * time.Second"},
-		{File: "internal/gateway/scheduler/attempt.go", Old: "s.payer.Void(t.pay, cause)", New: ""},
+		{File: "internal/gateway/scheduler/pay.go", Old: "s.payer.Void(t.pay, 0, cause)", New: ""},
 		// Or the lab's own publishers would declare the gaps on time.
 		{File: "internal/gateway/pipeline/process.go", Old: "if in.Overdue > 0 {", New: "if false {"},
 	},
@@ -110,7 +110,7 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{{
 		File: "internal/gateway/scheduler/job.go", Old: accepted,
 		New: accepted + `for _, o := range j.tasks {
-			if o != j.accepted && o.state == delivered && o.worker.link != nil { s.send(o.worker, work.KindCancel, &work.Cancel{ID: o.id}, nil); s.void(o, 0) }
+			if o != j.accepted && o.state == delivered && o.worker.link != nil { o.send(work.KindCancel, &work.Cancel{ID: o.id}, nil); s.void(o, 0) }
 		}
 		`,
 	}, {
@@ -143,7 +143,7 @@ var brokenBuilds = []brokenBuild{{
 	},
 	[]mutant.Edit{
 		{File: "internal/gateway/pipeline/transcoding.go", Old: "const senderSilence = 3 * time.Second", New: "const senderSilence = 100 * time.Millisecond"},
-		{File: "internal/gateway/scheduler/attempt.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t, v1.Tally_CAUSE_REPRICED)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
+		{File: "internal/gateway/scheduler/pay.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t, v1.Tally_CAUSE_REPRICED)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",
