@@ -24,6 +24,9 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
+// hangTimeout ends a test that waits in vain. It is no speed target.
+const hangTimeout = 5 * time.Minute
+
 // A party is a key and its client.
 type party struct {
 	*identity.Identity
@@ -65,7 +68,7 @@ func newNetwork(t testing.TB) *network {
 func layOut(t testing.TB) *network { return layOutWith(t, func(*pb.Rules) {}) }
 
 func layOutWith(t testing.TB, adjust func(*pb.Rules)) *network {
-	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	t.Cleanup(cancel)
 	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), secret: identity.New(), stops: map[string]func(){}, incarnation: proof.NewSigner()}
 	n.public = &identity.Network{Key: n.secret.Key(), PlaylistGroups: 1, Engine: "builtin"}

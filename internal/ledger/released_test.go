@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"os"
 	"testing"
-	"time"
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
@@ -37,7 +36,7 @@ func eachRelease(t *testing.T, test func(*network)) {
 // released unpacks a network of one ledger node that a commit wrote, with throwaway keys, a
 // backup and a last inspection. Each kind of record is there twice: in a snapshot, and in the log after it.
 func released(t *testing.T, commit string) *network {
-	ctx, cancel := context.WithTimeout(t.Context(), 90*time.Second)
+	ctx, cancel := context.WithTimeout(t.Context(), hangTimeout)
 	t.Cleanup(cancel)
 	n := &network{TB: t, ctx: ctx, dir: t.TempDir(), stops: map[string]func(){}, incarnation: proof.NewSigner()}
 	archive := must(zip.OpenReader("testdata/released-" + commit + ".zip"))

@@ -3,8 +3,6 @@ package audience
 import (
 	"fmt"
 	"net/http"
-	"net/http/httptest"
-	"strings"
 	"testing"
 	"time"
 
@@ -12,6 +10,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -41,29 +41,30 @@ func TestChangesKeepARewrittenEntry(t *testing.T) {
 }
 
 func TestObserverLeavesASilentGatewayAndAFailingOne(t *testing.T) {
-	dir := t.TempDir()
-	w, err := record.Create(dir, "observer")
-	require.NoError(t, err)
-	plan := &scenario.Plan{Scenario: &scenario.Scenario{Service: scenario.Service{Ms: []float64{1}}}}
-	a := &audience{Config: Config{Plan: plan, Clock: record.NewClock(time.Now()), Record: w}, ladder: proof.DefaultLadder()}
-	for _, handler := range []http.HandlerFunc{
-		func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, sample) },
-		func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
-		func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) },
-	} {
-		server := httptest.NewServer(handler)
-		defer server.Close()
-		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(server.URL, "http://"), dialer: new(dialer)})
-	}
-	schedule := newSchedule()
-	schedule.add(7, 0)
-	schedule.close()
-	a.observe(t.Context(), &scenario.Channel{Name: "c", Cost: 1, Period: time.Second}, 0, schedule)
-	require.NoError(t, w.Close())
+	simnet.Test(t, func(t *testing.T) {
+		dir := t.TempDir()
+		w, err := record.Create(dir, "observer")
+		require.NoError(t, err)
+		plan := &scenario.Plan{Scenario: &scenario.Scenario{Service: scenario.Service{Ms: []float64{1}}}}
+		a := &audience{Config: Config{Plan: plan, Clock: record.NewClock(time.Now()), Record: w}, ladder: proof.DefaultLadder()}
+		for _, handler := range []http.HandlerFunc{
+			func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, sample) },
+			func(_ http.ResponseWriter, r *http.Request) { <-r.Context().Done() },
+			func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) },
+		} {
+			address := simnet.Serve(t, handler)
+			a.gateways = append(a.gateways, &origin{address: address, dialer: &dialer{standIn: transport.DialContext}})
+		}
+		schedule := newSchedule()
+		schedule.add(7, 0)
+		schedule.close()
+		a.observe(t.Context(), &scenario.Channel{Name: "c", Cost: 1, Period: time.Second}, 0, schedule)
+		require.NoError(t, w.Close())
 
-	var reads []*record.Playlist
-	require.NoError(t, record.Read(dir, func(e record.Event) { reads = append(reads, e.(*record.Playlist)) }))
-	require.NotZero(t, reads[0].Gateway, "it starts away from the entry gateway")
-	last := reads[len(reads)-1]
-	require.Equal(t, []int{0, http.StatusOK, 2}, []int{int(last.Gateway), int(last.Status), len(last.Changes)})
+		var reads []*record.Playlist
+		require.NoError(t, record.Read(dir, func(e record.Event) { reads = append(reads, e.(*record.Playlist)) }))
+		require.NotZero(t, reads[0].Gateway, "it starts away from the entry gateway")
+		last := reads[len(reads)-1]
+		require.Equal(t, []int{0, http.StatusOK, 2}, []int{int(last.Gateway), int(last.Status), len(last.Changes)})
+	})
 }

@@ -18,9 +18,14 @@ const bindAddressNoPort = 24
 type dialer struct {
 	shard  int
 	opened atomic.Uint32
+	// standIn, if set, takes the place of the network.
+	standIn func(ctx context.Context, network, address string) (net.Conn, error)
 }
 
 func (d *dialer) dial(ctx context.Context, network, address string) (net.Conn, error) {
+	if d.standIn != nil {
+		return d.standIn(ctx, network, address)
+	}
 	dialer := net.Dialer{KeepAlive: -1}
 	if to, err := netip.ParseAddrPort(address); err == nil && to.Addr().Is4() && to.Addr().IsLoopback() && runtime.GOOS == "linux" {
 		n := d.opened.Add(1)

@@ -7,7 +7,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"net/http/httptest"
 	"os"
 	"path"
 	"strconv"
@@ -21,6 +20,8 @@ import (
 
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -67,7 +68,7 @@ func twoGateways(t *testing.T, listed int) (a *audience, dir string) {
 	require.NoError(t, err)
 	a = &audience{Config: Config{Plan: &scenario.Plan{Scenario: new(scenario.Scenario)}, Clock: record.NewClock(time.Now()), Record: w}, ladder: proof.DefaultLadder()}
 	for _, pause := range []record.Time{time.Second / 2, record.Never} {
-		server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		address := simnet.Serve(t, func(w http.ResponseWriter, r *http.Request) {
 			wait, _ := strconv.Atoi(r.FormValue("_HLS_msn"))
 			if a.Clock.Sleep(r.Context(), time.Duration(wait+1-listed)*targetDuration); a.Clock.Now() > pause {
 				<-r.Context().Done()
@@ -79,18 +80,15 @@ func twoGateways(t *testing.T, listed int) (a *audience, dir string) {
 			for i := range listed + int(a.Clock.Now()/targetDuration) {
 				fmt.Fprintf(w, "#EXTINF:2,\n720p/%d-%s.ts\n", i, hash)
 			}
-		}))
-		t.Cleanup(server.Close)
-		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(server.URL, "http://"), dialer: new(dialer)})
+		})
+		a.gateways = append(a.gateways, &origin{address: address, dialer: &dialer{standIn: transport.DialContext}})
 	}
 	return a, dir
 }
 
 func TestPlayerSitsOutAPausedGatewayOnItsBuffer(t *testing.T) {
-	t.Parallel()
 	for _, listed := range []int{2, 5} {
-		t.Run(fmt.Sprint(listed, " listed"), func(t *testing.T) {
-			t.Parallel()
+		simnet.Run(t, fmt.Sprint(listed, " listed"), func(t *testing.T) {
 			a, dir := twoGateways(t, listed)
 			p := newPlayer(a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0), rand.New(rand.NewPCG(1, 1)))
 			p.order = []int{0, 1}
@@ -113,17 +111,18 @@ func TestPlayerSitsOutAPausedGatewayOnItsBuffer(t *testing.T) {
 }
 
 func TestWitnessSeesAListingWhileTheObserverWaitsAtAPausedGateway(t *testing.T) {
-	t.Parallel()
-	a, dir := twoGateways(t, 1)
-	a.gateways[0].faults = []scenario.Span{{From: time.Second / 2, To: time.Minute}}
-	o := a.newObserver(&scenario.Channel{Name: "c", Gateway: 1}, 0)
-	require.Zero(t, o.await(1, 3500*time.Millisecond))
-	a.witnesses.Wait()
-	require.NoError(t, a.Record.Close())
+	simnet.Test(t, func(t *testing.T) {
+		a, dir := twoGateways(t, 1)
+		a.gateways[0].faults = []scenario.Span{{From: time.Second / 2, To: time.Minute}}
+		o := a.newObserver(&scenario.Channel{Name: "c", Gateway: 1}, 0)
+		require.Zero(t, o.await(1, 3500*time.Millisecond))
+		a.witnesses.Wait()
+		require.NoError(t, a.Record.Close())
 
-	var reads []*record.Playlist
-	require.NoError(t, record.Read(dir, func(e record.Event) { reads = append(reads, e.(*record.Playlist)) }))
-	require.Equal(t, []any{record.Witness, uint16(1), uint32(2)}, []any{reads[0].Viewer, reads[0].Gateway, reads[0].Count})
+		var reads []*record.Playlist
+		require.NoError(t, record.Read(dir, func(e record.Event) { reads = append(reads, e.(*record.Playlist)) }))
+		require.Equal(t, []any{record.Witness, uint16(1), uint32(2)}, []any{reads[0].Viewer, reads[0].Gateway, reads[0].Count})
+	})
 }
 
 func TestFadingConnSendsItsBudgetAndNoEnd(t *testing.T) {
@@ -144,57 +143,57 @@ func TestFadingConnSendsItsBudgetAndNoEnd(t *testing.T) {
 }
 
 func TestPlayerBlocksAgainOnALateSegment(t *testing.T) {
-	t.Parallel()
-	a, _ := twoGateways(t, 2)
-	var asked []bool
-	var mu sync.Mutex
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+	simnet.Test(t, func(t *testing.T) {
+		a, _ := twoGateways(t, 2)
+		var asked []bool
+		var mu sync.Mutex
+		address := simnet.Serve(t, func(w http.ResponseWriter, r *http.Request) {
+			mu.Lock()
+			asked = append(asked, r.FormValue("_HLS_msn") != "")
+			turn := len(asked)
+			mu.Unlock()
+			if turn == 1 {
+				<-r.Context().Done()
+			}
+			fmt.Fprintf(w, "#EXTM3U\n#EXTINF:2,\n720p/0-%s.ts\n", hash)
+		})
+		a.gateways[0].address = address
+		p := newPlayer(a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0), rand.New(rand.NewPCG(1, 1)))
+		require.Equal(t, http.StatusOK, p.reload(new(proof.Position(1))))
 		mu.Lock()
-		asked = append(asked, r.FormValue("_HLS_msn") != "")
-		turn := len(asked)
-		mu.Unlock()
-		if turn == 1 {
-			<-r.Context().Done()
-		}
-		fmt.Fprintf(w, "#EXTM3U\n#EXTINF:2,\n720p/0-%s.ts\n", hash)
-	}))
-	defer server.Close()
-	a.gateways[0].address = strings.TrimPrefix(server.URL, "http://")
-	p := newPlayer(a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0), rand.New(rand.NewPCG(1, 1)))
-	require.Equal(t, http.StatusOK, p.reload(new(proof.Position(1))))
-	mu.Lock()
-	defer mu.Unlock()
-	require.Equal(t, []bool{true, false, true}, asked)
+		defer mu.Unlock()
+		require.Equal(t, []bool{true, false, true}, asked)
+	})
 }
 
 func TestPlayerStepsDownPastATrimmedRenditionAndSkipsOnlyAWholeGap(t *testing.T) {
-	t.Parallel()
-	a, dir := twoGateways(t, 0)
-	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		rendition := strings.TrimSuffix(path.Base(r.URL.Path), ".m3u8")
-		fmt.Fprintln(w, "#EXTM3U")
-		for i, lacking := range []string{"", "720p 480p", "720p 480p 360p 240p", ""} {
-			if strings.Contains(lacking, rendition) {
-				fmt.Fprintln(w, "#EXT-X-GAP")
+	simnet.Test(t, func(t *testing.T) {
+		a, dir := twoGateways(t, 0)
+		address := simnet.Serve(t, func(w http.ResponseWriter, r *http.Request) {
+			rendition := strings.TrimSuffix(path.Base(r.URL.Path), ".m3u8")
+			fmt.Fprintln(w, "#EXTM3U")
+			for i, lacking := range []string{"", "720p 480p", "720p 480p 360p 240p", ""} {
+				if strings.Contains(lacking, rendition) {
+					fmt.Fprintln(w, "#EXT-X-GAP")
+				}
+				fmt.Fprintf(w, "#EXTINF:0.5,\n%s/%d-%s.ts\n", rendition, i, hash)
 			}
-			fmt.Fprintf(w, "#EXTINF:0.5,\n%s/%d-%s.ts\n", rendition, i, hash)
-		}
-		if r.FormValue("_HLS_msn") != "" {
-			fmt.Fprintln(w, "#EXT-X-ENDLIST")
-		}
-	}))
-	defer server.Close()
-	a.gateways = []*origin{{address: strings.TrimPrefix(server.URL, "http://"), dialer: new(dialer)}}
-	newPlayer(a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0), rand.New(rand.NewPCG(1, 1))).play(t.Context())
-	require.NoError(t, a.Record.Close())
+			if r.FormValue("_HLS_msn") != "" {
+				fmt.Fprintln(w, "#EXT-X-ENDLIST")
+			}
+		})
+		a.gateways = []*origin{{address: address, dialer: &dialer{standIn: transport.DialContext}}}
+		newPlayer(a.newReader(record.Player|1, &scenario.Channel{Name: "c"}, 0), rand.New(rand.NewPCG(1, 1))).play(t.Context())
+		require.NoError(t, a.Record.Close())
 
-	var played []string
-	require.NoError(t, record.Read(dir, func(e record.Event) {
-		if fetch, ok := e.(*record.Fetch); ok {
-			played = append(played, a.ladder[fetch.Rendition].Name)
-		} else if p, ok := e.(*record.Playback); ok && p.Kind == record.Skip {
-			played = append(played, "skip")
-		}
-	}))
-	require.Equal(t, []string{"720p", "360p", "skip", "720p"}, played)
+		var played []string
+		require.NoError(t, record.Read(dir, func(e record.Event) {
+			if fetch, ok := e.(*record.Fetch); ok {
+				played = append(played, a.ladder[fetch.Rendition].Name)
+			} else if p, ok := e.(*record.Playback); ok && p.Kind == record.Skip {
+				played = append(played, "skip")
+			}
+		}))
+		require.Equal(t, []string{"720p", "360p", "skip", "720p"}, played)
+	})
 }

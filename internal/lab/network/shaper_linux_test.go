@@ -14,12 +14,12 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// A busy machine can only add delay and take away speed. So these tests take the best of several
-// tries, and are strict about what a link must never beat. The model's tests have the exact figures.
+// A busy machine can only add delay and take away speed. So these tests try for up to a minute to see
+// a link at its best, and are strict about what a link must never beat. The model's tests have the exact figures.
 
-func quickest(t *testing.T, from, to net.Conn) time.Duration {
+func quickest(t *testing.T, from, to net.Conn, goal time.Duration) time.Duration {
 	var times []time.Duration
-	for range 8 {
+	for first := time.Now(); len(times) < 8 || slices.Min(times) >= goal && time.Since(first) < time.Minute; {
 		began := time.Now()
 		_, err := from.Write([]byte{1})
 		require.NoError(t, err)
@@ -44,10 +44,11 @@ func TestDelayIsInBothDirections(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			client, server := connect(t, c.from, c.port)
-			for _, took := range []time.Duration{quickest(t, client, server), quickest(t, server, client)} {
+			goal := c.oneWay + 20*time.Millisecond
+			for _, took := range []time.Duration{quickest(t, client, server, goal), quickest(t, server, client, goal)} {
 				t.Log(took)
 				require.GreaterOrEqual(t, took, c.oneWay-tick)
-				require.Less(t, took, c.oneWay+20*time.Millisecond)
+				require.Less(t, took, goal)
 			}
 		})
 	}
@@ -98,6 +99,9 @@ func TestBandwidthIsSharedByAllOfANodesConnections(t *testing.T) {
 			overall, best := flood(t, senders, receivers)
 			t.Logf("%.1f Mbit/s, and %.1f at best", overall/1e6, best/1e6)
 			require.LessOrEqual(t, overall, rate)
+			for first := time.Now(); best <= 0.7*rate && time.Since(first) < time.Minute; {
+				_, best = flood(t, senders, receivers)
+			}
 			require.Greater(t, best, 0.7*rate)
 		})
 	}

@@ -5,6 +5,7 @@ package simnet
 import (
 	"context"
 	"net"
+	"net/http"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -75,6 +76,14 @@ func Listen(t testing.TB) net.Listener {
 	listeners.Store(l.address.String(), l)
 	t.Cleanup(l.shut)
 	return l
+}
+
+// Serve answers plain HTTP until the test ends, and returns its address.
+func Serve(t testing.TB, handler http.HandlerFunc) string {
+	l, server := Listen(t), &http.Server{Handler: handler}
+	go func() { _ = server.Serve(l) }()
+	t.Cleanup(func() { _ = server.Close() })
+	return l.Addr().String()
 }
 
 func newAddress() *net.TCPAddr {
