@@ -72,7 +72,8 @@ func open(config Config) (*gateway, error) {
 	}
 	g.Store = segmentstore.New(segmentstore.Config{
 		Self: id.Certificate.Name, Identity: id, Network: network.Key,
-		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Receiving: g.Link.Receiving,
+		LimitBytes: int64(sharesOf(config.MemoryMB).store), Window: config.Window, Clock: g.Playlists.Clock, Awake: g.cores.Awake,
+		Receiving: g.Link.Receiving,
 	})
 	g.Admission = admission.New(g.Store.Keeps())
 	return g, nil
@@ -99,7 +100,7 @@ func (g *gateway) join(ctx context.Context) error {
 	}
 	g.Fleet = fleet.New(fleet.Config{
 		Network: g.Network.Key, Name: g.id.Certificate.Name, Incarnation: g.Incarnation, Rules: first.GetRules(),
-		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, Lag: g.cores.Lag,
+		Registry: g.Registry, Ledger: g.ledger, Events: g.Events,
 	})
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,

@@ -17,6 +17,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
 	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ingest/rtmp"
@@ -75,7 +76,7 @@ func Run(ctx context.Context, config Config) error {
 	core.Go(func() error { return g.readers.Run(life) })
 	core.Go(func() error {
 		vitals := status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels)
-		return transport.NewServer(g.trust).Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), g.Store.Protocol())
+		return transport.NewServer(g.trust).Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), fleet.Outdated(), g.Store.Protocol())
 	})
 
 	ctx, cancel := context.WithCancel(ctx)
@@ -137,7 +138,7 @@ func (g *gateway) routes(uploads, pushes http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
 	mux.Handle("/push/", pushes)
-	mux.Handle("/hls/", g.readers.Handler(hls.NewHandler(g.Playlists, g.Store, g.mayExist, g.memory)))
+	mux.Handle("/hls/", &hls.Handler{Playlists: g.Playlists, Bytes: g.Store, Known: g.mayExist, Turn: g.readers.Turn})
 	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
 	mux.Handle("/watch/", player)
 	mux.Handle("/{$}", player)
