@@ -36,12 +36,12 @@ func (r *Referral) Unwrap() error { return r.Err }
 const retryAfter = "2"
 
 // refer adds a Referral to a refusal's headers, and returns its status. A publisher chooses among its own gateways, so
-// it only gets a hint. Any other client gets a redirect, to the path that it asked for.
+// it only gets a hint. Any other client gets a redirect, to the path that it asked for, or else a time to wait.
 func refer(header http.Header, err error, status int, redirectPath string) int {
 	referral, ok := errors.AsType[*Referral](err)
 	switch {
-	case !ok:
-	case referral.URL == "":
+	case !ok && (redirectPath == "" || !errors.Is(err, ErrOverloaded)):
+	case !ok || referral.URL == "":
 		header.Set("Retry-After", retryAfter)
 	default:
 		if header.Set("Location", referral.URL+redirectPath); redirectPath != "" {

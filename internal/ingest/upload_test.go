@@ -304,3 +304,13 @@ func TestOfTwoSendersOnOneKeyOneIsListedAndTheOtherRefusedByName(t *testing.T) {
 		assert.Equal(u.t, []int{2000, 2000, 2000, 2000, 2000, 2000, -2000, 2000}, u.shape())
 	})
 }
+
+func TestAnUploadThatIsRefusedForOverloadIsToldWhenToTryAgain(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.ok(0, piece(0, 2000))
+		u.refusal = fmt.Errorf("%w: the workers have too little CPU", ingest.ErrOverloaded)
+		w := u.put(1, piece(1, 2000))
+		assert.Equal(u.t, http.StatusServiceUnavailable, w.Code)
+		assert.NotEmpty(u.t, w.Header().Get("Retry-After"))
+	})
+}
