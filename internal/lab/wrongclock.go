@@ -42,7 +42,8 @@ func BuildWrongClock(ctx context.Context, source, dir string) error {
 	}
 	const commands = "github.com/tombola-live/tombola/cmd/"
 	goTool := func(args ...string) ([]byte, error) {
-		cmd := exec.CommandContext(ctx, "go", args...)
+		// It compiles every package, while other runs may have deadlines to meet.
+		cmd := exec.CommandContext(ctx, "nice", append([]string{"-n", "19", "go"}, args...)...)
 		cmd.Dir = source
 		output, err := cmd.CombinedOutput()
 		if err != nil {
