@@ -134,8 +134,8 @@ var brokenBuilds = []brokenBuild{{
 	[]mutant.Edit{
 		{File: "internal/gateway/pipeline/source.go", Old: "case in.Delegated:", New: "case in.Delegated || statement.Hash != proof.Sum(end.Data):"},
 		{File: "internal/gateway/pipeline/transcoding.go", Old: "p.end(t, src, false)", New: "_ = src\np.Fleet.Abandon(&t.Segment)"},
-		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "peers == nil || len(*peers) > 0 {", New: "peers == nil {"},
-		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "s.keepCopies(ctx)", New: ""},
+		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "if !s.alone() {", New: "if false {"},
+		{File: "internal/gateway/segmentstore/repair.go", Old: "s.inBulk(orphans,", New: "s.inBulk(orphans[:0],"},
 	},
 }, {
 	"P10 a gateway closes sources that keep up, pays too much for them, and voids no ticket that it replaces", "base",

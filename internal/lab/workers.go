@@ -32,7 +32,7 @@ func (h *Host) startWorkers(ctx context.Context) error {
 			continue
 		}
 		if n.Binary, n.Args = h.Self, []string{"worker", part}; !h.Plan.RunsFFmpeg() {
-			n.Env = []string{"GOMAXPROCS=1"}
+			n.Env = []string{"GOMAXPROCS=1", "GOGC=400"}
 		}
 		if firsts = append(firsts, n); !alone[n.Name] {
 			shared = n
