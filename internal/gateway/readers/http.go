@@ -5,7 +5,6 @@ import (
 	"errors"
 	"net"
 	"net/http"
-	"sync"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -45,40 +44,21 @@ func (q *Queue) Connected(ctx context.Context, tls bool) context.Context {
 
 // Listener accepts only a batch of connections in each round. The rest wait in the kernel, where they cost nothing.
 func (q *Queue) Listener(l net.Listener, tls bool) net.Listener {
-	closed := make(chan struct{})
-	paced := &listener{Listener: l, queue: q, cost: connectionCost, closed: closed, stop: sync.OnceFunc(func() { close(closed) })}
 	if tls {
-		paced.cost += handshakeCost
+		return listener{l, q, connectionCost + handshakeCost}
 	}
-	return paced
+	return listener{l, q, connectionCost}
 }
 
 type listener struct {
 	net.Listener
-	queue     *Queue
-	cost      time.Duration
-	nextRound <-chan struct{}
-	closed    <-chan struct{}
-	stop      func()
+	queue *Queue
+	cost  time.Duration
 }
 
-func (l *listener) Accept() (net.Conn, error) {
-	if l.nextRound != nil {
-		select {
-		case <-l.nextRound:
-		case <-l.closed:
-		}
-	}
-	conn, err := l.Listener.Accept()
-	if err == nil {
-		l.nextRound = l.queue.accepted(l.cost)
-	}
-	return conn, err
-}
-
-func (l *listener) Close() error {
-	l.stop()
-	return l.Listener.Close()
+func (l listener) Accept() (net.Conn, error) {
+	l.queue.accept(l.cost)
+	return l.Listener.Accept()
 }
 
 // Turn returns when an answer of this size may be sent. It fails if the viewer has left, or if a large answer has waited too long.

@@ -34,7 +34,7 @@ type Queue struct {
 	mu sync.Mutex
 	// credit is what is left of this round's batch. New connections may take most of it, since any may be a publisher's.
 	batch, credit, acceptCredit time.Duration
-	nextRound                   chan struct{}
+	began                       sync.Cond // a round
 	lanes                       map[string]*lane
 	rotation                    []*lane
 	turns                       uint64
@@ -42,14 +42,14 @@ type Queue struct {
 
 // New returns a queue, which gives out only one batch until it is run.
 func New() *Queue {
-	return &Queue{
-		spent: make(chan struct{}, 1), nextRound: make(chan struct{}), lanes: map[string]*lane{},
-		batch: leastBatch, credit: leastBatch, acceptCredit: forAccepts(leastBatch),
-	}
+	q := &Queue{spent: make(chan struct{}, 1), lanes: map[string]*lane{}, batch: leastBatch, credit: leastBatch, acceptCredit: forAccepts(leastBatch)}
+	q.began.L = &q.mu
+	return q
 }
 
-// Run begins a round whenever the last batch is running out, until ctx ends.
+// Run begins a round whenever the last batch is running out, until ctx ends. Nothing waits after that.
 func (q *Queue) Run(ctx context.Context) error {
+	defer q.round(time.Now(), time.Hour)
 	idle, err := newYielder()
 	if err != nil {
 		return err
@@ -79,8 +79,7 @@ func (q *Queue) round(now time.Time, batch time.Duration) {
 	defer q.mu.Unlock()
 	accepted := forAccepts(q.batch) - q.acceptCredit
 	q.batch, q.credit, q.acceptCredit = batch, max(batch-accepted, batch-forAccepts(batch)), forAccepts(batch)
-	close(q.nextRound)
-	q.nextRound = make(chan struct{})
+	q.began.Broadcast()
 	for q.credit > 0 && len(q.rotation) > 0 {
 		l := q.rotation[0]
 		if q.rotation = q.rotation[1:]; len(l.byAge) == 0 {
@@ -138,12 +137,12 @@ func (q *Queue) wait(ctx context.Context, channel string, connection uint64, cos
 	}
 }
 
-// accepted counts a new connection. If that ends their part of the batch, it returns a channel that is closed at the next round.
-func (q *Queue) accepted(cost time.Duration) <-chan struct{} {
+// accept counts a new connection, once their part of a batch has room.
+func (q *Queue) accept(cost time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	if q.spend(&q.acceptCredit, cost); q.acceptCredit > 0 {
-		return nil
+	for q.acceptCredit <= 0 {
+		q.began.Wait()
 	}
-	return q.nextRound
+	q.spend(&q.acceptCredit, cost)
 }

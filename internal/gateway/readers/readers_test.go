@@ -86,7 +86,7 @@ func TestConnectionsAreAcceptedABatchAtATimeWhateverAnswersWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := spentQueue()
 		q.acceptCredit = 3 * connectionCost
-		l := q.Listener(endlessListener{}, false).(*listener)
+		l := q.Listener(endlessListener{}, false)
 		var accepted atomic.Int32
 		go func() {
 			for range 10 {
@@ -99,7 +99,7 @@ func TestConnectionsAreAcceptedABatchAtATimeWhateverAnswersWait(t *testing.T) {
 		q.round(time.Now(), 4*connectionCost)
 		synctest.Wait()
 		require.EqualValues(t, 6, accepted.Load())
-		l.stop()
+		q.round(time.Now(), time.Hour)
 	})
 }
 

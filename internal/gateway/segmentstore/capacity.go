@@ -34,8 +34,7 @@ func (s *Store) offered() fill {
 // Reserve sets aside room for a segment of at most this size, or reports that it could not be held twice.
 // The caller gives reserved to Release once Hold has returned or will not be called.
 func (s *Store) Reserve(bytes int) (reserved int64, ok bool) {
-	reserved = s.reservation(bytes)
-	if !s.roomFor(s.reserved.Add(reserved), reserved) {
+	if reserved = s.Overdraw(bytes); !s.roomFor(s.reserved.Load(), reserved) {
 		s.Release(reserved)
 		return 0, false
 	}
@@ -44,15 +43,10 @@ func (s *Store) Reserve(bytes int) (reserved int64, ok bool) {
 
 // Overdraw is Reserve for a segment that is mostly paid for, and so is worth a try at the room that others' reservations leave.
 func (s *Store) Overdraw(bytes int) (reserved int64) {
-	reserved = s.reservation(bytes)
+	// The loose bound on a large segment might shut it out of an empty store. Half still covers its outputs, since roomFor counts it twice.
+	reserved = min(int64(bytes), max(s.cfg.LimitBytes/8, int64(bytes)/2))
 	s.reserved.Add(reserved)
 	return reserved
-}
-
-// reservation trims the loose bound on a large segment, which might shut it out of an empty store.
-// Half of the bound still covers its outputs, since roomFor counts each reservation twice.
-func (s *Store) reservation(bytes int) int64 {
-	return min(int64(bytes), max(s.cfg.LimitBytes/8, int64(bytes)/2))
 }
 
 // Release ends a reservation.

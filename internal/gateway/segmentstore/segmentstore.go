@@ -84,9 +84,6 @@ type Store struct {
 
 // New makes a store. It talks to other gateways once Run and SetPeers have been called.
 func New(cfg Config) *Store {
-	if born := time.Now(); cfg.Awake == nil {
-		cfg.Awake = func() time.Duration { return time.Since(born) }
-	}
 	s := &Store{
 		cfg: cfg, incarnation: incarnation(rand.Uint64() | 1), tls: cfg.Identity.ClientTLS(cfg.Network, proof.RoleGateway, protocolName),
 		cache: cache{limit: cfg.LimitBytes, shelves: map[string]*shelf{}}, bulk: semaphore.NewWeighted(bulkBytes),
