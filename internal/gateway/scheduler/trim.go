@@ -45,6 +45,8 @@ type planner struct {
 	trim Trim
 	// Ladders are trimmed to a share of the peak credit, and to the affordable share of their bytes.
 	share, peak, affordable float64
+	// capacity is the fleet's, at its peak too.
+	capacity float64
 	// busy says that little of the fleet was free at the last plan, and spares that it cut no established channel.
 	busy, spares         bool
 	fullSince, fullUntil time.Time
@@ -55,13 +57,13 @@ func (p *planner) Afford(share float64) { p.affordable = share }
 
 func (s *Scheduler) plan() {
 	var sum demand
-	var kept, spared, dearest float64 // what established channels take, that with newcomers at their least, and the cost of one ladder
+	var kept, spared float64 // what established channels take, and that with newcomers at their least
 	onAir := make([]*channel, 0, len(s.channels))
 	s.trim = Trim{}
 	for _, c := range s.channels {
 		if c.cut = 0; s.now.Before(c.onAirUntil) {
 			whole, least := c.demands[0].cores, c.demands[len(c.demands)-1].cores
-			sum, onAir, dearest, s.trim.Least = sum.plus(c.demands[0], 1), append(onAir, c), max(dearest, whole), s.trim.Least+least
+			sum, onAir, s.trim.Least = sum.plus(c.demands[0], 1), append(onAir, c), s.trim.Least+least
 			if c.class >= established {
 				kept, least = kept+whole, whole
 			}
@@ -70,8 +72,11 @@ func (s *Scheduler) plan() {
 	}
 	s.trim.Demand = sum.cores
 	f, step := s.Fleet(), planEvery.Seconds()
-	// In a small fleet, one ladder that another gateway starts or ends is a large part of the credit. A larger dip is no such thing.
-	s.peak = min(max(f.Credit, s.peak*(1-peakFall*step)), f.Credit+2*dearest, f.Capacity)
+	// Other gateways take the credit for a moment too, with a backlog or, in a small fleet, with one ladder. Workers that are lost take it for good.
+	if s.capacity = max(f.Capacity, s.capacity*(1-shareFall*step)); f.Capacity < s.capacity*(1-1.0/someShare) {
+		s.peak = 0
+	}
+	s.peak = max(f.Credit, s.peak*(1-peakFall*step), 1e-9)
 	switch s.busy = f.Free < f.Capacity/someShare; {
 	case f.Capacity == 0: // An outage is no overload.
 		s.share = math.Inf(1)
@@ -84,12 +89,12 @@ func (s *Scheduler) plan() {
 		if kept <= s.peak && s.now.Sub(s.fullSince) < gapAfter {
 			floor = spared
 		}
-		s.share, s.fullUntil = max(min(s.share, plannedShare)*(1-shareFall*step), floor/max(s.peak, 1e-9)), s.now.Add(fullFor)
+		s.share, s.fullUntil = max(min(s.share, plannedShare)*(1-shareFall*step), floor/s.peak), s.now.Add(fullFor)
 	default:
 		// Other gateways take their part of what is free.
 		s.share += (shareRise + max(f.Free/f.Capacity-1.0/someShare, 0)/2) * step
 	}
-	most := demand{s.share * max(s.peak, 1e-9), s.affordable * sum.kbps}
+	most := demand{s.share * s.peak, s.affordable * sum.kbps}
 	if s.spares = most.cores >= spared/1.001; sum.within(most) {
 		return
 	}

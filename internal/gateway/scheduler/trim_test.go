@@ -203,3 +203,17 @@ func TestFailuresOfSomeWorkersPutTheirOperatorsOthersOnTrial(t *testing.T) {
 	}
 	require.True(t, slices.ContainsFunc(w.fleet[11:], func(f *fakeWorker) bool { return len(f.history) == 0 }))
 }
+
+// Each gateway has a backlog, and the others' has taken nearly all of the credit.
+func TestBacklogOfAnOutageCostsLiveSegmentsNothingThoughOtherGatewaysHaveOneToo(t *testing.T) {
+	w := warm(t, 20)
+	w.everyWorker(func(f *fakeWorker) { f.finite = true })
+	w.offer(50, 10*time.Second, w.stream)
+	w.everyWorker(func(f *fakeWorker) { f.heldByOthers = f.capacity * 9 / 10; f.say(func(time.Time) {}) })
+	for i := range 100 {
+		w.aged(i%50, 2*time.Second-time.Duration(i)*20*time.Millisecond)
+	}
+	live := w.offer(50, 1500*time.Millisecond, w.stream)
+	w.everyWorker(func(f *fakeWorker) { f.heldByOthers = 0 })
+	requireComplete(t, append(live, w.load(50, 6*time.Second)...)...)
+}
