@@ -20,9 +20,13 @@ type readMark struct {
 	probed           uint64
 }
 
-func (s *socket) Read(p []byte) (int, error) {
+func (s *socket) Read(p []byte) (n int, err error) {
 	s.mark.done.Store(s.mark.taken.Load())
-	n, err := s.Conn.Read(p)
+	if n = copy(p, s.peeked); n > 0 {
+		s.peeked = nil
+	} else {
+		n, err = s.read(p)
+	}
 	s.mark.taken.Add(uint64(n))
 	return n, err
 }
@@ -30,31 +34,30 @@ func (s *socket) Read(p []byte) (int, error) {
 // CaughtUp reports whether whatever came by t has been read and dealt with. It is for links that a port from Listen accepted.
 // While bytes keep coming, only a later call can find that, and t must stay the same.
 func (c *Conn) CaughtUp(t time.Time) bool {
-	caughtUp := true
-	_ = c.setOption(func(fd int) error { // A closed socket is owed nothing.
-		caughtUp = c.socket.mark.reached(fd, t)
-		return nil
-	})
-	return caughtUp
+	m := &c.socket.mark
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	if m.pass() && m.passed.Before(t) {
+		m.probedAt, m.probed = time.Now(), c.Arrived()
+		m.pass()
+	}
+	return !m.passed.Before(t) || c.closed()
+}
+
+// closed reports whether nothing more can be read.
+func (c *Conn) closed() bool {
+	c.socket.mu.Lock()
+	defer c.socket.mu.Unlock()
+	return c.socket.closed
 }
 
 // Full reports whether the kernel wants no more, so that what is unwritten waits for the peer and not for this process.
 func (c *Conn) Full() (full bool) {
-	_ = c.setOption(func(fd int) error { // A closed socket holds nothing up.
+	_ = c.socket.next().setOption(func(fd int) error { // A closed socket holds nothing up.
 		full = !writable(fd)
 		return nil
 	})
 	return full
-}
-
-func (m *readMark) reached(fd int, t time.Time) bool {
-	m.mu.Lock()
-	defer m.mu.Unlock()
-	if m.pass() && m.passed.Before(t) {
-		m.probedAt, m.probed = time.Now(), arrived(fd, &m.taken)
-		m.pass()
-	}
-	return !m.passed.Before(t)
 }
 
 // pass reports whether the reader has got as far as the last probe.
@@ -74,9 +77,15 @@ func writable(fd int) bool {
 }
 
 // Arrived returns how many bytes of an accepted link have reached this machine, read or not.
-func (c *Conn) Arrived() (bytes uint64) {
-	_ = c.setOption(func(fd int) error { // Nothing more comes of a closed socket.
-		bytes = arrived(fd, &c.socket.mark.taken)
+func (c *Conn) Arrived() uint64 { return c.socket.arrived() }
+
+// arrived takes how many bytes of the connection have been read, which is all that a stand-in can tell.
+func (w wire) arrived(taken uint64) (bytes uint64) {
+	if w.raw == nil {
+		return taken
+	}
+	_ = w.setOption(func(fd int) error { // Nothing more comes of a closed socket.
+		bytes = arrived(fd, taken)
 		return nil
 	})
 	return bytes

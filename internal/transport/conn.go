@@ -15,6 +15,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/unix"
+
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -104,7 +106,7 @@ func (c *Conn) abort(err error) {
 	case c.aborted == nil:
 		c.aborted, c.queue, c.tail = err, nil, nil
 		// Reads return what the kernel holds, and then no longer wait. Both fail on a link that the peer has reset.
-		_, _ = c.socket.tcp.CloseRead(), c.socket.tcp.CloseWrite()
+		_ = c.socket.each(func(w wire) error { return errors.Join(w.tcp.CloseRead(), w.tcp.CloseWrite()) })
 		time.AfterFunc(c.limits.Linger, c.Close)
 	}
 }
@@ -112,8 +114,9 @@ func (c *Conn) abort(err error) {
 // DropUnacknowledged keeps what is sent from arriving much later. The link fails if the peer
 // acknowledges nothing for the timeout, and the kernel stops retransmitting once it is closed.
 func (c *Conn) DropUnacknowledged(timeout time.Duration) error {
-	err := c.setOption(func(fd int) error { return setAckTimeout(fd, timeout) })
-	return errors.Join(err, c.socket.tcp.SetLinger(0))
+	return c.socket.setOption(func(fd int) error {
+		return errors.Join(setAckTimeout(fd, timeout), unix.SetsockoptLinger(fd, unix.SOL_SOCKET, unix.SO_LINGER, &unix.Linger{Onoff: 1}))
+	})
 }
 
 func (c *Conn) fail(err error) {

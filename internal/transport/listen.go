@@ -127,7 +127,7 @@ func (l *tlsListener) announce(a arrival) bool {
 
 func (l *tlsListener) run() {
 	for l.open.Err() == nil {
-		raw, err := sockets{l.Listener}.Accept()
+		raw, err := l.Listener.Accept()
 		if err != nil {
 			l.announce(arrival{err: err}) // The server waits before it asks again, or gives up.
 			continue
@@ -137,13 +137,23 @@ func (l *tlsListener) run() {
 			_ = raw.Close()
 			continue
 		}
-		go l.greet(raw, origin, l.server.handshakes.Acquire(origin, func() { _ = raw.Close() }))
+		go l.greet(newSocket(raw), origin, l.server.handshakes.Acquire(origin, func() { _ = raw.Close() }))
 	}
 }
 
-func (l *tlsListener) greet(raw net.Conn, origin string, slot *connlimit.Slot) {
+func (l *tlsListener) greet(raw *socket, origin string, slot *connlimit.Slot) {
 	ctx, cancel := context.WithTimeout(l.open, handshakeTimeout)
 	defer cancel()
+	keep := context.AfterFunc(ctx, func() { _ = raw.Close() })
+	raw.peeked = make([]byte, 1)
+	if n, _ := raw.wire.Read(raw.peeked); n == 0 || raw.peeked[0] == 0 {
+		if joined := n > 0 && joinLink(raw.wire); joined {
+			keep()
+		}
+		slot.Release()
+		return
+	}
+	keep()
 	conn := tls.Server(raw, l.config)
 	err := conn.HandshakeContext(ctx)
 	slot.Release()

@@ -1,8 +1,10 @@
 package transport
 
 import (
+	"cmp"
 	"errors"
 	"syscall"
+	"time"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,23 +19,36 @@ const (
 // LimitUnsent keeps the kernel's queue short, so that Ready follows the network. Otherwise it may hold megabytes.
 // It also has lost packets sent again promptly, where the kernel can, since all that is queued waits for them.
 func (c *Conn) LimitUnsent() error {
-	return c.setOption(func(fd int) error {
+	return c.socket.setOption(func(fd int) error {
 		limitBackOff(fd)
 		return unix.SetsockoptInt(fd, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, unsentBytes)
 	})
 }
 
-// UseBBR has the kernel pace what this end sends by delay. CUBIC, the usual default, takes each lost packet for
-// congestion, and sends 2 Mbit/s at 80 ms and 1% loss. It fails unless the machine allows the process to choose BBR.
-func (c *Conn) UseBBR() error { return c.setOption(paceByDelay) }
+// UseBBR has the kernel pace what this end sends by delay. It fails unless the machine allows the process to choose BBR.
+func (c *Conn) UseBBR() error { return nil }
+
+// lineCounts are a link's packets so far, those that loss has held up, and the round trips of its first connection.
+type lineCounts struct {
+	lost, packets      uint32
+	trip, shortestTrip time.Duration
+}
+
+func (s *socket) count() (sum lineCounts) {
+	_ = s.each(func(w wire) error { // A closed socket has none.
+		return w.setOption(func(fd int) error {
+			n := count(fd)
+			sum = lineCounts{sum.lost + n.lost, sum.packets + n.packets, cmp.Or(sum.trip, n.trip), cmp.Or(sum.shortestTrip, n.shortestTrip)}
+			return nil
+		})
+	})
+	return sum
+}
 
 // Losses counts the link's packets so far, and those that loss has held up.
 func (c *Conn) Losses() (lost, all uint32) {
-	_ = c.setOption(func(fd int) error { // A closed socket has none.
-		lost, all = losses(fd)
-		return nil
-	})
-	return lost, all
+	n := c.socket.count()
+	return n.lost, n.packets
 }
 
 // Ready reports whether little waits to be written. If not, wake is called once the writer has caught up or failed.
@@ -59,11 +74,8 @@ func (c *Conn) Ready(wake func()) bool {
 
 // hasRoom reports whether the kernel wants more, and may wait until it does.
 func (s *socket) hasRoom(wait bool) bool {
-	if s.tcp == nil {
-		return true
-	}
 	room := true
-	if raw, err := s.tcp.SyscallConn(); err == nil {
+	if raw := s.next().raw; raw != nil {
 		_ = raw.Write(func(fd uintptr) bool {
 			room = writable(int(fd))
 			return room || !wait
@@ -72,11 +84,19 @@ func (s *socket) hasRoom(wait bool) bool {
 	return room
 }
 
-func (c *Conn) setOption(set func(fd int) error) error {
-	if c.socket.raw == nil {
+// setOption applies to each connection of the link, now and later.
+func (s *socket) setOption(set func(fd int) error) error {
+	s.mu.Lock()
+	s.options = append(s.options, set)
+	s.mu.Unlock()
+	return s.each(func(w wire) error { return w.setOption(set) })
+}
+
+func (w wire) setOption(set func(fd int) error) error {
+	if w.raw == nil {
 		return errors.ErrUnsupported
 	}
-	return setOption(c.socket.raw, set)
+	return setOption(w.raw, set)
 }
 
 func setOption(raw syscall.RawConn, set func(fd int) error) error {

@@ -183,8 +183,11 @@ func (c *Conn) Finish() {
 }
 
 func (c *Conn) halfClose() {
-	if tcp, ok := c.socket.Conn.(interface{ CloseWrite() error }); !ok || tcp.CloseWrite() != nil {
-		c.fail(net.ErrClosed)
+	for _, w := range c.socket.wires() {
+		// The first connection of a link that has lanes may have ended already.
+		if tcp, ok := w.Conn.(interface{ CloseWrite() error }); !ok || tcp.CloseWrite() != nil && c.socket.lanes.Load() == nil {
+			c.fail(net.ErrClosed)
+		}
 	}
 	time.AfterFunc(max(finishFor, c.limits.Linger), c.Close)
 }

@@ -6,6 +6,7 @@ import (
 	"net"
 	"os"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -20,28 +21,58 @@ func release(buffer *[]byte) {
 	}
 }
 
+// A wire is a TCP connection, or a test's stand-in for one.
+type wire struct {
+	net.Conn
+	tcp *net.TCPConn
+	raw syscall.RawConn
+}
+
+func newWire(conn net.Conn) wire {
+	w := wire{Conn: conn}
+	if w.tcp, _ = conn.(*net.TCPConn); w.tcp != nil {
+		w.raw, _ = w.tcp.SyscallConn() // It fails only for a nil connection.
+	}
+	return w
+}
+
 // A socket lies under TLS, which would make a system call for each record of 16 KB and block in it.
 // Once corked, it gathers the records instead, until they are flushed.
 type socket struct {
-	net.Conn
-	tcp  *net.TCPConn
-	raw  syscall.RawConn
+	wire
 	mark readMark
 	// expiry, if set, is when flushes begin to fail. It belongs to the goroutine that flushes.
 	expiry time.Time
+	// peeked was read to tell a link from a lane.
+	peeked []byte
 
-	mu     sync.Mutex // TLS may also write while it reads.
-	corked bool
-	sealed *[]byte
+	// lanes is set once all have joined, and widened once writes are to use them. They have been given spread bytes,
+	// and are read from the offset lanesFrom, unless that is 0.
+	lanes             atomic.Pointer[[laneCount]wire]
+	widened           atomic.Bool
+	spread, lanesFrom atomic.Uint64
+
+	mu             sync.Mutex // TLS may also write while it reads.
+	corked, closed bool
+	sealed         *[]byte
+	joined         [laneCount]wire
+	options        []func(fd int) error
 }
 
-// newSocket takes a TCP connection, or a test's stand-in for one.
-func newSocket(conn net.Conn) *socket {
-	s := &socket{Conn: conn}
-	if s.tcp, _ = conn.(*net.TCPConn); s.tcp != nil {
-		s.raw, _ = s.tcp.SyscallConn() // It fails only for a nil connection.
+func newSocket(conn net.Conn) *socket { return &socket{wire: newWire(conn)} }
+
+func (s *socket) Close() error {
+	s.mu.Lock()
+	s.closed = true
+	s.mu.Unlock()
+	return s.each(wire.Close)
+}
+
+func (s *socket) each(do func(wire) error) (err error) {
+	for _, w := range s.wires() {
+		err = cmp.Or(err, do(w))
 	}
-	return s
+	return err
 }
 
 func (s *socket) Write(p []byte) (int, error) {
@@ -64,13 +95,13 @@ func (s *socket) Write(p []byte) (int, error) {
 
 // write waits for room only if asked to. It looks at the clock before each system call. A deadline
 // would not do: that waits for a timer, which a process that wakes from a pause may fire after the write.
-func (s *socket) write(p []byte, wait bool) (written int, err error) {
-	if s.raw == nil || wait && s.expiry.IsZero() {
-		return s.Conn.Write(p)
+func (w wire) write(p []byte, wait bool, expiry time.Time) (written int, err error) {
+	if w.raw == nil || wait && expiry.IsZero() {
+		return w.Write(p)
 	}
-	closed := s.raw.Write(func(fd uintptr) bool {
+	closed := w.raw.Write(func(fd uintptr) bool {
 		for written < len(p) && err == nil {
-			if !s.expiry.IsZero() && !time.Now().Before(s.expiry) {
+			if !expiry.IsZero() && !time.Now().Before(expiry) {
 				err = os.ErrDeadlineExceeded
 				break
 			}
@@ -115,15 +146,4 @@ func (s *socket) tryFlush() bool {
 	release(s.sealed)
 	s.sealed = nil
 	return true
-}
-
-// sockets is a listener whose connections can be corked.
-type sockets struct{ net.Listener }
-
-func (l sockets) Accept() (net.Conn, error) {
-	conn, err := l.Listener.Accept()
-	if err != nil {
-		return nil, err
-	}
-	return newSocket(conn), nil
 }

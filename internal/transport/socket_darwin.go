@@ -1,8 +1,6 @@
 package transport
 
 import (
-	"errors"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -16,12 +14,9 @@ func setAckTimeout(fd int, timeout time.Duration) error {
 func limitBackOff(int) {}
 
 // arrived returns how many bytes have come on a socket, read or not. It misses those of a read that has yet to return.
-func arrived(fd int, taken *atomic.Uint64) uint64 {
-	before := taken.Load()
+func arrived(fd int, taken uint64) uint64 {
 	unread, _ := unix.GetsockoptInt(fd, unix.SOL_SOCKET, unix.SO_NREAD) // Its reader fails too.
-	return before + uint64(unread)
+	return taken + uint64(unread)
 }
 
-func paceByDelay(int) error { return errors.ErrUnsupported }
-
-func losses(int) (lost, all uint32) { return 0, 0 }
+func count(int) lineCounts { return lineCounts{} }

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -19,7 +18,7 @@ func limitBackOff(fd int) {
 }
 
 // arrived returns how many bytes have come on an accepted socket, read or not.
-func arrived(fd int, _ *atomic.Uint64) uint64 {
+func arrived(fd int, _ uint64) uint64 {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return 0 // Its reader fails too.
@@ -27,15 +26,14 @@ func arrived(fd int, _ *atomic.Uint64) uint64 {
 	return info.Bytes_received
 }
 
-func paceByDelay(fd int) error {
-	return unix.SetsockoptString(fd, unix.IPPROTO_TCP, unix.TCP_CONGESTION, "bbr")
-}
-
-// losses counts the packets of both directions, and those that were sent again or came after a hole.
-func losses(fd int) (lost, all uint32) {
+// count takes the packets of both directions, and for lost those that were sent again or came after a hole.
+func count(fd int) lineCounts {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
-		return 0, 0
+		return lineCounts{}
 	}
-	return info.Total_retrans + info.Rcv_ooopack, info.Data_segs_out + info.Data_segs_in
+	return lineCounts{
+		lost: info.Total_retrans + info.Rcv_ooopack, packets: info.Data_segs_out + info.Data_segs_in,
+		trip: time.Duration(info.Rtt) * time.Microsecond, shortestTrip: time.Duration(info.Min_rtt) * time.Microsecond,
+	}
 }

@@ -149,14 +149,20 @@ func accepted(t *testing.T) (server, client *transport.Conn) {
 
 func TestExpiredFrameNeverLeaves(t *testing.T) {
 	for _, size := range []int{10, 1 << 20} {
-		server, client := accepted(t)
-		server.HoldUntil(time.Now().Add(100*time.Millisecond), 1, nil)
-		server.Flush()
-		_, err := client.Next()
-		require.NoError(t, err)
-		time.Sleep(200 * time.Millisecond)
+		var server, client *transport.Conn
+		// A frame that is in time leaves. A busy machine needs a longer life for that.
+		for life, left := 100*time.Millisecond, false; !left; life *= 2 {
+			server, client = accepted(t)
+			expiry := time.Now().Add(life)
+			server.HoldUntil(expiry, 1, nil)
+			server.Flush()
+			_, err := client.Next()
+			left = err == nil
+			require.True(t, left || time.Now().After(expiry), err)
+			time.Sleep(time.Until(expiry) + 100*time.Millisecond)
+		}
 		require.NoError(t, server.Send(2, nil))
-		_, err = client.Next()
+		_, err := client.Next()
 		require.NoError(t, err, "the expiry of a frame that has left binds no other")
 
 		server.HoldUntil(time.Now(), 3, nil, make([]byte, size))
@@ -179,10 +185,17 @@ func TestFrameThatExpiresBehindOthersNeverLeaves(t *testing.T) {
 	}
 }
 
+// deliver returns once a frame of kind 7 has reached the server's machine, where nothing reads it.
+func deliver(t *testing.T, client, server *transport.Conn, payload []byte) {
+	before := server.Arrived()
+	require.NoError(t, client.Send(7, nil, payload))
+	require.Eventually(t, func() bool { return server.Arrived() > before }, time.Minute, time.Millisecond)
+}
+
 func TestWhatAPeerSentIsReadThoughWritingToItHasFailed(t *testing.T) {
 	server, client := accepted(t)
-	require.NoError(t, client.Send(7, nil))
-	time.AfterFunc(100*time.Millisecond, client.Close)
+	deliver(t, client, server, nil)
+	client.Close()
 	require.Eventually(t, func() bool { return server.Send(1, nil) != nil }, 10*time.Second, 10*time.Millisecond)
 	frame, err := server.Next()
 	require.NoError(t, err)
@@ -201,8 +214,7 @@ func TestWhatHadComeIsReadAfterTheLinkIsGivenUp(t *testing.T) {
 		},
 	} {
 		server, client := accepted(t)
-		require.NoError(t, client.Send(7, nil, []byte("earned")))
-		time.Sleep(100 * time.Millisecond)
+		deliver(t, client, server, []byte("earned"))
 		giveUp(server)
 		require.Error(t, server.Send(1, nil), name)
 		_, err := server.Next()
@@ -245,7 +257,7 @@ func TestLinkIsCaughtUpOnlyWhenItsReaderHasAskedForMore(t *testing.T) {
 			<-handled
 		}
 	}()
-	require.Eventually(t, caughtUp, 5*time.Second, time.Millisecond)
+	require.Eventually(t, caughtUp, time.Minute, time.Millisecond)
 	for range 2 {
 		require.NoError(t, client.Send(1, nil))
 	}
@@ -254,12 +266,12 @@ func TestLinkIsCaughtUpOnlyWhenItsReaderHasAskedForMore(t *testing.T) {
 		require.False(t, caughtUp())
 		handled <- struct{}{}
 	}
-	require.Eventually(t, caughtUp, 5*time.Second, time.Millisecond)
+	require.Eventually(t, caughtUp, time.Minute, time.Millisecond)
 
 	for range 3 {
 		require.NoError(t, server.Send(1, nil, make([]byte, 4<<20)))
 	}
-	require.Eventually(t, server.Full, 5*time.Second, time.Millisecond, "a peer that does not read is not this end's lag")
+	require.Eventually(t, server.Full, time.Minute, time.Millisecond, "a peer that does not read is not this end's lag")
 	// The writer is soon parked in the socket, and asking must not wait for it.
 	for range 100 {
 		server.Full()

@@ -41,8 +41,6 @@ type Config struct {
 	Registry    *registry.Registry
 	Ledger      *client.Client
 	Events      *webhook.Events
-	// Lag is no longer read.
-	Lag func(now time.Time) time.Duration
 }
 
 // A Fleet is safe for concurrent use.

@@ -5,9 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"log/slog"
 	"slices"
-	"sync"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -22,8 +20,6 @@ import (
 )
 
 const helloTimeout = 5 * time.Second
-
-var warnOfCubic sync.Once
 
 // Protocol serves workers and referees on the gateway's link port.
 func (f *Fleet) Protocol() transport.Protocol {
@@ -76,12 +72,7 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 		return err
 	}
 
-	if err := conn.UseBBR(); err != nil {
-		warnOfCubic.Do(func() {
-			slog.Warn("cannot use BBR, so sources will be slow to reach workers on lossy lines; add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
-		})
-	}
-
+	defer conn.AcceptLanes()()
 	l := f.newLink(conn, hello.Engine, process)
 	// The link that this one replaces may hold results that are earned.
 	for old := f.connect(l, peer, &hello); old != nil; old = f.connect(l, peer, &hello) {
