@@ -30,7 +30,7 @@ type ffmpeg struct {
 	// tunables are added to glibc's.
 	tunables string
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
-	inspect func(pid int) error
+	inspect func(ctx context.Context, pid int) error
 }
 
 func newFFmpeg() (*ffmpeg, error) {

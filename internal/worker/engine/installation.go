@@ -29,7 +29,7 @@ type installation struct {
 	loaded []string
 	// files adds the program on the PATH to those, and holds each as it was.
 	files map[string]os.FileInfo
-	// strayed says that a run loaded other files, as it does after a symbolic link has been moved.
+	// strayed says that ffmpeg now loads other files, as it does after a symbolic link has been moved.
 	strayed atomic.Bool
 }
 
@@ -47,9 +47,13 @@ func findInstallation() (*installation, error) {
 			return nil, fmt.Errorf("look at ffmpeg's files: %w", err)
 		}
 	}
-	in.inspect = func(pid int) error {
-		if slices.Equal(loadedFiles(pid), in.loaded) {
-			return nil
+	in.inspect = func(ctx context.Context, pid int) error {
+		if slices.Equal(loadedFiles(pid), in.loaded) || ctx.Err() != nil {
+			return ctx.Err()
+		}
+		// One that is dying has lost its files too. Only a new process can tell.
+		if now, _ := trace(*engine); slices.Equal(now, in.loaded) {
+			return errors.New("ffmpeg ended as it started")
 		}
 		in.strayed.Store(true)
 		return errReplaced
@@ -60,7 +64,7 @@ func findInstallation() (*installation, error) {
 // trace starts ffmpeg as a job would, and ends it once it has loaded its libraries.
 func trace(engine ffmpeg) (loaded []string, err error) {
 	traced := errors.New("traced")
-	engine.inspect = func(pid int) error {
+	engine.inspect = func(_ context.Context, pid int) error {
 		loaded = loadedFiles(pid)
 		return traced
 	}

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -120,4 +121,21 @@ func TestAnFFmpegThatDoesNotRunIsNamed(t *testing.T) {
 	_, err := New(&identity.Network{Engine: FFmpeg})
 	require.ErrorContains(t, err, program+" does not run")
 	require.ErrorContains(t, err, "no libx264")
+}
+
+// A process that has died has no input left to read, and no files.
+func TestARunThatEndsAsItStartsIsNoReplacement(t *testing.T) {
+	genuine, fate := installed(t).path, filepath.Join(t.TempDir(), "fate")
+	onPath(t, "if [[ -e "+fate+" && $* == *libx264* ]]; then . "+fate+"; fi; exec "+genuine+` "$@"`)
+	engine, err := findInstallation()
+	require.NoError(t, err)
+	// The second leaves the log open, so that its end is seen late.
+	for end, timeout := range map[string]time.Duration{"exec /bin/sleep 600": 100 * time.Millisecond, "/bin/sleep 1 <&- & kill -9 $$": time.Minute} {
+		engine.timeout = timeout
+		require.NoError(t, os.WriteFile(fate, []byte(end), 0o600))
+		_, err := Run(t.Context(), engine, expect(t, FFmpeg, clip.Segment(0), 0, 10), small)
+		require.Error(t, err)
+		require.NotErrorIs(t, err, errReplaced)
+		require.False(t, Replaced(engine))
+	}
 }

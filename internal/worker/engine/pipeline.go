@@ -83,7 +83,7 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 	var feeder sync.WaitGroup
 	feeder.Go(func() {
 		if ctx.Err() == nil {
-			p.feed(f, processes)
+			p.feed(ctx, f, processes)
 		}
 		for _, proc := range processes {
 			proc.stdin.Close()
@@ -106,7 +106,7 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 }
 
 // feed writes the input until it is closed. If the decoder stops reading early, its exit or its outputs say why.
-func (p *pipeline) feed(f *ffmpeg, processes []*process) {
+func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 	// An encoder skips what comes before its input's header.
 	for _, proc := range processes {
 		_, _ = proc.stdin.WriteString(inputMagic)
@@ -120,7 +120,7 @@ func (p *pipeline) feed(f *ffmpeg, processes []*process) {
 				return
 			}
 		}
-		if err := f.inspect(proc.pid); err != nil {
+		if err := f.inspect(ctx, proc.pid); err != nil {
 			p.kill(err)
 			return
 		}
