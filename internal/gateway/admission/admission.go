@@ -9,6 +9,7 @@ import (
 	"math"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -57,6 +58,8 @@ type Channel struct {
 
 // A Controller holds one gateway's channels and its capacity. It reads no clock and does no I/O. Any goroutine may call it.
 type Controller struct {
+	// Unlisted is for the caller to keep. It counts the segments that have ended, and are not yet decided.
+	Unlisted atomic.Int64
 	// keep is how long listed bytes stay in memory, summed over their holders.
 	keep time.Duration
 
@@ -78,7 +81,7 @@ type Controller struct {
 func New(keep time.Duration) *Controller {
 	c := &Controller{keep: keep, seats: map[string]*seat{}, status: Status{Headroom: math.Inf(1)}}
 	for r := range c.gauges {
-		c.gauges[r] = gauge{tuning: tunings[r], limit: math.Inf(1), room: math.Inf(1)}
+		c.gauges[r] = gauge{tuning: tunings[r], Reading: Reading{Estimate: math.Inf(1)}, pace: math.Inf(1), limit: math.Inf(1)}
 		c.status.Capacity[r] = math.Inf(1)
 	}
 	return c
@@ -135,7 +138,7 @@ func (c *Controller) enter(now time.Time, s *seat) *Refusal {
 
 func (c *Controller) limited() bool {
 	// A full link makes publishers move by itself, before any cut.
-	return !math.IsInf(c.gauges[Link].limit, 1) || slices.ContainsFunc(c.gauges[:], func(g gauge) bool { return !math.IsInf(g.proof(), 1) })
+	return c.gauges[Link].late() || slices.ContainsFunc(c.gauges[:], func(g gauge) bool { return !math.IsInf(g.proof(), 1) })
 }
 
 // judge says whether there is room for a channel. Only those of its priority or higher count against it, and one always fits.
@@ -144,11 +147,15 @@ func (c *Controller) judge(s *seat) (short Resource, fits bool) {
 	outranks := false
 	for r := range Resources {
 		g := &c.gauges[r]
-		demand, cost, capacity := c.demand[r]+c.waiting[r], whole[r], g.capacity()
+		// A dear channel is one step of the pace like any other, and takes no second one when it is weighed.
+		demand, cost, capacity := c.demand[r]+c.waiting[r], whole[r], g.most()
+		if s.Work == 0 || s.refused {
+			capacity = min(capacity, g.pace+max(cost-c.typical[r], 0))
+		}
 		if s.established() {
 			// It brings the network no new load, and would lose segments. Only a proven shortage keeps it out.
 			demand, cost, capacity = c.least[r], least[r], g.proof()
-			if g.exact && !s.sentAwayAt.IsZero() {
+			if g.exact() && !s.sentAwayAt.IsZero() {
 				capacity = g.Estimate
 			}
 		} else if g.Full {
@@ -181,12 +188,12 @@ type Segment struct {
 	Work, LeastWork, LeastShare float64
 }
 
-// Weigh judges a new channel again at its first segment, if that is much more work than the typical one that it was admitted as.
+// Weigh judges a new channel again at its first segment, if that is more work than the typical one that it was admitted as.
 func (c *Controller) Weigh(now time.Time, name string, seg Segment) *Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.seats[name]
-	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= 1.25*s.whole[Fleet] || c.typical[Fleet] == 0 {
+	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= over*s.whole[Fleet] {
 		return nil
 	}
 	s.Segment = seg

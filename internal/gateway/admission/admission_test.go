@@ -276,7 +276,7 @@ func TestAStarvedGatewayShedsThoughItsDelayComesAndGoes(t *testing.T) {
 	w.settled(400, 0)
 	starve := func(seconds int) {
 		for range seconds {
-			for _, w.hiccup = range []time.Duration{400 * time.Millisecond, 150 * time.Millisecond, 30 * time.Millisecond, 500 * time.Millisecond} {
+			for _, w.hiccup = range []time.Duration{3200 * time.Millisecond, 1200 * time.Millisecond, 240 * time.Millisecond, 4000 * time.Millisecond} {
 				w.run(admission.ObserveEvery)
 			}
 		}
@@ -284,5 +284,23 @@ func TestAStarvedGatewayShedsThoughItsDelayComesAndGoes(t *testing.T) {
 	starve(5)
 	assert.Equal(t, 400, levels(w.channels)[admission.Whole], "a takeover takes this long")
 	starve(5)
-	assert.InDelta(t, 320, levels(w.channels)[admission.Whole], 10)
+	assert.InDelta(t, 200, levels(w.channels)[admission.Whole], 10, "waits of seconds need the deepest cut")
+}
+
+func TestTheBacklogOfAnOutageSendsNobodyAway(t *testing.T) {
+	w := newWorld(admission.Fleet, 200)
+	w.add(80, 2*time.Second, 0)
+	w.run(4 * time.Second)
+	for _, c := range w.channels {
+		c.due = c.due.Add(6 * time.Second) // No position can be had.
+	}
+	w.run(6 * time.Second)
+	w.hiccup, w.stated = 2*time.Second, 60 // Other gateways' backlogs hold the credit.
+	for _, c := range w.channels {
+		c.due = w.now
+	}
+	w.run(4 * time.Second)
+	w.hiccup, w.stated = 0, 190
+	w.run(10 * time.Second)
+	assert.Zero(t, total(w.channels).refused)
 }

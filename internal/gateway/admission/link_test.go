@@ -29,7 +29,7 @@ func TestDistanceToOtherGatewaysIsNoQueue(t *testing.T) {
 
 		m.copiesIn(1500 * time.Millisecond)
 		require.InDelta(t, 1, m.read(0, false).Delay.Seconds(), 0.01)
-		require.Zero(t, m.read(300*time.Millisecond, false).Delay, "the gateway is short of CPU")
+		require.Zero(t, m.read(1200*time.Millisecond, false).Delay, "the gateway is short of CPU")
 	})
 }
 

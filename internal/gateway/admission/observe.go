@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// An estimate moves a little all the time. The demand is over it if it is this many times as much.
+const over = 1.05
+
 // Observe takes a reading of each resource, and sends channels away if it must.
 // It returns the share of the channels' renditions, by their bytes, that the link and the memory can take.
 func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share float64) {
@@ -16,15 +19,18 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		span = now.Sub(c.observedAt)
 	}
 	c.observedAt = now
-	c.review(now, span)
+	stalled := c.review(now, span)
 
 	// A link that is a little too full takes long to be late.
 	short, limited := readings[Link].Delay >= tunings[Link].calm, c.limited()
 	for r := range Resources {
 		g := &c.gauges[r]
+		if stalled && !g.late() {
+			g.nextCut = now.Add(backlogLasts)
+		}
 		g.observe(now, span, readings[r], c.taken(r), c.typical[r])
 		c.relieve(now, r)
-		short = short || g.late() && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.room
+		short = short || g.late() && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
 	}
 	for _, s := range c.order {
 		if !short && limited && s.onTrial {
@@ -47,10 +53,15 @@ func (c *Controller) taken(r Resource) float64 {
 }
 
 // review forgets channels that have left, puts the rest in order, and counts their costs afresh.
-func (c *Controller) review(now time.Time, span time.Duration) {
+// It reports whether most segments are being held up, as by a pause or an outage of the ledger, so that a backlog will come.
+func (c *Controller) review(now time.Time, span time.Duration) (stalled bool) {
 	var sum, known Load
+	var overdue int
 	c.order, c.waiting = c.order[:0], Load{}
 	for name, s := range c.seats {
+		if !s.refused && s.Duration > 0 && now.Sub(s.due) > pause {
+			overdue++
+		}
 		if span > pause {
 			s.due = s.due.Add(min(span, max(now.Sub(s.due), 0))) // Its next segment is waiting to be read.
 		}
@@ -80,16 +91,18 @@ func (c *Controller) review(now time.Time, span time.Duration) {
 	for _, s := range c.order {
 		c.count(s, true)
 	}
+	return span > pause || overdue > len(c.order)
 }
 
 // relieve lowers the demand for a resource that is short.
 func (c *Controller) relieve(now time.Time, r Resource) {
 	g := &c.gauges[r]
-	if most := slices.Max(g.estimates[:]); r == Memory && c.demand[r] > over*most { // Nothing waits for memory.
-		c.sendAway(now, r, most, false)
-		c.sendAway(now, r, over*most, true)
-	} else if r == Fleet && c.demand[r] > most { // A newcomer costs more than was guessed, and the wait may fall on another gateway.
-		c.sendAway(now, r, most, false)
+	// Nothing waits for memory, and the wait for workers that two gateways have both promised may fall on the other.
+	if c.demand[r] > over*g.Estimate && (r == Memory || r == Fleet && !now.Before(g.nextCut)) {
+		c.sendAway(now, r, g.Estimate, false)
+	}
+	if r == Memory {
+		c.sendAway(now, r, over*g.Estimate, true)
 	}
 	before := c.taken(r)
 	newcomers, all := g.target(now, before)
@@ -99,7 +112,7 @@ func (c *Controller) relieve(now time.Time, r Resource) {
 		g.cut(now, before, max(c.taken(r), newcomers))
 	case all < before && r == Fleet:
 		// The scheduler has trimmed all that it can, unless the lowest renditions fit and the wait has another cause.
-		if least := c.least[r]; c.sendAway(now, r, max(g.Estimate, (1-cutShare)*least), true) {
+		if least := c.least[r]; c.sendAway(now, r, max(g.Estimate, (1-g.depth)*least), true) {
 			g.cut(now, least, c.least[r])
 		}
 	case all < before:
@@ -108,7 +121,7 @@ func (c *Controller) relieve(now time.Time, r Resource) {
 	}
 	// A higher priority may have come, or the channels have grown.
 	ranked := len(c.order) > 0 && c.order[0].Priority > c.order[len(c.order)-1].Priority
-	if !g.exact && (ranked || c.least[r] > over*g.proof()) {
+	if !g.exact() && (ranked || c.least[r] > over*g.proof()) {
 		c.sendAway(now, r, g.proof(), true)
 	}
 }

@@ -71,9 +71,9 @@ func (c *Controller) report(now time.Time, share float64) {
 	status := Status{Demand: c.demand, Share: share, Headroom: math.Inf(1), Refusals: c.status.Refusals, Steps: c.status.Steps}
 	for r := range c.gauges {
 		g := &c.gauges[r]
-		status.Capacity[r], status.Delay[r], status.Short[r] = g.capacity(), g.Delay, now.Sub(g.wantedAt) <= forgetLimitAfter
-		if g.shared {
-			status.Capacity[r] = min(g.Estimate, g.limit)
+		status.Capacity[r], status.Delay[r], status.Short[r] = g.most(), g.Delay, now.Sub(g.wantedAt) <= forgetLimitAfter
+		if !g.exact() || g.late() {
+			status.Capacity[r] = min(g.most(), g.pace)
 		}
 		if g.Full {
 			status.Headroom = 0

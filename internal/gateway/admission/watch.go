@@ -15,43 +15,51 @@ import (
 )
 
 const (
-	// The fleet and the process's lag move faster than readings are taken, so each reading has this many samples.
-	samples = 5
 	// segmentTime is how long a channel's segments usually are.
 	segmentTime = 2 * time.Second
 	// slowCore is what a slow machine's core is worth, in nominal ones.
 	slowCore = 0.25
+	// A segment's end waits for the gateway's CPU about this many times.
+	lagWaits = 8
+	// As a machine's use goes from crowded to saturated, the blame for a segment's whole wait passes to its CPU.
+	// One that is overfull counts as late while it still keeps up, since it could not recover from a hiccup.
+	crowded, saturated, overfull = 0.85, 0.95, 0.975
 	// New channels may fill this share of the memory for segments.
 	storeShare = 13.0 / 16
-	// A fleet that is less busy than this trims a ladder only because no worker suits it.
-	plenty = 0.7
+	// Of the workers' capacity, fleetSlack is kept for reruns, and checks take checkShare of what the channels do.
+	fleetSlack, checkShare = 0.03, 0.05
 )
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
 func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.Governor, link *LinkMeter, store *segmentstore.Store) {
-	var taken, waiting int
-	var lags time.Duration
-	last := time.Now()
-	pace.Repeat(ctx, ObserveEvery/samples, func() {
-		load := workers.Load()
-		if taken, waiting, lags = taken+1, waiting+load.Waiting, lags+cpu.Lag(time.Now()); time.Since(last) < ObserveEvery-ObserveEvery/samples/2 {
-			return
-		}
-		was, lag, use := c.Status(), lags/time.Duration(taken), cpu.Use()
+	credit, last := 0.0, time.Now()
+	pace.Repeat(ctx, ObserveEvery, func() {
+		// A process that is given its CPU in slices, as under a quota, is late for this reading though its sockets are read at once.
+		was, lag, load := c.Status(), max(cpu.Lag(time.Now()), time.Since(last)-ObserveEvery), workers.Load().Fleet
+		busy, free := cpu.Use()
 		size, spare := store.Room()
+		// The gateway may read promptly while one of its goroutines starves, or a ledger node or a worker beside it.
+		wait := meanWait(int(c.Unlisted.Load()), &was)
+		delay := max(lagWaits*lag, time.Duration(float64(wait)*min((busy-crowded)/(saturated-crowded), 1)))
+		if busy > overfull {
+			delay = max(delay, tunings[CPU].late)
+		}
+		// Credit comes and goes by a ladder whenever another gateway is between two segments. A larger change is taken at once.
+		one := was.Demand[Fleet] / float64(max(was.Carried(), 1))
+		credit = min(max(credit+(load.Credit-credit)/8, load.Credit-2*one), load.Credit+one)
 		readings := [Resources]Reading{
-			Fleet: readFleet(load.Fleet, float64(waiting)/float64(taken), &was),
+			Fleet: readFleet(load, credit, &was),
 			// Each free core counts for a part of a nominal one, which even a slow machine can give.
-			CPU:  {Estimate: slowCore * use.Free, Busy: use.Busy(), Delay: lag},
-			Link: link.read(lag, store.Silent(time.Second)),
+			CPU:  {Estimate: slowCore * free, Busy: busy, Delay: delay},
+			Link: link.read(delay/2, store.Silent(time.Second)),
 			// Other gateways' copies take room too, and may have left less than this gateway's channels account for.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}
-		taken, waiting, lags, last = 0, 0, 0, time.Now()
+		last = time.Now()
 		workers.Afford(c.Observe(last, readings))
 
 		now := c.Status()
-		slog.Debug("admission", "channels", now.Channels, "share", now.Share, "demand", now.Demand, "capacity", now.Capacity, "readings", readings, "cores", runtime.GOMAXPROCS(0), "fleet_lag", load.Lag)
+		slog.Debug("admission", "channels", now.Channels, "share", now.Share, "demand", now.Demand, "capacity", now.Capacity, "readings", readings, "lag", lag, "wait", wait, "threads", runtime.GOMAXPROCS(0))
 		for r, short := range now.Short {
 			if resource := Resource(r).String(); short && !was.Short[r] {
 				slog.Warn("the gateway is at its capacity", "resource", resource, "channels", now.Carried())
@@ -62,15 +70,19 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 	})
 }
 
-// readFleet finds the mean wait for a worker from how many segments are waiting for each channel, by Little's law.
-// The scheduler keeps that short by trimming, so a fleet that trims is late too.
-func readFleet(f scheduler.Fleet, waiting float64, last *Status) Reading {
+// meanWait finds how long segments wait from how many are waiting, by Little's law. Unlike their times, that is known before they end.
+func meanWait(waiting int, last *Status) time.Duration {
+	return segmentTime * time.Duration(waiting) / time.Duration(max(last.Carried(), 1))
+}
+
+// readFleet reads the wait for a worker. The scheduler keeps that short by trimming,
+// so a fleet that trims is late too, unless it has plenty and no worker suits the ladder.
+func readFleet(f scheduler.Fleet, credit float64, last *Status) Reading {
 	if f.Capacity == 0 {
 		return Reading{Estimate: math.Inf(1)} // An outage is no overload.
 	}
-	carried := last.Carried()
-	r := Reading{Estimate: f.Credit, Busy: 1 - f.Free/f.Capacity, Delay: time.Duration(waiting / float64(max(carried, 1)) * float64(segmentTime))}
-	if len(f.Cuts) > carried/50 && last.Share == 1 && r.Busy > plenty {
+	r := Reading{Estimate: (credit - fleetSlack*f.Capacity) / (1 + checkShare), Busy: 1 - f.Free/f.Capacity, Delay: meanWait(f.Waiting, last)}
+	if len(f.Cuts) > last.Carried()/50 && last.Share == 1 && r.Busy > plenty {
 		r.Delay = max(r.Delay, tunings[Fleet].late)
 	}
 	return r

@@ -173,12 +173,8 @@ func (w *world) observe(load float64) {
 	// CPU is measured over the last second, and the link by copies, which begin at a segment's end.
 	w.busy = append(w.busy, min((load+w.backlog)/w.capacity, 1))
 	busy := w.busy[max(len(w.busy)-1-[...]int{0, 3, 8, 0}[w.short], 0)]
-	switch w.short {
-	case admission.CPU:
-		delay /= 8 // A segment waits for the CPU several times.
-	case admission.Link:
+	if w.short == admission.Link {
 		busy = min(max(busy, 0.5), 0.9) // It shows little until it is full.
-	default:
 	}
 	stated := w.stated
 	if w.short == admission.CPU {

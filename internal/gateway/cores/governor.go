@@ -4,6 +4,7 @@ import (
 	"context"
 	"runtime"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -11,25 +12,24 @@ import (
 
 const (
 	sampleEvery = 100 * time.Millisecond
-	burstLasts  = 3 * time.Second
+	// busyOver is long enough for the kernel's counts of idle time, which move by 10 ms.
+	busyOver = 400 * time.Millisecond
 )
 
 // A Governor sets GOMAXPROCS. A process may run only one.
-type Governor struct {
-	last    atomic.Pointer[reading]
-	burstAt atomic.Pointer[time.Time]
-}
+type Governor struct{ last atomic.Pointer[sample] }
 
-// ExpectBurst says that work is coming which cannot be refused, such as another gateway's channels.
-func (g *Governor) ExpectBurst() { g.burstAt.Store(new(time.Now())) }
+// ExpectBurst does nothing.
+func (g *Governor) ExpectBurst() {}
 
-// A reading is how long the meter's newest message waited, and when it was read.
-type reading struct {
+type sample struct {
 	at  time.Time
 	lag time.Duration
-	use Use
-	// awake is what Awake was then.
-	awake time.Duration
+	// These are running totals, and spare is in seconds.
+	cpu, awake time.Duration
+	spare      float64
+	// busy and free are smoothed.
+	busy, free float64
 }
 
 // Lag returns how long messages have been waiting unread in the process's sockets.
@@ -49,33 +49,55 @@ func (g *Governor) Awake() time.Duration {
 	return 0
 }
 
-// Use returns how busy the process is.
-func (g *Governor) Use() Use {
+// Use returns the share of the process's cores that it or any other program has lately kept busy, and how many that leaves it.
+func (g *Governor) Use() (busy, free float64) {
 	if last := g.last.Load(); last != nil {
-		return last.use
+		return last.busy, last.free
 	}
-	return Use{Cores: float64(runtime.GOMAXPROCS(0))}
+	return 0, float64(runtime.GOMAXPROCS(0))
 }
 
 // Run governs until ctx ends. It never goes above the GOMAXPROCS that it found, and restores that.
 func (g *Governor) Run(ctx context.Context) error {
-	m, err := newMeter()
+	echo, err := NewEcho()
 	if err != nil {
 		return err
 	}
-	defer m.close()
+	defer echo.Close()
 	most := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(most)
-	p, use := plan{cores: most, most: most}, useMeter{Use: Use{Cores: float64(most)}}
+	p, last := plan{cores: most, most: most}, sample{at: time.Now(), cpu: CPUTime(), free: float64(most)}
+	last.spare, _ = spareTime()
 	pace.Repeat(ctx, sampleEvery, func() {
-		s := m.sample()
-		if at := g.burstAt.Load(); at != nil {
-			s.burst = time.Since(*at) < burstLasts
-		}
-		p.observe(s)
-		use.observe(s)
-		g.last.Store(&reading{m.at, s.lag, use.Use, g.Awake()})
+		sent := time.Now()
+		echo.Wait()
+		s := sample{at: time.Now(), lag: time.Since(sent), cpu: CPUTime(), awake: g.Awake()}
+		var cores int
+		s.spare, cores = spareTime()
+		s.measure(&last, float64(most), float64(cores))
+		g.last.Store(&s)
+		p.observe(s.at.Sub(last.at), s.cpu-last.cpu, s.lag, s.free)
 		runtime.GOMAXPROCS(p.cores)
+		last = s
 	})
 	return nil
+}
+
+// measure finds the use of a process that may keep most of a machine's cores busy. Those are 0 if the kernel does not tell.
+func (s *sample) measure(last *sample, most, cores float64) {
+	span := s.at.Sub(last.at).Seconds()
+	free := max(most-(s.cpu-last.cpu).Seconds()/span, 0)
+	busy := 1 - free/most
+	if spare := (s.spare - last.spare) / span; cores > 0 {
+		busy, free = max(busy, 1-spare/cores), min(free, spare)
+	}
+	weight := min(span/busyOver.Seconds(), 1)
+	s.busy, s.free = last.busy+weight*(busy-last.busy), last.free+weight*(free-last.free)
+}
+
+// CPUTime returns the CPU that the process has used.
+func CPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }

@@ -1,30 +1,31 @@
 package cores
 
 import (
-	"os"
+	"syscall"
+	"time"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
-// readKernel returns running totals, in seconds: of the time that the process's cores were idle, and that its threads waited for one.
-func readKernel() (idle, waited float64, ok bool) {
+// Slacken lets the kernel fire this process's timers up to 1 ms late. Without it, the Go runtime's
+// monitor wakes ten thousand times a second in a busy process. It does nothing in a build with cgo.
+func Slacken() {
+	_, _, _ = syscall.AllThreadsSyscall(syscall.SYS_PRCTL, syscall.PR_SET_TIMERSLACK, uintptr(time.Millisecond), 0)
+}
+
+// spareTime sums the seconds for which the process's cores have been idle, or have run programs that give way to it.
+func spareTime() (spare float64, cores int) {
 	var allowed unix.CPUSet
 	fs, err := procfs.NewDefaultFS()
 	if err != nil || unix.SchedGetaffinity(0, &allowed) != nil {
-		return 0, 0, false
+		return 0, 0
 	}
-	stat, err := fs.Stat()
+	stat, _ := fs.Stat() // It then has no cores.
 	for cpu, times := range stat.CPU {
 		if allowed.IsSet(int(cpu)) {
-			idle += times.Idle + times.Iowait
+			spare, cores = spare+times.Idle+times.Iowait+times.Nice, cores+1
 		}
 	}
-	threads, _ := fs.AllThreads(os.Getpid()) // A kernel that does not count waits leaves the idle time to go by.
-	for _, thread := range threads {
-		if times, err := thread.Schedstat(); err == nil {
-			waited += float64(times.WaitingNanoseconds) / 1e9
-		}
-	}
-	return idle, waited, err == nil && idle > 0
+	return spare, cores
 }

@@ -2,4 +2,7 @@
 
 package cores
 
-func readKernel() (idle, waited float64, ok bool) { return 0, 0, false }
+// Slacken does nothing on this system.
+func Slacken() {}
+
+func spareTime() (spare float64, cores int) { return 0, 0 }

@@ -10,25 +10,15 @@ import (
 )
 
 const (
-	// A sample that is this full doubles the cores.
-	full = 0.9
-	// On a busy machine a thread waits for a core too, so they never look full. In a burst, a sample in which a message
-	// waited this long makes them four times as many, unless they were mostly idle. At other times that wait must reach
-	// admission: more threads would only move it to the machine's other programs. See journal/takeovers.md.
-	behind = 10 * time.Millisecond
+	// A sample that is this full doubles the cores. On a busy machine a thread waits for a core too, so they never look full.
+	// So does a sample in which a message waited for longer than behind, unless they were mostly idle, or the machine has
+	// less than leastFree of a core to give. More threads would then starve each other, and the programs beside them.
+	full, mostlyIdle, behind, leastFree = 0.9, 0.4, 10 * time.Millisecond, 0.6
 	// On a single core, every message would wait for the collector.
 	fewest = 2
 	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
 	comfortable, settleFor = 0.6, 3 * time.Second
 )
-
-// A sample is what the process did over a span of time.
-type sample struct {
-	span, cpu time.Duration
-	// lag is how long a message waited to be read, at the end of the span.
-	lag   time.Duration
-	burst bool
-}
 
 // A plan decides from samples alone.
 type plan struct {
@@ -37,13 +27,11 @@ type plan struct {
 	span, cpu time.Duration // since the cores were last decided
 }
 
-func (p *plan) observe(s sample) {
-	used := s.cpu.Seconds() / s.span.Seconds()
-	p.span, p.cpu = p.span+s.span, p.cpu+s.cpu
-	switch {
-	case s.burst && s.lag > behind && used > 0.4*float64(p.cores):
-		p.decide(4 * p.cores)
-	case used > full*float64(p.cores):
+// observe takes the CPU that the process used in a span, and its lag and the free cores at the end.
+func (p *plan) observe(span, cpu, lag time.Duration, free float64) {
+	p.span, p.cpu = p.span+span, p.cpu+cpu
+	switch busy := cpu.Seconds() / span.Seconds() / float64(p.cores); {
+	case busy > full || busy > mostlyIdle && lag > behind && free > leastFree:
 		p.decide(2 * p.cores)
 	case p.span >= settleFor:
 		p.decide(int(math.Ceil(p.cpu.Seconds() / p.span.Seconds() / comfortable)))

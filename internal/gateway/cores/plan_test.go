@@ -10,7 +10,7 @@ import (
 // load offers work for so many cores, of which the plan's can do only their share.
 func (p *plan) load(cores float64, lasting time.Duration) {
 	for range lasting / sampleEvery {
-		p.observe(sample{span: sampleEvery, cpu: time.Duration(min(cores, float64(p.cores)) * float64(sampleEvery))})
+		p.observe(sampleEvery, time.Duration(min(cores, float64(p.cores))*float64(sampleEvery)), 0, 0)
 	}
 }
 
@@ -33,19 +33,23 @@ func TestCoresFollowTheLoad(t *testing.T) {
 	}
 }
 
-func TestAProcessThatFillsItsCoresHasNoneFree(t *testing.T) {
-	m := useMeter{Use: Use{Cores: 2}}
-	m.observe(sample{span: time.Second, cpu: 2 * time.Second})
-	require.Equal(t, Use{Cores: 2, Used: 2}, m.Use)
-	require.InDelta(t, 1, m.Busy(), 0)
+func TestUseCountsOtherProgramsAndTheProcessesOwnLimit(t *testing.T) {
+	use := func(used time.Duration, spare, most, cores float64) [2]float64 {
+		s := sample{at: time.Unix(1, 0), cpu: used, spare: spare}
+		s.measure(&sample{at: time.Unix(0, 0)}, most, cores)
+		return [2]float64{s.busy, s.free}
+	}
+	require.Equal(t, [2]float64{1, 0}, use(2*time.Second, 6, 2, 8), "it fills what it may use")
+	require.Equal(t, [2]float64{0.875, 1}, use(time.Second, 1, 8, 8), "other programs fill its machine")
+	require.Equal(t, [2]float64{0.125, 7}, use(time.Second, 0, 8, 0), "the kernel does not tell")
 }
 
-func TestCoresGrowInABurstWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
+func TestCoresGrowWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
 	p := plan{cores: 2, most: 32}
-	p.observe(sample{span: sampleEvery, cpu: sampleEvery / 2, lag: time.Second, burst: true})
+	p.observe(sampleEvery, sampleEvery/2, time.Second, 1)
 	require.Equal(t, 2, p.cores, "the process was paused")
-	p.observe(sample{span: sampleEvery, cpu: sampleEvery, lag: 2 * behind})
-	require.Equal(t, 2, p.cores, "this load can be refused")
-	p.observe(sample{span: sampleEvery, cpu: sampleEvery, lag: 2 * behind, burst: true})
-	require.Equal(t, 8, p.cores)
+	p.observe(sampleEvery, sampleEvery, 2*behind, 0.2)
+	require.Equal(t, 2, p.cores, "the machine has no more to give")
+	p.observe(sampleEvery, sampleEvery, 2*behind, 1)
+	require.Equal(t, 4, p.cores)
 }

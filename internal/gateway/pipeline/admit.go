@@ -42,11 +42,7 @@ func (p *Pipeline) seat(ctx context.Context, c *registry.Channel, view *playlist
 	if view != nil && !view.Ended {
 		listed = len(slices.DeleteFunc(slices.Concat(view.Removed, view.Entries), func(e playlist.Entry) bool { return e.Gap() }))
 	}
-	onAir := listed >= onAirAfter
-	if refusal = p.Admission.Enter(time.Now(), ranked(c), onAir); onAir && refusal == nil {
-		p.TakingOver()
-	}
-	return refusal, nil
+	return p.Admission.Enter(time.Now(), ranked(c), listed >= onAirAfter), nil
 }
 
 // check returns the refusal that a channel is sure to get, if any. It is cheap, since there are many just when there is no room.
@@ -123,6 +119,10 @@ func kbps(ladder []proof.Profile) float64 {
 func (p *Pipeline) countSize(t *transcoding, src *fleet.Source) {
 	bound := t.mostBytes(src)
 	t.state.lastBound.Store(int64(bound))
+	if !t.room.ended {
+		t.room.ended = true
+		p.Admission.Unlisted.Add(1)
+	}
 	p.Admission.Size(time.Now(), t.Header.Channel, milliseconds(src.Source.DurationMs), len(src.Whole.Data), bound)
 	if t.live {
 		p.Link.Arrived(t.Account, time.Since(t.began)-milliseconds(src.Source.DurationMs))
@@ -138,10 +138,11 @@ func distinctBytes(renditions []rendition) (bytes int) {
 	return bytes
 }
 
-// A room is the memory that the store has set aside for renditions of so many bytes.
+// A room is the memory that the store has set aside for renditions of so many bytes. Once the segment has ended, admission counts its wait.
 type room struct {
 	bytes    int
 	reserved int64
+	ended    bool
 }
 
 // reserve sets memory aside for a segment's renditions, before its workers are given what needs it. The bound is loose enough
@@ -151,10 +152,11 @@ func (p *Pipeline) reserve(t *transcoding, bytes int) error {
 		return nil
 	}
 	bought := t.room.bytes > 0 && 2*t.input.Ms >= t.Header.NominalMs
-	if p.release(t); bought {
-		t.room = room{bytes, p.Store.Overdraw(bytes)}
+	p.Store.Release(t.room.reserved)
+	if t.room.bytes, t.room.reserved = bytes, 0; bought {
+		t.room.reserved = p.Store.Overdraw(bytes)
 	} else if reserved, ok := p.Store.Reserve(bytes); ok {
-		t.room = room{bytes, reserved}
+		t.room.reserved = reserved
 	} else {
 		return errFull
 	}
@@ -162,6 +164,7 @@ func (p *Pipeline) reserve(t *transcoding, bytes int) error {
 }
 
 func (p *Pipeline) release(t *transcoding) {
-	p.Store.Release(t.room.reserved)
-	t.room = room{}
+	if p.Store.Release(t.room.reserved); t.room.ended {
+		p.Admission.Unlisted.Add(-1)
+	}
 }
