@@ -19,7 +19,7 @@ import (
 // The dialler opens them. Once the other end has them all, it ends its side of the first connection and writes to the lanes.
 // The dialler does the same when it reads that end. An end that knows nothing of lanes closes them, and the link stays as it is.
 const (
-	laneCount  = 16
+	laneCount  = 32
 	blockBytes = 4 * 1400
 
 	// A line needs lanes if over one in lossyShare of at least lossOver packets was held up, though it is far and has no queue.
