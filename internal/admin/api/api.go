@@ -76,10 +76,15 @@ func Open(config Config) (*Server, error) {
 
 // URL is the base of every path.
 func (s *Server) URL() string {
-	if s.config.TLS != nil {
-		return "https://" + s.listener.Addr().String()
+	address := s.listener.Addr().(*net.TCPAddr)
+	if s.config.TLS == nil {
+		return "http://" + address.String()
 	}
-	return "http://" + s.listener.Addr().String()
+	// Nobody can dial "every address", so the certificate says what to call it.
+	if names := s.config.TLS.Certificates[0].Leaf.DNSNames; address.IP.IsUnspecified() && len(names) > 0 {
+		return fmt.Sprintf("https://%s:%d", names[0], address.Port)
+	}
+	return "https://" + address.String()
 }
 
 // Run serves until ctx ends, and lets the requests in hand finish.

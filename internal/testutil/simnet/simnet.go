@@ -16,6 +16,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/transport"
 )
 
@@ -80,7 +81,7 @@ func Listen(t testing.TB) net.Listener {
 
 // Serve answers plain HTTP until the test ends, and returns its address.
 func Serve(t testing.TB, handler http.HandlerFunc) string {
-	l, server := Listen(t), &http.Server{Handler: handler}
+	l, server := Listen(t), &http.Server{Handler: handler, ErrorLog: crash.ServerLog()}
 	go func() { _ = server.Serve(l) }()
 	t.Cleanup(func() { _ = server.Close() })
 	return l.Addr().String()
