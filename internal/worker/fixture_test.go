@@ -129,6 +129,8 @@ func (g gatedEngine) transcode(source *validate.Expectation, renditions []engine
 type fakeLedger struct {
 	// conviction, if set, answers every verdict.
 	conviction *pb.Conviction
+	// refusal, if set, answers every poll.
+	refusal error
 
 	redeemed  chan ticket.Ticket
 	convicted chan *pb.ConvictRequest
@@ -160,6 +162,9 @@ func (l *fakeLedger) answer() (err error) {
 }
 
 func (l *fakeLedger) Poll(_ context.Context, request *pb.PollRequest) (reply *pb.PollResponse, _ error) {
+	if l.refusal != nil {
+		return nil, l.refusal
+	}
 	l.set(func() {
 		reply = &pb.PollResponse{
 			Rules: &pb.Rules{RoundMs: 100}, Round: l.round, Gateways: slices.Clone(l.gateways), Engines: l.engines,

@@ -34,7 +34,8 @@ func (w *worker) follow(ctx context.Context) error {
 	lastLinked, troubled := time.Now(), false
 	for {
 		err := w.poll(ctx)
-		if errors.Is(err, ErrBanned) {
+		// Only a referee has a certificate, and so only its key can be revoked.
+		if errors.Is(err, ErrBanned) || w.wallet == nil && connect.CodeOf(err) == connect.CodePermissionDenied {
 			return err
 		}
 		if err != nil && !troubled && ctx.Err() == nil {

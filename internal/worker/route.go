@@ -9,7 +9,6 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
-	"sync"
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
@@ -106,18 +105,11 @@ func (w *worker) noteLink(gateway string, err error) {
 	}
 }
 
-var warnOfCubic sync.Once
-
 // use runs a link until it fails, or until it has drained because ctx has ended or the engine was replaced.
 func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *transport.Conn) error {
 	if err := raw.LimitUnsent(); err != nil {
 		raw.Close()
 		return err
-	}
-	if err := raw.UseBBR(); err != nil {
-		warnOfCubic.Do(func() {
-			slog.Warn("cannot use BBR, so a line that loses packets will carry little; run `modprobe tcp_bbr`, and add bbr to net.ipv4.tcp_allowed_congestion_control", "error", err)
-		})
 	}
 	var conn Link = raw
 	if w.cfg.WrapLink != nil {
@@ -138,6 +130,11 @@ func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *t
 	defer context.AfterFunc(e.current, l.drain)()
 	defer context.AfterFunc(w.alive, conn.Close)()
 	slog.Info("serving a gateway", "gateway", gateway, "engine", e.ID)
+	go func() {
+		if err := raw.WidenIfLossy(ctx); err != nil && ctx.Err() == nil {
+			slog.Warn("the line to a gateway loses packets, and more connections could not be opened, so it will carry little", "gateway", gateway, "error", err)
+		}
+	}()
 	w.ready()
 	return l.read()
 }

@@ -58,7 +58,7 @@ type worker struct {
 }
 
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
-// engine fails its self-test, the disk fails, or the worker is banned.
+// engine fails its self-test, the disk fails, the worker is banned, or the referee is revoked.
 func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.patience = cmp.Or(cfg.patience, usualPatience)
 	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}

@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"testing"
@@ -247,6 +248,15 @@ func TestABanEndsTheWorker(t *testing.T) {
 	w.ledger.standing = pb.Worker_STANDING_BANNED
 	_, wait := w.start()
 	require.ErrorIs(t, wait(), ErrBanned)
+}
+
+func TestARevokedRefereeEndsWithTheCause(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.ledger.refusal = connect.NewError(connect.CodePermissionDenied, errors.New("it is revoked"))
+	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
+	defer cancel()
+	require.ErrorContains(t, Run(ctx, w.cfg), "it is revoked")
 }
 
 func TestRefusesToStart(t *testing.T) {
