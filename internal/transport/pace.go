@@ -25,9 +25,6 @@ func (c *Conn) LimitUnsent() error {
 	})
 }
 
-// UseBBR has the kernel pace what this end sends by delay. It fails unless the machine allows the process to choose BBR.
-func (c *Conn) UseBBR() error { return nil }
-
 // lineCounts are a link's packets so far, those that loss has held up, and the round trips of its first connection.
 type lineCounts struct {
 	lost, packets      uint32

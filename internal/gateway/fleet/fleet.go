@@ -66,8 +66,6 @@ type Fleet struct {
 // A Load is the state of the workers, and of the queue for them, at the last tick.
 type Load struct {
 	scheduler.Fleet
-	// Lag is no longer set.
-	Lag        time.Duration
 	lossyLines int
 }
 

@@ -1,7 +1,7 @@
 package fleet
 
 import (
-	"context"
+	"cmp"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -38,8 +38,8 @@ type link struct {
 
 	mu     sync.Mutex
 	outbox []scheduler.Send
-	// These are the times of the oldest message in the outbox, and of the oldest that the writer has taken, or zero.
-	queuedAt, takenAt time.Time
+	// The outbox has had messages since queuedAt, and the writer has owed some since owedAt. Each is zero if there are none.
+	queuedAt, owedAt time.Time
 	// tasks holds those that were written and are not yet answered. The reader needs nothing else to check an output.
 	tasks map[work.TaskID]*task
 
@@ -75,15 +75,6 @@ func (f *Fleet) newLink(conn *transport.Conn, engine string, process work.Proces
 	}
 }
 
-// run starts the writer, and reads until the link fails.
-func (l *link) run(ctx context.Context) (err error) {
-	go l.write()
-	for err == nil {
-		err = l.receive(ctx)
-	}
-	return err
-}
-
 // leave posts one of the link's events, and wakes nobody.
 func (l *link) leave(e func()) {
 	l.posted.Add(1)
@@ -96,7 +87,10 @@ func (l *link) leave(e func()) {
 // CaughtUp follows the link's bytes through the kernel, the reader and the mailbox. Each stage is passed by a count
 // that was fixed beforehand, so nothing that the worker sends can put it off.
 func (l *link) CaughtUp(t time.Time) bool {
-	if l.pass() && l.caughtUp.Before(t) && (l.wrote(t) || l.Full()) && l.Conn.CaughtUp(t) {
+	l.mu.Lock()
+	owedAt := cmp.Or(l.owedAt, l.queuedAt)
+	l.mu.Unlock()
+	if l.pass() && l.caughtUp.Before(t) && (owedAt.IsZero() || owedAt.After(t) || l.Full()) && l.Conn.CaughtUp(t) {
 		l.readTo, l.readPosted = t, l.posted.Load()
 		l.pass()
 	}
@@ -104,18 +98,10 @@ func (l *link) CaughtUp(t time.Time) bool {
 }
 
 func (l *link) pass() bool {
-	if l.handled < l.readPosted {
-		return false
+	if l.handled >= l.readPosted {
+		l.caughtUp = l.readTo
 	}
-	l.caughtUp = l.readTo
-	return true
-}
-
-// wrote reports whether the writer is done with all that was queued by t.
-func (l *link) wrote(t time.Time) bool {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	return (l.takenAt.IsZero() || l.takenAt.After(t)) && (l.queuedAt.IsZero() || l.queuedAt.After(t))
+	return l.handled >= l.readPosted
 }
 
 // Queue implements scheduler.Link. The writer is woken at the end of the turn.
@@ -131,18 +117,20 @@ func (l *link) Queue(send scheduler.Send) {
 // queue stays here, where what goes stale can be dropped.
 func (l *link) write() {
 	var sends []scheduler.Send
-	var drainedAt time.Time
-	for {
-		select {
-		case <-l.wake:
-		case <-l.Done():
-			return
-		}
+	for drainedAt := time.Now(); ; clear(sends) {
 		l.mu.Lock()
 		queuedAt := l.queuedAt
-		sends, l.outbox, l.takenAt, l.queuedAt = l.outbox, sends[:0], queuedAt, time.Time{}
+		sends, l.outbox, l.owedAt, l.queuedAt = l.outbox, sends[:0], queuedAt, time.Time{}
 		l.mu.Unlock()
-		if late := min(time.Since(queuedAt), time.Since(drainedAt)); len(sends) > 0 && late > lateWrite {
+		if len(sends) == 0 {
+			select {
+			case <-l.wake:
+				continue
+			case <-l.Done():
+				return
+			}
+		}
+		if late := min(time.Since(queuedAt), time.Since(drainedAt)); late > lateWrite {
 			l.leave(func() { l.worker.Excuse(late) })
 		}
 		held := 0
@@ -161,10 +149,6 @@ func (l *link) write() {
 				held, drainedAt = 0, time.Now()
 			}
 		}
-		clear(sends)
-		l.mu.Lock()
-		l.takenAt = time.Time{}
-		l.mu.Unlock()
 	}
 }
 
@@ -179,21 +163,15 @@ func (l *link) prepare(send scheduler.Send) {
 			l.mu.Unlock()
 		}
 	case *work.Trailer:
-		var paid [proof.MaxRenditions]proof.Hash
-		for i := range m.Repays {
-			paid[i] = l.sign(&m.Repays[i].Pay)
-		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
 		for i, repay := range m.Repays {
-			if t := l.tasks[repay.Task]; t != nil {
-				t.paid = paid[i]
+			if paid := l.sign(&m.Repays[i].Pay); l.tasks[repay.Task] != nil {
+				l.tasks[repay.Task].paid = paid
 			}
 		}
-		for id := m.Attempt; id < m.Attempt+proof.MaxRenditions; id++ {
-			if t := l.tasks[id]; t != nil && t.attempt == m.Attempt {
-				t.ended = true
-			}
+		for _, t := range l.tasks {
+			t.ended = t.ended || t.attempt == m.Attempt
 		}
 	}
 }

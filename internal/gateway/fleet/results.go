@@ -1,11 +1,11 @@
 package fleet
 
 import (
-	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
@@ -34,7 +34,6 @@ func (l *link) allow(unwanted int) error {
 
 // receive handles one message. An error ends the link.
 func (l *link) receive(ctx context.Context) error {
-	defer crash.OnPanic() // net/http would recover.
 	frame, err := l.Next()
 	switch {
 	case err != nil:
@@ -50,7 +49,7 @@ func (l *link) receive(ctx context.Context) error {
 	case work.KindHeartbeat:
 		var load work.Load
 		if err = frame.Decode(&load); err == nil {
-			l.hear(load)
+			l.hear(load, func() {})
 		}
 	case work.KindDecline:
 		var m work.Decline
@@ -68,15 +67,18 @@ func (l *link) receive(ctx context.Context) error {
 	return cmp.Or(err, l.allow(0))
 }
 
-func (l *link) hear(load work.Load) {
+// hear posts a message, behind the Load that it carries.
+func (l *link) hear(load work.Load, message func()) {
 	came := l.Heard()
-	l.leave(func() { l.fleet.scheduler.Heard(came, l.worker, load) })
+	l.leave(func() {
+		l.fleet.scheduler.Heard(came, l.worker, load)
+		message()
+	})
 }
 
 // answer posts the end of a task, for which a segment may be waiting.
 func (l *link) answer(load work.Load, e func()) {
-	l.hear(load)
-	l.leave(e)
+	l.hear(load, e)
 	signal(l.fleet.wake)
 	l.countLosses(l.Heard())
 }
@@ -93,10 +95,7 @@ func (l *link) receiveProgress(frame transport.Frame) error {
 	if total != frame.PayloadBytes {
 		return errors.New("the payload is not the sum of its parts")
 	}
-	l.leave(func() {
-		l.fleet.scheduler.Heard(came, l.worker, m.Load)
-		l.fleet.scheduler.Progress(came, l.worker, m.Attempt, m.Ms)
-	})
+	l.hear(m.Load, func() { l.fleet.scheduler.Progress(came, l.worker, m.Attempt, m.Ms) })
 	for _, part := range m.Parts {
 		t := l.task(part.Task, false)
 		if t == nil {
@@ -153,7 +152,7 @@ func (l *link) receiveResult(frame transport.Frame) error {
 	if err != nil && t.bytes <= proof.MaxOutputBytes {
 		return err
 	}
-	if data := t.join(); err == nil && !t.overran && proof.Sum(data) == m.Receipt.Output {
+	if data := slices.Concat(t.parts...); err == nil && !t.overran && proof.Sum(data) == m.Receipt.Output {
 		var flaw error
 		out.Shape, flaw = t.seg.source.Load().Expect.Check(t.profile, data)
 		out.Data, out.Missing, out.Malformed = data, false, flaw != nil
@@ -162,15 +161,18 @@ func (l *link) receiveResult(frame transport.Frame) error {
 	return err
 }
 
-func (t *task) join() []byte {
-	if len(t.parts) == 1 {
-		return t.parts[0]
-	}
-	return bytes.Join(t.parts, nil)
-}
-
 // binds reports whether the worker signed the receipt for this very task.
 func (l *link) binds(receipt *proof.Receipt, t *task) bool {
 	return t.ended && receipt.Job == work.JobOf(t.seg.Header, t.seg.source.Load().Digest, t.profile, l.engine) &&
 		receipt.Ticket == t.paid && receipt.Worker == l.key && l.key.Signs(l.fleet.config.Network, receipt)
+}
+
+// run starts the writer, and reads until the link fails.
+func (l *link) run(ctx context.Context) (err error) {
+	defer crash.OnPanic() // net/http would recover.
+	go l.write()
+	for err == nil {
+		err = l.receive(ctx)
+	}
+	return err
 }

@@ -17,7 +17,8 @@ type Fleet struct {
 	Waiting int
 	// Waited is the longest that one of them has.
 	Waited time.Duration
-	Trim
+	// Cuts holds how many top renditions each channel loses, if any. It is never changed.
+	Cuts map[string]int
 	// Workers counts all that are linked, and Heard says that any has spoken in the last second.
 	Workers int
 	Heard   bool
@@ -28,7 +29,7 @@ type Fleet struct {
 
 // Fleet reports on the workers, and on the queue for them.
 func (s *Scheduler) Fleet() (f Fleet) {
-	f.Trim = s.trim
+	f.Cuts = s.cuts
 	f.Capacity, f.Credit, f.Free, _ = s.credit()
 	for i, w := range s.workers {
 		f.Workers, f.Largest = i+1, max(f.Largest, w.load.Capacity)

@@ -168,7 +168,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if why == purposeCheck {
 		spare += capacity / slackShare
 	}
-	if spare >= cores(all) && (len(s.trim.Cuts) == 0 || seg.channel.class >= established && s.spares) {
+	if spare >= cores(all) && (len(s.cuts) == 0 || seg.channel.class >= established && s.spares) {
 		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && (w == nil || pace.suits(o)) {
 			return o, taken
 		}

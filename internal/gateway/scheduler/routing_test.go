@@ -81,7 +81,7 @@ func TestOverloadShowsAsAQueueThatEnds(t *testing.T) {
 	w.offer(2400, 6*time.Second, w.stream) // Not even their lowest renditions fit.
 	fleet := w.Fleet()
 	require.Greater(t, fleet.Waiting, 100)
-	require.Greater(t, fleet.Least, fleet.Capacity)
+	require.Len(t, fleet.Cuts, 2400)
 	require.Less(t, fleet.Free, fleet.Capacity/10)
 	w.run(segmentTime + gapAfter)
 	requireComplete(t, w.load(100, 4*time.Second)...)

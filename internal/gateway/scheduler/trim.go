@@ -32,17 +32,9 @@ func (d demand) plus(o demand, times float64) demand {
 
 func (d demand) within(o demand) bool { return d.cores <= o.cores && d.kbps <= o.kbps }
 
-// A Trim says how the channels on air fit the fleet.
-type Trim struct {
-	// Demand is the nominal cores for their whole ladders, and Least for their lowest renditions alone.
-	Demand, Least float64
-	// Cuts holds how many top renditions each channel loses, if any. It is never changed.
-	Cuts map[string]int
-}
-
 // A planner decides which channels lose which renditions. Estimates only size a cut. The sole proof that the fleet is short is that segments wait.
 type planner struct {
-	trim Trim
+	cuts map[string]int
 	// Ladders are trimmed to a share of the peak credit, and to the affordable share of their bytes.
 	share, peak, affordable float64
 	// capacity is the fleet's, at its peak too.
@@ -57,20 +49,19 @@ func (p *planner) Afford(share float64) { p.affordable = share }
 
 func (s *Scheduler) plan() {
 	var sum demand
-	var kept, spared float64 // what established channels take, and that with newcomers at their least
+	var floor, kept, spared float64 // what the lowest renditions take, what established channels do, and that with newcomers at their lowest
 	onAir := make([]*channel, 0, len(s.channels))
-	s.trim = Trim{}
+	s.cuts = nil
 	for _, c := range s.channels {
 		if c.cut = 0; s.now.Before(c.onAirUntil) {
 			whole, least := c.demands[0].cores, c.demands[len(c.demands)-1].cores
-			sum, onAir, s.trim.Least = sum.plus(c.demands[0], 1), append(onAir, c), s.trim.Least+least
+			sum, onAir, floor = sum.plus(c.demands[0], 1), append(onAir, c), floor+least
 			if c.class >= established {
 				kept, least = kept+whole, whole
 			}
 			spared += 1.001 * least
 		}
 	}
-	s.trim.Demand = sum.cores
 	f, step := s.Fleet(), planEvery.Seconds()
 	// Other gateways take the credit for a moment too, with a backlog or, in a small fleet, with one ladder. Workers that are lost take it for good.
 	if s.capacity = max(f.Capacity, s.capacity*(1-shareFall*step)); f.Capacity < s.capacity*(1-1.0/someShare) {
@@ -85,7 +76,6 @@ func (s *Scheduler) plan() {
 			s.fullSince = s.now
 		}
 		// Room comes back only as segments end, and what waits may be only a backlog. So established channels that fit are spared for a while.
-		floor := f.Least
 		if kept <= s.peak && s.now.Sub(s.fullSince) < gapAfter {
 			floor = spared
 		}
@@ -102,10 +92,10 @@ func (s *Scheduler) plan() {
 	slices.SortFunc(onAir, func(a, b *channel) int {
 		return cmp.Or(cmp.Compare(a.class, b.class), b.since.Compare(a.since), cmp.Compare(a.name, b.name))
 	})
-	s.trim.Cuts = map[string]int{}
+	s.cuts = map[string]int{}
 	for _, c := range onAir {
 		for ; c.cut+1 < len(c.demands) && !sum.within(most); c.cut++ {
-			sum, s.trim.Cuts[c.name] = sum.plus(c.demands[c.cut], -1).plus(c.demands[c.cut+1], 1), c.cut+1
+			sum, s.cuts[c.name] = sum.plus(c.demands[c.cut], -1).plus(c.demands[c.cut+1], 1), c.cut+1
 		}
 	}
 }
