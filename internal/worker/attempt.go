@@ -174,7 +174,7 @@ func (a *attempt) measureCancelled() {
 // measure corrects the capacity by an attempt that made that much of all of its outputs. Audio is only copied, and says nothing of the cores.
 func (a *attempt) measure(ms uint32, used time.Duration) {
 	if w := a.link.w; a.header.FrameRate > 0 {
-		w.meter.observeSet(time.Now(), len(a.tasks), a.cost(), time.Duration(ms)*time.Millisecond, used)
+		w.meter.observe(time.Now(), len(a.tasks), a.cost(), time.Duration(ms)*time.Millisecond, used)
 		w.setCapacity()
 	}
 }

@@ -46,21 +46,17 @@ type series []sample
 // A sample has how many times its stated CPU an attempt used. Its weight is that stated time, in seconds.
 type sample struct{ weight, ratio float64 }
 
-// observe takes an attempt that made that much of all of its outputs.
-func (m *meter) observe(cost work.CPU, media, used time.Duration) {
+// observe takes an attempt that made that much of each of its renditions. The capacity must hold for whole ladders
+// even while gateways trim them, since they stop trimming on its word.
+func (m *meter) observe(now time.Time, renditions int, cost work.CPU, media, used time.Duration) {
 	if media < leastMeasured {
 		return
 	}
 	stated := float64(cost) / float64(work.Core) * media.Seconds()
-	m.all = m.all.with(sample{min(stated, heaviestSample), used.Seconds() / stated})
-}
-
-// observeSet is observe for an attempt of that many renditions. The capacity must hold for whole ladders
-// even while gateways trim them, since they stop trimming on its word.
-func (m *meter) observeSet(now time.Time, renditions int, cost work.CPU, media, used time.Duration) {
-	if m.observe(cost, media, used); renditions > 1 && media >= leastMeasured {
+	s := sample{min(stated, heaviestSample), used.Seconds() / stated}
+	if m.all = m.all.with(s); renditions > 1 {
 		l := &m.ladders[max(3-renditions, 0)]
-		l.series, l.at = l.with(m.all[len(m.all)-1]), now
+		l.series, l.at = l.with(s), now
 	}
 	// Two renditions are a whole ladder only as far as wider ones have faded.
 	unexplained := 1.0

@@ -16,7 +16,7 @@ import (
 // run gives a meter segments that are stated at half a core, and use that many times as much.
 func (m *meter) run(segments int, ratio float64) float64 {
 	for range segments {
-		m.observe(work.Core/2, 2*time.Second, time.Duration(ratio*float64(time.Second)))
+		m.observe(time.Now(), 1, work.Core/2, 2*time.Second, time.Duration(ratio*float64(time.Second)))
 	}
 	return float64(m.capacity())
 }

@@ -24,7 +24,7 @@ func TestTinyAttemptsDoNotSetTheCapacity(t *testing.T) {
 			if i < count {
 				a = tiny
 			}
-			m.observe(a.cost, a.media, a.used)
+			m.observe(time.Now(), 1, a.cost, a.media, a.used)
 		}
 		return float64(m.capacity())
 	}
@@ -46,7 +46,7 @@ func TestAFloodOfLightAttemptsCountsByItsCPU(t *testing.T) {
 	truth := m.run(meterWindow, 0.8)
 	for range 100 {
 		for range 10 {
-			m.observe(10, 500*time.Millisecond, 70*time.Millisecond)
+			m.observe(time.Now(), 1, 10, 500*time.Millisecond, 70*time.Millisecond)
 		}
 		require.InEpsilon(t, truth, m.run(1, 0.8), 0.25)
 	}

@@ -18,8 +18,8 @@ func TestTrimmedLaddersDoNotRaiseTheCapacityPastWhatWholeOnesFit(t *testing.T) {
 		}
 		return float64(m.capacity()) / ladderCost * ladderUses.Seconds() / 2
 	}
-	whole := func() { m.observeSet(now, 4, ladderCost, 2*time.Second, ladderUses) }
-	lowest := func(uses time.Duration) func() { return func() { m.observeSet(now, 1, 190, 2*time.Second, uses) } }
+	whole := func() { m.observe(now, 4, ladderCost, 2*time.Second, ladderUses) }
+	lowest := func(uses time.Duration) func() { return func() { m.observe(now, 1, 190, 2*time.Second, uses) } }
 
 	usual := after(5*time.Second, whole)
 	require.InEpsilon(t, usableShare*cores, usual, 0.01)
@@ -32,10 +32,10 @@ func TestTrimmedLaddersDoNotRaiseTheCapacityPastWhatWholeOnesFit(t *testing.T) {
 func TestALadderOfTwoRenditionsBoundsTheCapacityToo(t *testing.T) {
 	m, now := &meter{cores: 6}, time.Unix(1e9, 0)
 	for range meterWindow {
-		m.observeSet(now, 2, 500, 2*time.Second, time.Second)
+		m.observe(now, 2, 500, 2*time.Second, time.Second)
 	}
 	for range 10 * meterWindow {
-		m.observeSet(now, 1, 190, 2*time.Second, 100*time.Millisecond)
+		m.observe(now, 1, 190, 2*time.Second, 100*time.Millisecond)
 	}
 	require.InEpsilon(t, 6000, float64(m.capacity()), 0.01)
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A referee convicts only where neither Concealed nor MayDiffer speaks. There, and for all H.264, every run must give the same bytes.
+// A referee convicts only where neither Concealed nor Doubt speaks. There, and for all H.264, every run must give the same bytes.
 func TestADamagedSourcePlaysAndIsKnownToBeDamaged(t *testing.T) {
 	const damagedFrame = 9
 	for name, options := range map[string]string{
@@ -36,7 +36,7 @@ func TestADamagedSourcePlaysAndIsKnownToBeDamaged(t *testing.T) {
 				e := expect(t, FFmpeg, mpegts.Write(track.Codec, video, nil), 0, uint32(len(video)))
 				whole := run(t, engine, e, small)
 				require.Len(t, command(t, whole, "-f mpegts -i - -fps_mode passthrough -s 2x2 -f rawvideo -"), 6*len(video))
-				mayDiffer := MayDiffer(t.Context(), engine, e)
+				mayDiffer := Doubt(t.Context(), engine, e) != nil
 				require.Equal(t, c.known, validate.Concealed(whole) || mayDiffer)
 				if mayDiffer {
 					return

@@ -52,13 +52,8 @@ var (
 	searchMemory = semaphore.NewWeighted(searchBytes)
 )
 
-// MayDiffer reports whether honest runs of the engine may differ on a source without its decoder's complaint, or that cannot be ruled out.
+// Doubt says why honest runs of the engine may differ on a source without its decoder's complaint, or why that cannot be ruled out.
 // It decodes the source again and keeps all of its pictures, so it is only for disputes.
-func MayDiffer(ctx context.Context, engine Engine, source *validate.Expectation) bool {
-	return Doubt(ctx, engine, source) != nil
-}
-
-// Doubt is MayDiffer with its reason.
 func Doubt(ctx context.Context, engine Engine, source *validate.Expectation) error {
 	decoder, ok := engine.(interface {
 		findHoles(context.Context, *validate.Expectation) error
