@@ -26,7 +26,11 @@ func (r verifyResult) Print(w io.Writer) {
 	fmt.Fprint(w, r.Report)
 	if r.OK {
 		fmt.Fprintln(w, r.Verdict())
-		fmt.Fprintf(w, "Verified %d renditions of %s.\n", len(r.Renditions), r.Channel)
+		noun := "renditions"
+		if len(r.Renditions) == 1 {
+			noun = "rendition"
+		}
+		fmt.Fprintf(w, "Verified %d %s of %s.\n", len(r.Renditions), noun, r.Channel)
 	}
 }
 
