@@ -10,8 +10,9 @@ import (
 	"runtime"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/cores"
 )
 
 const (
@@ -50,28 +51,22 @@ func New() *Queue {
 // Run begins a round whenever the last batch is running out, until ctx ends. Nothing waits after that.
 func (q *Queue) Run(ctx context.Context) error {
 	defer q.round(time.Now(), time.Hour)
-	idle, err := newYielder()
+	idle, err := cores.NewEcho()
 	if err != nil {
 		return err
 	}
-	defer idle.close()
+	defer idle.Close()
 	for {
 		select {
 		case <-ctx.Done():
 			return nil
 		case <-q.spent:
 		}
-		before := cpuTime()
-		idle.yield()
-		cores := time.Duration(runtime.GOMAXPROCS(0))
-		q.round(time.Now(), min(max((cpuTime()-before)/leastShare, leastBatch*cores), largestBatch*cores))
+		before := cores.CPUTime()
+		idle.Wait()
+		procs := time.Duration(runtime.GOMAXPROCS(0))
+		q.round(time.Now(), min(max((cores.CPUTime()-before)/leastShare, leastBatch*procs), largestBatch*procs))
 	}
-}
-
-func cpuTime() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It cannot fail.
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 func (q *Queue) round(now time.Time, batch time.Duration) {

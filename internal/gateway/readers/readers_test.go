@@ -13,6 +13,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/gateway/cores"
 )
 
 // spentQueue has no credit, and gets rounds only from the test.
@@ -121,15 +123,15 @@ func TestOtherWorkWaitsForFewOfManyReaders(t *testing.T) {
 			}
 		})
 	}
-	step, err := newYielder()
+	step, err := cores.NewEcho()
 	require.NoError(t, err)
-	defer step.close()
+	defer step.Close()
 	for began.Load() < viewers || answers.Load() < viewers {
-		step.yield()
+		step.Wait()
 	}
 	before := answers.Load()
 	for range steps {
-		step.yield()
+		step.Wait()
 	}
 	require.Less(t, (answers.Load()-before)/steps, int64(viewers/20))
 }
