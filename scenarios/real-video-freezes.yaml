@@ -1,7 +1,8 @@
-# Real video with one worker after another frozen. The load is 75% of the capacity target, which is itself 75% of what
-# fits as continuous ladders: video.windows should show a load near 0.56. If it does not, change the count.
+# Real video with one worker after another frozen, for 20 cores. The load is 75% of the capacity target, which is 1.1 times what
+# fits as continuous ladders on a recent ffmpeg.
 extends: real-video-steady.yaml
 duration_s: 90
+video: {load: 0.83}
 channels:
   main: {count: 10}
 workers:
@@ -13,4 +14,4 @@ faults:
   freezes: {do: [pause], on: [worker], at_s: 2, every_s: {min: 4, max: 6}, for_s: 3}
 targets:
   incomplete: {max: 0}
-  video.groups.main.wait_over_floor.p99: {max: 1}
+  video.groups.main.wait_over_floor.p99: {max: 1.25}

@@ -13,6 +13,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -51,7 +52,7 @@ func (h *Host) together(ctx context.Context, start func(context.Context) error) 
 	if err != nil {
 		return fmt.Errorf("%w; end the run that this host is still playing", err)
 	}
-	server := &http.Server{ReadHeaderTimeout: time.Second, Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
+	server := &http.Server{ReadHeaderTimeout: time.Second, ErrorLog: crash.ServerLog(), Handler: http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {
 		p := *own.Load()
 		p.Now = time.Now()
 		_ = json.NewEncoder(w).Encode(p) // The caller asks again.
