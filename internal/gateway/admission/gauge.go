@@ -43,7 +43,7 @@ var tunings = [Resources]tuning{
 	// A busy machine does more for each waking, so one that is 80% busy carries about half as much again.
 	CPU: {
 		calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 700 * time.Millisecond, patience: 3 * time.Second,
-		floor: 120 * channelCPU, shows: 9, boldness: 3, brim: 0.95, depth: 0.15,
+		floor: 120 * channelCPU, shows: 9, boldness: 3, brim: 0.93, depth: 0.15,
 	},
 	Link:   {calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, patience: time.Second, shows: 19, boldness: 1, brim: 1, depth: 0.2},
 	Memory: {calm: 1, late: 1, harmful: 1},
@@ -139,7 +139,7 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 		g.pace = math.Inf(1)
 	default:
 		// A few large channels must not wait much longer for the next than many small ones.
-		busy, quiet := cmp.Or(g.busy[shown], r.Busy), max(1-min(usual, r.Delay).Seconds()/g.calm.Seconds(), 0)
+		busy, quiet := quantile(g.busy[shown:], 0.5), max(1-usual.Seconds()/g.calm.Seconds(), 0)
 		step := g.demands[shown] * max(fullest/busy-1, g.boldness*(g.brim-busy)) * quiet
 		if busy < fullest && quiet > 0.5 {
 			step = max(step, over*one)

@@ -21,8 +21,7 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 	c.observedAt = now
 	stalled := c.review(now, span)
 
-	// A link that is a little too full takes long to be late.
-	short, limited := readings[Link].Delay >= tunings[Link].calm, c.limited()
+	short, limited := false, c.limited()
 	for r := range Resources {
 		g := &c.gauges[r]
 		if stalled && !g.late() {
@@ -30,7 +29,8 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		}
 		g.observe(now, span, readings[r], c.taken(r), c.typical[r])
 		c.relieve(now, r)
-		short = short || g.late() && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
+		// A link or a machine that is a little too full takes long to be late.
+		short = short || (g.late() || !g.exact() && g.Delay >= g.calm) && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
 	}
 	for _, s := range c.order {
 		if !short && limited && s.onTrial {

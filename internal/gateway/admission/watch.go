@@ -17,8 +17,8 @@ import (
 const (
 	// segmentTime is how long a channel's segments usually are.
 	segmentTime = 2 * time.Second
-	// slowCore is what a slow machine's core is worth, in nominal ones.
-	slowCore = 0.25
+	// slowCore is the least that a core is worth, in nominal ones, on a slow machine whose other programs grow with the channels.
+	slowCore = 0.1
 	// A segment's end waits for the gateway's CPU about this many times.
 	lagWaits = 8
 	// As a machine's use goes from crowded to saturated, the blame for a segment's whole wait passes to its CPU.
@@ -26,8 +26,8 @@ const (
 	crowded, saturated, overfull = 0.85, 0.95, 0.975
 	// New channels may fill this share of the memory for segments.
 	storeShare = 13.0 / 16
-	// Of the workers' capacity, fleetSlack is kept for reruns, and checks take checkShare of what the channels do.
-	fleetSlack, checkShare = 0.03, 0.05
+	// Of the workers' capacity, fleetSlack is kept for reruns, and checks take checkShare of what the channels do, since each decodes again.
+	fleetSlack, checkShare = 0.02, 0.09
 )
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
@@ -36,22 +36,16 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 	pace.Repeat(ctx, ObserveEvery, func() {
 		// A process that is given its CPU in slices, as under a quota, is late for this reading though its sockets are read at once.
 		was, lag, load := c.Status(), max(cpu.Lag(time.Now()), time.Since(last)-ObserveEvery), workers.Load().Fleet
-		busy, free := cpu.Use()
 		size, spare := store.Room()
-		// The gateway may read promptly while one of its goroutines starves, or a ledger node or a worker beside it.
 		wait := meanWait(int(c.Unlisted.Load()), &was)
-		delay := max(lagWaits*lag, time.Duration(float64(wait)*min((busy-crowded)/(saturated-crowded), 1)))
-		if busy > overfull {
-			delay = max(delay, tunings[CPU].late)
-		}
+		own := readCPU(lag, wait, was.Demand[CPU], cpu.Use())
 		// Credit comes and goes by a ladder whenever another gateway is between two segments. A larger change is taken at once.
 		one := was.Demand[Fleet] / float64(max(was.Carried(), 1))
 		credit = min(max(credit+(load.Credit-credit)/8, load.Credit-2*one), load.Credit+one)
 		readings := [Resources]Reading{
 			Fleet: readFleet(load, credit, &was),
-			// Each free core counts for a part of a nominal one, which even a slow machine can give.
-			CPU:  {Estimate: slowCore * free, Busy: busy, Delay: delay},
-			Link: link.read(delay/2, store.Silent(time.Second)),
+			CPU:   own,
+			Link:  link.read(own.Delay/2, store.Silent(time.Second)),
 			// Other gateways' copies take room too, and may have left less than this gateway's channels account for.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}
@@ -73,6 +67,20 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 // meanWait finds how long segments wait from how many are waiting, by Little's law. Unlike their times, that is known before they end.
 func meanWait(waiting int, last *Status) time.Duration {
 	return segmentTime * time.Duration(waiting) / time.Duration(max(last.Carried(), 1))
+}
+
+// readCPU takes how long messages lie unread, and how long segments wait in all.
+func readCPU(lag, wait time.Duration, demand float64, use cores.Use) Reading {
+	r := Reading{Estimate: slowCore * (use.Used + use.Free), Busy: use.Busy, Delay: lagWaits * lag}
+	if demand < slowCore*use.Used {
+		return r // Viewers are using most of it, and give way.
+	}
+	// The gateway may read promptly while one of its goroutines starves, or a ledger node or a worker beside it.
+	r.Delay = max(r.Delay, time.Duration(float64(wait)*min((use.Busy-crowded)/(saturated-crowded), 1)))
+	if use.Busy > overfull {
+		r.Delay = max(r.Delay, tunings[CPU].late)
+	}
+	return r
 }
 
 // readFleet reads the wait for a worker. The scheduler keeps that short by trimming,

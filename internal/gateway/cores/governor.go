@@ -28,9 +28,11 @@ type sample struct {
 	// These are running totals, and spare is in seconds.
 	cpu, awake time.Duration
 	spare      float64
-	// busy and free are smoothed.
-	busy, free float64
+	Use
 }
+
+// A Use has the share of a process's cores that it or any other program keeps Busy, the cores that it has Used, and those that it finds Free.
+type Use struct{ Busy, Used, Free float64 }
 
 // Lag returns how long messages have been waiting unread in the process's sockets.
 func (g *Governor) Lag(now time.Time) time.Duration {
@@ -49,12 +51,12 @@ func (g *Governor) Awake() time.Duration {
 	return 0
 }
 
-// Use returns the share of the process's cores that it or any other program has lately kept busy, and how many that leaves it.
-func (g *Governor) Use() (busy, free float64) {
+// Use returns how busy the process's cores have lately been.
+func (g *Governor) Use() Use {
 	if last := g.last.Load(); last != nil {
-		return last.busy, last.free
+		return last.Use
 	}
-	return 0, float64(runtime.GOMAXPROCS(0))
+	return Use{Free: float64(runtime.GOMAXPROCS(0))}
 }
 
 // Run governs until ctx ends. It never goes above the GOMAXPROCS that it found, and restores that.
@@ -66,7 +68,7 @@ func (g *Governor) Run(ctx context.Context) error {
 	defer echo.Close()
 	most := runtime.GOMAXPROCS(0)
 	defer runtime.GOMAXPROCS(most)
-	p, last := plan{cores: most, most: most}, sample{at: time.Now(), cpu: CPUTime(), free: float64(most)}
+	p, last := plan{cores: most, most: most}, sample{at: time.Now(), cpu: CPUTime(), Use: g.Use()}
 	last.spare, _ = spareTime()
 	pace.Repeat(ctx, sampleEvery, func() {
 		sent := time.Now()
@@ -76,7 +78,7 @@ func (g *Governor) Run(ctx context.Context) error {
 		s.spare, cores = spareTime()
 		s.measure(&last, float64(most), float64(cores))
 		g.last.Store(&s)
-		p.observe(s.at.Sub(last.at), s.cpu-last.cpu, s.lag, s.free)
+		p.observe(s.at.Sub(last.at), s.cpu-last.cpu, s.lag)
 		runtime.GOMAXPROCS(p.cores)
 		last = s
 	})
@@ -86,13 +88,13 @@ func (g *Governor) Run(ctx context.Context) error {
 // measure finds the use of a process that may keep most of a machine's cores busy. Those are 0 if the kernel does not tell.
 func (s *sample) measure(last *sample, most, cores float64) {
 	span := s.at.Sub(last.at).Seconds()
-	free := max(most-(s.cpu-last.cpu).Seconds()/span, 0)
-	busy := 1 - free/most
+	used := min((s.cpu-last.cpu).Seconds()/span, most)
+	busy, free := used/most, most-used
 	if spare := (s.spare - last.spare) / span; cores > 0 {
 		busy, free = max(busy, 1-spare/cores), min(free, spare)
 	}
 	weight := min(span/busyOver.Seconds(), 1)
-	s.busy, s.free = last.busy+weight*(busy-last.busy), last.free+weight*(free-last.free)
+	s.Use = Use{last.Busy + weight*(busy-last.Busy), last.Used + weight*(used-last.Used), last.Free + weight*(free-last.Free)}
 }
 
 // CPUTime returns the CPU that the process has used.

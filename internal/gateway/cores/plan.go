@@ -10,10 +10,11 @@ import (
 )
 
 const (
-	// A sample that is this full doubles the cores. On a busy machine a thread waits for a core too, so they never look full.
-	// So does a sample in which a message waited for longer than behind, unless they were mostly idle, or the machine has
-	// less than leastFree of a core to give. More threads would then starve each other, and the programs beside them.
-	full, mostlyIdle, behind, leastFree = 0.9, 0.4, 10 * time.Millisecond, 0.6
+	// A sample that is this full doubles the cores.
+	full = 0.9
+	// On a busy machine a thread waits for a core too, so they never look full. After a sample in which a message waited for
+	// longer than behind, there are as many as leave each this crowded. More would starve each other, and the programs beside them.
+	behind, crowded = 10 * time.Millisecond, 0.25
 	// On a single core, every message would wait for the collector.
 	fewest = 2
 	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
@@ -27,12 +28,14 @@ type plan struct {
 	span, cpu time.Duration // since the cores were last decided
 }
 
-// observe takes the CPU that the process used in a span, and its lag and the free cores at the end.
-func (p *plan) observe(span, cpu, lag time.Duration, free float64) {
+// observe takes the CPU that the process used in a span, and its lag at the end.
+func (p *plan) observe(span, cpu, lag time.Duration) {
 	p.span, p.cpu = p.span+span, p.cpu+cpu
-	switch busy := cpu.Seconds() / span.Seconds() / float64(p.cores); {
-	case busy > full || busy > mostlyIdle && lag > behind && free > leastFree:
+	switch used := cpu.Seconds() / span.Seconds(); {
+	case used > full*float64(p.cores):
 		p.decide(2 * p.cores)
+	case lag > behind:
+		p.decide(max(int(math.Round(used/crowded)), p.cores-1))
 	case p.span >= settleFor:
 		p.decide(int(math.Ceil(p.cpu.Seconds() / p.span.Seconds() / comfortable)))
 	}

@@ -10,7 +10,7 @@ import (
 // load offers work for so many cores, of which the plan's can do only their share.
 func (p *plan) load(cores float64, lasting time.Duration) {
 	for range lasting / sampleEvery {
-		p.observe(sampleEvery, time.Duration(min(cores, float64(p.cores))*float64(sampleEvery)), 0, 0)
+		p.observe(sampleEvery, time.Duration(min(cores, float64(p.cores))*float64(sampleEvery)), 0)
 	}
 }
 
@@ -34,22 +34,24 @@ func TestCoresFollowTheLoad(t *testing.T) {
 }
 
 func TestUseCountsOtherProgramsAndTheProcessesOwnLimit(t *testing.T) {
-	use := func(used time.Duration, spare, most, cores float64) [2]float64 {
+	use := func(used time.Duration, spare, most, cores float64) Use {
 		s := sample{at: time.Unix(1, 0), cpu: used, spare: spare}
 		s.measure(&sample{at: time.Unix(0, 0)}, most, cores)
-		return [2]float64{s.busy, s.free}
+		return s.Use
 	}
-	require.Equal(t, [2]float64{1, 0}, use(2*time.Second, 6, 2, 8), "it fills what it may use")
-	require.Equal(t, [2]float64{0.875, 1}, use(time.Second, 1, 8, 8), "other programs fill its machine")
-	require.Equal(t, [2]float64{0.125, 7}, use(time.Second, 0, 8, 0), "the kernel does not tell")
+	require.Equal(t, Use{1, 2, 0}, use(2*time.Second, 6, 2, 8), "it fills what it may use")
+	require.Equal(t, Use{0.875, 1, 1}, use(time.Second, 1, 8, 8), "other programs fill its machine")
+	require.Equal(t, Use{0.125, 1, 7}, use(time.Second, 0, 8, 0), "the kernel does not tell")
 }
 
 func TestCoresGrowWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
 	p := plan{cores: 2, most: 32}
-	p.observe(sampleEvery, sampleEvery/2, time.Second, 1)
+	p.observe(time.Second, sampleEvery, time.Second)
 	require.Equal(t, 2, p.cores, "the process was paused")
-	p.observe(sampleEvery, sampleEvery, 2*behind, 0.2)
-	require.Equal(t, 2, p.cores, "the machine has no more to give")
-	p.observe(sampleEvery, sampleEvery, 2*behind, 1)
-	require.Equal(t, 4, p.cores)
+	for range 5 {
+		p.observe(sampleEvery, sampleEvery, 2*behind)
+		require.Equal(t, 4, p.cores, "they grow only as long as that gets the process more CPU")
+	}
+	p.observe(sampleEvery, 2*sampleEvery, 2*behind)
+	require.Equal(t, 8, p.cores)
 }
