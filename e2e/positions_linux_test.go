@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"context"
 	"crypto/tls"
 	"fmt"
 	"io"
@@ -145,7 +146,7 @@ func TestAGapIsDatedByTheSendersClockOnAFullLink(t *testing.T) {
 	b := n.broadcaster("queued", n.Gateways[0])
 	var full atomic.Bool
 	client := publisher.NewHTTPClient()
-	client.Transport.(*http.Transport).Dial = func(network, address string) (net.Conn, error) { //nolint:staticcheck // No context is needed.
+	client.Transport.(*http.Transport).DialContext = func(_ context.Context, network, address string) (net.Conn, error) {
 		conn, err := net.Dial(network, address)
 		return &queuedConn{Conn: conn, full: &full}, err
 	}

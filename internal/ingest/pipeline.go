@@ -162,6 +162,12 @@ type Noter interface {
 	Note(ctx context.Context, s *Segment)
 }
 
+// A Straggler is a Pipeline that knows when it runs late.
+type Straggler interface {
+	// Grace is how much longer than usual a sender should bear its silence.
+	Grace() time.Duration
+}
+
 // A Reader is a Pipeline that can say how a channel's playlist stands now.
 type Reader interface {
 	ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error)

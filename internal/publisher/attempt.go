@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"net"
 	"net/http"
 	"net/http/httptrace"
 	"net/textproto"
@@ -104,16 +105,26 @@ func (s *Sender) observeClock(g *gateway, header http.Header) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
 		g.clock.Observe(reading, time.Now())
+		g.grace = milliseconds(header.Get(push.HeaderGrace))
 	}
+}
+
+// milliseconds reads a header that may be missing.
+func milliseconds(value string) time.Duration {
+	if value == "" {
+		return 0
+	}
+	ms, _ := strconv.ParseUint(value, 10, 16) // Without a number there is no promise.
+	return time.Duration(ms) * time.Millisecond
 }
 
 func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report func(sign)) (reply, error) {
 	sending, endBody := context.WithCancel(ctx)
 	defer endBody()
-	var reached atomic.Bool
+	var reached atomic.Pointer[net.Conn]
 	req, err := s.newRequest(httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{
 		GotConn: func(conn httptrace.GotConnInfo) {
-			if reached.Store(true); !conn.WasIdle {
+			if reached.Store(&conn.Conn); !conn.WasIdle {
 				report(sign{kind: connected})
 			}
 		},
@@ -123,20 +134,19 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 				endBody()
 				report(sign{kind: heartbeat})
 			case push.Opened:
-				ms, _ := strconv.ParseUint(header.Get(push.HeaderNextSign), 10, 16) // Without a number there is no promise.
-				report(sign{opened, time.Duration(ms) * time.Millisecond})
+				report(sign{opened, milliseconds(header.Get(push.HeaderNextSign))})
 			default:
 				report(sign{kind: heartbeat})
 			}
 			return nil
 		},
-	}), sending, g, r)
+	}), sending, g, r, &reached)
 	if err != nil {
 		return reply{}, err
 	}
 	resp, err := s.cfg.Client.Do(req)
 	if err != nil {
-		if r.segment != nil && req.ContentLength > 0 && !reached.Load() {
+		if r.segment != nil && req.ContentLength > 0 && reached.Load() == nil {
 			r.segment.returnTrailer()
 		}
 		return reply{}, fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
@@ -147,7 +157,7 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 }
 
 // newRequest makes a request whose body follows a segment that is still arriving, until sending ends.
-func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request) (*http.Request, error) {
+func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request, conn *atomic.Pointer[net.Conn]) (*http.Request, error) {
 	o, whole, arriving := r.segment, r.body, false
 	if o != nil {
 		o.addTry(sending)
@@ -169,7 +179,7 @@ func (s *Sender) newRequest(ctx, sending context.Context, g *gateway, r *request
 		}
 	}
 	if arriving {
-		req.GetBody = func() (io.ReadCloser, error) { return &body{outgoing: o, gateway: g, ctx: sending}, nil }
+		req.GetBody = func() (io.ReadCloser, error) { return &body{outgoing: o, gateway: g, ctx: sending, conn: conn}, nil }
 		req.Body, _ = req.GetBody()
 		req.ContentLength = -1
 		if now, ok := s.reading(g, time.Now()); ok {

@@ -3,8 +3,10 @@ package publisher
 import (
 	"context"
 	"io"
+	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/segment"
@@ -98,6 +100,8 @@ type body struct {
 	gateway *gateway
 	// ctx ends once the request needs no more of its body.
 	ctx context.Context
+	// conn is set before the body's second chunk is read.
+	conn *atomic.Pointer[net.Conn]
 
 	sent           int
 	changed        <-chan struct{}
@@ -113,6 +117,8 @@ func (b *body) fill() error {
 		select {
 		case <-b.changed:
 		case <-b.ctx.Done():
+			return io.EOF
+		case <-closing(*b.conn.Load()):
 			return io.EOF
 		}
 	}

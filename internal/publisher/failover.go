@@ -18,11 +18,11 @@ const (
 	giveUpAfter = 10 * time.Second
 	// retryPause separates two requests to a gateway that failed, and any two repeats at gateways that have refused.
 	retryPause = 250 * time.Millisecond
-	// catchUp is about how long a fleet needs for a whole segment.
-	catchUp = 500 * time.Millisecond
+	// A segment that is this near its end is sent again at once.
+	catchUp = 200 * time.Millisecond
 	// ownStall is how late a timer fires before the silence may have been this process's own.
 	ownStall = 100 * time.Millisecond
-	// When the whole network is slow, each resend is paid for again and slows it further. So the silence
+	// When the whole network is slow, each resend slows it further. So the silence
 	// that is put up with doubles, up to maxQuiet, with each resend and after each false suspicion.
 	maxQuiet = 4 * push.Quiet
 )
@@ -91,7 +91,7 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 	r := &race{Sender: s, request: req, events: make(chan event, 1), lanes: make([]lane, len(s.gateways)), since: time.Now(), failure: errNoAnswer}
 	s.mu.Lock()
 	first := s.current
-	r.quiet = max(s.quiet, push.Quiet)
+	r.quiet = max(s.quiet, min(push.Quiet+s.gateways[first].grace, maxQuiet))
 	s.mu.Unlock()
 	r.timer = time.NewTimer(r.quiet)
 	defer r.timer.Stop()
@@ -204,7 +204,7 @@ func (r *race) hear(i int, s sign) {
 	}
 	r.latest, r.due = i, time.Time{}
 	if r.timer.Stop(); s.next > 0 {
-		r.wait(s.next + r.quiet - push.Quiet + push.TrailerQuiet)
+		r.wait(s.next + r.quiet - push.Quiet + push.SignMargin)
 		r.owedSince, r.promised = time.Now().Add(s.next), true
 	}
 	for k := range r.lanes {
@@ -248,13 +248,13 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 }
 
 // timeToSpare is how long a segment whose gateway has died should wait to be sent again. All of that gateway's
-// channels move at once, and those that are nearest their ends need the others' cores first.
+// channels move at once. If each caught up at once, those that are nearest their ends would share the workers' cores with all the rest.
 func (r *race) timeToSpare() time.Duration {
 	if r.arriving == nil {
 		return 0
 	}
 	left := int64(r.request.segment.header.NominalMs) - int64(r.request.segment.stream.Snapshot().Ms)
-	return (time.Duration(left)*time.Millisecond - catchUp) / 2
+	return (time.Duration(left)*time.Millisecond - catchUp) * 7 / 10
 }
 
 func (r *race) timeOut(ctx context.Context) {

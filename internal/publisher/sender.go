@@ -77,20 +77,10 @@ type Sender struct {
 type gateway struct {
 	base  string
 	clock push.RemoteClock // guarded by Sender.mu
-	// fullUntil, which is too, is when its last refusal for want of room is forgotten.
+	// grace, which is too, is what it last asked to have added to every silence.
+	grace time.Duration
+	// fullUntil, likewise, is when its last refusal for want of room is forgotten.
 	fullUntil time.Time
-}
-
-// NewHTTPClient returns a client that keeps a connection for each segment in flight.
-func NewHTTPClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		MaxIdleConnsPerHost: 8192,
-		IdleConnTimeout:     30 * time.Second,
-		TLSHandshakeTimeout: 10 * time.Second,
-		DisableCompression:  true,
-		WriteBufferSize:     16 << 10,
-	}}
 }
 
 // NewSender checks cfg. It makes no request.

@@ -58,6 +58,7 @@ var _ interface {
 	ingest.Noter
 	ingest.Lister
 	ingest.Reader
+	ingest.Straggler
 } = (*Pipeline)(nil)
 
 // A channelState is what the pipeline remembers of a channel.
@@ -80,6 +81,9 @@ func (p *Pipeline) state(channel string) *channelState {
 	}
 	return stored.(*channelState)
 }
+
+// Grace implements ingest.Straggler.
+func (p *Pipeline) Grace() time.Duration { return p.Playlists.Grace() }
 
 // ReadPlaylist implements ingest.Reader.
 func (p *Pipeline) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {

@@ -183,15 +183,15 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 
 // yields answers for a submission whose position another gateway waits for. One that is only slow keeps it:
 // the other would buy the segment again, and be no faster.
-func (p *Pipeline) yields(in *ingest.Segment) func(grace time.Duration) error {
+func (p *Pipeline) yields(in *ingest.Segment) func() error {
 	seenBytes, seenAt := -1, time.Duration(0)
-	return func(grace time.Duration) error {
+	return func() error {
 		now := in.Stream.Snapshot()
 		if len(now.Data) != seenBytes {
 			seenBytes, seenAt = len(now.Data), p.Awake()
 		}
 		switch {
-		case now.Trailer == nil && p.Awake()-seenAt > senderGone+grace:
+		case now.Trailer == nil && p.Awake()-seenAt > senderGone+p.Playlists.Grace():
 			return errSenderGone
 		case p.Peers.PassingOn():
 			return errNoWorkers

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"strconv"
 	"strings"
 	"time"
 
@@ -135,4 +136,8 @@ func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 
 func (s *server) showClock(w http.ResponseWriter) {
 	w.Header()[push.HeaderClock] = []string{push.Reading{Run: s.incarnation, Since: time.Since(s.began)}.String()}
+	delete(w.Header(), push.HeaderGrace)
+	if late, ok := s.Pipeline.(ingest.Straggler); ok && late.Grace() > 0 {
+		w.Header()[push.HeaderGrace] = []string{strconv.FormatInt(late.Grace().Milliseconds(), 10)}
+	}
 }

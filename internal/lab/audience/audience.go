@@ -68,7 +68,7 @@ func Run(ctx context.Context, cfg Config) error {
 	defer cancel()
 	a := &audience{Config: cfg, poison: cfg.Plan.Poison(), ladder: cfg.Plan.Settings.Renditions(), push: publisher.NewHTTPClient()}
 	transport, dialer := a.push.Transport.(*http.Transport), &dialer{shard: cfg.Shard}
-	transport.Proxy, transport.DialContext = nil, dialer.dial
+	transport.Proxy, transport.DialContext = nil, publisher.Watched(dialer.dial)
 	for _, n := range cfg.Cluster.Gateways {
 		a.urls = append(a.urls, n.URL())
 		a.gateways = append(a.gateways, &origin{address: strings.TrimPrefix(n.URL(), "http://"), dialer: dialer, faults: faultsOf(cfg.Plan, n.Name)})

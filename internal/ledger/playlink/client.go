@@ -41,8 +41,7 @@ type Client struct {
 	born         time.Time
 	groups       []*remote
 	writeBatcher *writeBatcher
-	// grace is what the gateway's recent delays add to the least patience.
-	grace atomic.Int64
+	grace        atomic.Int64
 
 	mu    sync.Mutex
 	links map[string]*link // by address

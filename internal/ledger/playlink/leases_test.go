@@ -135,7 +135,7 @@ func TestAGatewayThatLagsKeepsItsPositionThroughASilenceUntilItLetsGo(t *testing
 	var asked atomic.Int32
 	var yields atomic.Bool
 	src, ended := source("c", 1, 0), time.Now().Add(time.Hour)
-	claim := a.Claim(a.ctx(), new(src.Header()), ended, func(time.Duration) error {
+	claim := a.Claim(a.ctx(), new(src.Header()), ended, func() error {
 		if asked.Add(1); yields.Load() {
 			return io.EOF
 		}

@@ -17,8 +17,8 @@ const (
 	pulseEvery = 50 * time.Millisecond
 	// leastPatience has passed by the time that a publisher gives up on a paused gateway. mostPatience leaves another the time to list.
 	leastPatience, mostPatience = 300 * time.Millisecond, 3 * time.Second
-	// A gateway asks for lateTimes its worst recent delay on top, and forgets half of that in 3.5 s.
-	lateTimes, forgetOneIn = 4, 100
+	// A gateway asks for lateTimes its worst recent delay on top, as far as that is over usualDelay. It forgets half of a delay in 3.5 s.
+	lateTimes, forgetOneIn, usualDelay = 4, 100, 50 * time.Millisecond
 	// pulseMargin leaves a pulse the time to reach the leader.
 	pulseMargin = 50 * time.Millisecond
 	// A node that has been held up for ownPause starts again to time every silence.
@@ -49,14 +49,17 @@ func (c *Client) pulse(ctx context.Context) {
 	last := time.Now()
 	pace.Repeat(ctx, pulseEvery, func() {
 		now := time.Now()
-		worst = min(max(worst-worst/forgetOneIn, now.Sub(last)-pulseEvery, c.Lag(now)), (mostPatience-leastPatience)/lateTimes)
+		worst = min(max(worst-worst/forgetOneIn, now.Sub(last)-pulseEvery, c.Lag(now)), usualDelay+(mostPatience-leastPatience)/lateTimes)
 		last, pulsers = now, c.pulsers(pulsers[:0])
-		c.grace.Store(int64(lateTimes * worst))
+		c.grace.Store(int64(lateTimes * max(worst-usualDelay, 0)))
 		for _, p := range pulsers {
-			p.beat(now, leastPatience+lateTimes*worst)
+			p.beat(now, leastPatience+c.Grace())
 		}
 	})
 }
+
+// Grace returns how much longer than usual others should bear this gateway's silence, by its recent delays.
+func (c *Client) Grace() time.Duration { return time.Duration(c.grace.Load()) }
 
 func (p *pulser) beat(now time.Time, patience time.Duration) {
 	if !p.leads.Load() {

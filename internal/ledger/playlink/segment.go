@@ -31,7 +31,7 @@ type Claim struct {
 	group      *remote
 	header     *proof.Header
 	nominalEnd time.Time
-	yields     func(grace time.Duration) error
+	yields     func() error
 	upload     playlist.Upload
 	// ctx ends the calls that are made in the background.
 	ctx    context.Context
@@ -52,8 +52,7 @@ type Claim struct {
 
 // Claim makes no request. Call Close when the position is decided or given up. Until then no other gateway gets it while this one is alive, unless
 // yields gives a cause. That is asked, on one goroutine at a time, again and again while another waits. It must not block or call the claim.
-// Its grace is how much longer than usual anything may take, by this process's recent delays.
-func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, yields func(grace time.Duration) error) *Claim {
+func (c *Client) Claim(ctx context.Context, h *proof.Header, nominalEnd time.Time, yields func() error) *Claim {
 	cl := &Claim{client: c, group: c.group(h.Channel), header: h, nominalEnd: nominalEnd, yields: yields, lost: make(chan struct{})}
 	cl.ctx, cl.cancel = context.WithCancel(ctx)
 	cl.group.claimsMu.Lock()
@@ -88,7 +87,7 @@ func (g *remote) letsGo(at place) bool {
 	for _, cl := range g.claims[at] {
 		if cl.yields == nil {
 			return false
-		} else if cause = cl.yields(time.Duration(cl.client.grace.Load())); cause == nil {
+		} else if cause = cl.yields(); cause == nil {
 			return false
 		}
 	}

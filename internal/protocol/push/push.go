@@ -27,6 +27,8 @@ const (
 	HeaderProgress = "Tombola-Progress"
 	// HeaderNextSign may come with Opened. It promises another sign in so many ms, though the trailer is not due yet.
 	HeaderNextSign = "Tombola-Next-Sign"
+	// HeaderGrace may come with a reply's HeaderClock. The gateway has been running late, and asks for so many ms more of every silence.
+	HeaderGrace = "Tombola-Grace"
 	// HeaderOutcome is an Outcome.
 	HeaderOutcome = "Tombola-Outcome"
 	// HeaderCause says in words why the outcome is a gap, or partial.
@@ -53,8 +55,10 @@ const (
 	Heartbeat        = 500 * time.Millisecond
 	Quiet            = 800 * time.Millisecond
 	TrailerHeartbeat = 125 * time.Millisecond
-	TrailerQuiet     = 375 * time.Millisecond
-	EarlySign        = 600 * time.Millisecond
+	TrailerQuiet     = TrailerHeartbeat + SignMargin
+	EarlySign        = 2 * SignMargin
+	// SignMargin is how late a sign may be. Trying another gateway too soon costs little, since that one waits for a holder that is alive.
+	SignMargin = 175 * time.Millisecond
 )
 
 // An Outcome is what the playlist says of a segment.

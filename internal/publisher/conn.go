@@ -1,0 +1,61 @@
+package publisher
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+	"time"
+)
+
+// A Dial opens a connection.
+type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
+
+// NewHTTPClient returns a client that keeps a connection for each segment in flight.
+func NewHTTPClient() *http.Client {
+	return &http.Client{Transport: &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         Watched(new(net.Dialer).DialContext),
+		ForceAttemptHTTP2:   true,
+		MaxIdleConnsPerHost: 8192,
+		IdleConnTimeout:     30 * time.Second,
+		TLSHandshakeTimeout: 10 * time.Second,
+		DisableCompression:  true,
+		WriteBufferSize:     16 << 10,
+	}}
+}
+
+// Watched lets a request's body see its connection close. net/http reports a broken
+// connection only once the body has returned, which would otherwise be at the segment's next chunk.
+func Watched(dial Dial) Dial {
+	return func(ctx context.Context, network, address string) (net.Conn, error) {
+		conn, err := dial(ctx, network, address)
+		if err != nil {
+			return nil, err
+		}
+		return &watchedConn{Conn: conn, closed: make(chan struct{})}, nil
+	}
+}
+
+type watchedConn struct {
+	net.Conn
+	closing sync.Once
+	closed  chan struct{}
+}
+
+func (c *watchedConn) Close() error {
+	c.closing.Do(func() { close(c.closed) })
+	return c.Conn.Close()
+}
+
+// closing returns nil for a connection that is not watched.
+func closing(conn net.Conn) <-chan struct{} {
+	if secure, ok := conn.(*tls.Conn); ok {
+		conn = secure.NetConn()
+	}
+	if watched, ok := conn.(*watchedConn); ok {
+		return watched.closed
+	}
+	return nil
+}
