@@ -41,7 +41,8 @@ type Client struct {
 	born         time.Time
 	groups       []*remote
 	writeBatcher *writeBatcher
-	grace        atomic.Int64
+	// roundTrip is the last that a leader has told of, until the next pulse.
+	grace, roundTrip atomic.Int64
 
 	mu    sync.Mutex
 	links map[string]*link // by address

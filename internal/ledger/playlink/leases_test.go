@@ -129,6 +129,13 @@ func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
 	require.True(t, b.list(source("c", 1, 1), time.Now()), "a paused gateway's work is taken over")
 }
 
+func TestALinkThatHoldsEchoesUpEarnsPatience(t *testing.T) {
+	c, a, _ := underOneLeader(t)
+	a.mute.Store(true)
+	time.AfterFunc(time.Second, func() { a.mute.Store(false) })
+	c.until("both sides allow for it", func() bool { return a.Grace() > time.Second && c.patience(a) > time.Second })
+}
+
 func TestAGatewayThatLagsKeepsItsPositionThroughASilenceUntilItLetsGo(t *testing.T) {
 	c, a, b := underOneLeader(t)
 	a.start("c", 1)

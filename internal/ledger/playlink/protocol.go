@@ -127,12 +127,15 @@ type heartbeat struct {
 	Sent time.Duration
 	// Spacing is the least time that the gateway should leave between its writes.
 	Spacing time.Duration
-	Groups  []groupStatus
+	// RoundTrip is that of this gateway's last echo.
+	RoundTrip time.Duration
+	Groups    []groupStatus
 }
 
 func (b *heartbeat) Fields(c *canon.Codec) {
 	canon.U64(c, &b.Sent)
 	canon.U64(c, &b.Spacing)
+	canon.U64(c, &b.RoundTrip)
 	c.Require(b.Spacing >= 0)
 	canon.List(c, &b.Groups, maxGroups)
 }

@@ -3,6 +3,7 @@ package playlink
 import (
 	"context"
 	"log/slog"
+	"math"
 	"sync/atomic"
 	"time"
 
@@ -17,8 +18,8 @@ const (
 	pulseEvery = 50 * time.Millisecond
 	// leastPatience has passed by the time that a publisher gives up on a paused gateway. mostPatience leaves another the time to list.
 	leastPatience, mostPatience = 300 * time.Millisecond, 3 * time.Second
-	// A gateway asks for lateTimes its worst recent delay on top, as far as that is over usualDelay. It forgets half of a delay in 3.5 s.
-	lateTimes, forgetOneIn, usualDelay = 4, 100, 50 * time.Millisecond
+	// A gateway gets lateTimes its worst recent delay on top, as far as that is over usualDelay. Half of that is forgotten in halfLife.
+	lateTimes, usualDelay, halfLife = 4, 50 * time.Millisecond, 3500 * time.Millisecond
 	// pulseMargin leaves a pulse the time to reach the leader.
 	pulseMargin = 50 * time.Millisecond
 	// A node that has been held up for ownPause starts again to time every silence.
@@ -26,6 +27,18 @@ const (
 	// newcomerGrace lets the gateways find a node that has just started.
 	newcomerGrace = time.Second
 )
+
+// A lateness turns delays into the time that is added to leastPatience.
+type lateness struct {
+	grace time.Duration
+	at    time.Time
+}
+
+func (l *lateness) observe(now time.Time, delay time.Duration) (grace time.Duration) {
+	kept := time.Duration(float64(l.grace) * math.Exp2(-now.Sub(l.at).Seconds()/halfLife.Seconds()))
+	l.grace, l.at = min(max(kept, lateTimes*(delay-usualDelay)), mostPatience-leastPatience), now
+	return l.grace
+}
 
 // A steadiness says that a node has had no cause to take this gateway for gone from since on, nor will before until.
 type steadiness struct{ since, until time.Time }
@@ -44,14 +57,14 @@ type pulser struct {
 
 // pulse runs until ctx ends.
 func (c *Client) pulse(ctx context.Context) {
-	var worst time.Duration
+	var late lateness
 	var pulsers []*pulser
 	last := time.Now()
 	pace.Repeat(ctx, pulseEvery, func() {
 		now := time.Now()
-		worst = min(max(worst-worst/forgetOneIn, now.Sub(last)-pulseEvery, c.Lag(now)), usualDelay+(mostPatience-leastPatience)/lateTimes)
+		delay := max(now.Sub(last)-pulseEvery, c.Lag(now), time.Duration(c.roundTrip.Swap(0)))
+		c.grace.Store(int64(late.observe(now, delay)))
 		last, pulsers = now, c.pulsers(pulsers[:0])
-		c.grace.Store(int64(lateTimes * max(worst-usualDelay, 0)))
 		for _, p := range pulsers {
 			p.beat(now, leastPatience+c.Grace())
 		}
@@ -89,9 +102,14 @@ func (p *pulser) heardSince(sent, now time.Time) bool {
 type gatewayLink struct {
 	conn *transport.Conn
 	// clock is known from the first echo on.
-	clock    uint64
+	clock uint64
+	// patience is what the gateway asks for.
 	patience atomic.Int64
-	// mourned is when the last silence began that was logged. Server.mu guards it.
+
+	// Server.mu guards the rest. roundTrip is that of the last echo: a full link holds pulses up, and the node sees that first.
+	roundTrip time.Duration
+	late      lateness
+	// mourned is when the last silence began that was logged.
 	mourned time.Time
 }
 
@@ -119,7 +137,7 @@ func (s *Server) gone(clock uint64) bool {
 		return s.now() > newcomerGrace || s.clocks.knows(clock)
 	}
 	silent := func() bool {
-		return s.vigil.silent(l.conn.Heard(), max(time.Duration(l.patience.Load()), leastPatience))
+		return s.vigil.silent(l.conn.Heard(), max(time.Duration(l.patience.Load()), leastPatience+l.late.grace))
 	}
 	// What is unread now, or was read meanwhile, ends the silence.
 	gone := silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()

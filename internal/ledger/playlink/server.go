@@ -44,7 +44,7 @@ type Server struct {
 	rounds       rounds
 
 	mu    sync.Mutex
-	links map[*transport.Conn]struct{}
+	links map[*transport.Conn]*gatewayLink
 	// byClock has each gateway's newest link.
 	byClock map[uint64]*gatewayLink
 	vigil   vigil
@@ -54,7 +54,7 @@ type Server struct {
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
 		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, writeBatcher: newWriteBatcher(),
-		links: map[*transport.Conn]struct{}{}, byClock: map[uint64]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
+		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	for i := range network.PlaylistGroups {
 		s.groups = append(s.groups, newHosted(s, i))
@@ -149,12 +149,13 @@ func (s *Server) broadcast(b *heartbeat) {
 	defer s.mu.Unlock()
 	b.Spacing = s.rounds.spacing()
 	inTouch := 0
-	for conn := range s.links {
+	for conn, l := range s.links {
 		if silence := time.Since(conn.Heard()); silence > gatewaySilence {
 			conn.Close()
 		} else if silence < inTouchFor {
 			inTouch++
 		}
+		b.RoundTrip = l.roundTrip
 		s.writeBatcher.hold(conn, kindHeartbeat, b)
 	}
 	s.node.SetReach(inTouch)
@@ -167,7 +168,7 @@ func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
 	}
 	l := &gatewayLink{conn: conn}
 	s.mu.Lock()
-	s.links[conn] = struct{}{}
+	s.links[conn] = l
 	_ = conn.Send(kindHeartbeat, new(s.heartbeat()))
 	s.mu.Unlock()
 	defer func() {
@@ -211,11 +212,13 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		if err := frame.Decode(&e); err != nil {
 			return err
 		}
+		s.mu.Lock()
 		if l.clock == 0 {
-			s.mu.Lock()
 			l.clock, s.byClock[e.Received.Clock] = e.Received.Clock, l
-			s.mu.Unlock()
 		}
+		l.roundTrip = s.now() - e.Sent
+		l.late.observe(time.Now(), l.roundTrip)
+		s.mu.Unlock()
 		if !s.clocks.observe(s.now(), e) {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
 		}
