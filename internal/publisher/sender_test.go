@@ -48,9 +48,9 @@ type behaviour struct {
 	dead, cutOff bool
 	pausedUntil  time.Time
 	// perRead slows an upload down.
-	perRead, extraWork time.Duration
-	refusal, noRoom    error
-	result             ingest.Result
+	perRead, extraWork, grace time.Duration
+	refusal, noRoom           error
+	result                    ingest.Result
 }
 
 func (g *gateway) set(b behaviour) {
@@ -117,6 +117,8 @@ func (g *gateway) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, 
 	return playlist.Broadcast{Number: 3, Next: 70}, g.refusal
 }
 
+func (g *gateway) Grace() time.Duration { return g.get().grace }
+
 func (g *gateway) End(context.Context, string, uint64, proof.Position) error { return g.get().refusal }
 
 func (g *gateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {
@@ -176,14 +178,14 @@ func withFleet(t *testing.T, size int, test func(*fleet)) {
 		}
 		transport := f.client.Transport.(*http.Transport)
 		transport.Proxy = nil
-		transport.DialContext = func(_ context.Context, _, address string) (net.Conn, error) {
+		transport.DialContext = publisher.Watched(func(_ context.Context, _, address string) (net.Conn, error) {
 			if byAddress[address].get().dead {
 				return nil, errors.New("connection refused")
 			}
 			near, far := net.Pipe()
 			byAddress[address].conns <- far
 			return near, nil
-		}
+		})
 		defer f.client.CloseIdleConnections()
 		test(f)
 		time.Sleep(time.Minute)

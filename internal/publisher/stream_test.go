@@ -2,6 +2,7 @@ package publisher_test
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"net/http"
 	"net/http/httptest"
@@ -198,7 +199,7 @@ func TestARefusalPassesAProxyAtOnceAndKeepsTheConnections(t *testing.T) {
 }
 
 func TestADeadGatewaysSegmentsMoveInTheOrderOfTheirEnds(t *testing.T) {
-	for diesAt, followed := range map[time.Duration]time.Duration{250 * time.Millisecond: time.Second, 1350 * time.Millisecond: 300 * time.Millisecond} {
+	for diesAt, followed := range map[time.Duration]time.Duration{250 * time.Millisecond: 600 * time.Millisecond, 1350 * time.Millisecond: 300 * time.Millisecond} {
 		withFleet(t, 2, func(f *fleet) {
 			s, first, second := f.sender("show.secret"), f.gateways[0], f.gateways[1]
 			time.AfterFunc(diesAt, func() { first.set(behaviour{dead: true}) })
@@ -206,4 +207,33 @@ func TestADeadGatewaysSegmentsMoveInTheOrderOfTheirEnds(t *testing.T) {
 			assert.InDelta(f.t, followed, second.followedFor(), float64(frameTime))
 		})
 	}
+}
+
+func TestAGatewayThatHasAskedForGraceIsNotLeftForAShortSilence(t *testing.T) {
+	for grace, requests := range map[time.Duration]int{0: 1, 2 * time.Second: 0} {
+		withFleet(t, 2, func(f *fleet) {
+			s := f.sender("show.secret")
+			f.gateways[0].set(behaviour{grace: grace})
+			f.listed(s, 100)
+			f.gateways[0].set(behaviour{pausedUntil: time.Now().Add(2 * push.Quiet)})
+			f.listed(s, 100)
+			assert.Equal(f.t, requests, f.counts()[1])
+		})
+	}
+}
+
+func TestABrokenConnectionIsNoticedBeforeTheNextChunk(t *testing.T) {
+	server := httptest.NewServer(httppush.New(ingest.NewServer(new(gateway))))
+	defer server.Close()
+	failed := make(chan error, 100)
+	s, err := publisher.NewSender(publisher.SenderConfig{
+		Client: publisher.NewHTTPClient(), Gateways: []string{server.URL}, Signer: proof.NewSigner(), StreamKey: "show.secret",
+		OnAttempt: func(a publisher.Attempt) { failed <- a.Err },
+	})
+	require.NoError(t, err)
+	stalled := segment.New(2000, 0)
+	stalled.Append([]byte("frame"), 1, 100)
+	defer stalled.Abort(context.Canceled)
+	go s.Stream(t.Context(), header, stalled, server.CloseClientConnections) //nolint:errcheck // It is aborted.
+	require.ErrorIs(t, <-failed, ingest.ErrUnavailable)
 }

@@ -41,8 +41,8 @@ type Client struct {
 	born         time.Time
 	groups       []*remote
 	writeBatcher *writeBatcher
-	// roundTrip is the last that a leader has told of, until the next pulse.
-	grace, roundTrip atomic.Int64
+	// linkGrace is the last that a leader has told of.
+	grace, linkGrace atomic.Int64
 
 	mu    sync.Mutex
 	links map[string]*link // by address

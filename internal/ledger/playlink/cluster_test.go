@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"io"
 	"log/slog"
-	"net"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -17,6 +16,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/raft"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,7 +28,7 @@ func TestMain(m *testing.M) {
 	os.Exit(m.Run())
 }
 
-// A cluster is real ledger nodes in this process, over sockets and disks.
+// A cluster is real ledger nodes in this process, over simnet and real disks.
 type cluster struct {
 	t       testing.TB
 	signer  *proof.Signer
@@ -79,15 +79,8 @@ func newCluster(t testing.TB, nodes, groups int) *cluster {
 	return c
 }
 
-func listen(t testing.TB) net.Listener {
-	listener, err := net.Listen("tcp", "127.0.0.1:0")
-	require.NoError(t, err)
-	t.Cleanup(func() { listener.Close() })
-	return listener
-}
-
 func (c *cluster) newHost(name string) *host {
-	listener := listen(c.t)
+	listener := simnet.Listen(c.t)
 	h := &host{
 		Member:  raft.Member{Name: name, Address: listener.Addr().String()},
 		cluster: c, id: identity.Issue(c.signer, proof.RoleLedger, name), dir: c.t.TempDir(),

@@ -10,6 +10,8 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -30,7 +32,7 @@ func (c *cluster) gateway(name string) *gateway {
 	g := &gateway{cluster: c, name: name, frozen: map[*host]*atomic.Bool{}}
 	var addresses []string
 	for _, h := range c.hosts {
-		listener := listen(c.t)
+		listener := simnet.Listen(c.t)
 		g.frozen[h] = new(atomic.Bool)
 		addresses = append(addresses, listener.Addr().String())
 		go relay(c.t.Context(), listener, h.Address, g.frozen[h], &g.mute)
@@ -67,7 +69,7 @@ func relay(ctx context.Context, listener net.Listener, to string, frozen, mute *
 		if err != nil {
 			return
 		}
-		far, err := net.Dial("tcp", to)
+		far, err := transport.DialContext(ctx, "tcp", to)
 		if err != nil {
 			near.Close()
 			continue

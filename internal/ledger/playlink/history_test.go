@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -91,9 +92,8 @@ func unexpected(err error) bool {
 }
 
 func TestReadersWhoAlternateNeverSeeLessOrDiffer(t *testing.T) {
-	t.Parallel()
 	for _, extraGateways := range []int64{0, 100} {
-		t.Run(fmt.Sprint("beside ", extraGateways, " gateways"), func(t *testing.T) { alternate(t, extraGateways) })
+		simnet.Run(t, fmt.Sprint("beside ", extraGateways, " gateways"), func(t *testing.T) { alternate(t, extraGateways) })
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 )
 
 // fakeHolders stands for one gateway, whose clock is 1.
@@ -98,71 +99,76 @@ func (c *cluster) patience(g *gateway) time.Duration {
 
 // underOneLeader has a lone node, so that a busy machine causes no election.
 func underOneLeader(t *testing.T) (c *cluster, a, b *gateway) {
-	t.Parallel()
 	c = newCluster(t, 1, 2)
 	return c, c.gateway("a"), c.gateway("b")
 }
 
 func TestASecondGatewayWaitsForTheFirst(t *testing.T) {
-	c, a, b := underOneLeader(t)
-	a.start("c", 1)
-	src, ingested := source("c", 1, 0), time.Now()
-	a.open(src, ingested)
-	waiting := c.pin(a)
+	simnet.Test(t, func(t *testing.T) {
+		c, a, b := underOneLeader(t)
+		a.start("c", 1)
+		src, ingested := source("c", 1, 0), time.Now()
+		a.open(src, ingested)
+		waiting := c.pin(a)
 
-	var second Opened
-	opened := make(chan error)
-	go func() {
-		var err error
-		second, err = b.Open(b.ctx(), src, ingested)
-		opened <- err
-	}()
-	c.until("the second open is held", waiting)
-	first, err := a.decideUnchecked(src, ingested)
-	require.NoError(t, err)
-	require.NoError(t, <-opened)
-	require.Equal(t, &first, second.Entry)
+		var second Opened
+		opened := make(chan error)
+		go func() {
+			var err error
+			second, err = b.Open(b.ctx(), src, ingested)
+			opened <- err
+		}()
+		c.until("the second open is held", waiting)
+		first, err := a.decideUnchecked(src, ingested)
+		require.NoError(t, err)
+		require.NoError(t, <-opened)
+		require.Equal(t, &first, second.Entry)
 
-	a.open(source("c", 1, 1), time.Now())
-	a.freeze(true, c.hosts...)
-	b.open(source("c", 1, 1), time.Now())
-	require.True(t, b.list(source("c", 1, 1), time.Now()), "a paused gateway's work is taken over")
+		a.open(source("c", 1, 1), time.Now())
+		a.freeze(true, c.hosts...)
+		b.open(source("c", 1, 1), time.Now())
+		require.True(t, b.list(source("c", 1, 1), time.Now()), "a paused gateway's work is taken over")
+	})
 }
 
 func TestALinkThatHoldsEchoesUpEarnsPatience(t *testing.T) {
-	c, a, _ := underOneLeader(t)
-	a.mute.Store(true)
-	time.AfterFunc(time.Second, func() { a.mute.Store(false) })
-	c.until("both sides allow for it", func() bool { return a.Grace() > time.Second && c.patience(a) > time.Second })
+	simnet.Test(t, func(t *testing.T) {
+		c, a, _ := underOneLeader(t)
+		a.mute.Store(true)
+		time.AfterFunc(time.Second, func() { a.mute.Store(false) })
+		c.until("both sides allow for it", func() bool { return a.Grace() > time.Second && c.patience(a) > time.Second })
+	})
 }
 
 func TestAGatewayThatLagsKeepsItsPositionThroughASilenceUntilItLetsGo(t *testing.T) {
-	c, a, b := underOneLeader(t)
-	a.start("c", 1)
-	var asked atomic.Int32
-	var yields atomic.Bool
-	src, ended := source("c", 1, 0), time.Now().Add(time.Hour)
-	claim := a.Claim(a.ctx(), new(src.Header()), ended, func() error {
-		if asked.Add(1); yields.Load() {
-			return io.EOF
-		}
-		return nil
+	simnet.Test(t, func(t *testing.T) {
+		c, a, b := underOneLeader(t)
+		a.start("c", 1)
+		var asked atomic.Int32
+		var yields atomic.Bool
+		src, ended := source("c", 1, 0), time.Now().Add(time.Hour)
+		claim := a.Claim(a.ctx(), new(src.Header()), ended, func() error {
+			if asked.Add(1); yields.Load() {
+				return io.EOF
+			}
+			return nil
+		})
+		_, err := claim.Take(a.ctx())
+		require.NoError(t, err)
+		c.pin(a)
+
+		a.freeze(true, c.hosts...)
+		time.AfterFunc(2*leastPatience, func() { a.freeze(false, c.hosts...) })
+		tookOver := make(chan bool, 1)
+		go func() {
+			opened, _ := b.Lease(b.ctx(), new(src.Header()), ended)
+			tookOver <- opened.Reopened
+		}()
+		c.until("the holder is asked again and again", func() bool { return asked.Load() > 5 || len(tookOver) > 0 })
+		require.Empty(t, tookOver)
+
+		yields.Store(true)
+		require.True(t, <-tookOver)
+		require.False(t, claim.Sure(), "it buys nothing more")
 	})
-	_, err := claim.Take(a.ctx())
-	require.NoError(t, err)
-	c.pin(a)
-
-	a.freeze(true, c.hosts...)
-	time.AfterFunc(2*leastPatience, func() { a.freeze(false, c.hosts...) })
-	tookOver := make(chan bool, 1)
-	go func() {
-		opened, _ := b.Lease(b.ctx(), new(src.Header()), ended)
-		tookOver <- opened.Reopened
-	}()
-	c.until("the holder is asked again and again", func() bool { return asked.Load() > 5 || len(tookOver) > 0 })
-	require.Empty(t, tookOver)
-
-	yields.Store(true)
-	require.True(t, <-tookOver)
-	require.False(t, claim.Sure(), "it buys nothing more")
 }

@@ -127,16 +127,16 @@ type heartbeat struct {
 	Sent time.Duration
 	// Spacing is the least time that the gateway should leave between its writes.
 	Spacing time.Duration
-	// RoundTrip is that of this gateway's last echo.
-	RoundTrip time.Duration
-	Groups    []groupStatus
+	// Grace is what the delays on this gateway's link have earned it.
+	Grace  time.Duration
+	Groups []groupStatus
 }
 
 func (b *heartbeat) Fields(c *canon.Codec) {
 	canon.U64(c, &b.Sent)
 	canon.U64(c, &b.Spacing)
-	canon.U64(c, &b.RoundTrip)
-	c.Require(b.Spacing >= 0)
+	canon.U64(c, &b.Grace)
+	c.Require(b.Spacing >= 0 && b.Grace >= 0 && b.Grace <= mostPatience-leastPatience)
 	canon.List(c, &b.Groups, maxGroups)
 }
 

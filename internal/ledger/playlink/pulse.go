@@ -62,8 +62,7 @@ func (c *Client) pulse(ctx context.Context) {
 	last := time.Now()
 	pace.Repeat(ctx, pulseEvery, func() {
 		now := time.Now()
-		delay := max(now.Sub(last)-pulseEvery, c.Lag(now), time.Duration(c.roundTrip.Swap(0)))
-		c.grace.Store(int64(late.observe(now, delay)))
+		c.grace.Store(int64(late.observe(now, max(now.Sub(last)-pulseEvery, c.Lag(now)))))
 		last, pulsers = now, c.pulsers(pulsers[:0])
 		for _, p := range pulsers {
 			p.beat(now, leastPatience+c.Grace())
@@ -71,8 +70,8 @@ func (c *Client) pulse(ctx context.Context) {
 	})
 }
 
-// Grace returns how much longer than usual others should bear this gateway's silence, by its recent delays.
-func (c *Client) Grace() time.Duration { return time.Duration(c.grace.Load()) }
+// Grace returns how much longer than usual others should bear this gateway's silence, by its own recent delays or its link's.
+func (c *Client) Grace() time.Duration { return time.Duration(max(c.grace.Load(), c.linkGrace.Load())) }
 
 func (p *pulser) beat(now time.Time, patience time.Duration) {
 	if !p.leads.Load() {
@@ -106,9 +105,8 @@ type gatewayLink struct {
 	// patience is what the gateway asks for.
 	patience atomic.Int64
 
-	// Server.mu guards the rest. roundTrip is that of the last echo: a full link holds pulses up, and the node sees that first.
-	roundTrip time.Duration
-	late      lateness
+	// Server.mu guards the rest. late follows the round trips of echoes: a full link holds pulses up, and the node sees that first.
+	late lateness
 	// mourned is when the last silence began that was logged.
 	mourned time.Time
 }

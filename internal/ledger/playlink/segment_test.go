@@ -7,115 +7,124 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
 
 func TestALeaseMakesItsGapThoughItsGatewayDies(t *testing.T) {
-	_, a, b := twoGateways(t)
-	a.start("c", 1)
-	require.False(t, a.lease(source("c", 1, 0), time.Now().Add(time.Second)))
-	entry, err := a.decideUnchecked(source("c", 1, 0), time.Now())
-	require.NoError(t, err)
-	require.False(t, entry.Gap())
+	simnet.Test(t, func(t *testing.T) {
+		_, a, b := twoGateways(t)
+		a.start("c", 1)
+		require.False(t, a.lease(source("c", 1, 0), time.Now().Add(time.Second)))
+		entry, err := a.decideUnchecked(source("c", 1, 0), time.Now())
+		require.NoError(t, err)
+		require.False(t, entry.Gap())
 
-	nominalEnd := time.Now().Add(-3 * time.Second)
-	a.lease(source("c", 1, 1), nominalEnd)
-	a.stop()
-	require.Equal(t, "0 /1g", b.playlist(new(proof.Position(1))))
-	require.Greater(t, time.Since(nominalEnd), playlist.Deadline-time.Second)
+		nominalEnd := time.Now().Add(-3 * time.Second)
+		a.lease(source("c", 1, 1), nominalEnd)
+		a.stop()
+		require.Equal(t, "0 /1g", b.playlist(new(proof.Position(1))))
+		require.Greater(t, time.Since(nominalEnd), playlist.Deadline-time.Second)
+	})
 }
 
 func TestASecondLeaseWaitsOnlyForALiveGateway(t *testing.T) {
-	c, a, b := underOneLeader(t)
-	a.start("c", 1)
-	src, end := source("c", 1, 0), time.Now().Add(2*time.Second)
-	a.lease(src, end)
-	waiting := c.pin(a)
-	second := make(chan Opened)
-	go func() {
-		opened, _ := b.Lease(b.ctx(), new(src.Header()), end)
-		second <- opened
-	}()
-	c.until("the second lease is held", waiting)
-	first, err := a.decideUnchecked(src, time.Now())
-	require.NoError(t, err, "a gateway that waits takes nothing over")
-	require.Equal(t, &first, (<-second).Entry)
+	simnet.Test(t, func(t *testing.T) {
+		c, a, b := underOneLeader(t)
+		a.start("c", 1)
+		src, end := source("c", 1, 0), time.Now().Add(2*time.Second)
+		a.lease(src, end)
+		waiting := c.pin(a)
+		second := make(chan Opened)
+		go func() {
+			opened, _ := b.Lease(b.ctx(), new(src.Header()), end)
+			second <- opened
+		}()
+		c.until("the second lease is held", waiting)
+		first, err := a.decideUnchecked(src, time.Now())
+		require.NoError(t, err, "a gateway that waits takes nothing over")
+		require.Equal(t, &first, (<-second).Entry)
 
-	src, end = source("c", 1, 1), time.Now().Add(2*time.Second)
-	a.claim(src, end).Close()
-	b.claim(src, end).Close()
-	require.True(t, a.lease(src, end))
-	require.True(t, a.list(src, time.Now()))
+		src, end = source("c", 1, 1), time.Now().Add(2*time.Second)
+		a.claim(src, end).Close()
+		b.claim(src, end).Close()
+		require.True(t, a.lease(src, end))
+		require.True(t, a.list(src, time.Now()))
 
-	a.lease(source("c", 1, 2), time.Now())
-	require.NoError(t, a.Abort(a.ctx(), new(source("c", 1, 2).Header())))
-	require.Equal(t, "0 1 /2g", a.playlist(nil))
+		a.lease(source("c", 1, 2), time.Now())
+		require.NoError(t, a.Abort(a.ctx(), new(source("c", 1, 2).Header())))
+		require.Equal(t, "0 1 /2g", a.playlist(nil))
 
-	a.lease(source("c", 1, 3), time.Now())
-	a.freeze(true, c.hosts...)
-	require.True(t, b.lease(source("c", 1, 3), time.Now()))
-	require.True(t, b.list(source("c", 1, 3), time.Now()))
+		a.lease(source("c", 1, 3), time.Now())
+		a.freeze(true, c.hosts...)
+		require.True(t, b.lease(source("c", 1, 3), time.Now()))
+		require.True(t, b.list(source("c", 1, 3), time.Now()))
+	})
 }
 
 func TestAGatewayThatWasTakenOverListsNothingUnchecked(t *testing.T) {
-	c, a, b := underOneLeader(t)
-	a.start("c", 1)
-	takeOver := func(p proof.Position) (*proof.Source, time.Time) {
-		src, ended := source("c", 1, p), time.Now()
-		a.claim(src, ended).Close()
-		opened, err := b.Open(b.ctx(), src, ended)
-		require.NoError(t, err)
-		require.True(t, opened.Reopened)
-		return src, ended
-	}
+	simnet.Test(t, func(t *testing.T) {
+		c, a, b := underOneLeader(t)
+		a.start("c", 1)
+		takeOver := func(p proof.Position) (*proof.Source, time.Time) {
+			src, ended := source("c", 1, p), time.Now()
+			a.claim(src, ended).Close()
+			opened, err := b.Open(b.ctx(), src, ended)
+			require.NoError(t, err)
+			require.True(t, opened.Reopened)
+			return src, ended
+		}
 
-	src, ended := takeOver(0)
-	waiting := c.pin(b)
-	stands := make(chan playlist.Entry)
-	go func() {
-		entry, _ := a.decideUnchecked(src, ended)
-		stands <- entry
-	}()
-	c.until("the first gateway waits for the second", waiting)
-	require.True(t, b.list(src, ended))
-	require.Equal(t, b.name, (<-stands).Holders[0])
+		src, ended := takeOver(0)
+		waiting := c.pin(b)
+		stands := make(chan playlist.Entry)
+		go func() {
+			entry, _ := a.decideUnchecked(src, ended)
+			stands <- entry
+		}()
+		c.until("the first gateway waits for the second", waiting)
+		require.True(t, b.list(src, ended))
+		require.Equal(t, b.name, (<-stands).Holders[0])
 
-	src, ended = takeOver(1)
-	b.stop()
-	_, err := a.decideUnchecked(src, ended)
-	require.ErrorIs(t, err, playlist.ErrTakenOver)
-	require.True(t, a.list(src, ended), "the segment is not lost with the second gateway")
+		src, ended = takeOver(1)
+		b.stop()
+		_, err := a.decideUnchecked(src, ended)
+		require.ErrorIs(t, err, playlist.ErrTakenOver)
+		require.True(t, a.list(src, ended), "the segment is not lost with the second gateway")
+	})
 }
 
 func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
-	c, a, _ := twoGateways(t)
-	a.start("c", 1)
-	const far = time.Hour // So that only its rule can open a segment.
-	for p, test := range []struct {
-		endsIn, late time.Duration
-		opens        bool
-	}{
-		{far, 0, false},
-		{far, -earlyLimit, false},
-		{far, lateLimit, false},
-		{far, -2 * earlyLimit, true},
-		{far, 2 * lateLimit, true},
-		{-openAfter, 0, true},
-	} {
-		src, ended := source("c", 1, proof.Position(p)), time.Now().Add(test.endsIn)
-		claim := a.claim(src, ended.Add(-test.late))
-		claim.End(src, ended, false)
-		// A repeated lease is a resend only once the position is open.
-		opened := func() bool { return a.lease(src, time.Now()) }
-		if test.opens {
-			c.until("the position is open", opened)
-		} else {
-			require.False(t, opened())
-			require.False(t, opened(), "nor after a whole commit")
+	simnet.Test(t, func(t *testing.T) {
+		c, a, _ := twoGateways(t)
+		a.start("c", 1)
+		const far = time.Hour // So that only its rule can open a segment.
+		for p, test := range []struct {
+			endsIn, late time.Duration
+			opens        bool
+		}{
+			{far, 0, false},
+			{far, -earlyLimit, false},
+			{far, lateLimit, false},
+			{far, -2 * earlyLimit, true},
+			{far, 2 * lateLimit, true},
+			{-openAfter, 0, true},
+		} {
+			src, ended := source("c", 1, proof.Position(p)), time.Now().Add(test.endsIn)
+			claim := a.claim(src, ended.Add(-test.late))
+			claim.End(src, ended, false)
+			// A repeated lease is a resend only once the position is open.
+			opened := func() bool { return a.lease(src, time.Now()) }
+			if test.opens {
+				c.until("the position is open", opened)
+			} else {
+				require.False(t, opened())
+				require.False(t, opened(), "nor after a whole commit")
+			}
+			claim.Close()
+			require.True(t, a.list(src, time.Now()))
 		}
-		claim.Close()
-		require.True(t, a.list(src, time.Now()))
-	}
+	})
 }
 
 func (g *gateway) claim(src *proof.Source, nominalEnd time.Time) *Claim {
@@ -126,50 +135,56 @@ func (g *gateway) claim(src *proof.Source, nominalEnd time.Time) *Claim {
 }
 
 func TestAClaimIsInDoubtAfterAPauseUntilTheGroupConfirmsIt(t *testing.T) {
-	c, a, b := underOneLeader(t)
-	a.start("c", 1)
-	later := time.Now().Add(time.Minute)
-	kept, taken := a.claim(source("c", 1, 0), later), a.claim(source("c", 1, 1), later)
-	c.until("the claims are sure", func() bool { return kept.Sure() && taken.Sure() })
+	simnet.Test(t, func(t *testing.T) {
+		c, a, b := underOneLeader(t)
+		a.start("c", 1)
+		later := time.Now().Add(time.Minute)
+		kept, taken := a.claim(source("c", 1, 0), later), a.claim(source("c", 1, 1), later)
+		c.until("the claims are sure", func() bool { return kept.Sure() && taken.Sure() })
 
-	a.freeze(true, c.hosts...)
-	b.open(source("c", 1, 1), time.Now())
-	require.False(t, taken.Sure(), "another gateway has the position")
-	require.True(t, b.list(source("c", 1, 1), time.Now()))
-	a.freeze(false, c.hosts...)
-	<-taken.Lost()
-	require.False(t, taken.Sure())
-	c.until("the other is confirmed", kept.Sure)
+		a.freeze(true, c.hosts...)
+		b.open(source("c", 1, 1), time.Now())
+		require.False(t, taken.Sure(), "another gateway has the position")
+		require.True(t, b.list(source("c", 1, 1), time.Now()))
+		a.freeze(false, c.hosts...)
+		<-taken.Lost()
+		require.False(t, taken.Sure())
+		c.until("the other is confirmed", kept.Sure)
+	})
 }
 
 func TestAListingThatWaitedForTheLedgerIsRefusedUntilItIsReviewed(t *testing.T) {
-	c, a, _ := underOneLeader(t)
-	a.start("c", 1)
-	src, offer := source("c", 1, 0), Offer{Listing: listingBy("a"), Until: a.Clock("c").Add(testWindow), Expires: time.Now().Add(100 * time.Millisecond)}
-	a.freeze(true, c.hosts...)
-	time.AfterFunc(time.Second, func() { a.freeze(false, c.hosts...) })
-	_, err := a.Decide(a.ctx(), src, time.Now(), offer)
-	require.ErrorIs(t, err, playlist.ErrStale)
+	simnet.Test(t, func(t *testing.T) {
+		c, a, _ := underOneLeader(t)
+		a.start("c", 1)
+		src, offer := source("c", 1, 0), Offer{Listing: listingBy("a"), Until: a.Clock("c").Add(testWindow), Expires: time.Now().Add(100 * time.Millisecond)}
+		a.freeze(true, c.hosts...)
+		time.AfterFunc(time.Second, func() { a.freeze(false, c.hosts...) })
+		_, err := a.Decide(a.ctx(), src, time.Now(), offer)
+		require.ErrorIs(t, err, playlist.ErrStale)
 
-	offer.Expires = time.Now().Add(testTimeout)
-	entry, err := a.Decide(a.ctx(), src, time.Now(), offer)
-	require.NoError(t, err)
-	require.False(t, entry.Gap())
+		offer.Expires = time.Now().Add(testTimeout)
+		entry, err := a.Decide(a.ctx(), src, time.Now(), offer)
+		require.NoError(t, err)
+		require.False(t, entry.Gap())
+	})
 }
 
 func TestABarEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
-	c, a, b := twoGateways(t)
-	a.start("c", 1)
-	require.True(t, a.list(source("c", 1, 0), time.Now()))
-	a.stop()
-	c.until("every node has the bar", func() (all bool) {
-		all = true
-		for _, h := range c.hosts {
-			all = h.run.Load().server.Bar("c", 1, true) && all
-		}
-		return all
+	simnet.Test(t, func(t *testing.T) {
+		c, a, b := twoGateways(t)
+		a.start("c", 1)
+		require.True(t, a.list(source("c", 1, 0), time.Now()))
+		a.stop()
+		c.until("every node has the bar", func() (all bool) {
+			all = true
+			for _, h := range c.hosts {
+				all = h.run.Load().server.Bar("c", 1, true) && all
+			}
+			return all
+		})
+		require.Equal(t, "0 END", b.playlist(nil))
+		_, err := b.Start(b.ctx(), "c", [16]byte{2}, 0, proof.DefaultLadder(), playlist.Upload{})
+		require.ErrorIs(t, err, playlist.ErrSuspended)
 	})
-	require.Equal(t, "0 END", b.playlist(nil))
-	_, err := b.Start(b.ctx(), "c", [16]byte{2}, 0, proof.DefaultLadder(), playlist.Upload{})
-	require.ErrorIs(t, err, playlist.ErrSuspended)
 }

@@ -155,7 +155,7 @@ func (s *Server) broadcast(b *heartbeat) {
 		} else if silence < inTouchFor {
 			inTouch++
 		}
-		b.RoundTrip = l.roundTrip
+		b.Grace = l.late.grace
 		s.writeBatcher.hold(conn, kindHeartbeat, b)
 	}
 	s.node.SetReach(inTouch)
@@ -216,8 +216,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		if l.clock == 0 {
 			l.clock, s.byClock[e.Received.Clock] = e.Received.Clock, l
 		}
-		l.roundTrip = s.now() - e.Sent
-		l.late.observe(time.Now(), l.roundTrip)
+		l.late.observe(time.Now(), s.now()-e.Sent)
 		s.mu.Unlock()
 		if !s.clocks.observe(s.now(), e) {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)

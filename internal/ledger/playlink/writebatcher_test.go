@@ -6,6 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 )
 
@@ -26,13 +27,14 @@ func TestSpacingFollowsTheWaitForARound(t *testing.T) {
 }
 
 func TestGatewaysTakeTheirSpacingFromTheLeader(t *testing.T) {
-	t.Parallel()
-	c := newCluster(t, 3, 1)
-	a := c.gateway("a")
-	c.addLoad(200)
-	c.until("it spaces its writes", func() bool { return a.writeBatcher.spacing.Load() >= int64(8*time.Millisecond) })
-	a.start("c", 1)
-	c.addLoad(0)
-	c.until("it writes sooner again", func() bool { return a.writeBatcher.spacing.Load() < int64(4*time.Millisecond) })
-	require.True(t, a.list(source("c", 1, 0), time.Now()))
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 1)
+		a := c.gateway("a")
+		c.addLoad(200)
+		c.until("it spaces its writes", func() bool { return a.writeBatcher.spacing.Load() >= int64(8*time.Millisecond) })
+		a.start("c", 1)
+		c.addLoad(0)
+		c.until("it writes sooner again", func() bool { return a.writeBatcher.spacing.Load() < int64(4*time.Millisecond) })
+		require.True(t, a.list(source("c", 1, 0), time.Now()))
+	})
 }
