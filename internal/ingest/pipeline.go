@@ -79,10 +79,8 @@ type Segment struct {
 	Began time.Time
 	// Sole, if set, may be called once the stream has ended. It gives the publisher's word that no other gateway was sent the trailer.
 	Sole func() bool
-	// Opened, if set, is called on Submit's goroutine once the position is leased or open.
+	// Opened is called once the position is leased or open, on any goroutine. A repeat that joins an earlier Submit gets no call.
 	Opened func()
-	// Waiting, if set, is called likewise, again and again, while a gateway that is in touch with the ledger has yet to get the position.
-	Waiting func()
 }
 
 // Whole is a segment's source once all of it has come.
@@ -166,6 +164,8 @@ type Noter interface {
 type Straggler interface {
 	// Grace is how much longer than usual a sender should bear its silence.
 	Grace() time.Duration
+	// InTouch reports whether a segment that has yet to get its position is only waiting its turn.
+	InTouch(channel string) bool
 }
 
 // A Reader is a Pipeline that can say how a channel's playlist stands now.

@@ -9,6 +9,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -30,7 +31,7 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 		listing := playlist.Listing{Holders: [2]string{"a", "b"}, Renditions: []playlist.Rendition{{Name: "240p", Bytes: 188}}}
 		claim := gateway.Claim(n.ctx, new(source.Header()), time.Now(), nil)
 		defer claim.Close()
-		claim.End(source, time.Now(), true)
+		claim.End(&segment.Trailer{Source: *source, Ingested: time.Now()}, true)
 		entry, err := claim.Decide(n.ctx, playlink.Offer{Listing: listing, Until: gateway.Clock("news").Add(time.Minute), Checked: true})
 		return err == nil && !entry.Gap()
 	}

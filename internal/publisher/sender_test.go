@@ -119,6 +119,8 @@ func (g *gateway) Start(_ context.Context, s ingest.Start) (playlist.Broadcast, 
 
 func (g *gateway) Grace() time.Duration { return g.get().grace }
 
+func (g *gateway) InTouch(string) bool { return false }
+
 func (g *gateway) End(context.Context, string, uint64, proof.Position) error { return g.get().refusal }
 
 func (g *gateway) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {

@@ -8,7 +8,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
-	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -29,20 +28,20 @@ const shortestCheck = 700 * time.Millisecond
 
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
-func (p *Pipeline) list(ctx context.Context, t *transcoding, delegated, resent bool, renditions []rendition) (playlist.Entry, []rendition, error) {
+func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendition) (playlist.Entry, []rendition, error) {
 	timely, cancel := context.WithDeadline(ctx, t.source.Ingested.Add(playlist.Deadline))
 	defer cancel()
 	standard, lasts := scheduler.Sampled, reviewLasts
-	if resent {
+	if t.exposed() {
 		standard = scheduler.Checked
 	}
-	for offer := p.offer(timely, t, delegated, renditions); ; {
+	for offer := p.offer(timely, t, renditions); ; {
 		if timely.Err() != nil {
 			offer = playlink.Offer{}
 		} else if !offer.Listing.Gap() && p.Fleet.Review(&t.Segment, standard) {
 			p.awaitOutputs(t)
 			renditions = p.renditions(t)
-			offer = p.offer(timely, t, delegated, renditions)
+			offer = p.offer(timely, t, renditions)
 			continue
 		}
 		offer.Checked, offer.Refereed = standard >= scheduler.Checked, standard == scheduler.Refereed
@@ -64,13 +63,28 @@ func (p *Pipeline) list(ctx context.Context, t *transcoding, delegated, resent b
 	}
 }
 
-// offer makes a listing of renditions once their tickets are lodged and their bytes copied. It is a gap if ctx ends first.
-func (p *Pipeline) offer(ctx context.Context, t *transcoding, delegated bool, renditions []rendition) playlink.Offer {
+// offer makes a listing of renditions once their tickets are lodged and a second gateway holds their bytes. It is a gap if ctx ends first.
+func (p *Pipeline) offer(ctx context.Context, t *transcoding, renditions []rendition) playlink.Offer {
 	offer := playlink.Offer{Uploads: uploads(t.source)}
-	if len(renditions) > 0 && p.Fleet.AwaitLodged(ctx, t.Tickets) == nil {
-		t.times.Lodged, offer.Price = time.Now(), price(renditions)
-		if offer.Listing, offer.Until = p.hold(ctx, t.source, renditions, p.seal(t, delegated, renditions)); !offer.Listing.Gap() {
-			t.times.Copied = time.Now()
+	if len(renditions) == 0 || p.Fleet.AwaitLodged(ctx, t.Tickets) != nil {
+		return offer
+	}
+	t.times.Lodged, offer.Price = time.Now(), price(renditions)
+	sealed := p.seal(t, renditions)
+	listing := playlist.Listing{Proof: proof.Sum(sealed), Time: t.source.Source.Time, Captions: t.source.Expect.CaptionChannels()}
+	listing.Renditions = make([]playlist.Rendition, len(renditions))
+	blobs := make([]segmentstore.Blob, len(renditions)+1)
+	for i, r := range renditions {
+		listing.Renditions[i], blobs[i] = r.Rendition, segmentstore.Blob{Hash: r.Hash, Data: r.data}
+	}
+	blobs[len(renditions)] = segmentstore.Blob{Hash: listing.Proof, Data: sealed}
+	for again := true; again; again = pace.Sleep(ctx, retryEvery) {
+		copied := p.Link.BeginCopy(distinctBytes(renditions))
+		holders, until, err := p.Store.Hold(ctx, t.Header.Channel, blobs)
+		if copied(err == nil); err == nil {
+			listing.Holders, t.times.Copied = holders, time.Now()
+			offer.Listing, offer.Until = listing, until
+			break
 		}
 	}
 	return offer
@@ -94,26 +108,4 @@ func (p *Pipeline) recordDispute(t *transcoding) {
 		}
 	}
 	disputesRecorded.Inc()
-}
-
-// hold has a second gateway hold the outputs and their proof. It returns a gap if none has when ctx ends.
-func (p *Pipeline) hold(ctx context.Context, src *fleet.Source, renditions []rendition, sealed []byte) (playlist.Listing, playlist.Time) {
-	listing := playlist.Listing{Renditions: make([]playlist.Rendition, len(renditions)), Time: src.Source.Time, Captions: src.Expect.CaptionChannels()}
-	blobs := make([]segmentstore.Blob, len(renditions), len(renditions)+1)
-	for i, r := range renditions {
-		listing.Renditions[i], blobs[i] = r.Rendition, segmentstore.Blob{Hash: r.Hash, Data: r.data}
-	}
-	listing.Proof = proof.Sum(sealed)
-	blobs = append(blobs, segmentstore.Blob{Hash: listing.Proof, Data: sealed})
-	for {
-		copied := p.Link.BeginCopy(distinctBytes(renditions))
-		holders, until, err := p.Store.Hold(ctx, src.Source.Channel, blobs)
-		if copied(err == nil); err == nil {
-			listing.Holders = holders
-			return listing, until
-		}
-		if !pace.Sleep(ctx, retryEvery) {
-			return playlist.Listing{}, 0
-		}
-	}
 }

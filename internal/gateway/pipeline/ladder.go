@@ -1,22 +1,11 @@
 package pipeline
 
 import (
-	"slices"
-
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
-
-// planJobs leaves the rungs that are worth making of the source. The others are listed with a substitute.
-func (t *transcoding) planJobs() {
-	t.CheckPercent = t.channel.Settings.GetCheckPercent()
-	t.StandsAlone = len(t.channel.Renditions) > len(t.channel.Ladder)
-	needless := func(rung proof.Profile) bool { return t.madeAs(rung) != rung }
-	if t.Ladder = t.channel.Ladder; slices.ContainsFunc(t.Ladder, needless) {
-		t.Ladder = slices.DeleteFunc(slices.Clone(t.Ladder), needless)
-	}
-}
 
 // madeAs returns the rung whose job makes this one's segment: the lowest that would have the same picture.
 // Rungs of one height differ on purpose, and each is made.
@@ -33,14 +22,33 @@ func (t *transcoding) madeAs(rung proof.Profile) proof.Profile {
 	return rung
 }
 
-// addedBytes bounds the renditions that need no worker.
-func (t *transcoding) addedBytes(src *fleet.Source) (bytes int) {
+// bytesSoFar bounds all renditions of a prefix.
+func (t *transcoding) bytesSoFar(prefix segment.Prefix) (bytes int) {
+	for _, profile := range t.Ladder {
+		bytes += t.Outline.MaxBytes(profile, prefix)
+	}
+	return bytes
+}
+
+// mostBytes bounds all renditions of a source.
+func (t *transcoding) mostBytes(src *fleet.Source) (bytes int) {
+	for _, profile := range t.Ladder {
+		bytes += src.Expect.MaxBytes(profile)
+	}
 	if t.channel.Adds(proof.SourceRendition) {
 		bytes += len(src.Whole.Data)
 	}
-	if t.channel.Adds(proof.AudioRendition) {
-		audio := &src.Expect.Info.Audio
+	if audio := &src.Expect.Info.Audio; t.channel.Adds(proof.AudioRendition) {
 		bytes += audio.Bytes + 2*(1+len(audio.Units))*mpegts.PacketBytes
 	}
 	return bytes
+}
+
+// likelyBytes is mostBytes before any work. A first frame says little of a segment's size, so it is taken to be as large as its channel's last.
+func (t *transcoding) likelyBytes() int {
+	if t.source != nil {
+		return t.mostBytes(t.source)
+	}
+	nominal := segment.Prefix{Data: t.input.Data, Ms: t.Header.NominalMs, Frames: uint32(uint64(t.Header.FrameRate) * uint64(t.Header.NominalMs) / 1e6)}
+	return max(t.bytesSoFar(nominal), int(t.state.lastBound.Load()))
 }

@@ -83,9 +83,9 @@ func (p *Pipeline) renditions(t *transcoding) []rendition {
 }
 
 // seal returns the encoded proof of a segment's renditions.
-func (p *Pipeline) seal(t *transcoding, delegated bool, renditions []rendition) []byte {
+func (p *Pipeline) seal(t *transcoding, renditions []rendition) []byte {
 	sealed := proof.Proof{Channel: t.channel.Certificate, Source: t.source.Source, Gateway: *p.Incarnation.Certificate}
-	if delegated {
+	if t.in.Delegated {
 		sealed.Delegation = t.channel.Delegation
 	}
 	sealed.Receipts = make([]proof.Receipt, 0, len(renditions))

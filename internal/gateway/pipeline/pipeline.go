@@ -85,6 +85,9 @@ func (p *Pipeline) state(channel string) *channelState {
 // Grace implements ingest.Straggler.
 func (p *Pipeline) Grace() time.Duration { return p.Playlists.Grace() }
 
+// InTouch implements ingest.Straggler.
+func (p *Pipeline) InTouch(channel string) bool { return p.Peers.InTouch(channel) }
+
 // ReadPlaylist implements ingest.Reader.
 func (p *Pipeline) ReadPlaylist(ctx context.Context, channel string) (*playlist.View, error) {
 	return p.Playlists.Read(ctx, channel, nil)

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -20,12 +19,34 @@ const (
 	passOnFor = time.Second
 	// retryEvery spaces the tries of a copy or a commit.
 	retryEvery = 50 * time.Millisecond
+	// A sender that has turned to another gateway, and sent this one nothing for senderGone since, is cut off from it.
+	senderGone = time.Second
 )
 
 var errNoWorkers = fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 
+// run processes a segment, and once more at its end if it could not be followed. arriving ends the wait for that end.
+func (p *Pipeline) run(ctx, arriving context.Context, in *ingest.Segment) (ingest.Result, error) {
+	r, err := p.process(ctx, arriving, in)
+	if errors.Is(err, errWantsWhole) {
+		in.Opened()
+		if _, err = in.Await(arriving); err == nil {
+			r, err = p.process(ctx, arriving, in)
+		} else {
+			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
+		}
+	}
+	if errors.Is(err, ingest.ErrUnavailable) {
+		p.Note(ctx, in)
+	}
+	if err != nil && in.Delegated && in.Stream.Snapshot().Err != nil && arriving.Err() == nil {
+		_ = p.Playlists.Abort(ctx, &in.Header) // If this fails, the lease runs out.
+	}
+	return r, err
+}
+
 // process is a segment's whole path through the gateway, from its first frame or from its end.
-func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
+func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (ingest.Result, error) {
 	t, err := p.accept(ctx, in)
 	if err != nil {
 		return ingest.Result{}, err
@@ -42,35 +63,30 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 	}
 	t.claim = p.Playlists.Claim(ctx, t.Header, t.nominalEnd(), p.yields(in))
 	defer t.claim.Close()
-	opened, err := p.takePosition(ctx, t, in)
-	if err == nil && opened.Entry == nil {
-		// The sender may have left during the waits above. The position is this gateway's to yield all the same.
-		if s.open(); in.Stream.Snapshot().Err == nil {
-			p.count(t)
-			in.Memory.PaidFor()
-			t.MayBuy, t.reopened, t.Resent = t.claim.Sure, opened.Reopened, opened.Reopened && t.source != nil && !sole(in)
-			p.Fleet.Start(&t.Segment, t.input, t.source)
-		} else {
-			err = in.Stream.Snapshot().Err
+	opened, err := p.takePosition(ctx, t)
+	if err != nil || opened.Entry != nil {
+		if release(); err != nil {
+			return ingest.Result{}, p.explain(ctx, t.Header.Channel, err)
 		}
-	}
-	if release(); err != nil {
-		return ingest.Result{}, p.explain(ctx, t.Header.Channel, err)
-	} else if opened.Entry != nil {
 		return result(opened.Entry, t.channel, nil), nil
 	}
+	p.count(t)
+	in.Memory.PaidFor()
+	t.MayBuy, t.reopened = t.claim.Sure, opened.Reopened
+	t.Resent = t.source != nil && t.exposed()
+	p.Fleet.Start(&t.Segment, t.input, t.source)
+	release()
 	t.times.Leased = time.Now()
 	if in.Overdue > 0 {
 		// If this fails, the deadline of this position settles them.
 		go p.Playlists.Skip(ctx, t.Header.Channel, t.Header.Broadcast, in.Overdue) //nolint:errcheck // See above.
 	}
 
-	if err := p.follow(s.arriving, t, in); err != nil {
+	if err := p.follow(arriving, t); err != nil {
 		return ingest.Result{}, err
 	}
 	abandoned := p.awaitOutputs(t)
 	t.times.Made = time.Now()
-	s.transcoded = true
 	renditions := p.renditions(t)
 	if abandoned && !in.Delegated {
 		// Its publisher has gone to a gateway that can list all of it.
@@ -78,15 +94,11 @@ func (p *Pipeline) process(ctx context.Context, s *submission, in *ingest.Segmen
 		pace.Sleep(ctx, time.Until(t.source.Ingested.Add(playlist.Deadline)))
 	}
 
-	entry, renditions, err := p.list(ctx, t, in.Delegated, t.reopened && !sole(in), renditions)
+	entry, renditions, err := p.list(ctx, t, renditions)
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	r := p.conclude(t, &entry, renditions, abandoned)
-	if r.Partial && !in.Delegated && (t.Cut > 0 || p.Fleet.LineTrouble() != "") {
-		r.Elsewhere = p.Peers.Advise()
-	}
-	return r, nil
+	return p.conclude(t, &entry, renditions, abandoned), nil
 }
 
 // accept checks a segment and its channel, and plans its jobs.
@@ -107,8 +119,10 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	if err != nil {
 		return nil, err
 	}
-	t.planJobs()
-	if err := p.checkInput(t, t.source); err != nil {
+	if t.source == nil {
+		err = malformed(t.Outline.Extend(first.Prefix))
+	}
+	if err := cmp.Or(err, p.checkInput(t, t.source)); err != nil {
 		return nil, err
 	}
 	refusal, err := p.seat(ctx, channel, view)
@@ -127,13 +141,6 @@ func (p *Pipeline) explain(ctx context.Context, channel string, err error) error
 	}
 	return passing(err)
 }
-
-func (t *transcoding) endClaim(src *fleet.Source, in *ingest.Segment) {
-	t.claim.EndsIn(uploads(src).Last)
-	t.claim.End(&src.Source, src.Ingested, sole(in))
-}
-
-func sole(in *ingest.Segment) bool { return in.Sole != nil && in.Sole() }
 
 // refuse says why this gateway should not begin a segment now. The trailer is nil unless the segment has ended.
 func (p *Pipeline) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
@@ -157,20 +164,40 @@ func (p *Pipeline) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
 
 // takePosition opens the position of a whole source, and leases that of one that is arriving.
 // A lease waits for any other gateway that has the position, but no longer than the segment takes to end.
-func (p *Pipeline) takePosition(ctx context.Context, t *transcoding, in *ingest.Segment) (playlink.Opened, error) {
-	if t.source != nil {
-		t.endClaim(t.source, in)
-		return t.claim.Take(ctx)
-	}
+func (p *Pipeline) takePosition(ctx context.Context, t *transcoding) (playlink.Opened, error) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer time.AfterFunc(checkEvery, func() {
-		_, _ = in.Await(ctx) // Whatever ends the stream ends the wait.
-		cancel()
-	}).Stop()
-	leased, err := t.claim.Take(ctx)
-	if leased.Entry != nil || errors.Is(ctx.Err(), context.Canceled) && err != nil {
-		return leased, errWantsWhole
+	if t.source != nil {
+		t.claim.End(&t.source.Trailer, t.sole())
+	} else {
+		defer time.AfterFunc(checkEvery, func() {
+			_, _ = t.in.Await(ctx) // Whatever ends the stream ends the wait.
+			cancel()
+		}).Stop()
 	}
-	return leased, err
+	opened, err := t.claim.Take(ctx)
+	if t.source == nil && opened.Entry != nil || errors.Is(err, context.Canceled) {
+		return opened, errWantsWhole
+	} else if err == nil && opened.Entry == nil {
+		t.in.Opened()
+	}
+	return opened, cmp.Or(err, t.in.Stream.Snapshot().Err) // The sender may have left during the wait.
+}
+
+// yields answers for a position that another gateway waits for. One that is only slow keeps it: the other would buy the segment again.
+func (p *Pipeline) yields(in *ingest.Segment) func() error {
+	seenBytes, seenAt := -1, time.Duration(0)
+	return func() error {
+		now := in.Stream.Snapshot()
+		if len(now.Data) != seenBytes {
+			seenBytes, seenAt = len(now.Data), p.Awake()
+		}
+		switch {
+		case now.Trailer == nil && p.Awake()-seenAt > senderGone+p.Grace():
+			return errors.New("its sender has turned to that gateway")
+		case p.Peers.PassingOn():
+			return errNoWorkers
+		}
+		return p.letGo(in)
+	}
 }

@@ -24,6 +24,23 @@ func (p *Pipeline) checkHeader(channel *registry.Channel, in *ingest.Segment) er
 	return nil
 }
 
+func malformed(cause error) error {
+	if cause == nil {
+		return nil
+	}
+	return fmt.Errorf("%w segment: %w", ingest.ErrMalformed, cause)
+}
+
+// genuine reports whether what has come of a segment is its broadcaster's. A stream key alone must not be enough to stop a segment, or to make a gap.
+func (p *Pipeline) genuine(in *ingest.Segment, now segment.Snapshot) bool {
+	channel, err := p.channel(in.Header.Channel, in.Delegated)
+	if err != nil || now.Err != nil {
+		return false
+	}
+	signer, key := &channel.Certificate.Broadcaster, p.Network.Key
+	return in.Delegated || signer.Signs(key, &in.Header) || now.Trailer != nil && now.Trailer.Source.Follows(&in.Header) && signer.Signs(key, &now.Trailer.Source)
+}
+
 func errUnsigned(channel string) error {
 	return fmt.Errorf("%w: the segment is not signed by the key of channel %q's account", ingest.ErrUnauthorized, channel)
 }
@@ -63,10 +80,7 @@ func (p *Pipeline) readSource(whole segment.Prefix, trailer segment.Trailer, r *
 	} else {
 		src.Expect, err = engine.Expect(p.Network.Engine, &src.Source, whole.Data)
 	}
-	if err != nil {
-		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
-	}
-	return src, nil
+	return src, malformed(err)
 }
 
 func uploads(src *fleet.Source) playlink.Uploads {

@@ -2,9 +2,7 @@ package pipeline
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -18,11 +16,7 @@ const (
 	submitTimeout = 12 * time.Second
 	// checkEvery is how often whoever waits for a segment looks for an outage.
 	checkEvery = 200 * time.Millisecond
-	// A sender that has turned to another gateway, and sent this one nothing for senderGone since, is cut off from it.
-	senderGone = time.Second
 )
-
-var errSenderGone = errors.New("its sender has turned to that gateway")
 
 var errSuperseded = fmt.Errorf("%w: the segment was sent again before its end had come", ingest.ErrUnavailable)
 
@@ -31,19 +25,13 @@ var errSuperseded = fmt.Errorf("%w: the segment was sent again before its end ha
 // learns the decision from the playlist group, and nothing is bought twice.
 type submission struct {
 	stream *segment.Stream
-	// arriving ends when the rest of the stream is no longer waited for.
-	arriving     context.Context
-	supersede    context.CancelCauseFunc
-	opened, done chan struct{}
-	opening      sync.Once
-	// transcoded says that the workers have finished.
-	transcoded bool
-	// These are set before done is closed.
+	// supersede ends the wait for the rest of the stream.
+	supersede context.CancelCauseFunc
+	// result and err are set before done is closed.
+	done   chan struct{}
 	result ingest.Result
 	err    error
 }
-
-func (s *submission) open() { s.opening.Do(func() { close(s.opened) }) }
 
 // A submissionKey is a segment's place, and who signs it.
 type submissionKey struct {
@@ -56,55 +44,33 @@ type submissionKey struct {
 // Submit implements ingest.Pipeline.
 func (p *Pipeline) Submit(ctx context.Context, in ingest.Segment) (ingest.Result, error) {
 	key := submissionKey{in.Header.Channel, in.Header.Broadcast, in.Header.Position, in.Delegated}
-	for {
-		// Work that has been paid for is listed even if its sender has gone.
-		life, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitTimeout)
-		s := &submission{stream: in.Stream, opened: make(chan struct{}), done: make(chan struct{})}
-		s.arriving, s.supersede = context.WithCancelCause(life)
-		found, repeat := p.submissions.LoadOrStore(key, s)
-		if !repeat {
-			in.Memory.Share()
-			go func() {
-				defer cancel()
-				defer in.Memory.Release()
-				s.result, s.err = p.run(life, s, &in)
-				p.submissions.Delete(key)
-				close(s.done)
-			}()
-			return p.await(ctx, s, &in)
-		}
+	// Work that has been paid for is listed even if its sender has gone.
+	life, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitTimeout)
+	arriving, supersede := context.WithCancelCause(life)
+	s := &submission{stream: in.Stream, supersede: supersede, done: make(chan struct{})}
+	if found, repeat := p.submissions.LoadOrStore(key, s); repeat {
 		cancel()
-		if first := found.(*submission); p.joins(ctx, first, &in) {
-			return p.await(ctx, first, &in)
-		} else if err := first.wait(ctx); err != nil {
+		first := found.(*submission)
+		joins := p.joins(ctx, first, &in)
+		if err := p.await(ctx, first, &in); err != nil {
 			return ingest.Result{}, err
+		} else if joins {
+			return first.result, first.err
 		}
+		return p.Submit(ctx, in)
 	}
-}
-
-// run processes a segment, and once more at its end if it could not be followed.
-func (p *Pipeline) run(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
-	r, err := p.process(ctx, s, in)
-	if errors.Is(err, errWantsWhole) {
-		s.open()
-		if _, err = in.Await(s.arriving); err == nil {
-			r, err = p.process(ctx, s, in)
-		} else {
-			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
-		}
+	in.Memory.Share()
+	go func() {
+		defer cancel()
+		defer in.Memory.Release()
+		s.result, s.err = p.run(life, arriving, &in)
+		p.submissions.Delete(key)
+		close(s.done)
+	}()
+	if err := p.await(ctx, s, &in); err != nil {
+		return ingest.Result{}, err
 	}
-	if errors.Is(err, ingest.ErrUnavailable) && !s.transcoded {
-		p.Note(ctx, in)
-	}
-	// If these fail, the lease runs out. They do nothing to a position that has its source.
-	switch {
-	case err == nil || !closed(s.opened) || errors.Is(context.Cause(s.arriving), errSuperseded):
-	case in.Delegated && in.Stream.Snapshot().Err != nil:
-		_ = p.Playlists.Abort(ctx, &in.Header)
-	case !s.transcoded:
-		_ = p.Playlists.Yield(ctx, &in.Header)
-	}
-	return r, err
+	return s.result, s.err
 }
 
 // joins reports whether a segment is the one that an earlier submission has. If that one's stream has
@@ -113,99 +79,32 @@ func (p *Pipeline) joins(ctx context.Context, first *submission, in *ingest.Segm
 	if first.stream == in.Stream {
 		return true
 	}
-	earlier := first.stream.Snapshot().Trailer
-	if earlier == nil {
-		// A stream key alone must not be enough to stop a segment.
-		if channel, err := p.channel(in.Header.Channel, in.Delegated); err == nil {
-			if _, err := p.newTranscoding(channel, in, in.Stream.Snapshot()); err == nil {
-				first.supersede(errSuperseded)
-			}
-		}
-		return false
+	if earlier := first.stream.Snapshot().Trailer; earlier != nil {
+		whole, err := in.Await(ctx)
+		return err == nil && !in.Delegated && whole.Source == earlier.Source
 	}
-	_, err := in.Await(ctx)
-	return err == nil && !in.Delegated && in.Stream.Snapshot().Trailer.Source == earlier.Source
+	if p.genuine(in, in.Stream.Snapshot()) {
+		first.supersede(errSuperseded)
+	}
+	return false
 }
 
-func (s *submission) wait(ctx context.Context) error {
-	select {
-	case <-s.done:
-		return nil
-	case <-ctx.Done():
-		return ctx.Err()
-	}
-}
-
-// Drain returns once no segment is in flight.
-func (p *Pipeline) Drain(ctx context.Context) error {
-	for {
-		busy := false
-		p.submissions.Range(func(_, _ any) bool { busy = true; return false })
-		if !busy {
-			return nil
-		}
-		if !pace.Sleep(ctx, 10*time.Millisecond) {
-			return ctx.Err()
-		}
-	}
-}
-
-// await returns a submission's end, or lets its caller go early if another gateway may do better.
-func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment) (ingest.Result, error) {
-	check := time.NewTimer(checkEvery)
+// await waits for a submission's end, or lets its caller go early if another gateway may do better.
+func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment) error {
+	// No outage that began after the header can be known before the segment's end.
+	check := time.NewTimer(checkEvery + max(milliseconds(in.Header.NominalMs)-milliseconds(in.Stream.Snapshot().Ms), 0))
 	defer check.Stop()
-	for opened := s.opened; ; {
-		var err error
+	for ; ; check.Reset(checkEvery) {
 		select {
-		case <-opened:
-			if opened = nil; in.Opened != nil {
-				in.Opened()
-			}
-			// No outage that began after the header can be known before the segment's end.
-			check.Reset(checkEvery + milliseconds(in.Header.NominalMs-min(in.Stream.Snapshot().Ms, in.Header.NominalMs)))
 		case <-s.done:
-			if opened == nil || !closed(opened) {
-				return s.result, s.err
-			}
+			return nil
 		case <-ctx.Done():
-			err = ctx.Err()
+			return ctx.Err()
 		case <-check.C:
-			check.Reset(checkEvery)
-			if err = p.letGo(in); err == nil && opened != nil && in.Waiting != nil && p.Peers.InTouch(in.Header.Channel) {
-				in.Waiting()
+			if err := p.letGo(in); err != nil {
+				return err
 			}
 		}
-		if err != nil {
-			return ingest.Result{}, err
-		}
-	}
-}
-
-// yields answers for a submission whose position another gateway waits for. One that is only slow keeps it:
-// the other would buy the segment again, and be no faster.
-func (p *Pipeline) yields(in *ingest.Segment) func() error {
-	seenBytes, seenAt := -1, time.Duration(0)
-	return func() error {
-		now := in.Stream.Snapshot()
-		if len(now.Data) != seenBytes {
-			seenBytes, seenAt = len(now.Data), p.Awake()
-		}
-		switch {
-		case now.Trailer == nil && p.Awake()-seenAt > senderGone+p.Playlists.Grace():
-			return errSenderGone
-		case p.Peers.PassingOn():
-			return errNoWorkers
-		}
-		return p.letGo(in)
-	}
-}
-
-func closed(c <-chan struct{}) bool {
-	select {
-	case <-c:
-		return true
-	default:
-		return false
 	}
 }
 
@@ -215,4 +114,13 @@ func (p *Pipeline) letGo(in *ingest.Segment) error {
 		return p.Peers.SentAway(in.Header.Channel)
 	}
 	return p.Peers.CannotList(in.Header.Channel)
+}
+
+// Drain returns once no segment is in flight.
+func (p *Pipeline) Drain(ctx context.Context) error {
+	for busy := true; busy && pace.Sleep(ctx, 10*time.Millisecond); {
+		busy = false
+		p.submissions.Range(func(_, _ any) bool { busy = true; return false })
+	}
+	return ctx.Err()
 }

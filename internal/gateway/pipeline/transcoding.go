@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
@@ -31,6 +32,7 @@ var errWantsWhole = errors.New("the segment can be taken only whole")
 // A transcoding is a segment while the scheduler has it.
 type transcoding struct {
 	fleet.Segment
+	in      *ingest.Segment
 	channel *registry.Channel
 	state   *channelState
 	room    room
@@ -48,7 +50,7 @@ type transcoding struct {
 
 // newTranscoding checks what has come of a segment, and works out its jobs.
 func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
-	t = &transcoding{channel: channel, state: p.state(in.Header.Channel), began: beginning(in, first), input: first.Prefix}
+	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), began: beginning(in, first), input: first.Prefix}
 	t.live = first.Trailer == nil && in.Delegated || !in.Began.IsZero() && in.SentMs < liveWithinMs
 	t.Disputed = func() { p.recordDispute(t) }
 	header := &in.Header
@@ -60,15 +62,17 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	if err != nil {
 		return nil, err
 	}
-	if t.Outline, err = engine.Begin(p.Network.Engine, header, first.Data); err == nil && first.Trailer == nil {
-		err = t.Outline.Extend(first.Prefix)
-	}
-	if err != nil {
-		return nil, fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
+	if t.Outline, err = engine.Begin(p.Network.Engine, header, first.Data); err != nil {
+		return nil, malformed(err)
 	}
 	t.Segment.Segment = scheduler.Segment{
 		Header: header, Digest: proof.Digest(p.Network.Key, header), Width: t.Outline.Width, Height: t.Outline.Height,
 		Ladder: channel.Ladder, Account: channel.Account, RateCap: p.Registry.RateCap(channel.Account),
+		CheckPercent: channel.Settings.GetCheckPercent(), StandsAlone: len(channel.Renditions) > len(channel.Ladder),
+	}
+	// Rungs that are not worth making of this source are listed with a substitute.
+	if needless := func(rung proof.Profile) bool { return t.madeAs(rung) != rung }; slices.ContainsFunc(t.Ladder, needless) {
+		t.Ladder = slices.DeleteFunc(slices.Clone(t.Ladder), needless)
 	}
 	return t, nil
 }
@@ -85,35 +89,15 @@ func beginning(in *ingest.Segment, now segment.Snapshot) time.Time {
 
 func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
 
+func (t *transcoding) sole() bool { return t.in.Sole != nil && t.in.Sole() }
+
+// exposed reports whether another gateway may have had the trailer, so that outputs may have failed a check there.
+func (t *transcoding) exposed() bool { return t.reopened && !t.sole() }
+
 func (t *transcoding) nominalEnd() time.Time { return t.began.Add(milliseconds(t.Header.NominalMs)) }
 
-// bytesSoFar bounds all renditions of a prefix.
-func (t *transcoding) bytesSoFar(prefix segment.Prefix) (bytes int) {
-	for _, profile := range t.Ladder {
-		bytes += t.Outline.MaxBytes(profile, prefix)
-	}
-	return bytes
-}
-
-// mostBytes bounds all renditions of a source.
-func (t *transcoding) mostBytes(src *fleet.Source) (bytes int) {
-	for _, profile := range t.Ladder {
-		bytes += src.Expect.MaxBytes(profile)
-	}
-	return bytes + t.addedBytes(src)
-}
-
-// likelyBytes is mostBytes before any work. A first frame says little of a segment's size, so it is taken to be as large as its channel's last.
-func (t *transcoding) likelyBytes() int {
-	if t.source != nil {
-		return t.mostBytes(t.source)
-	}
-	nominal := segment.Prefix{Data: t.input.Data, Ms: t.Header.NominalMs, Frames: uint32(uint64(t.Header.FrameRate) * uint64(t.Header.NominalMs) / 1e6)}
-	return max(t.bytesSoFar(nominal), int(t.state.lastBound.Load()))
-}
-
 // follow passes a source on to its workers as it comes, up to its trailer. If there is no good trailer, it closes the segment.
-func (p *Pipeline) follow(ctx context.Context, t *transcoding, in *ingest.Segment) (err error) {
+func (p *Pipeline) follow(ctx context.Context, t *transcoding) (err error) {
 	defer func() {
 		if err != nil {
 			p.closeEarly(t)
@@ -123,12 +107,12 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, in *ingest.Segmen
 	defer silence.Stop()
 	heard, read := p.Awake(), &reading{outline: t.Outline}
 	for t.source == nil {
-		next := in.Stream.Snapshot()
+		next := t.in.Stream.Snapshot()
 		switch {
 		case next.Err != nil:
 			return next.Err
 		case next.Trailer != nil:
-			src, err := p.checkSource(t.channel, in, next, read)
+			src, err := p.checkSource(t.channel, t.in, next, read)
 			if err == nil {
 				err = p.checkInput(t, src)
 			}
@@ -138,8 +122,8 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, in *ingest.Segmen
 			}
 			if err == nil {
 				defer p.admitExtra(ctx, t, src)()
-				t.endClaim(src, in)
-				if t.reopened && !sole(in) {
+				t.claim.End(&src.Trailer, t.sole())
+				if t.exposed() {
 					p.Fleet.CheckAll(&t.Segment)
 				}
 				p.end(t, src, true)
@@ -149,7 +133,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding, in *ingest.Segmen
 			return fmt.Errorf("%w segment: it has gone on past %d ms", ingest.ErrMalformed, proof.MaxDurationMs)
 		case len(next.Data) > len(t.input.Data):
 			if err := t.Outline.Extend(next.Prefix); err != nil {
-				return fmt.Errorf("%w segment: %w", ingest.ErrMalformed, err)
+				return malformed(err)
 			}
 			if err := p.reserve(t, t.bytesSoFar(next.Prefix)); err != nil {
 				return err

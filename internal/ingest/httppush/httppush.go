@@ -24,11 +24,14 @@ type server struct {
 	// incarnation and began make up the clock that publishers are shown.
 	incarnation string
 	began       time.Time
+	// late is nil for a pipeline that is no Straggler.
+	late ingest.Straggler
 }
 
 // New returns the handler of /push/.
 func New(intake *ingest.Server) http.Handler {
 	s := &server{Server: intake, incarnation: rand.Text()[:10], began: time.Now()}
+	s.late, _ = intake.Pipeline.(ingest.Straggler)
 	mux := http.NewServeMux()
 	for path, handler := range map[string]http.HandlerFunc{
 		push.PathStart: s.pushStart, push.PathClock: s.pushClock, push.PathSegment: s.pushSegment, push.PathEnd: s.pushEnd,
@@ -137,7 +140,7 @@ func (s *server) pushRoom(w http.ResponseWriter, r *http.Request) {
 func (s *server) showClock(w http.ResponseWriter) {
 	w.Header()[push.HeaderClock] = []string{push.Reading{Run: s.incarnation, Since: time.Since(s.began)}.String()}
 	delete(w.Header(), push.HeaderGrace)
-	if late, ok := s.Pipeline.(ingest.Straggler); ok && late.Grace() > 0 {
-		w.Header()[push.HeaderGrace] = []string{strconv.FormatInt(late.Grace().Milliseconds(), 10)}
+	if s.late != nil && s.late.Grace() > 0 {
+		w.Header()[push.HeaderGrace] = []string{strconv.FormatInt(s.late.Grace().Milliseconds(), 10)}
 	}
 }

@@ -21,13 +21,13 @@ type progress struct {
 	body   io.Reader
 	// arrived says that bytes have come since the last heartbeat, and endless that the publisher has not said where they end.
 	arrived, endless atomic.Bool
-	// waiting says that the pipeline has asked for a heartbeat since the last.
-	waiting atomic.Bool
 
-	mu             sync.Mutex
-	w              http.ResponseWriter // nil once stopped
-	timer          *time.Timer
-	handed, opened bool
+	mu    sync.Mutex
+	w     http.ResponseWriter // nil once stopped
+	timer *time.Timer
+	// channel is set once the pipeline has the segment.
+	channel string
+	opened  bool
 	// trailerDue is the nominal end of a segment that is still arriving.
 	trailerDue time.Time
 }
@@ -51,17 +51,12 @@ func (p *progress) Read(data []byte) (int, error) {
 }
 
 // submitted notes that the pipeline has the segment, of which so much is still to come.
-func (p *progress) submitted(toCome time.Duration) {
+func (p *progress) submitted(channel string, toCome time.Duration) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.handed = true; toCome > 0 {
+	if p.channel = channel; toCome > 0 {
 		p.trailerDue = time.Now().Add(toCome)
 	}
-}
-
-// wait keeps the publisher from taking a wait for silence. It goes on feeding the gateway that has the position.
-func (p *progress) wait() {
-	p.waiting.Store(true)
 }
 
 // open answers a header.
@@ -105,7 +100,10 @@ func (p *progress) tick() {
 	case p.opened:
 		p.sendOpened()
 		return
-	case p.waiting.Swap(false), !p.handed && p.arrived.Swap(false):
+	case p.channel == "" && p.arrived.Swap(false):
+		p.w.WriteHeader(http.StatusProcessing)
+	case p.channel != "" && p.server.late != nil && p.server.late.InTouch(p.channel):
+		// The publisher must not take a wait for silence. It goes on feeding any gateway that has the position.
 		p.w.WriteHeader(http.StatusProcessing)
 	}
 	p.timer.Reset(push.Heartbeat)

@@ -83,7 +83,7 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 		return ingest.Result{}, err
 	}
 	seg := ingest.Segment{
-		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), SentMs: b.sentMs, Opened: progress.open, Waiting: progress.wait,
+		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), SentMs: b.sentMs, Opened: progress.open,
 		Began: b.firstFrame(r), Sole: func() bool { return b.sole },
 	}
 	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(seg.SentMs)*time.Millisecond > staleAfter {
@@ -131,11 +131,11 @@ func (b *body) firstFrame(r *http.Request) time.Time {
 // submit reads the rest of the body while the pipeline has the segment.
 func (b *body) submit(ctx context.Context, progress *progress, seg ingest.Segment) (ingest.Result, error) {
 	if b.whole {
-		progress.submitted(0)
+		progress.submitted(b.header.Channel, 0)
 		b.readEnd()
 		return b.Pipeline.Submit(ctx, seg)
 	}
-	progress.submitted(time.Duration(max(min(b.header.NominalMs, proof.MaxDurationMs), b.last.Ms+1)-b.last.Ms) * time.Millisecond)
+	progress.submitted(b.header.Channel, time.Duration(max(min(b.header.NominalMs, proof.MaxDurationMs), b.last.Ms+1)-b.last.Ms)*time.Millisecond)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	read := make(chan struct{})

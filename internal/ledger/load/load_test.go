@@ -21,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -140,7 +141,7 @@ func (t *traffic) channel(i int) {
 // finish decides a segment that has just ended.
 func (t *traffic) finish(home *playlink.Client, claim *playlink.Claim, src *proof.Source, ended time.Time, l playlist.Listing) {
 	defer claim.Close()
-	if claim.End(src, ended, false); *whole {
+	if claim.End(&segment.Trailer{Source: *src, Ingested: ended}, false); *whole {
 		if _, err := claim.Take(t.ctx); !t.ok(err) {
 			return
 		}

@@ -10,6 +10,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -105,7 +106,7 @@ func listingBy(holder string) playlist.Listing {
 
 func (g *gateway) whole(ctx context.Context, src *proof.Source, ingested time.Time) *Claim {
 	claim := g.Claim(ctx, new(src.Header()), ingested, nil)
-	claim.End(src, ingested, false)
+	claim.End(&segment.Trailer{Source: *src, Ingested: ingested}, false)
 	return claim
 }
 

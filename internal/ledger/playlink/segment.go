@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -32,7 +33,6 @@ type Claim struct {
 	header     *proof.Header
 	nominalEnd time.Time
 	yields     func() error
-	upload     playlist.Upload
 	// ctx ends the calls that are made in the background.
 	ctx    context.Context
 	cancel context.CancelFunc
@@ -132,18 +132,16 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	return Opened{result.Entry, result.Reopened}, err
 }
 
-// EndsIn comes before End, and names the upload that the segment ends in, if there is one.
-func (cl *Claim) EndsIn(upload playlist.Upload) { cl.upload = upload }
-
-// End takes the segment's source, and its publisher's word on the trailer. A position that is leased is then opened in the
+// End takes the segment's signed trailer, and its publisher's word on it. A position that is leased is then opened in the
 // background, unless it is decided soon and the lease's expiry is close enough to the true deadline.
-func (cl *Claim) End(src *proof.Source, ingested time.Time, sole bool) {
+func (cl *Claim) End(trailer *segment.Trailer, sole bool) {
+	src, ingested := &trailer.Source, trailer.Ingested
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
 	cl.ended, cl.whole = ingested, &playlist.Command{
 		Op: playlist.OpOpen, Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position,
 		Source: proof.Digest(cl.client.network.Key, src), DurationMs: src.DurationMs, Discontinuity: src.Discontinuity,
-		Ingested: cl.client.reading(ingested), Sole: sole, Upload: cl.upload,
+		Ingested: cl.client.reading(ingested), Sole: sole, Upload: playlist.Upload(trailer.Upload),
 	}
 	if cl.asked.IsZero() {
 		return
@@ -281,12 +279,6 @@ func (c *Client) Dispute(ctx context.Context, h *proof.Header, uploads Uploads) 
 	cmd := c.aboutHeader(playlist.OpDispute, h)
 	cmd.Upload, cmd.EarlierUploads = uploads.Last, uploads.Earlier
 	_, err := c.call(ctx, cmd)
-	return err
-}
-
-// Yield is for a segment that broke off, but that its sender may still have. It makes a gap only if the broadcast is fenced.
-func (c *Client) Yield(ctx context.Context, h *proof.Header) error {
-	_, err := c.call(ctx, c.aboutHeader(playlist.OpYield, h))
 	return err
 }
 

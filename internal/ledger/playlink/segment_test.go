@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -112,7 +113,7 @@ func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
 		} {
 			src, ended := source("c", 1, proof.Position(p)), time.Now().Add(test.endsIn)
 			claim := a.claim(src, ended.Add(-test.late))
-			claim.End(src, ended, false)
+			claim.End(&segment.Trailer{Source: *src, Ingested: ended}, false)
 			// A repeated lease is a resend only once the position is open.
 			opened := func() bool { return a.lease(src, time.Now()) }
 			if test.opens {

@@ -9,6 +9,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 func TestASlowLedgerIsSentNoOpenBehindADecision(t *testing.T) {
@@ -25,7 +26,7 @@ func TestASlowLedgerIsSentNoOpenBehindADecision(t *testing.T) {
 		claim := c.Claim(t.Context(), new(src.Header()), ended, nil)
 		defer claim.Close()
 		claim.asked = ended // As if it were leased.
-		claim.End(src, ended, false)
+		claim.End(&segment.Trailer{Source: *src, Ingested: ended}, false)
 		deciding, giveUp := context.WithCancel(t.Context())
 		go func() { _, _ = claim.Decide(deciding, Offer{}) }()
 		require.Equal(t, 1, waiting(), "only the decision waits")

@@ -53,7 +53,7 @@ const (
 	OpLease
 	// OpDispute says that an output of the position has failed a check at this gateway.
 	OpDispute
-	// OpYield says that a leased segment broke off, and may come to another gateway. Its deadline stands.
+	// OpYield says that a leased segment broke off, and may come to another gateway. Its deadline stands. Only released gateways sent it.
 	OpYield
 	// OpAbort says that a leased segment broke off for good. It becomes a gap.
 	OpAbort
