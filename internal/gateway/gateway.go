@@ -64,7 +64,7 @@ func open(config Config) (*gateway, error) {
 		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger), Playlists: playlink.NewClient(network, id),
 		Auth:   webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},
 		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
-		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Awake: g.cores.Awake, TakingOver: g.cores.ExpectBurst,
+		Link:   new(admission.LinkMeter), Channels: new(status.Channels), Awake: g.cores.Awake,
 	}
 	g.Playlists.Awake, g.Playlists.Lag = g.cores.Awake, g.cores.Lag
 	if config.EventWebhook != "" {

@@ -38,8 +38,6 @@ type Parts struct {
 	Events      *webhook.Events
 	// Awake times a sender's silence.
 	Awake func() time.Duration
-	// TakingOver is called when a channel that is on air comes from another gateway.
-	TakingOver func()
 }
 
 // A Pipeline is the ingest.Pipeline of a gateway.

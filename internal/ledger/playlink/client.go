@@ -41,8 +41,7 @@ type Client struct {
 	born         time.Time
 	groups       []*remote
 	writeBatcher *writeBatcher
-	// linkGrace is the last that a leader has told of.
-	grace, linkGrace atomic.Int64
+	grace        atomic.Int64
 
 	mu    sync.Mutex
 	links map[string]*link // by address

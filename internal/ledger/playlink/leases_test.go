@@ -78,7 +78,7 @@ func TestANodeBlamesNoGatewayForItsOwnPause(t *testing.T) {
 // pin keeps a gateway from being taken for gone, however busy the machine is, and returns whether another waits for position 0.
 func (c *cluster) pin(g *gateway) (waiting func() bool) {
 	g.lag.Store(int64(time.Hour))
-	c.until("the gateway has asked for patience", func() bool { return c.patience(g) == mostPatience })
+	c.until("the gateway has asked for patience", func() bool { return c.grace(g) == mostGrace })
 	ls := c.leader("c").run.Load().server.groups[groupOf("c", c.network.PlaylistGroups)].proposer.leases
 	return func() bool {
 		ls.mu.Lock()
@@ -87,12 +87,12 @@ func (c *cluster) pin(g *gateway) (waiting func() bool) {
 	}
 }
 
-func (c *cluster) patience(g *gateway) time.Duration {
+func (c *cluster) grace(g *gateway) time.Duration {
 	s := c.leader("c").run.Load().server
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if l := s.byClock[g.clock]; l != nil {
-		return time.Duration(l.patience.Load())
+		return l.grace()
 	}
 	return 0
 }
@@ -136,7 +136,7 @@ func TestALinkThatHoldsEchoesUpEarnsPatience(t *testing.T) {
 		c, a, _ := underOneLeader(t)
 		a.mute.Store(true)
 		time.AfterFunc(time.Second, func() { a.mute.Store(false) })
-		c.until("both sides allow for it", func() bool { return a.Grace() > time.Second && c.patience(a) > time.Second })
+		c.until("both sides allow for it", func() bool { return a.Grace() > time.Second && c.grace(a) > time.Second })
 	})
 }
 

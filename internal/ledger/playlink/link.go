@@ -185,7 +185,7 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 	}
 	if r.leads.Store(slices.ContainsFunc(b.Groups, func(s groupStatus) bool { return s.Term != 0 })); r.leads.Load() {
 		r.client.writeBatcher.spacing.Store(int64(min(b.Spacing, maxSpacing)))
-		r.client.linkGrace.Store(int64(b.Grace))
+		r.granted.Store(int64(b.Grace))
 	}
 	// The first echo goes before any command, so the node can always tell a command's age.
 	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})

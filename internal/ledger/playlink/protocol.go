@@ -113,12 +113,12 @@ func (p *place) Fields(c *canon.Codec) {
 	canon.U64(c, &p.position)
 }
 
-// A pulse says that a gateway is alive, and for how long it may be silent before it should be taken for gone.
-type pulse struct{ Patience time.Duration }
+// A pulse says that a gateway is alive, and for how much longer than usual it may be silent before it should be taken for gone.
+type pulse struct{ Grace time.Duration }
 
 func (p *pulse) Fields(c *canon.Codec) {
-	canon.U64(c, &p.Patience)
-	c.Require(p.Patience >= 0 && p.Patience <= mostPatience)
+	canon.U64(c, &p.Grace)
+	c.Require(p.Grace >= 0 && p.Grace <= mostGrace)
 }
 
 // A heartbeat is a node's report on itself.
@@ -127,7 +127,7 @@ type heartbeat struct {
 	Sent time.Duration
 	// Spacing is the least time that the gateway should leave between its writes.
 	Spacing time.Duration
-	// Grace is what the delays on this gateway's link have earned it.
+	// Grace is what this gateway has asked for, or the delays on its link have earned it.
 	Grace  time.Duration
 	Groups []groupStatus
 }
@@ -136,7 +136,7 @@ func (b *heartbeat) Fields(c *canon.Codec) {
 	canon.U64(c, &b.Sent)
 	canon.U64(c, &b.Spacing)
 	canon.U64(c, &b.Grace)
-	c.Require(b.Spacing >= 0 && b.Grace >= 0 && b.Grace <= mostPatience-leastPatience)
+	c.Require(b.Spacing >= 0 && b.Grace >= 0 && b.Grace <= mostGrace)
 	canon.List(c, &b.Groups, maxGroups)
 }
 

@@ -16,8 +16,8 @@ import (
 
 const (
 	pulseEvery = 50 * time.Millisecond
-	// leastPatience has passed by the time that a publisher gives up on a paused gateway. mostPatience leaves another the time to list.
-	leastPatience, mostPatience = 300 * time.Millisecond, 3 * time.Second
+	// leastPatience has passed by the time that a publisher gives up on a paused gateway. mostGrace on top leaves another the time to list.
+	leastPatience, mostGrace = 300 * time.Millisecond, 2700 * time.Millisecond
 	// A gateway gets lateTimes its worst recent delay on top, as far as that is over usualDelay. Half of that is forgotten in halfLife.
 	lateTimes, usualDelay, halfLife = 4, 50 * time.Millisecond, 3500 * time.Millisecond
 	// pulseMargin leaves a pulse the time to reach the leader.
@@ -36,7 +36,7 @@ type lateness struct {
 
 func (l *lateness) observe(now time.Time, delay time.Duration) (grace time.Duration) {
 	kept := time.Duration(float64(l.grace) * math.Exp2(-now.Sub(l.at).Seconds()/halfLife.Seconds()))
-	l.grace, l.at = min(max(kept, lateTimes*(delay-usualDelay)), mostPatience-leastPatience), now
+	l.grace, l.at = min(max(kept, lateTimes*(delay-usualDelay)), mostGrace), now
 	return l.grace
 }
 
@@ -47,12 +47,14 @@ type steadiness struct{ since, until time.Time }
 type pulser struct {
 	conn *transport.Conn
 	// leads says that the node leads a group. Any other hears only echoes.
-	leads  atomic.Bool
-	steady atomic.Pointer[steadiness]
+	leads atomic.Bool
+	// granted is the grace that the node last said that this gateway has.
+	granted atomic.Int64
+	steady  atomic.Pointer[steadiness]
 
 	// These are for Client.pulse alone.
-	arrived   uint64
-	arrivedAt time.Time
+	arrived      uint64
+	arrivedAfter time.Time
 }
 
 // pulse runs until ctx ends.
@@ -62,29 +64,35 @@ func (c *Client) pulse(ctx context.Context) {
 	last := time.Now()
 	pace.Repeat(ctx, pulseEvery, func() {
 		now := time.Now()
-		c.grace.Store(int64(late.observe(now, max(now.Sub(last)-pulseEvery, c.Lag(now)))))
-		last, pulsers = now, c.pulsers(pulsers[:0])
+		own := late.observe(now, max(now.Sub(last)-pulseEvery, c.Lag(now)))
+		grace := own
+		pulsers = c.pulsers(pulsers[:0])
 		for _, p := range pulsers {
-			p.beat(now, leastPatience+c.Grace())
+			if p.leads.Load() {
+				p.beat(last, own)
+				grace = max(grace, time.Duration(p.granted.Load()))
+			}
 		}
+		c.grace.Store(int64(grace))
+		last = now
 	})
 }
 
 // Grace returns how much longer than usual others should bear this gateway's silence, by its own recent delays or its link's.
-func (c *Client) Grace() time.Duration { return time.Duration(max(c.grace.Load(), c.linkGrace.Load())) }
+func (c *Client) Grace() time.Duration { return time.Duration(c.grace.Load()) }
 
-func (p *pulser) beat(now time.Time, patience time.Duration) {
-	if !p.leads.Load() {
-		return
-	}
+// beat asks for a grace. last is when it was last called.
+func (p *pulser) beat(last time.Time, grace time.Duration) {
 	if arrived := p.conn.Arrived(); arrived != p.arrived {
-		p.arrived, p.arrivedAt = arrived, now
+		p.arrived, p.arrivedAfter = arrived, last
 	}
-	if now.Sub(p.arrivedAt) > patience {
+	granted := time.Duration(p.granted.Load())
+	if last.Sub(p.arrivedAfter) > leastPatience+max(grace, granted) {
 		return // A gateway that is deaf to the leader can list nothing.
 	}
-	_ = p.conn.Send(kindPulse, &pulse{patience})
-	next := steadiness{time.Now(), p.arrivedAt.Add(patience - pulseMargin)}
+	_ = p.conn.Send(kindPulse, &pulse{grace})
+	// This pulse may never arrive, so only what was granted counts, less what the node may have forgotten since.
+	next := steadiness{time.Now(), p.arrivedAfter.Add(leastPatience + granted/2 - pulseMargin)}
 	if was := p.steady.Load(); was != nil && next.since.Before(was.until) {
 		next.since = was.since
 	}
@@ -102,14 +110,16 @@ type gatewayLink struct {
 	conn *transport.Conn
 	// clock is known from the first echo on.
 	clock uint64
-	// patience is what the gateway asks for.
-	patience atomic.Int64
+	// asked is the grace that the gateway asks for.
+	asked atomic.Int64
 
 	// Server.mu guards the rest. late follows the round trips of echoes: a full link holds pulses up, and the node sees that first.
 	late lateness
 	// mourned is when the last silence began that was logged.
 	mourned time.Time
 }
+
+func (l *gatewayLink) grace() time.Duration { return max(time.Duration(l.asked.Load()), l.late.grace) }
 
 // A vigil is a stretch of time for which a node has run without a pause of its own.
 type vigil struct{ since, until time.Time }
@@ -135,7 +145,7 @@ func (s *Server) gone(clock uint64) bool {
 		return s.now() > newcomerGrace || s.clocks.knows(clock)
 	}
 	silent := func() bool {
-		return s.vigil.silent(l.conn.Heard(), max(time.Duration(l.patience.Load()), leastPatience+l.late.grace))
+		return s.vigil.silent(l.conn.Heard(), leastPatience+l.grace())
 	}
 	// What is unread now, or was read meanwhile, ends the silence.
 	gone := silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()

@@ -92,8 +92,10 @@ func (g *remote) letsGo(at place) bool {
 		}
 	}
 	for _, cl := range g.claims[at] {
-		slog.Info("left a segment to another gateway", "channel", at.channel, "position", at.position, "cause", cause)
 		cl.mu.Lock()
+		if cl.asked.After(cl.doubted) {
+			slog.Info("left a segment to another gateway", "channel", at.channel, "position", at.position, "cause", cause)
+		}
 		cl.doubted = time.Now()
 		cl.mu.Unlock()
 	}

@@ -144,6 +144,7 @@ func TestAClaimIsInDoubtAfterAPauseUntilTheGroupConfirmsIt(t *testing.T) {
 		c.until("the claims are sure", func() bool { return kept.Sure() && taken.Sure() })
 
 		a.freeze(true, c.hosts...)
+		a.lag.Store(int64(time.Second)) // The leader does not hear what it then asks for.
 		b.open(source("c", 1, 1), time.Now())
 		require.False(t, taken.Sure(), "another gateway has the position")
 		require.True(t, b.list(source("c", 1, 1), time.Now()))

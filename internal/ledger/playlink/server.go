@@ -155,7 +155,7 @@ func (s *Server) broadcast(b *heartbeat) {
 		} else if silence < inTouchFor {
 			inTouch++
 		}
-		b.Grace = l.late.grace
+		b.Grace = l.grace()
 		s.writeBatcher.hold(conn, kindHeartbeat, b)
 	}
 	s.node.SetReach(inTouch)
@@ -200,7 +200,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		if err := frame.Decode(&p); err != nil {
 			return err
 		}
-		l.patience.Store(int64(p.Patience))
+		l.asked.Store(int64(p.Grace))
 	case kindRelease:
 		var at place
 		if err := frame.Decode(&at); err != nil {
