@@ -183,3 +183,18 @@ did before. Streams under those faults are left to `e2e/promises`, `random-fault
 
 It does not know a channel's playlist group, so a cut from any ledger node explains a move to another gateway. It does not know
 the second holder, so any gateway may have been it. A position that two broadcasts shared is not judged for purchases.
+
+## Allowances that nothing used
+
+Fourteen of 39 had excused no case in 467 recorded runs. That alone does not make one needless: most of those runs had no cheat, cut or second death.
+So each was asked whether today's product can still give it a case.
+
+| Allowance | Can it? | |
+|---|---|---|
+| `fetch_without_leader` | No run with a ledger blackout had one. A failure there is followed by a success, or the entry has gone | Removed |
+| `win_worker_away` | Only for a worker that stays away past the record's end, and every fault is undone by then | Removed |
+| `receipt_expired`, `receipts_unseen` | Only with receipts that last seconds, or in a record older than any that can be read | Removed. The lab refuses such a rule |
+| `listing_hidden` | Only behind a gap that is itself late | Narrowed to a time with no leader |
+| The five of P7, `check_late`, `fetch_cut`, `fetch_holders_away`, `fetch_holders_died` | Yes: no design can deliver a verdict with no path, or bytes with no holder | Kept |
+
+The five that were last widened stay. The reports do not say which branch of an allowance a case took, so nothing shows them to be needless.

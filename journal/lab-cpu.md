@@ -1,0 +1,41 @@
+# A cheaper lab
+
+## The problem
+
+`base` filled 6.4 of 8 cores, and 3.1 of them were the lab's: simulated workers 1.9, broadcasters and viewers 1.2.
+So a shock that adds a fifth to the gateways' work starved the machine, and the run measured that.
+
+## Where it goes
+
+`perf` on the lab's own processes, as shares of each kind. Little of it is the lab's code: recording is under 1%, and the simulated cores 5%.
+
+| Simulated workers, 2.6 to 3.3 ms a segment | A process each | Ten to a process |
+|---|---|---|
+| Going to sleep and waking: the runtime's scheduler, `epoll` and its monitor | 28% | 11% |
+| Writing to links, nearly all of it the kernel's TCP | 15% | 16% |
+| Reading them | 7% | 6% |
+| Verifying four tickets, and signing four receipts | 8% | 13% |
+| Parsing the source and making filler | 9% | 12% |
+
+The first column is from a quarter of the load on busy cores, and the second from `base`. The rest is flat.
+Broadcasters and viewers spend a third of their time in system calls, one for each chunk and two for each request, and no function of theirs has 3%.
+So the floor is the number of messages, which is the product's: about eleven chunks a segment, each written, read, waited on and answered.
+
+## What was tried
+
+Machines differ, so the measure is the workers' CPU over the gateways' in the same run. One run of `base` each, on 8 cores.
+
+| Change | Workers over gateways | |
+|---|---|---|
+| A process for each worker | 0.76 | |
+| Ten to a process | 0.62 | Kept. It saves 0.4 of 6.4 cores |
+| Forty | 0.57 | Not kept: a process that wants a third of a core may be starved whole, and forty workers would stall together |
+| Collecting at five times the live heap, on top of ten | | Kept. The collector was 4% of their profile. Not timed alone |
+| No timer for frames that end no chunk | | Dropped unmeasured: a source of 8 KiB already has only as many frames as chunks |
+| One fewer `poll` before each write, in the real worker | | Not done: 3% of a simulated worker, and nothing beside a real one's ffmpeg |
+
+A worker that a fault, a link or a CPU budget names keeps its own process, and so does every cheat and referee. The plan says which those are before the run.
+In `kestrel` that is a fifth of them. With `workers_per_process: 1` the lab is as it was.
+
+I feared that shared processes would be starved together, and be taken for stalled workers. With the machine squeezed to four cores,
+0.1 and 0.7% of tasks were cancelled with a process each, and 0.2 and 0.0% with ten to a process. The workers took 1.39 and 1.08 cores.
