@@ -29,3 +29,9 @@ A test requires a checked and an unchecked segment to read the same. Customers n
 ## A stage that was missing
 
 The first version began at `rescue`. A ledger that froze before a segment's lease then delayed its first run, and would have read as "no worker had room". The stage `lease` comes first now.
+
+## One record, where there were two
+
+A channel's feed and its incidents each kept their own copy of every segment, in two packages. Each worked out lateness and the gateway's own pauses, by slightly different rules, and the feed never forgot a channel.
+One record now serves both, in 95 fewer lines. It costs a live channel about 13 KB where the feed took 2, by the size of its type.
+A segment that is decided out of order is now compared with the one before it by position, where it used to count as on time.

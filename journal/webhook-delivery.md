@@ -37,7 +37,8 @@ After a restore, broadcast numbers and positions repeat. Ids then get the time o
 
 ## Backing off
 
-One pacer serves the gateway's queue and all of its playlist groups, or five senders would each obey `Retry-After` alone. Gateways do not share it, so a service hears once from each.
+The gateway's queue and each of its playlist groups have a sender. They share the time that the service has asked for, or five senders would each obey `Retry-After` alone. Gateways do not share it, so a service hears once from each.
+At first they shared their own backing off too. That took a second clock and 67 more lines, to spare a failing service four requests in 8 s.
 A 410 stops that gateway until it restarts, and the notices stay in the ledger.
 
 ## Secrets
