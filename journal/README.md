@@ -159,6 +159,8 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 |---|---|---|
 | [lab](lab.md) | Measuring from outside | |
 | [lab-cores](lab-cores.md) | Giving the lab's workers cores | |
+| [lab-cpu](lab-cpu.md) | A cheaper lab | |
+| [lab-squeeze](lab-squeeze.md) | Starving a machine on purpose, and calling a run off | |
 | [lab-links](lab-links.md) | Links, CPU budgets and sweeps | |
 | [lab-players](lab-players.md) | The lab's players, and its broadcasters' mishaps | |
 | [lab-real-video](lab-real-video.md) | Real video in the lab | |
@@ -185,6 +187,7 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 |---|---|---|
 | [fault-tests](fault-tests.md) | Fault tests on real processes | |
 | [test-suite](test-suite.md) | A suite that passes every time | |
+| [simulated-clocks](simulated-clocks.md) | Unit tests that no slow machine can fail, and a shorter suite | |
 | [panics](panics.md) | What a panic does | |
 | [code-review](code-review.md) | A second reading of the code that holds the money and the checks | |
 | [spec-review](spec-review.md) | The code against its standards and libraries | |

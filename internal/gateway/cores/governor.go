@@ -19,9 +19,6 @@ const (
 // A Governor sets GOMAXPROCS. A process may run only one.
 type Governor struct{ last atomic.Pointer[sample] }
 
-// ExpectBurst does nothing.
-func (g *Governor) ExpectBurst() {}
-
 type sample struct {
 	at  time.Time
 	lag time.Duration
