@@ -1,6 +1,6 @@
 # The audit's allowances
 
-Code: `internal/lab/audit`, with the list in `allowances.go`. What each excuses today is in [promises.md](../docs/promises.md#allowances).
+Code: `internal/lab/audit`, with the list in `allowances.go`. What each excuses today is in [audit.md](../docs/audit.md#allowances).
 
 ## The problem
 
