@@ -4,10 +4,8 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
 
 	"github.com/stretchr/testify/assert"
@@ -163,23 +161,12 @@ var brokenBuilds = []brokenBuild{{
 	}},
 }}
 
-// compiling is held for reading while a broken build compiles.
-var compiling sync.RWMutex
-
-// sideBySide lets the two tests share a machine that has a core for each of their scenarios.
-func sideBySide(t *testing.T) {
-	if runtime.GOMAXPROCS(0) >= len(brokenBuilds)+len(trueScenarios) {
-		t.Parallel()
-	}
-}
-
 func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
 	lab := mutant.Build(t, "./cmd/tombola-lab")
-	sideBySide(t)
 	for _, build := range brokenBuilds {
 		t.Run(build.name, func(t *testing.T) {
 			t.Parallel()
-			verdict, output, err := play(t, lab, build.compile(t), build.scenario)
+			verdict, output, err := play(t, lab, mutant.Build(t, "./cmd/tombola", build.edits...), build.scenario)
 			require.Error(t, err, output)
 			require.Contains(t, output, "a promise was broken")
 			for _, rule := range build.breaks {
@@ -190,27 +177,15 @@ func TestTheAuditCatchesBrokenBuilds(t *testing.T) {
 	}
 }
 
-func (b brokenBuild) compile(t *testing.T) string {
-	compiling.RLock()
-	defer compiling.RUnlock()
-	return mutant.Build(t, "./cmd/tombola", b.edits...)
-}
-
-// trueScenarios has the promises whose rules each must try.
-var trueScenarios = map[string]string{
-	"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
-	"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
-}
-
 // The same scenarios show that it is the faults that the audit finds. Between them they try every rule.
 // Each also bounds the allowances that the true build may need in it. A stall of the machine would use those up,
 // so they do not run beside the compiling of broken builds.
 func TestTheAuditPassesTheTrueBuild(t *testing.T) {
-	sideBySide(t)
 	lab, tombola := mutant.Build(t, "./cmd/tombola-lab"), mutant.Build(t, "./cmd/tombola")
-	compiling.Lock()
-	defer compiling.Unlock() // The scenarios begin once this function has returned.
-	for scenario, promises := range trueScenarios {
+	for scenario, promises := range map[string]string{
+		"cheats": "P3 P4 P6 P7 P8", "slow": "P2", "gateway-dies": "P1 P8 P9 P10", "blackout": "P5", "strangers": "", "double-loss": "P8", "slow-top": "P8", "garbage": "",
+		"referees-cut": "P7", "gateway-cut": "", "leader-cut": "", "peers-cut": "", "one-way": "P8", "narrow": "P8", "checkers-die": "",
+	} {
 		t.Run(scenario, func(t *testing.T) {
 			t.Parallel()
 			verdict, output, err := play(t, lab, tombola, scenario)
