@@ -7,6 +7,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -75,7 +76,7 @@ type tracks struct {
 
 // New returns a segmenter that calls emit with each chunk.
 func New(emit func(Chunk) error) *Segmenter {
-	return &Segmenter{emit: emit, video: videoTrack{sequence: h26x.Sequence{Buffer: newFrame}}}
+	return &Segmenter{emit: emit, video: videoTrack{sequence: h26x.Sequence{Buffer: segment.NewBuffer}}}
 }
 
 // Add takes video in Annex B, usually one frame, or any number of AAC frames in ADTS. It does not keep the data.

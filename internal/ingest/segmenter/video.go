@@ -216,7 +216,7 @@ func (v *videoTrack) keyFor(t ticks) (index int) {
 func (v *videoTrack) dropBefore(index int) {
 	for _, f := range v.frames[:index] {
 		v.bytes -= len(f.data)
-		freeFrame(f.data)
+		segment.FreeBuffer(f.data)
 	}
 	v.frames = slices.Delete(v.frames, 0, index)
 }
