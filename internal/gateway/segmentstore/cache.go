@@ -223,7 +223,9 @@ func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (or
 			case seg.expired(now):
 				expired = append(expired, seg)
 			case seg.held && seg.listable(now) && !slices.Contains(alive, seg.partner):
-				seg.first, seg.copying, orphans = true, true, append(orphans, seg)
+				if seg.first, seg.copying = true, now < seg.until; seg.copying {
+					orphans = append(orphans, seg)
+				}
 			}
 		}
 	}

@@ -14,8 +14,9 @@ import (
 const (
 	// silenceTimeout is how long past its round trip a peer that owes an answer may be silent before it is avoided.
 	silenceTimeout = 200 * time.Millisecond
-	// After lostAfter, a peer's copies are made again. hangUpAfter ends its link, so that a healed network is not left to TCP's back-off.
-	lostAfter, hangUpAfter = 500 * time.Millisecond, 5 * time.Second
+	// After lostAfter, a peer's copies are made again. Any sooner would take the CPU from the segments that move here from it.
+	// hangUpAfter ends its link, so that a healed network is not left to TCP's back-off.
+	lostAfter, hangUpAfter = 1200 * time.Millisecond, 5 * time.Second
 	// pingAfter is how long a link may be idle.
 	pingAfter  = 750 * time.Millisecond
 	maxPending = 8192
