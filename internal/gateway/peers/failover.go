@@ -21,23 +21,22 @@ const (
 	splitSilence, splitWithin = 1700 * time.Millisecond, 3 * time.Second
 )
 
+// A standing is how this gateway compares with the others, for one playlist group.
+type standing struct {
+	// behind is how long others have been better off, less the time for which they were not.
+	behind time.Duration
+	// cause is the reason to send the group's encoders away, or "".
+	cause string
+}
+
 // A failover decides, for each playlist group, when its channels' encoders would do better at another gateway.
 // An encoder that is dropped may never return, so it is kept through trouble that every gateway has.
-type failover struct {
-	// behind is how long others have been better off, less the time for which they were not.
-	behind []time.Duration
-	// causes has the reason to send each group's encoders away, or "".
-	causes []string
-}
-
-func newFailover(groups int) *failover {
-	return &failover{behind: make([]time.Duration, groups), causes: make([]string, groups)}
-}
+type failover []standing
 
 // undecided reports whether some group is in trouble, and its encoders are still here.
-func (f *failover) undecided(own *vitals.Readiness) bool {
-	for group, cause := range f.causes {
-		if cause == "" && own.Lacks(group) != "" {
+func (f failover) undecided(own *vitals.Readiness) bool {
+	for group, s := range f {
+		if s.cause == "" && own.Lacks(group) != "" {
 			return true
 		}
 	}
@@ -46,53 +45,43 @@ func (f *failover) undecided(own *vitals.Readiness) bool {
 
 // compare takes in a stretch of time, and the answers of some of the network's other gateways.
 // split says that some fell silent when the trouble began.
-func (f *failover) compare(elapsed time.Duration, own *vitals.Readiness, others int, split bool, answers []*vitals.Readiness) {
+func (f failover) compare(elapsed time.Duration, own *vitals.Readiness, others int, split bool, answers []*vitals.Readiness) {
 	// With no peer to ask, it is likelier that this gateway is cut off than that all the others are. But if its
 	// only peer is silent while the ledger answers, that peer has nobody to take its copies either.
 	isolated := !own.Copy && (others > 1 || others == 1 && !own.Money)
-	for group := range f.causes {
-		lack := own.Lacks(group)
+	for group := range f {
+		s, lack := &f[group], own.Lacks(group)
 		switch {
 		case lack == "":
-			f.behind[group], f.causes[group] = 0, ""
-			continue
-		case split && (!own.Money || !own.Groups[group]): // Those that still answer are on the same side of the cut.
-			f.behind[group] += elapsed
-		case isolated || slices.ContainsFunc(answers, func(r *vitals.Readiness) bool { return r.Lacks(group) == "" }):
-			f.behind[group] += elapsed
-		default:
-			f.behind[group] = max(f.behind[group]-elapsed, -recoveryGrace)
+			s.behind = 0
+		case split && (!own.Money || !own.Groups[group]), // Those that still answer are on the same side of the cut.
+			isolated, slices.ContainsFunc(answers, func(r *vitals.Readiness) bool { return r.Lacks(group) == "" }):
+			s.behind += elapsed
+		case s.cause == "":
+			s.behind = max(s.behind-elapsed, -recoveryGrace)
 		}
-		if f.behind[group] >= sendAwayAfter || f.causes[group] != "" {
-			f.causes[group] = lack
+		if lack == s.cause || s.behind < sendAwayAfter && s.cause == "" {
+			continue
+		} else if s.cause = lack; lack == "" {
+			slog.Info("taking encoders again", "group", group+1)
+		} else {
+			slog.Warn("sending encoders to other gateways", "group", group+1, "cause", lack)
 		}
 	}
 }
 
-func logFailover(was, causes []string) {
-	for group, cause := range causes {
-		switch cause {
-		case was[group]:
-		case "":
-			slog.Info("taking encoders again", "group", group+1)
-		default:
-			slog.Warn("sending encoders to other gateways", "group", group+1, "cause", cause)
-		}
-	}
+func (w *Watch) standing(channel string) standing {
+	return (*w.failover.Load())[w.Playlists.Group(channel)]
 }
 
 // SentAway returns what a channel's encoder is told, while it should use another gateway.
 func (w *Watch) SentAway(channel string) error {
-	causes := w.causes.Load()
-	if causes == nil {
+	switch cause := w.standing(channel).cause; cause {
+	case "":
 		return nil
-	}
-	cause := (*causes)[w.Playlists.Group(channel)]
-	if cause == "" {
-		return nil
-	}
-	if cause == vitals.NoWorkers {
+	case vitals.NoWorkers:
 		return fmt.Errorf("%w; %w", ingest.ErrNoWorkers, ingest.ErrSentAway)
+	default:
+		return fmt.Errorf("%w: %s; %w", ingest.ErrUnavailable, cause, ingest.ErrSentAway)
 	}
-	return fmt.Errorf("%w: %s; %w", ingest.ErrUnavailable, cause, ingest.ErrSentAway)
 }

@@ -44,7 +44,7 @@ func TestEncodersAreSentAwayOnlyIfAnotherGatewayCanDoBetter(t *testing.T) {
 		"no longer asking, and still cut": {1, []stretch{{sendAwayAfter, &noLedger, &ready}, {long, &noLedger, nil}}, []bool{true, true}},
 		"healed":                          {1, []stretch{{long, &noLedger, &ready}, {askEvery, &ready, nil}}, []bool{false, false}},
 	} {
-		f := newFailover(2)
+		f := make(failover, 2)
 		for _, s := range c.history {
 			var answers []*vitals.Readiness
 			if s.peer != nil {
@@ -54,6 +54,6 @@ func TestEncodersAreSentAwayOnlyIfAnotherGatewayCanDoBetter(t *testing.T) {
 				f.compare(askEvery, s.own, c.others, false, answers)
 			}
 		}
-		require.Equal(t, c.away, []bool{f.causes[0] != "", f.causes[1] != ""}, name)
+		require.Equal(t, c.away, []bool{f[0].cause != "", f[1].cause != ""}, name)
 	}
 }

@@ -24,7 +24,7 @@ import (
 )
 
 const (
-	// A gateway that is in trouble asks askedPeers others every askEvery. One that only has little room asks half as often.
+	// A gateway asks one other every askEvery, or askedPeers while it is in trouble or stopping.
 	askEvery, askTimeout, askedPeers = 250 * time.Millisecond, 500 * time.Millisecond, 4
 	// moneyQuiet covers four reads of the money group.
 	moneyQuiet = time.Second
@@ -59,55 +59,54 @@ type Watch struct {
 	draining  atomic.Bool
 	// moneyHeard is when the money group last answered, and copyHeard another gateway, by Awake.
 	moneyHeard, copyHeard atomic.Int64
-	// causes has each playlist group's reason to send its encoders away, once there has been one.
-	causes atomic.Pointer[[]string]
+	failover              atomic.Pointer[failover]
+	backlogs              []backlog
 	// passingOn says that publishers should take their segments to a gateway that has workers.
 	passingOn atomic.Bool
 }
 
 // New returns a watch, which asks nobody until it is run.
-func New(config Config) *Watch { return &Watch{Config: config, startedAt: time.Now()} }
+func New(config Config) *Watch {
+	w := &Watch{Config: config, startedAt: time.Now(), backlogs: make([]backlog, len(config.Playlists.InTouch()))}
+	w.failover.Store(new(make(failover, len(w.backlogs))))
+	return w
+}
 
 // Run is the one poller of other gateways. It calls sendAway for as long as some encoders should leave.
 func (w *Watch) Run(ctx context.Context, sendAway func(cause func(channel string) error)) {
 	client := vitals.NewClient(w.Network, w.Identity)
 	defer client.Close()
-	f := newFailover(len(w.Playlists.InTouch()))
-	last, hadLedger, hadWorkers, split, turn := w.Awake(), time.Now(), false, false, rand.IntN(1<<20)
+	last, hadLedger, hadWorkers := w.Awake(), time.Now(), false
 	pace.Repeat(ctx, askEvery, func() {
-		own, others := w.Readiness(), w.others()
+		f, own, others := slices.Clone(*w.failover.Load()), w.Readiness(), w.others()
 		if own.Copy {
 			w.copyHeard.Store(int64(w.Awake()))
 		}
 		if own.Money && !slices.Contains(own.Groups, false) {
-			hadLedger, split = time.Now(), false
+			hadLedger = time.Now()
 		}
 		// Workers take a moment to find a gateway that has just started.
 		hadWorkers = hadWorkers || own.Workers || !w.Starting()
 		own.Workers = own.Workers || !hadWorkers
 
-		var answers []*vitals.Readiness
-		turn++
-		if _, low := w.Headroom(); f.undecided(&own) || (low || w.Draining() || w.survey.wanted(time.Now())) && turn%2 == 0 {
-			answers = w.ask(ctx, client, others)
-			split = slices.ContainsFunc(others, func(peer *v1.Gateway) bool {
-				heard := w.Store.Heard(peer.GetName())
-				return time.Since(heard) > splitSilence && heard.Sub(hadLedger).Abs() < splitWithin
-			})
+		asked := 1
+		if f.undecided(&own) || w.Draining() {
+			asked = askedPeers
 		}
-		w.survey.expire(time.Now())
-		if w.Draining() {
+		answers := w.ask(ctx, client, others, asked)
+		if w.survey.expire(time.Now()); w.Draining() {
 			return // Its encoders are given successors instead.
 		}
-		was, now := slices.Clone(f.causes), w.Awake()
+		split := slices.ContainsFunc(others, func(peer *v1.Gateway) bool {
+			heard := w.Store.Heard(peer.GetName())
+			return time.Since(heard) > splitSilence && heard.Sub(hadLedger).Abs() < splitWithin
+		})
+		now := w.Awake()
 		f.compare(now-last, &own, len(others), split, answers)
 		last = now
-		w.passingOn.Store(!own.Workers && slices.Max(f.behind) >= passOnAfter)
-		if !slices.Equal(f.causes, was) {
-			logFailover(was, f.causes)
-			w.causes.Store(new(slices.Clone(f.causes)))
-		}
-		if slices.Max(f.causes) != "" {
+		w.failover.Store(&f)
+		w.passingOn.Store(!own.Workers && slices.ContainsFunc(f, func(s standing) bool { return s.behind >= passOnAfter }))
+		if slices.ContainsFunc(f, func(s standing) bool { return s.cause != "" }) {
 			sendAway(w.SentAway)
 		}
 	})
@@ -118,10 +117,10 @@ func (w *Watch) others() []*v1.Gateway {
 }
 
 // ask returns the answers that a few gateways, picked at random, give in time.
-func (w *Watch) ask(ctx context.Context, client *vitals.Client, others []*v1.Gateway) []*vitals.Readiness {
+func (w *Watch) ask(ctx context.Context, client *vitals.Client, others []*v1.Gateway, asked int) []*vitals.Readiness {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
-	answers := make([]*vitals.Readiness, min(len(others), askedPeers))
+	answers := make([]*vitals.Readiness, min(len(others), asked))
 	var asks sync.WaitGroup
 	for i, picked := range rand.Perm(len(others))[:len(answers)] {
 		asks.Go(func() {
@@ -163,16 +162,18 @@ func (w *Watch) Readiness() vitals.Readiness {
 	}
 }
 
-// InTouch reports whether all that a channel's segment waits for before its position has answered a moment ago.
+// InTouch reports whether all that a channel's segment waits for before its position has answered a moment ago, or answers no gateway.
 func (w *Watch) InTouch(channel string) bool {
-	return w.Playlists.InTouch()[w.Playlists.Group(channel)] && w.since(&w.moneyHeard) <= moneyQuiet
+	return w.Playlists.InTouch()[w.Playlists.Group(channel)] && w.since(&w.moneyHeard) <= moneyQuiet || w.standing(channel).behind < 0
 }
 
-// CannotStart says why a channel's segment should not be bought now. A refusal costs nothing, so it comes early.
-func (w *Watch) CannotStart(channel string) error { return w.outage(channel, moneyQuiet, copyQuiet) }
-
-// CannotList says why renditions that were bought could not be listed now, if the cause has outlasted an election.
-func (w *Watch) CannotList(channel string) error { return w.outage(channel, outage, outage) }
+// CannotList says why renditions that were bought could not be listed now, if the cause has outlasted an election and another gateway may do better.
+func (w *Watch) CannotList(channel string) error {
+	if w.standing(channel).behind < 0 {
+		return nil
+	}
+	return w.outage(channel, outage, outage)
+}
 
 func (w *Watch) outage(channel string, moneyLimit, copyLimit time.Duration) error {
 	switch {
@@ -189,14 +190,15 @@ func (w *Watch) outage(channel string, moneyLimit, copyLimit time.Duration) erro
 // Health is what a load balancer follows. A playlist group that no gateway can reach must not take them all out,
 // and a gateway that only lacks workers can still serve viewers.
 func (w *Watch) Health() error {
-	switch causes := w.causes.Load(); {
-	case !w.Registry.Fresh():
+	if !w.Registry.Fresh() {
 		return errors.New("no word from the ledger's money group for 5 s")
-	case !w.Playlists.Ready() && !slices.Contains(w.Playlists.InTouch(), true):
+	}
+	if !w.Playlists.Ready() && !slices.Contains(w.Playlists.InTouch(), true) {
 		return errors.New("out of touch with the ledger's playlist groups")
-	case causes != nil:
-		if i := slices.IndexFunc(*causes, func(cause string) bool { return cause != "" && cause != vitals.NoWorkers }); i >= 0 {
-			return fmt.Errorf("sending encoders to other gateways: %s", (*causes)[i])
+	}
+	for _, s := range *w.failover.Load() {
+		if s.cause != "" && s.cause != vitals.NoWorkers {
+			return fmt.Errorf("sending encoders to other gateways: %s", s.cause)
 		}
 	}
 	return nil

@@ -80,13 +80,6 @@ func (s *survey) advise(now time.Time) (url string) {
 	return url
 }
 
-// wanted reports whether advice has lately been asked for.
-func (s *survey) wanted(now time.Time) bool {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return now.Sub(s.advisedAt) < answerLife
-}
-
 // note takes a gateway's answer. One that is in trouble has none.
 func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	s.mu.Lock()

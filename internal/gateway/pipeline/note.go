@@ -2,8 +2,12 @@ package pipeline
 
 import (
 	"context"
+	"errors"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -15,17 +19,16 @@ type notedSegment struct {
 
 // Note implements ingest.Noter. It tells the playlist group of a segment that this gateway does not take now, so that its gap is on time if no other does.
 func (p *Pipeline) Note(ctx context.Context, in *ingest.Segment) {
-	now, header := in.Stream.Snapshot(), in.Header
-	noted, end := notedSegment{header.Broadcast, header.Position, now.Trailer != nil}, beginning(in, now).Add(milliseconds(header.NominalMs))
-	if noted.whole {
-		end = now.Trailer.Ingested
+	now, header, last := in.Stream.Snapshot(), in.Header, &p.state(in.Header.Channel).noted
+	noted, end := &notedSegment{header.Broadcast, header.Position, now.Trailer != nil}, expectedEnd(in, now)
+	if was := last.Load(); was != nil && *was == *noted || !p.genuine(in, now) {
+		return
 	}
-	last := &p.state(header.Channel).noted
-	if was := last.Load(); (was == nil || *was != noted) && p.genuine(in, now) {
-		go func() {
-			if p.Playlists.Note(context.WithoutCancel(ctx), &header, end) == nil {
-				last.Store(&noted)
-			}
-		}()
-	}
+	last.Store(noted)
+	// The gap of a channel's last note makes those before it, so only that one waits for the ledger.
+	go func() {
+		for last.Load() == noted && time.Since(end) < playlist.Silence && errors.Is(p.Playlists.Note(context.WithoutCancel(ctx), &header, end), playlink.ErrUnavailable) {
+			time.Sleep(checkEvery)
+		}
+	}()
 }

@@ -47,7 +47,7 @@ func (p *Pipeline) run(ctx, arriving context.Context, in *ingest.Segment) (inges
 
 // process is a segment's whole path through the gateway, from its first frame or from its end.
 func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (ingest.Result, error) {
-	t, err := p.accept(ctx, in)
+	t, err := p.accept(arriving, in)
 	if err != nil {
 		return ingest.Result{}, err
 	}
@@ -103,8 +103,8 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 
 // accept checks a segment and its channel, and plans its jobs.
 func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding, error) {
-	first := in.Stream.Snapshot()
-	if err := cmp.Or(first.Err, p.refuse(in, first.Trailer)); err != nil {
+	first, waited, err := p.awaitTurn(ctx, in)
+	if err != nil {
 		return nil, err
 	}
 	channel, err := p.channel(in.Header.Channel, in.Delegated)
@@ -119,7 +119,7 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	if err != nil {
 		return nil, err
 	}
-	if t.source == nil {
+	if t.live = t.live && !waited; t.source == nil {
 		err = malformed(t.Outline.Extend(first.Prefix))
 	}
 	if err := cmp.Or(err, p.checkInput(t, t.source)); err != nil {
@@ -142,24 +142,26 @@ func (p *Pipeline) explain(ctx context.Context, channel string, err error) error
 	return passing(err)
 }
 
-// refuse says why this gateway should not begin a segment now. The trailer is nil unless the segment has ended.
-func (p *Pipeline) refuse(in *ingest.Segment, trailer *segment.Trailer) error {
-	var age time.Duration
-	if trailer != nil {
-		age = time.Since(trailer.Ingested)
+// awaitTurn says why this gateway should not begin a segment, or waits until it should.
+func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (first segment.Snapshot, waited bool, err error) {
+	for ; ; waited = true {
+		first = in.Stream.Snapshot()
+		end := expectedEnd(in, first)
+		switch {
+		case first.Err != nil:
+			return first, waited, first.Err
+		case in.Delegated: // A publisher can go elsewhere, but an encoder's last segments cannot.
+		case p.Peers.Draining():
+			return first, waited, errDraining
+		case (!p.Fleet.HasWorkers() || p.Peers.PassingOn()) && (first.Trailer == nil || time.Since(end) < passOnFor):
+			return first, waited, errNoWorkers
+		}
+		if wait, err := p.Peers.Turn(in.Header.Channel, end); wait <= 0 {
+			return first, waited, err
+		} else if !pace.Sleep(ctx, wait) {
+			return first, waited, fmt.Errorf("%w: %w", ingest.ErrUnavailable, context.Cause(ctx))
+		}
 	}
-	// A publisher can go elsewhere, but an encoder's last segments cannot.
-	if p.Peers.Draining() && !in.Delegated {
-		return errDraining
-	}
-	if (!p.Fleet.HasWorkers() || p.Peers.PassingOn()) && !in.Delegated && age < passOnFor {
-		return errNoWorkers
-	}
-	// A segment that is overdue buys nothing, and opening it makes its gap.
-	if err := p.Peers.CannotStart(in.Header.Channel); err != nil && age < playlist.Deadline {
-		return err
-	}
-	return nil
 }
 
 // takePosition opens the position of a whole source, and leases that of one that is arriving.

@@ -87,6 +87,14 @@ func beginning(in *ingest.Segment, now segment.Snapshot) time.Time {
 	return time.Now().Add(-milliseconds(now.Ms))
 }
 
+// expectedEnd is when a segment ended, or should.
+func expectedEnd(in *ingest.Segment, now segment.Snapshot) time.Time {
+	if now.Trailer != nil {
+		return now.Trailer.Ingested
+	}
+	return beginning(in, now).Add(milliseconds(min(in.Header.NominalMs, proof.MaxDurationMs)))
+}
+
 func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
 
 func (t *transcoding) sole() bool { return t.in.Sole != nil && t.in.Sole() }

@@ -1,0 +1,50 @@
+package peers
+
+import (
+	"sync"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+const (
+	// A segment that has less than leastTime left can hardly be listed, so the pace is not set by it.
+	leastTime = 800 * time.Millisecond
+	// A backlog is let in catchUp times as fast as it came. That is about what a fleet and a gateway have to spare, since whole segments cost a gateway less.
+	catchUp = 1.6
+	// lookEvery is how often a segment looks for the end of an outage.
+	lookEvery = 100 * time.Millisecond
+)
+
+// A backlog has the segments that wait out an outage start in the order of their ends. All at once, each would take so long that the older half were paid for and lost.
+type backlog struct {
+	mu sync.Mutex
+	// oldest is the end of the first segment that could still be listed at lastDown.
+	oldest, lastDown time.Time
+}
+
+func (b *backlog) wait(now, end time.Time, down bool) time.Duration {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if !down {
+		return b.lastDown.Add(time.Duration(float64(end.Sub(b.oldest)) / catchUp)).Sub(now)
+	}
+	if end.Before(b.oldest) || now.Sub(b.lastDown) > playlist.Deadline {
+		b.oldest = end
+	}
+	b.oldest, b.lastDown = now.Add(max(b.oldest.Sub(now), leastTime-playlist.Deadline)), now
+	return lookEvery
+}
+
+// Turn says why a channel's segment with that end should not be bought here, or else how long it should wait before it asks again. A refusal
+// costs nothing, so it comes early. But in an outage that every gateway has, its sender would only ask them all, again and again.
+func (w *Watch) Turn(channel string, end time.Time) (wait time.Duration, err error) {
+	now := time.Now()
+	err = w.outage(channel, moneyQuiet, copyQuiet)
+	if now.Sub(end) >= playlist.Deadline && !w.Playlists.Down(channel) {
+		return 0, nil // It buys nothing, and opening it makes its gap.
+	} else if err != nil && (w.standing(channel).behind >= 0 || now.Sub(end) >= playlist.Deadline) {
+		return 0, err
+	}
+	return w.backlogs[w.Playlists.Group(channel)].wait(now, end, err != nil), nil
+}
