@@ -34,9 +34,9 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 	}
 	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended) {
 		m.end(ch, &Command{Broadcast: ch.broadcast.Number, Stopped: true})
-	}
-	for i := 0; bar.Suspended && i < len(ch.pending); i++ {
-		ch.gap(m.now, i) // Or it would be listed later, or hide until then what is decided behind it.
+		for i := range ch.pending {
+			ch.gap(m.now, i) // Or it would be listed later, or hide until then what is decided behind it.
+		}
 	}
 	ch.bar = bar
 	return Result{}
