@@ -72,6 +72,39 @@ The screencast now spends 52% of its bitrate where it spent 34%, for 1 dB that n
 One frame each of the game, the cyclists, the street and the scrolling text was looked at, old beside new, by a model. No difference showed.
 The bytes are the same with AVX-512, AVX2, AVX, SSE4 and SSSE3 hidden in turn. No second kind of processor was tried.
 
+## A second search
+
+Runs side by side on different cores of these machines differ by 5 to 10%, which hides every gain that is left. So all variants of a trial now share one core at the same time, on eight cores at once. That repeats within 1 to 2%.
+Each cell is the whole ladder's CPU on 9.0.2, over the recipe's.
+
+| Change, by itself | 720p30 | 1080p60 | Why it was left |
+|---|---|---|---|
+| One malloc arena on huge pages, never trimmed | 1.04 | 0.99 | It takes 17,000 page faults to 4,700, but the kernel's time rose, from clearing whole pages |
+| A bilinear scaler for colour alone | 1.00 | 0.98 | The picture's measure is blind to what it costs |
+| A bilinear scaler | 0.99 | 0.96 | Blur |
+| A scaler that need not round exactly | 0.98 | 0.98 | The bytes would depend on the processor |
+| No loop filter in source frames that nothing refers to | 0.99 | 0.98 | It puts the source's blocks into every second frame |
+| `SCHED_BATCH` | 0.99 | 0.99 | Within the noise |
+| No 8×8 prediction at 720p and 480p | 0.99 | 0.95 | −0.7 dB on the bird, and −0.4 on the game |
+| No adaptive quantisation | 0.98 | 0.97 | SSIM −0.35 on the box, and −0.8 on the street |
+| `subme=3` at 480p | 1.05 | | +0.3 dB on that rung is too little for that |
+
+The profile is flat: no function has over 4.2%. Only [the start of a process](starting-ffmpeg.md) was worth removing.
+
+Thirty-six settings were then tried for the picture at 360p, by x264's own measure, on two segments of five clips.
+
+| Idea | PSNR and SSIM at the same bits |
+|---|---|
+| `subme=3` without split macroblocks, for about the same CPU | +0.14 to +0.36 of each, but −0.7 on the street |
+| Adaptive quantisation at 0.4 | PSNR +0.03 to +0.15; SSIM 0 to −0.12, but −0.24 on the street |
+| A lookahead of 2, 4 and 10 frames | Street SSIM +0.3, +0.5 and +0.8, and little on what moves. Each frame of it is encoded after the segment's end, so it is paid for in the wait |
+| One B-frame | +1.0 on the film, −0.4 on the bird, and nothing on the rest |
+| A larger buffer, which lets the keyframe grow | Street +0.2 and +0.35; film −0.1 |
+| Fewer bits for the last ten frames, which nothing inherits | Under 0.1 |
+| Deblocking, dead zones, `ratetol`, `qpstep`, `merange`, `psy`, 4×4 prediction, `aq-mode` | Nothing |
+
+I had assumed that a finer search could only help. On a fixed camera `subme=1` beats `subme=3` by 0.8 dB of SSIM at 240p, and that was the street's worst rung. Much of it came back with a larger keyframe, so it is probably the rate control, which measures frames another way from `subme=2` on.
+
 ## Not done
 
 - Finishing at ffmpeg's last frame, and not at its exit, would save 13 to 20 ms of wait (an earlier trial, not repeated). But a complaint can follow a capped rendition's last frame, and it changes the bytes.

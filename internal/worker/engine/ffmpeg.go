@@ -27,8 +27,8 @@ type ffmpeg struct {
 	memoryBytes uint64
 	layout      layout
 	turns       *turns.Queue
-	// tunables are added to glibc's.
-	tunables string
+	// tunables are added to glibc's, and preload has the stubs for unused libraries.
+	tunables, preload string
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
 	inspect func(ctx context.Context, pid int) error
 }

@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -19,13 +20,19 @@ import (
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/worker/turns"
 	"github.com/tombola-live/tombola/proof"
 )
 
+var found = sync.OnceValues(findInstallation)
+
+// installed returns an engine of its own, which takes any program for its ffmpeg.
 func installed(t testing.TB) *ffmpeg {
-	engine, err := newFFmpeg()
+	in, err := found()
 	require.NoError(t, err)
-	return engine
+	engine := in.ffmpeg
+	engine.inspect, engine.turns = nil, turns.New(float64(runtime.GOMAXPROCS(0)))
+	return &engine
 }
 
 func command(t testing.TB, input []byte, args string) []byte {

@@ -1,9 +1,11 @@
 package engine
 
 import (
+	"cmp"
 	"context"
 	"crypto/sha256"
 	"debug/elf"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -70,11 +72,30 @@ func (in *installation) identify(ctx context.Context) (Build, error) {
 	slices.Sort(contents)
 	description := in.describe(ctx)
 	// The test comes last, because it fails if the files have changed since they were found.
-	outputs, err := selfTest(ctx, FFmpeg, in, ffmpegSamples())
+	outputs, err := in.selfTest(ctx)
 	if err != nil {
 		return Build{}, err
 	}
 	return Build{engineID(FFmpeg, allFlags, in.layout, plainMath, slices.Compact(contents), outputs), description}, nil
+}
+
+// selfTest also shows that the stubs stand only for libraries that are not needed.
+func (in *installation) selfTest(ctx context.Context) ([]proof.Hash, error) {
+	// A test that fails leaves runs behind, so each has a copy.
+	samples, spared, plain := ffmpegSamples(), in.ffmpeg, in.ffmpeg
+	outputs, err := selfTest(ctx, FFmpeg, &spared, samples)
+	if in.replaced() {
+		return nil, errReplaced
+	} else if in.preload == "" {
+		return outputs, err
+	}
+	plain.preload = ""
+	want, plainErr := samples[0].transcode(ctx, FFmpeg, &plain)
+	if plainErr != nil || err == nil && outputs[0] == want {
+		return outputs, cmp.Or(err, plainErr)
+	}
+	in.loadAll(cmp.Or(err, errors.New("its output changes without them")))
+	return in.selfTest(ctx)
 }
 
 // hashProgram hashes a file or, if it is ELF, the sections that are loaded. That leaves out the build ID and

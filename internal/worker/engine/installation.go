@@ -5,6 +5,7 @@ import (
 	"debug/macho"
 	"errors"
 	"fmt"
+	"log/slog"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -20,6 +21,16 @@ var errReplaced = errors.New("ffmpeg or one of its libraries has been replaced")
 // mediaLibrary matches the libraries that can touch the bytes. x264 and the scaler compute with libm, which
 // under musl is part of the loader. A recipe that uses another library must add it here.
 var mediaLibrary = regexp.MustCompile(`^(libav(codec|filter|format|util)|libswscale|libx264|libm|ld-musl)[.-]`)
+
+// usedLibrary also matches the rest of ffmpeg's own, and those of the C and C++ languages. No other is loaded for a job.
+var usedLibrary = regexp.MustCompile(mediaLibrary.String() + `|^(lib(avdevice|swresample|postproc|c|mvec|dl|rt|pthread|atomic|gcc_s|stdc\+\+)[.-]|ld-)`)
+
+// mediaFiles leaves a process's executable and its media libraries.
+func mediaFiles(used []string) []string {
+	return slices.DeleteFunc(slices.Clone(used), func(path string) bool {
+		return usedLibrary.MatchString(filepath.Base(path)) && !mediaLibrary.MatchString(filepath.Base(path))
+	})
+}
 
 // An installation is the ffmpeg that was on this machine at one time. It gives no output from any other.
 // Each job starts a new process, so a package upgrade would otherwise get a worker convicted, or make a referee convict others.
@@ -38,9 +49,13 @@ func findInstallation() (*installation, error) {
 	if err != nil {
 		return nil, err
 	}
-	in := &installation{ffmpeg: *engine, files: map[string]os.FileInfo{}}
-	if in.loaded, err = trace(*engine); err != nil {
+	used, err := trace(*engine)
+	if err != nil {
 		return nil, err
+	}
+	in := &installation{ffmpeg: *engine, loaded: mediaFiles(used), files: map[string]os.FileInfo{}}
+	if in.preload, err = preloadFor(used); err != nil {
+		in.loadAll(err)
 	}
 	for _, path := range slices.Concat([]string{in.path}, in.loaded, machOLibraries(in.path)) {
 		if in.files[path], err = os.Stat(path); err != nil {
@@ -48,17 +63,23 @@ func findInstallation() (*installation, error) {
 		}
 	}
 	in.inspect = func(ctx context.Context, pid int) error {
-		if slices.Equal(loadedFiles(pid), in.loaded) || ctx.Err() != nil {
+		if slices.Equal(mediaFiles(loadedFiles(pid)), in.loaded) || ctx.Err() != nil {
 			return ctx.Err()
 		}
 		// One that is dying has lost its files too. Only a new process can tell.
-		if now, _ := trace(*engine); slices.Equal(now, in.loaded) {
+		if now, _ := trace(*engine); slices.Equal(mediaFiles(now), in.loaded) {
 			return errors.New("ffmpeg ended as it started")
 		}
 		in.strayed.Store(true)
 		return errReplaced
 	}
 	return in, nil
+}
+
+// loadAll gives up the stubs.
+func (in *installation) loadAll(cause error) {
+	slog.Warn("this ffmpeg must load all of its libraries for each segment, which takes up to a seventh more CPU", "cause", cause)
+	in.preload = ""
 }
 
 // trace starts ffmpeg as a job would, and ends it once it has loaded its libraries.

@@ -22,7 +22,7 @@ func allRead(input *os.File) (read bool) {
 	return read
 }
 
-// loadedFiles returns a process's executable and media libraries, sorted. For a wrapper that waits, they are its children's.
+// loadedFiles returns a process's executable and used libraries, sorted. For a wrapper that waits, they are its children's.
 func loadedFiles(pid int) (paths []string) {
 	lists, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*/children", pid))
 	for _, list := range lists {
@@ -38,7 +38,7 @@ func loadedFiles(pid int) (paths []string) {
 		}
 		mappings, _ := os.ReadFile(fmt.Sprintf("/proc/%d/maps", pid))
 		for line := range strings.Lines(string(mappings)) {
-			if _, path, ok := strings.Cut(line, " /"); ok && mediaLibrary.MatchString(filepath.Base(path)) {
+			if _, path, ok := strings.Cut(line, " /"); ok && usedLibrary.MatchString(filepath.Base(path)) {
 				paths = append(paths, "/"+strings.TrimSpace(path))
 			}
 		}

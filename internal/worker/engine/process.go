@@ -63,7 +63,7 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 		ours, theirs = append(ours, r), append(theirs, w)
 	}
 	cmd := exec.CommandContext(ctx, f.path, args...)
-	cmd.Env, cmd.SysProcAttr = f.environment(), childAttributes()
+	cmd.Env, cmd.SysProcAttr = append(f.environment(), "LD_PRELOAD="+f.preload), childAttributes()
 	cmd.ExtraFiles, cmd.Stderr, cmd.Stdin = slices.Concat(theirs[:count], extra), theirs[count], theirs[count+1]
 	p, started := &process{stdin: ours[count+1], exited: make(chan struct{})}, make(chan error)
 	go p.live(cmd, ours[count], kill, started)

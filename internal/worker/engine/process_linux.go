@@ -25,6 +25,12 @@ func dataPipe() (r, w *os.File, err error) {
 	return os.NewFile(uintptr(fds[0]), "data"), os.NewFile(uintptr(fds[1]), "data"), nil
 }
 
+// endInput ends a process's input, even if another process still has it open.
+func endInput(input *os.File) {
+	_ = unix.Shutdown(int(input.Fd()), unix.SHUT_WR) // It fails only if that has been done.
+	input.Close()
+}
+
 // confine bounds a process's heap, and lets it write no byte to a file.
 func confine(pid int, memoryBytes uint64) error {
 	return errors.Join(

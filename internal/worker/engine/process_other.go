@@ -34,5 +34,9 @@ func cpuTime(int) time.Duration { return 0 }
 // allRead counts input as read once the pipe has it.
 func allRead(*os.File) bool { return true }
 
+func preloadFor([]string) (string, error) { return "", nil }
+
+func endInput(input *os.File) { input.Close() }
+
 // loadedFiles returns none, since only Linux lists the files of another process.
 func loadedFiles(int) []string { return nil }
