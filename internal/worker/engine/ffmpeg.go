@@ -148,10 +148,12 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	if err := e.feed(p, source); err != nil {
 		return 0, false, err
 	}
-	encoded, exited, err := p.result()
+	encoded, saidAll, exited, err := p.result()
 	if err != nil {
 		return 0, false, err
 	}
+	// An ffmpeg that is interrupted also says that it has finished, so its exit is waited for unless every frame is there.
+	done := exited || saidAll && e.ended && e.hasAll(source, outputs, encoded)
 	least := maxEncoded
 	for i := range outputs {
 		o := &outputs[i]
@@ -167,7 +169,7 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 		}
 		if o.Ctx.Err() == nil {
 			picked := source.picked(o.Profile)
-			if err := e.take(&e.tracks[i], encoded[i], exited, picked, source, o); err != nil {
+			if err := e.take(&e.tracks[i], encoded[i], done, picked, source, o); err != nil {
 				return 0, false, err
 			}
 			least = min(least, finished(source.kept(), picked, len(encoded[i])))
@@ -179,7 +181,16 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 	if len(e.milestones) == 0 {
 		e.ffmpeg.turns.Idle(&e.turn)
 	}
-	return e.finishedMs, exited, nil
+	return e.finishedMs, done, nil
+}
+
+func (e *ffmpegEncoder) hasAll(source *arrival, outputs []output, encoded [][]mpegts.Frame) bool {
+	for i := range outputs {
+		if len(encoded[i]) != e.due(source, outputs[i].Profile) {
+			return false
+		}
+	}
+	return true
 }
 
 // due counts a rendition's frames among all that ffmpeg has been given, kept or not.

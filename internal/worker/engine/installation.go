@@ -92,7 +92,7 @@ func trace(engine ffmpeg) (loaded []string, err error) {
 	args := strings.Fields(commonFlags + " " + new(recipe).inputFlags() + " -f null -")
 	p := engine.run(context.Background(), []stage{{args: args}}, nil, func() {})
 	<-p.exited
-	if _, _, err = p.result(); !errors.Is(err, traced) {
+	if _, _, _, err = p.result(); !errors.Is(err, traced) {
 		return nil, errors.Join(fmt.Errorf("%s does not run; install ffmpeg 5.1 or later, with libx264", engine.path), err)
 	}
 	return loaded, nil

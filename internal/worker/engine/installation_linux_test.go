@@ -69,7 +69,7 @@ func TestNoOutputFromAnFFmpegThatWasReplaced(t *testing.T) {
 	_, secondBuild := identified(t, FFmpeg, 0)
 	require.NotEqual(t, firstBuild.ID, secondBuild.ID)
 
-	require.NoError(t, os.Rename(script(t, genuine+` "$@"; /bin/touch `+program), program))
+	require.NoError(t, os.Rename(script(t, "/bin/touch "+program+"; exec "+genuine+` "$@"`), program))
 	during, err := New(&identity.Network{Engine: FFmpeg})
 	require.NoError(t, err)
 	require.False(t, Replaced(during))

@@ -28,8 +28,9 @@ type pipeline struct {
 	written, sent, read int
 	processes           []*process
 	frames              [][]mpegts.Frame
-	ended               bool
-	err                 error
+	// finished says that all of the processes have, by their own word, and ended that they have exited.
+	finished, ended bool
+	err             error
 	// concealed says that the decoder met damage. It may be read once all have exited.
 	concealed bool
 }
@@ -85,13 +86,27 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 		if ctx.Err() == nil {
 			p.feed(ctx, f, processes)
 		}
-		for _, proc := range processes {
-			proc.stdin.Close()
+		for i, proc := range processes {
+			if i > 0 {
+				<-processes[0].finished
+			}
+			endInput(proc.stdin)
 		}
 	})
+	sound := true
+	for _, proc := range processes {
+		p.collect(streams, processes[0], proc.finished)
+		sound = sound && proc.sound
+	}
+	if sound && ctx.Err() == nil {
+		p.mu.Lock()
+		p.finished = true
+		p.mu.Unlock()
+		p.wake()
+	}
 	var complaints []error
 	for i, proc := range processes {
-		p.collect(streams, processes[0], proc.exited)
+		<-proc.exited
 		concealed, complaint := proc.complaint(i == 0)
 		p.concealed, complaints = p.concealed || concealed, append(complaints, complaint)
 	}
@@ -146,13 +161,13 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 	}
 }
 
-// collect reads the outputs from time to time, and once more when a process has exited.
+// collect reads the outputs from time to time, and once more when a process has finished.
 // To be woken for each frame of each rendition took a twentieth of a worker's CPU.
-func (p *pipeline) collect(streams []*stream, decoder *process, exited <-chan struct{}) {
+func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan struct{}) {
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
 	for every, running := usualLook, true; running; {
-		running, every = await(every, exited), usualLook
+		running, every = await(every, finished), usualLook
 		news := false
 		for _, s := range streams {
 			frames, bytes, err := s.read(buffer[:])
@@ -208,17 +223,19 @@ func (p *pipeline) send(change func()) {
 	}
 }
 
-// result returns each rendition's frames so far, and whether every process has exited.
-func (p *pipeline) result() (frames [][]mpegts.Frame, exited bool, err error) {
+// result returns each rendition's frames so far, and whether every process has finished by its own word, and has exited.
+func (p *pipeline) result() (frames [][]mpegts.Frame, finished, exited bool, err error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return slices.Clone(p.frames), p.ended, p.err
+	return slices.Clone(p.frames), p.finished, p.ended, p.err
 }
 
-// stop kills the processes that are left, and waits for them.
+// stop kills the processes that are left, and waits for them unless they have finished.
 func (p *pipeline) stop() {
 	p.kill(nil)
-	<-p.exited
+	if _, finished, _, _ := p.result(); !finished {
+		<-p.exited
+	}
 }
 
 func (p *pipeline) used() (total time.Duration) {

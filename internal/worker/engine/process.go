@@ -32,12 +32,14 @@ func (f *ffmpeg) environment() []string {
 
 // A process is one ffmpeg. It has only pipes.
 type process struct {
-	pid    int
-	stdin  *os.File
-	exited chan struct{}
-	// log and exit may be read once it has exited.
-	log  []byte
-	exit error
+	pid   int
+	stdin *os.File
+	// It has finished when it says that it has written all, with no complaint, or else when it has exited. To free its memory takes 20 ms more.
+	finished, exited chan struct{}
+	// These may be read once it has exited, and sound once it has finished. That says that it did so by its own word.
+	log   []byte
+	exit  error
+	sound bool
 	// spent is the most CPU time that it has been seen to have had.
 	spent atomic.Int64
 }
@@ -65,7 +67,7 @@ func (f *ffmpeg) startProcess(ctx context.Context, kill context.CancelCauseFunc,
 	cmd := exec.CommandContext(ctx, f.path, args...)
 	cmd.Env, cmd.SysProcAttr = append(f.environment(), "LD_PRELOAD="+f.preload), childAttributes()
 	cmd.ExtraFiles, cmd.Stderr, cmd.Stdin = slices.Concat(theirs[:count], extra), theirs[count], theirs[count+1]
-	p, started := &process{stdin: ours[count+1], exited: make(chan struct{})}, make(chan error)
+	p, started := &process{stdin: ours[count+1], finished: make(chan struct{}), exited: make(chan struct{})}, make(chan error)
 	go p.live(cmd, ours[count], kill, started)
 	if err := <-started; err != nil {
 		closeAll(ours)
@@ -114,13 +116,31 @@ func (p *process) live(cmd *exec.Cmd, log *os.File, kill context.CancelCauseFunc
 	}
 	p.pid = cmd.Process.Pid
 	started <- nil
-	defer close(p.exited)
-	if p.log, _ = io.ReadAll(io.LimitReader(log, maxLogBytes+1)); len(p.log) > maxLogBytes {
+	if p.readLog(io.LimitReader(log, maxLogBytes+1)); len(p.log) > maxLogBytes {
 		kill(fmt.Errorf("%w: ffmpeg wrote more than %d bytes of errors for it", ErrBadSource, maxLogBytes))
 	}
 	log.Close()
+	p.log = reportLines.ReplaceAll(p.log, nil)
 	if p.exit = cmd.Wait(); cmd.ProcessState != nil {
 		p.note(cmd.ProcessState.UserTime() + cmd.ProcessState.SystemTime())
+	}
+	if close(p.exited); !p.sound {
+		close(p.finished)
+	}
+}
+
+// readLog returns at the log's end. Before that, it may find that the process has finished.
+func (p *process) readLog(log io.Reader) {
+	for buffer := make([]byte, 4096); ; {
+		n, err := log.Read(buffer)
+		if p.log = append(p.log, buffer[:n]...); err != nil {
+			return
+		}
+		if !p.sound && bytes.HasSuffix(p.log, []byte(lastReportLine)) && len(complaints(reportLines.ReplaceAll(p.log, nil))) == 0 {
+			p.note(cpuTime(p.pid))
+			p.sound = true
+			close(p.finished)
+		}
 	}
 }
 
@@ -147,7 +167,11 @@ func (p *process) note(spent time.Duration) {
 	}
 }
 
+const lastReportLine = "progress=end\n"
+
 var (
+	// A report of progress is written at once, and may fall inside another thread's line.
+	reportLines = regexp.MustCompile(`frame=\d+\n(\w+=.*\n)*?progress=\w+\n`)
 	decoderLine = regexp.MustCompile(`\[(h264|hevc|NULL|extract_extradata) @|while decoding|corrupt decoded frame|Invalid data found`)
 	// shortageLine is about the machine, whatever else the decoder made of it.
 	shortageLine = regexp.MustCompile(`(?i)allocat|out of memory|get_buffer\(\) failed`)
@@ -155,19 +179,22 @@ var (
 	harmlessLine = regexp.MustCompile(`mmco: unref short failure|Last message repeated|^If you want to help|\bSEI\b|\bVUI\b`)
 )
 
+func complaints(log []byte) (lines [][]byte) {
+	for line := range bytes.Lines(log) {
+		// A decoder that has concealed whole slices says so only in a warning.
+		warning := bytes.Contains(line, []byte("[warning]")) && !bytes.Contains(line, []byte("corrupt decoded frame"))
+		if line = bytes.TrimSpace(line); len(line) > 0 && !warning && !harmlessLine.Match(line) {
+			lines = append(lines, line)
+		}
+	}
+	return lines
+}
+
 // complaint reads the log, since ffmpeg conceals damage and still exits with 0. Only the decoder can fault the source.
 func (p *process) complaint(decodes bool) (concealed bool, err error) {
 	var first []byte
-	for line := range bytes.Lines(p.log) {
-		line = bytes.TrimSpace(line)
-		// A decoder that has concealed whole slices says so only in a warning.
-		warning := bytes.Contains(line, []byte("[warning]")) && !bytes.Contains(line, []byte("corrupt decoded frame"))
-		if len(line) == 0 || warning || harmlessLine.Match(line) {
-			continue
-		}
-		if concealed = concealed || decodes && decoderLine.Match(line); first == nil {
-			first = line[:min(len(line), 200)]
-		}
+	if lines := complaints(p.log); len(lines) > 0 {
+		first, concealed = lines[0][:min(len(lines[0]), 200)], decodes && slices.ContainsFunc(lines, decoderLine.Match)
 	}
 	concealed = concealed && !shortageLine.Match(p.log)
 	switch {

@@ -17,10 +17,13 @@ import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/worker/engine/enginetest"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func TestNoOutputFromARunThatWentWrong(t *testing.T) {
 	e, whole := expect(t, FFmpeg, clip.Segment(0), 0, 10), installed(t).path+` "$@"`
+	// With its log hidden, it never says that it has finished.
+	said, whole := whole, whole+" 2>/dev/null"
 	for _, c := range []struct {
 		script, want string
 		badSource    bool
@@ -29,6 +32,9 @@ func TestNoOutputFromARunThatWentWrong(t *testing.T) {
 		{whole + "; exit 1", "exit status 1", false},
 		{whole + "; echo trouble >&2", "trouble", false},
 		{whole + "; echo '[h264 @ 0x1] no frame' >&2; exit 1", "cannot be decoded", true},
+		{"echo trouble >&2; " + said, "trouble", false},
+		{"echo '[h264 @ 0x1] no frame' >&2; " + said + "; exit 1", "cannot be decoded", true},
+		{`set -- "${@/trim=start_frame=0/trim=end_frame=20}"; ` + said + "; exit 255", "exit status 255", false},
 		{"exit 0", "0 of its 60 frames", true},
 		{"exec yes >&3", "not FLV", false},
 		{"printf FLV >&3; exec cat /dev/zero >&3", "wrote more than", true},
@@ -41,6 +47,21 @@ func TestNoOutputFromARunThatWentWrong(t *testing.T) {
 		require.Nil(t, output)
 		require.ErrorContains(t, err, c.want)
 		require.Equal(t, c.badSource, strings.HasPrefix(err.Error(), ErrBadSource.Error()), err)
+	}
+}
+
+func TestAnOutputDoesNotWaitForItsProcessesToExit(t *testing.T) {
+	t.Parallel()
+	e := expect(t, FFmpeg, clip.Segment(0), 0, 10)
+	for name, engine := range layouts(t) {
+		want, folder := proof.Sum(run(t, engine, e, small)), t.TempDir()
+		engine.path = script(t, "ln -s /proc/$$ "+folder+"; "+engine.path+` "$@"; exec sleep 600`)
+		require.Equal(t, want, proof.Sum(run(t, engine, e, small)), name)
+		started, err := os.ReadDir(folder)
+		require.NoError(t, err)
+		for _, proc := range started {
+			requireEnds(t, "/proc/"+proc.Name())
+		}
 	}
 }
 

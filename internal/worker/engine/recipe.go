@@ -14,7 +14,9 @@ import (
 // Every flag that touches the bytes is part of the network's rules. Threads inside a codec would make them vary.
 const (
 	// commonFlags keep ffmpeg from reading ahead, and from changing timestamps.
-	commonFlags = `-nostdin -hide_banner -v level+warning -max_error_rate 1 -copyts -filter_complex_threads 1 -threads 1 -protocol_whitelist pipe
+	// The only use of its report of progress is to say that it has written its last byte.
+	commonFlags = `-nostdin -hide_banner -v level+warning -nostats -progress pipe:2 -stats_period 3600
+		-max_error_rate 1 -copyts -filter_complex_threads 1 -threads 1 -protocol_whitelist pipe
 		-nofind_stream_info -fflags +noparse+nofillin -reinit_filter 0 -max_pixels 17000000 -noautorotate`
 	sourceFlags = `-codec_whitelist h264,hevc -c:v %s -strict %s -f ivf -i pipe:0`
 	rawInFlags  = `-codec_whitelist rawvideo -avioflags direct -f nut -i pipe:0`

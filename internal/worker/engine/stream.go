@@ -18,13 +18,13 @@ const (
 	floodBytes                          = 64 << 10
 )
 
-// await reports true at the clock's next multiple of every, so that one wake-up serves all segments, or false once a process has exited.
-func await(every time.Duration, exited <-chan struct{}) bool {
+// await reports true at the clock's next multiple of every, so that one wake-up serves all segments, or false once a process is done.
+func await(every time.Duration, done <-chan struct{}) bool {
 	now := time.Now()
 	select {
 	case <-time.After(now.Truncate(every).Add(every).Sub(now)):
 		return true
-	case <-exited:
+	case <-done:
 		return false
 	}
 }

@@ -17,13 +17,13 @@ type track struct {
 }
 
 // take gives an output those of its frames that are sure to be kept. Each carries the captions of the frames that are dropped after it,
-// so it waits until those are known. If ffmpeg has exited short of frames, as it does when one is beyond repair, the last stays in their place.
-func (e *ffmpegEncoder) take(t *track, encoded []mpegts.Frame, exited bool, picked []int, source *arrival, o *output) (err error) {
+// so it waits until those are known. If ffmpeg has ended short of frames, as it does when one is beyond repair, the last stays in their place.
+func (e *ffmpegEncoder) take(t *track, encoded []mpegts.Frame, done bool, picked []int, source *arrival, o *output) (err error) {
 	kept, ready := source.kept(), len(picked)
 	if o.Profile.MaxFrameRate > 0 && source.whole == nil {
 		ready--
 	}
-	if !exited {
+	if !done {
 		ready = min(ready, len(encoded))
 	}
 	var slots []validate.Slot
