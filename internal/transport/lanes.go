@@ -22,10 +22,11 @@ const (
 	laneCount  = 32
 	blockBytes = 4 * 1400
 
-	// A line needs lanes if over one in lossyShare of at least lossOver packets was held up, though it is far and has no queue.
-	lossyShare, lossOver = 200, 100
-	nearWithin           = 10 * time.Millisecond
-	judgeEvery           = 250 * time.Millisecond
+	// A full line loses packets too, and lanes make that worse. But it loses them in bursts, mostly one way, and behind a queue.
+	// So a line needs lanes only if it is far, and lossyLead more of its stretches lost packets both ways with no queue than did not.
+	stretchPackets, lossyLead = 150, 2
+	nearWithin, delayedAck    = 10 * time.Millisecond, 40 * time.Millisecond
+	judgeEvery                = 250 * time.Millisecond
 )
 
 // A laneKey is a secret of one link. It begins each lane, between a zero, which begins no TLS, and the lane's number.
@@ -70,15 +71,18 @@ func (c *Conn) WidenIfLossy(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}()
-	for last := (lineCounts{}); pace.Sleep(ctx, judgeEvery); {
-		switch n := c.socket.count(); {
-		case n.packets-last.packets < lossOver:
-		case n.shortestTrip < nearWithin:
+	for last, lead := (lineCounts{}), 0; pace.Sleep(ctx, judgeEvery); {
+		n := c.socket.count()
+		if min(n.sent-last.sent, n.came-last.came) < stretchPackets {
+			continue
+		} else if n.shortestTrip < nearWithin {
 			return nil
-		case lossyShare*(n.lost-last.lost) > n.packets-last.packets && n.trip < n.shortestTrip*5/4:
+		}
+		if lead++; n.resent == last.resent || n.cameAfterHole == last.cameAfterHole || n.trip > n.shortestTrip*5/4+delayedAck {
+			lead = max(lead-2, -lossyLead)
+		}
+		if last = n; lead == lossyLead {
 			return c.Widen(ctx)
-		default:
-			last = n
 		}
 	}
 	return nil

@@ -1,7 +1,6 @@
 package transport
 
 import (
-	"cmp"
 	"errors"
 	"syscall"
 	"time"
@@ -25,27 +24,27 @@ func (c *Conn) LimitUnsent() error {
 	})
 }
 
-// lineCounts are a link's packets so far, those that loss has held up, and the round trips of its first connection.
+// lineCounts are a connection's packets so far, and its round trips.
 type lineCounts struct {
-	lost, packets      uint32
-	trip, shortestTrip time.Duration
+	sent, resent, came, cameAfterHole uint32
+	trip, shortestTrip                time.Duration
 }
 
-func (s *socket) count() (sum lineCounts) {
-	_ = s.each(func(w wire) error { // A closed socket has none.
-		return w.setOption(func(fd int) error {
-			n := count(fd)
-			sum = lineCounts{sum.lost + n.lost, sum.packets + n.packets, cmp.Or(sum.trip, n.trip), cmp.Or(sum.shortestTrip, n.shortestTrip)}
-			return nil
-		})
+func (w wire) count() (n lineCounts) {
+	_ = w.setOption(func(fd int) error { // A closed socket has none.
+		n = count(fd)
+		return nil
 	})
-	return sum
+	return n
 }
 
 // Losses counts the link's packets so far, and those that loss has held up.
 func (c *Conn) Losses() (lost, all uint32) {
-	n := c.socket.count()
-	return n.lost, n.packets
+	for _, w := range c.socket.wires() {
+		n := w.count()
+		lost, all = lost+n.resent+n.cameAfterHole, all+n.sent+n.came
+	}
+	return lost, all
 }
 
 // Ready reports whether little waits to be written. If not, wake is called once the writer has caught up or failed.

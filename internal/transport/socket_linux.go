@@ -26,14 +26,13 @@ func arrived(fd int, _ uint64) uint64 {
 	return info.Bytes_received
 }
 
-// count takes the packets of both directions, and for lost those that were sent again or came after a hole.
 func count(fd int) lineCounts {
 	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
 	if err != nil {
 		return lineCounts{}
 	}
 	return lineCounts{
-		lost: info.Total_retrans + info.Rcv_ooopack, packets: info.Data_segs_out + info.Data_segs_in,
+		sent: info.Data_segs_out, resent: info.Total_retrans, came: info.Data_segs_in, cameAfterHole: info.Rcv_ooopack,
 		trip: time.Duration(info.Rtt) * time.Microsecond, shortestTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}
 }
