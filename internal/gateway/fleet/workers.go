@@ -86,7 +86,7 @@ func (f *Fleet) serve(ctx context.Context, conn *transport.Conn) error {
 
 func (f *Fleet) vet(peer identity.Peer, hello *work.Hello) error {
 	if !includes(f.config.Registry.Engines(), hello.Engine) {
-		return fmt.Errorf("engine %.64s is not approved, or has been retired", hello.Engine)
+		return fmt.Errorf("engine %.64s is not approved, or has been retired; upgrade Tombola if it is older than the network's, or install an approved build", hello.Engine)
 	}
 	if peer.Role == proof.RoleReferee {
 		return nil

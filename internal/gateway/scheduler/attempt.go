@@ -28,6 +28,7 @@ type attempt struct {
 	// tasks holds those that are running, and profiles the renditions of all.
 	profiles  []proof.Profile
 	tasks     []*task
+	cost      work.CPU
 	sentBytes int
 	trace     Trace
 	progress
@@ -103,12 +104,6 @@ func (a *attempt) hasAll() bool { return a.chunks[len(a.chunks)-1].last }
 
 func (t *task) onTime() bool { return t.state == running && t.lag == keepingUp }
 
-// awaited reports whether a referee's output waits for the task's. On a link that loses packets, one that
-// is behind has probably been sent, and would go unpaid if it came after the listing.
-func (t *task) awaited() bool {
-	return t.onTime() || t.state == running && t.lag == behind && t.worker.lossy()
-}
-
 func (t *task) isDoubted() bool { return t.doubted }
 
 func (t *task) isAccused() bool { return t.accused }
@@ -119,7 +114,7 @@ func (t *task) agrees(o *task) bool { return t.output.Receipt.Output == o.output
 func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
 	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine, startBy: s.freshUntil.Add(leaveWithin)}
-	if last := seg.lastStart(s.now); why != purposeDispute && last.Before(a.startBy) {
+	if last := s.now.Add(s.timeLeft(seg, lowestShare)); why != purposeDispute && last.Before(a.startBy) {
 		a.startBy = last
 	}
 	assign := &work.Assign{
@@ -153,7 +148,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		}
 		w.lastTask, w.held, w.tasks[t.id] = t.id, w.held+t.cost, t
 		a.tasks, j.tasks, assign.Tasks = append(a.tasks, t), append(j.tasks, t), append(assign.Tasks, offered)
-		a.profiles = append(a.profiles, j.profile)
+		a.profiles, a.cost = append(a.profiles, j.profile), a.cost+t.cost
 		s.Counts.Tasks[why]++
 	}
 	if len(a.tasks) == 0 {

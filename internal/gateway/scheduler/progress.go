@@ -65,12 +65,16 @@ func (s *Scheduler) expectedWait(seg *Segment, w *Worker, linePace float64) time
 		whole = max(whole, float64(seg.Header.NominalMs))
 		toCome = whole - float64(seg.input.Ms)
 	}
-	ratio := seg.pace.on(w)
-	if !seg.pace.timed && s.usualPace.timed && seg.halfIn() {
-		ratio = s.usualPace.on(w) // It has probably come from a gateway that failed, and has no time to spare for a slow worker.
-	}
-	ratio = max(ratio, linePace)
+	ratio := max(s.paceOf(seg).on(w), linePace)
 	return w.roundTrip + time.Duration(max(ratio*whole-toCome, ratio*segment.LongestChunkMs/2)*float64(time.Millisecond))
+}
+
+// paceOf is for a segment that is to be placed. One that is half in and not timed has probably come from a gateway that failed, and has no time to spare.
+func (s *Scheduler) paceOf(seg *Segment) *pace {
+	if !seg.pace.timed && s.usualPace.timed && seg.halfIn() {
+		return &s.usualPace
+	}
+	return seg.pace
 }
 
 func (seg *Segment) halfIn() bool { return seg.input.Ms >= seg.Header.NominalMs/2 }
@@ -151,17 +155,21 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && !seg.halfIn() {
 		return keepingUp
 	}
-	due := a.expected().Add(progressGrace + a.worker.roundTrip)
-	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && (s.busy || a.worker.booked()) {
+	w, lossDelay := a.worker, time.Duration(0)
+	if w.lossy() {
+		lossDelay = min(w.longestGap*3/2, stuckAfter) // A hedge would send a whole source over another such line.
+	}
+	due := a.expected().Add(progressGrace + w.roundTrip)
+	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && (s.busy || w.booked()) {
 		due = due.Add(a.seg.pace.of(nominal-c.toMs) / recoverable)
 	}
-	switch {
-	case !s.overdue(a.worker, due):
-		return keepingUp
-	case s.now.Sub(due) > stuckAfter:
+	switch late := s.overdue(w, due.Add(lossDelay)); {
+	case late && s.now.Sub(due) > stuckAfter:
 		return stuck
+	case late:
+		return behind
 	}
-	return behind
+	return keepingUp
 }
 
 // learn takes the time of an attempt that has made the top rendition, unless the gateway's own lag is in it.

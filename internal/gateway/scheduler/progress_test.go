@@ -309,8 +309,10 @@ func TestWorkerThatKeepsItsLinkBusyIsStillHedgedAndUnpaid(t *testing.T) {
 func TestSegmentTellsWhatBecameOfEachAttempt(t *testing.T) {
 	w := warm(t, 20)
 	w.dice = rand.New(highRolls{})
-	o, holder, _ := w.silenced()
-	w.run(time.Second)
+	o := w.stream(0)
+	holder, _ := w.holder(o)
+	holder.frozen = true
+	w.run(segmentTime + time.Second)
 	require.Equal(t, []string{holder.Operator, "first", "stalled"}, []string{o.Attempts[0].Operator, o.Attempts[0].Purpose, o.Attempts[0].Outcome})
 	require.Equal(t, []string{"retry", "delivered"}, []string{o.Attempts[1].Purpose, o.Attempts[1].Outcome})
 	require.Equal(t, o.Attempts[0].Ended, o.Attempts[1].Started)
@@ -352,4 +354,14 @@ func TestFreezeIsNoticedSoonerInAWorkerThatSpeaksSteadily(t *testing.T) {
 		w.run(500 * time.Millisecond)
 	}
 	require.LessOrEqual(t, w.Counts.Stalls, uint64(1))
+}
+
+func TestLongFreezeEarnsNoLongerSilence(t *testing.T) {
+	w := warm(t, 20)
+	_, holder, _ := w.silenced()
+	w.run(3400 * time.Millisecond)
+	holder.frozen = false
+	w.run(TickEvery)
+	require.Equal(t, serving, holder.state)
+	require.False(t, holder.lossy())
 }

@@ -6,6 +6,9 @@ import (
 	"time"
 )
 
+// A lowest rendition takes about this share of the time of a whole ladder. That may be slow, and has to be listed too.
+const lowestShare, wholeShare = 0.5, 1.75
+
 // short reports whether some first attempt found no room at the last tick, or since.
 func (s *Scheduler) short() bool { return !s.noRoomAt.IsZero() && !s.noRoomAt.Before(s.pumpedAt) }
 
@@ -35,12 +38,10 @@ func (s *Scheduler) pump() {
 	}
 }
 
-// lastStart is when an attempt must begin, to end before the segment becomes a gap.
-func (seg *Segment) lastStart(now time.Time) time.Time {
-	return now.Add(gapAfter - seg.age(now) - min(seg.pace.of(seg.input.Ms), gapAfter/2))
+// timeLeft is how much longer an attempt can wait, and end before the segment becomes a gap. It takes a share of a whole ladder's time.
+func (s *Scheduler) timeLeft(seg *Segment, share float64) time.Duration {
+	return gapAfter - seg.age(s.now) - min(s.paceOf(seg).of(uint32(share*float64(seg.input.Ms))), gapAfter/2)
 }
-
-func (seg *Segment) tooLate(now time.Time) bool { return now.After(seg.lastStart(now)) }
 
 func (seg *Segment) mayBuy(why purpose) bool {
 	return why > purposeHedge || seg.MayBuy == nil || seg.MayBuy()
@@ -49,7 +50,7 @@ func (seg *Segment) mayBuy(why purpose) bool {
 // shed gives up on jobs that could not be listed in time, and reports whether it did.
 func (s *Scheduler) shed(jobs []*job) bool {
 	if seg := jobs[0].seg; !seg.unwanted {
-		if !seg.tooLate(s.now) {
+		if s.timeLeft(seg, lowestShare) >= 0 {
 			return false
 		}
 		s.Counts.Shed += uint64(len(jobs))

@@ -74,12 +74,12 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 		return true
 	}
 	seg := jobs[0].seg
-	if s.now.After(s.freshUntil) || why != purposeDispute && seg.tooLate(s.now) || !seg.mayBuy(why) {
+	if s.now.After(s.freshUntil) || why != purposeFirst && why != purposeDispute && s.timeLeft(seg, 1) < 0 || !seg.mayBuy(why) {
 		return false
 	}
 	from := 0
 	if why == purposeFirst {
-		if from = len(jobs) - len(seg.uncut(jobs)); from == len(jobs) {
+		if from = len(jobs) - len(s.uncut(jobs)); from == len(jobs) {
 			s.drop(jobs)
 			return true
 		}
@@ -234,6 +234,11 @@ func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 
 	for _, a := range w.attempts {
 		if w.unmeasured > 0 || a.catchingUp() && seg.halfIn() {
 			score += 0.5 // It may take far more than the credit that it holds.
+		}
+		// Credit is a rate, and does not show the work that has piled up.
+		if a.finished < len(a.chunks) {
+			unfinished := time.Duration(a.chunks[len(a.chunks)-1].toMs-a.chunks[a.finished].fromMs) * time.Millisecond
+			score += float64(unfinished) / float64(waitPerScore) * float64(a.cost) / float64(w.load.Capacity)
 		}
 	}
 	return score

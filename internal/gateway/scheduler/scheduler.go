@@ -161,7 +161,9 @@ func (s *Scheduler) Tick() {
 // whole machine may have stalled, and then what they sent meanwhile has not even reached its sockets.
 func (s *Scheduler) At(now time.Time) {
 	if pause := now.Sub(s.now); !s.now.IsZero() && pause > ownStallAfter {
-		s.laggedAt = now
+		if s.laggedAt = now; pause > lateAfter {
+			s.wokeAt = now
+		}
 		for _, w := range slices.Concat(s.workers, s.referees) {
 			w.Excuse(pause)
 		}

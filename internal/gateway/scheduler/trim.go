@@ -40,8 +40,8 @@ type planner struct {
 	// capacity is the fleet's, at its peak too.
 	capacity float64
 	// busy says that little of the fleet was free at the last plan, and spares that it cut no established channel.
-	busy, spares         bool
-	fullSince, fullUntil time.Time
+	busy, spares                 bool
+	fullSince, fullUntil, wokeAt time.Time
 }
 
 // Afford says what share of the bytes of all whole ladders the gateway's link and memory can take.
@@ -76,7 +76,8 @@ func (s *Scheduler) plan() {
 			s.fullSince = s.now
 		}
 		// Room comes back only as segments end, and what waits may be only a backlog. So established channels that fit are spared for a while.
-		if kept <= s.peak && s.now.Sub(s.fullSince) < gapAfter {
+		// After a pause it cannot be told whether they fit, since their publishers have sent them to other gateways too.
+		if kept <= s.peak && s.now.Sub(s.fullSince) < gapAfter || s.now.Sub(s.wokeAt) < gapAfter {
 			floor = spared
 		}
 		s.share, s.fullUntil = max(min(s.share, plannedShare)*(1-shareFall*step), floor/s.peak), s.now.Add(fullFor)
@@ -100,9 +101,13 @@ func (s *Scheduler) plan() {
 	}
 }
 
-// uncut returns the jobs that the plan leaves to their channel.
-func (seg *Segment) uncut(jobs []*job) []*job {
-	cut := seg.jobs[:min(seg.channel.cut, len(seg.jobs)-1)]
+// uncut returns the jobs that the plan leaves to their channel. A segment that is nearly a gap keeps only its lowest.
+func (s *Scheduler) uncut(jobs []*job) []*job {
+	seg := jobs[0].seg
+	cut := seg.jobs[:len(seg.jobs)-1]
+	if s.timeLeft(seg, wholeShare) >= 0 {
+		cut = cut[:min(seg.channel.cut, len(cut))]
+	}
 	for len(jobs) > 0 && slices.Contains(cut, jobs[0]) && (len(jobs) > 1 || seg.hasMoreThan(jobs)) {
 		jobs = jobs[1:]
 	}

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
@@ -216,4 +217,30 @@ func TestBacklogOfAnOutageCostsLiveSegmentsNothingThoughOtherGatewaysHaveOneToo(
 	live := w.offer(50, 1500*time.Millisecond, w.stream)
 	w.everyWorker(func(f *fakeWorker) { f.heldByOthers = 0 })
 	requireComplete(t, append(live, w.load(50, 6*time.Second)...)...)
+}
+
+// During a pause of them all, publishers send their segments to every gateway, and so each counts every channel.
+func TestChannelsThatEveryGatewayCountsAfterAPauseAreNoCauseToTrim(t *testing.T) {
+	w := warm(t, 20)
+	w.everyWorker(func(f *fakeWorker) { f.finite = true })
+	w.offer(100, 10*time.Second, w.stream)
+	w.clock = w.clock.Add(3 * time.Second)
+	for i := range 300 {
+		w.aged(i, time.Second*time.Duration(300-i)/300)
+	}
+	stays := func(channel int, _ ...func(*outcome)) *outcome { return w.stream(3 * channel) }
+	all := w.offer(100, 10*time.Second, stays)
+	w.run(gapAfter)
+	requireComplete(t, all...)
+}
+
+func TestLateSegmentOfAChannelThatIsNewHereGetsWhatCanStillBeListed(t *testing.T) {
+	for age, outputs := range map[time.Duration]int{4500 * time.Millisecond: 4, 5500 * time.Millisecond: 1, 5900 * time.Millisecond: 0} {
+		w := warm(t, 20)
+		w.dice = rand.New(highRolls{})
+		o := w.aged(999, age)
+		w.run(2 * time.Second)
+		require.Len(t, o.Outputs, outputs, age)
+		require.Len(t, o.Attempts, min(outputs, 1), age)
+	}
 }

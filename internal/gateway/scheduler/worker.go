@@ -1,7 +1,6 @@
 package scheduler
 
 import (
-	"cmp"
 	"slices"
 	"time"
 
@@ -14,8 +13,10 @@ import (
 const (
 	// A busy worker must speak every work.HeartbeatEvery. It may be silent for that much more than it has lately been, or half as much again.
 	// A full link loses packets, and is silent until they are sent again. Moving its segments would only fill others. So silences up to
-	// briefSilence count, and wear off by a twentieth each second. A link begins with firstGap, and one with over lossyGap is losing packets.
-	firstGap, lossyGap, briefSilence = 150 * time.Millisecond, 200 * time.Millisecond, 2 * time.Second
+	// briefSilence count, and wear off by a twentieth each second. A link begins at lossyGap, and only a stall takes it further.
+	lossyGap, briefSilence = 170 * time.Millisecond, 2 * time.Second
+	// Looking at every attempt at every tick would take a fortieth of a gateway's CPU.
+	judgeEvery = 5 * TickEvery / 2
 	// An idle link is pinged after this much silence. The answer has the worker's credit, of which it tells only large changes unasked.
 	pingAfter = 500 * time.Millisecond
 	// A worker's first sign of life cannot come before the start of the source has reached it.
@@ -63,7 +64,7 @@ type Worker struct {
 	state     linkState
 	roundTrip time.Duration
 	// timedFrom is when it was sent the message whose answer times its round trip, or zero.
-	timedFrom, pingedAt time.Time
+	timedFrom, pingedAt, judgedAt time.Time
 	// Its silence counts from quietFrom, or from when it was last heard, and the gateway's own pauses since are excused.
 	quietFrom, heardAt time.Time
 	excused            time.Duration
@@ -102,7 +103,7 @@ func (s *Scheduler) Connect(m Member, referee bool, link Link) *Worker {
 		s.known[m.Key] = w
 	}
 	w.link, w.state, w.timedFrom, w.roundTrip, w.load, w.Engine, w.Cores = link, silent, s.now, 0, work.Load{}, m.Engine, m.Cores
-	w.unmeasured, w.pingedAt, w.longestGap = measuredAfter, s.now, firstGap
+	w.unmeasured, w.pingedAt, w.longestGap = measuredAfter, s.now, lossyGap
 	if s.engines[w.Engine]++; referee {
 		s.referees = append(s.referees, w)
 	} else {
@@ -160,6 +161,9 @@ func (s *Scheduler) Heard(came time.Time, w *Worker, load work.Load) {
 		}
 	}
 	if gap := came.Sub(later(w.heardAt, w.quietFrom)) - w.excused; gap < briefSilence && (w.stalled || len(w.attempts) > 0) {
+		if !w.stalled && !w.lossy() {
+			gap = min(gap, lossyGap)
+		}
 		w.longestGap = max(w.longestGap, gap)
 	}
 	if w.heardAt, w.stalled = came, false; w.state == silent {
@@ -279,10 +283,17 @@ func (s *Scheduler) watch(w *Worker) {
 	case owes && s.quiet(w) && w.link.CaughtUp(s.now) && s.quiet(w): // It may have been heard while the link caught up.
 		s.stall(w)
 	case len(w.attempts) == 0 && s.now.Sub(later(w.link.Heard(), w.pingedAt)) >= pingAfter:
-		s.ping(w)
-		w.timedFrom = cmp.Or(w.timedFrom, s.now)
-		w.quietFrom = s.now.Add(w.roundTrip)
+		if s.ping(w); w.timedFrom.IsZero() && !w.stalled {
+			w.timedFrom, w.quietFrom = s.now, s.now.Add(w.roundTrip)
+		}
 	}
+	if s.now.Sub(w.judgedAt) >= judgeEvery || w.congested {
+		s.judge(w)
+	}
+}
+
+func (s *Scheduler) judge(w *Worker) {
+	w.judgedAt = s.now
 	var changed []*Segment
 	var lagging *pace
 	w.congested = len(w.cancelled) > 0 && w.cancelled[0].answerBy.Sub(s.now) < cancelTimeout-progressGrace-w.roundTrip
