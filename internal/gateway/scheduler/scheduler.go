@@ -3,7 +3,7 @@
 // A segment has a job for each rendition. An attempt sends the source to one worker, chunk by chunk, and has a task for
 // each job that the worker makes of it. A job gets more tasks when one is lost, falls behind, or must be checked.
 //
-// A Scheduler reads no clock and waits for nothing. Its owner tells it the time, and then passes it events, one at a time.
+// A Scheduler waits for nothing. Its owner tells it the time, and then passes it events, one at a time.
 package scheduler
 
 import (
