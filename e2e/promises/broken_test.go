@@ -142,7 +142,7 @@ var brokenBuilds = []brokenBuild{{
 		"P10, a ticket that was replaced, or has no result, is not paid",
 	},
 	[]mutant.Edit{
-		{File: "internal/gateway/pipeline/transcoding.go", Old: "const senderSilence = 3 * time.Second", New: "const senderSilence = 100 * time.Millisecond"},
+		{File: "internal/gateway/pipeline/transcoding.go", Old: "const senderSilence = ", New: "const senderSilence = 100 * time.Millisecond //"},
 		{File: "internal/gateway/scheduler/pay.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t, v1.Tally_CAUSE_REPRICED)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
 	},
 }, {
