@@ -235,7 +235,10 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 		if broke {
 			r.forgetHome(i)
 		}
-		r.leave(i)
+		// One that has kept a segment to its last moment was waiting out an outage that all of them have.
+		if broke || r.age() < resendFor {
+			r.leave(i)
+		}
 	}
 	r.failure = err
 	if spare := r.timeToSpare(); broke && hadOpened && r.running == 0 && spare > 0 {
