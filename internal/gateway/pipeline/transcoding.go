@@ -21,7 +21,8 @@ import (
 )
 
 // A sender that is silent for senderSilence loses its workers, and its segment starts again once it is whole. One that is merely slow keeps them.
-const senderSilence = 3 * time.Second
+// It is 3 s from when the next chunk was due, and time for one retransmission of what ends the silence.
+const senderSilence = 3*time.Second + segment.LongestChunkMs*time.Millisecond + 400*time.Millisecond
 
 // A request that was made this early in its segment is no resend, so if it ends late, the link is to blame.
 const liveWithinMs = 300
