@@ -5,20 +5,18 @@ package gateway
 import (
 	"context"
 	"fmt"
-	"sync"
-
-	"github.com/tombola-live/tombola/internal/gateway/budget"
-	"github.com/tombola-live/tombola/internal/gateway/fleet"
-	"github.com/tombola-live/tombola/internal/gateway/peers"
-	"github.com/tombola-live/tombola/internal/gateway/pipeline"
-	"github.com/tombola-live/tombola/internal/gateway/status"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/gateway/cores"
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/gateway/peers"
+	"github.com/tombola-live/tombola/internal/gateway/pipeline"
 	"github.com/tombola-live/tombola/internal/gateway/readers"
 	"github.com/tombola-live/tombola/internal/gateway/registry"
 	"github.com/tombola-live/tombola/internal/gateway/segmentstore"
+	"github.com/tombola-live/tombola/internal/gateway/status"
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
@@ -32,15 +30,14 @@ import (
 )
 
 type gateway struct {
-	pipeline.Parts
-	config   Config
-	id       *identity.Identity
-	ledger   *client.Client
-	readers  *readers.Queue
-	cores    cores.Governor
-	memory   *budget.Budget
-	pipeline *pipeline.Pipeline
-	intake   *ingest.Server
+	pipeline.Pipeline
+	config  Config
+	id      *identity.Identity
+	ledger  *client.Client
+	readers *readers.Queue
+	cores   cores.Governor
+	memory  *budget.Budget
+	intake  *ingest.Server
 }
 
 func open(config Config) (*gateway, error) {
@@ -59,8 +56,8 @@ func open(config Config) (*gateway, error) {
 	if err != nil {
 		return nil, fmt.Errorf("gateway.webhook_secret: %w", err)
 	}
-	g := &gateway{config: config, id: id, ledger: client.New(network, id), readers: readers.New(), memory: newBudget(config.MemoryMB)}
-	g.Parts = pipeline.Parts{
+	g := &gateway{config: config, id: id, ledger: client.New(network, id), readers: readers.New(), memory: budget.New(sharesOf(config.MemoryMB).budget)}
+	g.Pipeline = pipeline.Pipeline{
 		Network: network, Incarnation: identity.New(), Registry: registry.New(g.ledger), Playlists: playlink.NewClient(network, id),
 		Auth:   webhook.Endpoint{URL: config.AuthWebhook, Signer: signer},
 		Events: webhook.NewEvents(webhook.Endpoint{URL: config.EventWebhook, Signer: signer}, id.Certificate.Name),
@@ -106,8 +103,7 @@ func (g *gateway) join(ctx context.Context) error {
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,
 		Awake: g.cores.Awake, HearsWorkers: g.Fleet.HearsWorkers, Headroom: g.Admission.Headroom,
 	})
-	g.pipeline = &pipeline.Pipeline{Parts: g.Parts}
-	g.intake = ingest.NewServerWithin(g.pipeline, g.memory)
+	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)
 	g.intake.Troubles, g.intake.Successors = &g.Channels.Troubles, g.Peers
 	first.Workers = nil // Old convictions are no news.
 	g.apply(first)
@@ -118,7 +114,7 @@ func (g *gateway) join(ctx context.Context) error {
 func (g *gateway) apply(update registry.Update) {
 	g.Peers.HeardMoney()
 	g.Events.Restored(update.GetRestoredUnixMs())
-	g.pipeline.Apply(update, g.intake)
+	g.Apply(update, g.intake)
 	if len(update.GetGateways()) > 0 {
 		var all []segmentstore.Peer
 		for _, gw := range g.Registry.Gateways() {
@@ -140,25 +136,4 @@ func (g *gateway) trust(peer identity.Peer) transport.Trust {
 		return transport.Bonded
 	}
 	return transport.Unauthenticated
-}
-
-// relayNotices takes the playlist groups' notices to the event webhook until ctx ends.
-func (g *gateway) relayNotices(ctx context.Context) {
-	if g.config.EventWebhook == "" {
-		return
-	}
-	var groups sync.WaitGroup
-	defer groups.Wait()
-	for number := range g.Playlists.InTouch() {
-		groups.Go(func() { g.Events.Relay(ctx, playlistGroup{g.Playlists, number}) })
-	}
-}
-
-type playlistGroup struct {
-	*playlink.Client
-	number int
-}
-
-func (p playlistGroup) Collect(ctx context.Context, delivered uint64) ([]playlist.Notice, error) {
-	return p.Client.Collect(ctx, p.number, delivered)
 }

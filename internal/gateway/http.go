@@ -5,7 +5,6 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
-	"io"
 	"log/slog"
 	"net"
 	"net/http"
@@ -28,7 +27,9 @@ const (
 
 // serveHTTP serves HTTP/1.1 and HTTP/2 on the http and https ports, until stop is called.
 func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
-	limiter := connlimit.New("http", connectionLimit(g.config.MemoryMB, openFileLimit()))
+	var files syscall.Rlimit
+	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It cannot fail.
+	limiter := connlimit.New("http", connectionLimit(g.config.MemoryMB, files.Cur))
 	serve := func(l net.Listener, config *tls.Config) *http.Server {
 		server := &http.Server{
 			Handler:           handler,
@@ -53,27 +54,18 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 		go server.Serve(g.readers.Listener(limiter.Listener(l, config), config != nil)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
 		return server
 	}
-	servers := []io.Closer{serve(ports.http, nil)}
-	if ports.https != nil {
-		servers = append(servers, serve(ports.https, ports.tls))
+	plain := serve(ports.http, nil)
+	if ports.https == nil {
+		return func() { _ = plain.Close() }
 	}
-	return func() {
-		for _, server := range servers {
-			_ = server.Close()
-		}
-	}
+	secure := serve(ports.https, ports.tls)
+	return func() { _, _ = plain.Close(), secure.Close() }
 }
 
 // connectionLimit leaves a quarter of the process's files to encoders, workers and the ledger.
 // At the system's own limit nobody could connect, where at this one an idle viewer makes room.
 func connectionLimit(memoryMB int, files uint64) int {
 	return int(min(uint64((sharesOf(memoryMB).connections-programBytes)/connectionBytes), files/4*3))
-}
-
-func openFileLimit() uint64 {
-	var files syscall.Rlimit
-	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It cannot fail.
-	return files.Cur
 }
 
 // loadTLS reads the certificate of the https port, and reads it again now and then, so that a renewal needs no restart.

@@ -1,12 +1,18 @@
 package gateway
 
 import (
+	"context"
 	"fmt"
+	"os"
+	"runtime/debug"
+	"runtime/metrics"
+	"time"
 
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (
@@ -25,8 +31,6 @@ func sharesOf(memoryMB int) shares {
 	return shares{store: 8*first + 11*rest, budget: 5*first + 4*rest, connections: 3*first + rest}
 }
 
-func newBudget(memoryMB int) *budget.Budget { return budget.New(sharesOf(memoryMB).budget) }
-
 // machineMemoryMB returns half of what the machine or the process's cgroup has, which leaves room for other nodes beside it.
 func machineMemoryMB() (int, error) {
 	bytes, err := memlimit.FromSystem()
@@ -43,4 +47,34 @@ func budgetMetric(memory *budget.Budget) prometheus.Collector {
 	return prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "tombola_gateway_budget_used_bytes", Help: "Memory in media that is arriving, being transcoded, or being sent to viewers.",
 	}, func() float64 { return float64(memory.Used()) })
+}
+
+// Go lets the heap double between collections, because their cost grows with it. But the cost is in pointers,
+// and a gateway's heap is nearly all media, which has none. So it grows by what a collection has to scan.
+const (
+	scanTimes = 3
+	// leastPercent spreads what a collection costs apart from scanning.
+	leastPercent = 15
+)
+
+func collectorPercent(scanned, live uint64) int {
+	return int(min(leastPercent+100*scanTimes*scanned/max(live, 1), 100))
+}
+
+// paceCollector runs until ctx ends, unless GOGC is set.
+func paceCollector(ctx context.Context) {
+	if os.Getenv("GOGC") != "" {
+		return
+	}
+	set := 100
+	defer debug.SetGCPercent(set)
+	samples := []metrics.Sample{{Name: "/gc/scan/total:bytes"}, {Name: "/gc/heap/live:bytes"}}
+	pace.Repeat(ctx, time.Second, func() {
+		metrics.Read(samples)
+		// Each change stops the world for a moment.
+		if percent := collectorPercent(samples[0].Value.Uint64(), samples[1].Value.Uint64()); max(percent-set, set-percent) > set/10 {
+			set = percent
+			debug.SetGCPercent(set)
+		}
+	})
 }

@@ -11,11 +11,11 @@ import (
 	"runtime/debug"
 	"time"
 
-	"github.com/tombola-live/tombola/internal/gateway/admission"
-	"github.com/tombola-live/tombola/internal/gateway/status"
-
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/tombola-live/tombola/internal/gateway/admission"
+	"github.com/tombola-live/tombola/internal/gateway/status"
 
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/hls"
@@ -27,10 +27,8 @@ import (
 	"github.com/tombola-live/tombola/web"
 )
 
-const (
-	// drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
-	drainTimeout = 12 * time.Second
-)
+// drainTimeout allows for a last segment's 6 s, and for handing on what the gateway holds.
+const drainTimeout = 12 * time.Second
 
 // Run serves until ctx ends, then finishes what it has taken and hands on what it holds.
 func Run(ctx context.Context, config Config) error {
@@ -48,10 +46,9 @@ func Run(ctx context.Context, config Config) error {
 	if err != nil {
 		return err
 	}
-	if err := g.join(ctx); err != nil {
-		if errors.Is(ctx.Err(), context.Canceled) {
-			return nil
-		}
+	if err := g.join(ctx); errors.Is(ctx.Err(), context.Canceled) {
+		return nil
+	} else if err != nil {
 		return err
 	}
 	for _, metrics := range []prometheus.Collector{g.Fleet, g.Admission, budgetMetric(g.memory)} {
@@ -63,17 +60,19 @@ func Run(ctx context.Context, config Config) error {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, g.Events.Run, g.relayNotices, paceCollector,
+		g.Fleet.Run, g.Events.Run, paceCollector,
 		func(ctx context.Context) { g.Peers.Run(ctx, g.intake.SendAway) },
 		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
 	} {
 		core.Go(func() error { loop(life); return nil })
 	}
+	for _, loop := range []func(context.Context) error{g.Playlists.Run, g.cores.Run, g.Store.Run, g.readers.Run} {
+		core.Go(func() error { return loop(life) })
+	}
+	for number := 0; config.EventWebhook != "" && number < g.Playlists.Groups(); number++ {
+		core.Go(func() error { g.Events.Relay(life, g.Playlists.Outbox(number)); return nil })
+	}
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
-	core.Go(func() error { return g.Playlists.Run(life) })
-	core.Go(func() error { return g.cores.Run(life) })
-	core.Go(func() error { return g.Store.Run(life) })
-	core.Go(func() error { return g.readers.Run(life) })
 	core.Go(func() error {
 		vitals := status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels)
 		return transport.NewServer(g.trust).Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), fleet.Outdated(), g.Store.Protocol())
@@ -89,20 +88,16 @@ func Run(ctx context.Context, config Config) error {
 
 // serve runs the public ports, and then drains.
 func (g *gateway) serve(ctx context.Context, ports ports) error {
-	intake := g.intake
-	uploads := upload.New(intake)
-	defer g.serveHTTP(ports, g.routes(uploads, httppush.New(intake)))()
+	uploads := upload.New(g.intake)
+	defer g.serveHTTP(ports, g.routes(uploads))()
 	encoders, ctx := errgroup.WithContext(ctx)
-	if ports.rtmp != nil {
-		encoders.Go(func() error { return rtmp.Serve(ctx, intake, ports.rtmp) })
-	}
-	if ports.rtmps != nil {
-		// Encoders name no protocol, or one that the https port does not have.
-		secure := tls.NewListener(ports.rtmps, &tls.Config{GetCertificate: ports.tls.GetCertificate})
-		encoders.Go(func() error { return rtmp.Serve(ctx, intake, secure) })
+	for _, l := range []net.Listener{ports.rtmp, ports.rtmps} {
+		if l != nil {
+			encoders.Go(func() error { return rtmp.Serve(ctx, g.intake, l) })
+		}
 	}
 	if ports.srt != nil {
-		encoders.Go(func() error { return srt.Serve(ctx, intake, ports.srt) })
+		encoders.Go(func() error { return srt.Serve(ctx, g.intake, ports.srt) })
 	}
 	if g.config.Health != nil {
 		g.config.Health(g.Peers.Health)
@@ -116,28 +111,22 @@ func (g *gateway) serve(ctx context.Context, ports ports) error {
 	g.Peers.Drain()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), drainTimeout)
 	defer cancel()
-	undrained := uploads.Drain(ctx)
-	err := encoders.Wait()
-	if err := errors.Join(undrained, g.drain(ctx)); err != nil {
+	undrained, err := uploads.Drain(ctx), encoders.Wait()
+	var last errgroup.Group
+	if g.Drain(ctx) == nil {
+		last.Go(func() error { return g.Store.Drain(ctx) })
+		last.Go(func() error { return g.Fleet.CloseBooks(ctx) })
+	}
+	if err := errors.Join(undrained, last.Wait(), ctx.Err()); err != nil {
 		slog.Warn("the gateway stopped before it had drained", "error", err)
 	}
 	return err
 }
 
-func (g *gateway) drain(ctx context.Context) error {
-	if err := g.pipeline.Drain(ctx); err != nil {
-		return fmt.Errorf("finish the segments in flight: %w", err)
-	}
-	var last errgroup.Group
-	last.Go(func() error { return g.Store.Drain(ctx) })
-	last.Go(func() error { return g.Fleet.CloseBooks(ctx) })
-	return last.Wait()
-}
-
-func (g *gateway) routes(uploads, pushes http.Handler) http.Handler {
+func (g *gateway) routes(uploads http.Handler) http.Handler {
 	mux := http.NewServeMux()
 	mux.Handle("/live/", uploads)
-	mux.Handle("/push/", pushes)
+	mux.Handle("/push/", httppush.New(g.intake))
 	mux.Handle("/hls/", &hls.Handler{Playlists: g.Playlists, Bytes: g.Store, Known: g.mayExist, Turn: g.readers.Turn})
 	player := g.readers.Handler(web.Player(g.Network.Key, g.Registry.Spares))
 	mux.Handle("/watch/", player)
@@ -166,26 +155,21 @@ func listen(config Config) (p ports, err error) {
 	if p.link, err = transport.Listen(config.Link); err != nil {
 		return p, fmt.Errorf("gateway.link: %w", err)
 	}
+	if config.HTTPS+config.RTMPS != "" {
+		p.tls, err = loadTLS(config)
+	}
 	bind := func(key, address string) (l net.Listener) {
-		if err == nil {
+		if err == nil && (address != "" || key == "http") {
 			if l, err = net.Listen("tcp", address); err != nil {
 				err = fmt.Errorf("gateway.%s: %w", key, err)
 			}
 		}
 		return l
 	}
-	p.http = bind("http", config.HTTP)
-	if config.HTTPS+config.RTMPS != "" && err == nil {
-		p.tls, err = loadTLS(config)
-	}
-	if config.RTMPS != "" {
-		p.rtmps = bind("rtmps", config.RTMPS)
-	}
-	if config.HTTPS != "" {
-		p.https = bind("https", config.HTTPS)
-	}
-	if config.RTMP != "" {
-		p.rtmp = bind("rtmp", config.RTMP)
+	p.http, p.https, p.rtmp = bind("http", config.HTTP), bind("https", config.HTTPS), bind("rtmp", config.RTMP)
+	if l := bind("rtmps", config.RTMPS); l != nil {
+		// Encoders name no protocol, or one that the https port does not have.
+		p.rtmps = tls.NewListener(l, &tls.Config{GetCertificate: p.tls.GetCertificate})
 	}
 	if config.SRT != "" && err == nil {
 		if p.srt, err = srt.Listen(config.SRT); err != nil {

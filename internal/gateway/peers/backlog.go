@@ -19,8 +19,8 @@ const (
 // A backlog has the segments that wait out an outage start in the order of their ends. All at once, each would take so long that the older half were paid for and lost.
 type backlog struct {
 	mu sync.Mutex
-	// oldest is the end of the first segment that could still be listed at lastDown.
-	oldest, lastDown time.Time
+	// The last outage was seen from firstDown to lastDown. oldest is the first end within it whose segment could still be listed then.
+	firstDown, lastDown, oldest time.Time
 }
 
 func (b *backlog) wait(now, end time.Time, down bool) time.Duration {
@@ -29,10 +29,10 @@ func (b *backlog) wait(now, end time.Time, down bool) time.Duration {
 	if !down {
 		return b.lastDown.Add(time.Duration(float64(end.Sub(b.oldest)) / catchUp)).Sub(now)
 	}
-	if end.Before(b.oldest) || now.Sub(b.lastDown) > playlist.Deadline {
-		b.oldest = end
+	if now.Sub(b.lastDown) > playlist.Deadline {
+		b.firstDown, b.oldest = now, end
 	}
-	b.oldest, b.lastDown = now.Add(max(b.oldest.Sub(now), leastTime-playlist.Deadline)), now
+	b.oldest, b.lastDown = now.Add(max(min(b.oldest.Sub(now), end.Sub(now)), b.firstDown.Sub(now), leastTime-playlist.Deadline)), now
 	return lookEvery
 }
 

@@ -67,7 +67,7 @@ type Watch struct {
 
 // New returns a watch, which asks nobody until it is run.
 func New(config Config) *Watch {
-	w := &Watch{Config: config, startedAt: time.Now(), backlogs: make([]backlog, len(config.Playlists.InTouch()))}
+	w := &Watch{Config: config, startedAt: time.Now(), backlogs: make([]backlog, config.Playlists.Groups())}
 	w.failover.Store(new(make(failover, len(w.backlogs))))
 	return w
 }

@@ -1,13 +1,18 @@
 package peers
 
 import (
+	"context"
+	"fmt"
 	"hash/maphash"
 	"maps"
+	"net"
+	"net/url"
 	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 const (
@@ -116,4 +121,36 @@ func (w *Watch) Refer(channel string, refusal error) error {
 		return &ingest.Referral{Err: refusal, URL: url}
 	}
 	return refusal
+}
+
+// Of implements ingest.Successors. A gateway that has only just started may have no answer yet.
+func (w *Watch) Of(ctx context.Context, channel string) ingest.Successor {
+	ctx, cancel := context.WithTimeout(ctx, 2*askEvery+askTimeout)
+	defer cancel()
+	base, known := w.survey.pick(time.Now(), channel)
+	for !known && len(w.others()) > 0 && pace.Sleep(ctx, askEvery/5) {
+		base, known = w.survey.pick(time.Now(), channel)
+	}
+	next := ingest.Successor{URL: base, OwnHost: hostOf(w.URL)}
+	for _, peer := range w.others() {
+		if peer.GetUrl() == base {
+			next.RTMP, next.RTMPS = addressOf(base, peer.GetRtmpPort()), addressOf(base, peer.GetRtmpsPort())
+		}
+	}
+	return next
+}
+
+// addressOf returns "" for a port that is turned off.
+func addressOf(base string, port uint32) string {
+	if port == 0 {
+		return ""
+	}
+	return net.JoinHostPort(hostOf(base), fmt.Sprint(port))
+}
+
+func hostOf(base string) string {
+	if parsed, err := url.Parse(base); err == nil {
+		return parsed.Hostname()
+	}
+	return ""
 }

@@ -21,8 +21,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Parts are the rest of the gateway.
-type Parts struct {
+// A Pipeline is the ingest.Pipeline of a gateway. Its fields are the rest of the gateway.
+type Pipeline struct {
 	Network *identity.Network
 	// Incarnation signs this start's seals and delegated sources.
 	Incarnation *identity.Identity
@@ -38,11 +38,7 @@ type Parts struct {
 	Events      *webhook.Events
 	// Awake times a sender's silence.
 	Awake func() time.Duration
-}
 
-// A Pipeline is the ingest.Pipeline of a gateway.
-type Pipeline struct {
-	Parts
 	// channels holds a *channelState for each channel of the registry that has been sent here.
 	channels sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.

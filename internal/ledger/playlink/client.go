@@ -105,6 +105,9 @@ func (c *Client) Ready() bool {
 	return true
 }
 
+// Groups returns how many there are.
+func (c *Client) Groups() int { return len(c.groups) }
+
 // Group returns the index of a channel's group.
 func (c *Client) Group(channel string) int { return groupOf(channel, len(c.groups)) }
 
@@ -160,10 +163,19 @@ func (c *Client) Stop(ctx context.Context, channel string, broadcast uint64) err
 	return err
 }
 
-// Collect says that a group's notices numbered below next are delivered, and returns the oldest of the rest.
+// An Outbox is one group's notices.
+type Outbox struct {
+	*Client
+	group *remote
+}
+
+// Outbox returns that of the group with this index.
+func (c *Client) Outbox(group int) Outbox { return Outbox{c, c.groups[group]} }
+
+// Collect says that the notices numbered below next are delivered, and returns the oldest of the rest.
 // It returns none while another gateway is delivering them.
-func (c *Client) Collect(ctx context.Context, group int, next uint64) ([]playlist.Notice, error) {
-	result, err := c.groups[group].call(ctx, &playlist.Command{Op: playlist.OpCollect, Position: proof.Position(next), Ingested: playlist.Reading{Clock: c.clock}})
+func (o Outbox) Collect(ctx context.Context, next uint64) ([]playlist.Notice, error) {
+	result, err := o.group.call(ctx, &playlist.Command{Op: playlist.OpCollect, Position: proof.Position(next), Ingested: playlist.Reading{Clock: o.clock}})
 	return result.Notices, err
 }
 
