@@ -1,0 +1,55 @@
+# After a lost gateway or a blackout: order the backlog
+
+## The problem
+
+`gateway-lost` had a p99.9 of 1,500 ms or more against 1,000, `gateway-frozen` 1,470 to 2,450 against 1,500, and `ledger-blackout` 4,700 gaps against 3,900.
+We had blamed the machine's CPU. To see what else there was, we ran each at two fifths of its size, with the same share of the workers busy, and printed every attempt at the slowest segments.
+
+## A lost gateway
+
+| Step, for a segment that ends as its gateway dies | ms | Floor |
+|---|---|---|
+| The kernel closes the dead process's sockets. The ledger's came last | 115 to 235 | The same |
+| The publisher notices | Up to 250 more | 0 |
+| A new connection, the lease and dispatch | 10 to 20 | 10 |
+| The whole transcode, twice if it must be checked | 1,000 to 1,200 | 400 to 550 |
+
+So the floor is about 750 ms. Two things stood above it.
+
+`net/http` reports a broken connection only once the request's body returns, and ours was waiting for its next chunk. If that was the trailer, it went into the dead connection, and the resend had to be checked in full. The body now watches its connection close.
+
+The slowest segments shared a worker's six cores with four or five other resends. Publishers spread those over 750 ms, which is 2.7 times their usual rate, and a worker gives all that have their source the same share.
+A resend that starts shortly before its own end loses little, and leaves the cores to those that are already late.
+
+| A resend waits, of the time that its segment has left | p99 | p99.9 |
+|---|---|---|
+| Half, less 250 ms, before the connection was watched (and with older workers) | 1,130 | 1,340 |
+| The same, with it watched | 662 | 967 |
+| **70%, less 140 ms** | 655 | 801 |
+| 80% | 813 | 942 |
+
+Each row is one run of 480 channels and 64 workers for 7 or 8 s, so p99.9 is the second slowest segment. The price is on an idle fleet: a segment that could have caught up unseen now ends a few hundred ms late, once.
+
+## A frozen gateway
+
+Every segment that ends between the freeze and its next missed sign has its trailer sent there, and so is transcoded twice elsewhere. That was 650 ms' worth, dispatched while the next ones came too.
+The signs were far apart because a false suspicion cost a second purchase. It [no longer does](slow-or-gone.md). The last sign now comes 350 ms before the end, not 600, and may be 175 ms late, not 375.
+At two fifths of the size p99.9 went from 1,790 to 1,210 ms, one run each. The workers changed in between too.
+
+## A blackout
+
+For the 10 s without a ledger, gateways took 4.7 cores to refuse publishers and viewers. When it returned, 3,000 whole segments started within a second, each took 2 to 3 s, and the older half were paid for and lost.
+Taken oldest first they need only the usual rate to lose nothing more, and whatever is spare closes the distance.
+
+So in an outage that the other gateways have too, a segment waits where it is, and its publisher is told to stay. Afterwards each starts at a time that follows from its own end, at 1.6 times real time. That needs no queue: each sleeps until its turn.
+
+| Considered | Why not |
+|---|---|
+| A window of so many segments at work | Its rate depends on how long a whole transcode takes. With real 1080p60, at 1.6 s, a window that suits the lab would never catch up |
+| Pacing in the publisher | Encoders that connect directly need it too |
+
+What went wrong on the way:
+
+- A segment that waited to its last moment failed, so its publisher moved. The next gateway had never timed the channel, assumed 2 s for a segment, and shed it at 4 s. That was 170 of 1,414 gaps.
+- One old resend in a short outage set the pace for all live segments. The backlog now begins no earlier than its outage.
+- A request's `Tombola-Overdue` is stale after such a wait. A channel's last note now waits for the ledger, and makes the gaps before it.
