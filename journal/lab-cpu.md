@@ -39,3 +39,17 @@ In `kestrel` that is a fifth of them. With `workers_per_process: 1` the lab is a
 
 I feared that shared processes would be starved together, and be taken for stalled workers. With the machine squeezed to four cores,
 0.1 and 0.7% of tasks were cancelled with a process each, and 0.2 and 0.0% with ten to a process. The workers took 1.39 and 1.08 cores.
+
+## What the lab alone does to a shock
+
+One build of the product, on 7 cores for 25 s, twice each way. The runs were on different machines.
+
+| | A process each | Ten to a process |
+|---|---|---|
+| `gateway-lost`: incomplete; median wait, ms | 0 and 54; 65 and 416 | 0 and 0; 45 and 90 |
+| Its p99.9 until listed, ms | 2,220 and ∞ | 2,260 and 1,840 |
+| `starved`: segments taken | 57 and 47% | 47 and 70% |
+| Its gaps | None | None |
+
+So the cheaper lab moves the edge at which a machine starves by about a fifteenth, and may turn a run that stood on that edge. It does not shorten a takeover, and the spread between machines is larger than its effect on `starved`.
+A comparison with an older build and its own lab should set `workers_per_process: 1`.
