@@ -198,3 +198,6 @@ So each was asked whether today's product can still give it a case.
 | The five of P7, `check_late`, `fetch_cut`, `fetch_holders_away`, `fetch_holders_died` | Yes: no design can deliver a verdict with no path, or bytes with no holder | Kept |
 
 The five that were last widened stay. The reports do not say which branch of an allowance a case took, so nothing shows them to be needless.
+
+Two more were narrowed once a position no longer moved from a gateway that is alive. A gateway's lack of CPU had excused a second purchase elsewhere, and work begun too late.
+In some twenty runs of `starved`, `flood` and `squeezed` since then, with the lab up to 3.6 s late, neither had a case. It still excuses a closed source, which had 4 to 16 in three of them.

@@ -162,3 +162,20 @@ func TestACheckMayFollowAFailedPushOnlyIfAnotherGatewayHadTheSegment(t *testing.
 		}},
 	})
 }
+
+func TestALackOfCPUExcusesNoPurchase(t *testing.T) {
+	judge(t, []line{
+		{"a second gateway buys it after a push to a slow one failed", []rule{boughtOnce}, func(w *world) mend {
+			w.read(0, 100*ms, 1100*ms, *w.entry).Blocking = false
+			add(w, &record.PushAttempt{Path: push.PathSegment, Received: sec})
+			task, _ := w.work(other, 420*ms, w.right)
+			task.Gateway = 1
+			return func() { w.fault("pause", "gateway-3", 0, sec) }
+		}},
+		{"a slow gateway begins what is already due", []rule{listable}, func(w *world) mend {
+			w.read(0, 8*sec, 9*sec, *w.entry).Blocking = false
+			w.feed(t, 2*sec, 9*sec)
+			return func() { w.fault("pause", "other", 2*sec, 9*sec) }
+		}},
+	})
+}

@@ -180,3 +180,15 @@ func TestScopesOfHostsAddUp(t *testing.T) {
 	require.NoError(t, err)
 	requireScopedVerdicts(t, r)
 }
+
+func TestALateReadingOfCPUIsSharedAmongItsWindows(t *testing.T) {
+	s := newScript(t, 1, "window_s=2")
+	for _, u := range [][2]time.Duration{{-time.Second, 0}, {3 * time.Second, 4 * time.Second}, {4 * time.Second, 7 * time.Second}} {
+		s.Write(&record.Usage{Role: scenario.RoleGateway, At: u[0], CPU: u[1]})
+	}
+	var cores []Number
+	for _, w := range s.report(t).Windows[:3] {
+		cores = append(cores, w.Cores[scenario.RoleGateway])
+	}
+	require.Equal(t, []Number{1, 2, 0}, cores)
+}
