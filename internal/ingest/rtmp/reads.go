@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
 // This file decides when a broadcast's connection is read. An encoder sends about 150 messages a segment, and being woken costs more
@@ -19,11 +20,9 @@ const (
 	gatherBytes = 256 << 10
 	// readBytes is the size of a broadcast's buffer.
 	readBytes = 64 << 10
-	// Waits end on a grid of this step, so that one waking of the process serves many connections.
-	gridStep = 25 * time.Millisecond
+	// Waits end on a grid of this step, so that one waking of the process serves many connections, and the scheduler's tick.
+	gridStep = 20 * time.Millisecond
 )
-
-var gridStart = time.Now()
 
 // A broadcastConn is a connection whose frames go to a broadcast. Before each read, the broadcast sends on what it has.
 type broadcastConn struct {
@@ -54,7 +53,7 @@ func (c *broadcastConn) Read(p []byte) (n int, err error) {
 // read returns at once if there are any bytes. Otherwise it lets them gather for about that long, or with 0 waits for the first.
 func (c *broadcastConn) read(p []byte, gather time.Duration) (int, error) {
 	if gather > 0 {
-		_ = c.SetReadDeadline(gridStart.Add((time.Since(gridStart) + gather + gridStep).Truncate(gridStep)))
+		_ = c.SetReadDeadline(time.Now().Add(pace.After(gather, gridStep)))
 	} else if c.gathering {
 		_ = c.SetReadDeadline(time.Time{})
 	}

@@ -16,10 +16,21 @@ func Sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// Repeat sleeps for gap and then calls do, until ctx ends. Unlike a ticker, it never brings two
-// calls closer than gap, so a pause of the process counts as one turn.
+// Beat is the step of the grid on which loops take their turns. Waking a process costs more than most turns do, so they share its wakings.
+const Beat = 50 * time.Millisecond
+
+// Until returns the time from now to the grid's next multiple of step, which should divide Beat or be a multiple of it.
+func Until(step time.Duration) time.Duration { return After(0, step) }
+
+// After returns the time from now to the grid's first multiple of step that is more than least away.
+func After(least, step time.Duration) time.Duration {
+	return least + step - (time.Duration(time.Now().UnixNano())+least)%step
+}
+
+// Repeat sleeps for gap, to the nearest Beat, and then calls do, until ctx ends. Unlike a ticker, it never
+// hurries to catch up, so a pause of the process counts as one turn.
 func Repeat(ctx context.Context, gap time.Duration, do func()) {
-	for Sleep(ctx, gap) {
+	for Sleep(ctx, After(gap-Beat/2, Beat)) {
 		do()
 	}
 }

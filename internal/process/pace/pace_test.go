@@ -6,6 +6,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -21,5 +22,23 @@ func TestRepeatKeepsItsGapAndEndsWithItsContext(t *testing.T) {
 		})
 		require.Equal(t, []time.Duration{time.Second, 3500 * time.Millisecond}, calls)
 		require.Equal(t, 5500*time.Millisecond, time.Since(start))
+	})
+}
+
+func TestLoopsThatBeginApartTakeTheirTurnsTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		start := time.Now()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second)
+		defer cancel()
+		for _, gap := range []time.Duration{Beat, 2 * Beat, 5 * Beat} {
+			time.Sleep(7 * time.Millisecond)
+			var last time.Time
+			go Repeat(ctx, gap, func() {
+				assert.Zero(t, time.Since(start)%Beat)
+				assert.True(t, last.IsZero() || time.Since(last) == gap)
+				last = time.Now()
+			})
+		}
+		<-ctx.Done()
 	})
 }
