@@ -19,8 +19,8 @@ const (
 	// stillParams let the keyframe take the whole buffer, and the next frame refine it in one go. The rest may spend what those left.
 	stillParams = `qcomp=0.25:qpmin=4:qpstep=20:zones=0,0,b=99999/1,1,b=100/2,9999,b=2.5:`
 
-	// A share is taken as at least leastShare. A picture may be text from textShare on, and is still from stillShare. All are percentages.
-	leastShare, textShare, stillShare = 7, 25, 30
+	// A share is taken as at least leastShare. A camera is fixed from fixedShare on, a picture may be text from textShare, and is still from stillShare. All are percentages.
+	leastShare, fixedShare, textShare, stillShare = 7, 12, 25, 30
 	// leastFrameRate is the lowest that x264 is told, in frames for 1,000 s. It makes its buffer at least as long as one frame.
 	leastFrameRate = 15_000
 	// maxKbps is more than an output has room for, and keeps the flags within what ffmpeg parses.
@@ -36,12 +36,15 @@ func rateFlags(kbps, share, frameRate int) string {
 		keyframe := min(14*share, 700)
 		return fmt.Sprintf(bitrateFlags, ofSegment(1050-keyframe)/2, ofSegment(keyframe), 1000*ofSegment(keyframe)) + stillParams
 	}
-	// The more of a picture stays, the more frames inherit the keyframe's quality. A lookahead would see that, and favour it more than most senders do.
-	share = min(leastShare+(share-leastShare)*3/2, max(share, textShare))
 	// x264 plans no frame above half of its buffer, which also stops a keyframe that the zone would make too large.
-	rest, buffer := 1030-11*share, ofSegment(100+20*share)
-	return fmt.Sprintf(bitrateFlags, ofSegment(rest)/2, buffer, 900*buffer) +
-		fmt.Sprintf(movingParams, keyframeFactor(share, frameRate)*1000/float64(rest), float64(100+4*share)/100)
+	rest, buffer, favour := 1030-11*share, 100+20*share, 1.0
+	if share < textShare {
+		// The more of a picture stays, the more frames inherit the keyframe's quality. A lookahead would see that, and favour it more than most senders do.
+		share = min(leastShare+(share-leastShare)*3/2, 21)
+		rest, buffer, favour = 1030-14*share, min(100+30*share, 560), 1+float64(share-leastShare)/40
+	}
+	return fmt.Sprintf(bitrateFlags, ofSegment(rest)/2, ofSegment(buffer), 900*ofSegment(buffer)) +
+		fmt.Sprintf(movingParams, favour*keyframeFactor(share, frameRate)*1000/float64(rest), float64(100+4*share)/100)
 }
 
 // keyframeFactor is how many times finer the keyframe must be than x264's first guess, which allows it

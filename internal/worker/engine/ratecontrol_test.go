@@ -22,7 +22,7 @@ func withShare(t *testing.T, e *validate.Expectation, percent uint8) *validate.E
 func TestNoKeyframeShareBreaksTheBitrate(t *testing.T) {
 	t.Parallel()
 	noise := expect(t, FFmpeg, command(t, nil, "-f lavfi -i testsrc2=s=214x120:r=30,noise=alls=40:allf=t -t 2 -c:v libx264 -preset ultrafast -qp 20 -f mpegts -"), 0, 60)
-	for _, share := range []uint8{1, stillShare - 1, stillShare, 255} {
+	for _, share := range []uint8{1, fixedShare + 1, textShare - 1, stillShare - 1, stillShare, 255} {
 		outputs, err := runAll(t.Context(), installed(t), withShare(t, noise, share), small, proof.Profile{Height: 16, Kbps: 1}, proof.Profile{Height: 16, Kbps: 1 << 30})
 		require.NoError(t, err, "a share of %d", share)
 		bytes := 0

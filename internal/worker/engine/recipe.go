@@ -40,15 +40,18 @@ const (
 	x264Flags = `-c:v libx264 -preset veryfast -bf 0 -a53cc 0
 		%sscenecut=0:rc-lookahead=0:sync-lookahead=0:cpu-independent=1:aud=1:repeat-headers=1:fps=%d/1000 -f flv`
 	// searchParams take a third off x264's time, and win back most of the picture that this costs: see journal/cheaper-recipe.md.
-	searchParams = `weightp=0:aq-mode=2:aq-strength=0.6:deadzone-intra=9:deadzone-inter=12:dct-decimate=0:`
-	// A small picture needs a finer search and split macroblocks, and those are cheap there.
-	largeSearch  = `subme=1:me=dia:partitions=i8x8:`
-	mediumSearch = `subme=1:partitions=p8x8,i8x8:`
+	searchParams = `weightp=0:me=dia:aq-mode=2:deadzone-intra=9:deadzone-inter=12:dct-decimate=0:`
+	// What a fixed camera shows stays, and so do the flaws in its flat parts.
+	handHeldParams, fixedParams = `aq-strength=0.4:`, `aq-strength=0.75:`
+	// A small picture needs a finer search or split macroblocks, and those are cheap there. A fixed camera gains only from the second.
+	largeSearch  = `subme=1:partitions=i8x8:`
+	mediumSearch = `subme=3:partitions=i8x8:`
 	smallSearch  = `subme=3:partitions=p8x8,i8x8:`
+	fixedSearch  = `subme=1:partitions=p8x8,i8x8:`
 	leastLevel   = `level=3.1:`
 
 	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags +
-		x264Flags + searchParams + largeSearch + mediumSearch + smallSearch + leastLevel + bitrateFlags + movingParams + stillParams
+		x264Flags + searchParams + handHeldParams + fixedParams + largeSearch + mediumSearch + smallSearch + fixedSearch + leastLevel + bitrateFlags + movingParams + stillParams
 )
 
 // A layout says how the renditions of a source are shared among processes. Its loads are in pixels a second.
@@ -233,15 +236,21 @@ func (r *recipe) encoderFlags(profile proof.Profile) string {
 
 func (r *recipe) searchParams(profile proof.Profile) string {
 	const smallSide, mediumSide = 240, 360
-	switch s := r.size(profile.Height); {
+	s, params := r.size(profile.Height), searchParams+handHeldParams
+	if r.keyframeShare >= fixedShare {
+		params = searchParams + fixedParams
+	}
+	switch side := min(s.width, s.height); {
 	case r.keyframeShare >= textShare:
 		return "" // Text that scrolls needs all of the preset, and a picture that is mostly still is cheap anyway.
-	case min(s.width, s.height) > mediumSide:
-		return searchParams + largeSearch
-	case min(s.width, s.height) > smallSide:
-		return searchParams + mediumSearch
+	case side > mediumSide:
+		return params + largeSearch
+	case r.keyframeShare >= fixedShare:
+		return params + fixedSearch
+	case side > smallSide:
+		return params + mediumSearch
 	}
-	return searchParams + smallSearch
+	return params + smallSearch
 }
 
 // levelParam gives a slow source's rendition a higher level than its nominal rate needs, since the rate may rise. Every player takes that level.
