@@ -10,8 +10,8 @@ import (
 )
 
 const (
-	// usableShare of the cores is offered. The rest is for links, hashes and the unevenness of video.
-	usableShare = 0.9
+	// usableShare of the cores is offered. The rest is for this process, which the meter does not see. The fleet's slack is kept by its gateways.
+	usableShare = 0.95
 	// meterWindow is how many of the latest attempts set the capacity, if they are alike. Light ones make it longer, up to mostSamples.
 	meterWindow, mostSamples = 24, 512
 	// heaviestSample is about the default ladder from 1080p60, so that no one attempt outweighs the rest.

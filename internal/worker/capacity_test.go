@@ -24,26 +24,26 @@ func (m *meter) run(segments int, ratio float64) float64 {
 func TestCapacitySettlesWithinAFewSegments(t *testing.T) {
 	for _, ratio := range []float64{0.1, 0.5, 1, 2, 10} {
 		m := &meter{cores: 10}
-		require.InEpsilon(t, 9000/ratio, m.run(2, ratio), 0.01)
+		require.InEpsilon(t, 9500/ratio, m.run(2, ratio), 0.01)
 		m.run(100, ratio)
-		require.InEpsilon(t, 9000/(2*ratio), m.run(meterWindow, 2*ratio), 0.01, "the machine has slowed")
+		require.InEpsilon(t, 9500/(2*ratio), m.run(meterWindow, 2*ratio), 0.01, "the machine has slowed")
 	}
 }
 
 func TestOneOddStreamDoesNotThrowTheCapacity(t *testing.T) {
 	for _, odd := range []float64{0, 1000} {
 		m := &meter{cores: 10}
-		require.InDelta(t, 15000, m.run(1, odd), 12001, "even as the first segment")
+		require.InDelta(t, 15833, m.run(1, odd), 12668, "even as the first segment")
 		for range 10 {
 			m.run(meterWindow-1, 1)
-			require.InEpsilon(t, 9000, m.run(1, odd), 0.15)
+			require.InEpsilon(t, 9500, m.run(1, odd), 0.15)
 		}
 	}
 }
 
 func TestCapacityIsBounded(t *testing.T) {
-	require.InEpsilon(t, MaxSlots*900*ratioLimit, (&meter{cores: MaxSlots}).run(100, 0), 0.01)
-	require.InEpsilon(t, 900/ratioLimit, (&meter{cores: 1}).run(100, 1e6), 0.01)
+	require.InEpsilon(t, MaxSlots*950*ratioLimit, (&meter{cores: MaxSlots}).run(100, 0), 0.01)
+	require.InDelta(t, 950/ratioLimit, (&meter{cores: 1}).run(100, 1e6), 1)
 }
 
 func TestStatesTheCapacityThatItMeasures(t *testing.T) {
@@ -54,7 +54,7 @@ func TestStatesTheCapacityThatItMeasures(t *testing.T) {
 	receive(t, script.closed)
 	script.done([]byte("output"), nil)
 	result, _ := s.result()
-	require.Equal(t, work.Load{Capacity: 900, Credit: 900}, result.Load)
+	require.Equal(t, work.Load{Capacity: 950, Credit: 950}, result.Load)
 }
 
 func TestMeasuresAnAttemptThatItWasTooSlowToFinish(t *testing.T) {
@@ -64,7 +64,7 @@ func TestMeasuresAnAttemptThatItWasTooSlowToFinish(t *testing.T) {
 	receive(t, started).progress(1000, [][]byte{[]byte("half")})
 	s.expect(work.KindProgress, nil)
 	s.send(work.KindCancel, &work.Cancel{ID: 1})
-	require.Equal(t, work.Load{Capacity: 600, Credit: 600}, s.declined(work.Cancelled, "").Load, "one sample moves it at most threefold")
+	require.Equal(t, work.Load{Capacity: 633, Credit: 633}, s.declined(work.Cancelled, "").Load, "one sample moves it at most threefold")
 }
 
 func TestOffersNoMoreCoresForFFmpegThanTheMachineHas(t *testing.T) {
@@ -73,7 +73,7 @@ func TestOffersNoMoreCoresForFFmpegThanTheMachineHas(t *testing.T) {
 	w.cfg.Slots = MaxSlots
 	s := w.link()
 	s.send(work.KindPing, nil)
-	require.InDelta(t, 900*runtime.NumCPU(), float64(s.heartbeat().Capacity), 1)
+	require.InDelta(t, 950*runtime.NumCPU(), float64(s.heartbeat().Capacity), 1)
 }
 
 func TestCreditIsWhatOtherGatewaysDoNotHold(t *testing.T) {
@@ -83,14 +83,14 @@ func TestCreditIsWhatOtherGatewaysDoNotHold(t *testing.T) {
 	a := w.link()
 	b := second.welcome()
 	a.assign(3)
-	b.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	b.awaitLoad(work.Load{Capacity: 1900, Credit: 250})
 	require.Equal(t, idle, a.heartbeat())
 
 	b.assign(2)
 	b.declined(work.Full, "")
 	b.declined(work.Full, "")
 	b.assign(1) // It overbooks the worker, within its margin.
-	a.awaitLoad(work.Load{Capacity: 1800, Credit: 1250})
+	a.awaitLoad(work.Load{Capacity: 1900, Credit: 1350})
 
 	b.send(work.KindCancel, &work.Cancel{ID: b.last})
 	b.declined(work.Cancelled, "")
@@ -114,10 +114,10 @@ func TestAFrozenGatewayHoldsNoCreditUntilItSpeaksAgain(t *testing.T) {
 	other := second.welcome()
 	o := frozen.offer(3)
 	frozen.send(work.KindAssign, &o.Assign)
-	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	other.awaitLoad(work.Load{Capacity: 1900, Credit: 250})
 	other.awaitLoad(idle)
 	frozen.send(work.KindChunk, &work.Chunk{Attempt: o.Tasks[0].ID})
-	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	other.awaitLoad(work.Load{Capacity: 1900, Credit: 250})
 }
 
 func TestWhatASilentGatewayHasSentWholeKeepsItsCredit(t *testing.T) {
@@ -130,7 +130,7 @@ func TestWhatASilentGatewayHasSentWholeKeepsItsCredit(t *testing.T) {
 	frozen.dispute()
 	runs := []heldRendition{receive(t, held), receive(t, held)}
 	frozen.begin(frozen.offer(2))
-	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	other.awaitLoad(work.Load{Capacity: 1900, Credit: 250})
 	credit := other.heartbeat().Credit
 	runs[0].release()
 	runs[1].release()
@@ -147,7 +147,7 @@ func TestAnAttemptThatHasAllButEndedHoldsNoCredit(t *testing.T) {
 	script := receive(t, started)
 	receive(t, script.closed)
 	script.progress(1000, make([][]byte, 3))
-	other.awaitLoad(work.Load{Capacity: 1800, Credit: 150})
+	other.awaitLoad(work.Load{Capacity: 1900, Credit: 250})
 	script.progress(1800, make([][]byte, 3))
 	other.awaitLoad(idle)
 	s.assign(3)

@@ -34,7 +34,7 @@ const (
 )
 
 // idle is the load of a worker with two cores that has measured nothing.
-var idle = work.Load{Capacity: 1800, Credit: 1800}
+var idle = work.Load{Capacity: 1900, Credit: 1900}
 
 func receive[T any](t testing.TB, from <-chan T) T {
 	t.Helper()
