@@ -105,9 +105,22 @@ Thirty-six settings were then tried for the picture at 360p, by x264's own measu
 
 I had assumed that a finer search could only help. On a fixed camera `subme=1` beats `subme=3` by 0.8 dB of SSIM at 240p, and that was the street's worst rung. Much of it came back with a larger keyframe, so it is probably the rate control, which measures frames another way from `subme=2` on.
 
+What was kept costs 1% more CPU: `subme=3` without split macroblocks at 360p, `me=dia` everywhere, a larger buffer, and two kinds of camera, told apart by the keyframe share.
+A hand-held one gets adaptive quantisation of 0.4. A fixed one gets 0.75, `subme=1` on every rung, and a keyframe up to a third finer. Text is as it was.
+
+| PSNR, SSIM | Before | After |
+|---|---|---|
+| Cyclists (held out) | −0.14, −0.44 | +0.13, −0.35 |
+| The later game (held out) | −0.20, −0.26 | +0.11, −0.28 |
+| The first game | −0.35, −0.23 | −0.15, −0.24 |
+| Street | −0.37, −1.09 | −0.26, −0.51 |
+| Film | −0.44, −0.51 | −0.60, −0.62 |
+
+The film has a fixed camera's share, and pays for the street's gain. There is only one fixed camera among the clips, so that gain is not confirmed on another.
+The held-out clips were measured after three of the four drafts, though no setting was chosen by them. A finer keyframe for hand-held cameras too gave them 0.05 dB more, but made the test's pattern pulse by 6.8 dB, where plain has 2.5.
+
 ## Not done
 
-- Finishing at ffmpeg's last frame, and not at its exit, would save 13 to 20 ms of wait (an earlier trial, not repeated). But a complaint can follow a capped rendition's last frame, and it changes the bytes.
 - A process that lasts would save at most 8% (the same), and gives up the fresh start that a replay rests on.
 
 ## Costs

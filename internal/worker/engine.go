@@ -122,6 +122,6 @@ func CheckApproved(build engine.Build, live []*pb.Engine) error {
 	for _, e := range live {
 		wanted = append(wanted, engine.Build{ID: e.Id, Description: e.Description}.String())
 	}
-	return fmt.Errorf("this machine has %v, which the network does not approve; install the build that the network uses, %s, or ask staff to approve yours",
+	return fmt.Errorf("this machine has %v, which the network does not approve; install the build that the network uses, %s, or ask staff to approve yours. Another recipe takes another version of Tombola",
 		build, strings.Join(wanted, " or "))
 }
