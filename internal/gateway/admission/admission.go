@@ -79,7 +79,7 @@ type Controller struct {
 
 // New returns a controller for a gateway whose listed bytes stay in memory for so long, summed over their holders.
 func New(keep time.Duration) *Controller {
-	c := &Controller{keep: keep, seats: map[string]*seat{}, status: Status{Headroom: math.Inf(1)}}
+	c := &Controller{keep: keep, seats: map[string]*seat{}, typical: Load{Link: usualChannel}, status: Status{Headroom: math.Inf(1)}}
 	for r := range c.gauges {
 		c.gauges[r] = gauge{tuning: tunings[r], Reading: Reading{Estimate: math.Inf(1)}, pace: math.Inf(1), limit: math.Inf(1)}
 		c.status.Capacity[r] = math.Inf(1)

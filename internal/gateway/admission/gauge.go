@@ -45,7 +45,7 @@ var tunings = [Resources]tuning{
 		calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 700 * time.Millisecond, patience: 3 * time.Second,
 		floor: 120 * channelCPU, shows: 9, boldness: 3, brim: 0.93, depth: 0.15,
 	},
-	Link:   {calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, patience: time.Second, shows: 19, boldness: 1, brim: 1, depth: 0.2},
+	Link:   {calm: 100 * time.Millisecond, late: 300 * time.Millisecond, harmful: 800 * time.Millisecond, patience: time.Second, shows: 19, boldness: 1, brim: 1, depth: 0.25},
 	Memory: {calm: 1, late: 1, harmful: 1},
 }
 
@@ -139,9 +139,9 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 		g.pace = math.Inf(1)
 	default:
 		// A few large channels must not wait much longer for the next than many small ones.
-		busy, quiet := quantile(g.busy[shown:], 0.5), max(1-usual.Seconds()/g.calm.Seconds(), 0)
+		busy, quiet := cmp.Or(quantile(g.busy[shown:], 0.5), r.Busy), max(1-usual.Seconds()/g.calm.Seconds(), 0)
 		step := g.demands[shown] * max(fullest/busy-1, g.boldness*(g.brim-busy)) * quiet
-		if busy < fullest && quiet > 0.5 {
+		if busy < fullest && quiet > 0.85 {
 			step = max(step, over*one)
 		}
 		g.pace = max(r.Estimate, g.floor, g.demands[shown]+max(step, 0))
@@ -175,7 +175,7 @@ func (g *gauge) target(now time.Time, demand float64) (newcomers, all float64) {
 	if newcomers, all = math.Inf(1), math.Inf(1); !g.late() && !harmed || draining || now.Before(g.nextCut) {
 		return newcomers, all
 	}
-	if g.cutDelay > 0 && delay < g.cutDelay*19/20 { // The last cut is working, though slowly.
+	if g.cutDelay > 0 && (delay < g.cutDelay*19/20 && !harmed || g.Delay < g.cutDelay*3/4) { // The last cut is working, though slowly.
 		g.cutDelay, g.nextCut = delay, now.Add(takesEffect)
 		return newcomers, all
 	}

@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/prometheus/procfs"
 )
 
 const (
@@ -14,16 +16,24 @@ const (
 	arrivalSlack = 200 * time.Millisecond
 	// A copy that shares the link takes twice as long as one alone, with no queue. That is allowed, up to longestShare.
 	longestShare = 500 * time.Millisecond
+	// A copy that takes longer leaves its link less room, even if none has ever been quicker.
+	easyCopy = 110 * time.Millisecond
 	// The time of a smaller copy is mostly its round trip, and says nothing of the link's speed.
 	largeCopy = 128 << 10
-	// Channels can have this many times the speed of a copy. A copy never has the whole link, and a channel's bytes go both ways.
-	linkShare = 1.15
+	// Channels can surely have this share of the speed of a copy. Their bytes go both ways, but come in bursts.
+	linkShare = 0.9
 	// A delay is judged by the last second's copies, or else the last fewestCopies, or by fewestAccounts, within oldestSample.
 	fewestCopies, fewestAccounts, oldestSample = 2, 3, 8 * time.Second
 	// A copy that was on time proves the link for this long, however late sources come.
 	proofLasts = 3 * time.Second
-	// The best copy fades by this share at each reading, which halves it in a minute.
-	fade = 0.003
+	// A full link drops packets well before its copies are late, and a link that is far too full drops so many that every peer seems silent.
+	// The share that the machine sends again stays under 3% on one that copes. At harmfulLoss it counts as a harmful delay, and by its square.
+	// It is not the channels' doing while they need under leastBlamed bytes a second, or under half of the estimate.
+	harmfulLoss, leastBlamed = 0.1, 1.5e6
+	// usualChannel is what one is taken to cost, in bytes a second, until one has been seen.
+	usualChannel = 3e6
+	// The best copy fades by this share at each reading, which halves it in three minutes.
+	fade = 0.001
 )
 
 // A LinkMeter shows how full the gateway's link is, each way. Its zero value is ready, and any goroutine may call it.
@@ -39,9 +49,9 @@ type LinkMeter struct {
 // A way has the copies that go in one direction, oldest first.
 type way struct {
 	copies []*timed
-	// quickest is the distance to other gateways, in seconds. speed is the best, in bytes a second, and ease how near copies come to it.
-	quickest, speed, ease float64
-	speeds                [3]float64
+	// quickest is the distance to other gateways, in seconds. perByte is the time that the last few took, and speed the most that it has shown.
+	// slowed is how many times as long they took as at that speed, or as easyCopy.
+	quickest, perByte, speed, slowed float64
 	// provenAt is when a copy last ended on time.
 	provenAt time.Time
 }
@@ -83,21 +93,23 @@ func (l *LinkMeter) begin(w *way, bytes int) (end func(ok bool)) {
 			w.quickest = min(cmp.Or(w.quickest, took), took)
 		}
 		if ok && bytes >= largeCopy {
-			// The middle of three leaves out one that a burst has let through.
-			push(w.speeds[:], c.bytes/took)
-			w.speed = max(w.speed, quantile(w.speeds[:], 0.5))
-			w.ease += (min(c.bytes/took/w.speed, 1) - w.ease) / 8
+			// A mean of times is not moved much by one copy that lay ready in a buffer.
+			w.perByte = (2*cmp.Or(w.perByte, took/c.bytes) + took/c.bytes) / 3
+			w.speed = max(w.speed, 1/w.perByte)
+			w.slowed = w.perByte * max(w.speed, c.bytes/easyCopy.Seconds())
 		}
 	}
 }
 
 // read returns the link's state, less what a copy waits for the CPU. While other gateways are silent, slow copies say nothing of the link.
-func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool) (r Reading) {
+func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool, resent, demand float64) (r Reading) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	now := time.Now()
-	if r.Delay = max(l.out.delay(now, peersSilent), l.in.delay(now, peersSilent)); l.out.speed > 0 {
-		r.Estimate, r.Busy = linkShare*l.out.speed, 1/(1.05+0.95*math.Pow(l.out.ease, 4))
+	r.Delay = max(l.out.delay(now, peersSilent), l.in.delay(now, peersSilent))
+	// A copy that arrives is timed with no round trip, so a distant link does not seem slow. The nearer copies come to their best, the emptier it is.
+	if slowed := cmp.Or(l.in.slowed, l.out.slowed); slowed > 0 {
+		r.Estimate, r.Busy = linkShare*max(l.out.speed, l.in.speed), 1/(1.05+0.95/math.Pow(slowed, 4))
 	}
 	// Senders' own lines must not be taken for the gateway's.
 	maps.DeleteFunc(l.arrivals, func(_ string, a timed) bool { return now.Sub(a.ended) > oldestSample })
@@ -108,7 +120,9 @@ func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool) (r Reading) {
 		}
 		r.Delay = max(r.Delay, quantile(waits, 0.25))
 	}
-	r.Delay = max(r.Delay-forCPU, 0)
+	if r.Delay = max(r.Delay-forCPU, 0); demand > max(r.Estimate/2, leastBlamed) {
+		r.Delay = max(r.Delay, time.Duration(math.Pow(resent/harmfulLoss, 2)*float64(tunings[Link].harmful)))
+	}
 	return r
 }
 
@@ -137,6 +151,22 @@ func (w *way) delay(now time.Time, peersSilent bool) time.Duration {
 		return 0
 	}
 	return quantile(waits, 0.4)
+}
+
+// packets has the kernel's counts of TCP segments at the last few readings.
+type packets struct{ sent, resent [standing]float64 }
+
+// resentShare returns 0 on a system that does not tell.
+func (p *packets) resentShare() float64 {
+	self, _ := procfs.Self()
+	if counts, err := self.Snmp(); err == nil && counts.Tcp.OutSegs != nil && counts.RetransSegs != nil {
+		push(p.sent[:], *counts.Tcp.OutSegs)
+		push(p.resent[:], *counts.RetransSegs)
+	}
+	if sent := p.sent[standing-1] - p.sent[0]; p.sent[0] > 0 && sent > 0 {
+		return (p.resent[standing-1] - p.resent[0]) / sent
+	}
+	return 0
 }
 
 // quantile returns the value that a share of the values are under, or zero if there are none.

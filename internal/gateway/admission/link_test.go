@@ -21,15 +21,19 @@ func TestDistanceToOtherGatewaysIsNoQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m LinkMeter
 		for range 20 {
+			end := m.Receiving(1_000_000)
+			time.Sleep(10 * time.Millisecond)
+			end(true)
 			m.copiesIn(400 * time.Millisecond)
 		}
-		far := m.read(0, false)
+		far := m.read(0, false, 0, 0)
 		require.Zero(t, far.Delay)
 		require.InDelta(t, 0.5, far.Busy, 0.03)
+		require.InEpsilon(t, 90e6, far.Estimate, 0.01)
 
 		m.copiesIn(1500 * time.Millisecond)
-		require.InDelta(t, 1, m.read(0, false).Delay.Seconds(), 0.01)
-		require.Zero(t, m.read(1200*time.Millisecond, false).Delay, "the gateway is short of CPU")
+		require.InDelta(t, 1, m.read(0, false, 0, 0).Delay.Seconds(), 0.01)
+		require.Zero(t, m.read(1200*time.Millisecond, false, 0, 0).Delay, "the gateway is short of CPU")
 	})
 }
 
@@ -43,7 +47,7 @@ func TestOneSlowCopyOrOneSlowSenderIsNoFullLink(t *testing.T) {
 		for range 10 {
 			m.Arrived("slow", 5*time.Second)
 		}
-		require.Zero(t, m.read(0, false).Delay)
+		require.Zero(t, m.read(0, false, 0, 0).Delay)
 	})
 }
 
@@ -55,15 +59,15 @@ func TestALinkOnWhichNothingFinishesIsSeenToBeFull(t *testing.T) {
 			m.BeginCopy(1_000_000)
 		}
 		time.Sleep(2 * time.Second)
-		require.Greater(t, m.read(0, false).Delay, time.Second)
+		require.Greater(t, m.read(0, false, 0, 0).Delay, time.Second)
 
 		time.Sleep(proofLasts)
 		for i, late := range []time.Duration{0, 5 * time.Second, 5 * time.Second} {
 			m.Arrived(fmt.Sprint(i), late)
 		}
-		require.Zero(t, m.read(0, true).Delay, "other gateways are silent, and some senders have stalled")
+		require.Zero(t, m.read(0, true, 0, 0).Delay, "other gateways are silent, and some senders have stalled")
 		m.Arrived("0", 5*time.Second)
-		require.Greater(t, m.read(0, true).Delay, time.Second)
+		require.Greater(t, m.read(0, true, 0, 0).Delay, time.Second)
 	})
 }
 
@@ -76,7 +80,7 @@ func TestSlowSendersAreNoFullLinkWhileCopiesAreOnTime(t *testing.T) {
 			}
 			m.copiesIn(10 * time.Millisecond)
 			for range 8 {
-				require.Zero(t, m.read(0, false).Delay)
+				require.Zero(t, m.read(0, false, 0, 0).Delay)
 				time.Sleep(ObserveEvery)
 			}
 		}
@@ -92,6 +96,13 @@ func TestALinkThatIsFullOnlyInwardsIsSeen(t *testing.T) {
 			end(true)
 			m.copiesIn(10 * time.Millisecond)
 		}
-		require.InDelta(t, 1, m.read(0, false).Delay.Seconds(), 0.01)
+		require.InDelta(t, 1, m.read(0, false, 0, 0).Delay.Seconds(), 0.01)
 	})
+}
+
+func TestALinkThatDropsManyPacketsIsFullThoughEveryPeerSeemsSilent(t *testing.T) {
+	var m LinkMeter
+	require.Greater(t, m.read(0, true, 0.15, 2*usualChannel).Delay, tunings[Link].harmful)
+	require.Less(t, m.read(0, true, 0.02, 2*usualChannel).Delay, tunings[Link].calm, "viewers and workers have lossy lines")
+	require.Zero(t, m.read(0, true, 0.15, usualChannel/10).Delay, "such small channels are not the cause")
 }

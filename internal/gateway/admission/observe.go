@@ -85,7 +85,9 @@ func (c *Controller) review(now time.Time, span time.Duration) (stalled bool) {
 		return cmp.Or(cmp.Compare(b.Priority, a.Priority), sending, a.since.Compare(b.since), cmp.Compare(a.Name, b.Name))
 	})
 	for r := range sum {
-		c.typical[r] = sum[r] / max(known[r], 1)
+		if known[r] > 0 {
+			c.typical[r] = sum[r] / known[r]
+		}
 	}
 	c.demand, c.least = Load{}, Load{}
 	for _, s := range c.order {
@@ -108,14 +110,14 @@ func (c *Controller) relieve(now time.Time, r Resource) {
 	newcomers, all := g.target(now, before)
 	switch {
 	case newcomers >= before:
-	case c.sendAway(now, r, newcomers, false) && c.taken(r) < before:
+	case c.sendAway(now, r, newcomers, false) && c.taken(r) < before && (r != Link || all > before):
 		g.cut(now, before, max(c.taken(r), newcomers))
 	case all < before && r == Fleet:
 		// The scheduler has trimmed all that it can, unless the lowest renditions fit and the wait has another cause.
 		if least := c.least[r]; c.sendAway(now, r, max(g.Estimate, (1-g.depth)*least), true) {
 			g.cut(now, least, c.least[r])
 		}
-	case all < before:
+	case all < before: // A full link stays full of what it has dropped, so ladders are trimmed at once.
 		g.cut(now, before, all)
 		c.sendAway(now, r, all, true)
 	}

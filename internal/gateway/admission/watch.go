@@ -32,7 +32,7 @@ const (
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
 func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.Governor, link *LinkMeter, store *segmentstore.Store) {
-	credit, last := 0.0, time.Now()
+	credit, last, sent := 0.0, time.Now(), new(packets)
 	pace.Repeat(ctx, ObserveEvery, func() {
 		// A process that is given its CPU in slices, as under a quota, is late for this reading though its sockets are read at once.
 		was, lag, load := c.Status(), max(cpu.Lag(time.Now()), time.Since(last)-ObserveEvery), workers.Load().Fleet
@@ -45,7 +45,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		readings := [Resources]Reading{
 			Fleet: readFleet(load, credit, &was),
 			CPU:   own,
-			Link:  link.read(own.Delay/2, store.Silent(time.Second)),
+			Link:  link.read(own.Delay/2, store.Silent(time.Second), sent.resentShare(), was.Demand[Link]),
 			// Other gateways' copies take room too, and may have left less than this gateway's channels account for.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}
