@@ -121,7 +121,7 @@ func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool, resent, demand 
 		r.Delay = max(r.Delay, quantile(waits, 0.25))
 	}
 	if r.Delay = max(r.Delay-forCPU, 0); demand > max(r.Estimate/2, leastBlamed) {
-		r.Delay = max(r.Delay, time.Duration(math.Pow(resent/harmfulLoss, 2)*float64(tunings[Link].harmful)))
+		r.Delay = max(r.Delay, time.Duration(resent*resent/(harmfulLoss*harmfulLoss)*float64(tunings[Link].harmful)))
 	}
 	return r
 }
@@ -159,8 +159,8 @@ type packets struct{ sent, resent [standing]float64 }
 // resentShare returns 0 on a system that does not tell.
 func (p *packets) resentShare() float64 {
 	self, _ := procfs.Self()
-	if counts, err := self.Snmp(); err == nil && counts.Tcp.OutSegs != nil && counts.RetransSegs != nil {
-		push(p.sent[:], *counts.Tcp.OutSegs)
+	if counts, err := self.Snmp(); err == nil && counts.OutSegs != nil && counts.RetransSegs != nil {
+		push(p.sent[:], *counts.OutSegs)
 		push(p.resent[:], *counts.RetransSegs)
 	}
 	if sent := p.sent[standing-1] - p.sent[0]; p.sent[0] > 0 && sent > 0 {

@@ -67,13 +67,17 @@ func (g *Governor) Run(ctx context.Context) error {
 	defer runtime.GOMAXPROCS(most)
 	p, last := plan{cores: most, most: most}, sample{at: time.Now(), cpu: CPUTime(), Use: g.Use()}
 	last.spare, _ = spareTime()
+	measured := last
 	pace.Repeat(ctx, sampleEvery, func() {
 		sent := time.Now()
 		echo.Wait()
 		s := sample{at: time.Now(), lag: time.Since(sent), cpu: CPUTime(), awake: g.Awake()}
-		var cores int
-		s.spare, cores = spareTime()
-		s.measure(&last, float64(most), float64(cores))
+		if s.Use = last.Use; s.at.Sub(measured.at) >= busyOver {
+			var cores int
+			s.spare, cores = spareTime()
+			s.measure(&measured, float64(most), float64(cores))
+			measured = s
+		}
 		g.last.Store(&s)
 		p.observe(s.at.Sub(last.at), s.cpu-last.cpu, s.lag)
 		runtime.GOMAXPROCS(p.cores)
@@ -90,8 +94,7 @@ func (s *sample) measure(last *sample, most, cores float64) {
 	if spare := (s.spare - last.spare) / span; cores > 0 {
 		busy, free = max(busy, 1-spare/cores), min(free, spare)
 	}
-	weight := min(span/busyOver.Seconds(), 1)
-	s.Use = Use{last.Busy + weight*(busy-last.Busy), last.Used + weight*(used-last.Used), last.Free + weight*(free-last.Free)}
+	s.Use = Use{busy, used, free}
 }
 
 // CPUTime returns the CPU that the process has used.

@@ -15,10 +15,10 @@ const (
 	// On a busy machine a thread waits for a core too, so they never look full. After a sample in which a message waited for
 	// longer than behind, there are as many as leave each this crowded. More would starve each other, and the programs beside them.
 	behind, crowded = 10 * time.Millisecond, 0.25
-	// On a single core, every message would wait for the collector.
-	fewest = 2
-	// After settleFor with no doubling, the cores become as few as leave each of them this busy.
-	comfortable, settleFor = 0.6, 3 * time.Second
+	// On two cores, each hand-over between goroutines wakes a thread. One saves 8 to 13%, and segments wait no longer. See journal/gateway-wakings.md.
+	fewest = 1
+	// After settleFor with no doubling, the cores become as few as leave each of them this busy, with room for the collector's bursts.
+	comfortable, collector, settleFor = 0.6, 0.15, 3 * time.Second
 )
 
 // A plan decides from samples alone.
@@ -35,9 +35,9 @@ func (p *plan) observe(span, cpu, lag time.Duration) {
 	case used > full*float64(p.cores):
 		p.decide(2 * p.cores)
 	case lag > behind:
-		p.decide(max(int(math.Round(used/crowded)), p.cores-1))
+		p.decide(max(int(math.Round(used/crowded)), p.cores-1, fewest+1))
 	case p.span >= settleFor:
-		p.decide(int(math.Ceil(p.cpu.Seconds() / p.span.Seconds() / comfortable)))
+		p.decide(int(math.Ceil((p.cpu.Seconds()/p.span.Seconds() + collector) / comfortable)))
 	}
 }
 

@@ -21,12 +21,12 @@ func TestCoresFollowTheLoad(t *testing.T) {
 		lasting time.Duration
 		cores   int
 	}{
-		{0.4, settleFor, 2},
-		{1.5, settleFor, 3},
+		{0.4, settleFor, 1},
+		{1.5, 2 * settleFor, 3},
 		{25, 4 * sampleEvery, 32},
 		{25, time.Minute, 32},
 		{4, 2 * settleFor, 7},
-		{0, 2 * settleFor, 2},
+		{0, 2 * settleFor, 1},
 	} {
 		p.load(step.load, step.lasting)
 		require.Equal(t, step.cores, p.cores, step)
