@@ -106,22 +106,27 @@ func (f *Fleet) Run(ctx context.Context) {
 func (f *Fleet) takeTurns(ctx context.Context) {
 	defer close(f.stopped)
 	defer crash.OnPanic()
-	for ticked, tick := time.Now(), time.Tick(scheduler.TickEvery); ctx.Err() == nil; f.wakeWriters() {
+	// every is the interval that the timer was set for, or 0 once it has fired.
+	for tick, every := time.NewTimer(0), time.Duration(0); ctx.Err() == nil; f.wakeWriters() {
 		select {
 		case <-f.wake:
-		case <-tick:
+		case <-tick.C:
+			every = 0
 		}
 		for range len(f.mailbox) {
 			f.scheduler.At(time.Now())
 			(<-f.mailbox)()
 		}
-		if now := time.Now(); now.Sub(ticked) >= scheduler.TickEvery*9/10 {
-			f.scheduler.At(now)
+		if every == 0 {
+			f.scheduler.At(time.Now())
 			f.scheduler.Tick()
 			f.publish()
-			ticked = now
 		}
 		f.reviews = slices.DeleteFunc(f.reviews, func(review func() bool) bool { return review() })
+		if wanted := f.scheduler.TickInterval(); wanted != every {
+			every = wanted
+			tick.Reset(pace.Until(every))
+		}
 	}
 }
 

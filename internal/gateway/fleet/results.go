@@ -1,14 +1,15 @@
 package fleet
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -127,7 +128,7 @@ func (l *link) readPart(t *task, size int) error {
 		t.parts = nil
 		return l.SkipPayload(size)
 	}
-	part := make([]byte, size)
+	part := segment.NewBuffer(size)[:size]
 	t.parts = append(t.parts, part)
 	return l.ReadPayload(part)
 }
@@ -152,13 +153,23 @@ func (l *link) receiveResult(frame transport.Frame) error {
 	if err != nil && t.bytes <= proof.MaxOutputBytes {
 		return err
 	}
-	if data := slices.Concat(t.parts...); err == nil && !t.overran && proof.Sum(data) == m.Receipt.Output {
+	if data := t.join(); err == nil && !t.overran && proof.Sum(data) == m.Receipt.Output {
 		var flaw error
 		out.Shape, flaw = t.seg.source.Load().Expect.Check(t.profile, data)
 		out.Data, out.Missing, out.Malformed = data, false, flaw != nil
 	}
 	l.answer(m.Load, func() { l.fleet.scheduler.Delivered(l.worker, m.ID, out) })
 	return err
+}
+
+// join gives up the parts. Unlike slices.Concat, bytes.Join does not clear its memory first.
+func (t *task) join() []byte {
+	whole := bytes.Join(t.parts, nil)
+	for _, part := range t.parts {
+		segment.FreeBuffer(part)
+	}
+	t.parts = nil
+	return whole
 }
 
 // binds reports whether the worker signed the receipt for this very task.

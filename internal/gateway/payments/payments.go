@@ -82,9 +82,9 @@ func (p *Payer) Run(ctx context.Context) {
 }
 
 func (p *Payer) repeat(ctx context.Context, e *errand, run func(context.Context) error, refused string, rest time.Duration) {
-	for tick := time.Tick(batchEvery); ctx.Err() == nil; {
+	for ctx.Err() == nil {
 		select {
-		case <-tick:
+		case <-time.After(pace.Until(batchEvery)):
 		case <-e.now:
 		}
 		p.mu.Lock()

@@ -157,6 +157,14 @@ func (s *Scheduler) Tick() {
 	}
 }
 
+// TickInterval returns how often Tick should be called. With no segment nothing is urgent, and a waking costs more than a tick.
+func (s *Scheduler) TickInterval() time.Duration {
+	if len(s.segments) == 0 {
+		return 5 * TickEvery
+	}
+	return TickEvery
+}
+
 // At comes before every event. It takes a stall of the gateway's own out of every worker's time: the
 // whole machine may have stalled, and then what they sent meanwhile has not even reached its sockets.
 func (s *Scheduler) At(now time.Time) {
