@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"io"
+	"log/slog"
 	"net"
 	"slices"
 	"sync"
@@ -123,6 +124,7 @@ func (s *socket) join(i int, lane wire, leads bool) bool {
 	if s.joined[i] = lane; !slices.ContainsFunc(s.joined[:], func(w wire) bool { return w.Conn == nil }) {
 		s.lanes.Store(&s.joined)
 		s.widened.Store(leads)
+		slog.Info("a line loses packets, so its link moves to more connections", "peer", s.RemoteAddr(), "connections", laneCount)
 	}
 	return true
 }
