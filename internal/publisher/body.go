@@ -25,6 +25,9 @@ type outgoing struct {
 	name   proof.Source
 	opened func()
 
+	// orphaned says that the connection has broken to a gateway that had the position.
+	orphaned atomic.Bool
+
 	signing sync.Once
 	source  proof.Source
 

@@ -62,6 +62,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 		return ingest.Result{}, err
 	}
 	t.claim = p.Playlists.Claim(ctx, t.Header, t.nominalEnd(), p.yields(in))
+	t.claim.Orphaned = in.Orphaned
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t)
 	if err != nil || opened.Entry != nil {

@@ -19,6 +19,8 @@ type caller struct {
 	writeBatcher *writeBatcher
 	conn         *transport.Conn
 	ref          ref
+	// orphaned is its request's.
+	orphaned bool
 }
 
 // tell leaves a frame for the write batcher's next round.
@@ -126,7 +128,7 @@ func (g *hosted) watch(conn *transport.Conn, r *watchRequest) error {
 		a = new(subscription)
 		g.subscriptions[r.Channel] = a
 	}
-	watcher := caller{g.server.writeBatcher, conn, r.ref}
+	watcher := caller{writeBatcher: g.server.writeBatcher, conn: conn, ref: r.ref}
 	a.watchers = append(a.watchers, watcher)
 	if change, next := g.machine.Since(r.Channel, r.Next); change != nil {
 		a.next = next

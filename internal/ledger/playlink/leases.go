@@ -30,7 +30,7 @@ type leases struct {
 
 // holders are the gateways, by their clocks.
 type holders interface {
-	gone(clock uint64) bool
+	gone(clock uint64, suspected bool) bool
 	ask(clock uint64, at place)
 }
 
@@ -67,7 +67,7 @@ func (ls *leases) note(now time.Time, c caller, cmd *playlist.Command, r *playli
 
 // tend reports whether a waiter has gone on.
 func (ls *leases) tend(now time.Time, at place, w *waiter) bool {
-	if ls.holders.gone(w.cmd.Displaces) {
+	if ls.holders.gone(w.cmd.Displaces, w.orphaned) {
 		ls.submit(w.caller, &w.cmd)
 		return true
 	}

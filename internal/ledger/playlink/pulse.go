@@ -20,6 +20,8 @@ const (
 	leastPatience, mostGrace = 300 * time.Millisecond, 2700 * time.Millisecond
 	// A gateway gets lateTimes its worst recent delay on top, as far as that is over usualDelay. Half of that is forgotten in halfLife.
 	lateTimes, usualDelay, halfLife = 4, 50 * time.Millisecond, 3500 * time.Millisecond
+	// suspectPatience is for a gateway whose sender has seen its connection break. A process that dies takes long to close its sockets, the oldest last.
+	suspectPatience = 5 * pulseEvery / 2
 	// pulseMargin leaves a pulse the time to reach the leader.
 	pulseMargin = 50 * time.Millisecond
 	// A node that has been held up for ownPause starts again to time every silence.
@@ -137,16 +139,18 @@ func (v vigil) silent(heard time.Time, patience time.Duration) bool {
 }
 
 // gone reports whether a gateway's link has closed, or has been silent for longer than the gateway asked.
-func (s *Server) gone(clock uint64) bool {
+func (s *Server) gone(clock uint64, suspected bool) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.byClock[clock]
 	if l == nil {
 		return s.now() > newcomerGrace || s.clocks.knows(clock)
 	}
-	silent := func() bool {
-		return s.vigil.silent(l.conn.Heard(), leastPatience+l.grace())
+	patience := leastPatience + l.grace()
+	if suspected {
+		patience = suspectPatience
 	}
+	silent := func() bool { return s.vigil.silent(l.conn.Heard(), patience) }
 	// What is unread now, or was read meanwhile, ends the silence.
 	gone := silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
 	if gone && !l.conn.Heard().Equal(l.mourned) {

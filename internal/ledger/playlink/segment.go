@@ -28,6 +28,9 @@ const (
 // A Claim is this gateway's hold on one position, from its segment's first frame to its decision.
 // Any goroutine may call it. All times must come from time.Now in this process.
 type Claim struct {
+	// Orphaned, which is set before any call, is the sender's word that its connection broke to a gateway that had the position.
+	Orphaned bool
+
 	client     *Client
 	group      *remote
 	header     *proof.Header
@@ -125,7 +128,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	if !cmd.Valid() {
 		return Opened{}, playlist.ErrInvalid
 	}
-	result, asked, err := cl.group.timedCall(ctx, &cmd)
+	result, asked, err := cl.group.timedCall(ctx, &cmd, cl.Orphaned)
 	if err == nil && result.Entry == nil {
 		cl.mu.Lock()
 		defer cl.mu.Unlock()

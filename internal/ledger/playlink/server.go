@@ -234,7 +234,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 			return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", r.Command.Channel, g.id)
 		}
 		r.Command.Displaces = 0 // Only the leader says so.
-		g.proposer.submit(caller{s.writeBatcher, conn, r.ref}, &r.Command)
+		g.proposer.submit(caller{s.writeBatcher, conn, r.ref, r.Orphaned}, &r.Command)
 	case kindReadIndex, kindLeave:
 		var r ref
 		g, err := s.route(frame.Decode(&r), &r)
@@ -244,7 +244,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		if frame.Kind == kindLeave {
 			g.leave(conn)
 		} else {
-			g.proposer.readIndex(caller{s.writeBatcher, conn, r})
+			g.proposer.readIndex(caller{writeBatcher: s.writeBatcher, conn: conn, ref: r})
 		}
 	case kindWatch, kindUnwatch:
 		var r watchRequest
