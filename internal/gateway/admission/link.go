@@ -2,7 +2,6 @@ package admission
 
 import (
 	"cmp"
-	"maps"
 	"math"
 	"slices"
 	"sync"
@@ -12,8 +11,6 @@ import (
 )
 
 const (
-	// A source may be this late for its sender's own reasons.
-	arrivalSlack = 200 * time.Millisecond
 	// A copy that shares the link takes twice as long as one alone, with no queue. That is allowed, up to longestShare.
 	longestShare = 500 * time.Millisecond
 	// A copy that takes longer leaves its link less room, even if none has ever been quicker.
@@ -22,10 +19,8 @@ const (
 	largeCopy = 128 << 10
 	// Channels can surely have this share of the speed of a copy. Their bytes go both ways, but come in bursts.
 	linkShare = 0.9
-	// A delay is judged by the last second's copies, or else the last fewestCopies, or by fewestAccounts, within oldestSample.
-	fewestCopies, fewestAccounts, oldestSample = 2, 3, 8 * time.Second
-	// A copy that was on time proves the link for this long, however late sources come.
-	proofLasts = 3 * time.Second
+	// A delay is judged by the last second's copies, or else the last fewestCopies within oldestSample.
+	fewestCopies, oldestSample = 2, 8 * time.Second
 	// A full link drops packets well before its copies are late, and a link that is far too full drops so many that every peer seems silent.
 	// The share that the machine sends again stays under 3% on one that copes. At harmfulLoss it counts as a harmful delay, and by its square.
 	// It is not the channels' doing while they need under leastBlamed bytes a second, or under half of the estimate.
@@ -37,13 +32,9 @@ const (
 )
 
 // A LinkMeter shows how full the gateway's link is, each way. Its zero value is ready, and any goroutine may call it.
-//
-// Copies are the finer sign, and no client can slow them.
-// But a link that is far too full lets no segment get as far as its copy, and then nearly every source comes late.
 type LinkMeter struct {
-	mu       sync.Mutex
-	out, in  way
-	arrivals map[string]timed // each account's last
+	mu      sync.Mutex
+	out, in way
 }
 
 // A way has the copies that go in one direction, oldest first.
@@ -52,8 +43,6 @@ type way struct {
 	// quickest is the distance to other gateways, in seconds. perByte is the time that the last few took, and speed the most that it has shown.
 	// slowed is how many times as long they took as at that speed, or as easyCopy.
 	quickest, perByte, speed, slowed float64
-	// provenAt is when a copy last ended on time.
-	provenAt time.Time
 }
 
 type timed struct {
@@ -66,16 +55,6 @@ func (l *LinkMeter) BeginCopy(bytes int) (end func(ok bool)) { return l.begin(&l
 
 // Receiving times a copy from another. It has a fair share of a link that is full only inwards, which those that leave never show.
 func (l *LinkMeter) Receiving(bytes int) (end func(ok bool)) { return l.begin(&l.in, bytes) }
-
-// Arrived takes how late the last byte was of a source that was sent as it was made.
-func (l *LinkMeter) Arrived(account string, late time.Duration) {
-	l.mu.Lock()
-	defer l.mu.Unlock()
-	if l.arrivals == nil {
-		l.arrivals = map[string]timed{}
-	}
-	l.arrivals[account] = timed{began: time.Now().Add(arrivalSlack - late), ended: time.Now()}
-}
 
 func (l *LinkMeter) begin(w *way, bytes int) (end func(ok bool)) {
 	c := &timed{began: time.Now(), bytes: float64(bytes)}
@@ -111,15 +90,6 @@ func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool, resent, demand 
 	if slowed := cmp.Or(l.in.slowed, l.out.slowed); slowed > 0 {
 		r.Estimate, r.Busy = linkShare*max(l.out.speed, l.in.speed), 1/(1.05+0.95/math.Pow(slowed, 4))
 	}
-	// Senders' own lines must not be taken for the gateway's.
-	maps.DeleteFunc(l.arrivals, func(_ string, a timed) bool { return now.Sub(a.ended) > oldestSample })
-	if now.Sub(l.out.provenAt) > proofLasts && len(l.arrivals) >= fewestAccounts {
-		var waits []time.Duration
-		for _, a := range l.arrivals {
-			waits = append(waits, a.ended.Sub(a.began))
-		}
-		r.Delay = max(r.Delay, quantile(waits, 0.25))
-	}
 	if r.Delay = max(r.Delay-forCPU, 0); demand > max(r.Estimate/2, leastBlamed) {
 		r.Delay = max(r.Delay, time.Duration(resent*resent/(harmfulLoss*harmfulLoss)*float64(tunings[Link].harmful)))
 	}
@@ -142,9 +112,7 @@ func (w *way) delay(now time.Time, peersSilent bool) time.Duration {
 		case !c.ended.IsZero() && (peersSilent || age >= oldestSample || age > time.Second && len(waits) >= fewestCopies):
 			w.copies[i] = nil
 		default:
-			if waits = append(waits, wait); wait < tunings[Link].late && c.ended.After(w.provenAt) {
-				w.provenAt = c.ended
-			}
+			waits = append(waits, wait)
 		}
 	}
 	if w.copies = slices.DeleteFunc(w.copies, func(c *timed) bool { return c == nil }); len(waits) < fewestCopies {

@@ -1,7 +1,6 @@
 package admission
 
 import (
-	"fmt"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -37,16 +36,13 @@ func TestDistanceToOtherGatewaysIsNoQueue(t *testing.T) {
 	})
 }
 
-func TestOneSlowCopyOrOneSlowSenderIsNoFullLink(t *testing.T) {
+func TestOneSlowCopyIsNoFullLink(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		var m LinkMeter
 		m.copiesIn(10 * time.Millisecond)
 		end := m.BeginCopy(1_000_000)
 		time.Sleep(2 * time.Second)
 		end(true)
-		for range 10 {
-			m.Arrived("slow", 5*time.Second)
-		}
 		require.Zero(t, m.read(0, false, 0, 0).Delay)
 	})
 }
@@ -60,30 +56,7 @@ func TestALinkOnWhichNothingFinishesIsSeenToBeFull(t *testing.T) {
 		}
 		time.Sleep(2 * time.Second)
 		require.Greater(t, m.read(0, false, 0, 0).Delay, time.Second)
-
-		time.Sleep(proofLasts)
-		for i, late := range []time.Duration{0, 5 * time.Second, 5 * time.Second} {
-			m.Arrived(fmt.Sprint(i), late)
-		}
-		require.Zero(t, m.read(0, true, 0, 0).Delay, "other gateways are silent, and some senders have stalled")
-		m.Arrived("0", 5*time.Second)
-		require.Greater(t, m.read(0, true, 0, 0).Delay, time.Second)
-	})
-}
-
-func TestSlowSendersAreNoFullLinkWhileCopiesAreOnTime(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var m LinkMeter
-		for range 10 {
-			for i := range 5 {
-				m.Arrived(fmt.Sprint(i), 2*time.Second)
-			}
-			m.copiesIn(10 * time.Millisecond)
-			for range 8 {
-				require.Zero(t, m.read(0, false, 0, 0).Delay)
-				time.Sleep(ObserveEvery)
-			}
-		}
+		require.Zero(t, m.read(0, true, 0, 0).Delay, "other gateways are silent")
 	})
 }
 

@@ -91,39 +91,28 @@ func (c *Controller) report(now time.Time, share float64) {
 	c.status = status
 }
 
-func desc(name, help string, labels ...string) *prometheus.Desc {
-	return prometheus.NewDesc("tombola_admission_"+name, help, labels, nil)
-}
-
-var (
-	capacityDesc = desc("capacity", "The demand up to which new broadcasts are admitted. It is infinite while none is known.", "resource")
-	demandDesc   = desc("demand", "What the channels on air need: nominal cores of fleet and cpu, bytes a second of link, bytes of memory.", "resource")
-	delayDesc    = desc("delay_seconds", "How long work waits for a resource.", "resource")
-	refusalsDesc = desc("refusals_total", "Requests that were refused for want of a resource.", "resource")
-	headroomDesc = desc("headroom_channels", "How many more channels like those on air would be admitted. It is infinite while none is on air.")
-	channelsDesc = desc("channels", "Channels at each level.", "level")
-	stepsDesc    = desc("steps_down_total", "Times that a channel went down to a level.", "level")
-)
-
 // Describe implements prometheus.Collector.
 func (c *Controller) Describe(descs chan<- *prometheus.Desc) { prometheus.DescribeByCollect(c, descs) }
 
 // Collect implements prometheus.Collector.
 func (c *Controller) Collect(metrics chan<- prometheus.Metric) {
 	status := c.Status()
-	gauge := func(d *prometheus.Desc, value float64, labels ...string) {
-		metrics <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, value, labels...)
+	add := func(kind prometheus.ValueType, name, help string, labels prometheus.Labels, value float64) {
+		metrics <- prometheus.MustNewConstMetric(prometheus.NewDesc("tombola_admission_"+name, help, nil, labels), kind, value)
 	}
+	const gauge, counter = prometheus.GaugeValue, prometheus.CounterValue
 	for r := range Resources {
-		gauge(capacityDesc, status.Capacity[r], r.String())
-		gauge(demandDesc, status.Demand[r], r.String())
-		gauge(delayDesc, status.Delay[r].Seconds(), r.String())
-		metrics <- prometheus.MustNewConstMetric(refusalsDesc, prometheus.CounterValue, float64(status.Refusals[r]), r.String())
+		of := prometheus.Labels{"resource": r.String()}
+		add(gauge, "capacity", "The demand up to which new broadcasts are admitted. It is infinite while none is known.", of, status.Capacity[r])
+		add(gauge, "demand", "What the channels on air need: nominal cores of fleet and cpu, bytes a second of link, bytes of memory.", of, status.Demand[r])
+		add(gauge, "delay_seconds", "How long work waits for a resource.", of, status.Delay[r].Seconds())
+		add(counter, "refusals_total", "Requests that were refused for want of a resource.", of, float64(status.Refusals[r]))
 	}
-	gauge(headroomDesc, status.Headroom)
+	add(gauge, "headroom_channels", "How many more channels like those on air would be admitted. It is infinite while none is known.", nil, status.Headroom)
 	for l := range Levels {
-		if gauge(channelsDesc, float64(status.Channels[l]), l.String()); l != Whole {
-			metrics <- prometheus.MustNewConstMetric(stepsDesc, prometheus.CounterValue, float64(status.Steps[l]), l.String())
+		at := prometheus.Labels{"level": l.String()}
+		if add(gauge, "channels", "Channels at each level.", at, float64(status.Channels[l])); l != Whole {
+			add(counter, "steps_down_total", "Times that a channel went down to a level.", at, float64(status.Steps[l]))
 		}
 	}
 }

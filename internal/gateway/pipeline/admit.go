@@ -124,9 +124,6 @@ func (p *Pipeline) countSize(t *transcoding, src *fleet.Source) {
 		p.Admission.Unlisted.Add(1)
 	}
 	p.Admission.Size(time.Now(), t.Header.Channel, milliseconds(src.Source.DurationMs), len(src.Whole.Data), bound)
-	if t.live {
-		p.Link.Arrived(t.Account, time.Since(t.began)-milliseconds(src.Source.DurationMs))
-	}
 }
 
 func distinctBytes(renditions []rendition) (bytes int) {
