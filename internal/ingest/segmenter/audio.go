@@ -93,7 +93,10 @@ func placed(frame []byte) bool {
 
 func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 	a := &s.audio
-	data := slices.Concat(a.rest, pes.Data)
+	data := pes.Data
+	if len(a.rest) > 0 {
+		data = slices.Concat(a.rest, pes.Data)
+	}
 	carried := len(a.rest) > 0 && (pes.Untimed || framed(data) || audioLength(pes.Data) == 0)
 	if !carried {
 		data = data[len(a.rest):]

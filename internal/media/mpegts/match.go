@@ -24,7 +24,7 @@ func Match(segment []byte, info *Info, audio *Track, descriptors string) error {
 			}
 			v++
 		} else {
-			if sound = audio.appendPrefix(sound[:0], a, audio.Units[a].bytes); !m.unit(&sounds, audio.Units[a], sound) {
+			if sound = audio.AppendHead(sound[:0], a, audio.Units[a].bytes); !m.unit(&sounds, audio.Units[a], sound) {
 				return fmt.Errorf("audio frame %d differs", a)
 			}
 			a++

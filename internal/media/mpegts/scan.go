@@ -14,6 +14,9 @@ import (
 // MaxUnits bounds the units of one track: 30 s at 240 frames a second, and some more.
 const MaxUnits = 8192
 
+// usualUnits holds 2 s at 30 frames a second.
+const usualUnits = 64
+
 // Info is what a stream's headers say. It refers to the bytes that were scanned.
 type Info struct {
 	// Video and Audio are the first track of each kind. One without units is all zero.
@@ -206,6 +209,9 @@ func (t *Track) start(pes []byte, unit AccessUnit) ([]byte, error) {
 	if len(t.Units) == MaxUnits {
 		return nil, fmt.Errorf("more than %d frames of %s", MaxUnits, t.Codec)
 	}
+	if t.Units == nil {
+		t.Units = make([]AccessUnit, 0, usualUnits)
+	}
 	t.Units = append(t.Units, unit)
 	return pes[pesHeaderBytes(pes):], nil
 }
@@ -270,9 +276,10 @@ func (t *Track) Frames() []Frame {
 }
 
 // Head copies at most limit bytes from the start of the i-th unit.
-func (t *Track) Head(i, limit int) []byte { return t.appendPrefix(nil, i, limit) }
+func (t *Track) Head(i, limit int) []byte { return t.AppendHead(nil, i, limit) }
 
-func (t *Track) appendPrefix(out []byte, i, limit int) []byte {
+// AppendHead is Head into a buffer.
+func (t *Track) AppendHead(out []byte, i, limit int) []byte {
 	n, size := len(out), min(limit, t.Units[i].bytes)
 	out = slices.Grow(out, size)[:n+size]
 	for piece := range t.Pieces(i) {

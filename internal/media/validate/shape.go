@@ -52,8 +52,10 @@ func (e *Expectation) CaptionChannels() (channels uint8) {
 	if e.Form.Descriptors != "" { // Filler has noise there.
 		return 0
 	}
+	var head []byte
 	for _, frame := range e.Shown[e.PreRoll:][:len(e.Times)] {
-		channels |= h26x.CaptionChannels(h26x.Codec(e.Info.Video.Codec), e.Info.Video.Head(frame, headBytes))
+		head = e.Info.Video.AppendHead(head[:0], frame, headBytes)
+		channels |= h26x.CaptionChannels(h26x.Codec(e.Info.Video.Codec), head)
 	}
 	return channels
 }
