@@ -24,10 +24,11 @@ const (
 	blockBytes = 4 * 1400
 
 	// A full line loses packets too, and lanes make that worse. But it loses them in bursts, mostly one way, and behind a queue.
-	// So a line needs lanes only if it is far, and lossyLead more of its stretches lost packets both ways with no queue than did not.
-	stretchPackets, lossyLead = 150, 2
-	nearWithin, delayedAck    = 10 * time.Millisecond, 40 * time.Millisecond
-	judgeEvery                = 250 * time.Millisecond
+	// So a line needs lanes only if it is far, has lost one in lossyShare of what the dialler sent, and has had a hole,
+	// with no queue, in lossyLead more of the latest stretches of what came than not.
+	lossyShare, stretchPackets, lossyLead = 400, 200, 3
+	nearWithin, delayedAck                = 10 * time.Millisecond, 40 * time.Millisecond
+	judgeEvery                            = 250 * time.Millisecond
 )
 
 // A laneKey is a secret of one link. It begins each lane, between a zero, which begins no TLS, and the lane's number.
@@ -74,15 +75,15 @@ func (c *Conn) WidenIfLossy(ctx context.Context) error {
 	}()
 	for last, lead := (lineCounts{}), 0; pace.Sleep(ctx, judgeEvery); {
 		n := c.socket.count()
-		if min(n.sent-last.sent, n.came-last.came) < stretchPackets {
+		if n.came-last.came < stretchPackets {
 			continue
 		} else if n.shortestTrip < nearWithin {
 			return nil
 		}
-		if lead++; n.resent == last.resent || n.cameAfterHole == last.cameAfterHole || n.trip > n.shortestTrip*5/4+delayedAck {
-			lead = max(lead-2, -lossyLead)
+		if lead++; n.cameAfterHole == last.cameAfterHole || n.trip > n.shortestTrip*5/4+delayedAck {
+			lead = max(lead-2, 0)
 		}
-		if last = n; lead == lossyLead {
+		if last, lead = n, min(lead, lossyLead); lead == lossyLead && lossyShare*n.resent >= n.sent {
 			return c.Widen(ctx)
 		}
 	}
