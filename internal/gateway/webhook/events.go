@@ -69,7 +69,11 @@ type Events struct {
 
 // NewEvents returns a sender. With no address, it only logs.
 func NewEvents(endpoint Endpoint, gateway string) *Events {
-	return &Events{endpoint: endpoint, gateway: gateway, queue: make(chan Event, maxQueued)}
+	e := &Events{endpoint: endpoint, gateway: gateway}
+	if endpoint.URL != "" { // Every collection scans the queue's 5 MB.
+		e.queue = make(chan Event, maxQueued)
+	}
+	return e
 }
 
 // Restored says when the ledger was last restored from a backup, or 0.
