@@ -33,6 +33,9 @@ The delay is 500 µs, where 100 was tried first.
 
 The ledger's test of a thousand calls had a limit of 20 s, and took 18.7 on a crowded machine. It guards against a deadlock, so it now has only the package's bound on a hang.
 
+Property tests drew a new seed at each run, so a rare counterexample could fail an unrelated commit. Thirty runs' worth of each found none. CI now fixes the seed, and `make test` does not.
+The simulated clock has a flaw of its own: nodes that start together tick in step. Raft's survivors then split their vote about one time in five, and one run in 800 split it four times over and outlasted a helper's patience.
+
 ## Where the time went
 
 The run was on 24 crowded cores, with its CPU sampled every 5 s. The times are from a quiet run on 32.
@@ -48,3 +51,11 @@ The run was on 24 crowded cores, with its CPU sampled every 5 s. The times are f
 
 All four `e2e` packages at once would take about 280 s, but would peak near 32 cores with real deadlines running. That was not tried.
 The lab's shocks have speed targets, so they come first in their package, when only the linearizability test is beside them.
+
+## Two cores
+
+Nothing had to be skipped or changed. With one timed package at a time, and the rest at the lowest priority, the linters and unit tests took 15 minutes, from a warm build cache. `e2e` runs one test at a time there, and had done 146 of its 152 in 36 minutes.
+The whole takes about 80 minutes, by the sum of its parts.
+
+Running two light tests at once was weighed and not built. An idle network with the builtin engine takes 0.4 to 0.5 cores, and a test with a browser 0.7 to 1.5, so it would save about 12 minutes.
+But a gateway now refuses channels by the machine's use, so one test's burst could fail another.
