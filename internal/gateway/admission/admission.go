@@ -131,9 +131,15 @@ func (c *Controller) enter(now time.Time, s *seat) *Refusal {
 		return &Refusal{short, s.established()}
 	}
 	// After a pause, publishers have sent the same segments to several gateways. So one that moves counts once it has a position here.
-	s.since, s.onTrial = now, c.limited()
+	s.since, s.onTrial = now, c.full(max(s.Work, c.typical[Fleet]))
 	c.count(s, !s.established() || !s.sentAwayAt.IsZero())
 	return nil
+}
+
+// full reports whether a limit is known, the link is past its estimate, or the workers would be nearlyFull with so much more.
+func (c *Controller) full(work float64) bool {
+	link := c.gauges[Link].Estimate
+	return c.limited() || link > 0 && c.demand[Link] > link || c.demand[Fleet]+work > nearlyFull*c.gauges[Fleet].Estimate
 }
 
 func (c *Controller) limited() bool {

@@ -304,3 +304,13 @@ func TestTheBacklogOfAnOutageSendsNobodyAway(t *testing.T) {
 	w.run(10 * time.Second)
 	assert.Zero(t, total(w.channels).refused)
 }
+
+func TestTheLastToFitLeavesIfTheWorkersPromisedTooMuch(t *testing.T) {
+	w := newWorld(admission.Fleet, 6.5)
+	first := w.settled(4, 0)
+	w.settled(2, 0)
+	w.resize(5.5)
+	w.run(15 * time.Second)
+	assert.Equal(t, [admission.Levels]int{admission.Whole: 5, admission.Refused: 1}, levels(w.channels))
+	assert.Zero(t, total(first).lacking)
+}

@@ -21,7 +21,7 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 	c.observedAt = now
 	stalled := c.review(now, span)
 
-	short, limited := false, c.limited()
+	short, full := false, c.full(0)
 	for r := range Resources {
 		g := &c.gauges[r]
 		if stalled && !g.late() {
@@ -33,10 +33,10 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		short = short || (g.late() || !g.exact() && g.Delay >= g.calm) && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
 	}
 	for _, s := range c.order {
-		if !short && limited && s.onTrial {
-			s.calm += ObserveEvery / probeFactor
+		if !short && full && s.onTrial {
+			s.calm += min(span, pause) / probeFactor
 		} else if !short {
-			s.calm += ObserveEvery
+			s.calm += min(span, pause)
 		}
 	}
 	share = min(c.affordable(now, Link, c.gauges[Link].proof()), c.affordable(now, Memory, readings[Memory].Estimate))
@@ -110,7 +110,7 @@ func (c *Controller) relieve(now time.Time, r Resource) {
 	newcomers, all := g.target(now, before)
 	switch {
 	case newcomers >= before:
-	case c.sendAway(now, r, newcomers, false) && c.taken(r) < before && (r != Link || all > before):
+	case c.sendAway(now, r, newcomers, false) && c.taken(r) < before && (r != Link || all > before || c.taken(r) < (1-g.depth)*before):
 		g.cut(now, before, max(c.taken(r), newcomers))
 	case all < before && r == Fleet:
 		// The scheduler has trimmed all that it can, unless the lowest renditions fit and the wait has another cause.

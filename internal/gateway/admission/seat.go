@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// A channel is established once it has been on air for this long with no shortage.
-	// That takes probeFactor times as long for one that came while a limit was known, since it may be one too many.
-	establishedAfter, probeFactor = 8 * time.Second, 8
+	// That takes probeFactor times as long while the gateway is full, for one that made it so, since it may be one too many.
+	establishedAfter, probeFactor, nearlyFull = 8 * time.Second, 8, 0.8
 	// A channel's cost counts until lapseAfter past the time that its next segment is due. It is forgotten at forgetAfter.
 	lapseAfter, forgetAfter = 3 * time.Second, 10 * time.Second
 	// A channel that is sent away stays away for at least dwell.
