@@ -17,7 +17,7 @@ import (
 func (h *Host) startWorkers(ctx context.Context) error {
 	var firsts, guests []*cluster.Node
 	var shared *cluster.Node
-	alone := singledOut(h.Plan)
+	alone, small := singledOut(h.Plan), light(h.Plan)
 	for i, n := range slices.Concat(h.Cluster.Workers, h.Cluster.Referees) {
 		if h.nodes[n.Name] == nil {
 			continue
@@ -32,7 +32,10 @@ func (h *Host) startWorkers(ctx context.Context) error {
 			continue
 		}
 		if n.Binary, n.Args = h.Self, []string{"worker", part}; !h.Plan.RunsFFmpeg() {
-			n.Env = []string{"GOMAXPROCS=1", "GOGC=400"}
+			n.Env = []string{"GOMAXPROCS=1"}
+		}
+		if small {
+			n.Env = append(n.Env, "GOGC=400")
 		}
 		if firsts = append(firsts, n); !alone[n.Name] {
 			shared = n
@@ -51,9 +54,9 @@ func (h *Host) startWorkers(ctx context.Context) error {
 
 // singledOut names the workers that need a process of their own: signals, packet filters and CPU budgets apply to whole processes.
 func singledOut(plan *scenario.Plan) map[string]bool {
-	alone := map[string]bool{}
+	alone, heavy := map[string]bool{}, !light(plan)
 	for _, w := range plan.Workers {
-		alone[w.Name] = w.Referee || w.Strategy != scenario.Honest || plan.RunsFFmpeg() || plan.NeedsPackets() || len(plan.Links) > 0
+		alone[w.Name] = w.Referee || w.Strategy != scenario.Honest || heavy || plan.NeedsPackets() || len(plan.Links) > 0
 	}
 	for _, f := range plan.Faults {
 		for _, name := range f.Nodes {
@@ -66,4 +69,10 @@ func singledOut(plan *scenario.Plan) map[string]bool {
 		}
 	}
 	return alone
+}
+
+// light reports whether all sources are small. At real sizes ten workers can fill their one thread, and a lazy collector takes gigabytes.
+func light(plan *scenario.Plan) bool {
+	const smallBytes = 64 << 10
+	return !plan.RealVideo() && !slices.ContainsFunc(plan.Channels, func(c scenario.Channel) bool { return c.Bytes.Median() > smallBytes })
 }

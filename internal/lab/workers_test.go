@@ -21,3 +21,13 @@ func TestAWorkerThatThePlanNamesHasItsOwnProcess(t *testing.T) {
 	maps.DeleteFunc(alone, func(_ string, is bool) bool { return !is })
 	require.Equal(t, []string{"referee-1", "worker-17", "worker-2", "worker-5"}, slices.Sorted(maps.Keys(alone)))
 }
+
+func TestNoWorkersShareAProcessAtRealSizes(t *testing.T) {
+	for _, name := range []string{"full-bitrate", "full-bitrate-rtmp", "real-size-base"} {
+		resolved, err := scenario.Resolve("../../scenarios/"+name+".yaml", nil)
+		require.NoError(t, err)
+		plan, err := scenario.PlanOf(resolved)
+		require.NoError(t, err)
+		require.NotContains(t, slices.Collect(maps.Values(singledOut(plan))), false, name)
+	}
+}

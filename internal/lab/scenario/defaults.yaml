@@ -8,7 +8,7 @@ settle_s: 120      # The longest wait, after the load, for draws and redemptions
 window_s: 5        # The report also gives waits for each window of this length.
 cpu_floor: false   # Measure the least CPU that a gateway could spend on a segment's bytes.
 scratch: ""        # A folder for workers' disks, and for the record until the end, off the ledger's disk.
-workers_per_process: 10  # Of the honest simulated ones that no fault, link or CPU budget names.
+workers_per_process: 10  # Of the honest simulated ones that no fault, link or CPU budget names, if all sources are small.
 merged_segments: 40000   # With several hosts, the most segments whose events are kept: about 1 kB each.
 
 network:
