@@ -25,9 +25,11 @@ const (
 	// The share that the machine sends again stays under 3% on one that copes. At harmfulLoss it counts as a harmful delay, and by its square.
 	// It is not the channels' doing while they need under leastBlamed bytes a second, or under half of the estimate.
 	harmfulLoss, leastBlamed = 0.1, 1.5e6
+	// The share of fewer packets than this, in about a second, is chance.
+	fewestPackets = 200
 	// usualChannel is what one is taken to cost, in bytes a second, until one has been seen.
 	usualChannel = 3e6
-	// The best copy fades by this share at each reading, which halves it in three minutes.
+	// The best copy fades by this share at each reading, which halves it in three minutes. A slow one is forgotten ten times as fast.
 	fade = 0.001
 )
 
@@ -98,7 +100,9 @@ func (l *LinkMeter) read(forCPU time.Duration, peersSilent bool, resent, demand 
 
 // delay returns how much longer the quicker copies take than they would with no queue, and forgets those that it will not need again.
 func (w *way) delay(now time.Time, peersSilent bool) time.Duration {
-	w.quickest, w.speed = w.quickest*(1+fade), w.speed*(1-fade)
+	if w.quickest *= 1 + fade; w.perByte > 0 {
+		w.speed, w.slowed = max(w.speed*(1-fade), 1/w.perByte), max(w.slowed*(1-10*fade), 1)
+	}
 	var waits []time.Duration
 	for i, c := range slices.Backward(w.copies) {
 		if peersSilent {
@@ -131,7 +135,7 @@ func (p *packets) resentShare() float64 {
 		push(p.sent[:], *counts.OutSegs)
 		push(p.resent[:], *counts.RetransSegs)
 	}
-	if sent := p.sent[standing-1] - p.sent[0]; p.sent[0] > 0 && sent > 0 {
+	if sent := p.sent[standing-1] - p.sent[0]; p.sent[0] > 0 && sent >= fewestPackets {
 		return (p.resent[standing-1] - p.resent[0]) / sent
 	}
 	return 0

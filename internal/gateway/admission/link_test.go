@@ -79,3 +79,17 @@ func TestALinkThatDropsManyPacketsIsFullThoughEveryPeerSeemsSilent(t *testing.T)
 	require.Less(t, m.read(0, true, 0.02, 2*usualChannel).Delay, tunings[Link].calm, "viewers and workers have lossy lines")
 	require.Zero(t, m.read(0, true, 0.15, usualChannel/10).Delay, "such small channels are not the cause")
 }
+
+func TestWhatWasLearnedLongAgoKeepsNobodyOut(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var m LinkMeter
+		m.copiesIn(500 * time.Millisecond)
+		require.Greater(t, m.read(0, false, 0, 0).Busy, fullest)
+		for range time.Hour / ObserveEvery {
+			m.read(0, false, 0, 0)
+		}
+		idle := m.read(0, false, 0, 0)
+		require.Less(t, idle.Busy, plenty)
+		require.InEpsilon(t, linkShare*2e6, idle.Estimate, 0.01)
+	})
+}
