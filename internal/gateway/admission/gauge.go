@@ -72,10 +72,10 @@ const (
 // A gauge follows one resource. It sets the pace at which demand may grow, and learns a limit from the delay.
 type gauge struct {
 	tuning
-	// Reading is the last. The arrays have the last few, oldest first.
+	// Reading is the last. The arrays have the last few, oldest first. unease is the delay in multiples of calm.
 	Reading
-	delays        [standing]time.Duration
-	demands, busy [2 * takesEffect / ObserveEvery]float64
+	delays                [standing]time.Duration
+	demands, busy, unease [2 * takesEffect / ObserveEvery]float64
 	// harmfulFor is by the clock, since a starved process takes few readings.
 	harmfulFor time.Duration
 
@@ -115,12 +115,20 @@ func push[T any](last []T, newest T) {
 	last[len(last)-1] = newest
 }
 
+func mean(values []float64) (sum float64) {
+	for _, v := range values {
+		sum += v
+	}
+	return sum / float64(len(values))
+}
+
 // observe takes a reading that covers a span. demand is what the channels were taking, and one what a typical one does.
 func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, one float64) {
 	g.Reading = r
 	push(g.delays[:], r.Delay)
 	push(g.demands[:], demand)
 	push(g.busy[:], r.Busy)
+	push(g.unease[:], min(r.Delay, g.tuning.late).Seconds()/g.calm.Seconds())
 	if now.Sub(g.cutAt) <= takesEffect && g.cutDelay > 0 {
 		g.cutDelay = max(g.cutDelay, r.Delay)
 	}
@@ -139,7 +147,7 @@ func (g *gauge) observe(now time.Time, span time.Duration, r Reading, demand, on
 		g.pace = math.Inf(1)
 	default:
 		// A few large channels must not wait much longer for the next than many small ones.
-		busy, quiet := cmp.Or(quantile(g.busy[shown:], 0.5), r.Busy), max(1-usual.Seconds()/g.calm.Seconds(), 0)
+		busy, quiet := cmp.Or(quantile(g.busy[shown:], 0.5), r.Busy), max(1-max(mean(g.unease[shown:]), usual.Seconds()/g.calm.Seconds()), 0)
 		step := g.demands[shown] * max(fullest/busy-1, g.boldness*(g.brim-busy)) * quiet
 		if busy < fullest && quiet > 0.85 {
 			step = max(step, over*one)

@@ -12,9 +12,10 @@ import (
 const (
 	// A sample that is this full doubles the cores.
 	full = 0.9
-	// On a busy machine a thread waits for a core too, so they never look full. After a sample in which a message waited for
-	// longer than behind, there are as many as leave each this crowded. More would starve each other, and the programs beside them.
-	behind, crowded = 10 * time.Millisecond, 0.25
+	// On a busy machine a thread waits for a core too, so they never look full. After two samples in a row in which a message
+	// waited for longer than behind, there are as many as leave each this crowded. More would starve each other, and the
+	// programs beside them. One such sample is the collector's doing, and threads for that cost a fifth more CPU.
+	behind, crowded = 10 * time.Millisecond, 0.28
 	// On two cores, each hand-over between goroutines wakes a thread. One saves 8 to 13%, and segments wait no longer. See journal/gateway-wakings.md.
 	fewest = 1
 	// After settleFor with no doubling, the cores become as few as leave each of them this busy, with room for the collector's bursts.
@@ -24,6 +25,7 @@ const (
 // A plan decides from samples alone.
 type plan struct {
 	cores, most int
+	lag         time.Duration // of the last sample
 
 	span, cpu time.Duration // since the cores were last decided
 }
@@ -34,11 +36,12 @@ func (p *plan) observe(span, cpu, lag time.Duration) {
 	switch used := cpu.Seconds() / span.Seconds(); {
 	case used > full*float64(p.cores):
 		p.decide(2 * p.cores)
-	case lag > behind:
+	case min(lag, p.lag) > behind:
 		p.decide(max(int(math.Round(used/crowded)), p.cores-1, fewest+1))
 	case p.span >= settleFor:
 		p.decide(int(math.Ceil((p.cpu.Seconds()/p.span.Seconds() + collector) / comfortable)))
 	}
+	p.lag = lag
 }
 
 func (p *plan) decide(cores int) {

@@ -46,6 +46,8 @@ func TestUseCountsOtherProgramsAndTheProcessesOwnLimit(t *testing.T) {
 
 func TestCoresGrowWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
 	p := plan{cores: 2, most: 32}
+	p.observe(sampleEvery, sampleEvery, 2*behind)
+	require.Equal(t, 2, p.cores, "the collector ran")
 	p.observe(time.Second, sampleEvery, time.Second)
 	require.Equal(t, 2, p.cores, "the process was paused")
 	for range 5 {
@@ -53,5 +55,5 @@ func TestCoresGrowWhenMessagesWaitThoughTheyNeverLookFull(t *testing.T) {
 		require.Equal(t, 4, p.cores, "they grow only as long as that gets the process more CPU")
 	}
 	p.observe(sampleEvery, 2*sampleEvery, 2*behind)
-	require.Equal(t, 8, p.cores)
+	require.Equal(t, 7, p.cores)
 }
