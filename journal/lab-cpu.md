@@ -53,3 +53,10 @@ One build of the product, on 7 cores for 25 s, twice each way. The runs were on 
 
 So the cheaper lab moves the edge at which a machine starves by about a fifteenth, and may turn a run that stood on that edge. It does not shorten a takeover, and the spread between machines is larger than its effect on `starved`.
 A comparison with an older build and its own lab should set `workers_per_process: 1`.
+
+## A mistake: real sizes
+
+I measured only at 8 KiB, and made both changes the default at every size. An hour later `full-bitrate-rtmp` on three cores broke P8 43 and 145 times, and P10.
+Its 16 workers were in two processes of one thread. In the cold start those grew to 6 and 7 GB, and took 1.3 to 1.85 cores between them while the gateways took 0.6.
+Workers were silent for 2 to 5 s, gateways ended their links for an unanswered cancel, and the results that followed were void.
+Both changes now apply only where every source is under 64 KB. Runs at real sizes between `24a3454` and `21dba48` have shared processes.
