@@ -14,8 +14,8 @@ const (
 	// redeemRounds is how long after its draw a winner may stay unpaid.
 	redeemRounds = 12
 	// taskLife is the longest from the end of a source until a gateway learns that a task has no result: 6 s for the
-	// segment, 4 s for the answer to a cancel, and a second to spare.
-	taskLife = 11 * time.Second
+	// segment, 8 s for the answer to a cancel, and a second to spare.
+	taskLife = 15 * time.Second
 	// replacedBit makes the key under which a task's first ticket is judged, once another has replaced it.
 	replacedBit = 1 << 63
 )
