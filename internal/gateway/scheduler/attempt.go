@@ -104,6 +104,12 @@ func (a *attempt) hasAll() bool { return a.chunks[len(a.chunks)-1].last }
 
 func (t *task) onTime() bool { return t.state == running && t.lag == keepingUp }
 
+// awaited reports whether a referee's output waits for the task's. On a link that loses packets, one that
+// is behind has probably been sent, and would go unpaid if it came after the listing.
+func (t *task) awaited() bool {
+	return t.onTime() || t.state == running && t.lag == behind && t.worker.lossy()
+}
+
 func (t *task) isDoubted() bool { return t.doubted }
 
 func (t *task) isAccused() bool { return t.accused }

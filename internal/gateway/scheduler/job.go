@@ -72,7 +72,7 @@ func (j *job) onTime() bool { return j.has((*task).onTime) }
 // listable returns a task whose output needs no more checking.
 func (j *job) listable() *task {
 	switch {
-	case j.verdict != nil && !j.disputed && j.onTime():
+	case j.verdict != nil && !j.disputed && j.has((*task).awaited):
 		return nil // A cheat must not dodge referees by being a little slow.
 	case j.verdict != nil || j.disputed:
 		return j.verdict

@@ -155,21 +155,18 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 	if seg := a.seg; a.finished == len(a.chunks) || seg.stage == arriving && !seg.halfIn() {
 		return keepingUp
 	}
-	w, lossDelay := a.worker, time.Duration(0)
-	if w.lossy() {
-		lossDelay = min(w.longestGap*3/2, stuckAfter) // A hedge would send a whole source over another such line.
-	}
+	w := a.worker
 	due := a.expected().Add(progressGrace + w.roundTrip)
 	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && (s.busy || w.booked()) {
 		due = due.Add(a.seg.pace.of(nominal-c.toMs) / recoverable)
 	}
-	switch late := s.overdue(w, due.Add(lossDelay)); {
-	case late && s.now.Sub(due) > stuckAfter:
+	switch {
+	case !s.overdue(w, due):
+		return keepingUp
+	case s.now.Sub(due) > stuckAfter:
 		return stuck
-	case late:
-		return behind
 	}
-	return keepingUp
+	return behind
 }
 
 // learn takes the time of an attempt that has made the top rendition, unless the gateway's own lag is in it.
