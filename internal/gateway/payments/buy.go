@@ -20,8 +20,8 @@ const (
 	needLasts = 5 * time.Second
 	// After a refusal, escrow may come back at any draw.
 	askAgainAfter = time.Second
-	// A book is used no later than this before its draw: 8 s until a trailer, 6 s until a cancel, 4 s for its answer,
-	// and a round to report the void.
+	// A book is used no later than this before its draw: 4 s until a trailer, 6 s until a cancel, 8 s for its answer,
+	// and a round to report the void. If a sender takes longer, the draw waits.
 	voidTime = 20 * time.Second
 	// Before anything is known of an account's use, a book covers this many segments.
 	firstBookSegments = 20

@@ -300,7 +300,7 @@ func bookIsReplaced(t *testing.T) {
 }
 
 func TestTicketCanBeVoidedThoughItsWorkerWithholdsToTheEnd(t *testing.T) {
-	const longestSegment, senderSlack, gapAfter, cancelTimeout = 2500 * time.Millisecond, time.Second, 6 * time.Second, 4 * time.Second
+	const longestSegment, senderSlack, gapAfter, cancelTimeout = 2500 * time.Millisecond, time.Second, 6 * time.Second, 8 * time.Second
 	s := newShop(1e9)
 	round := time.Duration(s.rules.GetRoundMs()) * time.Millisecond
 	require.GreaterOrEqual(t, time.Duration(s.margin())*round, longestSegment+senderSlack+gapAfter+cancelTimeout+round)

@@ -14,8 +14,9 @@ const (
 	// An attempt may leave this long after the view of bans that it was started under goes stale.
 	// With the view's age and work.AckTimeout, that is less than the 10 s in which a ban must hold.
 	leaveWithin = time.Second
-	// cancelTimeout is how long a worker has to answer a cancel before it loses its link.
-	cancelTimeout = 4 * time.Second
+	// cancelTimeout is how long a worker has to answer a cancel before it loses its link, and with that the pay for results still to come.
+	// It gets no work meanwhile, so this is as long as can be, if a void is to come before its draw.
+	cancelTimeout = 8 * time.Second
 )
 
 // An attempt is one copy of a source on one worker.

@@ -180,3 +180,15 @@ func TestLateResultWithNothingToBeComparedWithIsSampled(t *testing.T) {
 	}
 	require.Less(t, tries, 200)
 }
+
+func TestWorkerThatIsStarvedForSecondsKeepsItsLinkAndThePayForWhatWasNotListed(t *testing.T) {
+	w := warm(t, 20)
+	w.unlisted = true
+	_, holder, task := w.silenced()
+	holder.lingers = true
+	w.run(7 * time.Second)
+	require.False(t, holder.aborted)
+	require.Len(t, holder.history, 4, "it gets no more work meanwhile")
+	holder.deliver(task)
+	require.False(t, w.void[task.Pay])
+}
