@@ -49,6 +49,8 @@ The worst was `backlog-on-full-links`, with 1, 34 and 0 gaps, and 23 to 102 inco
 - It broke P10 in two runs of three. A gateway counted a sender's 3 s of silence from its last chunk, up to 250 ms before the stall began, and the first packets after a shared stall were dropped at the full queue. So a sender that was 2.5 s behind lost its segment.
   I first meant to give the audit its 500 ms of transit back. Making the gateway wait that much longer needed no allowance.
 
+After both were changed it had 5 and 0 gaps and clean audits, and still 82 and 35 incomplete segments: the restarted gateway stays empty while the others trim.
+
 The small `narrow-gateways` showed the first of these in 25 s: 15 to 20 gaps in 28 segments, in four runs. Once the trim was prompt it had 0 to 3 in 22 runs, so its test allows 7.
 
 ## A skip that was not made
