@@ -12,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -76,14 +77,8 @@ func (c *Client) Run(ctx context.Context) error {
 	for _, address := range c.network.Ledgers {
 		c.connect(ctx, &running, address, true)
 	}
-	ticker := time.NewTicker(clientTick)
-	defer ticker.Stop()
-	for last := c.Awake(); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
+	last := c.Awake()
+	pace.Repeat(ctx, clientTick, func() {
 		elapsed := c.Awake() - last
 		last += elapsed
 		c.tickLinks(elapsed)
@@ -92,7 +87,8 @@ func (c *Client) Run(ctx context.Context) error {
 				c.connect(ctx, &running, address, false)
 			}
 		}
-	}
+	})
+	return nil
 }
 
 // Ready reports whether every group has a leader within reach, or lost it only a moment ago.
