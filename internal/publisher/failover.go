@@ -247,6 +247,9 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 	if spare := r.timeToSpare(); broke && hadOpened && r.running == 0 && spare > 0 {
 		r.wait(spare)
 		r.promised = true
+	} else if next := r.referredTo(err); next >= 0 && r.lanes[next].cancel == nil && !r.lanes[next].refused && r.age() < resendFor {
+		r.settle(next)
+		r.launch(ctx, next)
 	} else if i == r.latest || r.running == 0 {
 		r.launchNext(ctx)
 	}

@@ -52,8 +52,7 @@ func (s *Sender) callIfRoom(ctx context.Context, req *request) (got reply, err e
 // askAnother follows a refusal for want of room to one more gateway, and reports whether it did. Asking them all would add to an overload.
 func (r *race) askAnother(ctx context.Context, refuser int, refusal error) bool {
 	referral, referred := errors.AsType[*ingest.Referral](refusal)
-	// The stream key goes to no address that the broadcaster did not give.
-	next := slices.IndexFunc(r.gateways, func(g gateway) bool { return referred && g.base == referral.URL })
+	next := r.referredTo(refusal)
 	switch home := r.refusedBy(refuser); {
 	case home >= 0 && r.lanes[home].cancel != nil:
 		return false
@@ -70,6 +69,17 @@ func (r *race) askAnother(ctx context.Context, refuser int, refusal error) bool 
 		r.launchNext(ctx)
 	}
 	return true
+}
+
+// referredTo returns the gateway that a refusal names, or -1. The stream key goes to no address that the broadcaster did not give.
+func (s *Sender) referredTo(refusal error) int {
+	referral, referred := errors.AsType[*ingest.Referral](refusal)
+	for i := 0; referred && i < len(s.gateways); i++ {
+		if s.gateways[i].base == referral.URL {
+			return i
+		}
+	}
+	return -1
 }
 
 // A home is the gateway that has room set aside for the channel: the one that started its broadcast, or has since taken several segments in a row.

@@ -55,7 +55,7 @@ type Config struct {
 type Watch struct {
 	Config
 	startedAt time.Time
-	survey    survey
+	survey    *survey
 	draining  atomic.Bool
 	// moneyHeard is when the money group last answered, and copyHeard another gateway, by Awake.
 	moneyHeard, copyHeard atomic.Int64
@@ -67,7 +67,7 @@ type Watch struct {
 
 // New returns a watch, which asks nobody until it is run.
 func New(config Config) *Watch {
-	w := &Watch{Config: config, startedAt: time.Now(), backlogs: make([]backlog, config.Playlists.Groups())}
+	w := &Watch{Config: config, startedAt: time.Now(), survey: newSurvey(), backlogs: make([]backlog, config.Playlists.Groups())}
 	w.failover.Store(new(make(failover, len(w.backlogs))))
 	return w
 }

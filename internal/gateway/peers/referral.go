@@ -3,7 +3,6 @@ package peers
 import (
 	"context"
 	"fmt"
-	"hash/maphash"
 	"maps"
 	"net"
 	"net/url"
@@ -22,7 +21,7 @@ const (
 	ample, adviseEvery = 4, 500 * time.Millisecond
 )
 
-// A survey holds what other gateways have said of their room. Its zero value knows nothing.
+// A survey holds what other gateways have said of their room.
 type survey struct {
 	mu sync.Mutex
 	// answers is by the gateway's URL.
@@ -30,6 +29,10 @@ type survey struct {
 	// referrals is by channel. An uploader asks again with each file, and each change of gateway would start a new broadcast.
 	referrals map[string]referral
 	advisedAt time.Time
+}
+
+func newSurvey() *survey {
+	return &survey{answers: map[string]answer{}, referrals: map[string]referral{}}
 }
 
 type answer struct {
@@ -42,38 +45,10 @@ type referral struct {
 	at  time.Time
 }
 
-var referralOrder = maphash.MakeSeed()
-
-// pick returns a gateway for a channel, and whether any has answered. Each referral uses up one of that gateway's headroom.
-func (s *survey) pick(now time.Time, channel string) (url string, known bool) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if last, ok := s.referrals[channel]; ok && !s.answers[last.url].at.IsZero() {
-		s.referrals[channel] = referral{last.url, now}
-		return last.url, true
-	}
-	var best uint64
-	for other, a := range s.answers {
-		if rank := maphash.String(referralOrder, channel+" "+other); a.headroom > 0 && rank >= best {
-			url, best = other, rank
-		}
-	}
-	if url != "" {
-		s.answers[url] = answer{s.answers[url].headroom - 1, s.answers[url].at}
-		s.referrals[channel] = referral{url, now}
-	}
-	return url, len(s.answers) > 0
-}
-
-// advise returns the gateway with the most room, or "".
-func (s *survey) advise(now time.Time) (url string) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if now.Sub(s.advisedAt) < adviseEvery {
-		return ""
-	}
-	s.advisedAt = now
-	best := answer{headroom: ample - 1}
+// roomiest returns the gateway with the most headroom, if that is at least so much, and uses up one of it. So the
+// channels of a gateway that stops go to the one that has just restarted, and do not pile up on those whose turn is to come.
+func (s *survey) roomiest(least int) (url string) {
+	best := answer{headroom: least - 1}
 	for other, a := range s.answers {
 		if a.headroom > best.headroom {
 			url, best = other, a
@@ -85,13 +60,32 @@ func (s *survey) advise(now time.Time) (url string) {
 	return url
 }
 
+// pick returns a gateway for a channel, and whether any has answered.
+func (s *survey) pick(now time.Time, channel string) (url string, known bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if url = s.referrals[channel].url; s.answers[url].at.IsZero() {
+		url = s.roomiest(1)
+	}
+	s.referrals[channel] = referral{url, now}
+	return url, len(s.answers) > 0
+}
+
+// advise returns a gateway with ample room, or "".
+func (s *survey) advise(now time.Time) string {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if now.Sub(s.advisedAt) < adviseEvery {
+		return ""
+	}
+	s.advisedAt = now
+	return s.roomiest(ample)
+}
+
 // note takes a gateway's answer. One that is in trouble has none.
 func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if s.answers == nil {
-		s.answers, s.referrals = map[string]answer{}, map[string]referral{}
-	}
 	if r == nil || !r.Money || !r.Copy || !r.Workers {
 		delete(s.answers, url)
 	} else {

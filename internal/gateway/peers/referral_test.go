@@ -11,7 +11,7 @@ import (
 )
 
 func TestChannelsAreReferredWithinOtherGatewaysHeadroomAndStay(t *testing.T) {
-	var s survey
+	s := newSurvey()
 	now := time.Now()
 	_, known := s.pick(now, "early")
 	require.False(t, known)
@@ -40,8 +40,19 @@ func TestChannelsAreReferredWithinOtherGatewaysHeadroomAndStay(t *testing.T) {
 	require.False(t, known)
 }
 
+func TestAStoppingGatewaysChannelsGoToTheOneThatHasRestarted(t *testing.T) {
+	s, now := newSurvey(), time.Now()
+	for url, room := range map[string]int{"a": 10, "b": 10, "restarted": 50} {
+		s.note(now, url, &vitals.Readiness{Money: true, Copy: true, Workers: true, Headroom: room})
+	}
+	for i := range 40 {
+		url, _ := s.pick(now, fmt.Sprint(i))
+		require.Equal(t, "restarted", url)
+	}
+}
+
 func TestChannelsAreAdvisedToMoveOneAtATimeAndOnlyToAmpleRoom(t *testing.T) {
-	var s survey
+	s := newSurvey()
 	now := time.Now()
 	for url, room := range map[string]int{"a": ample - 1, "b": ample + 1} {
 		s.note(now, url, &vitals.Readiness{Money: true, Copy: true, Workers: true, Headroom: room})

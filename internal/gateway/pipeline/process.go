@@ -153,7 +153,7 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (first seg
 			return first, waited, first.Err
 		case in.Delegated: // A publisher can go elsewhere, but an encoder's last segments cannot.
 		case p.Peers.Draining():
-			return first, waited, errDraining
+			return first, waited, p.Peers.Refer(in.Header.Channel, errDraining)
 		case (!p.Fleet.HasWorkers() || p.Peers.PassingOn()) && (first.Trailer == nil || time.Since(end) < passOnFor):
 			return first, waited, errNoWorkers
 		}
