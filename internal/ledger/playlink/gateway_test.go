@@ -2,6 +2,7 @@ package playlink
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -158,7 +159,13 @@ func (g *gateway) open(src *proof.Source, ingested time.Time) {
 // list reports whether the position ended up listed.
 func (g *gateway) list(src *proof.Source, ingested time.Time) bool {
 	g.cluster.t.Helper()
-	entry, err := g.decide(g.ctx(), src, ingested)
+	var entry playlist.Entry
+	var err error
+	// Split votes can make an election outlast the client's timeout. A gateway then tries again, too.
+	g.cluster.until("the group answers", func() bool {
+		entry, err = g.decide(g.ctx(), src, ingested)
+		return !errors.Is(err, ErrUnavailable)
+	})
 	require.NoError(g.cluster.t, err)
 	return !entry.Gap()
 }
