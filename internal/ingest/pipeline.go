@@ -73,8 +73,6 @@ type Segment struct {
 	Delegated bool
 	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
 	Overdue proof.Position
-	// SentMs is when a publisher made this request, counted from the segment's start. It is 0 if the segment is Delegated.
-	SentMs uint32
 	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Delegated, or the publisher did not say.
 	Began time.Time
 	// Orphaned is its publisher's word that the connection broke to a gateway that had the position.

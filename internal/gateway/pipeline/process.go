@@ -61,7 +61,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 	if err != nil {
 		return ingest.Result{}, err
 	}
-	t.claim = p.Playlists.Claim(ctx, t.Header, t.nominalEnd(), p.yields(in))
+	t.claim = p.Playlists.Claim(ctx, t.Header, t.end, p.yields(in))
 	t.claim.Orphaned = in.Orphaned
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t)
@@ -104,7 +104,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 
 // accept checks a segment and its channel, and plans its jobs.
 func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding, error) {
-	first, waited, err := p.awaitTurn(ctx, in)
+	first, err := p.awaitTurn(ctx, in)
 	if err != nil {
 		return nil, err
 	}
@@ -120,7 +120,7 @@ func (p *Pipeline) accept(ctx context.Context, in *ingest.Segment) (*transcoding
 	if err != nil {
 		return nil, err
 	}
-	if t.live = t.live && !waited; t.source == nil {
+	if t.source == nil {
 		err = malformed(t.Outline.Extend(first.Prefix))
 	}
 	if err := cmp.Or(err, p.checkInput(t, t.source)); err != nil {
@@ -144,23 +144,23 @@ func (p *Pipeline) explain(ctx context.Context, channel string, err error) error
 }
 
 // awaitTurn says why this gateway should not begin a segment, or waits until it should.
-func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (first segment.Snapshot, waited bool, err error) {
-	for ; ; waited = true {
-		first = in.Stream.Snapshot()
+func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.Snapshot, error) {
+	for {
+		first := in.Stream.Snapshot()
 		end := expectedEnd(in, first)
 		switch {
 		case first.Err != nil:
-			return first, waited, first.Err
+			return first, first.Err
 		case in.Delegated: // A publisher can go elsewhere, but an encoder's last segments cannot.
 		case p.Peers.Draining():
-			return first, waited, p.Peers.Refer(in.Header.Channel, errDraining)
+			return first, p.Peers.Refer(in.Header.Channel, errDraining)
 		case (!p.Fleet.HasWorkers() || p.Peers.PassingOn()) && (first.Trailer == nil || time.Since(end) < passOnFor):
-			return first, waited, errNoWorkers
+			return first, errNoWorkers
 		}
 		if wait, err := p.Peers.Turn(in.Header.Channel, end); wait <= 0 {
-			return first, waited, err
+			return first, err
 		} else if !pace.Sleep(ctx, wait) {
-			return first, waited, fmt.Errorf("%w: %w", ingest.ErrUnavailable, context.Cause(ctx))
+			return first, fmt.Errorf("%w: %w", ingest.ErrUnavailable, context.Cause(ctx))
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,9 +25,6 @@ import (
 // It is 3 s from when the next chunk was due, and time for one retransmission of what ends the silence.
 const senderSilence = 3*time.Second + segment.LongestChunkMs*time.Millisecond + 400*time.Millisecond
 
-// A request that was made this early in its segment is no resend, so if it ends late, the link is to blame.
-const liveWithinMs = 300
-
 // errWantsWhole says that a segment cannot be followed as it arrives, and should be tried again at its end.
 var errWantsWhole = errors.New("the segment can be taken only whole")
 
@@ -41,9 +39,8 @@ type transcoding struct {
 	// reopened says that another gateway has held its position.
 	reopened bool
 	times    status.Times
-	// began is when its first frame would have left a sender in real time. live says that it did.
-	began time.Time
-	live  bool
+	// end is when it ended, or else when it should have by its header.
+	end time.Time
 	// input is what the workers have been given. source is nil until the trailer.
 	input  segment.Prefix
 	source *fleet.Source
@@ -51,8 +48,7 @@ type transcoding struct {
 
 // newTranscoding checks what has come of a segment, and works out its jobs.
 func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment, first segment.Snapshot) (t *transcoding, err error) {
-	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), began: beginning(in, first), input: first.Prefix}
-	t.live = first.Trailer == nil && in.Delegated || !in.Began.IsZero() && in.SentMs < liveWithinMs
+	t = &transcoding{in: in, channel: channel, state: p.state(in.Header.Channel), end: expectedEnd(in, first), input: first.Prefix}
 	t.Disputed = func() { p.recordDispute(t) }
 	header := &in.Header
 	if first.Trailer == nil {
@@ -78,22 +74,12 @@ func (p *Pipeline) newTranscoding(channel *registry.Channel, in *ingest.Segment,
 	return t, nil
 }
 
-func beginning(in *ingest.Segment, now segment.Snapshot) time.Time {
-	switch {
-	case now.Trailer != nil:
-		return now.Trailer.Ingested.Add(-milliseconds(now.Ms))
-	case !in.Began.IsZero():
-		return in.Began
-	}
-	return time.Now().Add(-milliseconds(now.Ms))
-}
-
-// expectedEnd is when a segment ended, or should.
+// expectedEnd is when a segment ended, or should if its sender keeps to real time.
 func expectedEnd(in *ingest.Segment, now segment.Snapshot) time.Time {
 	if now.Trailer != nil {
 		return now.Trailer.Ingested
 	}
-	return beginning(in, now).Add(milliseconds(min(in.Header.NominalMs, proof.MaxDurationMs)))
+	return cmp.Or(in.Began, time.Now().Add(-milliseconds(now.Ms))).Add(milliseconds(min(in.Header.NominalMs, proof.MaxDurationMs)))
 }
 
 func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Millisecond }
@@ -102,8 +88,6 @@ func (t *transcoding) sole() bool { return t.in.Sole != nil && t.in.Sole() }
 
 // exposed reports whether another gateway may have had the trailer, so that outputs may have failed a check there.
 func (t *transcoding) exposed() bool { return t.reopened && !t.sole() }
-
-func (t *transcoding) nominalEnd() time.Time { return t.began.Add(milliseconds(t.Header.NominalMs)) }
 
 // follow passes a source on to its workers as it comes, up to its trailer. If there is no good trailer, it closes the segment.
 func (p *Pipeline) follow(ctx context.Context, t *transcoding) (err error) {
@@ -152,7 +136,7 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding) (err error) {
 			heard = p.Awake()
 			read.hasher.Follow(next.Data)
 		}
-		left := min(senderSilence-(p.Awake()-heard), time.Until(t.nominalEnd().Add(playlist.Deadline)))
+		left := min(senderSilence-(p.Awake()-heard), time.Until(t.end.Add(playlist.Deadline)))
 		if left <= 0 {
 			return errWantsWhole
 		}

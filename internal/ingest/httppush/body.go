@@ -95,7 +95,7 @@ func (b *body) addTrailer(t *push.Trailer, mediaBytes uint32) error {
 	if t.Ingested.Run != b.incarnation {
 		return fmt.Errorf("%w: it cannot tell how long the request waited; date the segment by this reply's %s", ingest.ErrUnavailable, push.HeaderClock)
 	}
-	b.whole, b.sole, b.sentMs = true, t.Sole, cmp.Or(b.sentMs, t.Source.DurationMs+t.AgeMs)
+	b.whole, b.sole = true, t.Sole
 	b.stream.End(nil, segment.Trailer{Source: t.Source, Ingested: ingested})
 	return nil
 }

@@ -83,10 +83,10 @@ func (s *server) submitSigned(w http.ResponseWriter, r *http.Request, progress *
 		return ingest.Result{}, err
 	}
 	seg := ingest.Segment{
-		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), SentMs: b.sentMs, Opened: progress.open,
+		Header: b.header.Header, Stream: b.stream, Memory: b.memory, Overdue: proof.Position(overdue), Opened: progress.open,
 		Began: b.firstFrame(r), Sole: func() bool { return b.sole }, Orphaned: r.Header[push.HeaderOrphaned] != nil,
 	}
-	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(seg.SentMs)*time.Millisecond > staleAfter {
+	if !seg.Began.IsZero() && time.Since(seg.Began)-time.Duration(b.sentMs)*time.Millisecond > staleAfter {
 		if noter, ok := s.Pipeline.(ingest.Noter); ok {
 			noter.Note(r.Context(), &seg)
 		}
