@@ -53,3 +53,16 @@ What went wrong on the way:
 - A segment that waited to its last moment failed, so its publisher moved. The next gateway had never timed the channel, assumed 2 s for a segment, and shed it at 4 s. That was 170 of 1,414 gaps.
 - One old resend in a short outage set the pace for all live segments. The backlog now begins no earlier than its outage.
 - A request's `Tombola-Overdue` is stale after such a wait. A channel's last note now waits for the ledger, and makes the gaps before it.
+
+## A rolling restart
+
+On real machines about one segment in eight lacked its top rendition while nine gateways restarted in turn. With every worker linked to every gateway we could not reproduce it, even with the workers restarting too.
+It needs `gateways_per_worker: 2`, so that a gateway can have at most about twice its share of the fleet. A stopping gateway's channels scattered over the other eight and stayed, so the last to restart had 2.6 times its share by arithmetic, and 97 of 360 in `rolling-restart`.
+
+A stopping gateway now names the peer with the most headroom, which is the one that has just restarted. That replaced a choice by hash, and advice to move uses the same rule. The scenario went from 23 trimmed segments to none, one run each.
+Having publishers return to their first gateway would also level the load, but would move half of the channels a second time after every failure.
+
+## A dead gateway's last sockets
+
+At full size the slowest resends waited 500 ms for their positions: the dead process's link to the ledger was the last to close, so the leader waited out its patience. A publisher now says when its connection broke, and 125 ms of silence is then enough.
+We have not shown its gain. Three runs without it had a p99.9 of 812 to 967 ms, and on the same machine the one with it had 952. A slower machine had 2,430 with it.

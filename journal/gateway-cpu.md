@@ -123,3 +123,15 @@ a source's size: whole segments needed 600.
 
 In simulated workers, the runtime's monitor thread was woken by every message. Letting that one thread sleep 50 ms late took 160 workers from 57,000 context switches a second to about 28,000,
 and a tenth off their CPU. That is the lab's own cost, and real workers are left alone.
+
+## The path's own share, at 8 KiB
+
+The pipeline, the push handler and the playlist link take about a quarter of a gateway's CPU in `base`. Of the whole, three signatures are 4%, reading eight chunks 3.6%, writes to the ledger 2.7%, and two signs of life 2%. Nothing else reaches 2%.
+
+| Tried | Result |
+|---|---|
+| Keeping 400 public keys decompressed, with the library's cache | 36 to 43 µs a check without, 34 to 45 with, three runs in turn. Not kept |
+| Calling the sender from the goroutine that takes the position, with no timer until the segment's end | One hand-over and one channel fewer for each segment. Too small to measure; kept because it is simpler |
+| No renewals of a lease, and doubt judged by arrival | Further commands fell from 17% of segments to 5%, in one run each on different machines |
+
+In the first second of a takeover, a survivor's collector took 22% of its CPU, and copying segments again about 15%.

@@ -145,3 +145,15 @@ func TestAPublisherTakesAdviceToMoveAndLosesNothingIfItIsWrong(t *testing.T) {
 		})
 	}
 }
+
+func TestAPublisherGoesWhereAStoppingGatewayRefersIt(t *testing.T) {
+	for next := 1; next < 5; next++ {
+		withFleet(t, 5, func(f *fleet) {
+			f.gateways[0].set(behaviour{noRoom: &ingest.Referral{Err: ingest.ErrUnavailable, URL: f.urls[next]}})
+			s := f.sender("show.secret")
+			f.listed(s, 100)
+			f.listed(s, 100)
+			assert.Equal(f.t, 2, f.counts()[next])
+		})
+	}
+}

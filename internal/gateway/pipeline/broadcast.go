@@ -21,10 +21,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const (
-	// firstWorkerTimeout lets a worker that is dialling arrive, within the 3 s that SRT callers wait for an answer.
-	firstWorkerTimeout = 2 * time.Second
-)
+// firstWorkerTimeout lets a worker that is dialling arrive, within the 3 s that SRT callers wait for an answer.
+const firstWorkerTimeout = 2 * time.Second
 
 var (
 	errDraining   = fmt.Errorf("%w: it is stopping", ingest.ErrUnavailable)

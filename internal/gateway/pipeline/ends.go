@@ -29,36 +29,31 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 		if causes[channel] = errStopped; p.Registry.Suspended(channel) {
 			causes[channel] = errSuspended
 		}
-		if broadcast := p.lastBroadcast(channel); broadcast > 0 {
-			go p.stopBroadcast(channel, broadcast)
-		}
+		p.stopBroadcast(channel, 0)
 	}
 	if len(causes) > 0 {
 		intake.SendAway(func(channel string) error { return causes[channel] })
 	}
 	const lastSegment = 3 * time.Second
 	for _, channel := range update.Rotated {
-		if broadcast := p.lastBroadcast(channel); broadcast > 0 {
-			time.AfterFunc(lastSegment, func() { p.stopBroadcast(channel, broadcast) })
-		}
+		p.stopBroadcast(channel, lastSegment)
 	}
 }
 
 // lastBroadcast returns the newest of a channel's broadcasts that began here or sent a segment here, or 0.
 func (p *Pipeline) lastBroadcast(channel string) uint64 {
-	stored, ok := p.channels.Load(channel)
-	if !ok {
-		return 0
-	}
-	state := stored.(*channelState)
+	state := p.state(channel)
 	return max(state.started.Load(), cmp.Or(state.ladder.Load(), new(broadcastLadder)).broadcast)
 }
 
-// stopBroadcast closes the playlist, unless a later broadcast has it. If that fails, silence closes it.
-func (p *Pipeline) stopBroadcast(channel string, broadcast uint64) {
-	err := ingest.Persist(context.Background(), func(ctx context.Context) error { return passing(p.Playlists.Stop(ctx, channel, broadcast)) })
-	if err == nil {
-		p.Admission.End(channel)
-		slog.Info("broadcast stopped by order", "channel", channel, "broadcast", broadcast)
-	}
+// stopBroadcast closes the playlist after a while, unless a later broadcast has it by then. If that fails, silence closes it.
+func (p *Pipeline) stopBroadcast(channel string, after time.Duration) {
+	broadcast := p.lastBroadcast(channel)
+	time.AfterFunc(after, func() {
+		stop := func(ctx context.Context) error { return passing(p.Playlists.Stop(ctx, channel, broadcast)) }
+		if broadcast > 0 && ingest.Persist(context.Background(), stop) == nil {
+			p.Admission.End(channel)
+			slog.Info("broadcast stopped by order", "channel", channel, "broadcast", broadcast)
+		}
+	})
 }

@@ -39,7 +39,7 @@ type Pipeline struct {
 	// Awake times a sender's silence.
 	Awake func() time.Duration
 
-	// channels holds a *channelState for each channel of the registry that has been sent here.
+	// channels holds a *channelState for each channel of the registry that has been sent here, or been ended.
 	channels sync.Map
 	// submissions holds a *submission for each submissionKey that is on its way through.
 	submissions sync.Map
