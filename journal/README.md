@@ -178,6 +178,7 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 | [scale](scale.md) | Ten times the load | |
 | [real-machines](real-machines.md) | Streaming on several machines | |
 | [shocks-measured](shocks-measured.md) | Each shock beside the last release, and what got worse | |
+| [lab-first-runs](lab-first-runs.md) | Scenarios that had never been run, and what they showed | |
 | [streaming-figures](streaming-figures.md) | All figures of the first streaming release | By [the manual](../docs/performance.md) |
 | [failover-at-peak](failover-at-peak.md) | Lost gateways and ledger nodes at peak load | In part by [takeovers](takeovers.md) |
 
