@@ -56,7 +56,7 @@ type Event struct {
 type Events struct {
 	endpoint Endpoint
 	gateway  string
-	queue    chan Event
+	queue    chan *Event // Of values, every collection would scan 5 MB.
 	// restored marks the ids of events that follow a restore of the ledger, which uses numbers again.
 	restored atomic.Int64
 	// told has the period in which each account's funds were last mentioned.
@@ -69,11 +69,7 @@ type Events struct {
 
 // NewEvents returns a sender. With no address, it only logs.
 func NewEvents(endpoint Endpoint, gateway string) *Events {
-	e := &Events{endpoint: endpoint, gateway: gateway}
-	if endpoint.URL != "" { // Every collection scans the queue's 5 MB.
-		e.queue = make(chan Event, maxQueued)
-	}
-	return e
+	return &Events{endpoint: endpoint, gateway: gateway, queue: make(chan *Event, maxQueued)}
 }
 
 // Restored says when the ledger was last restored from a backup, or 0.
@@ -124,7 +120,7 @@ func (e *Events) add(event Event, subject string, instance any) {
 		return
 	}
 	select {
-	case e.queue <- event:
+	case e.queue <- &event:
 	default:
 		dropped.Inc()
 	}
@@ -139,8 +135,8 @@ func (e *Events) Run(ctx context.Context) {
 		var batch []Event
 		select {
 		case first := <-e.queue:
-			for batch = []Event{first}; len(batch) < maxBatch && len(e.queue) > 0; {
-				batch = append(batch, <-e.queue)
+			for batch = []Event{*first}; len(batch) < maxBatch && len(e.queue) > 0; {
+				batch = append(batch, *<-e.queue)
 			}
 		case <-ctx.Done():
 		}
