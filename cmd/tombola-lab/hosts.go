@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"time"
@@ -48,10 +49,10 @@ func (c hostCommand) Run(ctx context.Context) error {
 		return fmt.Errorf("--index is %d, and %s was prepared for %d hosts", c.Index, c.Dir, len(host.Hosts))
 	}
 	host.Index, host.Start = c.Index, time.Unix(c.Start, 0)
-	if err := host.Run(ctx); err != nil {
+	if err = host.Run(ctx); err != nil && !errors.Is(err, lab.ErrFault) {
 		return err
 	}
-	return report.Reduce(c.Dir, c.Out, c.Index)
+	return errors.Join(err, report.Reduce(c.Dir, c.Out, c.Index))
 }
 
 type mergeCommand struct {

@@ -90,8 +90,8 @@ func (c runCommand) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	if err = c.play(ctx, dir, resolved, plan); err == nil {
-		err = c.report(dir)
+	if err = c.play(ctx, dir, resolved, plan); err == nil || errors.Is(err, lab.ErrFault) {
+		err = cmp.Or(err, c.report(dir))
 	}
 	if c.Dir == "" && (err == nil || errors.Is(err, errMissed) || ctx.Err() != nil) {
 		return errors.Join(err, os.RemoveAll(dir))

@@ -47,3 +47,10 @@ func TestAHostThatCannotStartEndsTheRunOnEveryHost(t *testing.T) {
 	}
 	running.Wait()
 }
+
+// The stop waits for the kill to be undone, and so reaches a process that has yet to handle signals.
+func TestANodeMayBeStoppedAsItStarts(t *testing.T) {
+	t.Parallel()
+	run(t, "smoke", sets("warmup_s=0", "duration_s=3", "settle_s=0", "channels.main.count=2", "workers.normal.count=3", "viewers.count=0",
+		"faults.death={do: [kill], on: [worker-1], for_s: 1}", "faults.restart={do: [stop], on: [worker-1], at_s: 0.5, for_s: 0}")...)
+}

@@ -8,6 +8,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -22,9 +23,12 @@ import (
 // recoveryTimeout is how long a ledger node that lost its disk may take to catch up.
 const recoveryTimeout = 2 * time.Minute
 
-// injectFaults makes the plan's faults on this host's nodes, and returns once all are undone.
+// ErrFault marks a run that was played and recorded to its end, though a fault could not be made or undone as planned.
+var ErrFault = errors.New("a fault went wrong")
+
+// injectFaults makes the plan's faults on this host's nodes, and returns once all are undone. One that fails stops no other.
 func (h *Host) injectFaults(ctx context.Context) error {
-	faults, ctx := errgroup.WithContext(ctx)
+	var faults errgroup.Group
 	// The promises hold while one ledger disk is lost at a time.
 	var ledgerDisk sync.Mutex
 	for _, f := range h.Plan.Faults {
@@ -103,7 +107,9 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 	case scenario.OldDisk:
 		return rollBack(n.Node, wait)
 	case scenario.Stop:
-		err = n.Stop(ctx)
+		if err = n.Stop(ctx); err != nil && terminated(n.Process()) {
+			err = nil
+		}
 	case scenario.Wipe:
 		n.Kill()
 		err = errors.Join(os.RemoveAll(n.DataDir()), os.Mkdir(n.DataDir(), 0o700))
@@ -118,6 +124,12 @@ func (h *Host) fault(ctx context.Context, n *node, f scenario.Fault) (err error)
 	}
 	wait()
 	return errors.Join(err, n.Start())
+}
+
+// terminated reports whether SIGTERM itself ended a process, as it does one that another fault has only just started.
+func terminated(p *cluster.Process) bool {
+	status, ok := p.State().Sys().(syscall.WaitStatus)
+	return ok && status.Signaled() && status.Signal() == syscall.SIGTERM
 }
 
 // rollBack copies a node's disk as a crash would leave it, lets the node run on, and then restarts it from the copy.

@@ -169,7 +169,8 @@ func (h *Host) play(ctx context.Context) error {
 
 	slog.Info("the load begins", "warmup", h.Plan.Warmup, "duration", h.Plan.Duration, "folder", h.Dir)
 	load, loading := errgroup.WithContext(ctx)
-	load.Go(func() error { return h.injectFaults(loading) })
+	var faultErr error
+	load.Go(func() error { faultErr = h.injectFaults(loading); return nil })
 	load.Go(func() error { return h.squeeze(loading) })
 	load.Go(func() error { h.meter(loading, audiences); return nil })
 	for _, n := range h.local(h.Cluster.Gateways) {
@@ -208,7 +209,9 @@ func (h *Host) play(ctx context.Context) error {
 		// No host knows when the admin is done, and it needs their nodes until then.
 		h.clock.Sleep(ctx, h.Plan.Duration+max(scenario.Seconds(h.Plan.SettleS), lastSight)+lastInspection)
 	}
-	h.noteCrashes()
+	if h.noteCrashes(); err == nil && faultErr != nil {
+		return fmt.Errorf("%w: %w", ErrFault, faultErr)
+	}
 	return err
 }
 
