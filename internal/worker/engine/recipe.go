@@ -156,6 +156,9 @@ type stage struct {
 	args []string
 	// renditions index the profiles that it encodes, in the order of its outputs. The first stage's raw outputs follow them.
 	renditions []int
+	loads      loads
+	// niceness is for each of those, and for the process as a whole under the empty name.
+	niceness map[string]int
 }
 
 // A route is the filters that make a rendition's pictures. The first of them always run beside the decoder.
@@ -233,13 +236,13 @@ func (r *recipe) stages(profiles []proof.Profile) []stage {
 		for _, i := range g.renditions {
 			encoder.output(r.route(profiles[i]).own, r.encoderFlags(profiles[i]))
 		}
-		stages = append(stages, stage{encoder.args(rawInFlags), g.renditions})
+		stages = append(stages, stage{args: encoder.args(rawInFlags), renditions: g.renditions, loads: r.loads(false, profiles, g.renditions)})
 	}
 	input := r.inputFlags()
 	if !r.light() {
 		input = heavyFlags + input
 	}
-	stages[0].args = decoder.args(input)
+	stages[0].args, stages[0].loads = decoder.args(input), r.loads(true, profiles, stages[0].renditions)
 	return stages
 }
 
