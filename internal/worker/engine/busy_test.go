@@ -57,14 +57,16 @@ func BenchmarkBusyWorker(b *testing.B) {
 		}
 		all.Wait()
 	}
+	// A segment takes more CPU on a full machine, and a shared one's speed drifts. So each round is sized by the last, and the first by a trial.
 	trial := &way{engine: ways[0].engine}
-	run(trial, 0, float64(cores)/2)
+	run(trial, 0, float64(cores))
+	last := trial.cpu
 	for seed := uint64(1); b.Loop(); seed++ {
-		channels := *busyShare * float64(cores) * length.Seconds() / median(trial.cpu)
 		for _, w := range ways {
-			run(w, seed, channels)
+			had := len(w.cpu)
+			run(w, seed, *busyShare*float64(cores)*length.Seconds()/median(last))
+			last = w.cpu[had:]
 		}
-		trial = ways[0]
 	}
 	for _, w := range ways {
 		slices.Sort(w.waits)
