@@ -76,3 +76,28 @@ A third machine was too noisy to keep up with any rule. A patience of 250 ms gav
 
 The median is 14 to 22% shorter in four of seven. The tail is shorter on 8 cores, and longer on 4. So real video does not confirm the shorter p99.9 of the simulation, whose workers have 6.
 It is kept for the median and for large workers, on thin evidence. The rule was not measured again on 5.1.
+
+## Weights by work
+
+With workers 85% busy, 720p30 waited 150 to 180 ms at the median, and 1080p60 beside it 790 to 950. Each thread gets an equal share, but the decoder and the top encoder of 1080p60 each need over half of a core.
+They fell behind in every burst, while encoders of 240p got more than they could use.
+
+Lowering priorities had been tried as a way to favour a segment's end, and gave nothing. Here it has another use: each thread's weight follows its estimated work, for its whole life, so that all reach the end together.
+Two halves of one machine, of 4 cores each and 88% busy, had the same arrivals at the same time, and changed places. There were no pauses and no reruns. Each cell has p50 and p90, in ms.
+
+| | Equal | Weights by work | Equal | By the square of the work |
+|---|---|---|---|---|
+| 720p30 alone, 48 waits | 227, 625 | 162, 505 | 163, 339 | 129, 482 |
+| 1080p60, 12 waits | 436, 1,719 | 292, 971 | 349, 823 | 204, 327 |
+| 720p30 beside it, 24 waits | 184, 405 | 305, 443 | 201, 322 | 217, 363 |
+
+The first was kept. Light channels now wait about as long as heavy ones, which is its price.
+The heaviest thread of late keeps the worker's own priority. With a fixed scale, a worker that had only small pictures would give way to every other program on its machine.
+Measuring each thread would need no estimate, but a priority cannot be raised again, so new segments would outweigh all others until they had been measured.
+
+In `BenchmarkBusyWorker` on 4 cores, with pauses and reruns and the two builds side by side, p50, p90 and p99 went from 322, 808 and 1,565 ms to 166, 489 and 1,424. Without pauses they went from 266, 642 and 1,160 to 238, 1,175 and 1,759.
+So the median gains, and the tail is not shown to. It is set by the moments when a rerun or a slower host takes the worker past its cores, and no order of work helps then.
+
+Six runs on a machine of 32 cores showed nothing: all were overloaded, with p99 of 0.9 to 3.5 s either way. The benchmark had sized its load on half-empty cores, where a segment takes less CPU. It now sizes each round by the last.
+
+Before version 7, one thread decoded, scaled and copied out 1080p60, and took 0.9 of a core on a slow machine. No weight helps that. A second thread for the decoder took its median wait from 365 to 258 ms, for 1% more CPU, with 29 and 27 segments mixed on the same cores.
