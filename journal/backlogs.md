@@ -66,3 +66,17 @@ Having publishers return to their first gateway would also level the load, but w
 
 At full size the slowest resends waited 500 ms for their positions: the dead process's link to the ledger was the last to close, so the leader waited out its patience. A publisher now says when its connection broke, and 125 ms of silence is then enough.
 We have not shown its gain. Three runs without it had a p99.9 of 812 to 967 ms, and on the same machine the one with it had 952. A slower machine had 2,430 with it.
+
+## At full size
+
+Runs on 8-core virtual machines that differ in speed, and that the steady load keeps 75 to 90% busy. They are shorter than the scenarios, so p99.9 is the 7th to 11th slowest segment, not the 42nd. Other changes landed between rows.
+
+| Scenario | Before | After | Target |
+|---|---|---|---|
+| `gateway-lost`, p99.9 until listed, ms | 1,290 and 1,510 | 812, 876, 952 and 967, with no stall. On a slower machine 2,430, with 45 stalls | 1,000 |
+| The same, on earlier builds with the new pacing | | 1,530 to 2,110 in five runs | |
+| `gateway-frozen` | 1,530, and a run with 2 gaps | 1,370, 1,390, 1,530, 1,580 and 1,800, with 0 to 279 stalls and no gap | 1,500 |
+| `ledger-blackout`, gaps | 5,145 | 4,035 and 5,115; then 2,943 and 3,147, once publishers stayed and late segments were bought as their lowest rung | 3,900 |
+
+One more run of `gateway-lost` refused over half of its segments, on a machine whose host took much of its CPU.
+Where `gateway-lost` misses, the machine is full for two seconds: the slowest segments then wait 500 ms to be listed and 300 to be read. Order cannot help that.
