@@ -57,3 +57,17 @@ The small `narrow-gateways` showed the first of these in 25 s: 15 to 20 gaps in 
 
 With a load average of 125 on 16 cores, five of eight small shocks missed their targets, and the lab itself ran 160 to 730 ms late. Every audit was clean.
 Skipping the targets when the lab is that late would stop such failures. But a regression can itself make the lab late, so the tests stay as they are.
+
+## The peak on 27 machines
+
+`kestrel-real-size-peak` at `172e564` had 660 channels on 22 gateways. The lab lost one host's record: a worker was stopped just as another fault had started it, and died of the signal, which the lab took for an error.
+My rehearsal had too few workers for two faults to meet. A failed fault now costs no record. The other 26 hosts give the first 100 s, and no clean audit, since the missing record makes false findings.
+
+| Trouble | Gaps | Trimmed | Why |
+|---|---|---|---|
+| A gateway dies | 0 | 0 | |
+| The largest operator is paused | 52 | 194 | One gateway had drawn three workers, all of that operator. It sent its encoders away after 3 s, and kept the segments that it held until they were gaps. The audit counts that against P10 |
+| A site is lost, with the ledger's leader and the quorum intact | 0 | 60 | |
+| Each ledger node restarts | 0 | 0 | |
+| Three ledger nodes lose power for 3 s | 0 | 2 | The longest wait was 4 s |
+| Gateways restart in turn, for the first 10 s | 0 | 123 | Channels never go back. They piled up ahead of the restarts, to 96 at one gateway against a mean of 30 |
