@@ -36,3 +36,13 @@ They are no worse than BBR, so that went, with its warning and its step of insta
 
 My first rule was loss with no queue. A full uplink in `home-uplinks` met it between bursts, and 32 connections on a narrow line are far worse than one: p99 went from about 650 ms to 2,400, in one run.
 A line must now lose packets in both directions, in most stretches of 150. So one that loses them only one way is not helped.
+
+That rule took up to 30 s on some links, since one whose sources cannot get through sends too little to be judged. It now counts stretches of 200 packets that came, and the loss of all that was sent.
+Links then moved 5 to 19 s after the load began.
+
+## Where it ended
+
+`lossy-lines` under CUBIC left 0, 0 and 4 of 240 segments incomplete, and 0 of 120. The median wait is 0.7 to 0.85 s, where BBR gave 0.34, and a quarter of the work is hedges and reruns.
+One link alone does better than that, so the rest is probably the scheduler's: it knows a worker's uplink, but not how fast sources reach it.
+
+I gave chunks on a lossy link one and a half times its longest silence more before they were hedged. That did little there, and in `home-uplinks` p99 was 814, 942 and 1,160 ms with it, and 499, 543 and 555 without. It is gone.

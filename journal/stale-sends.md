@@ -22,3 +22,12 @@ The rest of a cancelled attempt's source is dropped too, so its cancel comes soo
 
 A writer that waits for its peer must not count as the gateway's own lag, so the scheduler asks whether the socket is full. I asked through Go's write lock on the socket, which that very writer holds.
 The scheduler would have stood still with it. My test had passed by a race, and I found it by reading, a quarter of an hour after it was merged.
+
+## A worker that is starved
+
+With two gateways, a ledger and 16 workers on three busy cores, the audit found tasks begun after their decision, and earned tickets void. In each that I opened, the worker had no CPU for 3 to 8 s.
+The task had been sent in time, and was read late: one was read 1.2 s after its *cancel* had been sent. The audit has only the time of reading.
+The voids were the gateway's doing. It ended a link whose worker had not answered a cancel in 4 s, and the result came a moment later.
+
+That limit is now 8 s, which is what a book's margin before its draw leaves. It costs nothing else, since such a worker gets no work. Of two runs on two cores afterwards, one was clean.
+The other, in which the lab itself ran 5 s late, still lost one ladder's pay with a link. That was probably the 3 s for which TCP may go unacknowledged, and a ban needs that limit.
