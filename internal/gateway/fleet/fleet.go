@@ -51,6 +51,8 @@ type Fleet struct {
 	wake    chan struct{}
 	stopped chan struct{}
 	load    atomic.Pointer[Load]
+	// reach is how many gateways the ledger now gives each worker.
+	reach atomic.Uint32
 
 	// The rest belongs to the goroutine that takes turns.
 	scheduler *scheduler.Scheduler
@@ -221,6 +223,7 @@ func (f *Fleet) Apply(update registry.Update) {
 			f.config.Events.Convicted(proof.Key(w.GetKey()), w.GetOperator(), w.GetOverturned())
 		}
 	}
+	f.reach.Store(update.GetRules().GetGatewaysPerWorker())
 	f.Advance(ticket.Round(update.GetRound()), update.GetAccounts())
 	topCap := f.config.Registry.TopRateCap()
 	f.post(func() {
