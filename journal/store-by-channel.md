@@ -26,3 +26,10 @@ In `redialling-readers`, accepting, reading and closing connections took about 4
 - A blocking reload of a channel that is off air gets its 404 after the same 750 ms.
 
 Not chosen: a server of our own for `/hls/`, since the kernel is half of a connection's cost; and learning each reader's patience, which gains nothing for a channel that lists a gap every 2 s.
+
+I could not show a gain. In four runs on quiet machines, two with these changes, three had almost no new connections. The fourth, which had them, was starved, and its storm probably came from readers of channels that were on air and over a second late.
+Answering those early would make real players back off, so the remedy there is admission.
+
+## Repairs
+
+A survivor copied 3,450 segments in the 1.4 s after a gateway died, just when that gateway's channels needed its CPU. It now waits 1.2 s, not 0.5, and skips what has left the playlist. It cannot wait longer, since a second death 2 s later must lose nothing. That was not timed by itself.
