@@ -128,15 +128,16 @@ func (w *way) delay(now time.Time, peersSilent bool) time.Duration {
 // packets has the kernel's counts of TCP segments at the last few readings.
 type packets struct{ sent, resent [standing]float64 }
 
-// resentShare returns 0 on a system that does not tell.
+// resentShare leaves out the one packet that each timeout sends, which is all that goes to a machine that is cut off. It is 0 if the system does not tell.
 func (p *packets) resentShare() float64 {
 	self, _ := procfs.Self()
-	if counts, err := self.Snmp(); err == nil && counts.OutSegs != nil && counts.RetransSegs != nil {
-		push(p.sent[:], *counts.OutSegs)
-		push(p.resent[:], *counts.RetransSegs)
+	all, _ := self.Snmp()
+	if more, _ := self.Netstat(); all.OutSegs != nil && all.RetransSegs != nil && more.TCPTimeouts != nil {
+		push(p.sent[:], *all.OutSegs)
+		push(p.resent[:], *all.RetransSegs-*more.TCPTimeouts)
 	}
 	if sent := p.sent[standing-1] - p.sent[0]; p.sent[0] > 0 && sent >= fewestPackets {
-		return (p.resent[standing-1] - p.resent[0]) / sent
+		return max(p.resent[standing-1]-p.resent[0], 0) / sent
 	}
 	return 0
 }

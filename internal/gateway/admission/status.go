@@ -61,11 +61,8 @@ func (c *Controller) Status() Status {
 	return c.status
 }
 
-// Headroom is how many more channels would be admitted, and whether that is fewer than four, or than a quarter more.
-func (c *Controller) Headroom() (channels int, low bool) {
-	status := c.Status()
-	return int(min(status.Headroom, math.MaxInt32)), status.Headroom < float64(max(4, status.Carried()/4))
-}
+// Headroom is how many more channels would be admitted.
+func (c *Controller) Headroom() int { return int(min(c.Status().Headroom, math.MaxInt32)) }
 
 func (c *Controller) report(now time.Time, share float64) {
 	status := Status{Demand: c.demand, Share: share, Headroom: math.Inf(1), Refusals: c.status.Refusals, Steps: c.status.Steps}

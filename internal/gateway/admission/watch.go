@@ -39,13 +39,18 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 		size, spare := store.Room()
 		wait := meanWait(int(c.Unlisted.Load()), &was)
 		own := readCPU(lag, wait, was.Demand[CPU], cpu.Use())
+		// A copy waits for the CPU too. Too few channels are never sent away for that, so their link must still show.
+		forCPU := own.Delay
+		if was.Demand[CPU] <= tunings[CPU].floor {
+			forCPU /= 2
+		}
 		// Credit comes and goes by a ladder whenever another gateway is between two segments. A larger change is taken at once.
 		one := was.Demand[Fleet] / float64(max(was.Carried(), 1))
 		credit = min(max(credit+(load.Credit-credit)/8, load.Credit-2*one), load.Credit+one)
 		readings := [Resources]Reading{
 			Fleet: readFleet(load, credit, &was),
 			CPU:   own,
-			Link:  link.read(own.Delay/2, store.Silent(time.Second), sent.resentShare(), was.Demand[Link]),
+			Link:  link.read(forCPU, store.Silent(time.Second), sent.resentShare(), was.Demand[Link]),
 			// Other gateways' copies take room too, and may have left less than this gateway's channels account for.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}

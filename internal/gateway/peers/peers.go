@@ -47,8 +47,8 @@ type Config struct {
 	// Awake times all silences, so that a gateway that wakes from a pause does not take it for an outage.
 	Awake        func() time.Duration
 	HearsWorkers func() bool
-	// Headroom is how many more channels would be admitted, and whether that is few.
-	Headroom func() (channels int, low bool)
+	// Headroom is how many more channels would be admitted.
+	Headroom func() int
 }
 
 // A Watch may be used by any goroutine.
@@ -156,9 +156,8 @@ func (w *Watch) Readiness() vitals.Readiness {
 	if w.Draining() {
 		return vitals.Readiness{}
 	}
-	headroom, _ := w.Headroom()
 	return vitals.Readiness{
-		Money: w.since(&w.moneyHeard) <= moneyQuiet, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(), Headroom: headroom,
+		Money: w.since(&w.moneyHeard) <= moneyQuiet, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(), Headroom: w.Headroom(),
 	}
 }
 
