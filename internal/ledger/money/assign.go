@@ -30,3 +30,17 @@ func Assigned(salt uint64, gateways []string, k int) []string {
 	}
 	return names
 }
+
+// Reach returns how many gateways each worker serves: k, or up to four times that if each of many gateways would draw few workers.
+// With a mean of 11, some draw 3 to 6, and trim or stop while others' workers idle. No worker can choose any of its gateways.
+func Reach(k, gateways, workers int) int {
+	const manyGateways, enoughWorkers = 8, 32
+	if gateways < manyGateways {
+		return k
+	}
+	return min(max(k, enoughWorkers*gateways/max(workers, 1)), 4*k)
+}
+
+func (s *state) reach() int {
+	return Reach(int(s.rules.GatewaysPerWorker), len(s.present), len(s.workers))
+}

@@ -129,7 +129,7 @@ func (m *Machine) Poll(key proof.Key, referee bool, drawsFrom uint64) (*pb.PollR
 			}
 			reply.Worker = w.Worker
 			if w.Standing == pb.Worker_STANDING_ACTIVE {
-				reply.Gateways = m.gatewaysNamed(Assigned(w.Salt, m.present, int(m.rules.GatewaysPerWorker)))
+				reply.Gateways = m.gatewaysNamed(Assigned(w.Salt, m.present, m.reach()))
 			}
 		}
 		reply.Draws = m.draws(drawsFrom)
@@ -145,6 +145,10 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; restart this gateway", r.Version, m.feed.version)
 		}
 		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.draws(r.DrawsFrom)}
+		if reach := uint32(m.reach()); reach != m.rules.GatewaysPerWorker {
+			reply.Rules = proto.CloneOf(m.rules)
+			reply.Rules.GatewaysPerWorker = reach
+		}
 		reply.RestoredUnixMs = m.lineage.Present.RestoredUnixMs
 		for change := range m.feed.since(r.Version) {
 			switch record := change.record.(type) {

@@ -185,3 +185,21 @@ func TestAssignmentIsEvenAndStable(t *testing.T) {
 	}
 	require.ElementsMatch(t, names[:2], money.Assigned(1, names[:2], 3))
 }
+
+func TestEachOfManyGatewaysDrawsEnoughOfASmallFleet(t *testing.T) {
+	var names []string
+	for i := range 60 {
+		names = append(names, string(rune('A'+i)))
+	}
+	drawn := map[string]int{}
+	for salt := range uint64(330) {
+		for _, name := range money.Assigned(salt, names, money.Reach(2, len(names), 330)) {
+			drawn[name]++
+		}
+	}
+	for _, name := range names {
+		require.GreaterOrEqual(t, drawn[name], 12, name)
+	}
+	require.Equal(t, 2, money.Reach(2, 10, 800), "a large fleet needs no more")
+	require.Equal(t, 1, money.Reach(1, 3, 2), "nor do a few gateways")
+}
