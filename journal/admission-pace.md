@@ -65,7 +65,8 @@ The backlog after a ledger outage sent young channels away from a fleet that was
 | Four times as many, for 3 s after a channel moves in | In overload that is always, and eight threads starve each other |
 | Twice as many, always | Four threads were good up to 99%, and then came seven |
 | Twice, if 0.6 of a core is idle | It settled on two and could not leave them |
-| **Four for each core that the process gets** | Kept. They grow only while that gains CPU |
+| Four for each core that the process gets | They grow only while that gains CPU. But each collection set it off, and `base` took 3.2 cores on five or six threads, in two runs; two others took 2.5 and 2.7 |
+| **About as many, after two such samples in a row** | Kept. 2.4 cores in one run |
 
 ## Links
 
@@ -86,8 +87,24 @@ In the second row, the controller took any fall in the delay for a cut that was 
 
 **False verdicts.** With 2 Gbit/s and 40 ms between gateways, a copy's speed put the link at an eighth of its size, and half of 60 starts were refused at first. The time of a copy that arrives has no round trip in it. With that speed, none was in the measured part.
 
+On real hosts some starts were still refused in the ramp, but at half of the link's size and no longer at a tenth. They went elsewhere.
+
+**A cut-off peer** made both survivors read a full link, and trim for 13 s. Everything that is sent to it times out, and the lab's nodes share the kernel's counters.
+Timeouts are now left out, and a gateway that is short of CPU takes all of that wait off its copies. The two were changed together; neither of two later runs blamed the link.
+
+**Probing costs.** At 500 Mbit/s and 2.5 times the load, a step of 55% followed a delay that had only just passed, and runs had 21, 26 and 64 gaps. Judged by the mean delay of the last 5 s, two had 2 and 0.
+
 ## The fleet
 
 The pace let in one typical channel at a time, so one that cost twice as much never fitted a small fleet. Any channel is now one step.
 A first segment is always weighed, which a gateway with no history had skipped. Credit is smoothed over 2 s, within a ladder of its last value, in place of its trough.
 Checks take 9% of what channels do, and not 5%, since each decodes again. With 5%, a full fleet read 98% busy and trimmed.
+A real worker's cost rises by a fifth once all its cores are busy, so the last channel to fit is often one too many. One that takes the fleet past 80% now stays new for a minute, and leaves before any other is trimmed.
+
+## What did not help the ledger
+
+| Idea | Result |
+|---|---|
+| The gateway's governor on each node, again | 530, 618 and 590 millicores a node without it, and 571, 536 and 581 with it, in turn on a noisy host. The tail was longer |
+| Pace three nodes' batches like five's | 0.73 and 0.76 cores in `base`, against 0.70 and 0.78 on other machines |
+| After a split vote, stand again in the members' order | The simulator showed no repeated split for it to cure |
