@@ -21,8 +21,9 @@ type Readiness struct {
 	// Copy says that another gateway answers, or that it is the only one.
 	Copy    bool `json:"copy"`
 	Workers bool `json:"workers"`
-	// Headroom is how many more channels it would admit.
+	// Headroom is how many more channels it would admit, and Channels how many it has.
 	Headroom int `json:"headroom"`
+	Channels int `json:"channels"`
 }
 
 // Lacks says what keeps the gateway from serving the channels of a playlist group. It is empty if nothing does.

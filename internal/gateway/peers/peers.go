@@ -47,8 +47,8 @@ type Config struct {
 	// Awake times all silences, so that a gateway that wakes from a pause does not take it for an outage.
 	Awake        func() time.Duration
 	HearsWorkers func() bool
-	// Headroom is how many more channels would be admitted.
-	Headroom func() int
+	// Headroom is how many more channels would be admitted, and Channels how many there are.
+	Headroom, Channels func() int
 }
 
 // A Watch may be used by any goroutine.
@@ -157,7 +157,8 @@ func (w *Watch) Readiness() vitals.Readiness {
 		return vitals.Readiness{}
 	}
 	return vitals.Readiness{
-		Money: w.since(&w.moneyHeard) <= moneyQuiet, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(), Headroom: w.Headroom(),
+		Money: w.since(&w.moneyHeard) <= moneyQuiet, Groups: w.Playlists.InTouch(), Copy: w.Store.InTouch(), Workers: w.HearsWorkers(),
+		Headroom: w.Headroom(), Channels: w.Channels(),
 	}
 }
 

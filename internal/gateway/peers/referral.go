@@ -36,8 +36,8 @@ func newSurvey() *survey {
 }
 
 type answer struct {
-	headroom int
-	at       time.Time
+	headroom, channels int
+	at                 time.Time
 }
 
 type referral struct {
@@ -45,41 +45,47 @@ type referral struct {
 	at  time.Time
 }
 
-// roomiest returns the gateway with the most headroom, if that is at least so much, and uses up one of it. So the
-// channels of a gateway that stops go to the one that has just restarted, and do not pile up on those whose turn is to come.
-func (s *survey) roomiest(least int) (url string) {
-	best := answer{headroom: least - 1}
+// emptiest counts one more channel at the gateway that has the fewest, of those with so much headroom, and returns it. So the channels
+// of a gateway that stops go to the one that has just restarted, and do not pile up on those whose turn is to come.
+//
+// Headroom is for new broadcasts, which an idle gateway lets in by small steps. So for one of a gateway's own channels, which
+// is on air, any headroom will do where there are under half as many.
+func (s *survey) emptiest(least, own int) (url string) {
+	var best answer
 	for other, a := range s.answers {
-		if a.headroom > best.headroom {
+		if (a.headroom >= least || a.headroom > 0 && 2*a.channels < own) && (url == "" || a.channels < best.channels) {
 			url, best = other, a
 		}
 	}
+	if best.channels++; 2*best.channels >= own {
+		best.headroom--
+	}
 	if url != "" {
-		s.answers[url] = answer{best.headroom - 1, best.at}
+		s.answers[url] = best
 	}
 	return url
 }
 
 // pick returns a gateway for a channel, and whether any has answered.
-func (s *survey) pick(now time.Time, channel string) (url string, known bool) {
+func (s *survey) pick(now time.Time, channel string, own int) (url string, known bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if url = s.referrals[channel].url; s.answers[url].at.IsZero() {
-		url = s.roomiest(1)
+		url = s.emptiest(1, own)
 	}
 	s.referrals[channel] = referral{url, now}
 	return url, len(s.answers) > 0
 }
 
 // advise returns a gateway with ample room, or "".
-func (s *survey) advise(now time.Time) string {
+func (s *survey) advise(now time.Time, own int) string {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if now.Sub(s.advisedAt) < adviseEvery {
 		return ""
 	}
 	s.advisedAt = now
-	return s.roomiest(ample)
+	return s.emptiest(ample, own)
 }
 
 // note takes a gateway's answer. One that is in trouble has none.
@@ -89,7 +95,7 @@ func (s *survey) note(now time.Time, url string, r *vitals.Readiness) {
 	if r == nil || !r.Money || !r.Copy || !r.Workers {
 		delete(s.answers, url)
 	} else {
-		s.answers[url] = answer{r.Headroom, now}
+		s.answers[url] = answer{r.Headroom, r.Channels, now}
 	}
 }
 
@@ -100,18 +106,25 @@ func (s *survey) expire(now time.Time) {
 	maps.DeleteFunc(s.referrals, func(_ string, r referral) bool { return now.Sub(r.at) > referralLife })
 }
 
+func (w *Watch) pick(channel string) (url string, known bool) {
+	if w.Draining() {
+		return w.survey.pick(time.Now(), channel, w.Channels())
+	}
+	return w.survey.pick(time.Now(), channel, 0) // It may be a new one.
+}
+
 // Elsewhere returns the base URL of a gateway that has room for a channel, or "" if none is known.
 func (w *Watch) Elsewhere(channel string) string {
-	url, _ := w.survey.pick(time.Now(), channel)
+	url, _ := w.pick(channel)
 	return url
 }
 
 // Advise returns the base URL of a gateway that a channel which lacks renditions here should move to, or "".
-func (w *Watch) Advise() string { return w.survey.advise(time.Now()) }
+func (w *Watch) Advise() string { return w.survey.advise(time.Now(), w.Channels()) }
 
 // Refer adds to a refusal what is known of other gateways.
 func (w *Watch) Refer(channel string, refusal error) error {
-	if url, known := w.survey.pick(time.Now(), channel); known || len(w.Registry.Gateways()) == 1 {
+	if url, known := w.pick(channel); known || len(w.Registry.Gateways()) == 1 {
 		return &ingest.Referral{Err: refusal, URL: url}
 	}
 	return refusal
@@ -121,9 +134,9 @@ func (w *Watch) Refer(channel string, refusal error) error {
 func (w *Watch) Of(ctx context.Context, channel string) ingest.Successor {
 	ctx, cancel := context.WithTimeout(ctx, 2*askEvery+askTimeout)
 	defer cancel()
-	base, known := w.survey.pick(time.Now(), channel)
+	base, known := w.pick(channel)
 	for !known && len(w.others()) > 0 && pace.Sleep(ctx, askEvery/5) {
-		base, known = w.survey.pick(time.Now(), channel)
+		base, known = w.pick(channel)
 	}
 	next := ingest.Successor{URL: base, OwnHost: hostOf(w.URL)}
 	for _, peer := range w.others() {

@@ -195,11 +195,8 @@ func (p *Pipeline) yields(in *ingest.Segment) func() error {
 		if len(now.Data) != seenBytes {
 			seenBytes, seenAt = len(now.Data), p.Awake()
 		}
-		switch {
-		case now.Trailer == nil && p.Awake()-seenAt > senderGone+p.Grace():
+		if now.Trailer == nil && p.Awake()-seenAt > senderGone+p.Grace() {
 			return errors.New("its sender has turned to that gateway")
-		case p.Peers.PassingOn():
-			return errNoWorkers
 		}
 		return p.letGo(in)
 	}
