@@ -2,7 +2,6 @@ package e2e
 
 import (
 	"fmt"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -77,21 +76,27 @@ type straggler struct {
 	answer           chan *segment
 }
 
-func startStragglers(n *network, g *heldEngine, count int, gateway *cluster.Node) []*straggler {
+// startStragglers calls started for each in turn. Workers that hold outputs back for long get no more work, so on
+// a slow machine a later one waits for the first ones' ends, or gets no worker at all.
+func startStragglers(n *network, g *heldEngine, count int, gateway *cluster.Node, started ...func(int, *straggler)) []*straggler {
 	all := make([]*straggler, count)
 	for i := range all {
 		b := n.broadcaster(fmt.Sprint(gateway.Name, "-", i), gateway)
 		require.Equal(n.t, push.Listed, b.push(b.next()).outcome)
 		all[i] = &straggler{broadcaster: b, answer: make(chan *segment, 1)}
 	}
-	for _, s := range all {
+	for i, s := range all {
 		s.hold, s.earliest = g.hold(s.channel), time.Now()
 		go func() { s.answer <- s.push(s.next()) }()
 		select {
 		case <-s.reached:
-			s.latest = time.Now()
 		case answer := <-s.answer:
-			n.t.Fatalf("no worker was given %s", answer)
+			require.NotZero(n.t, i, "no worker was given %s", answer)
+			s.answer <- answer
+		}
+		s.latest = time.Now()
+		for _, tell := range started {
+			tell(i, s)
 		}
 	}
 	return all
@@ -100,20 +105,18 @@ func startStragglers(n *network, g *heldEngine, count int, gateway *cluster.Node
 func TestResultIsListedJustBeforeSixSecondsAndNeverJustAfter(t *testing.T) {
 	t.Parallel()
 	n, g := startWithHeldEngine(t)
-	// A machine that stalls in the last half second makes a gap of the early one too, so each gateway gets a try.
-	require.True(t, slices.ContainsFunc(n.Gateways, func(gateway *cluster.Node) bool { return listsOnlyInTime(n, g, gateway) }), "no early result was listed")
-}
-
-// listsOnlyInTime requires that a late result is a gap, and reports whether one that came just in time was listed.
-func listsOnlyInTime(n *network, g *heldEngine, gateway *cluster.Node) (listedEarly bool) {
-	stragglers := startStragglers(n, g, 14, gateway)
-	early, late, near := stragglers[0], stragglers[1], stragglers[2:]
-	time.AfterFunc(time.Until(early.earliest.Add(deadline-500*time.Millisecond)), early.open)
-	time.AfterFunc(time.Until(late.latest.Add(deadline+10*time.Millisecond)), late.open)
-	// These may go either way, so long as everyone is told the same.
-	for i, s := range near {
-		time.AfterFunc(time.Until(s.earliest.Add(deadline-time.Duration(i*i)*time.Millisecond/2)), s.open)
-	}
+	stragglers := startStragglers(n, g, 14, n.Gateways[0], func(i int, s *straggler) {
+		// All but the first two may go either way, so long as everyone is told the same.
+		at := s.earliest.Add(deadline - time.Duration((i-2)*(i-2))*time.Millisecond/2)
+		switch i {
+		case 0:
+			at = s.earliest.Add(deadline - 500*time.Millisecond)
+		case 1:
+			at = s.latest.Add(deadline + 10*time.Millisecond)
+		}
+		time.AfterFunc(time.Until(at), s.open)
+	})
+	early, late := stragglers[0], stragglers[1]
 	viewers := make([]*viewer, len(stragglers))
 	for i, s := range stragglers {
 		viewers[i] = n.viewer(s.channel)
@@ -122,12 +125,12 @@ func listsOnlyInTime(n *network, g *heldEngine, gateway *cluster.Node) (listedEa
 
 	for i, s := range stragglers {
 		answer := <-s.answer
-		require.NoError(n.t, answer.err)
+		require.NoError(t, answer.err)
 		viewers[i].confirm(s.answers()...)
-		require.True(n.t, s != late || answer.outcome == push.Gap, "%s", answer)
-		listedEarly = listedEarly || s == early && answer.outcome != push.Gap
+		if s == early || s == late {
+			require.Equal(t, s == late, answer.outcome == push.Gap, "%s", answer)
+		}
 	}
-	return listedEarly
 }
 
 func TestGatewayThatWakesWithFinishedRenditionsFillsNoGap(t *testing.T) {

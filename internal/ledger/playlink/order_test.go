@@ -96,7 +96,7 @@ func TestAnOldBroadcastCannotBeReplayed(t *testing.T) {
 	})
 }
 
-// The transcripts of package playlist go to the millisecond. Here the early result leaves room for a busy machine.
+// The transcripts of package playlist go to the millisecond. Here the early result leaves room for a commit, and for drift.
 func TestAResultJustBeforeAndJustAfterSixSeconds(t *testing.T) {
 	simnet.Test(t, func(t *testing.T) {
 		_, a, b := twoGateways(t)
@@ -110,7 +110,7 @@ func TestAResultJustBeforeAndJustAfterSixSeconds(t *testing.T) {
 		}
 		time.Sleep(time.Until(ingested.Add(time.Second)))
 		b.open(source("c", 1, 2), time.Now())
-		time.Sleep(time.Until(ingested.Add(playlist.Deadline - 750*time.Millisecond)))
+		time.Sleep(time.Until(ingested.Add(playlist.Deadline - 100*time.Millisecond)))
 		require.True(t, a.list(source("c", 1, 0), ingested))
 		time.Sleep(time.Until(ingested.Add(playlist.Deadline)))
 		require.False(t, b.list(source("c", 1, 2), time.Now()), "a resend does not start the time again")
