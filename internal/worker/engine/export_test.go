@@ -41,3 +41,6 @@ func WithoutTurns(t testing.TB) Engine {
 	engine.turns = turns.New(math.Inf(1))
 	return engine
 }
+
+// ProcessorFlags lets the floor have the engine's scaler.
+var ProcessorFlags = processorFlags
