@@ -40,3 +40,34 @@ As kept, the channels that are admitted nearly always stay whole, but the target
 One would have fitted, narrowly. Admission takes the credit's trough and then 5% more for checks, which counts them twice.
 
 Each figure is one run, on machines whose speed moved by a quarter during it. A channel is a sixth of this fleet, so the runs say little about a large one.
+
+## With the slack in one place
+
+The worker's tenth and admission's allowance both kept room for checks. Now a worker offers 95% of its cores, and admission keeps the rest of what is needed. [A faster start](starting-ffmpeg.md) and admission's own changes came in the same runs, so they do not show each one's part.
+
+| Of a fleet's cores | Share | For |
+|---|---|---|
+| Kept by the workers | 5% | Their own process, which takes 2 to 4% |
+| Kept by admission | 2% | Reruns |
+| Kept by admission | 8% | Checks. They are 6% of the jobs, but each decodes again, so they take 9 to 13% as much as the ladders |
+| Left for ladders | 85% | |
+| Of that, less than the next channel | 0 to 2 cores | Nothing can use it |
+
+A ladder's ffmpeg takes about 1/1.55 of plain's CPU on 9.0, so a large fleet can reach about 1.3. On 7 cores the remainder takes up to a quarter of that.
+
+`real-video-capacity`, with a window of 30 s. Each cell has the figure, and then the cores that were busy.
+
+| | ffmpeg 5.1 | ffmpeg 9.0 |
+|---|---|---|
+| 95% offered | 1.01, 5.6; 0.38, 5.7 | 1.12, 6.2; 1.08, 5.8; 0.67, 6.9 |
+| And [weights by work](urgent-first.md), and a second decoding thread on 5.1 | 1.25, 6.0; 0.88, 5.8; 0.52, 6.8 | 1.04, 5.5; 1.04, 5.6; 0.92, 6.8 |
+ROW
+
+The runs with 6.8 or 6.9 cores busy let in one channel too many, and then up to three lost renditions. The likely cause is that a segment takes more CPU on a full machine than the meter had seen until then, or that the host slowed. The referee, which shares a worker's cores, is not metered either.
+In the run with 0.38, a 1080p60 channel was let in, whose decoding process could not keep up on one thread. In both runs with 1.04, the next channel was a 1080p60 that did not fit.
+
+| Not built | Why |
+|---|---|
+| Lowering the capacity by what other programs use | On a crowded machine a new worker would offer nothing, and never be measured |
+| Discounting what is measured on a half-empty worker | A fleet would understate its room just when part of it is lost |
+| One coin for a segment's whole ladder, so that checks share a decode | It would save 3 to 7% of the CPU, but a cheat would publish four times as many wrong outputs before it was caught |
