@@ -91,13 +91,20 @@ Two halves of one machine, of 4 cores each and 88% busy, had the same arrivals a
 | 1080p60, 12 waits | 436, 1,719 | 292, 971 | 349, 823 | 204, 327 |
 | 720p30 beside it, 24 waits | 184, 405 | 305, 443 | 201, 322 | 217, 363 |
 
-The first was kept. Light channels now wait about as long as heavy ones, which is its price.
-The heaviest thread of late keeps the worker's own priority. With a fixed scale, a worker that had only small pictures would give way to every other program on its machine.
-Measuring each thread would need no estimate, but a priority cannot be raised again, so new segments would outweigh all others until they had been measured.
+The first was built, with the heaviest thread of late at the worker's own priority. `BenchmarkBusyWorker` then had both builds side by side on 4 cores each, with pauses and reruns. Each cell has p50, p90 and p99.
 
-In `BenchmarkBusyWorker` on 4 cores, with pauses and reruns and the two builds side by side, p50, p90 and p99 went from 322, 808 and 1,565 ms to 166, 489 and 1,424. Without pauses they went from 266, 642 and 1,160 to 238, 1,175 and 1,759.
-So the median gains, and the tail is not shown to. It is set by the moments when a rerun or a slower host takes the worker past its cores, and no order of work helps then.
+| | Equal | Weights by work |
+|---|---|---|
+| The weights on the first half of the machine | 322, 808, 1,565 | 166, 489, 1,424 |
+| On the second | 250, 655, 1,248 | 292, 721, 1,677 |
+
+The first half won both times. In `real-video-capacity`, the median of 1080p60 was 240, 740 and 1,020 ms with weights. That is too little for 170 lines, so they were taken out again.
+The tail is set by the moments when a rerun or a slower host takes the worker past its cores, and no order of work helps then. With weights, 8 cores at 90% gave 138 and 2,230 ms at p50 and p99, and 202 and 2,540 without pauses.
 
 Six runs on a machine of 32 cores showed nothing: all were overloaded, with p99 of 0.9 to 3.5 s either way. The benchmark had sized its load on half-empty cores, where a segment takes less CPU. It now sizes each round by the last.
 
-Before version 7, one thread decoded, scaled and copied out 1080p60, and took 0.9 of a core on a slow machine. No weight helps that. A second thread for the decoder took its median wait from 365 to 258 ms, for 1% more CPU, with 29 and 27 segments mixed on the same cores.
+## A second thread for the decoder
+
+Before version 7, one thread decodes, scales and copies out 1080p60, which takes 0.9 of a core on a slow machine. `-thread_type frame -threads 2` took its median wait from 365 to 258 ms, for 1% more CPU.
+It was landed and taken back. With frame threads, 5.1 reported a lost slice in 12 of 60 runs, where one thread reports it in all. That report sets a rendition's stamp, so two honest runs gave different bytes.
+I had reasoned that the referee's search would still prevent a conviction, and had not tried a damaged source in that layout.

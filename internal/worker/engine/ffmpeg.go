@@ -27,7 +27,6 @@ type ffmpeg struct {
 	memoryBytes uint64
 	layout      layout
 	turns       *turns.Queue
-	balance     *balance
 	// tunables are added to glibc's, and preload has the stubs for unused libraries.
 	tunables, preload string
 	// inspect, if set, sees each process once it has loaded its libraries. An error ends the run.
@@ -42,7 +41,7 @@ func newFFmpeg() (*ffmpeg, error) {
 	if err := checkAllocations(); err != nil {
 		return nil, fmt.Errorf("%w; ffmpeg would take a refused allocation for damage, and its output could convict this worker", err)
 	}
-	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes, balance: new(balance), turns: turns.New(float64(runtime.GOMAXPROCS(0)))}
+	f := &ffmpeg{path: path, timeout: 30 * time.Second, memoryBytes: 1 << 30, layout: overPipes, turns: turns.New(float64(runtime.GOMAXPROCS(0)))}
 	if f.hasThreads() {
 		f.layout = oneProcess
 	}
@@ -136,7 +135,6 @@ func (e *ffmpegEncoder) advance(ctx context.Context, source *arrival, outputs []
 			profiles[i] = outputs[i].Profile
 		}
 		stages := e.recipe.stages(profiles)
-		e.ffmpeg.balance.weigh(stages, 2*source.prefix.Ms >= source.header.NominalMs)
 		p, e.tracks = e.ffmpeg.run(ctx, stages, e.recipe.limits(profiles), e.wake), make([]track, len(outputs))
 		e.turn = turns.Job{Cores: busyCores(e.recipe.layout, len(stages), len(profiles)), Pause: p.setPace}
 		p.write(e.recipe.inputHeader())

@@ -31,7 +31,7 @@ func installed(t testing.TB) *ffmpeg {
 	in, err := found()
 	require.NoError(t, err)
 	engine := in.ffmpeg
-	engine.inspect, engine.balance, engine.turns = nil, new(balance), turns.New(float64(runtime.GOMAXPROCS(0)))
+	engine.inspect, engine.turns = nil, turns.New(float64(runtime.GOMAXPROCS(0)))
 	return &engine
 }
 

@@ -67,7 +67,6 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 			p.kill(fmt.Errorf("start ffmpeg: %w", err))
 			break
 		}
-		lowerGroup(proc.pid, s.niceness[""])
 		for k, rendition := range s.renditions {
 			streams = append(streams, newStream(outputs[k], rendition, limits[rendition]))
 			defer outputs[k].Close()
@@ -95,10 +94,8 @@ func (p *pipeline) supervise(ctx context.Context, f *ffmpeg, stages []stage, lim
 		}
 	})
 	sound := true
-	// Its threads exist once it has made a frame.
-	begun := sync.OnceFunc(func() { lowerThreads(processes[0].pid, stages[0].niceness) })
 	for _, proc := range processes {
-		p.collect(streams, processes[0], proc.finished, begun)
+		p.collect(streams, processes[0], proc.finished)
 		sound = sound && proc.sound
 	}
 	if sound && ctx.Err() == nil {
@@ -166,7 +163,7 @@ func (p *pipeline) feed(ctx context.Context, f *ffmpeg, processes []*process) {
 
 // collect reads the outputs from time to time, and once more when a process has finished.
 // To be woken for each frame of each rendition took a twentieth of a worker's CPU.
-func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan struct{}, begun func()) {
+func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan struct{}) {
 	buffer := readBuffers.Get().(*readBuffer)
 	defer readBuffers.Put(buffer)
 	for every, running := usualLook, true; running; {
@@ -176,9 +173,6 @@ func (p *pipeline) collect(streams []*stream, decoder *process, finished <-chan 
 			frames, bytes, err := s.read(buffer[:])
 			if err != nil {
 				p.kill(err)
-			}
-			if len(frames) > 0 && running {
-				begun()
 			}
 			if news = news || len(frames) > 0; bytes >= floodBytes {
 				every = floodedLook

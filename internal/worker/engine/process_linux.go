@@ -4,9 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strconv"
-	"strings"
 	"syscall"
 	"time"
 
@@ -93,26 +90,4 @@ func cpuTime(pid int) time.Duration {
 	var total unix.Timespec
 	_ = unix.ClockGettime(int32(^pid<<3|2), &total) // The clock that clock_getcpuclockid(3) names.
 	return time.Duration(total.Nano())
-}
-
-// lowerGroup lowers the priority of a process, and of the threads and children that it will have.
-func lowerGroup(leader, steps int) { lower(unix.PRIO_PGRP, leader, steps) }
-
-// lowerThreads lowers the priority of those that are named, up to a colon.
-func lowerThreads(pid int, steps map[string]int) {
-	threads, _ := filepath.Glob(fmt.Sprintf("/proc/%d/task/*", pid))
-	for _, thread := range threads {
-		comm, _ := os.ReadFile(thread + "/comm")
-		name, _, _ := strings.Cut(strings.TrimSpace(string(comm)), ":")
-		id, _ := strconv.Atoi(filepath.Base(thread))
-		lower(unix.PRIO_PROCESS, id, steps[name])
-	}
-}
-
-// lower sets a priority so many steps below this process's. It fails only for what has gone.
-func lower(kind, id, steps int) {
-	const usual = 20 // The system call counts down from this.
-	if own, err := unix.Getpriority(unix.PRIO_PROCESS, 0); err == nil && steps > 0 {
-		_ = unix.Setpriority(kind, id, usual-own+steps)
-	}
 }

@@ -36,10 +36,6 @@ func allRead(*os.File) bool { return true }
 
 func preloadFor([]string) (string, error) { return "", nil }
 
-func lowerGroup(int, int) {}
-
-func lowerThreads(int, map[string]int) {}
-
 func endInput(input *os.File) { input.Close() }
 
 // loadedFiles returns none, since only Linux lists the files of another process.

@@ -11,7 +11,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// Every flag that touches the bytes is part of the network's rules. Threads inside an encoder would make them vary.
+// Every flag that touches the bytes is part of the network's rules. Threads inside a codec would make them vary.
 const (
 	// commonFlags keep ffmpeg from reading ahead, and from changing timestamps.
 	// The only use of its report of progress is to say that it has written its last byte.
@@ -20,9 +20,6 @@ const (
 		-nofind_stream_info -fflags +noparse+nofillin -reinit_filter 0 -max_pixels 17000000 -noautorotate`
 	sourceFlags = `-codec_whitelist h264,hevc -c:v %s -strict %s -f ivf -i pipe:0`
 	rawInFlags  = `-codec_whitelist rawvideo -avioflags direct -f nut -i pipe:0`
-	// Before version 7, one thread would decode, scale and copy out a heavy source, which takes nearly a whole core.
-	// A second changes no picture of a sound source, and holds one frame back.
-	heavyFlags = `-thread_type frame -threads 2 `
 	// Without h264Flags, a decoder that began at an open group's keyframe may withhold the frames that it still has at the end.
 	h264Flags = `-flags2 +showall `
 	// Without hevcFlags, a decoder from version 7 drops every frame from a lost one to the next keyframe.
@@ -53,7 +50,7 @@ const (
 	fixedSearch  = `subme=1:partitions=p8x8,i8x8:`
 	leastLevel   = `level=3.1:`
 
-	allFlags = commonFlags + sourceFlags + heavyFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags +
+	allFlags = commonFlags + sourceFlags + h264Flags + hevcFlags + rawInFlags + keepFilter + prepareFlags + decimateFilter + scaleFilter + colorFilter + outputFlags + rawOutFlags +
 		x264Flags + searchParams + handHeldParams + fixedParams + largeSearch + mediumSearch + smallSearch + fixedSearch + leastLevel + bitrateFlags + movingParams + stillParams
 )
 
@@ -113,18 +110,10 @@ func newRecipe(source *arrival, skip, keyframeShare int, layout layout) recipe {
 
 // held is how many frames go in before the first reaches the encoders.
 func (r *recipe) held() int {
-	held := r.reorder
 	if r.deinterlaces() {
-		held++
+		return r.reorder + 1
 	}
-	if !r.light() {
-		held++
-	}
-	return held
-}
-
-func (r *recipe) light() bool {
-	return size{r.picture.Width, r.picture.Height}.pixelRate(r.frameRate) <= r.lightSource
+	return r.reorder
 }
 
 // encoderHolds counts the frames that x264 keeps back: one, until the next shows how long it lasts.
@@ -156,9 +145,6 @@ type stage struct {
 	args []string
 	// renditions index the profiles that it encodes, in the order of its outputs. The first stage's raw outputs follow them.
 	renditions []int
-	loads      loads
-	// niceness is for each of those, and for the process as a whole under the empty name.
-	niceness map[string]int
 }
 
 // A route is the filters that make a rendition's pictures. The first of them always run beside the decoder.
@@ -215,11 +201,12 @@ type group struct {
 // stages decides where each rendition is encoded. Whether that is beside the decoder never depends on the other renditions.
 func (r *recipe) stages(profiles []proof.Profile) []stage {
 	r.dropsFirst = !slices.ContainsFunc(profiles, func(p proof.Profile) bool { return r.decimator(p) != r.decimator(profiles[0]) })
+	light := size{r.picture.Width, r.picture.Height}.pixelRate(r.frameRate) <= r.lightSource
 	decoder, stages := commandLine{}, make([]stage, 1)
 	var groups []group
 	for i, profile := range profiles {
 		to, load := r.route(profile), r.size(profile.Height).pixelRate(r.rate(profile))
-		if r.light() && load <= r.lightRendition {
+		if light && load <= r.lightRendition {
 			decoder.output(slices.Concat(to.shared, to.own), r.encoderFlags(profile))
 			stages[0].renditions = append(stages[0].renditions, i)
 			continue
@@ -236,13 +223,9 @@ func (r *recipe) stages(profiles []proof.Profile) []stage {
 		for _, i := range g.renditions {
 			encoder.output(r.route(profiles[i]).own, r.encoderFlags(profiles[i]))
 		}
-		stages = append(stages, stage{args: encoder.args(rawInFlags), renditions: g.renditions, loads: r.loads(false, profiles, g.renditions)})
+		stages = append(stages, stage{encoder.args(rawInFlags), g.renditions})
 	}
-	input := r.inputFlags()
-	if !r.light() {
-		input = heavyFlags + input
-	}
-	stages[0].args, stages[0].loads = decoder.args(input), r.loads(true, profiles, stages[0].renditions)
+	stages[0].args = decoder.args(r.inputFlags())
 	return stages
 }
 

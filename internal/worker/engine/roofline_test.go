@@ -121,7 +121,9 @@ func BenchmarkRoofline(b *testing.B) {
 			for b.Loop() {
 				var others sync.WaitGroup
 				others.Go(func() { plain = append(plain, continuously(b, segments, "-re", ladderArgs(fps, false))) })
-				others.Go(func() { floor = append(floor, continuously(b, segments, engine.ProcessorFlags(), ladderArgs(fps, true))) })
+				others.Go(func() {
+					floor = append(floor, continuously(b, segments, engine.ProcessorFlags(), ladderArgs(fps, true)))
+				})
 				for i, source := range segments {
 					before := ownCPU(b)
 					cpu, wait := asAWorker(b, e, source, chunks[i], ladder...)
