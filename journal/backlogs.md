@@ -60,6 +60,8 @@ On real machines about one segment in eight lacked its top rendition while nine 
 It needs `gateways_per_worker: 2`, so that a gateway can have at most about twice its share of the fleet. A stopping gateway's channels scattered over the other eight and stayed, so the last to restart had 2.6 times its share by arithmetic, and 97 of 360 in `rolling-restart`.
 
 A stopping gateway now names the peer with the most headroom, which is the one that has just restarted. That replaced a choice by hash, and advice to move uses the same rule. The scenario went from 23 trimmed segments to none, one run each.
+Headroom was the wrong measure, though. On 22 real gateways, with the old choice by hash, some ended with 90 channels and others with 3, and a gateway that trimmed never named an idle one. Headroom is for new broadcasts, and an idle gateway lets those in by small steps.
+The choice is now the peer with the fewest channels, among those with any headroom. That has not been run on real machines.
 Having publishers return to their first gateway would also level the load, but would move half of the channels a second time after every failure.
 
 ## A dead gateway's last sockets
@@ -80,3 +82,12 @@ Runs on 8-core virtual machines that differ in speed, and that the steady load k
 
 One more run of `gateway-lost` refused over half of its segments, on a machine whose host took much of its CPU.
 Where `gateway-lost` misses, the machine is full for two seconds: the slowest segments then wait 500 ms to be listed and 300 to be read. Order cannot help that.
+
+## A gateway whose workers all freeze
+
+On real machines one gateway's three workers belonged to an operator that was paused. It refused new segments, but kept those that had begun, with signs of life, until 52 were gaps. It now lets their publishers go once another gateway has had workers for a second.
+
+## A test that failed for its own reason
+
+The test of a result that comes just before 6 s failed in three of six crowded runs, and never alone. We blamed the disk, and for a while gave it three tries. Pausing its workers did not reproduce it; 120 ms between its fourteen segments did, at once.
+Workers that hold outputs for 700 ms get no more work, so the seventh segment waited 5 s, and the test had not yet set the first one's timer.

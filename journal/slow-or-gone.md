@@ -56,11 +56,12 @@ Such a source may now share an overdraft of a quarter of the budget, by the same
 | Before | 2 | 1 of 3 | Not counted |
 | The pulse, stated patience and no term | 2 | 1 of 3, for one segment | 12 in that run |
 | And no rule for a stuck gateway, and the wait for a sender stretched by the same grace | 3 or 4 | 0 of 6 | None |
+| The same with all later changes, and a new admission | 4 | 0 of 3 | Not counted |
 
 The one segment was probably let go because its sender seemed gone, in a lab that ran 5 s late. The log did not yet say. It now names each position that is let go, and each gateway that falls silent: there were none in the six runs.
 
 ## What we got wrong
 
 - **A gateway trusted the patience that it had asked for.** If it began to lag just after a cut, the leader never heard the request, and the gateway took its claims for sure while another had them. A unit test showed it once on a crowded machine. It now trusts half of what the leader last said that it had granted.
-- **A narrow link holds pulses up too.** An outside check held a gateway to 3 to 9 Mbit/s, and a segment was bought twice. The leader now counts the round trips of echoes as delays. In a rerun with seven narrowings, one segment moved at the very onset, and one after 2.5 s with no copy. Neither can be told from a cut, and `docs/promises.md` says so.
+- **A narrow link holds pulses up too.** A run held a gateway to 3 to 9 Mbit/s, and a segment was bought twice. The leader now counts the round trips of echoes as delays. In a rerun with seven narrowings, one segment moved at the very onset, and one after 2.5 s with no copy. Neither can be told from a cut, and `docs/promises.md` says so.
 - **A sender's 3 s were counted from its last chunk**, which may have left 250 ms before its stall. With one retransmission, a stall of 2.5 s was closed. They now count from when the next chunk was due, with 400 ms for transit.
