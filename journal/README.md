@@ -14,7 +14,10 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 | [streaming-push](streaming-push.md) | The form of a request that carries a segment while it is captured | |
 | [buying-once](buying-once.md) | A late step that fails does not start the segment again | |
 | [second-copy](second-copy.md) | A listed segment outlives any one gateway | |
-| [takeovers](takeovers.md) | Moving the channels of a dead or frozen gateway without buying them twice | |
+| [store-by-channel](store-by-channel.md) | A smaller store, which also counts viewers' downloads | |
+| [takeovers](takeovers.md) | Moving the channels of a dead or frozen gateway without buying them twice | In part by [slow-or-gone](slow-or-gone.md) and [backlogs](backlogs.md) |
+| [slow-or-gone](slow-or-gone.md) | Telling a starved gateway from one that is gone, so that nothing is bought twice | |
+| [backlogs](backlogs.md) | The order of work after a lost gateway, a blackout or a rolling restart | |
 | [publisher-failover](publisher-failover.md) | When a publisher leaves a gateway | In part by [takeovers](takeovers.md) |
 | [sending-encoders-away](sending-encoders-away.md) | What a gateway that is cut off does with its encoders | In part by [positions](positions.md) |
 
@@ -39,13 +42,17 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 | Entry | Subject | Replaced |
 |---|---|---|
 | [mailbox](mailbox.md) | One goroutine owns the scheduler, in place of a lock | |
+| [fewer-layers](fewer-layers.md) | What was taken out of the scheduler and payments, and a trim that keeps channels whole | |
+| [stale-sends](stale-sends.md) | What has gone stale does not leave a link | |
 | [routing](routing.md) | Predicting a job's time, and choosing its worker | In part by [routing-by-wait](routing-by-wait.md) |
 | [routing-by-wait](routing-by-wait.md) | Choosing a worker by the wait that it would add | |
 | [hedging](hedging.md) | When to start a second copy of a whole segment's job | In part by [streaming](streaming.md) and [rescue](rescue.md) |
 | [rescue](rescue.md) | Hedges are limited by room, and a withholding operator goes on trial | |
-| [tail](tail.md) | Slow and frozen workers in the slowest segments | |
-| [trimming](trimming.md) | A short fleet costs top renditions, and not segments | |
-| [lines](lines.md) | Placing work by what a worker's line delivers | |
+| [tail](tail.md) | Slow and frozen workers in the slowest segments | In part by [freezes](freezes.md) |
+| [freezes](freezes.md) | Trials at noticing a frozen worker sooner | |
+| [trimming](trimming.md) | A short fleet costs top renditions, and not segments | In part by [fewer-layers](fewer-layers.md) |
+| [lines](lines.md) | Placing work by what a worker's line delivers | In part by [lanes](lanes.md) |
+| [lanes](lanes.md) | Several connections for a lossy line | |
 | [full-links](full-links.md) | Workers whose uplinks are full | In part by [lines](lines.md) |
 | [blame](blame.md) | Whether a failure is the worker's or the source's | |
 | [worker-capacity](worker-capacity.md) | A worker's capacity is measured CPU | |
@@ -58,7 +65,8 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 |---|---|---|
 | [falling-behind](falling-behind.md) | Why a short lack of CPU became a lasting collapse | In part by [admission](admission.md) |
 | [admission](admission.md) | One controller, with a level for each channel | In part by [admission-yes-or-no](admission-yes-or-no.md) and [trimming](trimming.md) |
-| [admission-yes-or-no](admission-yes-or-no.md) | Admission only admits or refuses, and the scheduler trims | |
+| [admission-yes-or-no](admission-yes-or-no.md) | Admission only admits or refuses, and the scheduler trims | In part by [admission-pace](admission-pace.md) |
+| [admission-pace](admission-pace.md) | Admitting at the pace of the evidence, by the whole machine's use | |
 | [buying-in-overload](buying-in-overload.md) | Why an overloaded gateway bought renditions again | |
 | [readers](readers.md) | Viewers get the CPU that broadcasts leave | |
 | [memory-budget](memory-budget.md) | Making `memory_mb` a bound | |
@@ -71,6 +79,7 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 | [full-bitrate](full-bitrate.md) | A gateway's CPU against the floor for moving its bytes | In part by [socket-calls](socket-calls.md) |
 | [socket-calls](socket-calls.md) | Raw socket calls saved too little to stay | |
 | [gateway-memory](gateway-memory.md) | Pacing the collector by pointers, and not by media | |
+| [gateway-wakings](gateway-wakings.md) | What is left between a gateway and a bare relay | |
 
 ## Transcoding
 
@@ -82,6 +91,7 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 | [rate-control](rate-control.md) | Rate control for an encoder that starts cold | In part by [cheaper-recipe](cheaper-recipe.md) |
 | [ladder-cpu](ladder-cpu.md) | Where a ladder's CPU goes | In part by [cheaper-recipe](cheaper-recipe.md) |
 | [cheaper-recipe](cheaper-recipe.md) | Less CPU for a channel, and what it does to the picture | |
+| [starting-ffmpeg](starting-ffmpeg.md) | What ffmpeg's start and end cost | |
 | [frame-rate-caps](frame-rate-caps.md) | Dropping the same frames on every machine | |
 | [renditions](renditions.md) | Which renditions a channel gets | |
 
