@@ -50,6 +50,7 @@ The worst was `backlog-on-full-links`, with 1, 34 and 0 gaps, and 23 to 102 inco
   I first meant to give the audit its 500 ms of transit back. Making the gateway wait that much longer needed no allowance.
 
 After both were changed it had 5 and 0 gaps and clean audits, and still 82 and 35 incomplete segments: the restarted gateway stays empty while the others trim.
+Once a gateway referred channels to the emptiest of its peers, it had no gap, and 22 and 20 incomplete segments, of which 11 came too late for its target.
 
 The small `narrow-gateways` showed the first of these in 25 s: 15 to 20 gaps in 28 segments, in four runs. Once the trim was prompt it had 0 to 3 in 22 runs, so its test allows 7.
 
@@ -71,3 +72,5 @@ My rehearsal had too few workers for two faults to meet. A failed fault now cost
 | Each ledger node restarts | 0 | 0 | |
 | Three ledger nodes lose power for 3 s | 0 | 2 | The longest wait was 4 s |
 | Gateways restart in turn, for the first 10 s | 0 | 123 | Channels never go back. They piled up ahead of the restarts, to 96 at one gateway against a mean of 30 |
+
+The first cure for the paused operator let go of every segment at a gateway with no workers. `one-way` then broke P10 in three runs of three: a gateway that only cannot hear its workers has already bought the segment.
