@@ -73,21 +73,33 @@ func (c *Conn) WidenIfLossy(ctx context.Context) error {
 		case <-ctx.Done():
 		}
 	}()
-	for last, lead := (lineCounts{}), 0; pace.Sleep(ctx, judgeEvery); {
-		n := c.socket.count()
-		if n.came-last.came < stretchPackets {
-			continue
-		} else if n.shortestTrip < nearWithin {
+	for judge := new(lineJudge); pace.Sleep(ctx, judgeEvery); {
+		if n := c.socket.count(); n.came >= stretchPackets && n.shortestTrip < nearWithin {
 			return nil
-		}
-		if lead++; n.cameAfterHole == last.cameAfterHole || n.trip > n.shortestTrip*5/4+delayedAck {
-			lead = max(lead-2, 0)
-		}
-		if last, lead = n, min(lead, lossyLead); lead == lossyLead && lossyShare*n.resent >= n.sent {
+		} else if judge.needsLanes(n) {
 			return c.Widen(ctx)
 		}
 	}
 	return nil
+}
+
+// A lineJudge has a line's counts at the end of its last stretch, and the lead of the lossy stretches.
+type lineJudge struct {
+	last lineCounts
+	lead int
+}
+
+func (j *lineJudge) needsLanes(n lineCounts) bool {
+	if n.came-j.last.came < stretchPackets {
+		return false
+	}
+	if n.cameAfterHole != j.last.cameAfterHole && n.trip <= n.shortestTrip*5/4+delayedAck {
+		j.lead = min(j.lead+1, lossyLead)
+	} else {
+		j.lead = max(j.lead-1, 0)
+	}
+	j.last = n
+	return j.lead == lossyLead && lossyShare*n.resent >= n.sent
 }
 
 // Widen opens a dialled link's lanes. If that fails, the link stays as it is.

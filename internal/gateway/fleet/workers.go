@@ -103,7 +103,7 @@ func (f *Fleet) vet(peer identity.Peer, hello *work.Hello) error {
 	for _, gw := range f.config.Registry.Gateways() {
 		names = append(names, gw.GetName())
 	}
-	if !slices.Contains(money.Assigned(w.GetSalt(), names, int(max(f.reach.Load(), f.config.Rules.GetGatewaysPerWorker()))), f.config.Name) {
+	if !slices.Contains(money.Assigned(w.GetSalt(), names, int(cmp.Or(f.reach.Load(), f.config.Rules.GetGatewaysPerWorker()))), f.config.Name) {
 		return errors.New("the ledger has assigned this worker to other gateways")
 	}
 	return nil

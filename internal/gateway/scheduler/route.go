@@ -23,7 +23,7 @@ const (
 	plentyShare = 4
 	someShare   = 8
 	// Ladders seldom fill a worker exactly. So one may be overbooked by one part in squeezeShare, and they take turns at that,
-	// while the fleet as a whole is not. Checks may also use one part in slackShare more, which is half of what workers keep back.
+	// while the fleet as a whole is not. Checks may also use one part in slackShare more.
 	squeezeShare, slackShare = 4, 20
 	// An attempt goes to the best of a few random workers with room, or of more if it has to catch up.
 	fewChoices, moreChoices = 3, 32
