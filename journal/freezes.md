@@ -20,3 +20,7 @@ To have enough cases, workers froze eight times as often, for 50 s on 8 quiet co
 
 I had taken an early hedge for nearly free, since it is cancelled if the worker speaks. It is not. A worker that lags has its coins flipped again, and a referee's run that begins at the end takes 400 ms.
 One heartbeat in some dozens is 15 ms late, so the false alarms cost more than the true ones saved. The empty workers showed no gain.
+
+The faster heartbeat gains about 30 ms, and I did not take it. On real machines at real sizes, 519 segments had already seen a stall for 15 real freezes, and it would make more. Its cost in CPU was not measured.
+
+No hedge for mere lag while under an eighth of the fleet is free was tried too. With real video on full workers, 4 to 8% of jobs were still cancelled, so it was dropped.

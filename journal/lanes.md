@@ -42,7 +42,10 @@ Links then moved 5 to 19 s after the load began.
 
 ## Where it ended
 
-`lossy-lines` under CUBIC left 0, 0 and 4 of 240 segments incomplete, and 0 of 120. The median wait is 0.7 to 0.85 s, where BBR gave 0.34, and a quarter of the work is hedges and reruns.
+`lossy-lines` under CUBIC left 0, 4, 5 and 0 of 240 segments incomplete in its last four runs, which is 99.1% whole. The median wait is 0.7 to 0.9 s, where BBR gave 0.34, and a quarter of the work is hedges and reruns.
 One link alone does better than that, so the rest is probably the scheduler's: it knows a worker's uplink, but not how fast sources reach it.
 
 I gave chunks on a lossy link one and a half times its longest silence more before they were hedged. That did little there, and in `home-uplinks` p99 was 814, 942 and 1,160 ms with it, and 499, 543 and 555 without. It is gone.
+
+Later runs put that in doubt. Without it, the same scenario gave a p99 of 454 to 1,140 ms in ten more runs of nearby builds, and the build from before all of this gave 922, 1,010 and 1,340 on the same day.
+Its tail is the few segments that end as one operator is cut off, and three runs cannot tell two builds apart. One link of about 40 also moved to lanes there, in one run.
