@@ -85,7 +85,8 @@ Where `gateway-lost` misses, the machine is full for two seconds: the slowest se
 
 ## A gateway whose workers all freeze
 
-On real machines one gateway's three workers belonged to an operator that was paused. It refused new segments, but kept those that had begun, with signs of life, until 52 were gaps. It now lets their publishers go once another gateway has had workers for a second.
+On real machines one gateway's three workers belonged to an operator that was paused. It refused new segments, but kept those that had begun, with signs of life, until 52 were gaps. Once another gateway has had workers for a second, it now lets go of those that no worker was given.
+We first let go of all. A gateway that only could not hear its workers then paid them beside the next gateway's, and the audit of `one-way` caught it. So a segment that was bought stays, and may be a gap.
 
 ## A test that failed for its own reason
 

@@ -87,7 +87,9 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 		return ingest.Result{}, err
 	}
 	abandoned := p.awaitOutputs(t)
-	t.times.Made = time.Now()
+	if t.times.Made = time.Now(); t.withdrawn {
+		return ingest.Result{}, errNoWorkers
+	}
 	renditions := p.renditions(t)
 	if abandoned && !in.Delegated {
 		// Its publisher has gone to a gateway that can list all of it.

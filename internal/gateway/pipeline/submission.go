@@ -112,8 +112,6 @@ func (p *Pipeline) await(ctx context.Context, s *submission, in *ingest.Segment)
 func (p *Pipeline) letGo(in *ingest.Segment) error {
 	if in.Delegated {
 		return p.Peers.SentAway(in.Header.Channel)
-	} else if p.Peers.PassingOn() {
-		return errNoWorkers
 	}
 	return p.Peers.CannotList(in.Header.Channel)
 }

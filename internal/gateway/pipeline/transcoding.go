@@ -36,9 +36,9 @@ type transcoding struct {
 	state   *channelState
 	room    room
 	claim   *playlink.Claim
-	// reopened says that another gateway has held its position.
-	reopened bool
-	times    status.Times
+	// reopened says that another gateway has held its position, and withdrawn that this one had no worker to give it to.
+	reopened, withdrawn bool
+	times               status.Times
 	// end is when it ended, or else when it should have by its header.
 	end time.Time
 	// input is what the workers have been given. source is nil until the trailer.
@@ -197,6 +197,9 @@ func (p *Pipeline) awaitOutputs(t *transcoding) (abandoned bool) {
 			if channel := t.Header.Channel; p.Peers.SentAway(channel) != nil && p.Peers.CannotList(channel) != nil {
 				abandoned = true
 				p.Fleet.Abandon(&t.Segment)
+			} else if !t.in.Delegated && p.Peers.PassingOn() {
+				// Workers that were given it may only be unheard, and would be paid beside another gateway's.
+				t.withdrawn = t.withdrawn || p.Fleet.Withdraw(&t.Segment)
 			}
 		}
 	}

@@ -1,0 +1,7 @@
+package fleet
+
+// Withdraw abandons a segment if nothing has been bought for it, and reports whether it did.
+func (f *Fleet) Withdraw(seg *Segment) (withdrawn bool) {
+	f.ask(func() { withdrawn = f.scheduler.Withdraw(&seg.Segment) })
+	return withdrawn
+}
