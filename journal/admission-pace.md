@@ -36,7 +36,7 @@ Admission was switched off, and channels arrived evenly on 7 cores. Medians of t
 The wait comes from Little's law: segments that have ended and are not listed, over channels, times 2 s. A list of finished waits would be as late as the waits themselves, and empty in the worst case.
 The kernel's pressure files were not used. They cover the whole host or a control group, and not the cores that the process may use.
 
-Viewers are meant to fill a gateway and give way. So where the process takes ten times what its channels nominally cost, only its lag counts. A second reader found that case; it has a unit test and no run.
+Viewers are meant to fill a gateway and give way. So where the process takes ten times what its channels nominally cost, only its lag counts. Review found that case; it has a unit test and no run.
 
 ## The pace
 
@@ -50,6 +50,11 @@ On a resource that is linear after all, that overshoots by at most a fifth, for 
 | **By the median use since** | 704, 801 | 0, 0 | Under 1,000 |
 
 The target is at most 250 refused with that wait under 1,000 ms. No setting met both, so the channels on air were preferred. Holding starts in a queue was not built: a publisher leaves a start that is silent for 800 ms, and asks again after a refusal anyway.
+
+## What a refusal still costs
+
+Two gateways that share one core, with 1,000 viewers, carried 470 of 700 channels, 416 of 1,100, and 243 and 455 of 2,400, with no gap. The knee was not measured; `base` suggests about 500 a core.
+Refused senders and the viewers of their channels take the rest. Ignoring the machine's use while most channels are refused gave 375 and 500, which is no clear gain, and was dropped.
 
 ## Cuts
 
@@ -108,3 +113,6 @@ A real worker's cost rises by a fifth once all its cores are busy, so the last c
 | The gateway's governor on each node, again | 530, 618 and 590 millicores a node without it, and 571, 536 and 581 with it, in turn on a noisy host. The tail was longer |
 | Pace three nodes' batches like five's | 0.73 and 0.76 cores in `base`, against 0.70 and 0.78 on other machines |
 | After a split vote, stand again in the members' order | The simulator showed no repeated split for it to cure |
+
+`BenchmarkLedger` with 100,000 channels and 100 gateways did not keep up in four runs on one machine of 32 cores. Its generator was 4 to 16 s late at the median, and 61,000 to 236,000 calls failed.
+The nodes took about 2 cores each, held no election, and answered a lease in 23 to 30 ms at the median. The last release did not finish its one run there in 85 s. So whether the ledger or the generator is the limit is not known.
