@@ -127,3 +127,17 @@ The held-out clips were measured after three of the four drafts, though no setti
 
 Used over estimated was 1.65, 1.37, 1.90 and 1.61 for ladders from 720p30, 720p60, 1080p30 and 1080p60, and 2.6 to 3.7 for a lone 240p.
 Decoding at 4.4, encoding at 9.2 and 40 for a start fitted better, and the estimate and prices now follow that.
+
+## The roofline after the second search
+
+`BenchmarkRoofline` on 8 cores, with [the faster start](starting-ffmpeg.md). The 5.1 rows at 1080p60 had a second decoding thread, which cost 1% and was taken back.
+
+| | Plain's channels | Over the floor |
+|---|---|---|
+| 9.0.2, 720p30 | 1.42, 1.44, 1.50, 1.33 | 1.15, 1.30, 1.36, 1.47 |
+| 9.0.2, 1080p60 | 1.40, 1.36, 1.41, 1.29 | 1.13, 1.21, 1.26, 1.29 |
+| 5.1.9, 720p30 | 1.17, 1.18, 1.17 | 1.49, 1.54, 2.17 |
+| 5.1.9, 1080p60 | 0.89, 0.88, 0.85 | 1.63, 1.73, 1.89 |
+
+From the third run on, the floor has the engine's flag for the scaler. These were not run in turn with the build before, and plain ffmpeg's own CPU moved by two fifths between them.
+5.1 is lower for its pipes. In one process and on one core with plain ffmpeg, its ladder took 1/1.6 of plain's CPU, as 9.0's does. But one thread cannot keep up, and at 1080p60 the three processes take about two fifths more.
