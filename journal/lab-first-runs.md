@@ -73,4 +73,4 @@ My rehearsal had too few workers for two faults to meet. A failed fault now cost
 | Three ledger nodes lose power for 3 s | 0 | 2 | The longest wait was 4 s |
 | Gateways restart in turn, for the first 10 s | 0 | 123 | Channels never go back. They piled up ahead of the restarts, to 96 at one gateway against a mean of 30 |
 
-The first cure for the paused operator let go of every segment at a gateway with no workers. `one-way` then broke P10 in three runs of three: a gateway that only cannot hear its workers has already bought the segment.
+The first cure for the paused operator let go of every segment at a gateway with no workers. `one-way` then broke P10 in three runs of three: a gateway that only cannot hear its workers has already bought the segment. It now lets go only of one that no worker was given.
