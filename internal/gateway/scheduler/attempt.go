@@ -27,11 +27,12 @@ type attempt struct {
 	purpose purpose
 	engine  string
 	// tasks holds those that are running, and profiles the renditions of all.
-	profiles  []proof.Profile
-	tasks     []*task
-	cost      work.CPU
-	sentBytes int
-	trace     Trace
+	profiles   []proof.Profile
+	tasks      []*task
+	cost       work.CPU
+	sentBytes  int
+	gaveResult bool
+	trace      Trace
 	progress
 
 	// Its link's writer drops all of it after startBy, and the rest of its source once it is over. unsent is the writer's own.
@@ -104,6 +105,9 @@ type task struct {
 func (a *attempt) hasAll() bool { return a.chunks[len(a.chunks)-1].last }
 
 func (t *task) onTime() bool { return t.state == running && t.lag == keepingUp }
+
+// ending reports whether its attempt has given another result. Its own is then just behind, and would be paid for even if it were not listed.
+func (t *task) ending() bool { return t.state == running && t.gaveResult }
 
 // awaited reports whether a referee's output waits for the task's. On a link that loses packets, one that
 // is behind has probably been sent, and would go unpaid if it came after the listing.

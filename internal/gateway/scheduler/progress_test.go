@@ -365,3 +365,19 @@ func TestLongFreezeEarnsNoLongerSilence(t *testing.T) {
 	require.Equal(t, serving, holder.state)
 	require.False(t, holder.lossy())
 }
+
+func TestResultsOfALateAttemptAreListedTogether(t *testing.T) {
+	w := warm(t, 20)
+	w.dice = rand.New(highRolls{})
+	w.everyWorker(func(f *fakeWorker) { f.answer = withhold })
+	o := w.stream(0)
+	holder, _ := w.holder(o)
+	w.run(segmentTime + settleAfter + 200*time.Millisecond)
+	tasks := slices.Clone(holder.running)
+	require.Len(t, tasks, len(o.Ladder))
+	for _, task := range tasks {
+		holder.deliver(task)
+		w.run(TickEvery)
+	}
+	requireComplete(t, o)
+}

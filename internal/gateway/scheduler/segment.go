@@ -210,7 +210,7 @@ func (s *Scheduler) settle(seg *Segment) {
 		if j.accepted != nil {
 			have++
 		} else if !j.hopeless {
-			if open++; j.onTime() {
+			if open++; j.onTime() || j.has((*task).ending) {
 				limit = lastCall
 			}
 		}
