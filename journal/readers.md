@@ -47,10 +47,39 @@ and that takes the CPU. New connections then wait in the kernel, which is the ta
 ## Who is served
 
 Sharing equally would stall every player. So the oldest connections go first, which favours a CDN and those who were already watching.
-That alone would let one old connection shut out all others, so half goes in order of arrival. There, a segment that has waited 1 s is refused, before its player gives up.
+That alone would let one old connection shut out all others, so half goes in order of arrival. There, a segment that has waited 1 s is refused, before its player gives up. A crowd is treated more sharply, as below.
 
 A refused or late channel's 404 and 503 may be cached for 1 s. A 503 that is one gateway's own trouble may not, since a CDN should try the next.
 A blocking reload still waits its 6 s. Answering it early with an unchanged playlist would spare an impatient reader a new connection, but HLS forbids that, and a cache would keep the answer under the awaited number.
+
+## A crowd's newcomers are turned away
+
+`crowd` broke P9 in 4 of 9 runs on quiet machines. Every finding was a fetch of another channel that timed out after 2 s, while some playlist reloads at the same gateways took 7 ms and others 2.3 s.
+`ss` showed the kernel's queue of each gateway full, at 4,096. Channels take turns only after they have been accepted, so anybody who needed a new connection stood behind the crowd.
+Those of the crowd had given up by their turn, and dialled again. The record does not say which request had a new connection, so that step is inferred.
+
+Now the listener peeks at the first bytes. If they ask for a channel with 32 answers waiting, one of them for 250 ms, the connection never reaches `net/http`. It gets a 503 after 400 ms and is closed.
+That crowd's segments are also refused after 400 ms, not 1 s, because a player asks a second gateway at 500 ms. The 32 is a precaution, not measured by itself: without it, a starved gateway would turn away any channel's viewers.
+
+On quiet machines of 8 cores, which differ in speed. Every run is listed.
+
+| | Findings of P9 | Incomplete, of 3,130 | Failed, of about 5,000 requests outside the crowd | Wait p50, ms | The crowd loaded, thousands |
+|---|---|---|---|---|---|
+| Before (`5499849`) | 15; 0; 0 | 88; 0; 0 | 1,180; 118; 153 | 309; 85; 86 | 6.4; 9.8; 9.4 |
+| No turning away. Overdue requests take 15/16, refusals after 200 ms, new connections get half | 28; 60; 0 | 276; 69; 0 | 1,281; 1,271; 459 | 364; 156; 85 | 6.4; 5.0; 4.8 |
+| Turning away alone: from 500 ms, after 1 s | 0; 0; 0; 0 | 10; 0; 0; 0 | 488; 145; 280; 79 | 598; 371; 441; 205 | 8.9; 10.9; 10.1; 10.7 |
+| From 250 ms, and segments refused after 400 ms | 0; 0; 0 | 0; 0; 0 | 43; 50; 581 | 122; 146; 560 | 14.4; 12.1; 9.4 |
+| Turning away from 300 ms, with the second row's shares and refusals of answers | 0; 0 | 0; 0 | 80; 80 | 218; 107 | 2.5; 3.4 |
+| **The fourth row, turned away after 400 ms, counted as 40 µs and not 25, only for 32 or more** | **0 in all 5** | **0 in all 5** | 6; 166; 232; 34; 9 | 69; 195; 263; 118; 132 | 25.7; 8.7; 9.6; 10.2; 9.5 |
+
+It costs the median: on the two faster machines of the first row it was 85 ms.
+
+On four cores of a busy machine, the old code broke P9 in 4 of 5 runs. The chosen code did in 0 of 2, but one left 50 segments incomplete, against 25 beside it. Its forerunners did in 1 of 5, with 2 findings.
+There, the second row with a backlog of 512 or 256 had no finding, but the crowd loaded only 1,000 and 3,500 segments.
+
+The wrong guess was that turning away would be nearly free. A profile gives about 90 µs, mostly the kernel's accept, write and close, so on a slow enough core the queue still fills.
+Sending the answer and the close in one packet might save a quarter, and was not tried. TLS and HTTP/2 hide the channel, so their crowds fill the queue as before.
+A cache that opens a new connection for the crowded channel is turned away too.
 
 ## HTTP/2
 

@@ -3,7 +3,6 @@ package readers
 import (
 	"context"
 	"errors"
-	"net"
 	"net/http"
 	"time"
 
@@ -15,6 +14,8 @@ import (
 const (
 	connectionCost, handshakeCost = 80 * time.Microsecond, 300 * time.Microsecond
 	requestCost                   = 60 * time.Microsecond
+	// doorCost is that of a connection that is turned away.
+	doorCost = 40 * time.Microsecond
 	// A KiB costs kibCost, and more with TLS or in HTTP/2's frames.
 	kibCost, tlsKiBCost, framedKiBCost = 400 * time.Nanosecond, 700 * time.Nanosecond, 900 * time.Nanosecond
 	// It saves too little to refuse an answer that costs less than largeCost.
@@ -40,25 +41,6 @@ type connection struct {
 // Connected returns the context of a new connection's requests. It is for http.Server.ConnContext.
 func (q *Queue) Connected(ctx context.Context, tls bool) context.Context {
 	return context.WithValue(ctx, connectionKey{}, connection{q.connections.Add(1), tls})
-}
-
-// Listener accepts only a batch of connections in each round. The rest wait in the kernel, where they cost nothing.
-func (q *Queue) Listener(l net.Listener, tls bool) net.Listener {
-	if tls {
-		return listener{l, q, connectionCost + handshakeCost}
-	}
-	return listener{l, q, connectionCost}
-}
-
-type listener struct {
-	net.Listener
-	queue *Queue
-	cost  time.Duration
-}
-
-func (l listener) Accept() (net.Conn, error) {
-	l.queue.accept(l.cost)
-	return l.Listener.Accept()
 }
 
 // Turn returns when an answer of this size may be sent. It fails if the viewer has left, or if a large answer has waited too long.

@@ -39,13 +39,17 @@ func (l *lane) remove(t *turn) {
 	}
 }
 
+func (l *lane) crowdWaited(now time.Time, longerThan time.Duration) bool {
+	return len(l.byArrival) >= crowd && now.Sub(l.byArrival[0].since) > longerThan
+}
+
 // next chooses the turn to give, and says whether it is only for a refusal.
 func (l *lane) next(now time.Time) (t *turn, refusal error) {
 	if l.ageLead <= 0 {
 		l.ageLead += l.byAge[0].cost
 		return l.byAge[0], nil
 	}
-	if t = l.byArrival[0]; t.cost > largeCost && now.Sub(t.since) > holdFor {
+	if t = l.byArrival[0]; t.cost > largeCost && (now.Sub(t.since) > holdFor || l.crowdWaited(now, crowdHold)) {
 		t.cost, refusal = requestCost, errBusy
 	}
 	l.ageLead -= t.cost

@@ -23,6 +23,12 @@ const (
 	leastBatch, largestBatch = time.Millisecond, 20 * time.Millisecond
 	// A large answer that has waited for holdFor is refused, before its player would give up and dial again.
 	holdFor = time.Second
+	// A crowd is this many of one channel's answers that wait. Fewer show only that the gateway is busy.
+	crowd = 32
+	// A crowd takes no newcomers while one in it has waited for closedAfter.
+	closedAfter = 250 * time.Millisecond
+	// Its refusals come after crowdHold: before a player asks a second gateway too, and late enough that it is not back at once.
+	crowdHold = 400 * time.Millisecond
 )
 
 var errBusy = errors.New("this gateway has more viewers than CPU for them; try again, or try another gateway")
@@ -140,4 +146,12 @@ func (q *Queue) accept(cost time.Duration) {
 		q.began.Wait()
 	}
 	q.spend(&q.acceptCredit, cost)
+}
+
+// crowded reports whether a channel's viewers already wait so long that one more would make others hang up and dial again.
+func (q *Queue) crowded(channel []byte) bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	l := q.lanes[string(channel)]
+	return len(channel) > 0 && l != nil && l.crowdWaited(time.Now(), closedAfter)
 }

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"net"
 	"sync/atomic"
+	"syscall"
 )
 
 // Listener gives a slot to each connection of a TCP listener. Bytes that arrive renew the slot,
@@ -28,7 +29,7 @@ func (l listener) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	c := &limitedConn{halfCloser: conn, origin: Origin(conn.RemoteAddr())}
+	c := &limitedConn{halfCloser: conn, socket: conn, origin: Origin(conn.RemoteAddr())}
 	if l.config != nil {
 		c.halfCloser = tls.Server(c.halfCloser, l.config)
 	}
@@ -44,12 +45,16 @@ type halfCloser interface {
 
 type limitedConn struct {
 	halfCloser
+	socket *net.TCPConn
 	origin string
 	slot   *Slot
 	// These are used only under BoundRequests.
 	head   headCounter
 	cancel atomic.Pointer[context.CancelFunc]
 }
+
+// SyscallConn lets a caller look at bytes before they are read.
+func (c *limitedConn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
 
 func (c *limitedConn) endRequests() {
 	if cancel := c.cancel.Load(); cancel != nil {
