@@ -119,8 +119,12 @@ func (o overheard) replay(t *testing.T, address string) (net.Conn, *packet.CIFHa
 		require.NoError(t, err)
 		require.NoError(t, conn.SetReadDeadline(time.Now().Add(time.Minute)))
 		buf := make([]byte, 2048)
-		n, err := conn.Read(buf)
-		require.NoError(t, err)
+		// A new connection's first acknowledgement can overtake its answer.
+		n := 0
+		for binary.BigEndian.Uint32(buf) != 1<<31 {
+			n, err = conn.Read(buf)
+			require.NoError(t, err)
+		}
 		answer := &packet.CIFHandshake{}
 		require.NoError(t, answer.Unmarshal(buf[16:n]))
 		return answer

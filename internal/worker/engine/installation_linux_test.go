@@ -139,3 +139,13 @@ func TestARunThatEndsAsItStartsIsNoReplacement(t *testing.T) {
 		require.False(t, Replaced(engine))
 	}
 }
+
+func TestAnInputThatWasClosedUnreadDoesNotCountAsRead(t *testing.T) {
+	theirs, ours, err := dataPipe()
+	require.NoError(t, err)
+	defer ours.Close()
+	_, err = ours.WriteString(inputMagic)
+	require.NoError(t, err)
+	require.NoError(t, theirs.Close())
+	require.False(t, allRead(ours))
+}

@@ -16,7 +16,10 @@ func allRead(input *os.File) (read bool) {
 	if raw, err := input.SyscallConn(); err == nil {
 		_ = raw.Control(func(fd uintptr) {
 			unread, err := unix.IoctlGetInt(int(fd), unix.SIOCOUTQ)
-			read = err == nil && unread == 0
+			// The kernel also empties the queue of a process that has ended, but hangs up first.
+			state := []unix.PollFd{{Fd: int32(fd)}}
+			_, stateErr := unix.Poll(state, 0)
+			read = err == nil && unread == 0 && stateErr == nil && state[0].Revents&unix.POLLHUP == 0
 		})
 	}
 	return read
