@@ -63,12 +63,15 @@ A ladder's ffmpeg takes about 1/1.55 of plain's CPU on 9.0, so a large fleet can
 | And [two changes that were taken back](urgent-first.md): weights by work, and a second decoding thread on 5.1 | 1.25, 6.0; 0.88, 5.8; 0.52, 6.8 | 1.04, 5.5; 1.04, 5.6; 0.92, 6.8 |
 | That, and the last channel that fits stays on trial | | 1.19, 6.4; 0.90, 6.4; 0.81, 5.9 |
 | That, and no hedge for lag in a busy fleet. Not kept: 4 to 8% of jobs were still cancelled | | 1.11, 5.7; 1.10, 5.6; 0.83, 6.5 |
-| **As kept**: 95% offered, and the last channel on trial | 1.09, 6.1 | 1.08, 6.4; 0.80, 6.4; 0.35, 6.5 |
+| **As kept**: 95% offered, and the last channel on trial | 1.13; 1.09, 6.1; 0.89 | 1.08, 6.4; 0.80, 6.4; 0.35, 6.5 |
 
 The runs with 6.8 or 6.9 cores busy let in one channel too many, and then up to three lost renditions. The likely cause is that a segment takes more CPU on a full machine than the meter had seen until then, or that the host slowed. The referee, which shares a worker's cores, is not metered either.
 In the run with 0.38, a 1080p60 channel was let in, whose decoding process probably could not keep up on one thread. In both runs with 1.04, the next channel was a 1080p60 that did not fit.
 
 So the cores are no longer idle, and a good run reaches the target, but the figure is not steady. It hangs on one 1080p60 channel, which takes two thirds of the smaller worker and waits 0.4 to 1.7 s at the median.
+
+On 20 cores with ffmpeg 9.0, offered 1.5 times, three runs gave 1.20, 1.12 and 0.66, with 19.5, 19.0 and 19.8 cores busy. That is fuller than the table above plans, and in the last run six of fifteen 720p30 channels were not whole, and no 1080p60.
+The loss is now a fleet that is too full. A few percent more slack in admission is the next thing to try.
 
 | Not built | Why |
 |---|---|
