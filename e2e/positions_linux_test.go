@@ -49,10 +49,10 @@ func TestGapsAreShownWhileOnlyTheMoneyGroupIsOut(t *testing.T) {
 	time.Sleep(2 * time.Second)
 	sent := b.next()
 	go b.push(sent)
-	time.Sleep(8 * time.Second)
+	time.Sleep(7500 * time.Millisecond)
 	_, err := v.read(n.Gateways[0], "240p")
 	require.NoError(t, err, "the playlist group answers")
-	require.Greater(t, v.next, sent.Position, "a segment that was sent 8 s ago is neither listed nor a gap")
+	require.Greater(t, v.next, sent.Position, "a segment that was sent 7.5 s ago is neither listed nor a gap")
 }
 
 // To the two gateways that are left, this is a cut between their site and the one with most of the ledger.

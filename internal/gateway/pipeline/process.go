@@ -147,7 +147,7 @@ func (p *Pipeline) explain(ctx context.Context, channel string, err error) error
 
 // awaitTurn says why this gateway should not begin a segment, or waits until it should.
 func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.Snapshot, error) {
-	for {
+	for noted := false; ; {
 		first := in.Stream.Snapshot()
 		end := expectedEnd(in, first)
 		switch {
@@ -159,9 +159,15 @@ func (p *Pipeline) awaitTurn(ctx context.Context, in *ingest.Segment) (segment.S
 		case (!p.Fleet.HasWorkers() || p.Peers.PassingOn()) && (first.Trailer == nil || time.Since(end) < passOnFor):
 			return first, errNoWorkers
 		}
-		if wait, err := p.Peers.Turn(in.Header.Channel, end); wait <= 0 {
+		wait, err := p.Peers.Turn(in.Header.Channel, end)
+		if wait <= 0 {
 			return first, err
-		} else if !pace.Sleep(ctx, wait) {
+		}
+		if !noted && !p.Playlists.Down(in.Header.Channel) {
+			p.Note(ctx, in) // Its gap must not wait for the money group, or for other gateways.
+			noted = true
+		}
+		if !pace.Sleep(ctx, wait) {
 			return first, fmt.Errorf("%w: %w", ingest.ErrUnavailable, context.Cause(ctx))
 		}
 	}
