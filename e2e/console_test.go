@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync/atomic"
 	"testing"
@@ -15,6 +16,7 @@ import (
 	"github.com/chromedp/chromedp"
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/admin/status"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/worker"
@@ -38,6 +40,23 @@ func (n *network) startConsole() string {
 	return printed.Link
 }
 
+// troubles returns a network's alerts, less the one that the test machine's own disk sets off if it is nearly full.
+func troubles(s status.Summary) []status.Alert {
+	return slices.DeleteFunc(slices.Clone(s.Alerts), func(a status.Alert) bool { return strings.HasPrefix(a.What, "The disk is nearly full") })
+}
+
+// showsWell waits until the network has no troubles, and the page says so.
+func (p page) showsWell(n *network, prefix string) {
+	p.t.Helper()
+	eventually(p.t, "a network without troubles", func() bool {
+		s, want := n.status(), "healthy"
+		if len(s.Alerts) > 0 {
+			want = "at risk"
+		}
+		return len(troubles(s)) == 0 && strings.EqualFold(p.eval(`document.querySelector("#state")?.innerText`), prefix+want)
+	})
+}
+
 func (p page) openTable(name string) {
 	p.t.Helper()
 	link := fmt.Sprintf(`#tabs a[href="#table=%s"]`, name)
@@ -58,7 +77,7 @@ func TestConsoleShowsANetworkOfThousandsAndItsTroubles(t *testing.T) {
 	p := page{t, openBrowser(t, base)}
 	p.shows("body", `Locked Open the link that .tombola console. printed[^.]*\.$`)
 	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(link))
-	p.shows("#state", "Healthy")
+	p.showsWell(n, "")
 	require.Equal(t, base, p.eval("location.href + document.cookie"), "the token and the cookie must be out of sight")
 
 	// These come after the console's first read, so they reach it as changes.

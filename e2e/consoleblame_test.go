@@ -17,7 +17,7 @@ func TestConsoleSeesIdleNodesFailWithOneChannelOnAir(t *testing.T) {
 	n.broadcastClip(n.createChannel("newsroom"))
 	p := page{t, openBrowser(t, n.startConsole())}
 	p.shows("#tiles", "Live channels 1 .* Workers connected 4 ")
-	p.shows("#state", "^Healthy$")
+	p.showsWell(n, "")
 
 	n.Workers[0].Pause()
 	n.Referees[0].Pause()
@@ -28,7 +28,7 @@ func TestConsoleSeesIdleNodesFailWithOneChannelOnAir(t *testing.T) {
 	p.photograph("console-frozen")
 	n.Workers[0].Resume()
 	n.Referees[0].Resume()
-	p.shows("#state", "^Healthy$")
+	p.showsWell(n, "")
 
 	n.Workers[1].Kill()
 	p.shows("#alert", "Only 3 of 4 bonded workers are connected")
@@ -78,11 +78,11 @@ func TestConsoleBlamesWhoeverFailedAndKnowsWhoRunsDryFirst(t *testing.T) {
 	n.tombola("channel", "delete", "omega", "--account", long).ok()
 	n.tombola("gateway", "remove", "gateway-3").ok()
 	p.eval(`location.hash = "channel=alpha"`)
-	p.shows("#state", "^Network healthy$")
+	p.showsWell(n, "Network ")
 	crashing.Kill()
 	eventually(t, "the channel to fall silent", func() bool {
 		s := n.status()
-		require.EqualValues(t, "healthy", s.State, "%v", s.Alerts)
+		require.Empty(t, troubles(s))
 		return s.Channels[0].Silent
 	})
 	p.shows("#channel-alerts", "^Its encoder has stopped sending")

@@ -59,3 +59,6 @@ The whole takes about 80 minutes, by the sum of its parts.
 
 Running two light tests at once was weighed and not built. An idle network with the builtin engine takes 0.4 to 0.5 cores, and a test with a browser 0.7 to 1.5, so it would save about 12 minutes.
 But a gateway now refuses channels by the machine's use, so one test's burst could fail another.
+
+Two of the console's tests failed in a later pass there, but not for lack of cores. They waited for a healthy network, and the machine's own disk had under 10 GiB free, which the console rightly calls a risk.
+Broken builds had grown Go's build cache to 48 GB. The tests now leave that one alert out.
