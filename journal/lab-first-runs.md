@@ -74,3 +74,26 @@ My rehearsal had too few workers for two faults to meet. A failed fault now cost
 | Gateways restart in turn, for the first 10 s | 0 | 123 | Channels never go back. They piled up ahead of the restarts, to 96 at one gateway against a mean of 30 |
 
 The first cure for the paused operator let go of every segment at a gateway with no workers. `one-way` then broke P10 in three runs of three: a gateway that only cannot hear its workers has already bought the segment. It now lets go only of one that no worker was given.
+
+## The last builds, on 32 cores
+
+`half-kestrel` as its file has it, in turn, each build with its own lab and a process for each worker. No run had an incomplete segment, a stall or a finding.
+
+| Build | p50, p99 and p99.9, ms | Gateway cores |
+|---|---|---|
+| `586289e` | 53.6, 147, 322; 52.2, 143, 259; 52.2, 142, 364 | 6.75; 5.90; 6.28 |
+| `53ef638` | 48.4, 118, 213; 47.8, 115, 251; 49.6, 113, 212 | 6.97; 6.49; 6.48 |
+
+The targets are 48, 131 and 218, and no run met all three. Gateways take 3 to 10% more CPU than the release's.
+
+`kestrel` at `710f90d` had 24 s of warm-up and 26 s of load, which is 78,000 segments.
+
+| Incomplete | p50, p99 and p99.9, ms | Audit |
+|---|---|---|
+| 3,577, all refused, with 27 cores in use | 177, ∞, ∞ | Clean |
+| 0 | 63, 256, 431 | Clean |
+| 0 | 63, 395, 859 | **P10, 112 times** |
+
+Only the first finding was read, and the record was not kept. A gateway with no fault had all four results 215 ms after the last byte. Its publisher left it after 387 ms of silence, and another gateway began to buy at 537 ms.
+So a gateway that stalls for about half a second can still lose a position that it has paid for. Three clean runs of `97233e5` are too few to say whether that is new.
+`kestrel-failover` was not run at full size.
