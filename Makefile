@@ -12,12 +12,14 @@ CORES := $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)
 PATIENT := $(addprefix ./internal/,ingest/segmenter ledger/money raft/storage gateway/admission ledger/playlist lab/audit lab/report lab/scenario)
 # So do these, which are simulated on one goroutine, where the race detector would only slow them.
 SIMULATED := ./internal/raft/sim ./internal/gateway/scheduler
+# These run many goroutines on a simulated clock. On several threads, two of its timers can fire at once and crash Go's race detector. It finds races on one too.
+ONE_THREAD := $(addprefix ./internal/,ledger/playlink raft gateway/segmentstore gateway/webhook lab/audience)
 # The longest of the rest start first.
 LONGEST := ./internal/worker/engine ./internal/worker ./internal/ledger ./internal/ingest
-OTHERS = $(filter-out $(PATIENT) $(SIMULATED) $(LONGEST) ./e2e%,$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
+OTHERS = $(filter-out $(PATIENT) $(SIMULATED) $(ONE_THREAD) $(LONGEST) ./e2e%,$(patsubst $(shell go list -m)/%,./%,$(shell go list ./...)))
 IDLE := nice -n 19
 
-.PHONY: run build libraries quick test needs lint unit race-build unit-timed unit-patient unit-simulated e2e generate dist clean
+.PHONY: run build libraries quick test needs lint unit race-build unit-timed unit-patient unit-simulated unit-one-thread e2e generate dist clean
 
 # Starts a whole network on this machine, with a demo channel on air.
 run: build
@@ -42,7 +44,7 @@ quick: libraries
 
 test: needs
 	@$(MAKE) --no-print-directory libraries
-	@$(MAKE) --no-print-directory -j4 lint unit
+	@$(MAKE) --no-print-directory -j5 lint unit
 	@$(MAKE) --no-print-directory e2e
 
 needs:
@@ -54,7 +56,7 @@ lint:
 	$(IDLE) $(BUF) lint
 	cd web && $(IDLE) npm run --silent lint
 
-unit: unit-timed unit-patient unit-simulated
+unit: unit-timed unit-patient unit-simulated unit-one-thread
 
 # Compiling comes first, since it would crowd tests that run real nodes.
 race-build:
@@ -65,6 +67,9 @@ unit-timed: race-build
 
 unit-patient: race-build
 	$(IDLE) go test -race -timeout 60m $(PATIENT)
+
+unit-one-thread: race-build
+	go test -race -cpu 1 -timeout 60m $(ONE_THREAD)
 
 unit-simulated:
 	$(IDLE) go test -timeout 60m $(SIMULATED)

@@ -49,6 +49,7 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 | [hedging](hedging.md) | When to start a second copy of a whole segment's job | In part by [streaming](streaming.md) and [rescue](rescue.md) |
 | [rescue](rescue.md) | Hedges are limited by room, and a withholding operator goes on trial | |
 | [tail](tail.md) | Slow and frozen workers in the slowest segments | In part by [freezes](freezes.md) |
+| [few-workers](few-workers.md) | A gateway that draws few workers | |
 | [freezes](freezes.md) | Trials at noticing a frozen worker sooner | |
 | [trimming](trimming.md) | A short fleet costs top renditions, and not segments | In part by [fewer-layers](fewer-layers.md) |
 | [lines](lines.md) | Placing work by what a worker's line delivers | In part by [lanes](lanes.md) |

@@ -118,3 +118,20 @@ The gateway sent those jobs 6.4 s after the last byte, and cancelled them 53 ms 
 A second try had the same flaw, because the last run's ledger node still held its port. It had 3,286 gaps and a clean audit. So a site's loss with the quorum intact has not been run on real machines with this build.
 In both, the rolling restart of 9 gateways made 2 gaps or fewer, but about one segment in eight lacked a top rendition meanwhile.
 On one machine of 32 cores, with 240 channels and 9 gateways, the loss of a gateway, the largest operator and the site left none of 7,789 segments incomplete. p99.9 until listed was 1,220 ms, and the audit was clean.
+
+## On 27 machines, after the fixes for stale sends and small fleets
+
+Five ledger hosts and 22 gateways, all of 4 cores, with other machines of ours running shocks meanwhile. The links were not measured again. At 33 channels a gateway they are about half used, where earlier runs used 32 to 40.
+
+| Scenario | Channels | Build | Incomplete | p50, p99, p99.9, ms | Largest gateway, MB | Audit |
+|---|---|---|---|---|---|---|
+| `kestrel-real-size`, 90 s | 720 | `814b19e` | 1 of 32,400 | 104, 462, 1,770 | 1,986 | Clean |
+| 60 s, seeds 1, 2 and 3 | 720 | `53ef638` | 0 of 21,600 each | 75, 217, 407; 72, 186, 358; 85, 381, 841 | 1,927 | Clean |
+| 60 s, seed 1 | 720 | `586289e` | 0 | 78, 258, 805 | 2,828 | Clean |
+| `kestrel-real-size-peak` | 660 | `53ef638` | 44 of 47,520, none a gap | 109, 3,380, 5,120 | 2,700 | Clean |
+| `kestrel` | 6,000 | `710f90d` | 0 of 180,000 | 73, 276, 497 | 524 | Clean |
+
+The first row was on other machines. The old build is whole at this size too, so these runs show a smaller gateway and no clear gain in the wait. They do not show that the losses at 60 gateways are cured.
+In the tail, listing takes 120 to 360 ms: the copy and the commit share a tunnel of one thread with the media.
+
+At the peak, the site's loss cost 7 top renditions and waits of up to 5 s. The power cut came at 88 s, 2 s before the rolling restart began, and the two together cost the other 37.

@@ -81,3 +81,18 @@ The new rule for `check_interrupted` is stricter than the old. A lost copy excus
 | A worker that stops reading blocks its link's writer, and so its own timeouts | The flush never blocks |
 | Signing tickets outside the scheduler's goroutine races with it | Two whole runs of a build with the race detector reported nothing |
 | The new formats lose something of an old folder | `dev` folders of both earlier releases resumed with their balances, invoice ids, stream keys and positions |
+
+## The check on five machines, three times
+
+The plan has wrong clocks, power cuts, a full disk, partitions, an overload, and a gateway whose link drops at once to 5 Mbit/s with 1% loss. P1 to P9 held each time.
+
+| Build | Findings |
+|---|---|
+| `814b19e` | None |
+| `53ef638` | P10 while the link was narrow: one segment was bought twice, and one rendition was paid for and not listed. A third was the check's own error |
+| `710f90d` | P10 at the same place: the same two, and eight of that gateway's books were drawn with tickets standing that no worker had been given |
+
+The last probably means that its voids did not cross the link before the draw. It is not traced. A gateway that cannot send cannot tell anyone that it is alive, so no patience helps here.
+Pulses and voids on a connection that goes ahead of the media would be the thing to try.
+
+The full suite also caught a gap that came at 8 s while only the money group was out: a segment that [waited out the outage](backlogs.md) had not been named to the playlist group. Its test failed in 2 of 12 runs, and now allows 7.5 s and not 8.

@@ -41,3 +41,32 @@ Waiting longer would make every real freeze cost that long. Two things should be
 At 8 KiB a gateway still takes about 4 ms for one, twice the bare relay, in a flat profile: writes 15%, verifying signatures 11%, allocation 9%. On these machines the survivors of `gateway-lost` have 1.6 cores to spare for the burst.
 
 The runs also showed how a shared host misleads. One machine of 24 had the lab 1 to 2 s late in every run, with any build. Read `lab_late_ms` before any other figure.
+
+## Again, with stated patience and admission by the machine's use
+
+`53ef638` and `586289e` in turn on the same 8-core machine, on three machines for each file, at full length. Each build had its own lab, and the newer lab is about 0.4 cores lighter.
+
+| Gaps in each run | `586289e` | `53ef638` | What else changed |
+|---|---|---|---|
+| `gateway-lost` | 102, 0, 1 | 0, 0, 0 | p99.9 until listed went from 4,340 ms or ∞ to 829 to 899, and stalls from about 1,400 to none |
+| `gateway-frozen` | 542, 1,672, 571 | 0, 0, 0 | From ∞ to 1,130 to 1,470 ms |
+| `ledger-blackout` | 10,653, 6,256, 10,970 | 3,096, 3,054, 3,543 | Pay from 1.27 to 1.55, to about 1.10 |
+| `operator-withholds` | 398, 348, 367 | 0, 0, 0 | |
+| `fleet-lost` | 1,065, 1,140, 448 | 0, 0, 0 | On one slow machine both refused thousands |
+| `narrow-gateways` | 272, 126, 279 | 1, 0, 3 | |
+| `starved` | 0, 619, 920 | 192, 7, 0 | Refused: 36,924, 36,366, 43,639 against 42,223, 6,662, 33,596. **Worse on the first machine** |
+| `flood` | 0, 0, 0 | 0, 0, 0 | **More newcomers are refused**: 896, 199, 228 against 221, 100, 146. The old build stalled 1,474 players once |
+| `home-uplinks` | 0, 0, 0 | 0, 0, 0 | No clear change: 1,300 to 1,670 ms against 1,410 to 1,740 |
+
+The old build broke P10 in 10 of its 27 runs, and P8 in one. The new one broke nothing in 39, nor did `710f90d` in 32 more. Those were less kind: `gateway-lost` took 712, 1,280 and 1,720 ms.
+So three runs of three say little about a target that is this near the machine's limit. `overload-burst` recovers more slowly from its pause than before: 0.9 to 1.3 times the floor, against 0.6. That is not traced.
+
+`half-kestrel`, alternately on 32 cores, went from 52, 143 and 322 ms to 48, 115 and 213, as the medians of three. Gateways took 3 to 10% more CPU than the old ones.
+
+The sweeps before this change of admission, as a share of the knee's whole segments, one run each:
+
+| Short of | Knee, channels | 1.2 × | 1.5 × | 2 × | 3 × | `pay_ratio` |
+|---|---|---|---|---|---|---|
+| Simulated workers | 146 | 117% | 112% | 108% | 118% | 1.05 |
+| Bandwidth, two gateways of 2 Gbit/s | 82 | 119% | 137% | 148% | 184% | Up to 1.11 |
+| Gateway CPU, two gateways on one core | 264 | 120% | 150% | 130% | 142% | 1.05 |

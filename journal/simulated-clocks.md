@@ -62,3 +62,8 @@ But a gateway now refuses channels by the machine's use, so one test's burst cou
 
 Two of the console's tests failed in a later pass there, but not for lack of cores. They waited for a healthy network, and the machine's own disk had under 10 GiB free, which the console rightly calls a risk.
 Broken builds had grown Go's build cache to 48 GB. The tests now leave that one alert out.
+
+## The race detector crashed
+
+One full run died inside the race detector, in a test of `playlink` on the simulated clock. Go keeps one race context for all of a bubble's timers, and a channel's timer can fire on whichever thread looks at it, so two threads can use that context at once.
+That cause is from reading the runtime; the crash was seen once. Packages with many such goroutines now run on one thread, where it cannot happen. The price is that they try fewer interleavings.

@@ -54,3 +54,14 @@ so one lost there loses the segment to a rerun. A link that has done that once i
 With workers that put urgent work first, three runs gave 42, 46 and 53 ms at p50, 114, 120 and 183 at p99, and 255, 278 and 385 at p99.9.
 The target of 218 ms is missed, and the released build had 294 to 345 in this scenario. Nearly all that is left is reruns. A freeze is noticed in about 140 ms,
 but the top rendition then takes 500 to 900 ms where it would take 400 alone, because a worker gives its cores first to segments that are about to end.
+
+## The stages, at `3e7337a`
+
+Where the time goes in `half-kestrel`, as the mean ms of segments near each quantile in one run. The least possible is an estimate.
+
+| Stage | p50 | p99 | p99.9 | Least possible |
+|---|---|---|---|---|
+| The last chunk reaches the worker, after any rescue | 1.5 | 6 | 5 | 0.2 |
+| Compute | 40 | 86 | 202 | 7 |
+| Checks, copy and commit | 7 | 21 | 29 | 0.8 |
+| The reader sees it | 0.4 | 5 | 24 | 0.04 |
