@@ -228,3 +228,16 @@ func (sociable) Start(_ *proof.Header, renditions []engine.Rendition, _ engine.P
 		}
 	})
 }
+
+func TestARefereeWhoseBuildIsReplacedBlamesNoSource(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	held := w.holdRenditions()
+	s := w.link()
+	s.dispute()
+	runs := []heldRendition{receive(t, held), receive(t, held)}
+	for _, run := range runs {
+		run.Done(nil, engine.ErrReplaced)
+	}
+	s.declined(work.Full, "replaced")
+}

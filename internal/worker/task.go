@@ -106,6 +106,9 @@ func (t *task) conclude(receipt proof.Receipt, output []byte, err error) {
 		t.deliver(receipt, output)
 	case errors.Is(err, engine.ErrBadSource):
 		t.decline(work.BadSource, err)
+	case errors.Is(err, engine.ErrReplaced):
+		// That says nothing of the source, which a gateway gives up once a referee too has failed on it.
+		t.decline(work.Full, err)
 	default:
 		slog.Warn("a task failed", "channel", t.Job.Channel, "position", t.Job.Position, "error", err)
 		t.decline(work.Failed, err)

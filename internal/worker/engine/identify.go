@@ -85,7 +85,7 @@ func (in *installation) selfTest(ctx context.Context) ([]proof.Hash, error) {
 	samples, spared, plain := ffmpegSamples(), in.ffmpeg, in.ffmpeg
 	outputs, err := selfTest(ctx, FFmpeg, &spared, samples)
 	if in.replaced() {
-		return nil, errReplaced
+		return nil, ErrReplaced
 	} else if in.preload == "" {
 		return outputs, err
 	}

@@ -16,7 +16,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-var errReplaced = errors.New("ffmpeg or one of its libraries has been replaced")
+// ErrReplaced fails every job of an engine whose build has gone.
+var ErrReplaced = errors.New("ffmpeg or one of its libraries has been replaced")
 
 // mediaLibrary matches the libraries that can touch the bytes. x264 and the scaler compute with libm, which
 // under musl is part of the loader. A recipe that uses another library must add it here.
@@ -71,7 +72,7 @@ func findInstallation() (*installation, error) {
 			return errors.New("ffmpeg ended as it started")
 		}
 		in.strayed.Store(true)
-		return errReplaced
+		return ErrReplaced
 	}
 	return in, nil
 }
@@ -119,7 +120,7 @@ func machOLibraries(program string) (paths []string) {
 func (in *installation) Start(h *proof.Header, renditions []Rendition, progress Progress) Transcoder {
 	return in.start(h, renditions, progress, func() error {
 		if in.replaced() {
-			return errReplaced
+			return ErrReplaced
 		}
 		return nil
 	})

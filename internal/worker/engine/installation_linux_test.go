@@ -28,7 +28,7 @@ func requireReplaced(t *testing.T, engine Engine) {
 	t.Helper()
 	output, err := Run(t.Context(), engine, expect(t, FFmpeg, clip.Segment(0), 0, 10), small)
 	require.Nil(t, output)
-	require.ErrorIs(t, err, errReplaced)
+	require.ErrorIs(t, err, ErrReplaced)
 	require.True(t, Replaced(engine))
 }
 
@@ -135,7 +135,7 @@ func TestARunThatEndsAsItStartsIsNoReplacement(t *testing.T) {
 		require.NoError(t, os.WriteFile(fate, []byte(end), 0o600))
 		_, err := Run(t.Context(), engine, expect(t, FFmpeg, clip.Segment(0), 0, 10), small)
 		require.Error(t, err)
-		require.NotErrorIs(t, err, errReplaced)
+		require.NotErrorIs(t, err, ErrReplaced)
 		require.False(t, Replaced(engine))
 	}
 }
