@@ -83,3 +83,8 @@ Then ffmpeg was replaced under all four workers and the referee at once, and the
 
 The end-to-end test moves the nodes one at a time with every job checked. `SECOND_FFMPEG` names a real second build for it. From 5.1.9 to 9.0.2,
 all 8 segments were whole and no ticket of a listed output was void.
+
+## A replaced referee made a gap
+
+The test of a moving fleet once lost a segment as its referee was upgraded. The referee answered that its tasks had failed, and a gateway takes a referee's failure for the last word on a source.
+A replaced build says nothing of the source, so its tasks are now declined, as for lack of room.
