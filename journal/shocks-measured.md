@@ -72,6 +72,6 @@ The sweeps before this change of admission, as a share of the knee's whole segme
 | Gateway CPU, two gateways on one core | 264 | 120% | 150% | 130% | 142% | 1.05 |
 
 On `710f90d`, simulated workers gave 102, 102, 105 and 111% of a knee of 175. Bandwidth gave 120, 95, 91 and 60%, with `pay_ratio` up to 2.34, and the lab's shaper late for 6 to 16% of packets.
-That may be the lab, or a regression from judging a link by its losses. It was one run, and is the first to repeat on a larger machine. The sweep of gateway CPU was cut off before it found its knee.
+That may be the lab, or a regression from judging a link by its losses. It was one run, and is the first to repeat on a larger machine. The sweep of gateway CPU was cut off early: 289 channels were whole, though 264 and 290 were not quite, and 362 to 600 gave 140 to 166 whole segments a second.
 
 Real video over RTMP on ffmpeg 9, in turn on three machines, went from medians of 138, 152 and 162 ms to 81, 86 and 84 at 720p30, and from 199, 288 and 326 to 73, 97 and 116 at 1080p60.
