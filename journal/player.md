@@ -121,3 +121,8 @@ The price is margin. After such a start the player has about 1 s in hand for a l
 
 A new test of a pause across a timed-out broadcast failed in two of its first four runs. The page says "Playing" a moment before the browser begins, and a script's `pause()` in that moment raises no event, so the player never heard of it.
 That cause is inferred: the failed run's video stood still and then started by itself. A viewer cannot press pause on a video that has not begun. The tests now wait for the picture to move, and passed 12 of 12.
+
+## A wait that ends early is no failure
+
+Once gateways ended a stopped channel's blocking reloads after 750 ms, the player took each 503 for a failure and began a new session. One that began just as video returned waited for a second segment, and the test of resuming failed in 2 of 13 runs.
+The player now reads the playlist plainly after such an answer, and starts anew only if that fails too.

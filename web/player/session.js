@@ -291,6 +291,8 @@ export class Session {
         if (!text.includes("#EXT-X-ENDLIST")) awaited = endOf(text);
         else if (this.#trouble === states.late) this.#trouble = states.ended;
       } catch {
+        // A gateway soon ends a wait for a channel that has stopped. A new session then would wait for two segments.
+        if (address !== path) continue;
         // The next broadcast may lack this rendition. A new session shows any other cause.
         const starved = !this.#paused && this.#video.readyState < this.#video.HAVE_FUTURE_DATA;
         if (starved || this.#video.ended) this.#next ??= position;
