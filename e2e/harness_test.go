@@ -33,6 +33,12 @@ func TestMain(m *testing.M) {
 	playPart()
 	// A network with real video needs two cores to keep its deadlines. The -parallel flag still overrides this.
 	_ = flag.Set("test.parallel", strconv.Itoa(max(1, runtime.GOMAXPROCS(0)/3)))
+	// The test of a known bug runs in a child of this process.
+	const built = "E2E_BINARY"
+	if binary = os.Getenv(built); binary != "" {
+		m.Run()
+		return
+	}
 	dir, err := os.MkdirTemp("", "tombola-e2e-")
 	if err != nil {
 		panic(err)
@@ -41,6 +47,9 @@ func TestMain(m *testing.M) {
 	binary = filepath.Join(dir, "tombola")
 	if output, err := exec.Command("go", "build", "-o", binary, "../cmd/tombola").CombinedOutput(); err != nil {
 		panic(fmt.Sprintf("build tombola: %v\n%s", err, output))
+	}
+	if err := os.Setenv(built, binary); err != nil {
+		panic(err)
 	}
 	m.Run()
 }
