@@ -71,9 +71,12 @@ func (s *slot) due() Time {
 	return s.deadline
 }
 
-// nextDue returns when advance next has work to do.
+// nextDue returns when advance next has work to do. It follows from the state alone, so a snapshot needs no timers.
 func (ch *channel) nextDue() Time {
 	due := never
+	if !ch.hasBroadcast() {
+		return due
+	}
 	if ch.phase == onAir {
 		due = ch.heard.Add(Silence)
 	}

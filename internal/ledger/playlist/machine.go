@@ -37,7 +37,7 @@ func (m *Machine) Now() Time { return m.now }
 // returns the first that it will then lack. It returns nil if the channel has never broadcast.
 func (m *Machine) Since(channel string, next proof.Position) ([]byte, proof.Position) {
 	ch := m.channels[channel]
-	if ch == nil || ch.broadcast.Number == 0 {
+	if !ch.hasBroadcast() {
 		return nil, next
 	}
 	const typicalBytes = 512
@@ -86,7 +86,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		return Result{Notices: m.outbox.collect(m.now, cmd)}
 	}
 	ch := m.channels[cmd.Channel]
-	if (ch == nil || ch.broadcast.Number == 0) && cmd.Op != OpStart && cmd.Op != OpBar {
+	if !ch.hasBroadcast() && cmd.Op != OpStart && cmd.Op != OpBar {
 		return Result{Refusal: ErrUnknownChannel}
 	}
 	if ch == nil {
@@ -117,12 +117,12 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	}
 }
 
+// hasBroadcast is false for a channel that is unknown, or has only a bar.
+func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number > 0 }
+
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
-	if ch.broadcast.Number == 0 {
-		return // It has only a bar.
-	}
-	if ch.advance(m.now) {
+	if ch.hasBroadcast() && ch.advance(m.now) {
 		out.Changed = append(out.Changed, ch.name)
 	}
 	m.noteSilence(ch)

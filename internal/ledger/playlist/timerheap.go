@@ -23,8 +23,13 @@ func (a *timerHeap) schedule(ch *channel) {
 	}
 }
 
-func (a *timerHeap) Len() int           { return len(*a) }
-func (a *timerHeap) Less(i, j int) bool { return (*a)[i].due < (*a)[j].due }
+func (a *timerHeap) Len() int { return len(*a) }
+
+// Less breaks every tie. The heap's layout differs between replicas, and the order in which channels leave it must not.
+func (a *timerHeap) Less(i, j int) bool {
+	x, y := (*a)[i], (*a)[j]
+	return x.due < y.due || x.due == y.due && x.name < y.name
+}
 
 func (a *timerHeap) Swap(i, j int) {
 	h := *a
