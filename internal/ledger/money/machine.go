@@ -17,11 +17,13 @@ import (
 
 const (
 	// formatVersion marks snapshots and commands. An older command keeps the meaning that it had.
-	formatVersion = 4
+	formatVersion = 5
 	// A conviction of an earlier version forfeits the bond at once.
 	firstHoldingVersion = 3
 	// The first command of this version upgrades the state.
 	upgradingVersion = 4
+	// version5 is named by each rule that came with it.
+	version5 = 5
 )
 
 // A Machine is the money group's state. Its reads are safe beside Apply. Books, channels and convictions
@@ -36,8 +38,9 @@ type state struct {
 	// upgraded says that the rules of version 4 hold: for names, weak keys, limits and the ids of transfers.
 	upgraded bool
 	lineage  *moneyv1.Lineage
-	// now is the date of the command that is being applied, and redoing says that it is a change from a log.
+	// now and version are of the command that is being applied, and redoing says that it is a change from a log.
 	now     int64
+	version uint32
 	redoing bool
 
 	rules       *pb.Rules
@@ -128,7 +131,8 @@ func (m *Machine) Apply(entry []byte) any {
 	}
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if m.now = cmd.UnixMs; cmd.Version >= upgradingVersion && !m.upgraded {
+	m.now, m.version = cmd.UnixMs, cmd.Version
+	if m.since(upgradingVersion) && !m.upgraded {
 		m.upgrade()
 	}
 	if err := m.permit(&cmd); err != nil {
@@ -140,6 +144,10 @@ func (m *Machine) Apply(entry []byte) any {
 	}
 	return Result{Reply: proto.Clone(reply)}
 }
+
+// since reports whether the command that is being applied is of this version or a later one. A rule that
+// changes what a command does must ask it, so that a released log replays to the state that it gave.
+func (s *state) since(version uint32) bool { return s.version >= version }
 
 // apply may take for granted what permit has checked.
 func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
@@ -175,7 +183,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_Redeem:
 		return s.redeem(c.Redeem)
 	case *moneyv1.Command_Convict:
-		return s.convict(c.Convict, cmd.Version >= firstHoldingVersion)
+		return s.convict(c.Convict, s.since(firstHoldingVersion))
 	case *moneyv1.Command_Overturn:
 		return s.overturn(c.Overturn)
 	case *moneyv1.Command_ApproveEngine:
