@@ -6,6 +6,7 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -26,6 +27,8 @@ type attempt struct {
 	worker  *Worker
 	purpose purpose
 	engine  string
+	// rate is its worker's when it started, which was within the account's cap. A later change does not touch it.
+	rate ticket.Rate
 	// tasks holds those that are running, and profiles the renditions of all.
 	profiles   []proof.Profile
 	tasks      []*task
@@ -124,7 +127,7 @@ func (t *task) agrees(o *task) bool { return t.output.Receipt.Output == o.output
 // start gives a worker the jobs, or as many as the account can pay for, and reports whether that was any.
 func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 	seg := jobs[0].seg
-	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine, startBy: s.freshUntil.Add(leaveWithin)}
+	a := &attempt{id: w.lastTask + 1, seg: seg, worker: w, purpose: why, engine: w.Engine, rate: w.Rate, startBy: s.freshUntil.Add(leaveWithin)}
 	if last := s.now.Add(s.timeLeft(seg, lowestShare)); why != purposeDispute && last.Before(a.startBy) {
 		a.startBy = last
 	}
@@ -141,7 +144,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		}
 		t := &task{attempt: a, id: w.lastTask + 1, job: j, cost: cost(jobs[:i+1], why) - cost(jobs[:i], why)}
 		if !w.Referee {
-			if t.pay = s.pay(t, seg.firstPrice(w.Rate, j.profile)); t.pay == nil {
+			if t.pay = s.pay(t, seg.firstPrice(a.rate, j.profile)); t.pay == nil {
 				break
 			}
 		}

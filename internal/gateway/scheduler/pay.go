@@ -49,7 +49,7 @@ func (s *Scheduler) pay(t *task, price ticket.Amount) *work.Pay {
 func (s *Scheduler) repay(a *attempt) (repays []work.Repay) {
 	basis := a.seg.final()
 	for _, t := range slices.Clone(a.tasks) {
-		price := basis.Price(a.worker.Rate, t.job.profile)
+		price := basis.Price(a.rate, t.job.profile)
 		if t.pay == nil || t.pay.Ticket.Size == price {
 			continue
 		}
@@ -72,7 +72,7 @@ func (s *Scheduler) payForDamage(j *job) {
 	for _, t := range slices.Concat(j.tasks, j.seg.failed) {
 		if t.job == j && t.pay != nil && t.output == nil {
 			t.owed = true
-			s.payer.Void(t.pay, j.seg.dispatched().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.worker.Rate, j.profile), v1.Tally_CAUSE_REPRICED)
+			s.payer.Void(t.pay, j.seg.dispatched().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.rate, j.profile), v1.Tally_CAUSE_REPRICED)
 		}
 	}
 }

@@ -233,7 +233,7 @@ func (s *Scheduler) finish(seg *Segment) {
 	for _, j := range seg.jobs {
 		if j.handedOver = j.accepted != nil; j.handedOver {
 			out := *j.accepted.output
-			out.Price = seg.final().Price(min(cmp.Or(j.accepted.worker.Rate, ticket.DefaultRate), seg.RateCap), j.profile)
+			out.Price = seg.final().Price(cmp.Or(j.accepted.rate, min(ticket.DefaultRate, seg.RateCap)), j.profile)
 			seg.Outputs = append(seg.Outputs, out)
 		}
 		seg.Tickets = append(seg.Tickets, j.id)
