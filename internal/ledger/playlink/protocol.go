@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	protocolName = "tombola-playlist/4"
+	protocolName = "tombola-playlist/5"
 	// heartbeatInterval is how often a node reports on each link, if nothing changes sooner.
 	heartbeatInterval = 100 * time.Millisecond
 	// maxWatches bounds the channels that one gateway follows in one group.

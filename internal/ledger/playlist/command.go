@@ -28,10 +28,11 @@ const (
 	// MaxNameBytes bounds the name of a channel, a rendition or a holder, and a list of codecs.
 	MaxNameBytes = 255
 
-	// snapshotVersion 2 added leases, holders, uploads and the details of a listing, and 3 bars, doubted uploads and sessions.
-	snapshotVersion = 3
-	// logVersion 2 added OpSkip, and 3 and 4 the same as snapshots 2 and 3. An older entry means what it always did.
-	logVersion = 4
+	// snapshotVersion 2 added leases, holders, uploads and the details of a listing, 3 bars, doubted uploads and sessions,
+	// and 4 senders and the fates of uploads.
+	snapshotVersion = 4
+	// logVersion 2 added OpSkip, and 3 to 5 the same as snapshots 2 to 4. An older entry means what it always did.
+	logVersion = 5
 )
 
 // An Op is what a Command asks for.
@@ -134,10 +135,16 @@ type Command struct {
 	// released marks a command of log 3 or earlier, whose leader said whether it waits. sentMs dated its publisher's request.
 	released, waits bool
 	sentMs          uint32
+	// beforeV5 marks a command of log 4 or earlier.
+	beforeV5 bool
 }
 
 // Fields implements canon.Value.
 func (cmd *Command) Fields(c *canon.Codec) {
+	cmd.fieldsV4(c)
+}
+
+func (cmd *Command) fieldsV4(c *canon.Codec) {
 	switch cmd.fieldsV3(c); cmd.Op {
 	case OpStart:
 		canon.U64(c, &cmd.Session)
@@ -265,11 +272,14 @@ func (b *Batch) Fields(c *canon.Codec) {
 		b.Commands = decodeCommands[commandV2](c)
 		return
 	}
-	if canon.U32(c, &b.Hour); version == 3 {
+	switch canon.U32(c, &b.Hour); version {
+	case 3:
 		b.Commands = decodeCommands[commandV3](c)
-		return
+	case 4:
+		b.Commands = decodeCommands[commandV4](c)
+	default:
+		canon.List(c, &b.Commands, MaxCommands)
 	}
-	canon.List(c, &b.Commands, MaxCommands)
 }
 
 // A Result answers one Command.

@@ -26,7 +26,16 @@ func (old *commandV3) Fields(c *canon.Codec) {
 	}
 }
 
-func decodeCommands[T commandV2 | commandV3, P interface {
+type commandV4 Command
+
+func (old *commandV4) Fields(c *canon.Codec) {
+	cmd := (*Command)(old)
+	if cmd.fieldsV4(c); cmd.Op > OpNote {
+		cmd.Op = 0
+	}
+}
+
+func decodeCommands[T commandV2 | commandV3 | commandV4, P interface {
 	*T
 	canon.Value
 }](c *canon.Codec) []Command {
@@ -35,6 +44,7 @@ func decodeCommands[T commandV2 | commandV3, P interface {
 	commands := make([]Command, len(old))
 	for i := range old {
 		commands[i] = Command(old[i])
+		commands[i].beforeV5 = true
 	}
 	return commands
 }

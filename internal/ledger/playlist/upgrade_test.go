@@ -1,7 +1,10 @@
 package playlist
 
 import (
+	"bytes"
+	"compress/gzip"
 	"encoding/hex"
+	"io"
 	"os"
 	"strings"
 	"testing"
@@ -44,6 +47,37 @@ func TestTheReleasedLogAndSnapshotAgree(t *testing.T) {
 	require.Equal(t, "first=0 breaks=0 0 1 2", describe(restored.View("c")))
 	l.wait(1)
 	require.Equal(t, "first=0 breaks=0 0 1 2 /3g 4g 5", describe(restored.View("c")))
+}
+
+// 21d8135 played each of its transcripts, and wrote its log and the snapshot after every step.
+func TestALogOfVersion4ReplaysToEachOfItsSnapshots(t *testing.T) {
+	packed, err := os.ReadFile("testdata/released-21d8135.gz")
+	require.NoError(t, err)
+	unpacker, err := gzip.NewReader(bytes.NewReader(packed))
+	require.NoError(t, err)
+	lines, err := io.ReadAll(unpacker)
+	require.NoError(t, err)
+	var replayed *Machine
+	var transcript string
+	for line := range strings.Lines(string(lines)) {
+		kind, value, _ := strings.Cut(strings.TrimSpace(line), " ")
+		if kind == "begin" {
+			replayed, transcript = NewMachine(), value
+			continue
+		}
+		data, err := hex.DecodeString(value)
+		require.NoError(t, err)
+		if kind == "entry" {
+			var b Batch
+			require.NoError(t, canon.Unmarshal(data, &b))
+			replayed.Apply(&b)
+			continue
+		}
+		restored := NewMachine()
+		require.NoError(t, restored.Restore(data))
+		require.Equal(t, restored.Snapshot(), replayed.Snapshot(), transcript)
+	}
+	require.NotNil(t, replayed)
 }
 
 func TestALaterLogIsRefused(t *testing.T) {
