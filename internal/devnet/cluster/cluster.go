@@ -77,8 +77,12 @@ func Exists(dir string) bool {
 
 // Create writes a new network's keys, configs and ledger disks into dir, and starts nothing.
 func Create(dir, binary string, spec Spec) (*Cluster, error) {
-	if _, err := os.Stat(Folder(dir).NetworkKey()); err == nil {
-		return nil, fmt.Errorf("%s already holds a network's key; name another folder", dir)
+	// Staff's folder for a real network may have only some of these.
+	f := Folder(dir)
+	for _, path := range []string{f.NetworkKey(), f.NetworkFile(), f.AdminKey(), f.Tokens(), f.path("accounts"), f.path("operators")} {
+		if _, err := os.Lstat(path); err == nil {
+			return nil, fmt.Errorf("%s already holds another network's %s; name another folder", dir, filepath.Base(path))
+		}
 	}
 	nodes := spec.nodes()
 	if err := place(nodes, spec.FirstPort); err != nil {
@@ -184,13 +188,13 @@ func (c *Cluster) write(spec Spec) error {
 		network.Ledgers = append(network.Ledgers, n.Link())
 		members = append(members, raft.Member{Name: n.Name, Address: n.Link()})
 	}
-	if err := root.Save(c.NetworkKey()); err != nil {
+	if err := root.SaveNew(c.NetworkKey()); err != nil {
 		return err
 	}
 	if err := network.Save(c.NetworkFile()); err != nil {
 		return err
 	}
-	if err := identity.Issue(root.Signer, proof.RoleAdmin, "admin").Save(c.AdminKey()); err != nil {
+	if err := identity.Issue(root.Signer, proof.RoleAdmin, "admin").SaveNew(c.AdminKey()); err != nil {
 		return err
 	}
 	rules := cmp.Or(spec.Rules, money.DefaultRules())

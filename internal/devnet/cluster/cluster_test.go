@@ -71,3 +71,17 @@ func TestStopReachesAPausedProcess(t *testing.T) {
 	p.Signal(syscall.SIGSTOP)
 	require.ErrorContains(t, p.Stop(t.Context(), time.Minute), "terminated")
 }
+
+func TestCreateLeavesAnotherNetworksFilesAlone(t *testing.T) {
+	for _, name := range []string{"network.key", "network.json", "admin.key", "tokens/dev.json", "accounts/demo.key", "operators/north.key"} {
+		dir := t.TempDir()
+		path := filepath.Join(dir, name)
+		require.NoError(t, os.MkdirAll(filepath.Dir(path), 0o700))
+		require.NoError(t, os.WriteFile(path, []byte("real"), 0o600))
+		_, err := Create(dir, "", Spec{Ledgers: 1})
+		require.ErrorContains(t, err, "already holds", name)
+		kept, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.Equal(t, "real", string(kept))
+	}
+}
