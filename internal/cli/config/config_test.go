@@ -87,3 +87,9 @@ func TestEmptyFileIsRefused(t *testing.T) {
 	_, err := load(t, "# The defaults will do.\n")
 	require.NoError(t, err)
 }
+
+func TestTheChangeLogIsRelativeToTheFile(t *testing.T) {
+	f, err := load(t, "ledger:\n  dir: data\n  change_log: redo.jsonl\n")
+	require.NoError(t, err)
+	require.Equal(t, filepath.Join(filepath.Dir(f.Ledger.Dir), "redo.jsonl"), f.Ledger.ChangeLog)
+}
