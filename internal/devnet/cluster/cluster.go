@@ -81,7 +81,7 @@ func Create(dir, binary string, spec Spec) (*Cluster, error) {
 	f := Folder(dir)
 	for _, path := range []string{f.NetworkKey(), f.NetworkFile(), f.AdminKey(), f.Tokens(), f.path("accounts"), f.path("operators")} {
 		if _, err := os.Lstat(path); err == nil {
-			return nil, fmt.Errorf("%s already holds another network's %s; name another folder", dir, filepath.Base(path))
+			return nil, fmt.Errorf("%s already holds a network's keys or files, such as %s; name another folder", dir, filepath.Base(path))
 		}
 	}
 	nodes := spec.nodes()
