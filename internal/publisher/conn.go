@@ -6,7 +6,8 @@ import (
 	"net"
 	"net/http"
 	"sync"
-	"time"
+
+	"github.com/tombola-live/tombola/internal/transport/webclient"
 )
 
 // A Dial opens a connection.
@@ -14,16 +15,10 @@ type Dial = func(ctx context.Context, network, address string) (net.Conn, error)
 
 // NewHTTPClient returns a client that keeps a connection for each segment in flight.
 func NewHTTPClient() *http.Client {
-	return &http.Client{Transport: &http.Transport{
-		Proxy:               http.ProxyFromEnvironment,
-		DialContext:         Watched(new(net.Dialer).DialContext),
-		ForceAttemptHTTP2:   true,
-		MaxIdleConnsPerHost: 8192,
-		IdleConnTimeout:     30 * time.Second,
-		TLSHandshakeTimeout: 10 * time.Second,
-		DisableCompression:  true,
-		WriteBufferSize:     16 << 10,
-	}}
+	transport := webclient.NewTransport()
+	transport.DialContext = Watched(new(net.Dialer).DialContext)
+	transport.MaxIdleConnsPerHost, transport.DisableCompression, transport.WriteBufferSize = 8192, true, 16<<10
+	return &http.Client{Transport: transport}
 }
 
 // Watched lets a request's body see its connection close. net/http reports a broken

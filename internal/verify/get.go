@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/transport/webclient"
 )
 
 const (
@@ -21,7 +22,7 @@ const (
 	askAgainAfter = 250 * time.Millisecond
 )
 
-var client = &http.Client{Timeout: stallTimeout}
+var client = &http.Client{Transport: webclient.NewTransport(), Timeout: stallTimeout}
 
 // resolve keeps a playlist, which is not signed, from sending the viewer to other hosts.
 func resolve(base *url.URL, reference string) (*url.URL, error) {

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/transport/webclient"
 )
 
 // The ledger takes half a minute to call a gateway absent, so a gateway is asked before its URL is handed out.
@@ -90,12 +91,14 @@ func probe(ctx context.Context, gateways []*pb.Gateway) map[string]bool {
 	return silent
 }
 
+var probes = webclient.NewTransport()
+
 func serves(ctx context.Context, base string) bool {
 	request, err := http.NewRequestWithContext(ctx, http.MethodHead, base+"/", nil)
 	if err != nil {
 		return false
 	}
-	response, err := http.DefaultTransport.RoundTrip(request)
+	response, err := probes.RoundTrip(request)
 	if err != nil {
 		return false
 	}

@@ -17,13 +17,21 @@ import (
 	"time"
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
+
+	"github.com/tombola-live/tombola/internal/transport/webclient"
 )
 
 // A redirect would turn the POST into a GET, and a login page into a yes.
 var client = http.Client{
-	Transport:     &http.Transport{Proxy: http.ProxyFromEnvironment, MaxIdleConnsPerHost: maxBatch, IdleConnTimeout: time.Minute},
+	Transport:     newTransport(),
 	Timeout:       2 * time.Second,
 	CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse },
+}
+
+func newTransport() *http.Transport {
+	transport := webclient.NewTransport()
+	transport.MaxIdleConnsPerHost = maxBatch
+	return transport
 }
 
 // An Endpoint is one of the service's URLs, which may be empty.
