@@ -19,10 +19,13 @@ import (
 
 // This file reads a caller's handshake, and says why it is rejected. That is the only place where SRT can carry a cause.
 
+const oldLibrary = "its SRT library is older than 1.4.1; update the encoder, or send by RTMP"
+
 var (
 	errMode       = fmt.Errorf("%w request: SRT is for broadcasts only; set m=publish in the stream id, or watch by HLS", ingest.ErrMalformed)
 	errPassphrase = fmt.Errorf("%w request: only a gateway takes SRT with a passphrase", ingest.ErrMalformed)
 	errPacketSize = fmt.Errorf("%w request: its SRT has an mss under %d", ingest.ErrMalformed, gosrt.MIN_MSS_SIZE)
+	errVersion    = fmt.Errorf("%w request: %s", ingest.ErrMalformed, oldLibrary)
 	errSameMedia  = errors.New("its last two connections were dropped for this")
 )
 
@@ -31,6 +34,8 @@ func rejection(cause error) gosrt.RejectionReason {
 	const badMode, unsupportedMedia = 405, 415
 	status := ingest.Status(cause)
 	switch {
+	case errors.Is(cause, errVersion):
+		return gosrt.REJ_VERSION
 	case errors.Is(cause, errPassphrase):
 		return gosrt.REJ_UNSECURE
 	case errors.Is(cause, errWrongPassphrase):
@@ -127,7 +132,7 @@ func (r *relapses) refusal(channel string) error {
 
 // libraryCauses translates the starts of the errors for which gosrt rejects a handshake by itself.
 var libraryCauses = map[string]string{
-	"peer version insufficient":  "its SRT library is older than 1.4.1; update the encoder, or send by RTMP",
+	"peer version insufficient":  oldLibrary,
 	"not all required flags":     "its SRT has tlpktdrop, nakreport or tsbpd turned off; leave them on, with transtype=live",
 	"only live":                  "its SRT is in file mode; set transtype=live",
 	"MTU is too big":             "its SRT has an mss over 1500",

@@ -111,6 +111,11 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 		return
 	}
 	defer peer.Leave()
+	// gosrt checks neither options nor a passphrase in version 4, and then panics at some packets, where nothing can recover.
+	if request.Version() != 5 {
+		reject(errVersion)
+		return
+	}
 	id, err := parseStreamID(request.StreamId())
 	if r.StreamKey = id.key; err == nil && request.IsEncrypted() {
 		r.StreamKey, err = decrypt(ctx, s.Pipeline, request, id.channel)
@@ -184,7 +189,8 @@ func (p *caller) count(ctx context.Context, pieces chan []byte, held *budget.Hol
 	var stats gosrt.Statistics
 	for pace.Sleep(ctx, every) {
 		p.conn.Stats(&stats)
-		if err := held.Resize((int(stats.Instantaneous.PktRecvBuf) + len(pieces)) * packetBytes); err != nil {
+		// It also keeps packets that do not decrypt, and does not say until when.
+		if err := held.Resize((int(stats.Instantaneous.PktRecvBuf+stats.Accumulated.PktRecvUndecrypt) + len(pieces)) * packetBytes); err != nil {
 			return err
 		}
 	}
