@@ -4032,7 +4032,9 @@ type BuyBooksResponse_Sale struct {
 	// The account has less than the order's least.
 	NoFunds bool `protobuf:"varint,2,opt,name=no_funds,json=noFunds,proto3" json:"no_funds,omitempty"`
 	// Any other cause of refusal.
-	Refusal       string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	Refusal string `protobuf:"bytes,3,opt,name=refusal,proto3" json:"refusal,omitempty"`
+	// The prize is the reserve's, so the book may pay only for checks and hedges.
+	FromReserve   bool `protobuf:"varint,4,opt,name=from_reserve,json=fromReserve,proto3" json:"from_reserve,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -4086,6 +4088,13 @@ func (x *BuyBooksResponse_Sale) GetRefusal() string {
 		return x.Refusal
 	}
 	return ""
+}
+
+func (x *BuyBooksResponse_Sale) GetFromReserve() bool {
+	if x != nil {
+		return x.FromReserve
+	}
+	return false
 }
 
 type ReportRequest_Voids struct {
@@ -4593,13 +4602,14 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05rerun\x18\x03 \x01(\bR\x05rerun\x12\x14\n" +
 	"\x05least\x18\x04 \x01(\x04R\x05least\x12\x12\n" +
 	"\x04most\x18\x05 \x01(\x04R\x04most\x12\x12\n" +
-	"\x04draw\x18\x06 \x01(\x04R\x04draw\"\x9c\x01\n" +
+	"\x04draw\x18\x06 \x01(\x04R\x04draw\"\xbf\x01\n" +
 	"\x10BuyBooksResponse\x127\n" +
-	"\x05sales\x18\x01 \x03(\v2!.tombola.v1.BuyBooksResponse.SaleR\x05sales\x1aO\n" +
+	"\x05sales\x18\x01 \x03(\v2!.tombola.v1.BuyBooksResponse.SaleR\x05sales\x1ar\n" +
 	"\x04Sale\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x19\n" +
 	"\bno_funds\x18\x02 \x01(\bR\anoFunds\x12\x18\n" +
-	"\arefusal\x18\x03 \x01(\tR\arefusal\"^\n" +
+	"\arefusal\x18\x03 \x01(\tR\arefusal\x12!\n" +
+	"\ffrom_reserve\x18\x04 \x01(\bR\vfromReserve\"^\n" +
 	"\x04Stub\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12\x16\n" +
 	"\x06offset\x18\x02 \x01(\x04R\x06offset\x12\x12\n" +

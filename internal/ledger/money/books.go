@@ -55,7 +55,7 @@ func (s *state) buyBooks(r *pb.BuyBooksRequest) (*pb.BuyBooksResponse, error) {
 		case b == nil:
 			sale.NoFunds = true
 		default:
-			sale.Book = canon.Marshal(b.statement())
+			sale.Book, sale.FromReserve = canon.Marshal(b.statement()), b.FromReserve
 		}
 		reply.Sales[i] = sale
 	}
