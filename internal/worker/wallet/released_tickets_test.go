@@ -28,3 +28,16 @@ func TestAReleasedLogKeepsEveryTicketAndTotal(t *testing.T) {
 		require.Equal(t, Summary{Totals: Totals{Jobs: 2, Expected: 130, Wins: 1, Won: 100, Settled: 5}, Pending: 3, PendingValue: 200}, read(t, dir))
 	}
 }
+
+func TestAReleasedLogOfUndrawnTicketsOpensWhole(t *testing.T) {
+	data, err := os.ReadFile("testdata/released-21d8135.log")
+	require.NoError(t, err)
+	dir := t.TempDir()
+	require.NoError(t, os.WriteFile(filepath.Join(dir, logName), data, 0o600))
+	for range 2 {
+		w := open(t, dir)
+		require.Equal(t, []ticket.Ticket{pay(9, 0, 100).Ticket}, w.Winners(9, ticket.Seed{}))
+		require.NoError(t, w.Close())
+		require.Equal(t, Summary{Pending: 3, PendingValue: 200}, read(t, dir))
+	}
+}

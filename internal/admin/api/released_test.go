@@ -1,0 +1,20 @@
+package api
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestReleasedTokensKeepTheirScopesAndExpiry(t *testing.T) {
+	tokens := Tokens("testdata/released-21d8135")
+	billing, err := tokens.find("billing.ztxr5u7vqq4cs2ln2novi355ph")
+	require.NoError(t, err)
+	require.Equal(t, []string{ScopeAccounts, ScopeRead}, billing.Scopes)
+	require.Equal(t, time.Date(2200, 1, 1, 0, 0, 0, 0, time.UTC), billing.Expires)
+
+	site, err := tokens.find("site.drfxdqzxv6yspggsloo5wv73km")
+	require.NoError(t, err)
+	require.Equal(t, Token{Name: "site", Scopes: []string{ScopeChannels}, Account: "acme", Created: site.Created}, site)
+}
