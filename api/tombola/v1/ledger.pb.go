@@ -3331,9 +3331,13 @@ func (x *BackupResponse) GetBackup() []byte {
 // A Change is a line of a ledger node's change log: something that a restore must not undo.
 type Change struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// The restore that it came after, as in SyncResponse. Serials count from 1 after each.
-	RestoredUnixMs int64  `protobuf:"varint,1,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
-	Serial         uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
+	// The restore that it came after, as in SyncResponse.
+	RestoredUnixMs int64 `protobuf:"varint,1,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
+	// The name of its Life, and the first 8 bytes of the network's key in hex. Lines from before money format 5 have neither.
+	LifeUnixMs int64  `protobuf:"varint,15,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	Network    string `protobuf:"bytes,16,opt,name=network,proto3" json:"network,omitempty"`
+	// It counts from 1 in each life.
+	Serial uint64 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	// In RFC 3339, by the leader's clock.
 	Time string `protobuf:"bytes,3,opt,name=time,proto3" json:"time,omitempty"`
 	// Types that are valid to be assigned to Change:
@@ -3346,9 +3350,20 @@ type Change struct {
 	//	*Change_WithdrawEarnings
 	//	*Change_Payout_
 	//	*Change_Revoke
+	//	*Change_Overturn
 	//	*Change_UpdateAccount
 	//	*Change_UpdateChannel
-	//	*Change_Overturn
+	//	*Change_Edit_
+	//	*Change_Prize_
+	//	*Change_HeldPrize_
+	//	*Change_ReturnBook
+	//	*Change_JoinWorker
+	//	*Change_RetireWorker
+	//	*Change_ReturnBond
+	//	*Change_ForfeitBond
+	//	*Change_Convict_
+	//	*Change_MoreEvidence
+	//	*Change_Follows
 	Change        isChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3389,6 +3404,20 @@ func (x *Change) GetRestoredUnixMs() int64 {
 		return x.RestoredUnixMs
 	}
 	return 0
+}
+
+func (x *Change) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
+}
+
+func (x *Change) GetNetwork() string {
+	if x != nil {
+		return x.Network
+	}
+	return ""
 }
 
 func (x *Change) GetSerial() uint64 {
@@ -3484,6 +3513,15 @@ func (x *Change) GetRevoke() *Holder {
 	return nil
 }
 
+func (x *Change) GetOverturn() *OverturnRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Change_Overturn); ok {
+			return x.Overturn
+		}
+	}
+	return nil
+}
+
 func (x *Change) GetUpdateAccount() *UpdateAccountRequest {
 	if x != nil {
 		if x, ok := x.Change.(*Change_UpdateAccount); ok {
@@ -3502,10 +3540,100 @@ func (x *Change) GetUpdateChannel() *UpdateChannelRequest {
 	return nil
 }
 
-func (x *Change) GetOverturn() *OverturnRequest {
+func (x *Change) GetEdit() *Change_Edit {
 	if x != nil {
-		if x, ok := x.Change.(*Change_Overturn); ok {
-			return x.Overturn
+		if x, ok := x.Change.(*Change_Edit_); ok {
+			return x.Edit
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetPrize() *Change_Prize {
+	if x != nil {
+		if x, ok := x.Change.(*Change_Prize_); ok {
+			return x.Prize
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetHeldPrize() *Change_HeldPrize {
+	if x != nil {
+		if x, ok := x.Change.(*Change_HeldPrize_); ok {
+			return x.HeldPrize
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetReturnBook() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Change_ReturnBook); ok {
+			return x.ReturnBook
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetJoinWorker() *Worker {
+	if x != nil {
+		if x, ok := x.Change.(*Change_JoinWorker); ok {
+			return x.JoinWorker
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetRetireWorker() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Change_RetireWorker); ok {
+			return x.RetireWorker
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetReturnBond() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Change_ReturnBond); ok {
+			return x.ReturnBond
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetForfeitBond() []byte {
+	if x != nil {
+		if x, ok := x.Change.(*Change_ForfeitBond); ok {
+			return x.ForfeitBond
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetConvict() *Change_Convict {
+	if x != nil {
+		if x, ok := x.Change.(*Change_Convict_); ok {
+			return x.Convict
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetMoreEvidence() *Conviction {
+	if x != nil {
+		if x, ok := x.Change.(*Change_MoreEvidence); ok {
+			return x.MoreEvidence
+		}
+	}
+	return nil
+}
+
+func (x *Change) GetFollows() *Change_Lives {
+	if x != nil {
+		if x, ok := x.Change.(*Change_Follows); ok {
+			return x.Follows
 		}
 	}
 	return nil
@@ -3547,17 +3675,67 @@ type Change_Revoke struct {
 	Revoke *Holder `protobuf:"bytes,11,opt,name=revoke,proto3,oneof"`
 }
 
+type Change_Overturn struct {
+	Overturn *OverturnRequest `protobuf:"bytes,14,opt,name=overturn,proto3,oneof"`
+}
+
 type Change_UpdateAccount struct {
+	// Before money format 5. The second has only what it did to the stream key, the suspension, or the channel's existence.
 	UpdateAccount *UpdateAccountRequest `protobuf:"bytes,12,opt,name=update_account,json=updateAccount,proto3,oneof"`
 }
 
 type Change_UpdateChannel struct {
-	// Only what it did to the stream key, the suspension, or the channel's existence.
 	UpdateChannel *UpdateChannelRequest `protobuf:"bytes,13,opt,name=update_channel,json=updateChannel,proto3,oneof"`
 }
 
-type Change_Overturn struct {
-	Overturn *OverturnRequest `protobuf:"bytes,14,opt,name=overturn,proto3,oneof"`
+type Change_Edit_ struct {
+	// Since money format 5.
+	Edit *Change_Edit `protobuf:"bytes,17,opt,name=edit,proto3,oneof"`
+}
+
+type Change_Prize_ struct {
+	Prize *Change_Prize `protobuf:"bytes,18,opt,name=prize,proto3,oneof"`
+}
+
+type Change_HeldPrize_ struct {
+	HeldPrize *Change_HeldPrize `protobuf:"bytes,19,opt,name=held_prize,json=heldPrize,proto3,oneof"`
+}
+
+type Change_ReturnBook struct {
+	// The id of a book whose prize went back to its account.
+	ReturnBook []byte `protobuf:"bytes,20,opt,name=return_book,json=returnBook,proto3,oneof"`
+}
+
+type Change_JoinWorker struct {
+	// With its key, operator, rate, bond and salt.
+	JoinWorker *Worker `protobuf:"bytes,21,opt,name=join_worker,json=joinWorker,proto3,oneof"`
+}
+
+type Change_RetireWorker struct {
+	// These three are a worker's key.
+	RetireWorker []byte `protobuf:"bytes,22,opt,name=retire_worker,json=retireWorker,proto3,oneof"`
+}
+
+type Change_ReturnBond struct {
+	ReturnBond []byte `protobuf:"bytes,23,opt,name=return_bond,json=returnBond,proto3,oneof"`
+}
+
+type Change_ForfeitBond struct {
+	ForfeitBond []byte `protobuf:"bytes,24,opt,name=forfeit_bond,json=forfeitBond,proto3,oneof"`
+}
+
+type Change_Convict_ struct {
+	Convict *Change_Convict `protobuf:"bytes,25,opt,name=convict,proto3,oneof"`
+}
+
+type Change_MoreEvidence struct {
+	// The id and worker of more evidence against a convict.
+	MoreEvidence *Conviction `protobuf:"bytes,26,opt,name=more_evidence,json=moreEvidence,proto3,oneof"`
+}
+
+type Change_Follows struct {
+	// What this life had of earlier ones, at its start or at the release. It shows a redo what its files must hold.
+	Follows *Change_Lives `protobuf:"bytes,27,opt,name=follows,proto3,oneof"`
 }
 
 func (*Change_CreateAccount) isChange_Change() {}
@@ -3576,22 +3754,119 @@ func (*Change_Payout_) isChange_Change() {}
 
 func (*Change_Revoke) isChange_Change() {}
 
+func (*Change_Overturn) isChange_Change() {}
+
 func (*Change_UpdateAccount) isChange_Change() {}
 
 func (*Change_UpdateChannel) isChange_Change() {}
 
-func (*Change_Overturn) isChange_Change() {}
+func (*Change_Edit_) isChange_Change() {}
+
+func (*Change_Prize_) isChange_Change() {}
+
+func (*Change_HeldPrize_) isChange_Change() {}
+
+func (*Change_ReturnBook) isChange_Change() {}
+
+func (*Change_JoinWorker) isChange_Change() {}
+
+func (*Change_RetireWorker) isChange_Change() {}
+
+func (*Change_ReturnBond) isChange_Change() {}
+
+func (*Change_ForfeitBond) isChange_Change() {}
+
+func (*Change_Convict_) isChange_Change() {}
+
+func (*Change_MoreEvidence) isChange_Change() {}
+
+func (*Change_Follows) isChange_Change() {}
+
+// A Life lasts from a founding, an upgrade or a restore until the next. This is what a ledger has of its changes.
+type Life struct {
+	state          protoimpl.MessageState `protogen:"open.v1"`
+	RestoredUnixMs int64                  `protobuf:"varint,1,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
+	// The serial of the last change that the ledger has.
+	Changes uint64 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`
+	// Its name, which is later than that of the life that it came from. If it is 0, restored_unix_ms is its name.
+	BeganUnixMs int64 `protobuf:"varint,3,opt,name=began_unix_ms,json=beganUnixMs,proto3" json:"began_unix_ms,omitempty"`
+	// Those before the last that were missing or refused, in order.
+	Gaps          []*Life_Gap `protobuf:"bytes,4,rep,name=gaps,proto3" json:"gaps,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Life) Reset() {
+	*x = Life{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Life) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Life) ProtoMessage() {}
+
+func (x *Life) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Life.ProtoReflect.Descriptor instead.
+func (*Life) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+}
+
+func (x *Life) GetRestoredUnixMs() int64 {
+	if x != nil {
+		return x.RestoredUnixMs
+	}
+	return 0
+}
+
+func (x *Life) GetChanges() uint64 {
+	if x != nil {
+		return x.Changes
+	}
+	return 0
+}
+
+func (x *Life) GetBeganUnixMs() int64 {
+	if x != nil {
+		return x.BeganUnixMs
+	}
+	return 0
+}
+
+func (x *Life) GetGaps() []*Life_Gap {
+	if x != nil {
+		return x.Gaps
+	}
+	return nil
+}
 
 type RedoRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Change        *Change                `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Before money format 5.
+	Change *Change `protobuf:"bytes,1,opt,name=change,proto3" json:"change,omitempty"`
+	// In order. With none, the reply only says what the ledger has.
+	Changes       []*Change `protobuf:"bytes,2,rep,name=changes,proto3" json:"changes,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RedoRequest) Reset() {
 	*x = RedoRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3603,7 +3878,7 @@ func (x *RedoRequest) String() string {
 func (*RedoRequest) ProtoMessage() {}
 
 func (x *RedoRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[52]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3616,7 +3891,7 @@ func (x *RedoRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoRequest.ProtoReflect.Descriptor instead.
 func (*RedoRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
 }
 
 func (x *RedoRequest) GetChange() *Change {
@@ -3626,19 +3901,33 @@ func (x *RedoRequest) GetChange() *Change {
 	return nil
 }
 
+func (x *RedoRequest) GetChanges() []*Change {
+	if x != nil {
+		return x.Changes
+	}
+	return nil
+}
+
 type RedoResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The backup had all changes up to this serial, of those with the same restored_unix_ms. Those are not made again.
 	Had uint64 `protobuf:"varint,1,opt,name=had,proto3" json:"had,omitempty"`
 	// How much of a withdrawal the restored balance could not cover.
-	Short         uint64 `protobuf:"varint,2,opt,name=short,proto3" json:"short,omitempty"`
+	Short uint64 `protobuf:"varint,2,opt,name=short,proto3" json:"short,omitempty"`
+	// The ledger does not have these, so a later redo tries them again.
+	Refusals []*RedoResponse_Refusal `protobuf:"bytes,3,rep,name=refusals,proto3" json:"refusals,omitempty"`
+	Lives    []*Life                 `protobuf:"bytes,4,rep,name=lives,proto3" json:"lives,omitempty"`
+	// A release has ended the redoing of all lives with names before this.
+	ClosedBeforeUnixMs int64 `protobuf:"varint,5,opt,name=closed_before_unix_ms,json=closedBeforeUnixMs,proto3" json:"closed_before_unix_ms,omitempty"`
+	// All that is owed, by "account NAME" or "operator NAME".
+	Debts         map[string]uint64 `protobuf:"bytes,6,rep,name=debts,proto3" json:"debts,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
 func (x *RedoResponse) Reset() {
 	*x = RedoResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3650,7 +3939,7 @@ func (x *RedoResponse) String() string {
 func (*RedoResponse) ProtoMessage() {}
 
 func (x *RedoResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[53]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3663,7 +3952,7 @@ func (x *RedoResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use RedoResponse.ProtoReflect.Descriptor instead.
 func (*RedoResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{53}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
 }
 
 func (x *RedoResponse) GetHad() uint64 {
@@ -3680,6 +3969,34 @@ func (x *RedoResponse) GetShort() uint64 {
 	return 0
 }
 
+func (x *RedoResponse) GetRefusals() []*RedoResponse_Refusal {
+	if x != nil {
+		return x.Refusals
+	}
+	return nil
+}
+
+func (x *RedoResponse) GetLives() []*Life {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
+func (x *RedoResponse) GetClosedBeforeUnixMs() int64 {
+	if x != nil {
+		return x.ClosedBeforeUnixMs
+	}
+	return 0
+}
+
+func (x *RedoResponse) GetDebts() map[string]uint64 {
+	if x != nil {
+		return x.Debts
+	}
+	return nil
+}
+
 type ReleaseWithdrawalsRequest struct {
 	state         protoimpl.MessageState `protogen:"open.v1"`
 	unknownFields protoimpl.UnknownFields
@@ -3688,7 +4005,7 @@ type ReleaseWithdrawalsRequest struct {
 
 func (x *ReleaseWithdrawalsRequest) Reset() {
 	*x = ReleaseWithdrawalsRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3700,7 +4017,7 @@ func (x *ReleaseWithdrawalsRequest) String() string {
 func (*ReleaseWithdrawalsRequest) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[54]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3713,7 +4030,7 @@ func (x *ReleaseWithdrawalsRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsRequest.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
 }
 
 type ReleaseWithdrawalsResponse struct {
@@ -3724,7 +4041,7 @@ type ReleaseWithdrawalsResponse struct {
 
 func (x *ReleaseWithdrawalsResponse) Reset() {
 	*x = ReleaseWithdrawalsResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3736,7 +4053,7 @@ func (x *ReleaseWithdrawalsResponse) String() string {
 func (*ReleaseWithdrawalsResponse) ProtoMessage() {}
 
 func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[55]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3749,7 +4066,7 @@ func (x *ReleaseWithdrawalsResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use ReleaseWithdrawalsResponse.ProtoReflect.Descriptor instead.
 func (*ReleaseWithdrawalsResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{55}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
 }
 
 type GetNodeRequest struct {
@@ -3760,7 +4077,7 @@ type GetNodeRequest struct {
 
 func (x *GetNodeRequest) Reset() {
 	*x = GetNodeRequest{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3772,7 +4089,7 @@ func (x *GetNodeRequest) String() string {
 func (*GetNodeRequest) ProtoMessage() {}
 
 func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[56]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3785,7 +4102,7 @@ func (x *GetNodeRequest) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeRequest.ProtoReflect.Descriptor instead.
 func (*GetNodeRequest) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{56}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
 }
 
 type GetNodeResponse struct {
@@ -3805,7 +4122,7 @@ type GetNodeResponse struct {
 
 func (x *GetNodeResponse) Reset() {
 	*x = GetNodeResponse{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3817,7 +4134,7 @@ func (x *GetNodeResponse) String() string {
 func (*GetNodeResponse) ProtoMessage() {}
 
 func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[57]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3830,7 +4147,7 @@ func (x *GetNodeResponse) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58}
 }
 
 func (x *GetNodeResponse) GetName() string {
@@ -3888,7 +4205,7 @@ type Activity_Usage struct {
 
 func (x *Activity_Usage) Reset() {
 	*x = Activity_Usage{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3900,7 +4217,7 @@ func (x *Activity_Usage) String() string {
 func (*Activity_Usage) ProtoMessage() {}
 
 func (x *Activity_Usage) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[58]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -3955,7 +4272,7 @@ type BuyBooksRequest_Order struct {
 
 func (x *BuyBooksRequest_Order) Reset() {
 	*x = BuyBooksRequest_Order{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -3967,7 +4284,7 @@ func (x *BuyBooksRequest_Order) String() string {
 func (*BuyBooksRequest_Order) ProtoMessage() {}
 
 func (x *BuyBooksRequest_Order) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[59]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4041,7 +4358,7 @@ type BuyBooksResponse_Sale struct {
 
 func (x *BuyBooksResponse_Sale) Reset() {
 	*x = BuyBooksResponse_Sale{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4053,7 +4370,7 @@ func (x *BuyBooksResponse_Sale) String() string {
 func (*BuyBooksResponse_Sale) ProtoMessage() {}
 
 func (x *BuyBooksResponse_Sale) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[60]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4108,7 +4425,7 @@ type ReportRequest_Voids struct {
 
 func (x *ReportRequest_Voids) Reset() {
 	*x = ReportRequest_Voids{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4120,7 +4437,7 @@ func (x *ReportRequest_Voids) String() string {
 func (*ReportRequest_Voids) ProtoMessage() {}
 
 func (x *ReportRequest_Voids) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[61]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4161,7 +4478,7 @@ type ReportRequest_Passed struct {
 
 func (x *ReportRequest_Passed) Reset() {
 	*x = ReportRequest_Passed{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4173,7 +4490,7 @@ func (x *ReportRequest_Passed) String() string {
 func (*ReportRequest_Passed) ProtoMessage() {}
 
 func (x *ReportRequest_Passed) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[62]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4214,7 +4531,7 @@ type ReportRequest_WorkerTally struct {
 
 func (x *ReportRequest_WorkerTally) Reset() {
 	*x = ReportRequest_WorkerTally{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4226,7 +4543,7 @@ func (x *ReportRequest_WorkerTally) String() string {
 func (*ReportRequest_WorkerTally) ProtoMessage() {}
 
 func (x *ReportRequest_WorkerTally) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[63]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4268,7 +4585,7 @@ type Change_Payout struct {
 
 func (x *Change_Payout) Reset() {
 	*x = Change_Payout{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4280,7 +4597,7 @@ func (x *Change_Payout) String() string {
 func (*Change_Payout) ProtoMessage() {}
 
 func (x *Change_Payout) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[64]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4317,6 +4634,473 @@ func (x *Change_Payout) GetAmount() uint64 {
 	return 0
 }
 
+// An Edit gives the values that a command left in a record's settings.
+type Change_Edit struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// It has its name, a channel's account, and the fields. A channel that was created is whole.
+	//
+	// Types that are valid to be assigned to Record:
+	//
+	//	*Change_Edit_Account
+	//	*Change_Edit_Channel
+	//	*Change_Edit_Engine
+	Record isChange_Edit_Record `protobuf_oneof:"record"`
+	// Such as "suspended" or "settings.max_kbps". A field that the record lacks was cleared.
+	Fields        []string `protobuf:"bytes,4,rep,name=fields,proto3" json:"fields,omitempty"`
+	Created       bool     `protobuf:"varint,5,opt,name=created,proto3" json:"created,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_Edit) Reset() {
+	*x = Change_Edit{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_Edit) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_Edit) ProtoMessage() {}
+
+func (x *Change_Edit) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[66]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_Edit.ProtoReflect.Descriptor instead.
+func (*Change_Edit) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 1}
+}
+
+func (x *Change_Edit) GetRecord() isChange_Edit_Record {
+	if x != nil {
+		return x.Record
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetAccount() *Account {
+	if x != nil {
+		if x, ok := x.Record.(*Change_Edit_Account); ok {
+			return x.Account
+		}
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetChannel() *Channel {
+	if x != nil {
+		if x, ok := x.Record.(*Change_Edit_Channel); ok {
+			return x.Channel
+		}
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetEngine() *Engine {
+	if x != nil {
+		if x, ok := x.Record.(*Change_Edit_Engine); ok {
+			return x.Engine
+		}
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetFields() []string {
+	if x != nil {
+		return x.Fields
+	}
+	return nil
+}
+
+func (x *Change_Edit) GetCreated() bool {
+	if x != nil {
+		return x.Created
+	}
+	return false
+}
+
+type isChange_Edit_Record interface {
+	isChange_Edit_Record()
+}
+
+type Change_Edit_Account struct {
+	Account *Account `protobuf:"bytes,1,opt,name=account,proto3,oneof"`
+}
+
+type Change_Edit_Channel struct {
+	Channel *Channel `protobuf:"bytes,2,opt,name=channel,proto3,oneof"`
+}
+
+type Change_Edit_Engine struct {
+	Engine *Engine `protobuf:"bytes,3,opt,name=engine,proto3,oneof"`
+}
+
+func (*Change_Edit_Account) isChange_Edit_Record() {}
+
+func (*Change_Edit_Channel) isChange_Edit_Record() {}
+
+func (*Change_Edit_Engine) isChange_Edit_Record() {}
+
+// A Prize is a book that was paid.
+type Change_Prize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Book          []byte                 `protobuf:"bytes,1,opt,name=book,proto3" json:"book,omitempty"`
+	Account       string                 `protobuf:"bytes,2,opt,name=account,proto3" json:"account,omitempty"`
+	FromReserve   bool                   `protobuf:"varint,3,opt,name=from_reserve,json=fromReserve,proto3" json:"from_reserve,omitempty"`
+	Operator      string                 `protobuf:"bytes,4,opt,name=operator,proto3" json:"operator,omitempty"`
+	Worker        []byte                 `protobuf:"bytes,5,opt,name=worker,proto3" json:"worker,omitempty"`
+	Amount        uint64                 `protobuf:"varint,6,opt,name=amount,proto3" json:"amount,omitempty"`
+	Offset        uint64                 `protobuf:"varint,7,opt,name=offset,proto3" json:"offset,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_Prize) Reset() {
+	*x = Change_Prize{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_Prize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_Prize) ProtoMessage() {}
+
+func (x *Change_Prize) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[67]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_Prize.ProtoReflect.Descriptor instead.
+func (*Change_Prize) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 2}
+}
+
+func (x *Change_Prize) GetBook() []byte {
+	if x != nil {
+		return x.Book
+	}
+	return nil
+}
+
+func (x *Change_Prize) GetAccount() string {
+	if x != nil {
+		return x.Account
+	}
+	return ""
+}
+
+func (x *Change_Prize) GetFromReserve() bool {
+	if x != nil {
+		return x.FromReserve
+	}
+	return false
+}
+
+func (x *Change_Prize) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Change_Prize) GetWorker() []byte {
+	if x != nil {
+		return x.Worker
+	}
+	return nil
+}
+
+func (x *Change_Prize) GetAmount() uint64 {
+	if x != nil {
+		return x.Amount
+	}
+	return 0
+}
+
+func (x *Change_Prize) GetOffset() uint64 {
+	if x != nil {
+		return x.Offset
+	}
+	return 0
+}
+
+// A HeldPrize is a book that a convict won.
+type Change_HeldPrize struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Book          *Book                  `protobuf:"bytes,1,opt,name=book,proto3" json:"book,omitempty"`
+	Winner        *Stub                  `protobuf:"bytes,2,opt,name=winner,proto3" json:"winner,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_HeldPrize) Reset() {
+	*x = Change_HeldPrize{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_HeldPrize) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_HeldPrize) ProtoMessage() {}
+
+func (x *Change_HeldPrize) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[68]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_HeldPrize.ProtoReflect.Descriptor instead.
+func (*Change_HeldPrize) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 3}
+}
+
+func (x *Change_HeldPrize) GetBook() *Book {
+	if x != nil {
+		return x.Book
+	}
+	return nil
+}
+
+func (x *Change_HeldPrize) GetWinner() *Stub {
+	if x != nil {
+		return x.Winner
+	}
+	return nil
+}
+
+type Change_Convict struct {
+	state      protoimpl.MessageState `protogen:"open.v1"`
+	Conviction *Conviction            `protobuf:"bytes,1,opt,name=conviction,proto3" json:"conviction,omitempty"`
+	// What each account gets if the bond is forfeited.
+	Refunds       map[string]uint64 `protobuf:"bytes,2,rep,name=refunds,proto3" json:"refunds,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"varint,2,opt,name=value"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_Convict) Reset() {
+	*x = Change_Convict{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_Convict) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_Convict) ProtoMessage() {}
+
+func (x *Change_Convict) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[69]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_Convict.ProtoReflect.Descriptor instead.
+func (*Change_Convict) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 4}
+}
+
+func (x *Change_Convict) GetConviction() *Conviction {
+	if x != nil {
+		return x.Conviction
+	}
+	return nil
+}
+
+func (x *Change_Convict) GetRefunds() map[string]uint64 {
+	if x != nil {
+		return x.Refunds
+	}
+	return nil
+}
+
+type Change_Lives struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	Lives         []*Life                `protobuf:"bytes,1,rep,name=lives,proto3" json:"lives,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_Lives) Reset() {
+	*x = Change_Lives{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_Lives) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_Lives) ProtoMessage() {}
+
+func (x *Change_Lives) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
+func (*Change_Lives) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 5}
+}
+
+func (x *Change_Lives) GetLives() []*Life {
+	if x != nil {
+		return x.Lives
+	}
+	return nil
+}
+
+// A Gap is the serials from first to last.
+type Life_Gap struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	First         uint64                 `protobuf:"varint,1,opt,name=first,proto3" json:"first,omitempty"`
+	Last          uint64                 `protobuf:"varint,2,opt,name=last,proto3" json:"last,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Life_Gap) Reset() {
+	*x = Life_Gap{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Life_Gap) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Life_Gap) ProtoMessage() {}
+
+func (x *Life_Gap) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Life_Gap.ProtoReflect.Descriptor instead.
+func (*Life_Gap) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{52, 0}
+}
+
+func (x *Life_Gap) GetFirst() uint64 {
+	if x != nil {
+		return x.First
+	}
+	return 0
+}
+
+func (x *Life_Gap) GetLast() uint64 {
+	if x != nil {
+		return x.Last
+	}
+	return 0
+}
+
+type RedoResponse_Refusal struct {
+	state protoimpl.MessageState `protogen:"open.v1"`
+	// Its place among the request's changes.
+	Index         uint32 `protobuf:"varint,1,opt,name=index,proto3" json:"index,omitempty"`
+	Cause         string `protobuf:"bytes,2,opt,name=cause,proto3" json:"cause,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *RedoResponse_Refusal) Reset() {
+	*x = RedoResponse_Refusal{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *RedoResponse_Refusal) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*RedoResponse_Refusal) ProtoMessage() {}
+
+func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use RedoResponse_Refusal.ProtoReflect.Descriptor instead.
+func (*RedoResponse_Refusal) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{54, 0}
+}
+
+func (x *RedoResponse_Refusal) GetIndex() uint32 {
+	if x != nil {
+		return x.Index
+	}
+	return 0
+}
+
+func (x *RedoResponse_Refusal) GetCause() string {
+	if x != nil {
+		return x.Cause
+	}
+	return ""
+}
+
 type GetNodeResponse_Group struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// 0 is money; the others hold playlists.
@@ -4332,7 +5116,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -4344,7 +5128,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[65]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -4357,7 +5141,7 @@ func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use GetNodeResponse_Group.ProtoReflect.Descriptor instead.
 func (*GetNodeResponse_Group) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{57, 0}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{58, 0}
 }
 
 func (x *GetNodeResponse_Group) GetId() uint32 {
@@ -4679,9 +5463,12 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0f\n" +
 	"\rBackupRequest\"(\n" +
 	"\x0eBackupResponse\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xb9\a\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xf0\x11\n" +
 	"\x06Change\x12(\n" +
-	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12\x16\n" +
+	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12 \n" +
+	"\flife_unix_ms\x18\x0f \x01(\x03R\n" +
+	"lifeUnixMs\x12\x18\n" +
+	"\anetwork\x18\x10 \x01(\tR\anetwork\x12\x16\n" +
 	"\x06serial\x18\x02 \x01(\x04R\x06serial\x12\x12\n" +
 	"\x04time\x18\x03 \x01(\tR\x04time\x12I\n" +
 	"\x0ecreate_account\x18\x04 \x01(\v2 .tombola.v1.CreateAccountRequestH\x00R\rcreateAccount\x12L\n" +
@@ -4692,20 +5479,83 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x11withdraw_earnings\x18\t \x01(\v2#.tombola.v1.WithdrawEarningsRequestH\x00R\x10withdrawEarnings\x123\n" +
 	"\x06payout\x18\n" +
 	" \x01(\v2\x19.tombola.v1.Change.PayoutH\x00R\x06payout\x12,\n" +
-	"\x06revoke\x18\v \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revoke\x12I\n" +
+	"\x06revoke\x18\v \x01(\v2\x12.tombola.v1.HolderH\x00R\x06revoke\x129\n" +
+	"\boverturn\x18\x0e \x01(\v2\x1b.tombola.v1.OverturnRequestH\x00R\boverturn\x12I\n" +
 	"\x0eupdate_account\x18\f \x01(\v2 .tombola.v1.UpdateAccountRequestH\x00R\rupdateAccount\x12I\n" +
-	"\x0eupdate_channel\x18\r \x01(\v2 .tombola.v1.UpdateChannelRequestH\x00R\rupdateChannel\x129\n" +
-	"\boverturn\x18\x0e \x01(\v2\x1b.tombola.v1.OverturnRequestH\x00R\boverturn\x1aV\n" +
+	"\x0eupdate_channel\x18\r \x01(\v2 .tombola.v1.UpdateChannelRequestH\x00R\rupdateChannel\x12-\n" +
+	"\x04edit\x18\x11 \x01(\v2\x17.tombola.v1.Change.EditH\x00R\x04edit\x120\n" +
+	"\x05prize\x18\x12 \x01(\v2\x18.tombola.v1.Change.PrizeH\x00R\x05prize\x12=\n" +
+	"\n" +
+	"held_prize\x18\x13 \x01(\v2\x1c.tombola.v1.Change.HeldPrizeH\x00R\theldPrize\x12!\n" +
+	"\vreturn_book\x18\x14 \x01(\fH\x00R\n" +
+	"returnBook\x125\n" +
+	"\vjoin_worker\x18\x15 \x01(\v2\x12.tombola.v1.WorkerH\x00R\n" +
+	"joinWorker\x12%\n" +
+	"\rretire_worker\x18\x16 \x01(\fH\x00R\fretireWorker\x12!\n" +
+	"\vreturn_bond\x18\x17 \x01(\fH\x00R\n" +
+	"returnBond\x12#\n" +
+	"\fforfeit_bond\x18\x18 \x01(\fH\x00R\vforfeitBond\x126\n" +
+	"\aconvict\x18\x19 \x01(\v2\x1a.tombola.v1.Change.ConvictH\x00R\aconvict\x12=\n" +
+	"\rmore_evidence\x18\x1a \x01(\v2\x16.tombola.v1.ConvictionH\x00R\fmoreEvidence\x124\n" +
+	"\afollows\x18\x1b \x01(\v2\x18.tombola.v1.Change.LivesH\x00R\afollows\x1aV\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
-	"\x06amount\x18\x03 \x01(\x04R\x06amountB\b\n" +
-	"\x06change\"9\n" +
+	"\x06amount\x18\x03 \x01(\x04R\x06amount\x1a\xd2\x01\n" +
+	"\x04Edit\x12/\n" +
+	"\aaccount\x18\x01 \x01(\v2\x13.tombola.v1.AccountH\x00R\aaccount\x12/\n" +
+	"\achannel\x18\x02 \x01(\v2\x13.tombola.v1.ChannelH\x00R\achannel\x12,\n" +
+	"\x06engine\x18\x03 \x01(\v2\x12.tombola.v1.EngineH\x00R\x06engine\x12\x16\n" +
+	"\x06fields\x18\x04 \x03(\tR\x06fields\x12\x18\n" +
+	"\acreated\x18\x05 \x01(\bR\acreatedB\b\n" +
+	"\x06record\x1a\xbc\x01\n" +
+	"\x05Prize\x12\x12\n" +
+	"\x04book\x18\x01 \x01(\fR\x04book\x12\x18\n" +
+	"\aaccount\x18\x02 \x01(\tR\aaccount\x12!\n" +
+	"\ffrom_reserve\x18\x03 \x01(\bR\vfromReserve\x12\x1a\n" +
+	"\boperator\x18\x04 \x01(\tR\boperator\x12\x16\n" +
+	"\x06worker\x18\x05 \x01(\fR\x06worker\x12\x16\n" +
+	"\x06amount\x18\x06 \x01(\x04R\x06amount\x12\x16\n" +
+	"\x06offset\x18\a \x01(\x04R\x06offset\x1a[\n" +
+	"\tHeldPrize\x12$\n" +
+	"\x04book\x18\x01 \x01(\v2\x10.tombola.v1.BookR\x04book\x12(\n" +
+	"\x06winner\x18\x02 \x01(\v2\x10.tombola.v1.StubR\x06winner\x1a\xc0\x01\n" +
+	"\aConvict\x126\n" +
+	"\n" +
+	"conviction\x18\x01 \x01(\v2\x16.tombola.v1.ConvictionR\n" +
+	"conviction\x12A\n" +
+	"\arefunds\x18\x02 \x03(\v2'.tombola.v1.Change.Convict.RefundsEntryR\arefunds\x1a:\n" +
+	"\fRefundsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a/\n" +
+	"\x05Lives\x12&\n" +
+	"\x05lives\x18\x01 \x03(\v2\x10.tombola.v1.LifeR\x05livesB\b\n" +
+	"\x06change\"\xc9\x01\n" +
+	"\x04Life\x12(\n" +
+	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12\x18\n" +
+	"\achanges\x18\x02 \x01(\x04R\achanges\x12\"\n" +
+	"\rbegan_unix_ms\x18\x03 \x01(\x03R\vbeganUnixMs\x12(\n" +
+	"\x04gaps\x18\x04 \x03(\v2\x14.tombola.v1.Life.GapR\x04gaps\x1a/\n" +
+	"\x03Gap\x12\x14\n" +
+	"\x05first\x18\x01 \x01(\x04R\x05first\x12\x12\n" +
+	"\x04last\x18\x02 \x01(\x04R\x04last\"g\n" +
 	"\vRedoRequest\x12*\n" +
-	"\x06change\x18\x01 \x01(\v2\x12.tombola.v1.ChangeR\x06change\"6\n" +
+	"\x06change\x18\x01 \x01(\v2\x12.tombola.v1.ChangeR\x06change\x12,\n" +
+	"\achanges\x18\x02 \x03(\v2\x12.tombola.v1.ChangeR\achanges\"\xfb\x02\n" +
 	"\fRedoResponse\x12\x10\n" +
 	"\x03had\x18\x01 \x01(\x04R\x03had\x12\x14\n" +
-	"\x05short\x18\x02 \x01(\x04R\x05short\"\x1b\n" +
+	"\x05short\x18\x02 \x01(\x04R\x05short\x12<\n" +
+	"\brefusals\x18\x03 \x03(\v2 .tombola.v1.RedoResponse.RefusalR\brefusals\x12&\n" +
+	"\x05lives\x18\x04 \x03(\v2\x10.tombola.v1.LifeR\x05lives\x121\n" +
+	"\x15closed_before_unix_ms\x18\x05 \x01(\x03R\x12closedBeforeUnixMs\x129\n" +
+	"\x05debts\x18\x06 \x03(\v2#.tombola.v1.RedoResponse.DebtsEntryR\x05debts\x1a5\n" +
+	"\aRefusal\x12\x14\n" +
+	"\x05index\x18\x01 \x01(\rR\x05index\x12\x14\n" +
+	"\x05cause\x18\x02 \x01(\tR\x05cause\x1a8\n" +
+	"\n" +
+	"DebtsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\"\x1b\n" +
 	"\x19ReleaseWithdrawalsRequest\"\x1c\n" +
 	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
 	"\x0eGetNodeRequest\"\xfe\x02\n" +
@@ -4777,7 +5627,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 66)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -4831,88 +5681,98 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*BackupRequest)(nil),              // 49: tombola.v1.BackupRequest
 	(*BackupResponse)(nil),             // 50: tombola.v1.BackupResponse
 	(*Change)(nil),                     // 51: tombola.v1.Change
-	(*RedoRequest)(nil),                // 52: tombola.v1.RedoRequest
-	(*RedoResponse)(nil),               // 53: tombola.v1.RedoResponse
-	(*ReleaseWithdrawalsRequest)(nil),  // 54: tombola.v1.ReleaseWithdrawalsRequest
-	(*ReleaseWithdrawalsResponse)(nil), // 55: tombola.v1.ReleaseWithdrawalsResponse
-	(*GetNodeRequest)(nil),             // 56: tombola.v1.GetNodeRequest
-	(*GetNodeResponse)(nil),            // 57: tombola.v1.GetNodeResponse
-	(*Activity_Usage)(nil),             // 58: tombola.v1.Activity.Usage
-	(*BuyBooksRequest_Order)(nil),      // 59: tombola.v1.BuyBooksRequest.Order
-	(*BuyBooksResponse_Sale)(nil),      // 60: tombola.v1.BuyBooksResponse.Sale
-	(*ReportRequest_Voids)(nil),        // 61: tombola.v1.ReportRequest.Voids
-	(*ReportRequest_Passed)(nil),       // 62: tombola.v1.ReportRequest.Passed
-	(*ReportRequest_WorkerTally)(nil),  // 63: tombola.v1.ReportRequest.WorkerTally
-	(*Change_Payout)(nil),              // 64: tombola.v1.Change.Payout
-	(*GetNodeResponse_Group)(nil),      // 65: tombola.v1.GetNodeResponse.Group
-	(*ChannelSettings)(nil),            // 66: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 67: tombola.v1.Account
-	(*Profile)(nil),                    // 68: tombola.v1.Profile
-	(*Channel)(nil),                    // 69: tombola.v1.Channel
-	(*Gateway)(nil),                    // 70: tombola.v1.Gateway
-	(*Operator)(nil),                   // 71: tombola.v1.Operator
-	(*Worker)(nil),                     // 72: tombola.v1.Worker
-	(*Engine)(nil),                     // 73: tombola.v1.Engine
-	(*Rules)(nil),                      // 74: tombola.v1.Rules
-	(*Conviction)(nil),                 // 75: tombola.v1.Conviction
-	(*Day)(nil),                        // 76: tombola.v1.Day
-	(*Draw)(nil),                       // 77: tombola.v1.Draw
-	(*Holder)(nil),                     // 78: tombola.v1.Holder
-	(*Book)(nil),                       // 79: tombola.v1.Book
-	(*Slice)(nil),                      // 80: tombola.v1.Slice
-	(*Tally)(nil),                      // 81: tombola.v1.Tally
-	(*Payment)(nil),                    // 82: tombola.v1.Payment
+	(*Life)(nil),                       // 52: tombola.v1.Life
+	(*RedoRequest)(nil),                // 53: tombola.v1.RedoRequest
+	(*RedoResponse)(nil),               // 54: tombola.v1.RedoResponse
+	(*ReleaseWithdrawalsRequest)(nil),  // 55: tombola.v1.ReleaseWithdrawalsRequest
+	(*ReleaseWithdrawalsResponse)(nil), // 56: tombola.v1.ReleaseWithdrawalsResponse
+	(*GetNodeRequest)(nil),             // 57: tombola.v1.GetNodeRequest
+	(*GetNodeResponse)(nil),            // 58: tombola.v1.GetNodeResponse
+	(*Activity_Usage)(nil),             // 59: tombola.v1.Activity.Usage
+	(*BuyBooksRequest_Order)(nil),      // 60: tombola.v1.BuyBooksRequest.Order
+	(*BuyBooksResponse_Sale)(nil),      // 61: tombola.v1.BuyBooksResponse.Sale
+	(*ReportRequest_Voids)(nil),        // 62: tombola.v1.ReportRequest.Voids
+	(*ReportRequest_Passed)(nil),       // 63: tombola.v1.ReportRequest.Passed
+	(*ReportRequest_WorkerTally)(nil),  // 64: tombola.v1.ReportRequest.WorkerTally
+	(*Change_Payout)(nil),              // 65: tombola.v1.Change.Payout
+	(*Change_Edit)(nil),                // 66: tombola.v1.Change.Edit
+	(*Change_Prize)(nil),               // 67: tombola.v1.Change.Prize
+	(*Change_HeldPrize)(nil),           // 68: tombola.v1.Change.HeldPrize
+	(*Change_Convict)(nil),             // 69: tombola.v1.Change.Convict
+	(*Change_Lives)(nil),               // 70: tombola.v1.Change.Lives
+	nil,                                // 71: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 72: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 73: tombola.v1.RedoResponse.Refusal
+	nil,                                // 74: tombola.v1.RedoResponse.DebtsEntry
+	(*GetNodeResponse_Group)(nil),      // 75: tombola.v1.GetNodeResponse.Group
+	(*ChannelSettings)(nil),            // 76: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 77: tombola.v1.Account
+	(*Profile)(nil),                    // 78: tombola.v1.Profile
+	(*Channel)(nil),                    // 79: tombola.v1.Channel
+	(*Gateway)(nil),                    // 80: tombola.v1.Gateway
+	(*Operator)(nil),                   // 81: tombola.v1.Operator
+	(*Worker)(nil),                     // 82: tombola.v1.Worker
+	(*Engine)(nil),                     // 83: tombola.v1.Engine
+	(*Rules)(nil),                      // 84: tombola.v1.Rules
+	(*Conviction)(nil),                 // 85: tombola.v1.Conviction
+	(*Day)(nil),                        // 86: tombola.v1.Day
+	(*Draw)(nil),                       // 87: tombola.v1.Draw
+	(*Holder)(nil),                     // 88: tombola.v1.Holder
+	(*Book)(nil),                       // 89: tombola.v1.Book
+	(*Slice)(nil),                      // 90: tombola.v1.Slice
+	(*Tally)(nil),                      // 91: tombola.v1.Tally
+	(*Payment)(nil),                    // 92: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	66,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	67,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	68,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	66,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	68,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	66,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	69,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	70,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	76,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	77,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	78,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	76,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	78,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	76,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	79,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	80,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
-	58,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
-	58,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	71,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	72,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	73,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	74,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	75,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	76,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	59,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
+	59,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
+	81,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	82,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	83,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	84,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	85,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	86,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	74,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	77,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	72,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	70,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	73,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	74,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	77,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	67,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	69,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	72,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	70,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	73,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	78,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
-	59,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
-	60,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
+	84,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	87,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	82,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	80,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	83,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	84,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	87,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	77,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	79,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	82,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	80,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	83,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	88,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	60,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
+	61,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	36,  // 34: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
-	61,  // 35: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
-	62,  // 36: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
-	63,  // 37: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	74,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	67,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	71,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	72,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	70,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	75,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	69,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	79,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	77,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	73,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	78,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	62,  // 35: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
+	63,  // 36: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
+	64,  // 37: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
+	84,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	77,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	81,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	82,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	80,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	85,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	79,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	89,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	87,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	83,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	88,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
 	45,  // 49: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 50: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 51: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
@@ -4920,98 +5780,118 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	14,  // 53: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
 	4,   // 54: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 55: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	64,  // 56: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	78,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	5,   // 58: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 59: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	26,  // 60: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	51,  // 61: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	65,  // 62: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	78,  // 63: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	80,  // 64: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	81,  // 65: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	45,  // 66: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 67: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 68: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 69: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 70: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 71: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 72: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 73: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,   // 74: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 75: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 76: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 77: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 78: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 79: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 80: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 81: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 82: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 83: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 84: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 85: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 86: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 87: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 88: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 89: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 90: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 91: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 92: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 93: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 94: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 95: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 96: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	78,  // 97: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	56,  // 98: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 99: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 100: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 101: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 102: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	52,  // 103: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	54,  // 104: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	67,  // 105: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	67,  // 106: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	67,  // 107: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	67,  // 108: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	67,  // 109: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	67,  // 110: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 111: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	69,  // 112: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	69,  // 113: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 114: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	71,  // 115: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	71,  // 116: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 117: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	71,  // 118: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	72,  // 119: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	72,  // 120: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 121: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	82,  // 122: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	75,  // 123: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	75,  // 124: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 125: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 126: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 127: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 128: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 129: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 130: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 131: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 132: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	73,  // 133: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	73,  // 134: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	78,  // 135: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	57,  // 136: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 137: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 138: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 139: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 140: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	53,  // 141: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	55,  // 142: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	105, // [105:143] is the sub-list for method output_type
-	67,  // [67:105] is the sub-list for method input_type
-	67,  // [67:67] is the sub-list for extension type_name
-	67,  // [67:67] is the sub-list for extension extendee
-	0,   // [0:67] is the sub-list for field type_name
+	65,  // 56: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	88,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	26,  // 58: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 59: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 60: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	66,  // 61: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	67,  // 62: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	68,  // 63: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	82,  // 64: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	69,  // 65: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	85,  // 66: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	70,  // 67: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	72,  // 68: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	51,  // 69: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	51,  // 70: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	73,  // 71: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	52,  // 72: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	74,  // 73: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	75,  // 74: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	88,  // 75: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	90,  // 76: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	91,  // 77: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	77,  // 78: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	79,  // 79: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	83,  // 80: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	89,  // 81: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	36,  // 82: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	85,  // 83: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	71,  // 84: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	52,  // 85: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	45,  // 86: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 87: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 88: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 89: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 90: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 91: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 92: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 93: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,   // 94: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 95: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 96: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 97: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 98: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 99: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 100: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 101: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 102: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 103: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 104: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 105: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 106: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 107: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 108: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 109: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 110: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 111: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 112: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 113: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 114: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 115: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 116: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	88,  // 117: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 118: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 119: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 120: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 121: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 122: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53,  // 123: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	55,  // 124: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	77,  // 125: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	77,  // 126: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	77,  // 127: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	77,  // 128: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	77,  // 129: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	77,  // 130: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 131: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	79,  // 132: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	79,  // 133: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 134: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	81,  // 135: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	81,  // 136: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 137: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	81,  // 138: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	82,  // 139: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	82,  // 140: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 141: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	92,  // 142: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	85,  // 143: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	85,  // 144: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 145: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 146: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 147: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 148: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 149: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 150: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 151: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 152: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	83,  // 153: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	83,  // 154: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	88,  // 155: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 156: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 157: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 158: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 159: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 160: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	54,  // 161: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	56,  // 162: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	125, // [125:163] is the sub-list for method output_type
+	87,  // [87:125] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -5031,9 +5911,25 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_WithdrawEarnings)(nil),
 		(*Change_Payout_)(nil),
 		(*Change_Revoke)(nil),
+		(*Change_Overturn)(nil),
 		(*Change_UpdateAccount)(nil),
 		(*Change_UpdateChannel)(nil),
-		(*Change_Overturn)(nil),
+		(*Change_Edit_)(nil),
+		(*Change_Prize_)(nil),
+		(*Change_HeldPrize_)(nil),
+		(*Change_ReturnBook)(nil),
+		(*Change_JoinWorker)(nil),
+		(*Change_RetireWorker)(nil),
+		(*Change_ReturnBond)(nil),
+		(*Change_ForfeitBond)(nil),
+		(*Change_Convict_)(nil),
+		(*Change_MoreEvidence)(nil),
+		(*Change_Follows)(nil),
+	}
+	file_tombola_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{
+		(*Change_Edit_Account)(nil),
+		(*Change_Edit_Channel)(nil),
+		(*Change_Edit_Engine)(nil),
 	}
 	type x struct{}
 	out := protoimpl.TypeBuilder{
@@ -5041,7 +5937,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   66,
+			NumMessages:   76,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

@@ -335,7 +335,7 @@ type Account struct {
 	Escrow  uint64 `protobuf:"varint,6,opt,name=escrow,proto3" json:"escrow,omitempty"`
 	// Waiting out the unlock period.
 	Unlocking uint64 `protobuf:"varint,7,opt,name=unlocking,proto3" json:"unlocking,omitempty"`
-	// Lifetime totals: funded + refunded = deposit + reserve + escrow + unlocking + paid + withdrawn.
+	// Lifetime totals: funded + refunded + debt = deposit + reserve + escrow + unlocking + paid + withdrawn.
 	Funded    uint64 `protobuf:"varint,8,opt,name=funded,proto3" json:"funded,omitempty"`
 	Paid      uint64 `protobuf:"varint,9,opt,name=paid,proto3" json:"paid,omitempty"`
 	Refunded  uint64 `protobuf:"varint,10,opt,name=refunded,proto3" json:"refunded,omitempty"`
@@ -350,7 +350,9 @@ type Account struct {
 	Ends uint32 `protobuf:"varint,15,opt,name=ends,proto3" json:"ends,omitempty"`
 	// What a channel under a new name starts with, unless the admin creates it. The strictest caps and
 	// priority that the admin has set on any of its channels, or those of the last UpdateAccount.
-	Limits        *Limits `protobuf:"bytes,16,opt,name=limits,proto3" json:"limits,omitempty"`
+	Limits *Limits `protobuf:"bytes,16,opt,name=limits,proto3" json:"limits,omitempty"`
+	// What it spent before a restore that the restored funds did not cover. It is taken from all that comes in.
+	Debt          uint64 `protobuf:"varint,17,opt,name=debt,proto3" json:"debt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -495,6 +497,13 @@ func (x *Account) GetLimits() *Limits {
 		return x.Limits
 	}
 	return nil
+}
+
+func (x *Account) GetDebt() uint64 {
+	if x != nil {
+		return x.Debt
+	}
+	return 0
 }
 
 type Profile struct {
@@ -893,7 +902,9 @@ type Operator struct {
 	Unlocking uint64 `protobuf:"varint,4,opt,name=unlocking,proto3" json:"unlocking,omitempty"`
 	Withdrawn uint64 `protobuf:"varint,5,opt,name=withdrawn,proto3" json:"withdrawn,omitempty"`
 	// All that the admin has paid in.
-	Funded        uint64 `protobuf:"varint,6,opt,name=funded,proto3" json:"funded,omitempty"`
+	Funded uint64 `protobuf:"varint,6,opt,name=funded,proto3" json:"funded,omitempty"`
+	// As in Account.
+	Debt          uint64 `protobuf:"varint,7,opt,name=debt,proto3" json:"debt,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -966,6 +977,13 @@ func (x *Operator) GetWithdrawn() uint64 {
 func (x *Operator) GetFunded() uint64 {
 	if x != nil {
 		return x.Funded
+	}
+	return 0
+}
+
+func (x *Operator) GetDebt() uint64 {
+	if x != nil {
+		return x.Debt
 	}
 	return 0
 }
@@ -1410,7 +1428,7 @@ type Book struct {
 	Payment *Payment   `protobuf:"bytes,10,opt,name=payment,proto3" json:"payment,omitempty"`
 	// The sum of the sizes of all voids, which outlasts them.
 	VoidTotal uint64 `protobuf:"varint,11,opt,name=void_total,json=voidTotal,proto3" json:"void_total,omitempty"`
-	// The seed of its draw, if a convict won it. Such a book can outlast the ledger's list of seeds.
+	// The seed of its draw, if a convict won it or a restore delayed it. Such a book can outlast the ledger's list of seeds.
 	Seed          []byte `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2072,7 +2090,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x0ereceipt_rounds\x18\t \x01(\x04R\rreceiptRounds\x12\x1f\n" +
 	"\vhold_rounds\x18\n" +
 	" \x01(\x04R\n" +
-	"holdRounds\"\xac\x03\n" +
+	"holdRounds\"\xc0\x03\n" +
 	"\aAccount\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x14\n" +
 	"\x05owner\x18\x02 \x01(\fR\x05owner\x12\x19\n" +
@@ -2090,7 +2108,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\adeleted\x18\r \x01(\bR\adeleted\x12\x14\n" +
 	"\x05nonce\x18\x0e \x01(\fR\x05nonce\x12\x12\n" +
 	"\x04ends\x18\x0f \x01(\rR\x04ends\x12*\n" +
-	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\"\x87\x01\n" +
+	"\x06limits\x18\x10 \x01(\v2\x12.tombola.v1.LimitsR\x06limits\x12\x12\n" +
+	"\x04debt\x18\x11 \x01(\x04R\x04debt\"\x87\x01\n" +
 	"\aProfile\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x16\n" +
 	"\x06height\x18\x02 \x01(\rR\x06height\x12\x12\n" +
@@ -2137,14 +2156,15 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\t_priorityB\r\n" +
 	"\v_max_pixelsB\x11\n" +
 	"\x0f_max_frame_rateB\v\n" +
-	"\t_max_kbps\"\x9e\x01\n" +
+	"\t_max_kbps\"\xb2\x01\n" +
 	"\bOperator\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x12\x10\n" +
 	"\x03key\x18\x02 \x01(\fR\x03key\x12\x18\n" +
 	"\abalance\x18\x03 \x01(\x04R\abalance\x12\x1c\n" +
 	"\tunlocking\x18\x04 \x01(\x04R\tunlocking\x12\x1c\n" +
 	"\twithdrawn\x18\x05 \x01(\x04R\twithdrawn\x12\x16\n" +
-	"\x06funded\x18\x06 \x01(\x04R\x06funded\"\x9d\x03\n" +
+	"\x06funded\x18\x06 \x01(\x04R\x06funded\x12\x12\n" +
+	"\x04debt\x18\a \x01(\x04R\x04debt\"\x9d\x03\n" +
 	"\x06Worker\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x12\n" +

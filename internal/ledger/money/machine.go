@@ -91,7 +91,7 @@ func newState() state {
 		due:       map[uint64][]*book{},
 		requests:  map[string][]byte{},
 		transfers: map[string][]byte{},
-		lineage:   &moneyv1.Lineage{Present: &moneyv1.Lineage_Life{}},
+		lineage:   &moneyv1.Lineage{Present: &pb.Life{}},
 		feed:      newFeed(),
 	}
 }

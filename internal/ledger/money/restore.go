@@ -28,7 +28,7 @@ func RestoreCommand() []byte {
 func (s *state) resume() {
 	l := s.lineage
 	l.Earlier, l.Resuming = append(l.Earlier, l.Present), false
-	l.Present = &moneyv1.Lineage_Life{RestoredUnixMs: max(s.now, l.Present.RestoredUnixMs+1)}
+	l.Present = &pb.Life{RestoredUnixMs: max(s.now, l.Present.RestoredUnixMs+1)}
 }
 
 // had returns the serial of the last change of a life that came with the backup, or since.

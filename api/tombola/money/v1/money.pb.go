@@ -29,7 +29,7 @@ type Command struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
 	Version uint32                 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
 	Caller  *Caller                `protobuf:"bytes,2,opt,name=caller,proto3" json:"caller,omitempty"`
-	// The leader's clock, since version 4. It only dates records.
+	// The leader's clock, since version 4. It only dates records and names lives.
 	UnixMs int64 `protobuf:"varint,41,opt,name=unix_ms,json=unixMs,proto3" json:"unix_ms,omitempty"`
 	// Types that are valid to be assigned to Change:
 	//
@@ -1026,13 +1026,20 @@ func (x *Snapshot) GetLineage() *Lineage {
 // A Lineage says which changes of which change logs a ledger has.
 type Lineage struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
-	Present *Lineage_Life          `protobuf:"bytes,1,opt,name=present,proto3" json:"present,omitempty"`
-	Earlier []*Lineage_Life        `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"`
+	Present *v1.Life               `protobuf:"bytes,1,opt,name=present,proto3" json:"present,omitempty"`
+	// Those that it came from, and those that it has redone.
+	Earlier []*v1.Life `protobuf:"bytes,2,rep,name=earlier,proto3" json:"earlier,omitempty"`
 	// Between a Restore and the next draw.
 	Resuming        bool `protobuf:"varint,3,opt,name=resuming,proto3" json:"resuming,omitempty"`
 	WithdrawalsHeld bool `protobuf:"varint,4,opt,name=withdrawals_held,json=withdrawalsHeld,proto3" json:"withdrawals_held,omitempty"`
-	unknownFields   protoimpl.UnknownFields
-	sizeCache       protoimpl.SizeCache
+	// Since version 5.
+	ClosedBeforeUnixMs int64 `protobuf:"varint,5,opt,name=closed_before_unix_ms,json=closedBeforeUnixMs,proto3" json:"closed_before_unix_ms,omitempty"`
+	// While withdrawals are held: the newest change that has set each setting.
+	Stamps map[string]*Lineage_Stamp `protobuf:"bytes,6,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
+	// The first round whose books still wait for the release, or 0.
+	DeferredFrom  uint64 `protobuf:"varint,7,opt,name=deferred_from,json=deferredFrom,proto3" json:"deferred_from,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *Lineage) Reset() {
@@ -1065,14 +1072,14 @@ func (*Lineage) Descriptor() ([]byte, []int) {
 	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7}
 }
 
-func (x *Lineage) GetPresent() *Lineage_Life {
+func (x *Lineage) GetPresent() *v1.Life {
 	if x != nil {
 		return x.Present
 	}
 	return nil
 }
 
-func (x *Lineage) GetEarlier() []*Lineage_Life {
+func (x *Lineage) GetEarlier() []*v1.Life {
 	if x != nil {
 		return x.Earlier
 	}
@@ -1091,6 +1098,27 @@ func (x *Lineage) GetWithdrawalsHeld() bool {
 		return x.WithdrawalsHeld
 	}
 	return false
+}
+
+func (x *Lineage) GetClosedBeforeUnixMs() int64 {
+	if x != nil {
+		return x.ClosedBeforeUnixMs
+	}
+	return 0
+}
+
+func (x *Lineage) GetStamps() map[string]*Lineage_Stamp {
+	if x != nil {
+		return x.Stamps
+	}
+	return nil
+}
+
+func (x *Lineage) GetDeferredFrom() uint64 {
+	if x != nil {
+		return x.DeferredFrom
+	}
+	return 0
 }
 
 // A Convict is a worker whose bond is held, or whose conviction was overturned.
@@ -1655,30 +1683,29 @@ func (x *Requests) GetSeen() []byte {
 	return nil
 }
 
-// A Life lasts from a founding or a restore to the backup that was restored next.
-type Lineage_Life struct {
-	state          protoimpl.MessageState `protogen:"open.v1"`
-	RestoredUnixMs int64                  `protobuf:"varint,1,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
-	// The serial of its last change.
-	Changes       uint64 `protobuf:"varint,2,opt,name=changes,proto3" json:"changes,omitempty"`
+// A Stamp names a change.
+type Lineage_Stamp struct {
+	state         protoimpl.MessageState `protogen:"open.v1"`
+	LifeUnixMs    int64                  `protobuf:"varint,1,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	Serial        uint64                 `protobuf:"varint,2,opt,name=serial,proto3" json:"serial,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
 
-func (x *Lineage_Life) Reset() {
-	*x = Lineage_Life{}
+func (x *Lineage_Stamp) Reset() {
+	*x = Lineage_Stamp{}
 	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
 
-func (x *Lineage_Life) String() string {
+func (x *Lineage_Stamp) String() string {
 	return protoimpl.X.MessageStringOf(x)
 }
 
-func (*Lineage_Life) ProtoMessage() {}
+func (*Lineage_Stamp) ProtoMessage() {}
 
-func (x *Lineage_Life) ProtoReflect() protoreflect.Message {
+func (x *Lineage_Stamp) ProtoReflect() protoreflect.Message {
 	mi := &file_tombola_money_v1_money_proto_msgTypes[15]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
@@ -1690,21 +1717,21 @@ func (x *Lineage_Life) ProtoReflect() protoreflect.Message {
 	return mi.MessageOf(x)
 }
 
-// Deprecated: Use Lineage_Life.ProtoReflect.Descriptor instead.
-func (*Lineage_Life) Descriptor() ([]byte, []int) {
+// Deprecated: Use Lineage_Stamp.ProtoReflect.Descriptor instead.
+func (*Lineage_Stamp) Descriptor() ([]byte, []int) {
 	return file_tombola_money_v1_money_proto_rawDescGZIP(), []int{7, 0}
 }
 
-func (x *Lineage_Life) GetRestoredUnixMs() int64 {
+func (x *Lineage_Stamp) GetLifeUnixMs() int64 {
 	if x != nil {
-		return x.RestoredUnixMs
+		return x.LifeUnixMs
 	}
 	return 0
 }
 
-func (x *Lineage_Life) GetChanges() uint64 {
+func (x *Lineage_Stamp) GetSerial() uint64 {
 	if x != nil {
-		return x.Changes
+		return x.Serial
 	}
 	return 0
 }
@@ -1719,7 +1746,7 @@ type Convict_Refund struct {
 
 func (x *Convict_Refund) Reset() {
 	*x = Convict_Refund{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1731,7 +1758,7 @@ func (x *Convict_Refund) String() string {
 func (*Convict_Refund) ProtoMessage() {}
 
 func (x *Convict_Refund) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[16]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1774,7 +1801,7 @@ type Runs_Run struct {
 
 func (x *Runs_Run) Reset() {
 	*x = Runs_Run{}
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -1786,7 +1813,7 @@ func (x *Runs_Run) String() string {
 func (*Runs_Run) ProtoMessage() {}
 
 func (x *Runs_Run) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_money_v1_money_proto_msgTypes[17]
+	mi := &file_tombola_money_v1_money_proto_msgTypes[18]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -1901,15 +1928,22 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\bupgraded\x18\x11 \x01(\bR\bupgraded\x128\n" +
 	"\ttransfers\x18\x12 \x03(\v2\x1a.tombola.money.v1.RequestsR\ttransfers\x12\"\n" +
 	"\rround_unix_ms\x18\x13 \x01(\x03R\vroundUnixMs\x123\n" +
-	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\"\x90\x02\n" +
-	"\aLineage\x128\n" +
-	"\apresent\x18\x01 \x01(\v2\x1e.tombola.money.v1.Lineage.LifeR\apresent\x128\n" +
-	"\aearlier\x18\x02 \x03(\v2\x1e.tombola.money.v1.Lineage.LifeR\aearlier\x12\x1a\n" +
+	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\"\xde\x03\n" +
+	"\aLineage\x12*\n" +
+	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
+	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
 	"\bresuming\x18\x03 \x01(\bR\bresuming\x12)\n" +
-	"\x10withdrawals_held\x18\x04 \x01(\bR\x0fwithdrawalsHeld\x1aJ\n" +
-	"\x04Life\x12(\n" +
-	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12\x18\n" +
-	"\achanges\x18\x02 \x01(\x04R\achanges\"\xee\x01\n" +
+	"\x10withdrawals_held\x18\x04 \x01(\bR\x0fwithdrawalsHeld\x121\n" +
+	"\x15closed_before_unix_ms\x18\x05 \x01(\x03R\x12closedBeforeUnixMs\x12=\n" +
+	"\x06stamps\x18\x06 \x03(\v2%.tombola.money.v1.Lineage.StampsEntryR\x06stamps\x12#\n" +
+	"\rdeferred_from\x18\a \x01(\x04R\fdeferredFrom\x1aA\n" +
+	"\x05Stamp\x12 \n" +
+	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
+	"lifeUnixMs\x12\x16\n" +
+	"\x06serial\x18\x02 \x01(\x04R\x06serial\x1aZ\n" +
+	"\vStampsEntry\x12\x10\n" +
+	"\x03key\x18\x01 \x01(\tR\x03key\x125\n" +
+	"\x05value\x18\x02 \x01(\v2\x1f.tombola.money.v1.Lineage.StampR\x05value:\x028\x01\"\xee\x01\n" +
 	"\aConvict\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12:\n" +
 	"\arefunds\x18\x02 \x03(\v2 .tombola.money.v1.Convict.RefundR\arefunds\x127\n" +
@@ -1964,7 +1998,7 @@ func file_tombola_money_v1_money_proto_rawDescGZIP() []byte {
 	return file_tombola_money_v1_money_proto_rawDescData
 }
 
-var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 18)
+var file_tombola_money_v1_money_proto_msgTypes = make([]protoimpl.MessageInfo, 19)
 var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*Command)(nil),                      // 0: tombola.money.v1.Command
 	(*Caller)(nil),                       // 1: tombola.money.v1.Caller
@@ -1981,110 +2015,114 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*DueBooks)(nil),                     // 12: tombola.money.v1.DueBooks
 	(*Unlock)(nil),                       // 13: tombola.money.v1.Unlock
 	(*Requests)(nil),                     // 14: tombola.money.v1.Requests
-	(*Lineage_Life)(nil),                 // 15: tombola.money.v1.Lineage.Life
-	(*Convict_Refund)(nil),               // 16: tombola.money.v1.Convict.Refund
-	(*Runs_Run)(nil),                     // 17: tombola.money.v1.Runs.Run
-	(*v1.Rules)(nil),                     // 18: tombola.v1.Rules
-	(*v1.Draw)(nil),                      // 19: tombola.v1.Draw
-	(*v1.CreateAccountRequest)(nil),      // 20: tombola.v1.CreateAccountRequest
-	(*v1.FundAccountRequest)(nil),        // 21: tombola.v1.FundAccountRequest
-	(*v1.SetRateCapRequest)(nil),         // 22: tombola.v1.SetRateCapRequest
-	(*v1.WithdrawFundsRequest)(nil),      // 23: tombola.v1.WithdrawFundsRequest
-	(*v1.Channel)(nil),                   // 24: tombola.v1.Channel
-	(*v1.UpdateChannelRequest)(nil),      // 25: tombola.v1.UpdateChannelRequest
-	(*v1.CreateOperatorRequest)(nil),     // 26: tombola.v1.CreateOperatorRequest
-	(*v1.FundOperatorRequest)(nil),       // 27: tombola.v1.FundOperatorRequest
-	(*v1.WithdrawEarningsRequest)(nil),   // 28: tombola.v1.WithdrawEarningsRequest
-	(*v1.RetireWorkerRequest)(nil),       // 29: tombola.v1.RetireWorkerRequest
-	(*v1.Conviction)(nil),                // 30: tombola.v1.Conviction
-	(*v1.StartRunRequest)(nil),           // 31: tombola.v1.StartRunRequest
-	(*v1.BuyBooksRequest)(nil),           // 32: tombola.v1.BuyBooksRequest
-	(*v1.ReportRequest)(nil),             // 33: tombola.v1.ReportRequest
-	(*v1.Holder)(nil),                    // 34: tombola.v1.Holder
-	(*v1.ApproveEngineRequest)(nil),      // 35: tombola.v1.ApproveEngineRequest
-	(*v1.RetireEngineRequest)(nil),       // 36: tombola.v1.RetireEngineRequest
-	(*v1.OverturnRequest)(nil),           // 37: tombola.v1.OverturnRequest
-	(*v1.UpdateAccountRequest)(nil),      // 38: tombola.v1.UpdateAccountRequest
-	(*v1.RedoRequest)(nil),               // 39: tombola.v1.RedoRequest
-	(*v1.ReleaseWithdrawalsRequest)(nil), // 40: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.JoinWorkerRequest)(nil),         // 41: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 42: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 43: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 44: tombola.v1.Stub
-	(v1.Worker_Standing)(0),              // 45: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 46: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 47: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 48: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 49: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 50: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 51: tombola.v1.Day
-	(*v1.Book)(nil),                      // 52: tombola.v1.Book
+	(*Lineage_Stamp)(nil),                // 15: tombola.money.v1.Lineage.Stamp
+	nil,                                  // 16: tombola.money.v1.Lineage.StampsEntry
+	(*Convict_Refund)(nil),               // 17: tombola.money.v1.Convict.Refund
+	(*Runs_Run)(nil),                     // 18: tombola.money.v1.Runs.Run
+	(*v1.Rules)(nil),                     // 19: tombola.v1.Rules
+	(*v1.Draw)(nil),                      // 20: tombola.v1.Draw
+	(*v1.CreateAccountRequest)(nil),      // 21: tombola.v1.CreateAccountRequest
+	(*v1.FundAccountRequest)(nil),        // 22: tombola.v1.FundAccountRequest
+	(*v1.SetRateCapRequest)(nil),         // 23: tombola.v1.SetRateCapRequest
+	(*v1.WithdrawFundsRequest)(nil),      // 24: tombola.v1.WithdrawFundsRequest
+	(*v1.Channel)(nil),                   // 25: tombola.v1.Channel
+	(*v1.UpdateChannelRequest)(nil),      // 26: tombola.v1.UpdateChannelRequest
+	(*v1.CreateOperatorRequest)(nil),     // 27: tombola.v1.CreateOperatorRequest
+	(*v1.FundOperatorRequest)(nil),       // 28: tombola.v1.FundOperatorRequest
+	(*v1.WithdrawEarningsRequest)(nil),   // 29: tombola.v1.WithdrawEarningsRequest
+	(*v1.RetireWorkerRequest)(nil),       // 30: tombola.v1.RetireWorkerRequest
+	(*v1.Conviction)(nil),                // 31: tombola.v1.Conviction
+	(*v1.StartRunRequest)(nil),           // 32: tombola.v1.StartRunRequest
+	(*v1.BuyBooksRequest)(nil),           // 33: tombola.v1.BuyBooksRequest
+	(*v1.ReportRequest)(nil),             // 34: tombola.v1.ReportRequest
+	(*v1.Holder)(nil),                    // 35: tombola.v1.Holder
+	(*v1.ApproveEngineRequest)(nil),      // 36: tombola.v1.ApproveEngineRequest
+	(*v1.RetireEngineRequest)(nil),       // 37: tombola.v1.RetireEngineRequest
+	(*v1.OverturnRequest)(nil),           // 38: tombola.v1.OverturnRequest
+	(*v1.UpdateAccountRequest)(nil),      // 39: tombola.v1.UpdateAccountRequest
+	(*v1.RedoRequest)(nil),               // 40: tombola.v1.RedoRequest
+	(*v1.ReleaseWithdrawalsRequest)(nil), // 41: tombola.v1.ReleaseWithdrawalsRequest
+	(*v1.JoinWorkerRequest)(nil),         // 42: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 43: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 44: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 45: tombola.v1.Stub
+	(*v1.Life)(nil),                      // 46: tombola.v1.Life
+	(v1.Worker_Standing)(0),              // 47: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 48: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 49: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 50: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 51: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 52: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 53: tombola.v1.Day
+	(*v1.Book)(nil),                      // 54: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
-	18, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
-	19, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
-	20, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
-	21, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
-	22, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
-	23, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	24, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
-	25, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	26, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	27, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	28, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	19, // 1: tombola.money.v1.Command.found:type_name -> tombola.v1.Rules
+	20, // 2: tombola.money.v1.Command.draw:type_name -> tombola.v1.Draw
+	21, // 3: tombola.money.v1.Command.create_account:type_name -> tombola.v1.CreateAccountRequest
+	22, // 4: tombola.money.v1.Command.fund_account:type_name -> tombola.v1.FundAccountRequest
+	23, // 5: tombola.money.v1.Command.set_rate_cap:type_name -> tombola.v1.SetRateCapRequest
+	24, // 6: tombola.money.v1.Command.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	25, // 7: tombola.money.v1.Command.create_channel:type_name -> tombola.v1.Channel
+	26, // 8: tombola.money.v1.Command.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	27, // 9: tombola.money.v1.Command.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	28, // 10: tombola.money.v1.Command.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	29, // 11: tombola.money.v1.Command.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	3,  // 12: tombola.money.v1.Command.join_worker:type_name -> tombola.money.v1.Join
-	29, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
+	30, // 13: tombola.money.v1.Command.retire_worker:type_name -> tombola.v1.RetireWorkerRequest
 	4,  // 14: tombola.money.v1.Command.redeem:type_name -> tombola.money.v1.Claim
-	30, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
-	31, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
-	32, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
-	33, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
+	31, // 15: tombola.money.v1.Command.convict:type_name -> tombola.v1.Conviction
+	32, // 16: tombola.money.v1.Command.start_run:type_name -> tombola.v1.StartRunRequest
+	33, // 17: tombola.money.v1.Command.buy_books:type_name -> tombola.v1.BuyBooksRequest
+	34, // 18: tombola.money.v1.Command.report:type_name -> tombola.v1.ReportRequest
 	5,  // 19: tombola.money.v1.Command.lodge:type_name -> tombola.money.v1.Lodging
-	34, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
-	35, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
-	36, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
-	37, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
-	38, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	35, // 20: tombola.money.v1.Command.revoke:type_name -> tombola.v1.Holder
+	36, // 21: tombola.money.v1.Command.approve_engine:type_name -> tombola.v1.ApproveEngineRequest
+	37, // 22: tombola.money.v1.Command.retire_engine:type_name -> tombola.v1.RetireEngineRequest
+	38, // 23: tombola.money.v1.Command.overturn:type_name -> tombola.v1.OverturnRequest
+	39, // 24: tombola.money.v1.Command.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	2,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
-	39, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
-	40, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	41, // 28: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	42, // 29: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	43, // 30: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	18, // 31: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	40, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
+	41, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
+	42, // 28: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	43, // 29: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	44, // 30: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	19, // 31: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
 	9,  // 32: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
 	10, // 33: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
 	11, // 34: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
 	12, // 35: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
 	13, // 36: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	30, // 37: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	31, // 37: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
 	14, // 38: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	19, // 39: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	44, // 40: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	20, // 39: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	45, // 40: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
 	8,  // 41: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
 	14, // 42: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
 	7,  // 43: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	15, // 44: tombola.money.v1.Lineage.present:type_name -> tombola.money.v1.Lineage.Life
-	15, // 45: tombola.money.v1.Lineage.earlier:type_name -> tombola.money.v1.Lineage.Life
-	16, // 46: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	45, // 47: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	46, // 48: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	24, // 49: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	47, // 50: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	48, // 51: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	49, // 52: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	34, // 53: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	50, // 54: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	51, // 55: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	17, // 56: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	52, // 57: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	31, // 58: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	59, // [59:59] is the sub-list for method output_type
-	59, // [59:59] is the sub-list for method input_type
-	59, // [59:59] is the sub-list for extension type_name
-	59, // [59:59] is the sub-list for extension extendee
-	0,  // [0:59] is the sub-list for field type_name
+	46, // 44: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	46, // 45: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	16, // 46: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	17, // 47: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	47, // 48: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	48, // 49: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	25, // 50: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	49, // 51: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	50, // 52: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	51, // 53: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	35, // 54: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	52, // 55: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	53, // 56: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	18, // 57: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	54, // 58: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	15, // 59: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	32, // 60: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	61, // [61:61] is the sub-list for method output_type
+	61, // [61:61] is the sub-list for method input_type
+	61, // [61:61] is the sub-list for extension type_name
+	61, // [61:61] is the sub-list for extension extendee
+	0,  // [0:61] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2140,7 +2178,7 @@ func file_tombola_money_v1_money_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_money_v1_money_proto_rawDesc), len(file_tombola_money_v1_money_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   18,
+			NumMessages:   19,
 			NumExtensions: 0,
 			NumServices:   0,
 		},
