@@ -96,7 +96,7 @@ func (l *link) reserve(a *attempt) (taken bool, _ error) {
 		}
 	}
 	defer w.offerCredit()
-	if l.silent = false; !l.hasRoom(a.cost()) {
+	if l.silent = false; !l.hasRoom(a.cost()) && (!a.tasks[0].isDispute() || !l.takesDispute()) {
 		for _, t := range a.tasks {
 			t.cancel()
 			l.sendDecline(t.Task.ID, work.Full, "")

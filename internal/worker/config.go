@@ -9,6 +9,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -42,6 +43,8 @@ type Config struct {
 	WrapLedger func(Ledger) Ledger                             `yaml:"-"`
 
 	patience patience
+	// search, if set, stands in for engine.Doubt.
+	search func(context.Context, engine.Engine, *validate.Expectation) error
 }
 
 // A patience is how long a worker waits for a gateway.

@@ -44,6 +44,9 @@ func (l *link) hasRoom(cost work.CPU) bool {
 	return !l.draining && (held == 0 || float64(held)+float64(cost) <= overbooking*float64(l.w.capacity))
 }
 
+// takesDispute reports whether a dispute may go ahead of a referee's other work. Its cost then takes the credit for that away.
+func (l *link) takesDispute() bool { return !l.draining && l.w.settling < l.w.capacity }
+
 func (w *worker) heldByOthers(l *link) (held work.CPU) {
 	for other := range w.links {
 		if other != l {

@@ -23,18 +23,19 @@ import (
 
 const refileWait = 250 * time.Millisecond
 
-// settle decides a dispute. Any doubt convicts nobody, and damage in the source is one. The referee's output is listed all the same.
+// settle decides a dispute. Damage in the source convicts nobody, and the referee's output is listed all the same.
+// A fault of this machine's decides nothing: the dispute is declined, so that it is tried again.
 func (t *task) settle(source *validate.Expectation) {
 	l, w := t.attempt.link, t.attempt.link.w
 	searching, stop := context.WithCancel(w.alive)
 	defer stop()
-	search := sync.OnceValue(func() error { return engine.Doubt(searching, l.engine.installed, source) })
+	search := sync.OnceValue(func() error { return w.cfg.search(searching, l.engine.installed, source) })
 	if claims := t.Task.Claims; slices.ContainsFunc(claims, func(c proof.Receipt) bool { return c.Output != claims[0].Output }) {
 		go search() //nolint:errcheck // One of them is wrong, so the answer will be asked for.
 	}
 	doubt := func(output []byte) error {
 		if validate.Concealed(output) {
-			return errors.New("its decoder reports damage")
+			return fmt.Errorf("%w: its decoder says so", engine.ErrDamaged)
 		}
 		return search()
 	}
@@ -47,10 +48,13 @@ func (t *task) settle(source *validate.Expectation) {
 		if err != nil || claim.Job != finding.Job || claim.Output == finding.Output || !claim.Worker.Signs(w.network.Key, &claim) {
 			continue
 		}
-		if reason := doubt(output); reason != nil {
+		switch reason := doubt(output); {
+		case errors.Is(reason, engine.ErrDamaged):
 			slog.Warn("an output differs, but honest runs may differ on its source, so nobody is convicted",
 				"worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "reason", reason)
-		} else {
+		case reason != nil:
+			err = fmt.Errorf("the search for damage failed: %w", reason)
+		default:
 			w.announce(&work.Verdict{Claim: claim, Finding: finding, Referee: *w.id.Certificate},
 				&pb.Evidence{SourceStatement: canon.Marshal(&source.Source), Source: source.Data, RefereeOutput: output})
 		}
@@ -58,7 +62,7 @@ func (t *task) settle(source *validate.Expectation) {
 	t.conclude(finding, output, err)
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	if t.settling {
+	if w.settling -= t.cost; t.settling {
 		l.release(t.cost)
 		w.offerCredit()
 	}
@@ -78,7 +82,7 @@ func (t *task) runTwice(source *validate.Expectation, doubt func(output []byte) 
 	if err := runs.Wait(); err != nil {
 		return nil, err
 	}
-	if !bytes.Equal(outputs[0], outputs[1]) && doubt(outputs[0]) == nil {
+	if !bytes.Equal(outputs[0], outputs[1]) && !errors.Is(doubt(outputs[0]), engine.ErrDamaged) {
 		return nil, errors.New("the referee's two runs differ")
 	}
 	if _, err := source.Check(t.Job.Profile, outputs[0]); err != nil {

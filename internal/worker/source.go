@@ -131,6 +131,7 @@ func (a *attempt) close(statement *proof.Source, whole *validate.Expectation) {
 	a.noteEnding()
 	for _, t := range a.tasks {
 		if t.settling = t.isDispute() && !t.answered; t.settling {
+			w.settling += t.cost
 			w.background.Go(func() { t.settle(whole) })
 		}
 	}

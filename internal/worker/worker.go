@@ -47,6 +47,8 @@ type worker struct {
 	capacity, held work.CPU
 	heldBytes      int
 	links          map[*link]struct{}
+	// settling is the cost of the disputes that a referee is running.
+	settling work.CPU
 	// unfiled holds a referee's verdicts until the ledger has them.
 	unfiled map[*work.Verdict]struct{}
 	// convicted has the ID of each convict's last conviction.
@@ -61,6 +63,9 @@ type worker struct {
 // engine fails its self-test, the disk fails, the worker is banned, or the referee is revoked.
 func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.patience = cmp.Or(cfg.patience, usualPatience)
+	if cfg.search == nil {
+		cfg.search = engine.Doubt
+	}
 	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
 	w.instance, w.trouble = rand.Uint64(), trouble{links: map[string]string{}, workedAt: time.Now()}
 	if w.network, w.id, err = cfg.load(); err != nil {

@@ -128,6 +128,9 @@ func TestListingWaitsBrieflyForAResultThatWouldGoUnpaid(t *testing.T) {
 		o := w.whole(0)
 		holder, _ := w.holder(o)
 		holder.deaf, holder.onTime = true, onTime
+		for _, j := range o.jobs {
+			j.disputed = true // A referee makes it, so that only pay is at stake.
+		}
 		for _, task := range holder.running {
 			task.withheld = true
 		}

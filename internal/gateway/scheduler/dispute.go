@@ -65,12 +65,23 @@ func (s *Scheduler) accuse(t *task) {
 	}
 	t.accused = true
 	t.worker.accusations++
-	// The worker's other outputs now need checks, which should not wait for them.
-	for _, a := range t.worker.attempts {
-		for _, o := range a.tasks {
-			o.unsampled = false
+	s.recheck(t.worker)
+}
+
+// recheck lets nothing of an accused worker's be listed on its word alone, whether it is running or in hand. Review sees to segments that are done.
+func (s *Scheduler) recheck(w *Worker) {
+	for _, seg := range s.segments {
+		for _, j := range seg.jobs {
+			for _, t := range j.tasks {
+				if t.worker != w || seg.stage >= done {
+					continue
+				}
+				if t.unsampled = false; t == j.accepted && !j.confirms(t) {
+					j.accepted = nil
+				}
+				s.enqueue(seg)
+			}
 		}
-		s.enqueue(a.seg)
 	}
 }
 
@@ -103,6 +114,14 @@ func (s *Scheduler) rule(verdict *task) {
 			claim.job.tasks = remove(claim.job.tasks, claim)
 		}
 	}
+}
+
+// dismiss gives up a job whose source has no well-formed output. Nobody can be convicted of it.
+func (s *Scheduler) dismiss(j *job) {
+	for _, t := range j.tasks {
+		s.acquit(t)
+	}
+	s.giveUp(j)
 }
 
 // distrust takes a cheat's tasks away, and drops its unlisted outputs.

@@ -2,6 +2,7 @@ package scheduler
 
 import (
 	"slices"
+	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
@@ -17,6 +18,8 @@ const (
 	maxFailures = 8
 	// After this many workers fail to transcode a source, a referee has the last word.
 	maxEngineFailures = 2
+	// After this many failures of referees' own, a job goes to one only in a dispute.
+	maxRefereeFailures = 3
 )
 
 // A purpose says why a task was started.
@@ -50,9 +53,16 @@ type job struct {
 	// avoid holds the workers that failed it. engineFailures counts those whose failure may be the source's.
 	avoid          []*Worker
 	engineFailures int
+	// refereeFailures counts the runs on which a referee's machine failed, and mistrials the disputes.
+	// The last of those was on failedReferee, which may try again at retrialAt.
+	refereeFailures, mistrials int
+	failedReferee              *Worker
+	retrialAt                  time.Time
 
 	// Once set, these stay set: losing a copy never waives a check.
 	check, spot, disputed bool
+	// unheard says that a copy which could still differ is not waited for. A referee must then confirm the output, or with noReferee another operator.
+	unheard, noReferee bool
 
 	// verdict is a referee's output, which is right by definition.
 	verdict, accepted    *task
@@ -74,11 +84,11 @@ func (j *job) listable() *task {
 	switch {
 	case j.verdict != nil && !j.disputed && j.has((*task).awaited):
 		return nil // A cheat must not dodge referees by being a little slow.
-	case j.verdict != nil || j.disputed:
+	case j.verdict != nil || j.disputed || j.unheard && !j.noReferee:
 		return j.verdict
 	}
 	for _, t := range j.tasks {
-		if t.state == delivered && (t.unsampled || !j.spot && j.confirms(t)) {
+		if t.state == delivered && (!j.unheard || j.confirms(t)) && (t.unsampled || !j.spot && j.confirms(t)) {
 			return t
 		}
 	}
@@ -98,9 +108,10 @@ func (s *Scheduler) accept(j *job) {
 		return
 	}
 	// While no referee answers, another operator checks in its place.
-	if j.spot && !s.hasReferee(j.engine) {
+	if j.spot && (!s.hasReferee(j.engine) || j.refereeFailures > 0) {
 		j.spot, j.check = false, true
 	}
+	j.unheard = j.hasUnanswered(func(t *task) bool { return !s.waitsFor(t) })
 	if j.accepted = j.listable(); j.accepted == nil {
 		return
 	}
@@ -130,15 +141,17 @@ func (s *Scheduler) lack(j *job, borne lag) (why purpose, lacking bool) {
 			if counted == nil {
 				counted = t
 			}
-			enough = enough || t.unsampled || t.worker.Operator != counted.worker.Operator
+			enough = enough || t.unsampled && !j.unheard || t.worker.Operator != counted.worker.Operator
 		}
 	}
 	switch {
+	case j.mistrials > 0 && !j.closed() && !referee && j.refereeFailures == 0:
+		return purposeReferee, true // The rendition need not wait for a ruling.
 	case !dispute && (j.has((*task).isAccused) || j.closed() && j.has((*task).isDoubted)):
 		return purposeDispute, true
 	case j.closed() || referee:
 		return 0, false
-	case j.disputed, j.spot, j.awaitsLastWord() && s.hasReferee(j.engine):
+	case j.disputed, j.spot, j.unheard && !j.noReferee && counted != nil, j.awaitsLastWord() && s.hasReferee(j.engine):
 		return purposeReferee, true
 	case counted != nil:
 		return purposeCheck, !enough
@@ -198,11 +211,13 @@ func (j *job) requireCheck() {
 	}
 }
 
-// giveUp ends a job that can have no output, and blames nobody for it.
+// giveUp ends a job that can have no output, and blames nobody for it. An accusation still needs its ruling.
 func (s *Scheduler) giveUp(j *job) {
 	j.hopeless = true
 	for _, t := range j.tasks {
-		s.acquit(t)
+		if !t.accused {
+			s.acquit(t)
+		}
 	}
 	s.close(j)
 }

@@ -25,7 +25,7 @@ const (
 // A pace is how long a channel's segments take to transcode, over their duration. Until one has been timed it is 1.
 type pace struct {
 	ratio float64
-	// speed is that of the workers on which it was timed, or 0.
+	// speed is that of the workers on which it was timed, or 0. It is at most the usual one, or a boast would make all others look too slow.
 	speed float64
 	timed bool
 }
@@ -45,13 +45,13 @@ func (p *pace) on(w *Worker) float64 {
 // suits reports whether a worker would keep up with real time, or else do about as well as most.
 func (p *pace) suits(w *Worker) bool { return p.on(w) <= max(1, paceSlack*p.ratio) }
 
-func (p *pace) observe(ratio float64, on *Worker) {
+func (p *pace) observe(ratio float64, on *Worker, usualSpeed float64) {
 	if p.timed {
 		ratio = nudge(p.ratio, ratio)
 	}
 	p.ratio, p.timed = min(max(ratio, fastestPace), slowestPace), true
-	if on.unmeasured == 0 {
-		p.speed = nudge(cmp.Or(p.speed, on.speed()), on.speed())
+	if speed := min(on.speed(), usualSpeed); on.unmeasured == 0 && speed > 0 {
+		p.speed = nudge(cmp.Or(p.speed, speed), speed)
 	}
 }
 
@@ -112,6 +112,8 @@ func (p *progress) sent(now time.Time, ms uint32, last bool) {
 	}
 	p.chunks = append(p.chunks, c)
 }
+
+func (a *attempt) lags() bool { return a.lag > keepingUp }
 
 // withholds reports whether an attempt finished every chunk but a short last one, and is stuck at that. No load explains it.
 func (a *attempt) withholds() bool {
@@ -180,6 +182,6 @@ func (s *Scheduler) learn(a *attempt) {
 		took := s.now.Sub(c.sentAt) - a.worker.roundTrip
 		ratio = min(ratio, took.Seconds()*1000/float64(max(a.seg.input.Ms-min(c.fromMs, a.seg.input.Ms), 1)))
 	}
-	a.seg.pace.observe(ratio, a.worker)
-	s.usualPace.observe(ratio, a.worker)
+	a.seg.pace.observe(ratio, a.worker, s.usualSpeed)
+	s.usualPace.observe(ratio, a.worker, s.usualSpeed)
 }

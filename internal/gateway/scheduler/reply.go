@@ -87,7 +87,7 @@ func (s *Scheduler) takeFlawed(t *task) {
 	s.void(t, v1.Tally_CAUSE_REJECTED)
 	if t.worker.Referee {
 		t.output, t.job.tasks = nil, remove(t.job.tasks, t)
-		s.giveUp(t.job)
+		s.dismiss(t.job)
 		return
 	}
 	s.fail(t.worker, 1) // Its conviction needs a referee, and there may be none.
@@ -137,6 +137,9 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 	switch {
 	case t.state == cancelled:
 		s.void(t, v1.Tally_CAUSE_CANCELLED)
+		if j.unheard {
+			s.enqueue(j.seg)
+		}
 		return
 	case engineFailed && trusted:
 		j.seg.failed = append(j.seg.failed, t)
@@ -150,14 +153,18 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 	s.stop(t, cancelled)
 	j.tasks = remove(j.tasks, t)
 	switch {
+	case t.purpose == purposeDispute && cause != work.BadSource:
+		s.mistrial(t, cause)
 	case cause == work.Full && trusted && t.finished == 0 && !t.lagged:
 		w.load.Credit = 0
 		s.fail(w, fullFailure)
 	case w.Referee && cause == work.BadSource:
 		s.payForDamage(j)
-		s.giveUp(j)
+		s.dismiss(j)
 	case w.Referee && engineFailed && j.engineFailures >= maxEngineFailures:
 		s.giveUp(j)
+	case w.Referee && engineFailed:
+		j.refereeFailures++ // That is its machine's fault, and says nothing of the source.
 	case engineFailed && trusted:
 		j.engineFailures++
 		s.avoid(j, w)

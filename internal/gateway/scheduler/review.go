@@ -14,7 +14,7 @@ const (
 )
 
 // Review comes before each try to list a segment that is done. If an output is below the standard, or has since
-// been disputed or had its maker convicted, it takes the segment back and reports true. The outputs in hand are then
+// been disputed or had its maker accused or convicted, or a copy of it may yet differ, it takes the segment back and reports true. The outputs in hand are then
 // checked, not bought again, and the segment is done once more.
 func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 	var convicts []*Worker
@@ -23,15 +23,17 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 			j.hopeless = true
 			continue
 		}
-		if standard >= Checked {
+		t := j.accepted
+		checked := standard >= Checked || t.worker.accusations > 0
+		if checked {
 			j.requireCheck()
 		}
 		j.disputed = j.disputed || standard == Refereed
-		t := j.accepted
+		unheard := j.hasUnanswered(func(*task) bool { return true }) && (!j.noReferee || !j.confirms(t))
 		if t.worker.Banned {
 			convicts = append(convicts, t.worker)
 		}
-		if !t.worker.Referee && (j.disputed || t.worker.Banned || standard >= Checked && !j.confirms(t)) {
+		if !t.worker.Referee && (j.disputed || t.worker.Banned || checked && !j.confirms(t) || unheard) {
 			j.accepted, j.handedOver, takenBack = nil, false, true
 		}
 	}

@@ -48,7 +48,7 @@ func (s *Scheduler) fill(seg *Segment) (full bool) {
 		waits := false
 		for _, j := range seg.allJobs {
 			if why, ok := s.lack(j, keepingUp); ok {
-				if s.hedging(j) && !s.mayHedge(j) {
+				if s.hedging(j) && !s.mayHedge(j) || why == purposeDispute && j.mayBeProposed() {
 					waits = true
 					continue
 				}
@@ -109,7 +109,7 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 	if why == purposeCheck && s.place(jobs, purposeReferee) {
 		return true
 	}
-	return s.leaveStranded(jobs, why)
+	return why == purposeReferee && withoutReferee(jobs) || s.leaveStranded(jobs, why)
 }
 
 func (s *Scheduler) noRoom(seg *Segment) {
@@ -144,12 +144,10 @@ func (s *Scheduler) mayHedge(j *job) bool {
 // If no worker that can keep up has room for them all, one is overbooked or they are split, but only if the
 // fleet has room to spare. So a segment costs no more in overload.
 func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
-	all := cost(jobs, why)
-	if why == purposeDispute && !slices.ContainsFunc(jobs, func(j *job) bool { return j.has((*task).isAccused) }) {
-		return s.best(s.referees, jobs, why, cost(jobs[:1], why), (*Worker).spareRoom)
-	} else if why.forReferee() {
-		return s.best(s.referees, jobs, why, cost(jobs[:1], why), (*Worker).room)
+	if why.forReferee() {
+		return s.chooseReferee(jobs, why)
 	}
+	all := cost(jobs, why)
 	if s.noRoomFor > 0 && all >= s.noRoomFor {
 		return nil, nil
 	}
@@ -161,7 +159,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 		}
 	}
 	w, taken := s.best(s.workers, jobs, why, all, (*Worker).room)
-	if w != nil && pace.suits(w) {
+	if w != nil && (pace.suits(w) || why == purposeCheck) {
 		return w, taken
 	}
 	capacity, _, free, spare := s.credit()
@@ -186,11 +184,13 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 }
 
 // best returns the best of a few random workers that have the room that is needed, or are idle. One that would fall behind uses up no choice.
+// A check goes to the first that has nothing against it, so that nothing a worker says of itself can attract checks.
 func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.CPU, room func(*Worker) work.CPU) (best *Worker, taken []*job) {
 	seg, choices, bestScore := jobs[0].seg, fewChoices, math.Inf(1)
 	if seg.halfIn() {
 		choices = moreChoices
 	}
+	slowChecks := 0
 	for i := 0; i < len(pool) && choices > 0; i++ {
 		k := i + s.dice.IntN(len(pool)-i)
 		pool[i], pool[k] = pool[k], pool[i]
@@ -210,7 +210,13 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			score += trialHandicap * (0.5 + min(float64(w.probation)/40, 0.5)) // Those nearest the end finish first.
 		case used+added > 1: // Its score says so, and it uses up no choice.
 		case w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed || !seg.pace.suits(w):
+			// Others' boasts can make a worker look slow.
+			if slowChecks++; why == purposeCheck && slowChecks > fewChoices {
+				return w, some
+			}
 			score += slowHandicap
+		case why == purposeCheck && len(some) == len(jobs) && !slices.ContainsFunc(w.attempts, (*attempt).lags):
+			return w, some
 		default:
 			choices--
 		}

@@ -187,7 +187,8 @@ func (s *Scheduler) Awaits(seg *Segment, ready time.Time) bool {
 		unpaid := t.pay != nil && w.onTime < onTimePerLate*len(w.cancelled)
 		// A withholder that ignores its cancels is soon on trial, and then delays nothing.
 		alive := !w.onTrial() && (w.state == serving || w.state == silent && w.lossy())
-		return unpaid && alive && t.answerBy.Sub(s.now) > cancelTimeout-answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
+		mayDiffer := t.job.accepted != nil && !t.job.accepted.worker.Referee && !w.Banned && s.waitsFor(t)
+		return mayDiffer || unpaid && alive && t.answerBy.Sub(s.now) > cancelTimeout-answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
 	})
 }
 

@@ -93,6 +93,8 @@ type Worker struct {
 	probation   uint32
 	passed      uint32
 	accusations int
+	// A referee that has refused a dispute for lack of room is offered no other before disputesAfter.
+	disputesAfter time.Time
 }
 
 // Connect adds a link on which a Welcome has just been sent. Any earlier link of that worker must be disconnected first.

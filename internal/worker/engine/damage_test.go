@@ -2,6 +2,7 @@ package engine
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 	"testing"
 
@@ -36,7 +37,7 @@ func TestADamagedSourcePlaysAndIsKnownToBeDamaged(t *testing.T) {
 				e := expect(t, FFmpeg, mpegts.Write(track.Codec, video, nil), 0, uint32(len(video)))
 				whole := run(t, engine, e, small)
 				require.Len(t, command(t, whole, "-f mpegts -i - -fps_mode passthrough -s 2x2 -f rawvideo -"), 6*len(video))
-				mayDiffer := Doubt(t.Context(), engine, e) != nil
+				mayDiffer := errors.Is(Doubt(t.Context(), engine, e), ErrDamaged)
 				require.Equal(t, c.known, validate.Concealed(whole) || mayDiffer)
 				if mayDiffer {
 					return

@@ -52,7 +52,15 @@ var (
 	searchMemory = semaphore.NewWeighted(searchBytes)
 )
 
-// Doubt says why honest runs of the engine may differ on a source without its decoder's complaint, or why that cannot be ruled out.
+// ErrDamaged marks what a search has found in a source.
+var ErrDamaged = errors.New("the source is damaged")
+
+func damage(format string, args ...any) error {
+	return fmt.Errorf("%w: %s", ErrDamaged, fmt.Sprintf(format, args...))
+}
+
+// Doubt returns ErrDamaged if honest runs of the engine may differ on a source without its decoder's complaint.
+// Any other error is this machine's, and says nothing of the source.
 // It decodes the source again and keeps all of its pictures, so it is only for disputes.
 func Doubt(ctx context.Context, engine Engine, source *validate.Expectation) error {
 	decoder, ok := engine.(interface {
@@ -61,7 +69,11 @@ func Doubt(ctx context.Context, engine Engine, source *validate.Expectation) err
 	if !ok || source.Source.Frames == 0 {
 		return nil
 	}
-	return decoder.findHoles(ctx, source)
+	err := decoder.findHoles(ctx, source)
+	if errors.Is(err, ErrBadSource) {
+		return damage("%v", err)
+	}
+	return err
 }
 
 // A search has the frames that the engine gives its decoder for one source.
@@ -88,7 +100,7 @@ func (f *ffmpeg) findHoles(ctx context.Context, whole *validate.Expectation) err
 	}
 	// A picture that is never shown cannot be looked at, and others may be predicted from it.
 	if s.hidesPictures() {
-		return errors.New("one of its frames holds a second picture")
+		return damage("one of its frames holds a second picture")
 	}
 	// A thread's tables are smaller than a picture.
 	need := int64(2*len(s.frames)+4*spacers) * int64(s.recipe.coding.BufferBytes)
@@ -141,18 +153,18 @@ func (s *search) run(ctx context.Context) error {
 	case err != nil:
 		return err
 	case len(fresh) != len(s.frames):
-		return fmt.Errorf("its %d frames decode to %d pictures", len(s.frames), len(fresh))
+		return damage("its %d frames decode to %d pictures", len(s.frames), len(fresh))
 	case !slices.Equal(fresh, reused):
-		return errors.New("its pictures depend on what the decoder's memory last held")
+		return damage("its pictures depend on what the decoder's memory last held")
 	case !zeros:
 		return nil
 	case !s.recipe.isRGB() && s.recipe.coding.Chroma > 0:
-		return errors.New("part of a picture is never decoded") // No colour has zero in all of Y, U and V.
+		return damage("part of a picture is never decoded") // No colour has zero in all of Y, U and V.
 	}
 	// In grey or RGB, zero is also black.
 	dyed, err := s.inDyedBuffers(ctx)
 	if err == nil && !slices.Equal(fresh, dyed) {
-		return errors.New("part of a picture is never decoded")
+		return damage("part of a picture is never decoded")
 	}
 	return err
 }
@@ -266,10 +278,10 @@ func (s *search) decode(ctx context.Context, hashed, others []string, talk func(
 	<-proc.exited
 	concealed, complaint := proc.complaint(true)
 	if concealed {
-		complaint = errors.New("its decoder reports damage")
+		complaint = damage("its decoder reports damage")
 	} else if bytes.Contains(proc.log, []byte("Changing video frame properties")) {
 		// Such a source is refused, unless ffmpeg reads its headers otherwise than Tombola does.
-		complaint = errors.New("its picture changes inside the segment")
+		complaint = damage("its picture changes inside the segment")
 	}
 	return hashes, cmp.Or(context.Cause(ctx), complaint, err)
 }

@@ -53,7 +53,7 @@ func TestOnlyASourceWithAHoleIsInDoubt(t *testing.T) {
 			if video[15].Data = data; track.Codec == mpegts.H264 {
 				video[15].Data = slices.Concat(data, data[bytes.LastIndex(data, []byte{0, 0, 1}):])
 			}
-			require.Error(t, doubtOf(t, track.Codec, video))
+			require.ErrorIs(t, doubtOf(t, track.Codec, video), ErrDamaged)
 		})
 	}
 }
@@ -138,7 +138,7 @@ func TestAFieldThatLacksASliceIsInDoubt(t *testing.T) {
 		video := inFields(40, lacking)
 		e := expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, 40)
 		require.False(t, validate.Concealed(run(t, installed(t), e, small)), "the decoder says nothing of it")
-		require.Error(t, doubtOf(t, mpegts.H264, video))
+		require.ErrorIs(t, doubtOf(t, mpegts.H264, video), ErrDamaged)
 	}
 }
 
@@ -169,6 +169,15 @@ func TestAHoleSoonAfterAnOpenGroupsKeyframeIsInDoubt(t *testing.T) {
 		first := video[0].PTS
 		video = slices.DeleteFunc(video, func(f mpegts.Frame) bool { return f.PTS < first })
 		video[holed].Data = video[holed].Data[:bytes.LastIndex(video[holed].Data, []byte{0, 0, 1})]
-		require.Error(t, doubtOf(t, track.Codec, video), "in frame %d", holed)
+		require.ErrorIs(t, doubtOf(t, track.Codec, video), ErrDamaged, "in frame %d", holed)
 	}
+}
+
+func TestASearchThatRunsOutOfTimeFindsNoDamage(t *testing.T) {
+	t.Parallel()
+	video, engine := inFields(40, -1), installed(t)
+	engine.timeout = 1
+	err := Doubt(t.Context(), engine, expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, uint32(len(video))))
+	require.Error(t, err)
+	require.NotErrorIs(t, err, ErrDamaged)
 }

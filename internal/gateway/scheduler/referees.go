@@ -1,0 +1,52 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+// A referee that has refused a dispute, or failed on it, is asked again after retrialAfter. Each further failure doubles that.
+const retrialAfter = 250 * time.Millisecond
+
+// chooseReferee is choose for the work of referees.
+func (s *Scheduler) chooseReferee(jobs []*job, why purpose) (*Worker, []*job) {
+	first, needed := jobs[0], cost(jobs[:1], why)
+	if why == purposeReferee {
+		if first.refereeFailures >= maxRefereeFailures {
+			return nil, nil
+		}
+		return s.best(s.referees, jobs, why, needed, (*Worker).room)
+	}
+	pool := slices.DeleteFunc(slices.Clone(s.referees), func(w *Worker) bool {
+		return s.now.Before(w.disputesAfter) || w == first.failedReferee && s.now.Before(first.retrialAt)
+	})
+	if !first.has((*task).isAccused) {
+		return s.best(pool, jobs, why, needed, (*Worker).spareRoom)
+	}
+	if w, taken := s.best(pool, jobs, why, needed, (*Worker).room); w != nil {
+		return w, taken
+	}
+	// An accusation does not wait for room, which smaller jobs would take first. Each referee is given one at a time.
+	for _, w := range pool {
+		if w.usable() && first.allows(w) && !slices.ContainsFunc(w.attempts, (*attempt).triesAccused) {
+			return w, jobs[:1]
+		}
+	}
+	return nil, nil
+}
+
+func (a *attempt) triesAccused() bool {
+	return slices.ContainsFunc(a.tasks, func(t *task) bool { return slices.ContainsFunc(t.claims, (*task).isAccused) })
+}
+
+// mistrial takes a dispute back from a referee that had no room for it, or whose machine failed. That decides nothing.
+func (s *Scheduler) mistrial(t *task, cause work.Cause) {
+	if j := t.job; cause == work.Full {
+		t.worker.disputesAfter = s.now.Add(retrialAfter)
+	} else {
+		j.failedReferee, j.retrialAt = t.worker, s.now.Add(retrialAfter<<min(j.mistrials, 8))
+		j.mistrials++
+	}
+}

@@ -1,0 +1,41 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+)
+
+// A listing cannot be taken back once it is proposed. So no copy of its outputs may then be able to differ: each
+// one that had the trailer has answered its cancel, or else a referee has confirmed the output.
+
+// hasUnanswered reports whether a copy that matches may yet sign an output. A convict's is never read.
+func (j *job) hasUnanswered(match func(*task) bool) bool {
+	return slices.ContainsFunc(j.seg.cancelled, func(t *task) bool { return t.job == j && !t.worker.Banned && t.worker.state != gone && match(t) })
+}
+
+// waitsFor reports whether the answer to a cancel is likely to come before a referee's output would.
+func (s *Scheduler) waitsFor(t *task) bool {
+	w, patience := t.worker, answerGrace
+	if w.onTrial() || t.seg.age(s.now) > settleAfter {
+		patience = progressGrace + w.roundTrip
+	}
+	return (w.state == serving || w.state == silent && w.lossy()) && s.sinceCancel(t) < patience
+}
+
+func (s *Scheduler) sinceCancel(t *task) time.Duration { return cancelTimeout - t.answerBy.Sub(s.now) }
+
+// withoutReferee has another operator confirm the jobs that no referee can take now, and reports whether there was one.
+func withoutReferee(jobs []*job) (some bool) {
+	for _, j := range jobs {
+		if j.unheard && !j.noReferee {
+			j.noReferee, some = true, true
+		}
+	}
+	return some
+}
+
+// mayBeProposed reports whether a worker's output of the job is on its way to a playlist.
+// A mere doubt waits for that, or its referee would be one more copy to wait for.
+func (j *job) mayBeProposed() bool {
+	return j.accepted != nil && !j.accepted.worker.Referee && !j.disputed && !j.seg.unwanted && j.seg.stage < listed
+}
