@@ -149,6 +149,40 @@ func TestTheCacheKeepsOneChannelsTroubleFromTheOthers(t *testing.T) {
 	require.Equal(t, "200 gateway-2", c.get("/hls/other-0/240p/0-hash.ts"))
 }
 
+// Each origin answers with the URL that it was asked for.
+func TestTheCacheKeepsAnAnswerUnderTheURLThatTheGatewayRead(t *testing.T) {
+	t.Parallel()
+	origin := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if w.Header().Set("Cache-Control", "public, max-age=60"); strings.Contains(r.URL.Path, "late") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+		}
+		fmt.Fprint(w, r.RequestURI)
+	}))
+	defer origin.Close()
+	c := startCache(t, cacheAddress(), origin.URL, origin.URL, origin.URL)
+	for _, odd := range []string{
+		"/hls/x/%2E%2E/news/240p.m3u8", "/hls/x/../news/240p.m3u8", "/hls//news/240p.m3u8", "/hls/news%2F240p.m3u8",
+		"/live/news.key/%2E%2E/%2E%2E/hls/0.ts", "/live/news.key/%2E%2E/%2E%2E/watch/0.ts",
+	} {
+		require.Regexp(t, "^404", c.get(odd), odd)
+	}
+	const playlist = "/hls/news/240p.m3u8"
+	require.Equal(t, "200 "+playlist, c.get(playlist+"?%5FHLS_msn=0"))
+	require.Equal(t, "200 "+playlist+"?_HLS_msn=7", c.get(playlist+"?_hls_msn=7"))
+	require.Equal(t, "200 "+playlist+"?_HLS_msn=8", c.get(playlist+"?%5FHLS_msn=0&_HLS_msn=8&_HLS_msn=9"))
+	for _, plain := range []string{playlist, playlist + "?_HLS_msn=7", "/", "/watch/?channel=news", "/watch/lib/@noble/hashes@2.5.1/_md.js"} {
+		require.Equal(t, "200 "+plain, c.get(plain))
+	}
+
+	for range 2 { // The second is answered from the cache.
+		response, err := c.client.Get(c.url + "/hls/late/240p.m3u8?_HLS_msn=1")
+		require.NoError(t, err)
+		require.NoError(t, response.Body.Close())
+		require.Equal(t, []any{503, "*", "public, max-age=1"},
+			[]any{response.StatusCode, response.Header.Get("Access-Control-Allow-Origin"), response.Header.Get("Cache-Control")})
+	}
+}
+
 func TestBrowsersPlayBehindTheCacheAndLearnOfNoGateway(t *testing.T) {
 	t.Parallel()
 	address := cacheAddress()

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"net/url"
 	"strconv"
 	"strings"
 	"time"
@@ -58,7 +57,9 @@ func (h *Handler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	channel, file, _ := strings.Cut(strings.TrimPrefix(r.URL.Path, "/hls/"), "/")
 	var err error
-	if !h.Known(r.Context(), channel) {
+	if !plainPath(r) {
+		err = errOddPath
+	} else if !h.Known(r.Context(), channel) {
 		err = errNoChannel
 	} else if name, ok := strings.CutSuffix(file, ".m3u8"); ok && name == "index" {
 		err = h.serveMultivariant(w, r, channel)
@@ -160,22 +161,6 @@ func (h *Handler) serveMedia(w http.ResponseWriter, r *http.Request, channel, re
 		kind = awaitedPlaylist
 	}
 	return h.send(w, r, channel, kind, p.media[rung](), nil)
-}
-
-// blockingPosition returns the media sequence number that a query asks to wait for, if any.
-func blockingPosition(rawQuery string) (*proof.Position, error) {
-	if rawQuery == "" {
-		return nil, nil
-	}
-	query, _ := url.ParseQuery(rawQuery) // A CDN's own parameters are no concern of ours, even if malformed.
-	if !query.Has("_HLS_msn") && !query.Has("_HLS_part") {
-		return nil, nil
-	}
-	n, err := strconv.ParseUint(query.Get("_HLS_msn"), 10, 64)
-	if err != nil {
-		return nil, errBadDirective
-	}
-	return new(proof.Position(n)), nil
 }
 
 func (h *Handler) serveSegment(w http.ResponseWriter, r *http.Request, channel, name string) error {

@@ -56,12 +56,13 @@ func (r *refusal) Error() string { return r.text }
 
 var (
 	errMethod       = &refusal{http.StatusMethodNotAllowed, "only GET and HEAD are allowed here"}
-	errBadDirective = &refusal{http.StatusBadRequest, "_HLS_msn must be a media sequence number, and _HLS_part needs it"}
+	errBadDirective = &refusal{http.StatusBadRequest, "_HLS_msn must be one media sequence number, under just that name, and _HLS_part needs it"}
 	errTooFarAhead  = &refusal{http.StatusBadRequest, "_HLS_msn is more than two past the last segment; reload without it"}
 	errNoChannel    = &refusal{http.StatusNotFound, "there is no such channel"}
 	errOffAir       = &refusal{http.StatusNotFound, "the channel is not on air"}
 	errNoRendition  = &refusal{http.StatusNotFound, "the channel has no such rendition; see index.m3u8"}
 	errNoFile       = &refusal{http.StatusNotFound, "there is no such file; start from index.m3u8"}
+	errOddPath      = &refusal{http.StatusNotFound, "there is no such file; paths are in lower case, and have no escapes"}
 	errNoSegment    = &refusal{http.StatusNotFound, "the playlist lists no such segment"}
 	errLate         = &refusal{http.StatusServiceUnavailable, "the channel's next segment is late; reload without _HLS_msn"}
 	errNotCurrent   = &refusal{http.StatusServiceUnavailable, "no current playlist came in time; try again, or try another gateway"}
