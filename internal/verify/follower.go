@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"net/http"
 	"net/url"
 	"slices"
 	"strconv"
@@ -24,13 +25,17 @@ type follower struct {
 	Options
 	channel  string
 	playlist *url.URL
-	result   *Rendition
+	// base is where the playlist last came from, and gaps has the URIs of the gaps that were found empty.
+	base   *url.URL
+	gaps   map[string]bool
+	result *Rendition
 	// next is the first position not yet looked at, once started is set.
 	next    proof.Position
 	started bool
 }
 
 func (f *follower) follow(ctx context.Context) error {
+	f.gaps = map[string]bool{}
 	for progress := time.Now(); ; {
 		media, err := f.reload(ctx)
 		if err != nil {
@@ -64,10 +69,12 @@ func (f *follower) reload(ctx context.Context) (*m3u8.Media, error) {
 		query.Set("_HLS_msn", strconv.FormatUint(uint64(f.next), 10))
 		u.RawQuery = query.Encode()
 	}
-	text, err := get(ctx, &u, maxPlaylistBytes)
+	got, err := get(ctx, &u, maxPlaylistBytes)
 	if err != nil {
 		return nil, err
 	}
+	text := got.body
+	f.base = got.from
 	var media m3u8.Media
 	if bytes.HasPrefix(text, []byte("#EXTM3U")) && !bytes.Contains(text, []byte("#EXTINF")) {
 		// The parser refuses a playlist without segments, which is how a broadcast starts.
@@ -75,12 +82,7 @@ func (f *follower) reload(ctx context.Context) (*m3u8.Media, error) {
 	} else if err := media.Unmarshal(text); err != nil {
 		return nil, fmt.Errorf("%s is not a playlist: %w", f.playlist, err)
 	}
-	for _, tag := range []string{"#EXT-X-KEY", "#EXT-X-MAP", "#EXT-X-BYTERANGE"} {
-		if bytes.Contains(text, []byte(tag)) {
-			return nil, fmt.Errorf("%s has %s, which no gateway writes: a player would decode other bytes than those checked", f.playlist, tag)
-		}
-	}
-	return &media, nil
+	return &media, checkLines(f.playlist, text, mediaLines, len(media.Segments))
 }
 
 func (f *follower) checkNew(ctx context.Context, media *m3u8.Media) error {
@@ -90,17 +92,36 @@ func (f *follower) checkNew(ctx context.Context, media *m3u8.Media) error {
 	}
 	for i, listed := range media.Segments {
 		position := first + proof.Position(i)
-		if position < f.next || len(f.result.Segments) == f.Segments {
-			continue
-		}
-		f.next = position + 1
+		var err error
 		if listed.Gap {
-			f.result.Gaps++
-		} else if err := f.check(ctx, media, position, listed.URI); err != nil {
+			err = f.checkGap(ctx, listed.URI)
+		}
+		if err == nil && position >= f.next && len(f.result.Segments) < f.Segments {
+			if f.next = position + 1; listed.Gap {
+				f.result.Gaps++
+			} else {
+				err = f.check(ctx, media, position, listed.URI)
+			}
+		}
+		if err != nil {
 			return fmt.Errorf("%s %s, segment %d: %w", f.channel, f.result.Name, position, err)
 		}
 	}
 	return nil
+}
+
+// checkGap makes sure that there is nothing to play, since some players ignore the tag.
+func (f *follower) checkGap(ctx context.Context, uri string) error {
+	u, err := resolve(f.base, uri)
+	if err != nil || f.gaps[u.String()] {
+		return err
+	}
+	got, err := ask(ctx, u, proof.MaxOutputBytes)
+	if err == nil && got.status != http.StatusNotFound {
+		err = fmt.Errorf("it is tagged as a gap, but %s answered %d and not 404, so a player that ignores the tag may play it", u, got.status)
+	}
+	f.gaps[u.String()] = true
+	return err
 }
 
 // newest returns the index from which n segments that are not gaps follow, or 0 if there are fewer.
@@ -116,11 +137,11 @@ func newest(segments []*m3u8.MediaSegment, n int) int {
 }
 
 func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.Position, uri string) error {
-	u, err := resolve(f.playlist, uri)
+	u, err := resolve(f.base, uri)
 	if err != nil {
 		return err
 	}
-	data, err := get(ctx, u, proof.MaxOutputBytes)
+	segment, err := get(ctx, u, proof.MaxOutputBytes)
 	if err != nil {
 		return err
 	}
@@ -128,11 +149,11 @@ func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.
 	if err != nil {
 		return err
 	}
-	p, err := proof.Parse(raw)
+	p, err := proof.Parse(raw.body)
 	if err != nil {
 		return err
 	}
-	got := proof.Segment{Channel: f.channel, Position: position, Rendition: f.result.Name, Hash: proof.Sum(data)}
+	got := proof.Segment{Channel: f.channel, Position: position, Rendition: f.result.Name, Hash: proof.Sum(segment.body)}
 	origin, _ := p.Origin(got.Rendition)
 	if err := p.Verify(f.Network, got); err != nil {
 		signed := got
@@ -142,7 +163,7 @@ func (f *follower) check(ctx context.Context, media *m3u8.Media, position proof.
 		return err
 	}
 	s := Segment{
-		Position: position, Bytes: len(data), Broadcaster: p.Channel.Broadcaster,
+		Position: position, Bytes: len(segment.body), Broadcaster: p.Channel.Broadcaster,
 		Delegated: p.Delegation != nil, Gateway: p.Gateway.Name, checked: f.Now(),
 	}
 	if p.Source.Time != 0 {

@@ -33,38 +33,50 @@ func resolve(base *url.URL, reference string) (*url.URL, error) {
 	return u, nil
 }
 
-// get fetches u, and tries again while the answer is 503.
-func get(ctx context.Context, u *url.URL, limit int64) ([]byte, error) {
+// An answer came from the URL at the end of any redirects. That is where a player looks for what a playlist lists.
+type answer struct {
+	status int
+	body   []byte
+	from   *url.URL
+}
+
+// get is ask for a file that must be there.
+func get(ctx context.Context, u *url.URL, limit int64) (answer, error) {
+	a, err := ask(ctx, u, limit)
+	if err == nil && a.status != http.StatusOK {
+		err = fmt.Errorf("%s answered %d: %.200q", u, a.status, bytes.TrimSpace(a.body))
+	}
+	return a, err
+}
+
+// ask fetches u, and tries again while the answer is 503.
+func ask(ctx context.Context, u *url.URL, limit int64) (answer, error) {
 	for start := time.Now(); ; {
-		status, body, err := getOnce(ctx, u, limit)
-		switch {
-		case err != nil:
-			return nil, err
-		case int64(len(body)) > limit:
-			return nil, fmt.Errorf("%s is over the limit of %d bytes", u, limit)
-		case status == http.StatusOK:
-			return body, nil
-		case status != http.StatusServiceUnavailable || time.Since(start) > stallTimeout:
-			return nil, fmt.Errorf("%s answered %d: %.200q", u, status, bytes.TrimSpace(body))
+		a, err := askOnce(ctx, u, limit)
+		if err != nil || a.status != http.StatusServiceUnavailable || time.Since(start) > stallTimeout {
+			return a, err
 		}
 		if !pace.Sleep(ctx, askAgainAfter) {
-			return nil, ctx.Err()
+			return answer{}, ctx.Err()
 		}
 	}
 }
 
-func getOnce(ctx context.Context, u *url.URL, limit int64) (status int, body []byte, err error) {
+func askOnce(ctx context.Context, u *url.URL, limit int64) (answer, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, u.String(), nil)
 	if err != nil {
-		return 0, nil, err
+		return answer{}, err
 	}
 	response, err := client.Do(request)
 	if err != nil {
-		return 0, nil, err
+		return answer{}, err
 	}
 	defer response.Body.Close()
-	if body, err = io.ReadAll(io.LimitReader(response.Body, limit+1)); err != nil {
-		return 0, nil, fmt.Errorf("%s: %w", u, err)
+	body, err := io.ReadAll(io.LimitReader(response.Body, limit+1))
+	if err != nil {
+		return answer{}, fmt.Errorf("%s: %w", u, err)
+	} else if int64(len(body)) > limit {
+		return answer{}, fmt.Errorf("%s is over the limit of %d bytes", u, limit)
 	}
-	return response.StatusCode, body, nil
+	return answer{response.StatusCode, body, response.Request.URL}, nil
 }

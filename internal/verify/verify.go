@@ -127,23 +127,26 @@ func Run(ctx context.Context, opts Options) (Report, error) {
 }
 
 func mediaPlaylists(ctx context.Context, start *url.URL) ([]*url.URL, error) {
-	text, err := get(ctx, start, maxPlaylistBytes)
+	got, err := get(ctx, start, maxPlaylistBytes)
 	if err != nil {
 		return nil, err
 	}
-	if !strings.Contains(string(text), "#EXT-X-STREAM-INF") {
+	if !strings.Contains(string(got.body), "#EXT-X-STREAM-INF") {
 		return []*url.URL{start}, nil
 	}
 	var index m3u8.Multivariant
-	if err := index.Unmarshal(text); err != nil {
+	if err := index.Unmarshal(got.body); err != nil {
 		return nil, fmt.Errorf("%s is not a playlist: %w", start, err)
+	}
+	if err := checkLines(start, got.body, indexLines, len(index.Variants)); err != nil {
+		return nil, err
 	}
 	if len(index.Variants) > proof.MaxRenditions {
 		return nil, fmt.Errorf("%s lists %d renditions; a channel has at most %d", start, len(index.Variants), proof.MaxRenditions)
 	}
 	var playlists []*url.URL
 	for _, v := range index.Variants {
-		u, err := resolve(start, v.URI)
+		u, err := resolve(got.from, v.URI)
 		if err != nil {
 			return nil, err
 		}
