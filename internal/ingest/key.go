@@ -22,6 +22,14 @@ func ChannelOf(streamKey string) string {
 // issuedKey matches what NewStreamKey returns.
 var issuedKey = regexp.MustCompile(`[a-z0-9_-]+\.[a-z2-7]{26}\b`)
 
+// secretLike matches the secret of such a key wherever a peer may have put it, in either letter case.
+var secretLike = regexp.MustCompile(`(?i)(\.|%2e)[a-z2-7]{26}|(^|[^a-z0-9])[a-z2-7]{26}($|[^a-z0-9])`)
+
+// withoutKeys returns a cause's text for a log or a status, which people who may not broadcast can read. A cause may quote a peer.
+func withoutKeys(cause error) string {
+	return secretLike.ReplaceAllString(cause.Error(), "$1$2[secret]$3")
+}
+
 // KeyIn finds the stream key in an RTMP path or an SRT stream id. Encoders and other servers' guides put
 // it after an application, a host or a mode, before a stream's name, or in a parameter.
 // Without one of the usual form, it returns the last word that has a dot, from the path if it can.

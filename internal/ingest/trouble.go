@@ -105,7 +105,7 @@ func (s *Server) TurnAway(r Request, cause error) {
 		s.Troubles.note(r.Channel, cause, message, "protocol", r.Protocol, "remote", r.Remote)
 		return
 	}
-	refusalLog.Do(func() { slog.Warn(message, "protocol", r.Protocol, "remote", r.Remote, "cause", cause) })
+	refusalLog.Do(func() { slog.Warn(message, "protocol", r.Protocol, "remote", r.Remote, "cause", withoutKeys(cause)) })
 }
 
 // refusalLog keeps unauthenticated peers from filling the log.
@@ -113,7 +113,7 @@ var refusalLog = rate.Sometimes{First: 20, Interval: time.Second}
 
 // note keeps a cause, and logs it if it is news, which it reports.
 func (t *Troubles) note(channel string, cause error, message string, details ...any) (news bool) {
-	now, text, kind := time.Now(), fmt.Sprintf("%.*s", maxCauseBytes, cause), kindOf(cause).code
+	now, text, kind := time.Now(), fmt.Sprintf("%.*s", maxCauseBytes, withoutKeys(cause)), kindOf(cause).code
 	switch {
 	case errors.Is(cause, ErrGap):
 		kind = "gap"

@@ -22,6 +22,7 @@ type (
 
 // BoundRequests keeps what a server holds for requests in step with its slots, for connections from a Limiter's Listener.
 // A request's context ends when its connection loses its slot, and its head may have at most 100 lines.
+// Its TLS field says how it came, though the listener took TLS off.
 // Over HTTP/2 each request takes a slot of its own, and the protocol's own limit on heads counts their lines.
 func BoundRequests(server *http.Server) {
 	connContext := server.ConnContext
@@ -43,6 +44,7 @@ func BoundRequests(server *http.Server) {
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		c := r.Context().Value(connKey{}).(*limitedConn)
+		r.TLS = c.tlsState()
 		if r.ProtoMajor == 2 {
 			c.serveStream(next, w, r)
 			return

@@ -56,6 +56,14 @@ type limitedConn struct {
 // SyscallConn lets a caller look at bytes before they are read.
 func (c *limitedConn) SyscallConn() (syscall.RawConn, error) { return c.socket.SyscallConn() }
 
+// tlsState is nil for a plain connection.
+func (c *limitedConn) tlsState() *tls.ConnectionState {
+	if secure, ok := c.halfCloser.(*tls.Conn); ok {
+		return new(secure.ConnectionState())
+	}
+	return nil
+}
+
 func (c *limitedConn) endRequests() {
 	if cancel := c.cancel.Load(); cancel != nil {
 		(*cancel)()
