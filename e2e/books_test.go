@@ -76,8 +76,8 @@ func (n *network) watchVoids() *payroll {
 func (p *payroll) requirePaid(proofs map[proof.Position]*proof.Proof) (wins []*tombolav1.Payment) {
 	t, network := p.n.t, p.n.Network.Key
 	t.Helper()
-	offered := map[proof.Hash]offer{}
-	for _, o := range p.offers() {
+	offered, all := map[proof.Hash]offer{}, p.offers()
+	for _, o := range all {
 		offered[proof.Digest(network, &o.Pay.Ticket)] = o
 	}
 	var earned []offer
@@ -86,10 +86,12 @@ func (p *payroll) requirePaid(proofs map[proof.Position]*proof.Proof) (wins []*t
 		for _, receipt := range listed.Receipts {
 			if receipt.Ticket != (proof.Hash{}) { // A referee has none.
 				require.Contains(t, offered, receipt.Ticket)
-				earned = append(earned, offered[receipt.Ticket])
-				lastDraw = max(lastDraw, offered[receipt.Ticket].Pay.Book.Draw)
+				earned = append(earned, offered[receipt.Ticket].earned(all, &listed.Source, receipt.Job.Profile)...)
 			}
 		}
+	}
+	for _, o := range earned {
+		lastDraw = max(lastDraw, o.Pay.Book.Draw)
 	}
 	require.NotEmpty(t, earned)
 	var state *tombolav1.InspectResponse

@@ -121,7 +121,8 @@ func TestPublisherThatStopsPaysForWhatItSentAndLeavesAGap(t *testing.T) {
 			payroll, b := n.watchVoids(), n.broadcaster("stops", n.Gateways[0])
 			a, _ := log.beginArrival(b)
 			stop(a)
-			receipts := log.requirePaidFor(log.awaitAnswers(b.channel, a.Position), a.ms())
+			closed := log.awaitAnswers(b.channel, a.Position)
+			receipts := log.requirePaidFor(closed, a.ms())
 			log.requireOwesOnly(n.Gateways[0], receipts)
 
 			v, due := n.viewer(b.channel), a.began.Add(2*time.Second+deadline)
@@ -131,7 +132,7 @@ func TestPublisherThatStopsPaysForWhatItSentAndLeavesAGap(t *testing.T) {
 			require.Empty(t, v.review(a.Position+1))
 			n.requireBoughtOnce(n.Gateways[0])
 			payroll.all = log.offered()
-			payroll.requirePaid(map[proof.Position]*proof.Proof{a.Position: {Receipts: receipts}})
+			payroll.requirePaid(map[proof.Position]*proof.Proof{a.Position: {Source: *closed[0].trailer, Receipts: receipts}})
 			n.requireNobodyConvicted()
 		})
 	}

@@ -9,6 +9,7 @@ import (
 	"os"
 	"os/signal"
 	"path/filepath"
+	"slices"
 	"syscall"
 	"time"
 
@@ -17,9 +18,11 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/ops"
 	"github.com/tombola-live/tombola/internal/cli/config"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // parts are what the test binary can be, when its first argument names one.
@@ -38,11 +41,26 @@ func playPart() {
 	os.Exit(0)
 }
 
-// An offer is a ticket as it reached a worker: with its task, or with a trailer that changed the price.
+// An offer is a ticket as it reached a worker: with its task, or as a second with a trailer that raised the price.
 type offer struct {
 	At      time.Time
 	Gateway string
 	Pay     work.Pay
+	Task    work.TaskID
+	// Only a first ticket has these.
+	Basis work.Basis
+	Rate  ticket.Rate
+}
+
+// earned returns what should stand of this first ticket, and any second of its task, for a result from a source.
+func (o offer) earned(all []offer, src *proof.Source, profile proof.Profile) []offer {
+	if i := slices.IndexFunc(all, func(s offer) bool {
+		return s.Rate == 0 && s.Task == o.Task && s.Pay.Book.Gateway == o.Pay.Book.Gateway && s.Pay.Ticket.Worker == o.Pay.Ticket.Worker
+	}); i >= 0 {
+		return []offer{o, all[i]}
+	}
+	o.Pay.Ticket.Size = min(o.Pay.Ticket.Size, work.Final(src, o.Basis.Width, o.Basis.Height, o.Basis.Jobs).Price(o.Rate, profile))
+	return []offer{o}
 }
 
 // A tappedLink shows each offer before the worker can refuse it.
@@ -64,11 +82,11 @@ func (l tappedLink) Next() (transport.Frame, error) {
 	case err != nil:
 	case frame.Kind == work.KindAssign && frame.Decode(&assign) == nil:
 		for _, task := range assign.Tasks {
-			l.show(offer{time.Now(), l.gateway, *task.Pay})
+			l.show(offer{time.Now(), l.gateway, *task.Pay, task.ID, assign.Basis(), assign.Rate})
 		}
 	case frame.Kind == work.KindTrailer && frame.Decode(&trailer) == nil:
 		for _, repay := range trailer.Repays {
-			l.show(offer{time.Now(), l.gateway, repay.Pay})
+			l.show(offer{At: time.Now(), Gateway: l.gateway, Pay: repay.Pay, Task: repay.Task})
 		}
 	}
 	return frame, err

@@ -9,6 +9,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -98,7 +99,8 @@ func (log *workLog) requirePaidFor(attempts []loggedAttempt, ms uint32) (receipt
 	for _, a := range attempts {
 		for _, receipt := range a.receipts {
 			require.Equal(t, ms, a.trailer.DurationMs)
-			require.Equal(t, work.Final(a.trailer, int(a.Width), int(a.Height), len(proof.DefaultLadder())).Price(rate, receipt.Job.Profile), log.ticketOf(receipt).Size)
+			require.Equal(t, work.Final(a.trailer, int(a.Width), int(a.Height), len(proof.DefaultLadder())).Price(rate, receipt.Job.Profile), log.earnedBy(receipt))
+			log.requireCutDown(receipt)
 			receipts, renditions[receipt.Job.Profile.Name] = append(receipts, receipt), true
 		}
 	}
@@ -106,9 +108,32 @@ func (log *workLog) requirePaidFor(attempts []loggedAttempt, ms uint32) (receipt
 	return receipts
 }
 
-func (log *workLog) ticketOf(receipt proof.Receipt) ticket.Ticket {
+func (log *workLog) offerOf(receipt proof.Receipt) offer {
 	log.n.t.Helper()
-	return only(log.n.t, log.offered(), func(o offer) bool { return proof.Digest(log.n.Network.Key, &o.Pay.Ticket) == receipt.Ticket }).Pay.Ticket
+	return only(log.n.t, log.offered(), func(o offer) bool { return proof.Digest(log.n.Network.Key, &o.Pay.Ticket) == receipt.Ticket })
+}
+
+// earnedBy sums what should stand of the tickets for a receipt.
+func (log *workLog) earnedBy(receipt proof.Receipt) (sum ticket.Amount) {
+	log.n.t.Helper()
+	a := only(log.n.t, log.of(receipt.Job.Channel, receipt.Job.Position), func(a loggedAttempt) bool { return slices.Contains(a.receipts, receipt) })
+	for _, o := range log.offerOf(receipt).earned(log.offered(), a.trailer, receipt.Job.Profile) {
+		sum += o.Pay.Ticket.Size
+	}
+	return sum
+}
+
+// requireCutDown requires that the ledger is told to void exactly what a receipt's ticket has beyond its price.
+func (log *workLog) requireCutDown(receipt proof.Receipt) {
+	log.n.t.Helper()
+	held, price := log.offerOf(receipt).Pay.Ticket, log.earnedBy(receipt)
+	eventually(log.n.t, "a ticket to be cut down to its price", func() bool {
+		return price >= held.Size || slices.ContainsFunc(log.n.inspect().Books, func(b *v1.Book) bool {
+			return ticket.BookID(b.Id) == held.Book && slices.ContainsFunc(b.Voids, func(v *v1.Slice) bool {
+				return ticket.Amount(v.Offset) == held.Offset+price && ticket.Amount(v.Size) >= held.Size-price
+			})
+		})
+	})
 }
 
 // requireOwesOnly requires that the tickets of these receipts are all that a gateway has issued and not made void.
@@ -116,7 +141,7 @@ func (log *workLog) requireOwesOnly(g *cluster.Node, receipts []proof.Receipt) {
 	log.n.t.Helper()
 	earned := 0
 	for _, receipt := range receipts {
-		earned += int(log.ticketOf(receipt).Size)
+		earned += int(log.earnedBy(receipt))
 	}
 	eventually(log.n.t, "the gateway to owe what was earned", func() bool {
 		return log.n.metric(g, "issued_total")-log.n.metric(g, "voided_total") == earned

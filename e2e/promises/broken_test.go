@@ -136,14 +136,14 @@ var brokenBuilds = []brokenBuild{{
 		{File: "internal/gateway/segmentstore/repair.go", Old: "s.inBulk(orphans,", New: "s.inBulk(orphans[:0],"},
 	},
 }, {
-	"P10 a gateway closes sources that keep up, pays too much for them, and voids no ticket that it replaces", "base",
+	"P10 a gateway closes sources that keep up, pays too much for them, and cuts no ticket down", "base",
 	[]string{
 		"P10, a source is closed only if its sender failed", "P10, the ticket in force has the price of the frames that were sent",
 		"P10, a ticket that was replaced, or has no result, is not paid",
 	},
 	[]mutant.Edit{
 		{File: "internal/gateway/pipeline/transcoding.go", Old: "const senderSilence = ", New: "const senderSilence = 100 * time.Millisecond //"},
-		{File: "internal/gateway/scheduler/pay.go", Old: "s.pay(t, price); {\n\t\tcase pay != nil:\n\t\t\ts.void(t, v1.Tally_CAUSE_REPRICED)", New: "s.pay(t, price+price/20+1); {\ncase pay != nil:"},
+		{File: "internal/gateway/scheduler/pay.go", Old: "price <= t.pay.Ticket.Size {\n\t\t\ts.cutPay(t, price)\n\t\t} else if t.extra = s.pay(t, price-t.pay.Ticket.Size);", New: "price == t.pay.Ticket.Size {\n} else if t.extra = s.pay(t, price/20+1);"},
 	},
 }, {
 	"P10 a gateway buys each segment again", "slow-top",

@@ -29,7 +29,7 @@ var voidCauses = map[string]string{
 	"unanswered": "Its link closed, or it did not answer a cancel",
 	"late":       "Its result came after the listing",
 	"rejected":   "Its output was malformed",
-	"repriced":   "Replaced or cut to the job's true price; no pay was lost",
+	"repriced":   "Cut to the job's true price; no pay was lost",
 }
 
 type statementResult manage.Statement

@@ -19,7 +19,7 @@ type attempt struct {
 	link   *link
 	id     work.TaskID
 	header *proof.Header
-	// rate is the worker's when it was taken.
+	// rate is the one that the gateway offered, or the worker's own at the time if that was more.
 	rate  ticket.Rate
 	tasks []*task
 	// streamed are the transcoder's renditions: the tasks that were paid for, less any disputes.
@@ -70,7 +70,7 @@ func (l *link) assigned(frame transport.Frame) error {
 }
 
 func (l *link) newAttempt(assign *work.Assign) *attempt {
-	a := &attempt{link: l, id: assign.Tasks[0].ID, header: &assign.Header, tasks: make([]*task, len(assign.Tasks))}
+	a := &attempt{link: l, id: assign.Tasks[0].ID, header: &assign.Header, rate: assign.Rate, tasks: make([]*task, len(assign.Tasks))}
 	digest := proof.Digest(l.w.network.Key, a.header)
 	for i := range assign.Tasks {
 		offered := &assign.Tasks[i]
@@ -113,7 +113,7 @@ func (l *link) reserve(a *attempt) (taken bool, _ error) {
 	l.window.unit = max(l.window.unit, a.cost())
 	now := time.Now()
 	w.trouble.workedAt = now
-	a.rate, a.unanswered, a.beganAt, a.fedAt = w.terms.rate, len(a.tasks), now, now
+	a.rate, a.unanswered, a.beganAt, a.fedAt = max(a.rate, w.terms.rate), len(a.tasks), now, now
 	l.arriving[a.id], a.timeout = a, time.AfterFunc(w.cfg.patience.source, a.checkSource)
 	return true, nil
 }

@@ -82,17 +82,19 @@ func TestPayEndsAtThePriceOfTheTrueDuration(t *testing.T) {
 	stop, wait := w.start()
 	s := g.welcome()
 	o := s.offerOf(3, 1000, 2000)
-	repaid, cheap := s.pay(o, o.Tasks[0].Profile, 2000), s.pay(o, o.Tasks[1].Profile, 1500)
-	o.trailer.Repays = []work.Repay{{Task: 1, Pay: *repaid}, {Task: 2, Pay: *cheap}}
+	rest, short := s.pay(o, o.Tasks[0].Profile, 1020), s.pay(o, o.Tasks[1].Profile, 500)
+	o.trailer.Repays = []work.Repay{{Task: 1, Pay: *rest}, {Task: 2, Pay: *short}}
 	s.whole(o)
-	s.declined(work.BadPay, underpaid(cheap, o.price(o.Tasks[1].Profile, 2000)))
+	both := *short
+	both.Ticket.Size += o.Tasks[1].Pay.Ticket.Size
+	s.declined(work.BadPay, underpaid(&both, o.price(o.Tasks[1].Profile, 2000)))
 	s.declined(work.BadPay, underpaid(o.Tasks[2].Pay, o.price(o.Tasks[2].Profile, 2000)))
 	result, _ := s.result()
-	require.Equal(t, proof.Digest(w.network.Key, &repaid.Ticket), result.Receipt.Ticket)
-	require.Equal(t, 4, w.summary().Pending, "the new ticket is on the disk")
+	require.Equal(t, proof.Digest(w.network.Key, &o.Tasks[0].Pay.Ticket), result.Receipt.Ticket)
+	require.Equal(t, 4, w.summary().Pending, "the second ticket is on the disk")
 	stop()
 	require.NoError(t, wait())
-	require.Equal(t, wallet.Totals{Jobs: 1, Expected: repaid.Ticket.Size}, w.summary().Totals)
+	require.Equal(t, wallet.Totals{Jobs: 1, Expected: o.price(o.Tasks[0].Profile, 2000)}, w.summary().Totals)
 }
 
 func TestPayEndsAtThePriceOfTheTruePicture(t *testing.T) {

@@ -91,8 +91,8 @@ func (t *task) sendResult() {
 	l.send(work.KindResult, &work.Result{Load: l.load(), ID: t.Task.ID, Receipt: *t.receipt}, rest)
 	deliveredTasks.Inc()
 	if t.pay != nil {
-		l.w.wallet.Delivered(t.pay.Ticket.Size)
-		expectedAmount.Add(float64(t.pay.Ticket.Size))
+		l.w.wallet.Delivered(t.price)
+		expectedAmount.Add(float64(t.price))
 	}
 	l.w.offerCredit()
 }

@@ -33,10 +33,9 @@ func (w *worker) currentTerms() terms {
 	return w.terms
 }
 
-// takePay checks a ticket against the task's price, and starts to store it. If it fails, the cause is the one to decline with.
+// takePay takes the ticket that came with the task. If it fails, the cause is the one to decline with.
 func (t *task) takePay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
-	w := t.attempt.link.w
-	switch {
+	switch w := t.attempt.link.w; {
 	case w.wallet == nil && pay == nil:
 		return 0, nil
 	case w.wallet == nil:
@@ -44,18 +43,25 @@ func (t *task) takePay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
 	case pay == nil || t.isDispute():
 		return work.BadPay, errors.New("only a referee takes unpaid tasks and disputes")
 	}
-	err := cmp.Or(t.checkTicket(pay, w.currentTerms().roundAt(time.Now())), t.checkPrice(pay, basis))
+	return t.addPay(pay, basis)
+}
+
+// addPay checks that a ticket brings the task's pay up to its price, and starts to store it.
+func (t *task) addPay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
+	w := t.attempt.link.w
+	t.paid += pay.Ticket.Size
+	err := cmp.Or(t.checkTicket(pay, w.currentTerms().roundAt(time.Now())), t.setPrice(basis))
 	if err != nil {
 		return work.BadPay, err
 	}
 	if t.stored, err = w.wallet.Hold(pay); errors.Is(err, wallet.ErrOverlap) || errors.Is(err, wallet.ErrDrawn) {
 		return work.BadPay, err
 	}
-	t.pay = pay
+	t.pay = cmp.Or(t.pay, pay)
 	return work.Failed, err
 }
 
-// settlePay takes the tickets that a trailer replaces, and declines each task that is not paid for the picture and the frames that really came.
+// settlePay takes the tickets that a trailer adds, and declines each task that is not paid for the picture and the frames that really came.
 func (a *attempt) settlePay(trailer *work.Trailer, source *validate.Expectation) {
 	picture := source.Info.Picture
 	var last wallet.Mark
@@ -64,9 +70,9 @@ func (a *attempt) settlePay(trailer *work.Trailer, source *validate.Expectation)
 			continue
 		}
 		basis := work.Worked(trailer.Source, source.WorkMs, picture.Width, picture.Height, t.Basis.Jobs)
-		cause, err := work.BadPay, t.checkPrice(t.pay, basis)
+		cause, err := work.BadPay, t.setPrice(basis)
 		if i := slices.IndexFunc(trailer.Repays, func(r work.Repay) bool { return r.Task == t.Task.ID }); i >= 0 {
-			cause, err = t.takePay(&trailer.Repays[i].Pay, basis)
+			cause, err = t.addPay(&trailer.Repays[i].Pay, basis)
 		}
 		if last = max(last, t.stored); err != nil {
 			t.decline(cause, err)
@@ -77,9 +83,10 @@ func (a *attempt) settlePay(trailer *work.Trailer, source *validate.Expectation)
 	}
 }
 
-func (t *task) checkPrice(pay *work.Pay, basis work.Basis) error {
-	if price := basis.Price(t.attempt.rate, t.Job.Profile); pay.Ticket.Size < price {
-		return fmt.Errorf("the ticket is worth %d; the price is %d", pay.Ticket.Size, price)
+// setPrice fails if the task's tickets do not cover it.
+func (t *task) setPrice(basis work.Basis) error {
+	if t.price = basis.Price(t.attempt.rate, t.Job.Profile); t.paid < t.price {
+		return fmt.Errorf("the ticket is worth %d; the price is %d", t.paid, t.price)
 	}
 	return nil
 }

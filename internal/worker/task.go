@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
@@ -45,9 +46,11 @@ type task struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	// pay is the ticket in force. The link's reader sets both, and is done with them once the attempt has its statement.
-	pay    *work.Pay
-	stored wallet.Mark
+	// pay is the ticket that its receipt names, paid the size of all its tickets, and price what stands of them.
+	// The link's reader sets these, and is done with them once the attempt has its statement.
+	pay         *work.Pay
+	paid, price ticket.Amount
+	stored      wallet.Mark
 
 	// released is the output that the engine has shown so far. Both belong to its callbacks.
 	released []byte

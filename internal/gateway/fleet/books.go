@@ -5,6 +5,7 @@ import (
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -24,13 +25,39 @@ func (f *Fleet) BuyAhead(account string, ladder []proof.Profile) {
 	f.Expect(account, f.need(account, ladder, work.Reference))
 }
 
-// Fund sets funds aside for a segment, and waits for a book if one is being bought. Call release after Start or End.
-func (f *Fleet) Fund(ctx context.Context, account string, ladder []proof.Profile, basis work.Basis) (release func(), err error) {
-	// A last short segment must not shrink the books that the account's other channels use.
-	admitted, err := f.Admit(ctx, account, f.need(account, ladder, basis.Lasting(max(basis.Ms, work.Reference.Ms))))
-	// This goes by the mailbox, so that the funds are held until the segment's tickets are issued.
-	return func() { f.leave(admitted) }, err
+// Funds are what is set aside for one segment. Their changes go by the mailbox, so that they hold until its tickets are issued.
+type Funds struct {
+	fleet   *Fleet
+	hold    *payments.Hold
+	account string
+	ladder  []proof.Profile
+	price   ticket.Amount
 }
+
+// Fund sets funds aside for a segment, and waits for a book if one is being bought. One that is still arriving keeps its price again as a spare.
+func (f *Fleet) Fund(ctx context.Context, account string, ladder []proof.Profile, basis work.Basis, arriving bool) (*Funds, error) {
+	// A last short segment must not shrink the books that the account's other channels use.
+	need := f.need(account, ladder, basis.Lasting(max(basis.Ms, work.Reference.Ms)))
+	if arriving {
+		need.Spare = need.All
+	}
+	hold, err := f.Admit(ctx, account, need)
+	return &Funds{f, hold, account, ladder, f.need(account, ladder, basis).All}, err
+}
+
+// Cover comes before End, and sets aside what the segment has turned out to cost beyond its first price.
+func (funds *Funds) Cover(ctx context.Context, final work.Basis) error {
+	if price := funds.fleet.need(funds.account, funds.ladder, final).All; price > funds.price {
+		return funds.hold.Extend(ctx, funds.account, price-funds.price)
+	}
+	return nil
+}
+
+// Issued follows Start.
+func (funds *Funds) Issued() { funds.fleet.leave(funds.hold.Issued) }
+
+// Release frees all of them.
+func (funds *Funds) Release() { funds.fleet.leave(funds.hold.Release) }
 
 // CloseBooks gives back what a stopping gateway has not spent.
 func (f *Fleet) CloseBooks(ctx context.Context) error { return f.Close(ctx, f.beginReport) }

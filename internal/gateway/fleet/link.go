@@ -59,8 +59,9 @@ type task struct {
 	profile proof.Profile
 	// evidence holds the outputs on which a referee is ruling.
 	evidence []*scheduler.Output
-	// The link's lock guards these. paid names the ticket in force, and ended says that the trailer was sent.
-	paid  proof.Hash
+	// paid names the ticket that came with it.
+	paid proof.Hash
+	// ended says that the trailer was sent. The link's lock guards it.
 	ended bool
 	// The reader keeps the output here, unless it overran its bound.
 	parts   [][]byte
@@ -163,13 +164,11 @@ func (l *link) prepare(send scheduler.Send) {
 			l.mu.Unlock()
 		}
 	case *work.Trailer:
+		for i := range m.Repays {
+			l.sign(&m.Repays[i].Pay)
+		}
 		l.mu.Lock()
 		defer l.mu.Unlock()
-		for i, repay := range m.Repays {
-			if paid := l.sign(&m.Repays[i].Pay); l.tasks[repay.Task] != nil {
-				l.tasks[repay.Task].paid = paid
-			}
-		}
 		for _, t := range l.tasks {
 			t.ended = t.ended || t.attempt == m.Attempt
 		}

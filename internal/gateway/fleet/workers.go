@@ -146,9 +146,9 @@ func (f *Fleet) disconnect(l *link) {
 	close(l.ended)
 }
 
-// Outdated tells workers of the first protocol why they get no jobs. TLS would only say "no application protocol".
-func Outdated() transport.Protocol {
-	return transport.Protocol{Name: "tombola-work/1", Limits: work.Limits, Serve: func(_ context.Context, conn *transport.Conn) error {
+// Outdated tells workers of an earlier protocol why they get no jobs. TLS would only say "no application protocol".
+func Outdated(version int) transport.Protocol {
+	return transport.Protocol{Name: fmt.Sprint("tombola-work/", version), Limits: work.Limits, Serve: func(_ context.Context, conn *transport.Conn) error {
 		defer time.AfterFunc(helloTimeout, conn.Close).Stop()
 		if _, err := conn.Next(); err != nil {
 			return err

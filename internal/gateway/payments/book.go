@@ -12,6 +12,7 @@ const maxLanes = 16
 
 type book struct {
 	ticket.Book
+	fromReserve bool
 	// lanes holds the parts not yet issued, and left their sum.
 	lanes []ticket.Slice
 	left  ticket.Amount

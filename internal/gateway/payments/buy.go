@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"encoding/binary"
 	"fmt"
@@ -36,6 +37,8 @@ var errNoTickets = fmt.Errorf("%w: it could not buy tickets from the ledger", in
 type Need struct {
 	All, One ticket.Amount
 	Jobs     int
+	// Spare is kept until its end, in case it turns out dearer or a job must start again.
+	Spare ticket.Amount
 }
 
 type account struct {
@@ -43,15 +46,24 @@ type account struct {
 	// need is that of its dearest recent segment, so that a cheap channel does not shrink the books of the others.
 	need     Need
 	neededAt time.Time
-	promised ticket.Amount
-	usedAt   time.Time
+	// promised is for tickets that are about to be issued, and spare is the sum of the Spare of its segments.
+	promised, spare ticket.Amount
+	usedAt          time.Time
 	// poor says that its last book was hardly more than the least.
 	poor bool
 }
 
 func (a *account) idle() bool {
 	unused := time.Since(a.usedAt)
-	return (unused > idleAfter || a.poor && unused > poorIdleAfter) && a.promised == 0 && !a.first.ordered && !a.rerun.ordered
+	return (unused > idleAfter || a.poor && unused > poorIdleAfter) && a.promised+a.spare == 0 && !a.first.ordered && !a.rerun.ordered
+}
+
+// held is what a new segment may not take. While the ledger has plenty, a spare can wait for the next book.
+func (a *account) held() ticket.Amount {
+	if a.poor {
+		return a.promised + a.spare
+	}
+	return a.promised
 }
 
 func (a *account) pool(rerun bool) *pool {
@@ -70,6 +82,8 @@ type pool struct {
 	spent     ticket.Amount
 	since     time.Time
 	perSecond float64
+	// granted is the prize of the last book, if that was less than was asked.
+	granted ticket.Amount
 }
 
 func (k *pool) left() (sum ticket.Amount) {
@@ -100,29 +114,71 @@ func (p *Payer) expect(name string, need Need) *account {
 	return a
 }
 
+// A Hold is what is set aside for one segment. Its methods may be called more than once.
+type Hold struct {
+	payer           *Payer
+	account         *account
+	promised, spare ticket.Amount
+}
+
+// Issued says that the segment has its first tickets.
+func (h *Hold) Issued() {
+	h.payer.mu.Lock()
+	defer h.payer.mu.Unlock()
+	h.account.promised, h.promised = h.account.promised-h.promised, 0
+}
+
+// Release says that the segment will need no more.
+func (h *Hold) Release() {
+	h.Issued()
+	h.payer.mu.Lock()
+	defer h.payer.mu.Unlock()
+	h.account.spare, h.spare = h.account.spare-h.spare, 0
+}
+
 // Admit sets funds aside for a segment, if there are also funds to check it. It waits for a book if one is being bought.
-// Call release once the segment's tickets are issued or it has failed.
-func (p *Payer) Admit(ctx context.Context, name string, need Need) (release func(), err error) {
-	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoTickets)
-	defer cancel()
+func (p *Payer) Admit(ctx context.Context, name string, need Need) (*Hold, error) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for {
+	h := &Hold{payer: p, promised: need.All, spare: need.Spare}
+	err := p.awaitBooks(ctx, name, func() (first, rerun bool) {
 		a := p.expect(name, need)
-		switch first, rerun := a.first.left() >= a.promised+need.All, a.rerun.left() >= need.One; {
+		wanted := a.held() + need.All
+		if h.account = a; a.poor {
+			wanted += need.Spare
+		}
+		return a.first.left() >= wanted, a.rerun.left() >= need.One
+	})
+	if err != nil {
+		return nil, err
+	}
+	h.account.promised, h.account.spare = h.account.promised+h.promised, h.account.spare+h.spare
+	return h, nil
+}
+
+// Extend sets aside what an admitted segment has turned out to cost beyond its need. It goes before the spares, which are kept for this.
+func (h *Hold) Extend(ctx context.Context, name string, more ticket.Amount) error {
+	p, a := h.payer, h.account
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	a.promised, h.promised = a.promised+more, h.promised+more // So that books are bought for it.
+	return p.awaitBooks(ctx, name, func() (first, rerun bool) { return a.first.left() >= a.promised, true })
+}
+
+// awaitBooks returns once both of an account's pools have enough.
+func (p *Payer) awaitBooks(ctx context.Context, name string, enough func() (first, rerun bool)) error {
+	ctx, cancel := context.WithTimeoutCause(ctx, patience, errNoTickets)
+	defer cancel()
+	for {
+		switch first, rerun := enough(); {
 		case first && rerun:
-			a.promised += need.All
-			return func() {
-				p.mu.Lock()
-				defer p.mu.Unlock()
-				a.promised -= need.All
-			}, nil
-		case !first && a.first.dry(), !rerun && a.rerun.dry():
-			return nil, fmt.Errorf("%w: account %q cannot pay for a segment and its checks; add to its deposit", ingest.ErrNoFunds, name)
+			return nil
+		case !first && p.accounts[name].first.dry(), !rerun && p.accounts[name].rerun.dry():
+			return fmt.Errorf("%w: account %q cannot pay for a segment and its checks; add to its deposit", ingest.ErrNoFunds, name)
 		case p.stopping:
-			return nil, errNoTickets
+			return errNoTickets
 		case !p.await(ctx, &p.buying):
-			return nil, context.Cause(ctx)
+			return context.Cause(ctx)
 		}
 	}
 }
@@ -153,7 +209,10 @@ func (p *Payer) buy(ctx context.Context) (err error) {
 }
 
 func (p *Payer) wants(a *account, rerun bool) bool {
-	k, low := a.pool(rerun), a.need.All+a.promised
+	k, low := a.pool(rerun), a.need.All+a.held()
+	if a.poor {
+		low += a.need.Spare
+	}
 	switch {
 	case p.stopping || k.ordered || k.dry():
 		return false
@@ -185,7 +244,9 @@ func (p *Payer) order(name string, a *account, rerun bool) *v1.BuyBooksRequest_O
 		most = max(floor, ticket.Amount(0.8*perSecond*(time.Duration(usable)*roundTime).Seconds()))
 	}
 	most = max(least, min(most, ticket.Amount(p.rules.GetBookJobs())*a.need.All/ticket.Amount(a.need.Jobs)))
-	lasts := ticket.Round(2*float64(most)/perSecond/roundTime.Seconds()) + 2*p.lead()
+	// What is void of a book comes back only at its draw, so a small one must not wait as long as the one that is asked for.
+	likely := min(most, cmp.Or(k.granted, most))
+	lasts := ticket.Round(2*float64(likely)/perSecond/roundTime.Seconds()) + 2*p.lead()
 
 	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.random.Uint64()), p.random.Uint64())
 	return &v1.BuyBooksRequest_Order{
@@ -216,7 +277,11 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 		return
 	}
 	// The ledger grants less than was asked as an account's funds run low.
-	if a.poor = uint64(bought.Prize) < min(order.GetMost(), 4*order.GetLeast()); uint64(bought.Prize) < order.GetMost() {
+	if !sale.GetFromReserve() {
+		a.poor = uint64(bought.Prize) < min(order.GetMost(), 4*order.GetLeast())
+	}
+	if k.granted = 0; uint64(bought.Prize) < order.GetMost() {
+		k.granted = bought.Prize
 		p.lowFunds(order.GetAccount(), false)
 	}
 	lanes := ticket.Amount(1)
@@ -224,6 +289,7 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 		lanes = min(max(bought.Prize/(2*a.need.One), 1), maxLanes)
 	}
 	b := newBook(bought, lanes)
+	b.fromReserve = sale.GetFromReserve()
 	p.books[b.ID], k.books = b, append(k.books, b)
 	p.closeBooks(a, p.stopping)
 }

@@ -121,6 +121,7 @@ func (p *Payer) unlocked(wait func()) {
 }
 
 // Issue returns a ticket that has yet to be signed, or nil if the account has no book with room for it.
+// A first job may use the books for re-runs when its own are full, but not one that the reserve has paid for.
 func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -128,22 +129,36 @@ func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof
 	if a == nil || len(p.unlodged) >= maxUnlodged {
 		return nil
 	}
-	pool := a.pool(rerun)
-	for i := 0; i < len(pool.books); {
-		b := pool.books[i]
-		if slice, ok := b.cut(price, p.random); ok {
-			pay, tally := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}, p.tallyOf(worker)
-			pool.spent, p.issued, p.unlodged = pool.spent+price, p.issued+price, append(p.unlodged, stub{Ticket: &pay.Ticket})
-			tally.Tickets, tally.Value = tally.Tickets+1, tally.Value+uint64(price)
-			return pay
-		} else if a.poor && b.left >= a.need.One/4 && len(pool.books) <= keptEnds && i < len(pool.books)-1 {
+	b, slice := p.cut(a, a.pool(rerun), price, rerun)
+	if b == nil && !rerun {
+		b, slice = p.cut(a, &a.rerun, price, false)
+	}
+	if b == nil {
+		return nil
+	}
+	pay, tally := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}, p.tallyOf(worker)
+	p.issued, p.unlodged = p.issued+price, append(p.unlodged, stub{Ticket: &pay.Ticket})
+	tally.Tickets, tally.Value = tally.Tickets+1, tally.Value+uint64(price)
+	return pay
+}
+
+// cut takes a slice of the oldest book that has room, and closes those before it.
+func (p *Payer) cut(a *account, k *pool, price ticket.Amount, useReserve bool) (*book, ticket.Slice) {
+	for i := 0; i < len(k.books); {
+		b := k.books[i]
+		if b.fromReserve && !useReserve {
+			i++
+		} else if slice, ok := b.cut(price, p.random); ok {
+			k.spent += price
+			return b, slice
+		} else if a.poor && b.left >= a.need.One/4 && len(k.books) <= keptEnds && i < len(k.books)-1 {
 			i++
 		} else {
 			p.close(b)
-			pool.books = slices.Delete(pool.books, i, i+1)
+			k.books = slices.Delete(k.books, i, i+1)
 		}
 	}
-	return nil
+	return nil, ticket.Slice{}
 }
 
 // Totals returns the value of all tickets, and of those that were made void.

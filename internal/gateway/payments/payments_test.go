@@ -1,6 +1,7 @@
 package payments
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -27,11 +28,13 @@ var need = Need{All: 499, One: 200, Jobs: 4}
 // A shop is a ledger that sells whatever is ordered while it has funds, and keeps what it is told.
 type shop struct {
 	*Payer
-	funds   ticket.Amount
-	sold    map[ticket.BookID]ticket.Book
-	voids   map[ticket.BookID][]ticket.Slice
-	stubs   map[ticket.Ticket]bool
-	largest int
+	funds, reserve ticket.Amount
+	// largestPrize, if set, is the most that it grants.
+	largestPrize ticket.Amount
+	sold         map[ticket.BookID]ticket.Book
+	voids        map[ticket.BookID][]ticket.Slice
+	stubs        map[ticket.Ticket]bool
+	largest      int
 	// meanwhile, if set, runs while a lodging is on its way.
 	meanwhile func()
 }
@@ -47,10 +50,14 @@ func newShop(funds ticket.Amount) *shop {
 func (s ledger) BuyBooks(_ context.Context, r *v1.BuyBooksRequest) (*v1.BuyBooksResponse, error) {
 	reply := &v1.BuyBooksResponse{}
 	for _, order := range r.GetOrders() {
-		b := ticket.Book{ID: ticket.BookID(order.GetId()), Prize: min(ticket.Amount(order.GetMost()), s.funds), Draw: ticket.Round(order.GetDraw())}
-		sale := &v1.BuyBooksResponse_Sale{NoFunds: b.Prize < ticket.Amount(order.GetLeast())}
+		funds, most := &s.funds, ticket.Amount(order.GetMost())
+		if order.GetRerun() && s.funds < ticket.Amount(order.GetLeast()) {
+			funds = &s.reserve
+		}
+		b := ticket.Book{ID: ticket.BookID(order.GetId()), Prize: min(most, cmp.Or(s.largestPrize, most), *funds), Draw: ticket.Round(order.GetDraw())}
+		sale := &v1.BuyBooksResponse_Sale{NoFunds: b.Prize < ticket.Amount(order.GetLeast()), FromReserve: funds == &s.reserve}
 		if reply.Sales = append(reply.Sales, sale); !sale.GetNoFunds() {
-			s.funds, s.sold[b.ID], sale.Book = s.funds-b.Prize, b, canon.Marshal(&b)
+			*funds, s.sold[b.ID], sale.Book = *funds-b.Prize, b, canon.Marshal(&b)
 		}
 	}
 	return reply, nil
@@ -183,10 +190,10 @@ func steadyUse(t *testing.T) {
 		s.sell()
 		for range 700 {
 			for i := range channels {
-				release, err := s.Admit(over, "a", need)
+				hold, err := s.Admit(over, "a", need)
 				require.NoError(t, err)
 				require.NotNil(t, s.Issue("a", false, need.All, proof.Key{}, proof.Hash{}))
-				release()
+				hold.Release()
 				if i%4 == 0 {
 					s.sell()
 				}

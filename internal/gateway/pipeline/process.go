@@ -57,18 +57,17 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 		return ingest.Result{}, err
 	}
 	defer p.release(t)
-	release, err := p.Fleet.Fund(ctx, t.Account, t.Ladder, t.basis(t.source))
-	if err != nil {
+	if t.funds, err = p.Fleet.Fund(ctx, t.Account, t.Ladder, t.basis(t.source), t.source == nil); err != nil {
 		return ingest.Result{}, err
 	}
+	defer t.funds.Release()
 	t.claim = p.Playlists.Claim(ctx, t.Header, t.end, p.yields(in))
 	t.claim.Orphaned = in.Orphaned
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t)
-	if err != nil || opened.Entry != nil {
-		if release(); err != nil {
-			return ingest.Result{}, p.explain(ctx, t.Header.Channel, err)
-		}
+	if err != nil {
+		return ingest.Result{}, p.explain(ctx, t.Header.Channel, err)
+	} else if opened.Entry != nil {
 		return result(opened.Entry, t.channel, nil), nil
 	}
 	p.count(t)
@@ -76,7 +75,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 	t.MayBuy, t.reopened = t.claim.Sure, opened.Reopened
 	t.Resent = t.source != nil && t.exposed()
 	p.Fleet.Start(&t.Segment, t.input, t.source)
-	release()
+	t.funds.Issued()
 	t.times.Leased = time.Now()
 	if in.Overdue > 0 {
 		// If this fails, the deadline of this position settles them.
@@ -86,6 +85,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 	if err := p.follow(arriving, t); err != nil {
 		return ingest.Result{}, err
 	}
+	t.funds.Release()
 	abandoned := p.awaitOutputs(t)
 	if t.times.Made = time.Now(); t.withdrawn {
 		return ingest.Result{}, errNoWorkers

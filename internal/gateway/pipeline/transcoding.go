@@ -35,6 +35,7 @@ type transcoding struct {
 	channel *registry.Channel
 	state   *channelState
 	room    room
+	funds   *fleet.Funds
 	claim   *playlink.Claim
 	// reopened says that another gateway has held its position, and withdrawn that this one had no worker to give it to.
 	reopened, withdrawn bool
@@ -114,7 +115,10 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding) (err error) {
 				err = p.reserve(t, t.mostBytes(src))
 			}
 			if err == nil {
-				defer p.admitExtra(ctx, t, src)()
+				// If the ledger is only slow, the books may still pay for some of its jobs.
+				if short := t.funds.Cover(ctx, t.basis(src)); errors.Is(short, ingest.ErrNoFunds) {
+					return short
+				}
 				t.claim.End(&src.Trailer, t.sole())
 				if t.exposed() {
 					p.Fleet.CheckAll(&t.Segment)
@@ -151,17 +155,6 @@ func (p *Pipeline) follow(ctx context.Context, t *transcoding) (err error) {
 		}
 	}
 	return nil
-}
-
-// admitExtra sets funds aside for the dearer tickets of a segment that has more than its header said.
-// Without funds the segment goes on, since the books may still pay for some of its jobs.
-func (p *Pipeline) admitExtra(ctx context.Context, t *transcoding, src *fleet.Source) (release func()) {
-	if final := t.basis(src); final.Exceeds(t.Nominal()) {
-		if release, err := p.Fleet.Fund(ctx, t.Account, t.Ladder, final); err == nil {
-			return release
-		}
-	}
-	return func() {}
 }
 
 func (p *Pipeline) end(t *transcoding, src *fleet.Source, wanted bool) {

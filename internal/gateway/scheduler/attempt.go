@@ -78,11 +78,12 @@ const (
 // A task is one job of an attempt.
 type task struct {
 	*attempt
-	id    work.TaskID
-	job   *job
-	cost  work.CPU
-	pay   *work.Pay
-	state taskState
+	id   work.TaskID
+	job  *job
+	cost work.CPU
+	// pay is its ticket, and extra a second for what it turned out to cost beyond that.
+	pay, extra *work.Pay
+	state      taskState
 	// answerBy is when the answer to its cancel is overdue.
 	answerBy time.Time
 	// Once its rendition is listed, fetchable is set, and fetchableAt is how much of its link's stream had come by then.
@@ -132,7 +133,7 @@ func (s *Scheduler) start(w *Worker, jobs []*job, why purpose) bool {
 		a.startBy = last
 	}
 	assign := &work.Assign{
-		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Tasks: make([]work.Task, 0, len(jobs)),
+		Header: *seg.Header, Width: uint16(seg.Width), Height: uint16(seg.Height), Jobs: uint8(seg.priced), Rate: a.rate, Tasks: make([]work.Task, 0, len(jobs)),
 	}
 	send := Send{Kind: work.KindAssign, Head: assign, Expiry: s.freshUntil.Add(leaveWithin), Owner: seg.Owner, attempt: a}
 	if a.trace = (Trace{Worker: w.Key, Operator: w.Operator, Purpose: Purposes[why], Outcome: pending, Started: s.now}); why == purposeFirst && jobs[0].started() {

@@ -316,7 +316,7 @@ func TestAnyMisbehaviourLeavesNothingBehind(t *testing.T) {
 					require.True(t, task.signed && task.ended, "a ticket stands without a receipt for the whole source")
 					basis := work.Reference
 					basis.Jobs = task.jobs
-					require.Equal(t, basis.Lasting(uint32(task.bytes)).Price(f.Rate, task.Profile), task.Pay.Ticket.Size)
+					require.Equal(t, basis.Lasting(uint32(task.bytes)).Price(f.Rate, task.Profile), w.paidFor(task))
 				}
 			}
 		}

@@ -43,6 +43,7 @@ type fakeWorker struct {
 
 type fakeTask struct {
 	work.Task
+	extra   *work.Pay
 	attempt work.TaskID
 	job     proof.Job
 	// jobs is how many its segment has.
@@ -133,7 +134,7 @@ func (f *fakeWorker) receive(send Send) {
 	case *work.Trailer:
 		f.feed(m.Attempt, len(send.Payload), m.Source.DurationMs, true)
 		for _, repay := range m.Repays {
-			f.running[slices.IndexFunc(f.running, func(t *fakeTask) bool { return t.ID == repay.Task })].Pay = f.world.tickets[repay.Pay.Ticket.Offset]
+			f.running[slices.IndexFunc(f.running, func(t *fakeTask) bool { return t.ID == repay.Task })].extra = f.world.tickets[repay.Pay.Ticket.Offset]
 		}
 	case *work.Cancel:
 		f.cancel(m.ID)

@@ -35,35 +35,40 @@ func (seg *Segment) firstPrice(rate ticket.Rate, profile proof.Profile) ticket.A
 
 // pay keeps checks out of the books of first tasks, where the gaps would give the sample away.
 func (s *Scheduler) pay(t *task, price ticket.Amount) *work.Pay {
-	w, account := t.worker, t.seg.Account
-	if t.purpose == purposeFirst {
-		if pay := s.payer.Issue(account, false, price, w.Key, t.job.id); pay != nil {
-			return pay
-		}
-	}
-	return s.payer.Issue(account, true, price, w.Key, t.job.id)
+	return s.payer.Issue(t.seg.Account, t.purpose != purposeFirst, price, t.worker.Key, t.job.id)
 }
 
-// repay brings an attempt's pay to the price of the frames that were really sent. A task whose
-// extra frames no book can pay for is cancelled, and its job starts again when one can.
+// repay brings an attempt's pay to the price of the frames that were really sent. Only the difference is issued or made void.
+// A task whose extra frames no book can pay for is cancelled, and its job starts again when one can.
 func (s *Scheduler) repay(a *attempt) (repays []work.Repay) {
 	basis := a.seg.final()
 	for _, t := range slices.Clone(a.tasks) {
-		price := basis.Price(a.rate, t.job.profile)
-		if t.pay == nil || t.pay.Ticket.Size == price {
+		if t.pay == nil {
 			continue
 		}
-		switch pay := s.pay(t, price); {
-		case pay != nil:
-			s.void(t, v1.Tally_CAUSE_REPRICED)
-			t.pay, repays = pay, append(repays, work.Repay{Task: t.id, Pay: *pay})
-		case price < t.pay.Ticket.Size:
-			s.payer.Void(t.pay, price, v1.Tally_CAUSE_REPRICED)
-		default:
+		if price := basis.Price(a.rate, t.job.profile); price <= t.pay.Ticket.Size {
+			s.cutPay(t, price)
+		} else if t.extra = s.pay(t, price-t.pay.Ticket.Size); t.extra != nil {
+			repays = append(repays, work.Repay{Task: t.id, Pay: *t.extra})
+		} else {
+			t.owed = t.owed || a.seg.unwanted // Its sender must not have the workers' time for nothing.
 			s.cancel(t)
 		}
 	}
 	return repays
+}
+
+// cutPay voids what a task's tickets have beyond a price.
+func (s *Scheduler) cutPay(t *task, price ticket.Amount) {
+	size := t.pay.Ticket.Size
+	if price < size {
+		s.payer.Void(t.pay, price, v1.Tally_CAUSE_REPRICED)
+	}
+	if rest := price - min(price, size); t.extra != nil && rest < t.extra.Ticket.Size {
+		if s.payer.Void(t.extra, rest, v1.Tally_CAUSE_REPRICED); rest == 0 {
+			t.extra = nil
+		}
+	}
 }
 
 // payForDamage lets a job's tickets stand, for as much of the source as each task was sent. No receipt can
@@ -72,15 +77,20 @@ func (s *Scheduler) payForDamage(j *job) {
 	for _, t := range slices.Concat(j.tasks, j.seg.failed) {
 		if t.job == j && t.pay != nil && t.output == nil {
 			t.owed = true
-			s.payer.Void(t.pay, j.seg.dispatched().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.rate, j.profile), v1.Tally_CAUSE_REPRICED)
+			s.cutPay(t, j.seg.dispatched().Lasting(t.chunks[len(t.chunks)-1].toMs).Price(t.rate, j.profile))
 		}
 	}
 }
 
+// tickets returns those of a task that are not void.
+func (t *task) tickets() []*work.Pay { return remove([]*work.Pay{t.pay, t.extra}, nil) }
+
 func (s *Scheduler) void(t *task, cause v1.Tally_Cause) {
-	if t.pay != nil && !t.owed {
-		s.payer.Void(t.pay, 0, cause)
-		t.pay = nil
+	if !t.owed {
+		for _, pay := range t.tickets() {
+			s.payer.Void(pay, 0, cause)
+		}
+		t.pay, t.extra = nil, nil
 	}
 }
 
@@ -88,8 +98,8 @@ func (s *Scheduler) void(t *task, cause v1.Tally_Cause) {
 func (s *Scheduler) Report() *v1.ReportRequest {
 	request := &v1.ReportRequest{Unsettled: math.MaxUint64}
 	note := func(t *task) {
-		if t.pay != nil {
-			request.Unsettled = min(request.Unsettled, uint64(t.pay.Book.Draw))
+		for _, pay := range t.tickets() {
+			request.Unsettled = min(request.Unsettled, uint64(pay.Book.Draw))
 		}
 	}
 	for key, w := range s.known {

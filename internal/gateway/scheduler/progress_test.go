@@ -201,8 +201,8 @@ func TestPayEndsAtThePriceOfTheFramesThatWereSent(t *testing.T) {
 		requireComplete(t, o)
 		var standing ticket.Amount
 		for _, pay := range w.tickets[issued:] {
-			if !w.void[pay] && !w.rerun[pay] {
-				standing += pay.Ticket.Size
+			if !w.rerun[pay] {
+				standing += w.stands(pay)
 			}
 		}
 		price, _ := work.Reference.Lasting(ms).Prices(ticket.DefaultRate, o.Ladder)
@@ -228,7 +228,7 @@ func TestSegmentThatItsSenderLeftIsPaidForAndNotBoughtAgain(t *testing.T) {
 		require.True(t, o.done)
 		require.Equal(t, firsts, w.Counts.Tasks[purposeFirst])
 		require.Equal(t, lost, w.void[task.Pay])
-		require.Equal(t, work.Reference.Lasting(o.lastMs).Price(ticket.DefaultRate, task.Profile), task.Pay.Ticket.Size)
+		require.Equal(t, work.Reference.Lasting(o.lastMs).Price(ticket.DefaultRate, task.Profile), w.trimmed[task.Pay])
 	}
 }
 

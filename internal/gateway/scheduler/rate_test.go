@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"testing"
 	"time"
 
@@ -13,13 +14,47 @@ import (
 // standing sums what is not void of the tickets from one on.
 func (w *world) standing(from int) (sum ticket.Amount) {
 	for _, pay := range w.tickets[from:] {
-		if stands, cut := w.trimmed[pay]; cut && !w.void[pay] {
-			sum += stands
-		} else if !w.void[pay] {
-			sum += pay.Ticket.Size
-		}
+		sum += w.stands(pay)
 	}
 	return sum
+}
+
+func (w *world) stands(pay *work.Pay) ticket.Amount {
+	if pay == nil || w.void[pay] {
+		return 0
+	}
+	return cmp.Or(w.trimmed[pay], pay.Ticket.Size)
+}
+
+func (w *world) paidFor(task *fakeTask) ticket.Amount {
+	return w.stands(task.Pay) + w.stands(task.extra)
+}
+
+func TestOnlyTheDifferenceOfAPriceIsIssued(t *testing.T) {
+	for _, ms := range []uint32{1900, 2000, 2100} {
+		w := alone(t)
+		from := len(w.tickets)
+		o := w.stream(0, func(o *outcome) { o.lastMs = ms })
+		w.run(2 * segmentTime)
+		requireComplete(t, o)
+		var issued ticket.Amount
+		for _, pay := range w.tickets[from:] {
+			issued += pay.Ticket.Size
+		}
+		dearer, _ := work.Reference.Lasting(max(ms, 2000)).Prices(ticket.DefaultRate, o.Ladder)
+		require.Equal(t, dearer, issued, "%d ms", ms)
+	}
+}
+
+func TestSecondTicketIsVoidWithTheFirst(t *testing.T) {
+	w := alone(t)
+	from := len(w.tickets)
+	w.fleet[0].answer = withhold
+	o := w.stream(0, func(o *outcome) { o.lastMs = 2100 })
+	w.until(t, func() bool { return o.done })
+	w.run(time.Second)
+	require.NotNil(t, w.fleet[0].history[0].extra)
+	require.Zero(t, w.standing(from))
 }
 
 func (w *world) setRate(f *fakeWorker, rate ticket.Rate) {

@@ -47,6 +47,7 @@ type Link interface {
 // A Payer pays for tasks.
 type Payer interface {
 	// Issue returns a ticket, which the caller signs as it sends it, or nil if the account has no book with room for it.
+	// Only a rerun is paid from the reserve.
 	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
 	// Void voids what a ticket has beyond the price that stands.
 	Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause)

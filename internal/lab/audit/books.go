@@ -215,7 +215,7 @@ func (b *book) point() (point ticket.Amount, drawn bool) {
 // offsetOf is where a ticket began as it was signed, which is earlier for the part of one beyond its price.
 func (b *book) offsetOf(t *issued) ticket.Amount {
 	for _, head := range b.tickets {
-		if t.declined != nil && head.Worker == t.Worker && head.Serial^t.Serial == replacedBit && head.Slice.Offset+head.Slice.Size == t.Slice.Offset {
+		if t.declined != nil && head.Worker == t.Worker && head.Serial^t.Serial == excessBit && head.Slice.Offset+head.Slice.Size == t.Slice.Offset {
 			return head.Slice.Offset
 		}
 	}

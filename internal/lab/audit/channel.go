@@ -50,12 +50,12 @@ type sighting struct {
 	fetched, proved record.Time
 }
 
-// An attempt is a task and what became of it. Its Task has the ticket in force.
+// An attempt is a task and what became of it. Its Task has as much of its first ticket as is due.
 type attempt struct {
 	*record.Task
-	// replaced is the Task as it came, if its trailer brought another ticket, or else any part of the ticket beyond its price.
-	replaced *record.Task
-	trailer  *record.Trailer
+	// excess has any part of that ticket beyond its price, and extra a second that its trailer brought.
+	excess, extra *record.Task
+	trailer       *record.Trailer
 	// closed says that its source was one that a gateway closed.
 	closed    bool
 	reply     *record.Reply
@@ -111,8 +111,8 @@ func (a *audit) checkChannels(dir string) error {
 			attempts[e.TaskKey].trailer = e
 		case *record.Repay:
 			r := attempts[e.TaskKey]
-			r.replaced = new(*r.Task)
-			r.Book, r.Slice = e.Book, e.Slice
+			r.extra = new(*r.Task)
+			r.extra.Book, r.extra.Slice = e.Book, e.Slice
 		case *record.Reply:
 			attempts[e.TaskKey].reply = e
 		case *record.Cancel:

@@ -16,8 +16,8 @@ const (
 	// taskLife is the longest from the end of a source until a gateway learns that a task has no result: 6 s for the
 	// segment, 8 s for the answer to a cancel, and a second to spare.
 	taskLife = 15 * time.Second
-	// replacedBit makes the key under which a task's first ticket is judged, once another has replaced it.
-	replacedBit = 1 << 63
+	// These make the keys under which the excess of a task's first ticket, and its second ticket, are judged.
+	excessBit, extraBit = 1 << 63, 1 << 62
 )
 
 // passTicketOn sends an attempt's task to its book's bin, with its reply if that was an honest worker's result.
@@ -26,28 +26,38 @@ func (c *channel) passTicketOn(s *slot, r *attempt) {
 	if c.run.Workers[r.Worker].Referee {
 		return
 	}
-	if old := r.replaced; old != nil {
-		old.Serial ^= replacedBit
-		c.byBook.write(bookKey(old.Book.ID), old)
-		c.byBook.write(bookKey(old.Book.ID), &record.Acknowledgement{TaskKey: old.TaskKey, At: r.ended()})
+	if excess := r.excess; excess != nil {
+		excess.Serial ^= excessBit
+		c.byBook.write(bookKey(excess.Book.ID), excess)
+		c.byBook.write(bookKey(excess.Book.ID), &record.Acknowledgement{TaskKey: excess.TaskKey, At: r.ended()})
 	}
-	key := bookKey(r.Book.ID)
-	c.byBook.write(key, r.Task)
+	if c.passFateOn(s, r, r.Task); r.extra != nil {
+		r.extra.Serial ^= extraBit
+		c.passFateOn(s, r, r.extra)
+	}
+}
+
+// passFateOn sends one of an attempt's tickets, and what became of the attempt.
+func (c *channel) passFateOn(s *slot, r *attempt, t *record.Task) {
+	key := bookKey(t.Book.ID)
+	c.byBook.write(key, t)
 	switch {
 	case !r.delivered() && c.foundDamaged(s, r.Rendition):
 	case r.acknowledged:
-		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.cancelled})
+		c.byBook.write(key, &record.Acknowledgement{TaskKey: t.TaskKey, At: r.cancelled})
 	case r.reply == nil || r.reply.Quality == record.Withheld:
-		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: min(r.ended(), r.At+arrival) + taskLife})
+		c.byBook.write(key, &record.Acknowledgement{TaskKey: t.TaskKey, At: min(r.ended(), r.At+arrival) + taskLife})
 	case r.reply.Quality == record.Declined:
-		c.byBook.write(key, &record.Acknowledgement{TaskKey: r.TaskKey, At: r.reply.At})
+		c.byBook.write(key, &record.Acknowledgement{TaskKey: t.TaskKey, At: r.reply.At})
 	case c.honest(r.Worker):
 		if doubt := c.doubt(s, r); doubt != none {
 			c.mu.Lock()
-			c.doubts[r.TaskKey] = doubt
+			c.doubts[t.TaskKey] = doubt
 			c.mu.Unlock()
 		}
-		c.byBook.write(key, r.reply)
+		reply := *r.reply
+		reply.TaskKey = t.TaskKey
+		c.byBook.write(key, &reply)
 	}
 }
 

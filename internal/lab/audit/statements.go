@@ -91,7 +91,7 @@ func (c *channel) checkTrailer(s *slot, seen *sighting) {
 	}
 }
 
-// checkPrice judges the ticket that was in force when an attempt gave its result.
+// checkPrice judges the tickets that were in force when an attempt gave its result.
 func (c *channel) checkPrice(s *slot, r *attempt) {
 	rate, known := c.ledger.rates[c.run.Workers[r.Worker].Key]
 	if !known || r.trailer == nil || !r.delivered() {
@@ -102,10 +102,14 @@ func (c *channel) checkPrice(s *slot, r *attempt) {
 	// Too few jobs would make each pay for too much of the decoding. A shorter ladder has lost its highest rungs.
 	jobs := max(int(r.Jobs), c.jobsFrom(r.Rendition))
 	price := work.Final(stated, picture.Width, picture.Height, jobs).Price(rate, c.run.Ladder[r.Rendition])
-	// A gateway that has no book for a cheaper ticket must void the rest of the first.
-	if r.replaced == nil && r.Slice.Size > price {
-		r.replaced = new(*r.Task)
-		r.replaced.Slice, r.Slice.Size = ticket.Slice{Offset: r.Slice.Offset + price, Size: r.Slice.Size - price}, price
+	// A gateway must void what the first ticket has beyond the price, and add exactly what it lacks.
+	if r.Slice.Size > price {
+		r.excess = new(*r.Task)
+		r.excess.Slice, r.Slice.Size = ticket.Slice{Offset: r.Slice.Offset + price, Size: r.Slice.Size - price}, price
+	}
+	paid := r.Slice.Size
+	if r.extra != nil {
+		paid += r.extra.Slice.Size
 	}
 	sent := len(s.segments) == 0 || slices.ContainsFunc(s.segments, func(e *record.Segment) bool {
 		if e.Source.Hash == r.trailer.Source {
@@ -116,10 +120,10 @@ func (c *channel) checkPrice(s *slot, r *attempt) {
 	if m := c.vanishedIn(s, r); m != nil && len(s.segments) > 0 {
 		sent = !c.before(m.At-m.Due+milliseconds(s.segments[0].Source.DurationMs)+longestFrame, milliseconds(length))
 	}
-	if c.breaks(rightPrice, r.Slice.Size != price || !sent) {
+	if c.breaks(rightPrice, paid != price || !sent) {
 		worker, gateway := c.ends(r)
 		c.report(rightPrice, "%s gave %s a ticket of %d for %s, with a trailer of %d ms, whose price is %d (that much was sent: %t)",
-			gateway, worker, r.Slice.Size, c.job(r.Position, r.Rendition), length, price, sent)
+			gateway, worker, paid, c.job(r.Position, r.Rendition), length, price, sent)
 	}
 }
 

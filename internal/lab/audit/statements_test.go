@@ -108,7 +108,7 @@ func TestPayEndsAtTheFramesThatWereSent(t *testing.T) {
 		w.charge()
 		task, trailer, _ := w.closeEarly()
 		repay := add(w, &record.Repay{TaskKey: task.TaskKey, At: trailer.At, Book: task.Book})
-		repay.Slice.Offset, repay.Slice.Size = 1, 25
+		repay.Slice.Offset, repay.Slice.Size = 1, 24
 		return task, trailer, repay
 	}
 	judge(t, []line{
@@ -140,33 +140,49 @@ func TestPayEndsAtTheFramesThatWereSent(t *testing.T) {
 			task.Slice.Size, w.ledger.Books[1].Voids = 100, []*tombolav1.Slice{void}
 			return func() { void.Offset, void.Size = 25, 75 }
 		}},
-		{"the new ticket is too dear", []rule{rightPrice}, func(w *world) mend {
+		{"the second ticket is too dear", []rule{rightPrice}, func(w *world) mend {
 			_, _, repay := closed(w)
-			repay.Slice.Size = 26
-			return func() { repay.Slice.Size = 25 }
+			repay.Slice.Size = 25
+			return func() { repay.Slice.Size = 24 }
+		}},
+		{"the second ticket is too cheap", []rule{rightPrice}, func(w *world) mend {
+			_, _, repay := closed(w)
+			repay.Slice.Size = 23
+			return func() { repay.Slice.Size = 24 }
 		}},
 		{"a statement names more than was sent", []rule{rightPrice}, func(w *world) mend {
 			_, trailer, repay := closed(w)
-			trailer.DurationMs, repay.Slice.Size = 600, 30
-			return func() { trailer.DurationMs, repay.Slice.Size = 500, 25 }
+			trailer.DurationMs, repay.Slice.Size = 600, 29
+			return func() { trailer.DurationMs, repay.Slice.Size = 500, 24 }
 		}},
-		{"the new ticket overlaps the old", []rule{issuedOnce}, func(w *world) mend {
+		{"the second ticket overlaps the first", []rule{issuedOnce}, func(w *world) mend {
 			_, _, repay := closed(w)
 			repay.Slice.Offset = 0
 			return func() { repay.Slice.Offset = 1 }
 		}},
-		{"the old ticket stands at the draw", []rule{unearnedVoid}, func(w *world) mend {
-			task, _, repay := closed(w)
+		{"the second ticket of a task with no result stands at the draw", []rule{unearnedVoid}, func(w *world) mend {
+			w.stop()
+			w.charge()
+			task, trailer, reply := w.closeEarly()
+			w.drop(reply)
+			repay := add(w, &record.Repay{TaskKey: task.TaskKey, At: trailer.At, Book: task.Book})
+			repay.Slice.Offset, repay.Slice.Size = 1, 24
+			add(w, &record.Cancel{TaskKey: task.TaskKey, At: repay.At})
+			add(w, &record.Acknowledgement{TaskKey: task.TaskKey, At: repay.At})
 			b := w.ledger.Books[1]
 			task.Book.Draw, repay.Book.Draw, b.Draw, b.State = 6, 6, 6, tombolav1.Book_STATE_RETURNED
-			return func() { w.voidLast() }
+			b.Voids, b.VoidTotal = []*tombolav1.Slice{{Size: 1}}, 1
+			return func() { b.Voids, b.VoidTotal = []*tombolav1.Slice{{Size: 25}}, 25 }
 		}},
-		{"the new ticket is void", []rule{earnedStands}, func(w *world) mend {
+		{"the second ticket is void", []rule{earnedStands}, func(w *world) mend {
 			closed(w)
-			w.voidLast()
-			void := w.ledger.Books[1].Voids[0]
-			void.Size = 26
-			return func() { void.Size = 1 }
+			w.ledger.Books[1].Voids = []*tombolav1.Slice{{Offset: 1, Size: 24}}
+			return func() { w.ledger.Books[1].Voids = nil }
+		}},
+		{"the first ticket is void beside a second", []rule{earnedStands}, func(w *world) mend {
+			closed(w)
+			w.ledger.Books[1].Voids = []*tombolav1.Slice{{Size: 1}}
+			return func() { w.ledger.Books[1].Voids = nil }
 		}},
 		{"a source that stopped is never closed", []rule{closedForPay}, func(w *world) mend {
 			w.stop()

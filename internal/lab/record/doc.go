@@ -37,8 +37,8 @@
 //   - P9, listed bytes can be fetched: [Fetch] and [Proof]. After a failure a probe tries
 //     other gateways and reads the playlist again, which shows whether the entry was still listed.
 //   - P10, no pay for the network's trouble: each [Task] of a job against its earlier ones, against each
-//     [PushAttempt] that failed, and against the faults. A task with an [Acknowledgement] must be void, and so must a
-//     ticket that a [Repay] replaced. A [Trailer] says which source a task was for, and so its price.
+//     [PushAttempt] that failed, and against the faults. A task with an [Acknowledgement] must be void, and so must what
+//     a ticket has beyond its price. A [Trailer] says which source a task was for, and so its price.
 //
 // A [Playback] is what a viewer saw, and a [Mishap] what a broadcaster did wrong on purpose.
 //

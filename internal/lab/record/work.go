@@ -81,7 +81,7 @@ func (e *Trailer) Fields(c *canon.Codec) {
 	e.Source.Fields(c)
 }
 
-// A Repay follows a Trailer, for each task whose ticket it replaces. The task's first ticket is then void.
+// A Repay follows a Trailer, for each task that it gives a second ticket. The two together are its price.
 type Repay struct {
 	TaskKey
 	At    Time

@@ -59,8 +59,8 @@ type slot struct {
 	pushes []*record.PushAttempt
 	// tasks is in order of time.
 	tasks []task
-	// replaced has the first tickets of those whose trailers brought another.
-	replaced []task
+	// extra has the second tickets that trailers brought.
+	extra []task
 }
 
 // A sighting is the observer's first sight of an entry.
@@ -110,6 +110,18 @@ func (t *task) stands() bool {
 		return cmp.Compare(v.Offset, offset)
 	})
 	return !void
+}
+
+// standing is how much of its ticket is not void, since one can be cut down to its price.
+func (t *task) standing() ticket.Amount {
+	if !t.stands() {
+		return 0
+	}
+	i, _ := slices.BinarySearchFunc(t.book.voids, uint64(t.slice.Offset), func(v *tombolav1.Slice, offset uint64) int { return cmp.Compare(v.Offset, offset) })
+	if i == len(t.book.voids) {
+		return t.slice.Size
+	}
+	return min(t.slice.Size, ticket.Amount(t.book.voids[i].Offset)-t.slice.Offset)
 }
 
 type book struct {
@@ -194,10 +206,9 @@ func (f *facts) add(event record.Event, open map[record.TaskKey]taskRef) {
 		}
 	case *record.Repay:
 		if ref, ok := open[e.TaskKey]; ok {
-			t := ref.task()
-			ref.slot.replaced = append(ref.slot.replaced, *t)
+			t := *ref.task()
 			t.book, t.slice = f.book(e.Book.ID), e.Slice
-			t.book.draw = e.Book.Draw
+			t.book.draw, ref.slot.extra = e.Book.Draw, append(ref.slot.extra, t)
 		}
 	case *record.Reply:
 		if ref, ok := open[e.TaskKey]; ok {

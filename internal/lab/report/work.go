@@ -33,16 +33,12 @@ func (f *facts) work(scope scenario.Scope) Work {
 	dispatch, listing := histogram{}, histogram{}
 	for s := range f.worked(scope) {
 		jobs, segments = jobs+s.jobs, segments+1
-		for _, t := range s.replaced {
-			if t.stands() {
-				valid += t.slice.Size
-			}
+		for _, t := range s.extra {
+			valid += t.standing()
 		}
 		for i := range s.tasks {
 			t, n := &s.tasks[i], 1
-			if t.stands() {
-				valid += t.slice.Size
-			}
+			valid += t.standing()
 			if !slices.ContainsFunc(s.tasks[:i], func(u task) bool { return u.worker == t.worker && t.at-u.at < 100*time.Microsecond }) {
 				copies++
 			}

@@ -57,11 +57,6 @@ func (b Basis) Lasting(ms uint32) Basis {
 	return b
 }
 
-// Exceeds reports whether the segment has more of anything that costs.
-func (b Basis) Exceeds(o Basis) bool {
-	return b.Ms > o.Ms || b.FrameRate > o.FrameRate || b.Width*b.Height > o.Width*o.Height
-}
-
 // Costs returns what a job spends on the source, if it runs alone, and on its rendition.
 func (b Basis) Costs(profile proof.Profile) (decode, encode CPU) {
 	h := proof.Header{FrameRate: b.FrameRate, LeadIn: b.PreRoll, NominalMs: b.Ms}

@@ -17,7 +17,7 @@ import (
 )
 
 // Protocol is the ALPN name.
-const Protocol = "tombola-work/2"
+const Protocol = "tombola-work/3"
 
 // Limits applies to both ends. A link lingers because results that a gateway has not yet read are earned, though their worker has gone.
 var Limits = transport.Limits{Head: 16 << 10, Payload: max(proof.MaxSourceBytes, proof.MaxOutputBytes), Backlog: 64 << 20, Linger: 10 * time.Second}
@@ -183,6 +183,8 @@ type Assign struct {
 	Width, Height uint16
 	Jobs          uint8
 	Tasks         []Task
+	// Rate prices its tasks to their end, whatever the worker's becomes meanwhile.
+	Rate ticket.Rate
 }
 
 // Basis is what the tasks' first prices rest on.
@@ -195,6 +197,7 @@ func (m *Assign) Fields(c *canon.Codec) {
 	canon.U16(c, &m.Height)
 	canon.U8(c, &m.Jobs)
 	canon.List(c, &m.Tasks, proof.MaxRenditions)
+	canon.U32(c, &m.Rate)
 }
 
 // Chunk continues an attempt's source with whole frames. Frames and Ms are totals, as in a segment.Prefix.
@@ -215,7 +218,7 @@ func (m *Chunk) Fields(c *canon.Codec) {
 type Trailer struct {
 	Attempt TaskID
 	Source  proof.Source
-	// Repays has a new ticket for each task whose price has changed with the duration. The old one is void.
+	// Repays has a second ticket for each task that has turned out dearer than its first. Of one that is cheaper, the ticket's end is void.
 	Repays []Repay
 }
 
@@ -226,7 +229,7 @@ func (m *Trailer) Fields(c *canon.Codec) {
 	canon.List(c, &m.Repays, proof.MaxRenditions)
 }
 
-// A Repay replaces a task's ticket.
+// A Repay makes up the difference between a task's ticket and its price. The receipt still names the first.
 type Repay struct {
 	Task TaskID
 	Pay  Pay

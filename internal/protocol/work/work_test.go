@@ -27,7 +27,7 @@ func samples() []canon.Value {
 		&Hello{"ffmpeg", 6},
 		&Welcome{proof.Certificate{Role: proof.RoleRun, Name: "gateway-1"}},
 		&Refusal{"banned"},
-		&Assign{proof.Header{Channel: "news", NominalMs: 2000}, 1280, 720, 4, []Task{{ID: 1, Cost: Core, Pay: pay}, {ID: 2, Claims: []proof.Receipt{receipt}}}},
+		&Assign{proof.Header{Channel: "news", NominalMs: 2000}, 1280, 720, 4, []Task{{ID: 1, Cost: Core, Pay: pay}, {ID: 2, Claims: []proof.Receipt{receipt}}}, 100},
 		&Cancel{7},
 		&Result{Load{1, 2}, 3, receipt},
 		&Decline{Load{4, 5}, 6, BadPay, "too cheap"},
@@ -59,7 +59,7 @@ func TestLargestHeadsFit(t *testing.T) {
 		bundle[i] = Task{Profile: profile, Pay: new(Pay)}
 	}
 	for _, tasks := range [][]Task{bundle, {{Profile: profile, Claims: claims}}} {
-		require.Less(t, len(canon.Marshal(&Assign{proof.Header{Channel: name}, 1280, 720, 4, tasks})), Limits.Head)
+		require.Less(t, len(canon.Marshal(&Assign{proof.Header{Channel: name}, 1280, 720, 4, tasks, 100})), Limits.Head)
 	}
 	require.Less(t, len(canon.Marshal(&Trailer{Source: proof.Source{Channel: name}, Repays: make([]Repay, proof.MaxRenditions)})), Limits.Head)
 }
