@@ -105,6 +105,7 @@ func (g *gateway) join(ctx context.Context) error {
 		Channels: func() int { return new(g.Admission.Status()).Carried() },
 	})
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)
+	g.intake.Slept = g.cores.Slept
 	g.intake.Troubles, g.intake.Successors = &g.Channels.Troubles, g.Peers
 	first.Workers = nil // Old convictions are no news.
 	g.apply(first)

@@ -71,6 +71,8 @@ type Segment struct {
 	Memory *budget.Hold
 	// Delegated asks the gateway to sign the header and the source. Otherwise it checks them.
 	Delegated bool
+	// Upload is the file that it is a part of, if any.
+	Upload segment.Upload
 	// Overdue, if not zero, says that the broadcast's positions before it are over 6 s old, and some may be undecided.
 	Overdue proof.Position
 	// Began is when its first frame was in its publisher's hand. It is zero if the segment is Delegated, or the publisher did not say.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"sync"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 )
@@ -21,6 +22,8 @@ type Server struct {
 	Troubles *Troubles
 	// Successors, if set before the server is used, says where encoders can go when it stops.
 	Successors Successors
+	// Slept, if set likewise, returns for how long the process has not been running: in all, and within its last second awake.
+	Slept func() (total, lately time.Duration)
 
 	mu sync.Mutex
 	// onAir has each channel's newest broadcast that is cut here.

@@ -25,6 +25,7 @@ type sample struct {
 	// These are running totals, and spare is in seconds.
 	cpu, awake time.Duration
 	spare      float64
+	slept      sleepLog
 	Use
 }
 
@@ -72,6 +73,7 @@ func (g *Governor) Run(ctx context.Context) error {
 		sent := time.Now()
 		echo.Wait()
 		s := sample{at: time.Now(), lag: time.Since(sent), cpu: CPUTime(), awake: g.Awake()}
+		s.slept = last.slept.with(last.sleptBy(s.at))
 		if s.Use = last.Use; s.at.Sub(measured.at) >= busyOver {
 			var cores int
 			s.spare, cores = spareTime()

@@ -27,7 +27,7 @@ func (p *Pipeline) Note(ctx context.Context, in *ingest.Segment) {
 	last.Store(noted)
 	// The gap of a channel's last note makes those before it, so only that one waits for the ledger.
 	go func() {
-		for errors.Is(p.Playlists.Note(context.WithoutCancel(ctx), &header, end), playlink.ErrUnavailable) && last.Load() == noted && time.Since(end) < playlist.Silence {
+		for errors.Is(p.Playlists.Note(context.WithoutCancel(ctx), &header, playlist.Upload(in.Upload), end), playlink.ErrUnavailable) && last.Load() == noted && time.Since(end) < playlist.Silence {
 			time.Sleep(checkEvery)
 		}
 	}()

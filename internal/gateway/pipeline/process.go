@@ -62,7 +62,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 	}
 	defer t.funds.Release()
 	t.claim = p.Playlists.Claim(ctx, t.Header, t.end, p.yields(in))
-	t.claim.Orphaned = in.Orphaned
+	t.claim.Orphaned, t.claim.Upload = in.Orphaned, playlist.Upload(in.Upload)
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t)
 	if err != nil {

@@ -30,6 +30,8 @@ const (
 type Claim struct {
 	// Orphaned, which is set before any call, is the sender's word that its connection broke to a gateway that had the position.
 	Orphaned bool
+	// Upload, likewise, is the file that the segment is a part of, if any.
+	Upload playlist.Upload
 
 	client     *Client
 	group      *remote
@@ -121,6 +123,7 @@ type Opened struct {
 func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	cl.mu.Lock()
 	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd)
+	cmd.Upload = cl.Upload
 	if cl.mustOpen = false; cl.whole != nil {
 		cmd = *cl.whole
 	}
@@ -274,8 +277,10 @@ func (cl *Claim) Decide(ctx context.Context, offer Offer) (playlist.Entry, error
 }
 
 // Note tells the group of a segment that this gateway refuses, so that it becomes a gap 6 s after that end unless another takes it.
-func (c *Client) Note(ctx context.Context, h *proof.Header, end time.Time) error {
-	_, err := c.call(ctx, c.aboutNominal(playlist.OpNote, h, end))
+func (c *Client) Note(ctx context.Context, h *proof.Header, upload playlist.Upload, end time.Time) error {
+	cmd := c.aboutNominal(playlist.OpNote, h, end)
+	cmd.Upload = upload
+	_, err := c.call(ctx, cmd)
 	return err
 }
 
