@@ -69,7 +69,7 @@ func (s *service) KeepEvidence(_ context.Context, e *pb.Evidence) (*pb.KeepEvide
 		return nil, err
 	}
 	size := uint64(proto.Size(e))
-	if disk := s.disk.Load(); used+size > maxEvidenceBytes || disk != nil && disk.AvailBytes < size+maxEvidenceBytes {
+	if used+size > maxEvidenceBytes || !s.spares(size) {
 		return nil, money.Refuse(money.Full, "this node keeps at most %d MiB of evidence, and only while as much of its disk is free", maxEvidenceBytes>>20)
 	}
 	for name, part := range parts(e) {
@@ -78,6 +78,12 @@ func (s *service) KeepEvidence(_ context.Context, e *pb.Evidence) (*pb.KeepEvide
 		}
 	}
 	return &pb.KeepEvidenceResponse{}, err
+}
+
+// spares reports whether the disk has room for that much evidence.
+func (s *service) spares(bytes uint64) bool {
+	disk := s.disk.Load()
+	return disk == nil || disk.AvailBytes >= bytes+maxEvidenceBytes
 }
 
 func (s *service) GetEvidence(ctx context.Context, r *pb.GetEvidenceRequest) (*pb.Evidence, error) {

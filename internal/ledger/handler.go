@@ -76,6 +76,10 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceBackupProcedure:             admin,
 	api.LedgerServiceRedoProcedure:               admin,
 	api.LedgerServiceReleaseWithdrawalsProcedure: admin,
+
+	api.DocketServiceFileDisputeProcedure:  {proof.RoleReferee, proof.RoleGateway},
+	api.DocketServiceListDisputesProcedure: {proof.RoleReferee, proof.RoleGateway},
+	api.DocketServiceGetDisputeProcedure:   {proof.RoleReferee},
 }
 
 type peerKey struct{}
@@ -83,14 +87,17 @@ type peerKey struct{}
 func peerOf(ctx context.Context) identity.Peer { return ctx.Value(peerKey{}).(identity.Peer) }
 
 func (s *service) handler() http.Handler {
-	_, methods := api.NewLedgerServiceHandler(s,
+	options := connect.WithHandlerOptions(
 		connect.WithCompression("gzip", nil, nil),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(intercept)))
+	methods := http.NewServeMux()
+	methods.Handle(api.NewLedgerServiceHandler(s, options))
+	methods.Handle(api.NewDocketServiceHandler(s.docket, options))
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		peer, limit := identity.PeerOf(*r.TLS), int64(maxRequestBytes)
 		if peer.Role == proof.RoleNone {
 			limit = maxStrangerRequestBytes
-		} else if r.URL.Path == api.LedgerServiceKeepEvidenceProcedure {
+		} else if r.URL.Path == api.LedgerServiceKeepEvidenceProcedure || r.URL.Path == api.DocketServiceFileDisputeProcedure {
 			limit = maxEvidenceRequestBytes
 		}
 		r = r.WithContext(context.WithValue(r.Context(), peerKey{}, peer))

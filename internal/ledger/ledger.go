@@ -17,6 +17,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/changelog"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -57,6 +58,11 @@ func Run(ctx context.Context, cfg Config) error {
 	machine, playlists := money.New(), playlink.NewServer(network)
 	bars := &bars{bar: playlists.Bar, pending: map[string]order{}}
 	machine.Hook(money.Hooks{Log: changes.Append, Order: bars.add})
+	var s *service
+	disputes, err := docket.OpenStore(filepath.Join(cfg.Dir, "disputes"), network.Key, func(bytes uint64) bool { return s.spares(bytes) })
+	if err != nil {
+		return fmt.Errorf("ledger.dir: %w", err)
+	}
 	node, err := raft.Open(raft.Config{
 		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(),
 		Machines: append([]raft.Machine{logged{machine, changes}}, playlists.Machines()...),
@@ -65,8 +71,8 @@ func Run(ctx context.Context, cfg Config) error {
 		return err
 	}
 	playlists.Attach(node)
-	s := &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists, bars: bars}
-	s.evidence.dir = evidenceDir
+	s = &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists, bars: bars}
+	s.evidence.dir, s.docket = evidenceDir, disputes
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
@@ -86,6 +92,7 @@ func Run(ctx context.Context, cfg Config) error {
 	})
 	go s.watchDisk(ctx, cfg.Dir)
 	go s.watchEvidence(ctx)
+	go disputes.Run(ctx)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
 			node.Protocol(), playlists.Protocol(), playlists.InspectProtocol())

@@ -10,6 +10,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/raft"
@@ -27,6 +28,7 @@ type service struct {
 	machine   *money.Machine
 	playlists *playlink.Server
 	evidence  evidenceFolder
+	docket    *docket.Store
 	bars      *bars
 	port      *transport.Server
 	voids     voidWait

@@ -25,7 +25,7 @@ type Config struct {
 	Network string `yaml:"network"`
 	// Key is the path of the worker's key file. A referee's key makes the process a referee.
 	Key string `yaml:"key"`
-	// Dir is the folder for the worker's tickets. No two workers may share one. A referee needs none.
+	// Dir is the folder for the worker's tickets, or for a referee's verdicts. No two workers may share one.
 	Dir string `yaml:"dir"`
 	// Slots is how many cores the worker may keep busy. 0 means all that it has.
 	Slots int `yaml:"slots"`
@@ -101,8 +101,8 @@ func (c *Config) load() (*identity.Network, *identity.Identity, error) {
 	if err != nil {
 		return nil, nil, fmt.Errorf("worker.key: %w", err)
 	}
-	if id.Certificate == nil && c.Dir == "" {
-		return nil, nil, errors.New("worker.dir is empty; a worker needs a folder for its tickets")
+	if c.Dir == "" {
+		return nil, nil, errors.New("worker.dir is empty; a worker needs a folder for its tickets, and a referee for its verdicts")
 	}
 	return network, id, nil
 }

@@ -3,7 +3,10 @@ package worker
 import (
 	"context"
 	"errors"
+	"os"
+	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -11,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 func TestABusyRefereeTakesOneDisputeThatDoesNotFit(t *testing.T) {
@@ -47,4 +51,33 @@ func TestASearchThatFailsDecidesNothing(t *testing.T) {
 	s.declined(work.Failed, "killed")
 	s.dispute()
 	s.expect(work.KindVerdict, nil)
+}
+
+func TestAVerdictOutlastsItsRefereeWhileTheLedgerIsDown(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.cfg.DrainTimeout, w.ledger.answers = time.Millisecond, slices.Repeat([]error{errDown}, 10_000)
+	g := w.gateway("gateway-1")
+	stop, wait := w.start()
+	s := g.welcome()
+	cheat := s.dispute()
+	s.expect(work.KindVerdict, nil)
+	stop()
+	require.NoError(t, wait())
+
+	w.ledger.set(func() { w.ledger.answers = nil })
+	stop, wait = w.start()
+	require.Equal(t, canon.Marshal(&cheat), receive(t, w.ledger.convicted).Receipt)
+	stop()
+	require.NoError(t, wait())
+	files, err := os.ReadDir(w.cfg.Dir)
+	require.NoError(t, err)
+	require.Empty(t, files)
+}
+
+func TestARefereeNeedsAFolderThatItCanWrite(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	w.cfg.Dir = w.cfg.Key
+	require.ErrorContains(t, Run(t.Context(), w.cfg), "worker.dir")
 }

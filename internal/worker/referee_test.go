@@ -40,7 +40,7 @@ func (s *session) dispute() proof.Receipt {
 func TestConvictsOnlyTheSignerOfAWrongOutput(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, proof.RoleReferee, engine.Builtin)
-	w.cfg.Dir, w.ledger.answers = "", []error{errDown, errDown}
+	w.ledger.answers = []error{errDown, errDown}
 	g := w.gateway("gateway-1")
 	stop, wait := w.start()
 	s := g.welcome()

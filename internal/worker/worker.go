@@ -16,6 +16,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
@@ -30,6 +31,8 @@ type worker struct {
 	ledger  Ledger
 	// wallet is nil for a referee.
 	wallet *wallet.Wallet
+	// docket is nil for a worker.
+	docket *docket.Docket
 	ready  func()
 
 	// alive ends when the drain does. Until then, background counts the links and disputes.
@@ -51,6 +54,8 @@ type worker struct {
 	settling work.CPU
 	// unfiled holds a referee's verdicts until the ledger has them.
 	unfiled map[*work.Verdict]struct{}
+	// hearing counts the disputes in hand that have each claim.
+	hearing map[proof.Receipt]int
 	// convicted has the ID of each convict's last conviction.
 	convicted map[proof.Key][]byte
 	terms     terms
@@ -67,6 +72,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		cfg.search = engine.Doubt
 	}
 	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
+	w.hearing = map[proof.Receipt]int{}
 	w.instance, w.trouble = rand.Uint64(), trouble{links: map[string]string{}, workedAt: time.Now()}
 	if w.network, w.id, err = cfg.load(); err != nil {
 		return err
@@ -76,6 +82,8 @@ func Run(ctx context.Context, cfg Config) (err error) {
 			return fmt.Errorf("worker.dir: %w", err)
 		}
 		defer func() { err = errors.Join(err, w.wallet.Close()) }()
+	} else if err := checkVerdictFolder(cfg.Dir); err != nil {
+		return err
 	}
 	w.meter.cores = cmp.Or(cfg.Slots, min(runtime.GOMAXPROCS(0), MaxSlots))
 	if cores := runtime.NumCPU(); w.network.Engine == engine.FFmpeg && w.meter.cores > cores {
@@ -107,6 +115,9 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if w.ledger = ledger; cfg.WrapLedger != nil {
 		w.ledger = cfg.WrapLedger(ledger)
 	}
+	if w.wallet == nil {
+		w.docket = docket.New(w.network.Key, ledger.Dockets())
+	}
 	return w.serve(ctx)
 }
 
@@ -125,6 +136,10 @@ func (w *worker) serve(ctx context.Context) error {
 
 	watching, stopWatching := context.WithCancel(ctx)
 	w.background.Go(func() { w.watchEngine(watching) })
+	if w.docket != nil {
+		w.announceKept()
+		w.background.Go(func() { w.workDocket(watching) })
+	}
 	err := w.follow(ctx)
 	stopWatching()
 	w.steer(nil)

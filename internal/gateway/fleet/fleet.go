@@ -22,6 +22,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -47,6 +48,7 @@ type Config struct {
 type Fleet struct {
 	*payments.Payer
 	config  Config
+	docket  *docket.Docket
 	mailbox chan func()
 	wake    chan struct{}
 	stopped chan struct{}
@@ -79,6 +81,7 @@ func New(config Config) *Fleet {
 		links: map[proof.Key]*link{}, verdicts: map[proof.Key]int{},
 	}
 	f.scheduler = scheduler.New(f.Payer, secretRandom())
+	f.docket = docket.New(config.Network, config.Ledger.Dockets())
 	f.publish()
 	return f
 }
@@ -95,6 +98,7 @@ func (f *Fleet) Run(ctx context.Context) {
 	var books sync.WaitGroup
 	defer books.Wait()
 	books.Go(func() { f.Payer.Run(ctx) })
+	books.Go(func() { f.keepDocket(ctx) })
 	books.Go(func() {
 		pace.Repeat(ctx, time.Duration(f.config.Rules.GetRoundMs())*time.Millisecond, func() {
 			if err := f.Report(ctx, f.beginReport); err != nil && ctx.Err() == nil {

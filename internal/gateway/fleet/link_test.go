@@ -15,6 +15,7 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -40,7 +41,7 @@ type rig struct {
 
 func newRig(t testing.TB) *rig {
 	network := proof.NewSigner()
-	r := &rig{Fleet: New(Config{Network: network.Key(), Incarnation: identity.New()}), linked: make(chan *link)}
+	r := &rig{Fleet: New(Config{Network: network.Key(), Incarnation: identity.New(), Ledger: client.New(&identity.Network{Key: network.Key()}, identity.New())}), linked: make(chan *link)}
 	r.scheduler = scheduler.New(freePayer{}, secretRandom())
 	r.scheduler.Fresh(time.Now().Add(time.Hour))
 	listener, err := transport.Listen("127.0.0.1:0")

@@ -34,6 +34,7 @@ func (f *Fleet) Collect(metrics chan<- prometheus.Metric) {
 	count("found_wrong_total", "Outputs that a referee found wrong.", counts.FoundWrong)
 	count("issued_total", "Value of the tickets issued.", uint64(issued))
 	count("voided_total", "Value of the tickets made void.", uint64(voided))
+	emit(prometheus.GaugeValue, "open_disputes", "Outputs that failed a check at any gateway, and await a referee.", nil, uint64(len(f.docket.View().Open)))
 	emit(prometheus.GaugeValue, "worker_links", linksHelp, nil, uint64(links))
 	emit(prometheus.GaugeValue, "workers", "Workers that are connected and answering.", nil, uint64(len(workers)))
 	emit(prometheus.GaugeValue, "referees", "Referees that are connected and answering.", nil, uint64(len(referees)))

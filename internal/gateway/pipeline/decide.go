@@ -26,6 +26,9 @@ const reviewLasts = 300 * time.Millisecond
 // shortestCheck is about the least that a whole segment's checks take. With less time left, they would be paid for and wasted.
 const shortestCheck = 700 * time.Millisecond
 
+// tellFor is how long a gateway tries to tell the playlist group of a failed check. An upload can be sent again long after its deadline.
+const tellFor = 2 * time.Minute
+
 // list decides the position, and returns the renditions that it offered last. It keeps trying with the outputs in hand,
 // and has them checked further if need be, until the segment is overdue. Then it offers a gap.
 func (p *Pipeline) list(ctx context.Context, t *transcoding, renditions []rendition) (playlist.Entry, []rendition, error) {
@@ -100,7 +103,7 @@ func price(renditions []rendition) (sum uint64) {
 
 // recordDispute keeps any other gateway from listing, on workers' word, bytes that have failed a check here.
 func (p *Pipeline) recordDispute(t *transcoding) {
-	ctx, cancel := context.WithTimeout(context.Background(), playlist.Deadline)
+	ctx, cancel := context.WithTimeout(context.Background(), tellFor)
 	defer cancel()
 	for p.Playlists.Dispute(ctx, t.Header, uploads(t.source)) != nil {
 		if !pace.Sleep(ctx, retryEvery) {

@@ -9,10 +9,33 @@ import (
 )
 
 const (
-	// Evidence holds its source in memory, so it waits only so long for a referee, and only so much of it.
+	// Evidence holds its source in memory, so it waits here only so long for a referee, and only so much of it. Referees then take an accusation from the docket.
 	disputeFor  = 30 * time.Second
 	maxDisputes = 256
 )
+
+// A Docket keeps a segment's disputes where every gateway and referee finds them. No call may wait.
+type Docket interface {
+	// Accuse takes an output that has failed a check, and the other renditions of its attempt.
+	Accuse(out *Output, beside []proof.Profile)
+	// Rule ends its dispute. Unless it is cleared, it stays one that has failed.
+	Rule(out *Output, cleared bool)
+	// Failed reports whether these bytes have failed a check in the channel, at any position or gateway.
+	Failed(output proof.Hash) bool
+}
+
+// Suspect takes the workers that the docket has disputes against. All of their work is checked. The map is never changed.
+func (s *Scheduler) Suspect(accused map[proof.Key]bool) {
+	before := s.accused
+	s.accused = accused
+	for key := range accused {
+		if w := s.known[key]; w != nil && !before[key] {
+			s.recheck(w)
+		}
+	}
+}
+
+func (s *Scheduler) suspects(w *Worker) bool { return w.accusations > 0 || s.accused[w.Key] }
 
 // compare sets a new output beside the others in hand. Any difference goes to a referee.
 // Only receipts are compared, so nothing that a worker sends before its own has any effect that it could see.
@@ -28,7 +51,7 @@ func (s *Scheduler) compare(t *task) {
 	differs := t.output.Malformed || j.has(func(o *task) bool { return o.output != nil && !o.agrees(t) })
 	if !differs {
 		// Its job may end with nothing to compare it with, and its worker must not know that it is safe.
-		suspect := t.worker.probation > 0 || t.worker.accusations > 0
+		suspect := t.worker.probation > 0 || s.suspects(t.worker)
 		// A worker's word that the source is damaged would double its channel's cost, so a referee confirms it first.
 		damaged := !t.worker.Referee && s.now.After(j.seg.channel.checkUntil) && validate.Concealed(t.output.Data) && !j.seg.damageDoubted
 		if t.state == late && (suspect && !j.confirms(t) || s.flip(checkRate)) || damaged {
@@ -66,6 +89,17 @@ func (s *Scheduler) accuse(t *task) {
 	t.accused = true
 	t.worker.accusations++
 	s.recheck(t.worker)
+	if docket := t.seg.Docket; docket != nil {
+		docket.Accuse(t.output, remove(slices.Clone(t.profiles), t.job.profile))
+	}
+}
+
+// end acquits a task here, and ends its dispute on the docket too.
+func (s *Scheduler) end(t *task, cleared bool) {
+	if docket := t.seg.Docket; docket != nil && (t.accused || t.doubted && !cleared) {
+		docket.Rule(t.output, cleared)
+	}
+	s.acquit(t)
 }
 
 // recheck lets nothing of an accused worker's be listed on its word alone, whether it is running or in hand. Review sees to segments that are done.
@@ -104,7 +138,7 @@ func (s *Scheduler) acquit(t *task) {
 // A wrong output keeps its ticket: the ledger holds a convict's wins, and pays them only if the conviction is overturned.
 func (s *Scheduler) rule(verdict *task) {
 	for _, claim := range verdict.claims {
-		if s.acquit(claim); !claim.agrees(verdict) {
+		if s.end(claim, claim.agrees(verdict)); !claim.agrees(verdict) {
 			if claim.worker.Banned {
 				s.Counts.FoundWrong++
 			} else {
@@ -119,7 +153,7 @@ func (s *Scheduler) rule(verdict *task) {
 // dismiss gives up a job whose source has no well-formed output. Nobody can be convicted of it.
 func (s *Scheduler) dismiss(j *job) {
 	for _, t := range j.tasks {
-		s.acquit(t)
+		s.end(t, true)
 	}
 	s.giveUp(j)
 }
@@ -134,7 +168,7 @@ func (s *Scheduler) distrust(w *Worker) {
 				if t.worker != w || seg.stage >= done {
 					continue
 				}
-				s.acquit(t)
+				s.end(t, false)
 				j.tasks, dropped = remove(j.tasks, t), true
 				// What it confirmed, or what takes its place, is not listed on one worker's word.
 				if j.requireCheck(); j.accepted != j.verdict {

@@ -187,7 +187,7 @@ func (s *Scheduler) sample(t *task) {
 	default:
 		return
 	}
-	t.unsampled = !j.check && !j.spot && t.worker.probation == 0 && t.worker.accusations == 0
+	t.unsampled = !j.check && !j.spot && t.worker.probation == 0 && !s.suspects(t.worker)
 }
 
 func (seg *Segment) checkRate() float64 { return max(checkRate, float64(seg.CheckPercent)/100) }

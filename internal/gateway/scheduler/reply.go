@@ -122,7 +122,7 @@ func (s *Scheduler) takeOnTime(t *task) {
 	if a.lagged && s.flip(j.hedgeRate()) {
 		j.spot, t.unsampled = true, false
 	}
-	t.unsampled = t.unsampled && w.accusations == 0
+	t.unsampled = t.unsampled && !s.suspects(w)
 }
 
 // Declined takes a worker's word that a task will have no output.

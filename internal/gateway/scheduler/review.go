@@ -24,11 +24,11 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 			continue
 		}
 		t := j.accepted
-		checked := standard >= Checked || t.worker.accusations > 0
+		checked := standard >= Checked || s.suspects(t.worker)
 		if checked {
 			j.requireCheck()
 		}
-		j.disputed = j.disputed || standard == Refereed
+		j.disputed = j.disputed || standard == Refereed || seg.Docket != nil && seg.Docket.Failed(t.output.Receipt.Output)
 		unheard := j.hasUnanswered(func(*task) bool { return true }) && (!j.noReferee || !j.confirms(t))
 		if t.worker.Banned {
 			convicts = append(convicts, t.worker)

@@ -234,7 +234,7 @@ func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 
 	if over := s.expectedWait(seg, w, added/max(1-used, leastLineShare)) - shortWait; over > 0 {
 		score += max(float64(over)-s.dice.Float64()*float64(waitNoise), 0) / float64(waitPerScore)
 	}
-	if w.accusations > 0 {
+	if s.suspects(w) {
 		score += 0.5 // The segment would wait for its check too.
 	}
 	for _, a := range w.attempts {

@@ -106,6 +106,8 @@ type Scheduler struct {
 	// hedges and trials are how many more jobs may run twice for lagging, and for their worker's probation.
 	hedges, trials float64
 	disputes       int
+	// accused holds the workers that are party to a dispute on the ledger, from any gateway.
+	accused map[proof.Key]bool
 
 	planner
 

@@ -61,6 +61,8 @@ type Segment struct {
 	// While it says no, the segment waits.
 	MayBuy func() bool
 	Owner  Owner
+	// Docket, if set, keeps its disputes beyond this gateway.
+	Docket Docket
 
 	// Once the segment is done, Outputs holds those that passed their checks, and Tickets the IDs by which its tickets name its jobs.
 	Outputs []Output

@@ -1,0 +1,254 @@
+// Package docket keeps disputes on the ledger's nodes, so that one outlasts its gateway and the absence of referees.
+//
+// A Store is one node's share. A Docket is a gateway's or a referee's view of all of them.
+package docket
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+const (
+	keptFor = 24 * time.Hour
+	// Past maxDisputes, those that have a ruling make room. Past maxEvidenceBytes, a dispute is kept without its evidence.
+	maxDisputes      = 4096
+	maxEvidenceBytes = 1 << 30
+	sweepEvery       = time.Minute
+
+	// Each dispute has a file of each kind, named for the hash of its receipt. Both are encoded pb.Disputes.
+	claimSuffix, evidenceSuffix = ".claim.v1", ".evidence.v1"
+)
+
+// The rulings.
+const (
+	Open     = pb.Dispute_RULING_OPEN
+	Cleared  = pb.Dispute_RULING_CLEARED
+	Rejected = pb.Dispute_RULING_REJECTED
+)
+
+// A Store implements the DocketService.
+type Store struct {
+	dir     string
+	network proof.Key
+	// fits reports whether the disk can spare that many bytes.
+	fits func(bytes uint64) bool
+
+	// writing is held for a whole change, and mu only while it is shown, so that no list waits for the disk.
+	writing, mu   sync.Mutex
+	records       map[proof.Hash]record
+	era, serial   uint64
+	evidenceBytes uint64
+}
+
+type record struct {
+	receipt       []byte
+	ruling        pb.Dispute_Ruling
+	filedAt       time.Time
+	serial        uint64
+	evidenceBytes uint64
+}
+
+// OpenStore reads a node's folder, or makes it.
+func OpenStore(dir string, network proof.Key, fits func(bytes uint64) bool) (*Store, error) {
+	s := &Store{dir: dir, network: network, fits: fits, records: map[proof.Hash]record{}, era: rand.Uint64() | 1}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	files, err := os.ReadDir(dir)
+	for _, file := range files {
+		if strings.HasSuffix(file.Name(), claimSuffix) {
+			s.load(file)
+		}
+	}
+	for _, file := range files { // A crash can leave a draft, or evidence without its claim.
+		name, _, _ := strings.Cut(file.Name(), ".")
+		if _, failure := os.Stat(filepath.Join(dir, name+claimSuffix)); errors.Is(failure, fs.ErrNotExist) {
+			err = errors.Join(err, os.RemoveAll(filepath.Join(dir, file.Name())))
+		}
+	}
+	return s, err
+}
+
+func (s *Store) load(file fs.DirEntry) {
+	d, err := read(filepath.Join(s.dir, file.Name()))
+	info, failure := file.Info()
+	if err = errors.Join(err, failure); err != nil {
+		slog.Warn("could not read a dispute; the other nodes have it", "file", file.Name(), "error", err)
+		return
+	}
+	id, r := proof.Sum(d.Receipt), record{receipt: d.Receipt, ruling: d.Ruling, filedAt: info.ModTime()}
+	if info, err := os.Stat(s.path(id, evidenceSuffix)); err == nil {
+		r.evidenceBytes = uint64(info.Size())
+	}
+	s.show(id, r)
+}
+
+func read(path string) (*pb.Dispute, error) {
+	data, err := os.ReadFile(path)
+	d := new(pb.Dispute)
+	return d, errors.Join(err, proto.Unmarshal(data, d))
+}
+
+func write(path string, d *pb.Dispute) error {
+	data, _ := proto.Marshal(d) // Bytes always encode.
+	return durable.WriteFile(path, data, 0o600)
+}
+
+func (s *Store) path(id proof.Hash, suffix string) string {
+	return filepath.Join(s.dir, fmt.Sprintf("%x%s", id[:], suffix))
+}
+
+func (s *Store) show(id proof.Hash, r record) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.serial++
+	s.evidenceBytes += r.evidenceBytes - s.records[id].evidenceBytes
+	r.serial = s.serial
+	s.records[id] = r
+}
+
+// check refuses a dispute whose parts are not the ones that its worker signed for.
+func check(network proof.Key, d *pb.Dispute) error {
+	var receipt proof.Receipt
+	switch {
+	case canon.Unmarshal(d.Receipt, &receipt) != nil || !receipt.Worker.Signs(network, &receipt):
+		return errors.New("the receipt is not signed by the worker that it names")
+	case d.Ruling < Open || d.Ruling > Rejected || len(d.Beside) > proof.MaxRenditions:
+		return errors.New("the dispute is malformed")
+	case d.Evidence == nil:
+		return nil
+	}
+	return client.CheckEvidence(network, &pb.Conviction{Receipt: d.Receipt, Verdict: d.Receipt}, d.Evidence)
+}
+
+// FileDispute implements the DocketService.
+func (s *Store) FileDispute(_ context.Context, d *pb.Dispute) (*pb.FileDisputeResponse, error) {
+	if err := check(s.network, d); err != nil {
+		return nil, money.Refuse(money.Invalid, "%v", err)
+	}
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	id := proof.Sum(d.Receipt)
+	r, known := s.records[id]
+	if !known && len(s.records) >= maxDisputes && !s.makeRoom() {
+		return nil, money.Refuse(money.Full, "this node has %d disputes that await a referee, which is its limit", maxDisputes)
+	}
+	if !known || d.Ruling > r.ruling {
+		r.receipt, r.ruling, r.filedAt = d.Receipt, d.Ruling, time.Now()
+		if err := write(s.path(id, claimSuffix), &pb.Dispute{Receipt: d.Receipt, Ruling: d.Ruling}); err != nil {
+			return nil, err
+		}
+		s.show(id, r)
+	}
+	var err error
+	switch size := uint64(proto.Size(d)); {
+	case r.ruling != Open && r.evidenceBytes > 0:
+		err, r.evidenceBytes = os.RemoveAll(s.path(id, evidenceSuffix)), 0
+	case r.ruling != Open || r.evidenceBytes > 0 || len(d.Evidence.GetSource()) == 0:
+		return &pb.FileDisputeResponse{}, nil
+	case s.evidenceBytes+size > maxEvidenceBytes || !s.fits(size):
+		return nil, money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence")
+	default:
+		if err = write(s.path(id, evidenceSuffix), d); err == nil {
+			r.evidenceBytes = size
+		}
+	}
+	s.show(id, r)
+	return &pb.FileDisputeResponse{}, err
+}
+
+// makeRoom removes the dispute that matters least: the oldest that was cleared, or else rejected.
+func (s *Store) makeRoom() bool {
+	id, found := leastNeeded(s.records)
+	if found {
+		s.remove(id)
+	}
+	return found
+}
+
+func leastNeeded(records map[proof.Hash]record) (id proof.Hash, found bool) {
+	var least record
+	for other, r := range records {
+		if r.ruling != Open && (!found || r.ruling < least.ruling || r.ruling == least.ruling && r.filedAt.Before(least.filedAt)) {
+			id, least, found = other, r, true
+		}
+	}
+	return id, found
+}
+
+func (s *Store) remove(id proof.Hash) {
+	if err := errors.Join(os.RemoveAll(s.path(id, evidenceSuffix)), os.RemoveAll(s.path(id, claimSuffix))); err != nil {
+		slog.Warn("could not remove an old dispute", "error", err)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.evidenceBytes -= s.records[id].evidenceBytes
+	delete(s.records, id)
+}
+
+// Run removes old disputes until ctx ends.
+func (s *Store) Run(ctx context.Context) {
+	pace.Repeat(ctx, sweepEvery, func() { s.sweep(time.Now()) })
+}
+
+// sweep also begins a new era, which is how callers hear of what was removed.
+func (s *Store) sweep(now time.Time) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for id, r := range s.records {
+		if now.Sub(r.filedAt) < keptFor {
+			continue
+		}
+		if r.ruling == Open {
+			slog.Error("no referee has ruled on a dispute in a day, so it is dropped; keep one running on every engine", "dispute", id)
+		}
+		s.remove(id)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.era += 2
+}
+
+// ListDisputes implements the DocketService.
+func (s *Store) ListDisputes(_ context.Context, request *pb.ListDisputesRequest) (*pb.ListDisputesResponse, error) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	list := &pb.ListDisputesResponse{Era: s.era, Serial: s.serial}
+	if request.Era == s.era && request.Serial == s.serial {
+		return list, nil
+	}
+	for _, r := range s.records {
+		if request.Era != s.era || r.serial > request.Serial {
+			list.Disputes = append(list.Disputes, &pb.Dispute{Receipt: r.receipt, Ruling: r.ruling, AgeMs: uint64(max(time.Since(r.filedAt).Milliseconds(), 0))})
+		}
+	}
+	return list, nil
+}
+
+// GetDispute implements the DocketService.
+func (s *Store) GetDispute(_ context.Context, request *pb.GetDisputeRequest) (*pb.Dispute, error) {
+	d, err := read(s.path(proof.Sum(request.Receipt), evidenceSuffix))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, money.Refuse(money.Unknown, "this node has no evidence for that receipt")
+	}
+	return d, err
+}

@@ -1,0 +1,96 @@
+package worker
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/worker/engine"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+const (
+	// A dispute is left to its gateway for adoptAfter. One that fails here waits twice as long each time, up to longestAdjournment.
+	adoptAfter, longestAdjournment = 4 * time.Second, 10 * time.Minute
+	adoptEvery                     = 250 * time.Millisecond
+)
+
+// workDocket rules, one at a time, on the disputes that no gateway has brought: it may have stopped, or have had no referee.
+func (w *worker) workDocket(ctx context.Context) {
+	w.background.Go(func() { w.docket.Run(ctx, func(*docket.View) {}) })
+	type adjournment struct {
+		until time.Time
+		tries int
+	}
+	adjourned := map[proof.Receipt]adjournment{}
+	pace.Repeat(ctx, adoptEvery, func() {
+		open, e := w.docket.View().Open, w.engine.Load()
+		maps.DeleteFunc(adjourned, func(_ proof.Receipt, a adjournment) bool { return time.Since(a.until) > longestAdjournment })
+		i := slices.IndexFunc(open, func(c docket.Claim) bool {
+			return c.Job.Engine == e.ID && time.Since(c.FiledAt) >= adoptAfter && time.Now().After(adjourned[c.Receipt].until) && !w.isHearing(c.Receipt)
+		})
+		if i < 0 {
+			return
+		}
+		claim := open[i].Receipt
+		if err := w.adopt(ctx, e, &claim); err != nil && ctx.Err() == nil {
+			tries := adjourned[claim].tries
+			wait := min(time.Second<<min(tries, 10), longestAdjournment)
+			adjourned[claim] = adjournment{time.Now().Add(wait), tries + 1}
+			slog.Warn("could not rule on a dispute", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "again_in", wait, "error", err)
+		}
+	})
+}
+
+func (w *worker) adopt(ctx context.Context, e *localEngine, claim *proof.Receipt) error {
+	evidence, beside, err := w.docket.Evidence(ctx, claim)
+	if err != nil {
+		return err
+	}
+	var statement proof.Source
+	if err := canon.Unmarshal(evidence.SourceStatement, &statement); err != nil {
+		return err
+	}
+	source, err := engine.Expect(w.network.Engine, &statement, evidence.Source)
+	if err != nil {
+		return err
+	}
+	offer := &Offer{Header: new(statement.Header()), Job: claim.Job, Task: &work.Task{Profile: claim.Job.Profile, Claims: []proof.Receipt{*claim}, Beside: beside}}
+	switch finding, _, err := w.hear(ctx, e, offer, source, evidence.WorkerOutput); {
+	case errors.Is(err, engine.ErrBadSource), err == nil && finding.Output == claim.Output:
+		w.docket.Rule(claim, docket.Cleared)
+	case err == nil:
+		w.docket.Rule(claim, docket.Rejected)
+	default:
+		return err
+	}
+	return nil
+}
+
+// noteHearing keeps claims from being adopted until done is called.
+func (w *worker) noteHearing(claims []proof.Receipt) (done func()) {
+	count := func(change int) {
+		w.mu.Lock()
+		defer w.mu.Unlock()
+		for _, claim := range claims {
+			if w.hearing[claim] += change; w.hearing[claim] == 0 {
+				delete(w.hearing, claim)
+			}
+		}
+	}
+	count(1)
+	return func() { count(-1) }
+}
+
+func (w *worker) isHearing(claim proof.Receipt) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.hearing[claim] > 0
+}

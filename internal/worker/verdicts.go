@@ -1,0 +1,134 @@
+package worker
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+const (
+	refileWait = 250 * time.Millisecond
+	// A verdict's file is an encoded pb.KeptVerdict, named for the hash of its claim.
+	verdictSuffix = ".verdict.v1"
+)
+
+// checkVerdictFolder makes a referee's folder, and fails if that cannot be written.
+func checkVerdictFolder(dir string) error {
+	probe := filepath.Join(dir, "probe")
+	if err := errors.Join(os.MkdirAll(dir, 0o700), durable.WriteFile(probe, nil, 0o600), os.RemoveAll(probe)); err != nil {
+		return fmt.Errorf("worker.dir: a referee keeps its verdicts in %s; name a folder that it can write, such as /var/lib/tombola/referee: %w", dir, err)
+	}
+	return nil
+}
+
+func (w *worker) verdictFile(verdict *work.Verdict) string {
+	id := proof.Sum(canon.Marshal(&verdict.Claim))
+	return filepath.Join(w.cfg.Dir, fmt.Sprintf("%x%s", id[:], verdictSuffix))
+}
+
+// deliverVerdict puts a verdict on the disk before anybody hears of it, so that no restart frees a cheat that was caught.
+func (w *worker) deliverVerdict(verdict *work.Verdict, evidence *pb.Evidence) {
+	data, _ := proto.Marshal(&pb.KeptVerdict{Verdict: canon.Marshal(verdict), Evidence: evidence}) // Bytes always encode.
+	if err := durable.WriteFile(w.verdictFile(verdict), data, 0o600); err != nil {
+		slog.Error("could not keep a verdict on the disk; it is announced all the same", "worker", verdict.Claim.Worker, "error", err)
+	}
+	w.announce(verdict, evidence)
+}
+
+// announceKept announces the verdicts that an earlier run could not file.
+func (w *worker) announceKept() {
+	files, err := os.ReadDir(w.cfg.Dir)
+	for _, file := range files {
+		if !strings.HasSuffix(file.Name(), verdictSuffix) {
+			continue
+		}
+		kept, verdict := new(pb.KeptVerdict), new(work.Verdict)
+		data, failure := os.ReadFile(filepath.Join(w.cfg.Dir, file.Name()))
+		if failure = errors.Join(failure, proto.Unmarshal(data, kept), canon.Unmarshal(kept.Verdict, verdict)); failure != nil {
+			err = errors.Join(err, fmt.Errorf("%s: %w", file.Name(), failure))
+		} else if verdict.Finding.Worker == w.id.Key() && verdict.Finding.Worker.Signs(w.network.Key, &verdict.Finding) && kept.Evidence != nil {
+			w.announce(verdict, kept.Evidence)
+		}
+	}
+	if err != nil {
+		slog.Error("could not read a verdict of an earlier run", "dir", w.cfg.Dir, "error", err)
+	}
+}
+
+// announce tells every gateway of a verdict, and the ledger. Any of them that hears it is enough for a conviction.
+func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.unfiled[verdict] = struct{}{}
+	for l := range w.links {
+		l.sendVerdict(verdict)
+	}
+	w.background.Go(func() {
+		conviction := w.convict(verdict)
+		w.mu.Lock()
+		delete(w.unfiled, verdict)
+		w.mu.Unlock()
+		// A worker that is banned already has a conviction for another job.
+		if bytes.Equal(conviction.GetVerdict(), canon.Marshal(&verdict.Finding)) {
+			evidence.Conviction = conviction.Id
+			w.ledger.Deposit(w.alive, evidence)
+		}
+		if conviction != nil || w.alive.Err() == nil {
+			if err := os.RemoveAll(w.verdictFile(verdict)); err != nil {
+				slog.Warn("could not remove a verdict that the ledger has", "error", err)
+			}
+		}
+	})
+}
+
+func (l *link) sendVerdict(verdict *work.Verdict) {
+	_ = l.conn.Send(work.KindVerdict, verdict) // The link that replaces a broken one is told again.
+}
+
+// convict asks until the ledger answers, or the referee has stopped.
+func (w *worker) convict(verdict *work.Verdict) *pb.Conviction {
+	claim := &verdict.Claim
+	for {
+		ctx, cancel := context.WithTimeout(w.alive, callTimeout)
+		conviction, err := w.ledger.Convict(ctx, verdict.Request())
+		cancel()
+		switch {
+		case err == nil:
+			if w.isNewConviction(claim.Worker, conviction) {
+				slog.Info("convicted a worker", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position)
+				convictions.Inc()
+			}
+			return conviction
+		case refused(err):
+			slog.Error("could not convict a worker of a wrong output", "worker", claim.Worker, "error", err)
+			return nil
+		case !pace.Sleep(w.alive, refileWait):
+			slog.Warn("the ledger has yet to take a verdict; it is filed at the next start", "worker", claim.Worker, "error", err)
+			return nil
+		}
+	}
+}
+
+// isNewConviction reports whether the ledger's answer is this referee's, and new. Each further verdict on a convict gets the same answer.
+func (w *worker) isNewConviction(convict proof.Key, c *pb.Conviction) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	last, known := w.convicted[convict]
+	w.convicted[convict] = c.Id
+	return c.Referee == w.id.Certificate.Name && (!known || !bytes.Equal(last, c.Id))
+}
