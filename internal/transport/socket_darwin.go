@@ -20,3 +20,6 @@ func arrived(fd int, taken uint64) uint64 {
 }
 
 func count(int) lineCounts { return lineCounts{} }
+
+// delivery has no count of acknowledged bytes to read here.
+func delivery(int) (acknowledged, written uint64) { return 0, 0 }

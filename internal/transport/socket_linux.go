@@ -36,3 +36,13 @@ func count(fd int) lineCounts {
 		trip: time.Duration(info.Rtt) * time.Microsecond, shortestTrip: time.Duration(info.Min_rtt) * time.Microsecond,
 	}
 }
+
+// delivery returns how many bytes the peer has acknowledged, and at most how many the kernel has been given.
+func delivery(fd int) (acknowledged, written uint64) {
+	info, err := unix.GetsockoptTCPInfo(fd, unix.IPPROTO_TCP, unix.TCP_INFO)
+	queued, failure := unix.IoctlGetInt(fd, unix.SIOCOUTQ)
+	if err != nil || failure != nil {
+		return 0, 0 // Its reader fails too.
+	}
+	return info.Bytes_acked, info.Bytes_acked + uint64(queued)
+}

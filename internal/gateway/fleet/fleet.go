@@ -63,6 +63,8 @@ type Fleet struct {
 	unwoken []*link
 	// verdicts counts those against each worker that the registry may not show yet.
 	verdicts map[proof.Key]int
+	// lapsedAt is when the view of bans last went stale, for the tasks that had been started under it.
+	lapsedAt time.Time
 	// Each review is tried at every turn, until it reports that it is over.
 	reviews []func() bool
 }
@@ -126,6 +128,7 @@ func (f *Fleet) takeTurns(ctx context.Context) {
 		if every == 0 {
 			f.scheduler.At(time.Now())
 			f.scheduler.Tick()
+			f.watchView(time.Now())
 			f.publish()
 		}
 		f.reviews = slices.DeleteFunc(f.reviews, func(review func() bool) bool { return review() })
@@ -233,7 +236,7 @@ func (f *Fleet) Apply(update registry.Update) {
 	f.post(func() {
 		f.scheduler.Survey(topCap)
 		for _, w := range update.GetWorkers() {
-			f.scheduler.Update(f.member(proof.Key(w.GetKey())))
+			f.update(f.member(proof.Key(w.GetKey())))
 		}
 		f.drainRetiredEngines()
 		f.scheduler.Fresh(update.FreshUntil)

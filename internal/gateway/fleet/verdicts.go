@@ -62,6 +62,6 @@ func (f *Fleet) countVerdict(cheat proof.Key, change int) {
 		if f.verdicts[cheat] += change; f.verdicts[cheat] == 0 {
 			delete(f.verdicts, cheat)
 		}
-		f.scheduler.Update(f.member(cheat))
+		f.update(f.member(cheat))
 	})
 }

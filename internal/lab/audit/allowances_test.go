@@ -88,7 +88,7 @@ func TestAnAllowanceCoversOnlyWhatItsCauseExplains(t *testing.T) {
 			w.falsify()
 			task, _ := w.hedge()
 			cancel := add(w, &record.Cancel{TaskKey: task.TaskKey, At: 3 * sec})
-			return func() { cancel.At = 500 * ms }
+			return func() { cancel.At = 500 * ms; w.collude() }
 		}},
 		{"a gap is due 6 s after ingest, not after its position opened", []rule{gapOnTime}, func(w *world) mend {
 			segment := w.leaveOpen(t, 2*sec, 5*sec)

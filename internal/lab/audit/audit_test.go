@@ -76,10 +76,11 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			w.reply.Quality = record.Malformed
 			return func() { w.reply.Quality = record.Wrong }
 		}},
-		{"a hedge that differs is ignored, unless it crossed its cancel", []rule{passedChecks}, func(w *world) mend {
+		{"a hedge that differs is ignored, unless it crossed its cancel once two workers had agreed", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
 			task, reply := w.hedge()
-			return func() { add(w, &record.Cancel{TaskKey: task.TaskKey, At: reply.At + ms}) }
+			add(w, &record.Cancel{TaskKey: task.TaskKey, At: reply.At + ms})
+			return w.collude
 		}},
 		{"a disputed output is listed, unless by another gateway", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
@@ -97,7 +98,7 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			task.Claims = []record.Claim{{Worker: w.run.Workers[honest].Key, Output: w.reply.Output}}
 			made := w.reply.At
 			w.reply.At = task.At + ms
-			return func() { w.reply.At = made }
+			return func() { w.reply.At = made; w.collude() }
 		}},
 		{"a dispute follows another result, which was not cancelled", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
@@ -254,6 +255,12 @@ func TestTheLineBetweenBrokenAndKept(t *testing.T) {
 			return func() { w.fault("kill", "gateway-2", sec, 20*sec) }
 		}},
 	})
+}
+
+// collude has a second worker give the listed bytes.
+func (w *world) collude() {
+	_, reply := w.work(other, 200*ms, w.reply.Output)
+	reply.Quality, reply.At = record.Wrong, 400*ms
 }
 
 func judge(t *testing.T, lines []line) {

@@ -41,7 +41,7 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 			w.read(1, 6*sec, 7*sec, *w.entry, record.Entry{Position: 1, Named: 1, Hash: output})
 		},
 		unsampled:        func(w *world) { w.falsify() },
-		checkLate:        func(w *world) { w.falsify(); task, _ := w.hedge(); w.cancel(task, 460*ms) },
+		checkLate:        func(w *world) { w.falsify(); w.hedge(); w.sever(other, 460*ms) },
 		checkMayBeRerun:  func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
 		banNoLedger:      func(w *world) { banned(w, 21*sec); w.stopLedger(sec, 17*sec) },
 		banRefereeAway:   func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec) },

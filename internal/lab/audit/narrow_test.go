@@ -103,7 +103,7 @@ func TestACancelExplainsOnlyAResultThatMayHaveFollowedItsListing(t *testing.T) {
 			top := w.slowTop(t, 2*sec)
 			task, _ := w.hedge()
 			w.cancel(task, 460*ms)
-			return func() { top.At = 900 * ms }
+			return func() { top.At = 900 * ms; w.collude() }
 		}},
 		{"a differing result is ignored, because its push failed", []rule{passedChecks}, func(w *world) mend {
 			w.falsify()
