@@ -84,6 +84,11 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations: {summary: "No referee is connected to {{ $labels.instance }}, so disputed outputs cannot be listed."}
+      - alert: TombolaDisputesWait
+        expr: max(tombola_gateway_open_disputes) > 0
+        for: 10m
+        labels: {severity: ticket}
+        annotations: {summary: "Disputes have waited 10 minutes for a ruling. A referee's log says why, unless none runs their engine."}
 
   - name: tombola-money
     rules:
