@@ -296,6 +296,8 @@ type Result struct {
 	Reopened bool
 	// Behind is the clock of the gateway that a Lease or an Open must wait for, or 0. It is for the leader, which keeps such an answer back.
 	Behind uint64
+	// DueIn, beside Behind, is the time left until the position becomes a gap, or 0 if that is unknown.
+	DueIn time.Duration
 	// Notices answers Collect.
 	Notices []Notice
 }
