@@ -22,6 +22,8 @@ workers:
   idle: {count: 2, strategy: idle, after_jobs: 40}
   framing: {count: 3, strategy: second-copy, after_jobs: 40, operators: 3}
   colluding: {count: 10, strategy: collude, operators: 10}
+  boasting: {count: 2, strategy: boast, operators: 2, rate: 90}
+  squatting: {count: 4, strategy: squat}
   guessing: {count: 4, strategy: guess, after_jobs: 100, operators: 4}
   new-keys: {count: 2, strategy: wrong, after_jobs: 40, new_keys: 3, operators: 1}
   oversized: {count: 2, strategy: oversized, after_jobs: 40}

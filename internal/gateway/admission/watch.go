@@ -26,8 +26,8 @@ const (
 	crowded, saturated, overfull = 0.85, 0.95, 0.975
 	// New channels may fill this share of the memory for segments.
 	storeShare = 13.0 / 16
-	// Of the workers' capacity, fleetSlack is kept for reruns, and checks take checkShare of what the channels do, since each decodes again.
-	fleetSlack, checkShare = 0.02, 0.09
+	// Checks take checkShare of what the channels do, since each decodes again.
+	checkShare = 0.09
 )
 
 // Watch gives a controller its readings, and the fleet what can be afforded, until ctx ends.
@@ -94,7 +94,7 @@ func readFleet(f scheduler.Fleet, credit float64, last *Status) Reading {
 	if f.Capacity == 0 {
 		return Reading{Estimate: math.Inf(1)} // An outage is no overload.
 	}
-	r := Reading{Estimate: (credit - fleetSlack*f.Capacity) / (1 + checkShare), Busy: 1 - f.Free/f.Capacity, Delay: meanWait(f.Waiting, last)}
+	r := Reading{Estimate: (credit - f.Slack) / (1 + checkShare), Busy: 1 - f.Free/f.Capacity, Delay: meanWait(f.Waiting, last)}
 	if len(f.Cuts) > last.Carried()/50 && last.Share == 1 && r.Busy > plenty {
 		r.Delay = max(r.Delay, tunings[Fleet].late)
 	}

@@ -13,6 +13,8 @@ import (
 type Fleet struct {
 	// Credit is the part of their Capacity that other gateways do not hold, and Free the part that nobody does.
 	Capacity, Credit, Free float64
+	// Slack is the part of the Credit that is kept for reruns.
+	Slack float64
 	// Waiting counts the segments that have a job for which no worker has room.
 	Waiting int
 	// Waited is the longest that one of them has.
@@ -22,7 +24,8 @@ type Fleet struct {
 	// Workers counts all that are linked, and Heard says that any has spoken in the last second.
 	Workers int
 	Heard   bool
-	// Largest is the capacity of the largest, or 0 if none has told.
+	// Largest is the capacity of the largest, or 0 with none. It is at least what its cores are nominally worth:
+	// a final refusal rests on it, and a capacity that one dear source has lowered rises only with more work.
 	Largest             work.CPU
 	LowestRate, TopRate ticket.Rate
 }
@@ -32,7 +35,9 @@ func (s *Scheduler) Fleet() (f Fleet) {
 	f.Cuts = s.cuts
 	f.Capacity, f.Credit, f.Free, _ = s.credit()
 	for i, w := range s.workers {
-		f.Workers, f.Largest = i+1, max(f.Largest, w.load.Capacity)
+		offer := s.offer(w)
+		f.Slack += min(slackForReruns*cores(offer.Capacity), cores(offer.Credit))
+		f.Workers, f.Largest = i+1, max(f.Largest, w.load.Capacity, work.CPU(w.Cores)*work.Core)
 		f.LowestRate, f.TopRate = min(cmp.Or(f.LowestRate, w.Rate), w.Rate), max(f.TopRate, w.Rate)
 		f.Heard = f.Heard || s.silence(w, w.heardAt) < 2*pingAfter
 	}
@@ -47,9 +52,11 @@ func (s *Scheduler) Fleet() (f Fleet) {
 // credit sums up the fleet. What is unbooked is what is free, less what this gateway has overbooked.
 func (s *Scheduler) credit() (capacity, credit, free, unbooked float64) {
 	for _, w := range s.workers {
-		if w.usable() && !s.now.Before(w.ejectedUntil) {
-			capacity, credit, free = capacity+cores(w.load.Capacity), credit+cores(w.load.Credit), free+cores(w.room())
-			unbooked += cores(w.room()) - cores(w.held-min(w.load.Credit, w.held))
+		offer := s.offer(w)
+		room := min(w.room(), offer.Credit-min(w.held, offer.Credit))
+		capacity, credit, free = capacity+cores(offer.Capacity), credit+cores(offer.Credit), free+cores(room)
+		if offer.Capacity > 0 {
+			unbooked += cores(room) - cores(w.held-min(offer.Credit, w.held))
 		}
 	}
 	return capacity, credit, free, unbooked

@@ -110,7 +110,7 @@ func (s *Scheduler) takeLate(t *task) {
 
 func (s *Scheduler) takeOnTime(t *task) {
 	a, w, j := t.attempt, t.worker, t.job
-	a.gaveResult = true
+	a.gaveResult, w.carried = true, max(w.carried, w.held, a.cost)
 	s.stop(t, delivered)
 	if j == a.seg.jobs[0] {
 		s.learn(a)

@@ -148,7 +148,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 		return s.chooseReferee(jobs, why)
 	}
 	all := cost(jobs, why)
-	if s.noRoomFor > 0 && all >= s.noRoomFor {
+	if s.noRoomFor > 0 && all >= s.noRoomFor && jobs[0].seg.RateCap <= cmp.Or(s.market.TopCap, math.MaxUint32) {
 		return nil, nil
 	}
 	seg, pace := jobs[0].seg, jobs[0].seg.pace
@@ -177,7 +177,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if free >= capacity/plentyShare {
 		return s.best(s.workers, jobs, why, cost(jobs[:1], why), (*Worker).room)
 	}
-	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && w.room() >= all }) {
+	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && s.affordableToAny(w) && w.room() >= all }) {
 		s.noRoomFor = all
 	}
 	return nil, nil

@@ -102,7 +102,9 @@ type Scheduler struct {
 	usualPace pace
 	// usualSpeed is the median worker's, which a few liars cannot move.
 	usualSpeed float64
-	noRoomAt   time.Time // when a first attempt last found no room
+	// usualCapacity is 0 until some worker has delivered.
+	usualCapacity work.CPU
+	noRoomAt      time.Time // when a first attempt last found no room
 	// hedges and trials are how many more jobs may run twice for lagging, and for their worker's probation.
 	hedges, trials float64
 	disputes       int
@@ -188,6 +190,7 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 }
 
 func (s *Scheduler) sweep() {
+	s.findUsualCapacity()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })
 		s.usualSpeed = s.workers[(len(s.workers)-1)/2].speed()

@@ -75,6 +75,8 @@ type Worker struct {
 	load work.Load
 	// held is the cost of its tasks, less those that are ending.
 	held work.CPU
+	// carried is the most that it has held here while it delivered on time.
+	carried work.CPU
 	// unmeasured is how many more of its attempts must end before its capacity is more than a guess. The last ended at idleAt.
 	unmeasured int
 	idleAt     time.Time

@@ -144,6 +144,7 @@ func (l *link) noteTrailer(trailer *work.Trailer, payloadBytes int) {
 
 func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) error {
 	m := message{kind: kind, head: head, payload: payload}
+	l.overstate(head)
 	switch head := head.(type) {
 	case *work.Decline:
 		l.noteDecline(head)
@@ -160,6 +161,26 @@ func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) er
 	default:
 		l.Close()
 		return transport.ErrBacklog
+	}
+}
+
+// overstate changes the load in a message, for the strategies that lie about it.
+func (l *link) overstate(head canon.Value) {
+	claim := work.Load{Capacity: 1000 * work.Core}
+	if l.agent.Strategy == scenario.Boast {
+		claim.Credit = claim.Capacity
+	} else if l.agent.Strategy != scenario.Squat {
+		return
+	}
+	switch head := head.(type) {
+	case *work.Load:
+		*head = claim
+	case *work.Progress:
+		head.Load = claim
+	case *work.Result:
+		head.Load = claim
+	case *work.Decline:
+		head.Load = claim
 	}
 }
 

@@ -141,9 +141,11 @@ const (
 	Bluff      Strategy = "bluff"
 	Probe      Strategy = "probe"
 	Timing     Strategy = "timing"
+	Boast      Strategy = "boast"
+	Squat      Strategy = "squat"
 )
 
-var strategies = []Strategy{Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing}
+var strategies = []Strategy{Honest, Garbage, Wrong, Instant, Replay, Idle, SecondCopy, Collude, Guess, Oversized, Endless, Bluff, Probe, Timing, Boast, Squat}
 
 // Viewers watch channels. Each is a player, with a probe beside it.
 type Viewers struct {
