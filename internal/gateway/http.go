@@ -20,7 +20,7 @@ import (
 
 const (
 	// HTTP connections and streams have their share of memory_mb, less some for the program itself.
-	connectionBytes, programBytes = 24 << 10, 9 << 20
+	programBytes = 9 << 20
 	// A renewed certificate is in use within certificateCheck.
 	certificateCheck = 10 * time.Second
 )
@@ -65,7 +65,7 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 // connectionLimit leaves a quarter of the process's files to encoders, workers and the ledger.
 // At the system's own limit nobody could connect, where at this one an idle viewer makes room.
 func connectionLimit(memoryMB int, files uint64) int {
-	return int(min(uint64((sharesOf(memoryMB).connections-programBytes)/connectionBytes), files/4*3))
+	return int(min(uint64((sharesOf(memoryMB).connections-programBytes)/connlimit.SlotBytes), files/4*3))
 }
 
 // loadTLS reads the certificate of the https port, and reads it again now and then, so that a renewal needs no restart.

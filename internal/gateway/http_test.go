@@ -53,6 +53,6 @@ func TestARenewedCertificateIsTakenUpAndABrokenOneIsNot(t *testing.T) {
 }
 
 func TestConnectionsLeaveSomeOpenFiles(t *testing.T) {
-	require.Equal(t, 32_384, connectionLimit(4096, 1<<20))
+	require.Equal(t, 26_922, connectionLimit(4096, 1<<20))
 	require.Equal(t, 15_000, connectionLimit(4096, 20_000))
 }

@@ -21,6 +21,9 @@ type readMark struct {
 }
 
 func (s *socket) Read(p []byte) (n int, err error) {
+	if s.greeting && s.mark.taken.Load() > maxHandshakeBytes {
+		return 0, errLongHandshake
+	}
 	s.mark.done.Store(s.mark.taken.Load())
 	if n = copy(p, s.peeked); n > 0 {
 		s.peeked = nil

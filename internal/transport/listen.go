@@ -3,9 +3,11 @@ package transport
 import (
 	"context"
 	"crypto/tls"
+	"errors"
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
 	"syscall"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"github.com/tombola-live/tombola/internal/process/crash"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport/connlimit"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const handshakeTimeout = 5 * time.Second
@@ -62,6 +65,8 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 			}
 		},
 		ErrorLog: crash.ServerLog(),
+		// A connection keeps a buffer for its largest frame, and an answer that is cut off is let go only once its connection moves or ends.
+		HTTP2: &http.HTTP2Config{MaxReadFrameSize: 16 << 10, WriteByteTimeout: 10 * time.Second},
 	}
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
@@ -155,8 +160,16 @@ func (l *tlsListener) greet(raw *socket, origin string, slot *connlimit.Slot) {
 	}
 	keep()
 	conn := tls.Server(raw, l.config)
+	raw.greeting = true
 	err := conn.HandshakeContext(ctx)
+	raw.greeting = false
 	slot.Release()
+	if err == nil && l.server.linksOnly {
+		state := conn.ConnectionState()
+		if identity.PeerOf(state).Role == proof.RoleNone && slices.Contains([]string{"", "h2", "http/1.1"}, state.NegotiatedProtocol) {
+			err = errors.New("only a key with a role may make requests here")
+		}
+	}
 	if err != nil {
 		slog.Debug("no handshake", "remote", raw.RemoteAddr(), "error", err)
 		_ = raw.Close()

@@ -27,11 +27,19 @@ const (
 	maxRequests                     = 2048
 	requestsPerSecond, requestBurst = 2000, 8192
 
+	// A handshake of ours has under 4 KiB. TLS alone would take 320 from a stranger.
+	maxHandshakeBytes = 16 << 10
+	// A handshake holds at most handshakeMemory, and a stranger's link strangerMemory, with TLS's buffers at their largest.
+	handshakeMemory, strangerMemory = 64 << 10, 192 << 10
+
 	// reviewEvery is how often the peers of open connections are judged again.
 	reviewEvery = 500 * time.Millisecond
 )
 
-var errRevoked = errors.New("the peer's key is revoked")
+var (
+	errRevoked       = errors.New("the peer's key is revoked")
+	errLongHandshake = fmt.Errorf("the handshake has more than %d bytes", maxHandshakeBytes)
+)
 
 // A Trust is what a port's owner makes of a peer.
 type Trust uint8
@@ -52,6 +60,8 @@ type Server struct {
 	classify                              func(identity.Peer) Trust
 	handshakes, unauthenticated, requests *connlimit.Limiter
 	dials, calls                          *connlimit.RateLimiter
+	// linksOnly closes the HTTP connections of keys without a role.
+	linksOnly bool
 
 	mu     sync.Mutex
 	conns  map[net.Conn]*peerConn
@@ -83,6 +93,16 @@ func NewServer(classify func(identity.Peer) Trust) *Server {
 		calls:           connlimit.NewRateLimiter("request_rate", requestsPerSecond, requestBurst),
 		conns:           map[net.Conn]*peerConn{}, bonded: map[proof.Key][]*peerConn{}, seen: map[identity.Peer]bool{},
 	}
+}
+
+// NewLinkServer is NewServer for a port on which only roles make HTTP requests. Strangers get at most that much memory.
+func NewLinkServer(classify func(identity.Peer) Trust, bytes int) *Server {
+	s := NewServer(classify)
+	s.linksOnly = true
+	s.handshakes = connlimit.New("handshakes", min(bytes/2/handshakeMemory, maxHandshakes))
+	strangers := min(bytes/2/strangerMemory, maxUnauthenticated)
+	s.unauthenticated, s.requests = connlimit.New("strangers", strangers), connlimit.New("requests", strangers)
+	return s
 }
 
 // Seen returns the holders of roles that have ever connected.
@@ -167,6 +187,10 @@ func (s *Server) guard(api http.Handler) http.Handler {
 		if trust == Bonded {
 			origin = string(v.peer.Key[:])
 		}
+		if trust != Trusted {
+			defer s.requests.Acquire(origin, v.close).Release()
+			defer connlimit.Finish(w, r)
+		}
 		switch {
 		case trust == Trusted:
 		case !s.calls.Allow(origin):
@@ -175,8 +199,6 @@ func (s *Server) guard(api http.Handler) http.Handler {
 		case trust == Revoked:
 			refuse(w, http.StatusForbidden, "permission_denied", fmt.Sprintf("%s %q is revoked; issue a key under a new name", v.peer.Role, v.peer.Name))
 			return
-		default:
-			defer s.requests.Acquire(origin, v.close).Release()
 		}
 		api.ServeHTTP(w, r)
 	})

@@ -45,6 +45,8 @@ type socket struct {
 	expiry time.Time
 	// peeked was read to tell a link from a lane.
 	peeked []byte
+	// greeting is set during the handshake of a link that was accepted.
+	greeting bool
 
 	// lanes is set once all have joined, and widened once writes are to use them. They have been given spread bytes,
 	// and are read from the offset lanesFrom, unless that is 0.

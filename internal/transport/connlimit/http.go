@@ -75,6 +75,16 @@ func (c *limitedConn) serveStream(next http.Handler, w http.ResponseWriter, r *h
 		}
 	}()
 	next.ServeHTTP(w, r.WithContext(context.WithValue(r.Context(), streamKey{}, slot)))
+	Finish(w, r)
+}
+
+// Finish returns once an answer over HTTP/2 has left, so that it can be counted until then. Otherwise net/http sends
+// its end after the handler has returned, and keeps the stream and its unread body for as long as the client gives no window.
+func Finish(w http.ResponseWriter, r *http.Request) {
+	if r.ProtoMajor == 2 {
+		_ = r.Body.Close()
+		_ = http.NewResponseController(w).Flush() // It fails only if the client has left.
+	}
 }
 
 // Trust says that a request has proved a name, so that unauthenticated clients cannot push its connection out.

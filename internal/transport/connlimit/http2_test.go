@@ -75,7 +75,7 @@ func TestLinesAreCountedInsideTLSAndNotInFrames(t *testing.T) {
 
 func TestStreamsTakeSlotsButNotATrustedOne(t *testing.T) {
 	began, ended, finish := make(chan struct{}), make(chan string, 9), make(chan struct{})
-	address, client := serveTLS(t, 4, func(_ http.ResponseWriter, r *http.Request) {
+	address, client := serveTLS(t, 6, func(_ http.ResponseWriter, r *http.Request) {
 		if r.URL.Path == "/push" {
 			connlimit.Trust(r.Context(), "news")
 		}
@@ -89,11 +89,11 @@ func TestStreamsTakeSlotsButNotATrustedOne(t *testing.T) {
 	pushed := make(chan error)
 	go func() { _, err := send(t, client, "https://"+address+"/push", ""); pushed <- err }()
 	<-began
-	paths := []string{"/1", "/2", "/3", "/4"}
+	paths := []string{"/1", "/2", "/3", "/4", "/5"}
 	for i, path := range paths {
 		go func() { _, _ = send(t, client, "https://"+address+path, "") }()
-		if <-began; i >= 2 {
-			require.Equal(t, paths[i-2], <-ended)
+		if <-began; i >= 3 {
+			require.Equal(t, paths[i-3], <-ended)
 		}
 	}
 	close(finish)

@@ -61,31 +61,59 @@ type Slot struct {
 	owner   *originSlots
 	place   *list.Element // nil once the slot is free
 	evict   func()
+	weight  int
 }
 
 // Acquire takes a slot. If that is lost to a newcomer, evict is called, and must not block.
 func (r *Limiter) Acquire(origin string, evict func()) *Slot {
-	slot, loser := r.acquire(origin, evict)
-	if loser != nil {
-		r.evicted.Inc()
-		loser.evict()
-	}
+	slot := &Slot{limiter: r, evict: evict, weight: 1}
+	r.mu.Lock()
+	losers := r.makeRoom(1)
+	slot.take(&r.unauthenticated, origin)
+	r.mu.Unlock()
+	r.evict(losers)
 	return slot
 }
 
-func (r *Limiter) acquire(origin string, evict func()) (slot, loser *Slot) {
+// weigh makes the slot count as that many, if it counts as fewer. It may be the one that is lost for that.
+func (s *Slot) weigh(weight int) {
+	r := s.limiter
 	r.mu.Lock()
-	defer r.mu.Unlock()
-	if from := &r.unauthenticated; from.taken+r.trusted.taken == r.slots {
+	if s.place != nil && weight > s.weight {
+		s.count(weight - s.weight)
+		s.weight = weight
+	}
+	losers := r.makeRoom(0)
+	r.mu.Unlock()
+	r.evict(losers)
+}
+
+// makeRoom frees slots until that many more fit. The caller holds r.mu.
+func (r *Limiter) makeRoom(more int) (losers []*Slot) {
+	for r.unauthenticated.taken+r.trusted.taken+more > r.slots {
+		from := &r.unauthenticated
 		if r.trusted.taken > from.taken {
 			from = &r.trusted
 		}
-		loser = from.largest[0].slots.Front().Value.(*Slot)
+		loser := from.largest[0].slots.Front().Value.(*Slot)
 		loser.free()
+		losers = append(losers, loser)
 	}
-	slot = &Slot{limiter: r, evict: evict}
-	slot.take(&r.unauthenticated, origin)
-	return slot, loser
+	return losers
+}
+
+func (r *Limiter) evict(losers []*Slot) {
+	for _, loser := range losers {
+		r.evicted.Inc()
+		loser.evict()
+	}
+}
+
+// count adds to what the slot's origin has taken.
+func (s *Slot) count(weight int) {
+	s.pool.taken += weight
+	s.owner.taken += weight
+	heap.Fix(&s.pool.largest, s.owner.index)
 }
 
 func (s *Slot) take(from *pool, origin string) {
@@ -97,8 +125,7 @@ func (s *Slot) take(from *pool, origin string) {
 		heap.Push(&from.largest, p)
 	}
 	s.pool, s.owner, s.place = from, p, p.slots.PushBack(s)
-	from.taken++
-	heap.Fix(&from.largest, p.index)
+	s.count(s.weight)
 }
 
 // trust counts the slot under a name that its holder has proved, in place of its origin.
@@ -134,10 +161,7 @@ func (s *Slot) free() {
 	r, p := s.pool, s.owner
 	p.slots.Remove(s.place)
 	s.place = nil
-	r.taken--
-	if p.slots.Len() > 0 {
-		heap.Fix(&r.largest, p.index)
-	} else {
+	if s.count(-s.weight); p.taken == 0 {
 		heap.Remove(&r.largest, p.index)
 		delete(r.origins, p.origin)
 	}
@@ -145,9 +169,9 @@ func (s *Slot) free() {
 
 // An originSlots is one origin's slots, oldest first.
 type originSlots struct {
-	origin string
-	slots  list.List
-	index  int
+	origin       string
+	slots        list.List
+	taken, index int
 	// since orders origins of one size, so that the newest is not always the one to go.
 	since uint64
 }
@@ -158,7 +182,7 @@ type originHeap []*originSlots
 func (h originHeap) Len() int { return len(h) }
 
 func (h originHeap) Less(i, j int) bool {
-	a, b := h[i].slots.Len(), h[j].slots.Len()
+	a, b := h[i].taken, h[j].taken
 	return a > b || a == b && h[i].since < h[j].since
 }
 

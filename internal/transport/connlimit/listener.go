@@ -9,11 +9,15 @@ import (
 	"syscall"
 )
 
+// SlotBytes is the memory that a slot of a Listener stands for: a plain connection, or a stream of HTTP/2.
+const SlotBytes = 24 << 10
+
 // Listener gives a slot to each connection of a TCP listener. Bytes that arrive renew the slot,
 // so the connection that an origin loses is the one that has been silent longest.
 //
 // With a config, the connections speak TLS. net/http does not see that, so that heads can be counted
 // after they are decrypted. It finds HTTP/2 by its preface, as it does without TLS.
+// Such a connection counts as two slots, and as more once its peer has made TLS keep larger buffers.
 func (r *Limiter) Listener(l net.Listener, config *tls.Config) net.Listener {
 	return listener{l.(*net.TCPListener), r, config}
 }
@@ -30,11 +34,32 @@ func (l listener) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	c := &limitedConn{halfCloser: conn, socket: conn, origin: Origin(conn.RemoteAddr())}
-	if l.config != nil {
-		c.halfCloser = tls.Server(c.halfCloser, l.config)
-	}
 	c.slot = l.limiter.Acquire(c.origin, func() { _ = conn.Close(); c.endRequests() })
+	if l.config != nil {
+		c.sealed = &sealedConn{Conn: conn, slot: c.slot}
+		c.halfCloser = tls.Server(c.sealed, l.config)
+	}
 	return c, nil
+}
+
+// A sealedConn lies under TLS, which holds the bytes that it reads until it has a whole record, or a whole message of a handshake.
+// It has them once sealed and once open, in buffers that grow in steps and never shrink.
+type sealedConn struct {
+	net.Conn
+	slot *Slot
+	// burst counts the bytes since TLS last gave any up.
+	burst, weight int
+}
+
+func (c *sealedConn) Read(p []byte) (int, error) {
+	const copies = 3
+	n, err := c.Conn.Read(p)
+	c.burst += n
+	if weight := 2 + copies*c.burst/SlotBytes; weight > c.weight {
+		c.weight = weight
+		c.slot.weigh(weight)
+	}
+	return n, err
 }
 
 // A halfCloser lets net/http deliver a refusal to a client that is still sending.
@@ -46,6 +71,7 @@ type halfCloser interface {
 type limitedConn struct {
 	halfCloser
 	socket *net.TCPConn
+	sealed *sealedConn // nil without TLS
 	origin string
 	slot   *Slot
 	// These are used only under BoundRequests.
@@ -73,7 +99,9 @@ func (c *limitedConn) endRequests() {
 func (c *limitedConn) Read(p []byte) (int, error) {
 	n, err := c.halfCloser.Read(p)
 	if n > 0 {
-		c.slot.renew()
+		if c.slot.renew(); c.sealed != nil {
+			c.sealed.burst = 0
+		}
 	} else if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		_, _ = plain.Conn.Write([]byte("HTTP/1.0 400 Bad Request\r\n\r\nthis port speaks HTTPS; use an https:// URL\n"))
 	}
