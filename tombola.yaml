@@ -72,7 +72,7 @@ worker:
   network: network.json
   # From `tombola worker join`, or for a referee from `tombola network issue referee NAME`.
   key: worker.key
-  # The folder for its tickets. No two workers may share one. A referee needs none.
+  # The folder for its tickets. No two workers may share one. A referee keeps its verdicts there.
   dir: worker-data
   # How many cores it may keep busy. 0 means all that it has.
   slots: 0

@@ -71,9 +71,10 @@ func TestEventsGetNewIDsAfterARestore(t *testing.T) {
 	for _, nodes := range [][]*cluster.Node{n.Ledgers, n.Gateways, n.Referees, n.Workers} {
 		require.NoError(t, cluster.Start(bounded(t), nodes...))
 	}
-	require.Equal(t, http.StatusOK, n.pushClip(key))
-	require.Equal(t, before["broadcast"], h.await("broadcast.started/news/1@")["broadcast"])
 	s := n.status()
 	require.Contains(t, fmt.Sprint(s.Alerts), "Withdrawals are held")
 	require.NotZero(t, s.Ledgers[0].DiskFreeBytes)
+	n.tombola("ledger", "release").ok()
+	require.Equal(t, http.StatusOK, n.pushClip(key))
+	require.Equal(t, before["broadcast"], h.await("broadcast.started/news/1@")["broadcast"])
 }

@@ -26,11 +26,12 @@ type operatorResult struct {
 	Balance   uint64         `json:"balance"`
 	Unlocking uint64         `json:"unlocking"`
 	Withdrawn uint64         `json:"withdrawn"`
+	Debt      uint64         `json:"debt,omitempty"`
 	Workers   []workerResult `json:"workers,omitempty"`
 }
 
 func (r operatorResult) Print(w io.Writer) {
-	lines(w, "Operator", r.Name, "Public key", r.Key, "Key file", r.KeyFile, "Balance", r.Balance, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn)
+	lines(w, "Operator", r.Name, "Public key", r.Key, "Key file", r.KeyFile, "Balance", r.Balance, "Unlocking", r.Unlocking, "Withdrawn", r.Withdrawn, "Debt", debt(r.Debt))
 	if len(r.Workers) > 0 {
 		fmt.Fprintln(w, "\nWORKER\tSTANDING\tRATE\tBOND\tPROBATION\tWON")
 	}
@@ -43,7 +44,7 @@ func (r operatorResult) Print(w io.Writer) {
 }
 
 func describeOperator(o *tombolav1.Operator) operatorResult {
-	return operatorResult{Name: o.Name, Key: hex.EncodeToString(o.Key), Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn}
+	return operatorResult{Name: o.Name, Key: hex.EncodeToString(o.Key), Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt}
 }
 
 func (o Output) printOperator(w io.Writer, operator *tombolav1.Operator, err error) error {

@@ -4,11 +4,12 @@ import (
 	"context"
 	"fmt"
 	"io"
-
-	"connectrpc.com/connect"
+	"maps"
+	"slices"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/changelog"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 )
 
 type ledgerRedo struct {
@@ -18,9 +19,11 @@ type ledgerRedo struct {
 }
 
 type redoResult struct {
-	// Redone counts the changes that came after the backup, and that the ledger now has.
-	Redone   int      `json:"redone"`
-	Problems []string `json:"problems"`
+	// Redone counts the changes that this run made.
+	Redone int `json:"redone"`
+	// PassedOver counts those that were left out before an earlier release.
+	PassedOver int      `json:"passed_over"`
+	Problems   []string `json:"problems"`
 }
 
 func (r redoResult) Print(w io.Writer) {
@@ -28,58 +31,66 @@ func (r redoResult) Print(w io.Writer) {
 	for _, problem := range r.Problems {
 		fmt.Fprintln(w, problem)
 	}
-	fmt.Fprintln(w, "Withdrawals are held until you run `tombola ledger release`.")
+	if r.PassedOver > 0 {
+		fmt.Fprintf(w, "Passed over, since the backup is from after an upgrade or a release that went on without them: %d.\n", r.PassedOver)
+	}
+	fmt.Fprintln(w, "Nothing can be broadcast or withdrawn until you run `tombola ledger release`.")
 }
 
+func (r *redoResult) problem(format string, args ...any) {
+	r.Problems = append(r.Problems, fmt.Sprintf(format, args...))
+}
+
+// Run finds every problem anew, in the ledger and the files, so a run that was cut short hides none from the next.
 func (c ledgerRedo) Run(ctx context.Context, w io.Writer) error {
-	changes, err := changelog.Read(c.Logs...)
+	network, err := c.network()
 	if err != nil {
 		return err
 	}
 	return c.asAdmin(ctx, func(_ context.Context, ledger caller) error {
 		// The timeout is for each call, since a log can be long.
-		ask := func(change *tombolav1.Change) (*tombolav1.RedoResponse, error) {
+		redo := func(changes ...*tombolav1.Change) (*tombolav1.RedoResponse, error) {
 			ctx, cancel := context.WithTimeout(ctx, c.Timeout)
 			defer cancel()
-			return ledger.Redo(ctx, &tombolav1.RedoRequest{Change: change})
+			return ledger.Redo(ctx, &tombolav1.RedoRequest{Changes: changes})
 		}
-		result := redoResult{Problems: []string{}}
-		problem := func(format string, args ...any) {
-			result.Problems = append(result.Problems, fmt.Sprintf(format, args...))
+		reply, err := redo()
+		if err != nil {
+			return err
 		}
-		var reached uint64
-		for i, change := range changes {
-			if i == 0 || change.RestoredUnixMs != changes[i-1].RestoredUnixMs {
-				backup, err := ask(&tombolav1.Change{RestoredUnixMs: change.RestoredUnixMs})
-				if err != nil {
-					return err
-				}
-				reached = backup.Had
+		plan, err := changelog.Read(network.Key, reply, c.Logs...)
+		if err != nil {
+			return err
+		}
+		if len(plan.Missing) > 0 && !c.SkipMissing {
+			return fmt.Errorf("the files lack %s; add another node's change log, or give --skip-missing if they are lost", plan.Missing[0])
+		}
+		result := redoResult{PassedOver: plan.Closed, Problems: []string{}}
+		for _, missing := range plan.Missing {
+			result.problem("Missing: %s", missing)
+		}
+		for changes := range slices.Chunk(plan.Changes, money.MaxRedone) {
+			if reply, err = redo(changes...); err != nil {
+				return fmt.Errorf("%w; run this again, which is safe", err)
 			}
-			if change.Serial <= reached {
-				continue
+			result.Redone += len(changes) - len(reply.Refusals)
+			for _, refusal := range reply.Refusals {
+				result.problem("Refused (%s): %s", refusal.Cause, changelog.Line(changes[refusal.Index]))
 			}
-			if change.Serial > reached+1 {
-				missing := fmt.Sprintf("changes %d to %d, from before %s", reached+1, change.Serial-1, change.Time)
-				if !c.SkipMissing {
-					return fmt.Errorf("the files lack %s; add another node's change log, or give --skip-missing if they are lost", missing)
-				}
-				problem("Missing: %s", missing)
-			}
-			reached = change.Serial
-			switch reply, err := ask(change); {
-			case err == nil:
-				if result.Redone++; reply.Short > 0 {
-					problem("Short by %d, which was earned or refunded after the backup: %s", reply.Short, changelog.Line(change))
-				}
-			case connect.CodeOf(err) == connect.CodeUnavailable || connect.CodeOf(err) == connect.CodeDeadlineExceeded || ctx.Err() != nil:
-				return fmt.Errorf("%w; it is safe to run this again", err)
-			default:
-				problem("Refused (%v): %s", err, changelog.Line(change))
-			}
+		}
+		for _, debtor := range slices.Sorted(maps.Keys(reply.Debts)) {
+			result.problem("Short by %d: %s owes that, and it is taken from whatever comes in", reply.Debts[debtor], debtor)
 		}
 		return c.print(w, result)
 	})
+}
+
+// debt leaves its line out of a record that owes nothing.
+func debt(amount uint64) string {
+	if amount == 0 {
+		return ""
+	}
+	return fmt.Sprintf("%d, from before a restore; it is taken from whatever comes in", amount)
 }
 
 type ledgerRelease struct {

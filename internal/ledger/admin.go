@@ -16,7 +16,7 @@ func (s *service) Inspect(ctx context.Context, r *pb.InspectRequest) (*pb.Inspec
 
 func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeResponse, error) {
 	reply := &pb.GetNodeResponse{Name: s.name, Round: s.machine.Stats().Round}
-	if disk := s.disk.Load(); disk != nil {
+	if disk := s.fullest.Load(); disk != nil {
 		reply.DiskFreeBytes, reply.DiskTotalBytes = disk.AvailBytes, disk.TotalBytes
 	}
 	for _, peer := range s.port.Seen() {

@@ -50,7 +50,8 @@ func Run(ctx context.Context, cfg Config) error {
 	if err := errors.Join(os.MkdirAll(logDir(cfg.Dir), 0o700), os.MkdirAll(evidenceDir, 0o700)); err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
-	changes, err := changelog.Open(cmp.Or(cfg.ChangeLog, filepath.Join(cfg.Dir, "changes.jsonl")))
+	changeLog := cmp.Or(cfg.ChangeLog, filepath.Join(cfg.Dir, "changes.jsonl"))
+	changes, err := changelog.Open(changeLog, network.Key)
 	if err != nil {
 		return fmt.Errorf("ledger.change_log: %w", err)
 	}
@@ -73,6 +74,7 @@ func Run(ctx context.Context, cfg Config) error {
 	playlists.Attach(node)
 	s = &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists, bars: bars}
 	s.evidence.dir, s.docket = evidenceDir, disputes
+	s.changes = changes
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
@@ -90,7 +92,8 @@ func Run(ctx context.Context, cfg Config) error {
 		bars.run(ctx)
 		return nil
 	})
-	go s.watchDisk(ctx, cfg.Dir)
+	tasks.Go(func() error { return changes.Run(ctx) })
+	go s.watchDisk(ctx, cfg.Dir, filepath.Dir(changeLog))
 	go s.watchEvidence(ctx)
 	go disputes.Run(ctx)
 	tasks.Go(func() error {
@@ -126,7 +129,9 @@ type logged struct {
 func (m logged) Freeze() func(io.Writer) error {
 	write := m.Machine.Freeze()
 	return func(w io.Writer) error {
-		m.changes.Sync()
+		if err := m.changes.Sync(); err != nil {
+			return err
+		}
 		return write(w)
 	}
 }

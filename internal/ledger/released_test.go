@@ -96,6 +96,7 @@ func (n *network) requireReleasedState() {
 		n.stops["ledger-0"]()
 	}
 	n.start(n.members...)
+	must(n.admin.ReleaseWithdrawals(n.ctx, &pb.ReleaseWithdrawalsRequest{}))
 	paid := func() uint64 { return must(n.admin.GetAccount(n.ctx, &pb.GetAccountRequest{Account: "acme"})).Paid }
 	before := paid()
 	for _, part := range []string{"snapshot", "log"} {

@@ -10,6 +10,7 @@ import (
 
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/changelog"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -29,10 +30,12 @@ type service struct {
 	playlists *playlink.Server
 	evidence  evidenceFolder
 	docket    *docket.Store
+	changes   *changelog.Log
 	bars      *bars
 	port      *transport.Server
 	voids     voidWait
-	disk      atomic.Pointer[vfs.DiskUsage]
+	// disk is the folder's, and fullest is that or the change log's.
+	disk, fullest atomic.Pointer[vfs.DiskUsage]
 }
 
 func callerOf(ctx context.Context) *moneyv1.Caller {
@@ -111,6 +114,10 @@ func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.C
 		return reply, err
 	}
 	message, err := s.propose(ctx, cmd)
+	// Nobody is told of a change that a restore could lose. A gateway is told of none, and must not wait for a second disk.
+	if err == nil && cmd.Caller.Gateway == "" {
+		err = s.changes.Sync()
+	}
 	reply, _ = message.(Reply)
 	return reply, err
 }

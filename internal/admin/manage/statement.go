@@ -12,7 +12,7 @@ import (
 
 const day = 24 * time.Hour
 
-// A Statement accounts for all of an operator's money so far: funded + won = balance + bonded + unlocking + withdrawn + forfeited.
+// A Statement accounts for all of an operator's money so far: funded + won + debt = balance + bonded + unlocking + withdrawn + forfeited.
 type Statement struct {
 	Operator  string     `json:"operator"`
 	Time      time.Time  `json:"time,omitzero" doc:"That of the ledger's last round."`
@@ -23,6 +23,7 @@ type Statement struct {
 	Unlocking uint64     `json:"unlocking"`
 	Withdrawn uint64     `json:"withdrawn"`
 	Forfeited uint64     `json:"forfeited" doc:"The bonds of convicted workers."`
+	Debt      uint64     `json:"debt,omitempty" doc:"What it took out before a restore that the restored ledger could not cover. It is taken from all that comes in."`
 	Workers   []Earnings `json:"workers"`
 
 	Days  []Day `json:"days" doc:"The last 92 on which anything happened, oldest first."`
@@ -91,7 +92,7 @@ func (c Client) Statement(ctx context.Context, operator string) (Statement, erro
 	}
 	o, at := reply.Operator, func(round uint64) time.Time { return RoundTime(reply.Rules, reply.Round, reply.RoundUnixMs, round) }
 	s := Statement{
-		Operator: o.Name, Time: at(reply.Round), Funded: o.Funded, Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn,
+		Operator: o.Name, Time: at(reply.Round), Funded: o.Funded, Balance: o.Balance, Unlocking: o.Unlocking, Withdrawn: o.Withdrawn, Debt: o.Debt,
 		Workers: []Earnings{}, Days: []Day{}, Unlocks: []Unlock{}, WithdrawalsHeld: reply.WithdrawalsHeld,
 	}
 	for _, w := range reply.Workers {
@@ -102,7 +103,7 @@ func (c Client) Statement(ctx context.Context, operator string) (Statement, erro
 		}
 		s.Workers = append(s.Workers, earnings)
 	}
-	s.Forfeited = s.Funded + s.Won - s.Balance - s.Bonded - s.Unlocking - s.Withdrawn // Money leaves an operator in no other way.
+	s.Forfeited = s.Funded + s.Won + s.Debt - s.Balance - s.Bonded - s.Unlocking - s.Withdrawn // Money leaves an operator in no other way.
 	for _, u := range reply.Unlocking {
 		s.Unlocks = append(s.Unlocks, Unlock{at(u.Round), u.Amount, hex.EncodeToString(u.Worker)})
 	}

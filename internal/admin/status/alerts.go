@@ -97,7 +97,7 @@ func (s *Summary) diagnoseStorage() {
 			"A node that cannot write stops, and without most of the nodes every channel does.", "Free some space there, or enlarge the disk.")
 	}
 	if s.withdrawalsHeld {
-		s.alert(AtRisk, "", "Withdrawals are held, because the ledger was restored from a backup.", "Nobody can take money out.",
+		s.alert(AtRisk, "", "Withdrawals are held, because the ledger was restored from a backup.", "No money moves, so no channel can broadcast and nobody can take money out.",
 			"Redo what the backup lacks with `tombola ledger redo`, and then run `tombola ledger release`.")
 	}
 }

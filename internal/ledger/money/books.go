@@ -156,6 +156,7 @@ func (s *state) settle(b *book, outcome pb.Book_State) *account {
 func (s *state) giveBack(b *book) {
 	a := s.settle(b, pb.Book_STATE_RETURNED)
 	*a.source(b) += b.Prize
+	s.log(&pb.Change{Change: &pb.Change_ReturnBook{ReturnBook: b.Id}})
 	s.feed.touch(a.Account)
 }
 

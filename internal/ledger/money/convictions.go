@@ -38,8 +38,8 @@ func ConvictionID(receipt *proof.Receipt) []byte {
 func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 	w := s.workers[proof.Key(c.Worker)]
 	if w.Standing == pb.Worker_STANDING_BANNED {
-		if w.HeldUntil > 0 {
-			s.noteEvidence(w, c.Id)
+		if w.HeldUntil > 0 && s.noteEvidence(w, c.Id) {
+			s.log(&pb.Change{Change: &pb.Change_MoreEvidence{MoreEvidence: &pb.Conviction{Id: c.Id, Worker: w.Key}}})
 		}
 		for _, earlier := range slices.Backward(s.convictions) {
 			if bytes.Equal(earlier.Worker, w.Key) {
@@ -65,6 +65,11 @@ func (s *state) convict(c *pb.Conviction, hold bool) (*pb.Conviction, error) {
 		s.convictions = s.convictions[1:]
 	}
 	s.convictions = append(s.convictions, c)
+	logged := &pb.Change_Convict{Conviction: c, Refunds: map[string]uint64{}}
+	for _, refund := range convict.Refunds {
+		logged.Refunds[refund.Account] = refund.Amount
+	}
+	s.log(&pb.Change{Change: &pb.Change_Convict_{Convict: logged}})
 	return c, nil
 }
 
@@ -117,10 +122,11 @@ func refunds(w *worker) (all []*moneyv1.Convict_Refund) {
 // forfeit pays the refunds and burns the rest of the bond. The ban is then for good.
 func (s *state) forfeit(c *pb.Conviction, w *worker) {
 	for _, refund := range s.convicts[string(w.Key)].Refunds {
-		a := s.accounts[refund.Account]
-		a.Deposit += refund.Amount
-		a.Refunded += refund.Amount
-		c.Refunded += refund.Amount
+		// A redo can leave less of the bond than there was at the conviction.
+		a, amount := s.accounts[refund.Account], min(refund.Amount, w.Bond-c.Refunded)
+		a.Deposit += amount
+		a.Refunded += amount
+		c.Refunded += amount
 		s.feed.touch(a.Account)
 	}
 	delete(s.convicts, string(w.Key))
@@ -129,6 +135,7 @@ func (s *state) forfeit(c *pb.Conviction, w *worker) {
 	s.today(s.operators[w.Operator]).Forfeited += w.Bond
 	w.Bond = 0
 	s.feed.touch(w.Worker)
+	s.log(&pb.Change{Change: &pb.Change_ForfeitBond{ForfeitBond: c.Id}})
 }
 
 func (s *state) suspect(o *operator) {

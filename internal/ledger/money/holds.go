@@ -26,6 +26,16 @@ func (s *state) holdBond(c *pb.Conviction, w *worker) {
 	s.feed.touch(w.Worker)
 }
 
+// holding returns the conviction for which a worker's bond is held, or nil.
+func (s *state) holding(w *worker) *pb.Conviction {
+	for _, c := range s.held {
+		if bytes.Equal(c.Worker, w.Key) {
+			return c
+		}
+	}
+	return nil
+}
+
 // isHeld reports whether a book waits for the end of its winner's hold.
 func (b *book) isHeld() bool { return b.winner != nil && len(b.Seed) > 0 }
 
@@ -35,11 +45,13 @@ func (s *state) holdWin(b *book, w *worker, offset uint64) {
 		return
 	}
 	b.edit()
-	b.Seed, b.Voids, b.winner = slices.Clone(s.seed(b.Draw)), nil, &pb.Stub{Book: b.Id, Offset: offset, Worker: w.Key}
+	b.Seed, b.Voids, b.winner = slices.Clone(seedOf(b.Book, s.seeds, s.round)), nil, &pb.Stub{Book: b.Id, Offset: offset, Worker: w.Key}
 	s.refile(b, w.HeldUntil)
 	w.HeldWins += b.Prize
 	s.today(s.operators[w.Operator]).Held += b.Prize
 	s.feed.touch(w.Worker)
+	held := &pb.Change_HeldPrize{Book: b.Book, Winner: b.winner, Conviction: s.holding(w).Id}
+	s.log(&pb.Change{Change: &pb.Change_HeldPrize_{HeldPrize: held}})
 }
 
 // endHold returns a copy of the conviction, which has taken its place and may be changed.

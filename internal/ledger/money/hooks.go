@@ -20,15 +20,33 @@ func (m *Machine) Hook(hooks Hooks) { m.hooks = hooks }
 
 // log numbers a change, and passes it on.
 func (s *state) log(c *pb.Change) {
-	if !s.upgraded || s.redoing {
+	if s.redoing || !s.logs(c) {
 		return
 	}
 	life := s.lineage.Present
 	life.Changes++
+	c.RestoredUnixMs, c.LifeUnixMs, c.Serial = life.RestoredUnixMs, life.BeganUnixMs, life.Changes
+	if s.paused() {
+		for _, setting := range settingsOf(c) {
+			s.claim(setting, c)
+		}
+	}
 	if s.hooks.Log != nil {
-		c.RestoredUnixMs, c.Serial, c.Time = life.RestoredUnixMs, life.Changes, time.UnixMilli(s.now).UTC().Format(time.RFC3339)
+		c.Time = time.UnixMilli(s.now).UTC().Format(time.RFC3339)
 		s.hooks.Log(c)
 	}
+}
+
+// logs reports whether the command's version has this kind of change. A released log must replay to the serials that it gave.
+func (s *state) logs(c *pb.Change) bool {
+	switch c.Change.(type) {
+	case *pb.Change_UpdateAccount, *pb.Change_UpdateChannel: // An Edit has since taken their place.
+		return s.upgraded && !s.since(version5)
+	case *pb.Change_CreateAccount, *pb.Change_CreateOperator, *pb.Change_FundAccount, *pb.Change_FundOperator,
+		*pb.Change_WithdrawFunds, *pb.Change_WithdrawEarnings, *pb.Change_Payout_, *pb.Change_Revoke, *pb.Change_Overturn:
+		return s.upgraded
+	}
+	return s.since(version5)
 }
 
 func (s *state) order(c *pb.Channel) {

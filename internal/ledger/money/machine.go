@@ -74,6 +74,8 @@ type state struct {
 	// The bytes of these two are never overwritten, so snapshots can share them.
 	requests, transfers map[string][]byte
 	feed                *feed
+	// debtors points to each debt, by its record's scope.
+	debtors map[string]*uint64
 }
 
 func newState() state {
@@ -93,6 +95,7 @@ func newState() state {
 		transfers: map[string][]byte{},
 		lineage:   &moneyv1.Lineage{Present: &pb.Life{}},
 		feed:      newFeed(),
+		debtors:   map[string]*uint64{},
 	}
 }
 
@@ -135,13 +138,16 @@ func (m *Machine) Apply(entry []byte) any {
 	if m.since(upgradingVersion) && !m.upgraded {
 		m.upgrade()
 	}
+	m.nameLife(&cmd)
 	if err := m.permit(&cmd); err != nil {
 		return Result{Err: err}
 	}
+	logEdits := m.watch(&cmd)
 	reply, err := m.apply(&cmd)
-	if err != nil {
+	if m.collectDebts(); err != nil {
 		return Result{Err: err}
 	}
+	logEdits()
 	return Result{Reply: proto.Clone(reply)}
 }
 
@@ -193,13 +199,12 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_Revoke:
 		return s.revoke(c.Revoke)
 	case *moneyv1.Command_Restore:
-		s.lineage.Resuming, s.lineage.WithdrawalsHeld = true, true
+		s.restore()
 		return nil, nil
 	case *moneyv1.Command_Redo:
-		return s.redo(c.Redo.Change)
+		return s.redo(c.Redo)
 	case *moneyv1.Command_ReleaseWithdrawals:
-		s.lineage.WithdrawalsHeld = false
-		return &pb.ReleaseWithdrawalsResponse{}, nil
+		return s.release(), nil
 	case *moneyv1.Command_StartRun:
 		return nil, s.startIncarnation(cmd.Caller.GetGateway(), c.StartRun)
 	case *moneyv1.Command_BuyBooks:

@@ -79,14 +79,18 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 			_, err = s.operatorFor(caller, w.Operator, ownerOnly)
 		}
 	case *moneyv1.Command_Redeem:
-		err = s.checkClaim(c.Redeem)
+		if err = s.checkClaim(c.Redeem); err == nil && s.paused() && s.book(c.Redeem.Book).Payment == nil {
+			err = errPaused
+		}
 	case *moneyv1.Command_Convict:
 		if s.revoked[holder{proof.RoleReferee.String(), c.Convict.Referee}] != nil {
 			return Refuse(Denied, "the verdict is by referee %q, which is revoked", c.Convict.Referee)
 		}
 		_, err = s.worker(c.Convict.Worker)
 	case *moneyv1.Command_BuyBooks:
-		err = s.checkIncarnation(caller.GetGateway(), c.BuyBooks.Run)
+		if err = s.checkIncarnation(caller.GetGateway(), c.BuyBooks.Run); err == nil && s.paused() {
+			err = errPaused
+		}
 	case *moneyv1.Command_Lodge:
 		err = s.checkStubs(caller.GetGateway(), c.Lodge.Request)
 	case *moneyv1.Command_Report:

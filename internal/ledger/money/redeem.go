@@ -76,6 +76,12 @@ func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 		s.giveBack(b)
 		return nil, errBanned(w)
 	}
+	s.award(b, w, offset)
+	return b.Payment, nil
+}
+
+func (s *state) award(b *book, w *worker, offset uint64) {
+	wasHeld := b.isHeld()
 	s.settle(b, pb.Book_STATE_PAID).Paid += b.Prize
 	b.Payment = &pb.Payment{Book: b.Id, Worker: w.Key, Amount: b.Prize, Round: s.round, Offset: offset}
 	o := s.operators[w.Operator]
@@ -85,7 +91,10 @@ func (s *state) pay(b *book, w *worker, offset uint64) (*pb.Payment, error) {
 	w.Won += b.Prize
 	w.paidBy[b.Account] += b.Prize
 	s.feed.touch(w.Worker)
-	return b.Payment, nil
+	s.log(&pb.Change{Change: &pb.Change_Prize_{Prize: &pb.Change_Prize{
+		Book: b.Id, Account: b.Account, FromReserve: b.FromReserve, Operator: o.Name,
+		Worker: w.Key, Amount: b.Prize, Offset: offset, WasHeld: wasHeld,
+	}}})
 }
 
 // Claim returns the command's form of a ticket that this incarnation key is known to have signed.

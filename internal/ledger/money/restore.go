@@ -1,22 +1,21 @@
 package money
 
 import (
-	"cmp"
-	"fmt"
-	"slices"
-
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/proof"
 )
 
-// A restore takes the ledger back to its backup, but money that was paid out since stays paid. So no more
-// leaves until staff have redone what the nodes' change logs hold, and have released withdrawals.
+// A restore takes the ledger back to its backup, but money that was spent since stays spent. So the ledger is paused until
+// staff have redone what the nodes' change logs hold, and have released it: nothing is bought, paid, forfeited or withdrawn.
+// Rounds go on, and what falls due in them happens at the release, unless the logs have said what became of it.
 
 var (
 	errResuming = Refuse(Unfounded, "the ledger is starting for the first time since its restore; try again")
 	errHeld     = Refuse(Unmet, "withdrawals are held, because the ledger was restored from a backup; "+
 		"try again once the network's staff have run `tombola ledger release`")
+	errPaused = Refuse(Early, "no money moves, because the ledger was restored from a backup; "+
+		"try again once the network's staff have run `tombola ledger release`")
+	errNotHeld = Refuse(Unmet, "changes can be redone only between a restore and `tombola ledger release`")
 )
 
 // RestoreCommand returns the entry that must follow a backup's last.
@@ -24,115 +23,24 @@ func RestoreCommand() []byte {
 	return Encode(&moneyv1.Command{Change: &moneyv1.Command_Restore{Restore: &moneyv1.Restore{}}})
 }
 
-// resume begins a new life, whose date tells it from any other that began with the same backup.
-func (s *state) resume() {
+func (s *state) paused() bool { return s.lineage.WithdrawalsHeld && s.since(version5) }
+
+func (s *state) restore() {
 	l := s.lineage
-	l.Earlier, l.Resuming = append(l.Earlier, l.Present), false
-	l.Present = &pb.Life{RestoredUnixMs: max(s.now, l.Present.RestoredUnixMs+1)}
+	if s.since(version5) && !l.WithdrawalsHeld {
+		// Staff have gone on from whatever they did not redo, and it would now undo what they did instead.
+		l.ClosedBeforeUnixMs = Name(l.Present)
+	}
+	l.Resuming, l.WithdrawalsHeld = true, true
 }
 
-// had returns the serial of the last change of a life that came with the backup, or since.
-func (s *state) had(restored int64) uint64 {
-	for _, life := range append(slices.Clip(s.lineage.Earlier), s.lineage.Present) {
-		if life.RestoredUnixMs == restored {
-			return life.Changes
-		}
+func (s *state) release() *pb.ReleaseWithdrawalsResponse {
+	paused := s.paused()
+	s.lineage.WithdrawalsHeld, s.lineage.Stamps, s.lineage.PaidEarly = false, nil, nil
+	if paused {
+		s.logLineage()
+		s.recallBooks()
+		s.settleDue()
 	}
-	return 0
-}
-
-// redo makes a change again, in its first caller's place. That is safe to repeat.
-func (s *state) redo(c *pb.Change) (*pb.RedoResponse, error) {
-	reply := &pb.RedoResponse{Had: s.had(c.GetRestoredUnixMs())}
-	if !s.lineage.WithdrawalsHeld {
-		return nil, Refuse(Unmet, "changes can be redone only between a restore and `tombola ledger release`")
-	}
-	if c.GetSerial() <= reply.Had {
-		return reply, nil
-	}
-	s.redoing = true
-	defer func() { s.redoing = false }()
-	// Two callers may have used one id, but no two changes share a serial.
-	id := fmt.Sprintf("%d/%d", c.RestoredUnixMs, c.Serial)
-	caller := &moneyv1.Caller{Key: new(proof.Key)[:], Admin: true}
-	cmd := &moneyv1.Command{Caller: caller}
-	switch change := c.Change.(type) {
-	case *pb.Change_CreateAccount:
-		cmd.Change = &moneyv1.Command_CreateAccount{CreateAccount: change.CreateAccount}
-	case *pb.Change_CreateOperator:
-		cmd.Change = &moneyv1.Command_CreateOperator{CreateOperator: change.CreateOperator}
-	case *pb.Change_FundAccount:
-		cmd.Change = &moneyv1.Command_FundAccount{FundAccount: change.FundAccount}
-	case *pb.Change_FundOperator:
-		cmd.Change = &moneyv1.Command_FundOperator{FundOperator: change.FundOperator}
-	case *pb.Change_Revoke:
-		cmd.Change = &moneyv1.Command_Revoke{Revoke: change.Revoke}
-	case *pb.Change_Overturn:
-		cmd.Change = &moneyv1.Command_Overturn{Overturn: change.Overturn}
-	case *pb.Change_UpdateAccount:
-		change.UpdateAccount.RequestId = id
-		cmd.Change = &moneyv1.Command_UpdateAccount{UpdateAccount: change.UpdateAccount}
-	case *pb.Change_UpdateChannel:
-		change.UpdateChannel.RequestId = id
-		cmd.Change = &moneyv1.Command_UpdateChannel{UpdateChannel: change.UpdateChannel}
-	case *pb.Change_WithdrawFunds:
-		return reply, s.redoWithdrawFunds(caller, change.WithdrawFunds, reply)
-	case *pb.Change_WithdrawEarnings:
-		return reply, s.redoWithdrawEarnings(caller, change.WithdrawEarnings, reply)
-	case *pb.Change_Payout_:
-		return reply, s.redoPayout(caller, id, change.Payout)
-	default:
-		return nil, Refuse(Invalid, "change %d is of no kind that this build knows", c.Serial)
-	}
-	if err := s.permit(cmd); err != nil {
-		return nil, err
-	}
-	_, err := s.apply(cmd)
-	return reply, err
-}
-
-// The winnings or refunds that a withdrawal took may be lost with the restore. Then it takes what there is.
-
-func (s *state) redoWithdrawFunds(caller *moneyv1.Caller, r *pb.WithdrawFundsRequest, reply *pb.RedoResponse) error {
-	a, err := s.accountFor(caller, r.Account, ownerOrAdmin)
-	if err != nil {
-		return err
-	}
-	return s.transfer(caller, outward, a.scope(), r, func() error {
-		deposit, reserve := min(r.Deposit, a.Deposit), min(r.Reserve, a.Reserve)
-		reply.Short = r.Deposit - deposit + r.Reserve - reserve
-		s.lockFunds(a, deposit, reserve)
-		return nil
-	})
-}
-
-func (s *state) redoWithdrawEarnings(caller *moneyv1.Caller, r *pb.WithdrawEarningsRequest, reply *pb.RedoResponse) error {
-	o, err := s.operatorFor(caller, r.Operator, ownerOrAdmin)
-	if err != nil {
-		return err
-	}
-	return s.transfer(caller, outward, o.scope(), r, func() error {
-		reply.Short = r.Amount - min(r.Amount, o.Balance)
-		s.lockEarnings(o, r.Amount-reply.Short)
-		return nil
-	})
-}
-
-// redoPayout ends the wait of a holder's oldest withdrawal, since they unlock in order.
-func (s *state) redoPayout(caller *moneyv1.Caller, id string, p *pb.Change_Payout) error {
-	record := accountScope + p.Account
-	if p.Account == "" {
-		record = operatorScope + p.Operator
-	}
-	return s.transfer(caller, outward, record, &pb.WithdrawEarningsRequest{RequestId: "payout " + id}, func() error {
-		at := slices.IndexFunc(s.unlocks, func(u *moneyv1.Unlock) bool {
-			return u.GetWorker() == nil && u.GetAccount() == p.Account && u.GetOperator() == p.Operator
-		})
-		if at < 0 {
-			return Refuse(Unknown, "%.80q has no withdrawal waiting; redo the withdrawal first", cmp.Or(p.Account, p.Operator))
-		}
-		s.unlock(s.unlocks[at])
-		s.unlocks = slices.Delete(s.unlocks, at, at+1)
-		return nil
-	})
+	return &pb.ReleaseWithdrawalsResponse{}
 }

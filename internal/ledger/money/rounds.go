@@ -1,6 +1,9 @@
 package money
 
 import (
+	"cmp"
+	"slices"
+
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
@@ -28,7 +31,7 @@ func (s *state) advance(draw *pb.Draw) error {
 	}
 	s.round, s.roundUnixMs = s.round+1, s.now
 	if s.lineage.Resuming {
-		s.resume()
+		s.resume(draw.Seed)
 	}
 	seed, sealed := s.sealed[s.round]
 	if !sealed {
@@ -36,17 +39,41 @@ func (s *state) advance(draw *pb.Draw) error {
 	}
 	delete(s.sealed, s.round)
 	s.seeds = append(s.seeds, seed[:]...)
-	// A book can wait out its whole claim period, and then be remembered.
-	if kept := s.rules.ClaimRounds + s.rules.ReceiptRounds + 1; uint64(len(s.seeds)/seedBytes) > kept {
-		s.seeds = s.seeds[seedBytes:]
+	if s.paused() {
+		s.lineage.DeferredFrom = cmp.Or(s.lineage.DeferredFrom, s.round)
+	} else {
+		s.settleDue()
+		s.unlockDue()
 	}
-	s.forfeitDue()
-	for books := s.due[s.round]; len(books) > 0; books = s.due[s.round] {
-		s.visit(books[len(books)-1])
-	}
-	s.unlockDue()
 	s.markAbsentees()
 	return nil
+}
+
+// settleDue ends the holds and visits the books of this round, and of all that passed while the ledger was paused.
+func (s *state) settleDue() {
+	s.forfeitDue()
+	for round := cmp.Or(s.lineage.DeferredFrom, s.round); round <= s.round; round++ {
+		for books := s.due[round]; len(books) > 0; books = s.due[round] {
+			s.visit(books[len(books)-1])
+		}
+	}
+	if s.lineage.DeferredFrom > 0 {
+		s.lineage.DeferredFrom = 0
+		s.keepLateSeeds()
+	}
+	// A book can wait out its whole claim period, and then be remembered.
+	kept := int(s.rules.ClaimRounds+s.rules.ReceiptRounds+1) * seedBytes
+	s.seeds = s.seeds[max(len(s.seeds)-kept, 0):]
+}
+
+// keepLateSeeds gives their seeds to the books that were settled after their claim period, and so outlast the list.
+func (s *state) keepLateSeeds() {
+	for _, b := range s.books {
+		if len(b.Seed) == 0 && b.State != pb.Book_STATE_ESCROWED && b.Draw+s.rules.ClaimRounds < s.round {
+			b.edit()
+			b.Seed = slices.Clone(s.seed(b.Draw))
+		}
+	}
 }
 
 // visit takes a book that is due to its next stage.
@@ -54,7 +81,7 @@ func (s *state) visit(b *book) {
 	switch {
 	case b.State != pb.Book_STATE_ESCROWED:
 		s.forget(b)
-	case b.Draw < s.round || b.isVoid(s.point(b)):
+	case b.isHeld() || b.Draw < b.dueRound && b.winner == nil || b.isVoid(s.point(b)):
 		s.giveBack(b)
 	case b.winner != nil:
 		s.payLodged(b, b.winner)

@@ -149,6 +149,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days}
 	}
 	s.restoreRecords(snap.Records)
+	s.findDebtors()
 	for _, runs := range snap.Runs {
 		s.gateways[runs.Gateway].incarnations = runs.Runs
 	}

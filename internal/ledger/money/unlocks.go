@@ -60,13 +60,18 @@ func (s *state) unlock(u *moneyv1.Unlock) {
 	case *moneyv1.Unlock_Worker:
 		// A convict's bond stays, and an overturn starts its unlock period again.
 		if w := s.workers[proof.Key(h.Worker)]; w.HeldUntil == 0 {
-			s.operators[w.Operator].Balance += w.Bond
-			w.Bond = 0
-			s.feed.touch(w.Worker)
+			s.returnBond(w)
 		}
 		return
 	}
 	s.log(&pb.Change{Change: &pb.Change_Payout_{Payout: &pb.Change_Payout{Account: u.GetAccount(), Operator: u.GetOperator(), Amount: u.Amount}}})
+}
+
+func (s *state) returnBond(w *worker) {
+	s.operators[w.Operator].Balance += w.Bond
+	w.Bond = 0
+	s.feed.touch(w.Worker)
+	s.log(&pb.Change{Change: &pb.Change_ReturnBond{ReturnBond: w.Key}})
 }
 
 func (s *state) lockBond(w *worker) {

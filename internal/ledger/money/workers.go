@@ -59,6 +59,9 @@ func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
 		return errBanned(w)
 	}
 	more := max(Bond(s.rules, rate), w.Bond) - w.Bond
+	if s.paused() {
+		return errPaused
+	}
 	if more > o.Balance {
 		return Refuse(Unmet, "a bond at rate %d needs %d more, and operator %q has %d; fund it first", rate, more, o.Name, o.Balance)
 	}
@@ -74,6 +77,8 @@ func (s *state) activate(o *operator, w *worker, rate ticket.Rate) error {
 	w.Bond += more
 	w.Rate, w.Standing = uint32(rate), pb.Worker_STANDING_ACTIVE
 	s.feed.touch(w.Worker)
+	joined := &pb.Worker{Key: w.Key, Operator: w.Operator, Rate: w.Rate, Bond: w.Bond, Salt: w.Salt}
+	s.log(&pb.Change{Change: &pb.Change_JoinWorker{JoinWorker: joined}})
 	return nil
 }
 
@@ -95,5 +100,7 @@ func (s *state) retireWorker(r *pb.RetireWorkerRequest) (*pb.Worker, error) {
 		s.lockBond(w)
 		s.feed.touch(w.Worker)
 	}
+	// Even if it is retired already, since a life that is yet to be redone may have joined it again.
+	s.log(&pb.Change{Change: &pb.Change_RetireWorker{RetireWorker: w.Key}})
 	return w.Worker, nil
 }

@@ -1037,7 +1037,9 @@ type Lineage struct {
 	// While withdrawals are held: the newest change that has set each setting.
 	Stamps map[string]*Lineage_Stamp `protobuf:"bytes,6,rep,name=stamps,proto3" json:"stamps,omitempty" protobuf_key:"bytes,1,opt,name=key" protobuf_val:"bytes,2,opt,name=value"`
 	// The first round whose books still wait for the release, or 0.
-	DeferredFrom  uint64 `protobuf:"varint,7,opt,name=deferred_from,json=deferredFrom,proto3" json:"deferred_from,omitempty"`
+	DeferredFrom uint64 `protobuf:"varint,7,opt,name=deferred_from,json=deferredFrom,proto3" json:"deferred_from,omitempty"`
+	// Payouts that were redone without their withdrawals, which a fuller log may yet bring.
+	PaidEarly     []*Unlock `protobuf:"bytes,8,rep,name=paid_early,json=paidEarly,proto3" json:"paid_early,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1119,6 +1121,13 @@ func (x *Lineage) GetDeferredFrom() uint64 {
 		return x.DeferredFrom
 	}
 	return 0
+}
+
+func (x *Lineage) GetPaidEarly() []*Unlock {
+	if x != nil {
+		return x.PaidEarly
+	}
+	return nil
 }
 
 // A Convict is a worker whose bond is held, or whose conviction was overturned.
@@ -1928,7 +1937,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\bupgraded\x18\x11 \x01(\bR\bupgraded\x128\n" +
 	"\ttransfers\x18\x12 \x03(\v2\x1a.tombola.money.v1.RequestsR\ttransfers\x12\"\n" +
 	"\rround_unix_ms\x18\x13 \x01(\x03R\vroundUnixMs\x123\n" +
-	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\"\xde\x03\n" +
+	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\"\x97\x04\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -1936,7 +1945,9 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x10withdrawals_held\x18\x04 \x01(\bR\x0fwithdrawalsHeld\x121\n" +
 	"\x15closed_before_unix_ms\x18\x05 \x01(\x03R\x12closedBeforeUnixMs\x12=\n" +
 	"\x06stamps\x18\x06 \x03(\v2%.tombola.money.v1.Lineage.StampsEntryR\x06stamps\x12#\n" +
-	"\rdeferred_from\x18\a \x01(\x04R\fdeferredFrom\x1aA\n" +
+	"\rdeferred_from\x18\a \x01(\x04R\fdeferredFrom\x127\n" +
+	"\n" +
+	"paid_early\x18\b \x03(\v2\x18.tombola.money.v1.UnlockR\tpaidEarly\x1aA\n" +
 	"\x05Stamp\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x16\n" +
@@ -2104,25 +2115,26 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	46, // 44: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
 	46, // 45: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
 	16, // 46: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	17, // 47: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	47, // 48: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	48, // 49: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	25, // 50: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	49, // 51: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	50, // 52: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	51, // 53: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	35, // 54: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	52, // 55: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	53, // 56: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	18, // 57: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	54, // 58: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	15, // 59: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	32, // 60: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	61, // [61:61] is the sub-list for method output_type
-	61, // [61:61] is the sub-list for method input_type
-	61, // [61:61] is the sub-list for extension type_name
-	61, // [61:61] is the sub-list for extension extendee
-	0,  // [0:61] is the sub-list for field type_name
+	13, // 47: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	17, // 48: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	47, // 49: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	48, // 50: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	25, // 51: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	49, // 52: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	50, // 53: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	51, // 54: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	35, // 55: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	52, // 56: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	53, // 57: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	18, // 58: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	54, // 59: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	15, // 60: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	32, // 61: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	62, // [62:62] is the sub-list for method output_type
+	62, // [62:62] is the sub-list for method input_type
+	62, // [62:62] is the sub-list for extension type_name
+	62, // [62:62] is the sub-list for extension extendee
+	0,  // [0:62] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }

@@ -215,9 +215,9 @@ type LedgerServiceClient interface {
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.Members, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
-	// Admin, after a restore. Makes a change again that a node's change log has and the backup lacked.
+	// Admin, after a restore. Makes changes again that a node's change log has and the ledger lacks.
 	Redo(context.Context, *v1.RedoRequest) (*v1.RedoResponse, error)
-	// Admin, after a restore. Until then withdrawals are refused, and those that were waiting do not unlock.
+	// Admin, after a restore. Until then no book is sold or settled, no bond moves, and nothing is withdrawn.
 	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
 }
 
@@ -928,9 +928,9 @@ type LedgerServiceHandler interface {
 	RemoveMember(context.Context, *v1.RemoveMemberRequest) (*v1.Members, error)
 	// Admin. It holds all that the money group acknowledged before the call.
 	Backup(context.Context, *v1.BackupRequest) (*v1.BackupResponse, error)
-	// Admin, after a restore. Makes a change again that a node's change log has and the backup lacked.
+	// Admin, after a restore. Makes changes again that a node's change log has and the ledger lacks.
 	Redo(context.Context, *v1.RedoRequest) (*v1.RedoResponse, error)
-	// Admin, after a restore. Until then withdrawals are refused, and those that were waiting do not unlock.
+	// Admin, after a restore. Until then no book is sold or settled, no bond moves, and nothing is withdrawn.
 	ReleaseWithdrawals(context.Context, *v1.ReleaseWithdrawalsRequest) (*v1.ReleaseWithdrawalsResponse, error)
 }
 

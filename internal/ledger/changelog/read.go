@@ -1,0 +1,132 @@
+package changelog
+
+import (
+	"bufio"
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"os"
+	"slices"
+	"time"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A Plan is what some files hold that a restored ledger lacks.
+type Plan struct {
+	// Changes has each once, in order.
+	Changes []*pb.Change
+	// Missing describes those that neither the ledger nor any file has.
+	Missing []string
+	// Closed counts those of lives that a release has put behind the ledger.
+	Closed int
+}
+
+// Read returns the plan for the files of any of a network's nodes, given what its ledger says to a redo of nothing.
+func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, error) {
+	lives := map[int64]*pb.Life{}
+	for _, life := range ledger.Lives {
+		lives[money.Name(life)] = life
+	}
+	plan, wanted, closed := &Plan{}, map[id]*pb.Change{}, map[id]bool{}
+	for _, path := range paths {
+		err := scan(path, networkOf(network), func(c *pb.Change) error {
+			switch id := idOf(c); {
+			case money.Has(lives[id.life], id.serial):
+			case id.life < ledger.ClosedBeforeUnixMs:
+				closed[id] = true
+			case wanted[id] == nil:
+				wanted[id] = c
+			case !proto.Equal(wanted[id], c):
+				return fmt.Errorf("the files differ in change %d, so they are not all of one network; %s has %s", c.Serial, path, Line(c))
+			}
+			return nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	plan.Closed = len(closed)
+	plan.Changes = slices.SortedFunc(maps.Values(wanted), func(a, b *pb.Change) int {
+		return cmp.Or(cmp.Compare(money.LifeOf(a), money.LifeOf(b)), cmp.Compare(a.Serial, b.Serial))
+	})
+	plan.findMissing(ledger, lives)
+	return plan, nil
+}
+
+// scan passes over the lines of another network, as when a trial has left its log in the same place.
+func scan(path, network string, each func(*pb.Change) error) error {
+	file, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	// A crash can leave a file with only the start of its first line.
+	var other, own, foreign int
+	for lines := bufio.NewReader(file); err == nil; {
+		var line []byte
+		if line, err = lines.ReadBytes('\n'); len(line) > 0 && (err == nil || line[0] != '{') {
+			other++
+		}
+		if c := parse(line); c != nil && cmp.Or(c.Network, network) != network {
+			foreign++
+		} else if c != nil {
+			own, err = own+1, cmp.Or(each(c), err)
+		}
+	}
+	switch {
+	case !errors.Is(err, io.EOF):
+		return err
+	case own == 0 && foreign > 0:
+		return fmt.Errorf("%s is the change log of another network", path)
+	case own == 0 && other > 0:
+		return fmt.Errorf("%s is not a change log; that is the file at ledger.change_log, or changes.jsonl in a ledger node's folder", path)
+	}
+	return nil
+}
+
+// findMissing looks for every change up to the last that the ledger, the files, or a later life in them has heard of.
+func (p *Plan) findMissing(ledger *pb.RedoResponse, lives map[int64]*pb.Life) {
+	last, found := map[int64]uint64{}, map[int64][]uint64{}
+	hear := func(lives []*pb.Life) {
+		for _, life := range lives {
+			last[money.Name(life)] = max(last[money.Name(life)], life.Changes)
+		}
+	}
+	hear(ledger.Lives)
+	for _, c := range p.Changes {
+		id := idOf(c)
+		last[id.life], found[id.life] = max(last[id.life], id.serial), append(found[id.life], id.serial)
+		hear(c.GetFollows().GetLives())
+	}
+	for _, name := range slices.Sorted(maps.Keys(last)) {
+		if name < ledger.ClosedBeforeUnixMs {
+			continue
+		}
+		serials := found[name]
+		for _, gap := range append(slices.Clip(lives[name].GetGaps()), &pb.Life_Gap{First: lives[name].GetChanges() + 1, Last: last[name]}) {
+			next := gap.First
+			for ; len(serials) > 0 && serials[0] <= gap.Last; next, serials = serials[0]+1, serials[1:] {
+				p.miss(name, next, serials[0]-1)
+			}
+			p.miss(name, next, gap.Last)
+		}
+	}
+}
+
+func (p *Plan) miss(life int64, first, last uint64) {
+	if first > last {
+		return
+	}
+	since := "the ledger's first"
+	if life > 0 {
+		since = "those since " + time.UnixMilli(life).UTC().Format(time.RFC3339)
+	}
+	p.Missing = append(p.Missing, fmt.Sprintf("changes %d to %d of %s", first, last, since))
+}

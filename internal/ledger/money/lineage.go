@@ -1,0 +1,149 @@
+package money
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// Restores make a tree of a ledger's history. Each branch is a life, which numbers its own changes.
+
+// wrongClockSpreadMs is how widely the names of lives are scattered when the clock cannot tell them apart.
+const wrongClockSpreadMs = 1 << 28
+
+// Name returns the date that tells a life from all others of its network.
+func Name(life *pb.Life) int64 { return cmp.Or(life.GetBeganUnixMs(), life.GetRestoredUnixMs()) }
+
+// LifeOf returns the Name of the life that made a change.
+func LifeOf(c *pb.Change) int64 { return cmp.Or(c.GetLifeUnixMs(), c.GetRestoredUnixMs()) }
+
+// Has reports whether a ledger with this record of a life, which may be nil, has that life's change.
+func Has(life *pb.Life, serial uint64) bool {
+	_, lacks := gapOf(life, serial)
+	return serial <= life.GetChanges() && !lacks
+}
+
+func gapOf(life *pb.Life, serial uint64) (int, bool) {
+	gaps := life.GetGaps()
+	at, _ := slices.BinarySearchFunc(gaps, serial, func(g *pb.Life_Gap, serial uint64) int { return cmp.Compare(g.Last, serial) })
+	return at, at < len(gaps) && gaps[at].First <= serial
+}
+
+// gain notes a change that the ledger did not have.
+func gain(life *pb.Life, serial uint64) {
+	gap := &pb.Life_Gap{First: life.Changes + 1, Last: serial}
+	at, inGap := gapOf(life, serial)
+	if inGap {
+		gap = life.Gaps[at]
+		life.Gaps = slices.Delete(life.Gaps, at, at+1)
+	}
+	if serial < gap.Last {
+		life.Gaps = slices.Insert(life.Gaps, at, &pb.Life_Gap{First: serial + 1, Last: gap.Last})
+	}
+	if gap.First < serial {
+		life.Gaps = slices.Insert(life.Gaps, at, &pb.Life_Gap{First: gap.First, Last: serial - 1})
+	}
+	life.Changes = max(life.Changes, serial)
+}
+
+func (s *state) lives() []*pb.Life { return append(slices.Clip(s.lineage.Earlier), s.lineage.Present) }
+
+func (s *state) life(name int64) *pb.Life {
+	for _, life := range s.lives() {
+		if Name(life) == name {
+			return life
+		}
+	}
+	return nil
+}
+
+// dateAfter returns a name for a new life. With a clock that is behind, chance keeps two restores of one backup apart.
+func (s *state) dateAfter(earlier int64, entropy []byte) int64 {
+	if s.now > earlier {
+		return s.now
+	}
+	chance := proof.Sum(binary.BigEndian.AppendUint64(slices.Clip(entropy), uint64(s.now)))
+	return earlier + 1 + int64(binary.BigEndian.Uint64(chance[:])%wrongClockSpreadMs)
+}
+
+func (s *state) begin(life *pb.Life) {
+	l := s.lineage
+	if Name(l.Present) > 0 || l.Present.Changes > 0 {
+		l.Earlier = append(l.Earlier, l.Present)
+	}
+	if l.Present = life; len(l.Earlier) > 0 {
+		s.logLineage()
+	}
+}
+
+func (s *state) logLineage() {
+	s.log(&pb.Change{Change: &pb.Change_Follows{Follows: &pb.Change_Lives{Lives: s.lineage.Earlier}}})
+}
+
+// nameLife begins a life at a founding or an upgrade. One that is tried twice must not number its changes alike.
+func (s *state) nameLife(cmd *moneyv1.Command) {
+	if l := s.lineage; s.since(version5) && l.Present.BeganUnixMs == 0 && !l.Resuming && cmd.GetRestore() == nil {
+		s.begin(&pb.Life{RestoredUnixMs: l.Present.RestoredUnixMs, BeganUnixMs: s.dateAfter(Name(l.Present), nil)})
+	}
+}
+
+// resume begins the life that follows a restore.
+func (s *state) resume(entropy []byte) {
+	l := s.lineage
+	if l.Resuming = false; !s.since(version5) {
+		l.Earlier, l.Present = s.lives(), &pb.Life{RestoredUnixMs: max(s.now, l.Present.RestoredUnixMs+1)}
+		return
+	}
+	date := s.dateAfter(Name(l.Present), entropy)
+	s.begin(&pb.Life{RestoredUnixMs: date, BeganUnixMs: date})
+}
+
+// outlive keeps the present life the newest, when a clock was wrong and a log has a later name.
+func (s *state) outlive(name int64) {
+	was := s.lineage.Present
+	if name <= Name(was) {
+		return
+	}
+	life := &pb.Life{RestoredUnixMs: was.RestoredUnixMs, BeganUnixMs: s.dateAfter(name, s.seed(s.round))}
+	for _, stamp := range s.lineage.Stamps {
+		if stamp.LifeUnixMs == Name(was) {
+			stamp.LifeUnixMs, stamp.Serial = Name(life), 0
+		}
+	}
+	s.begin(life)
+}
+
+// claim reports whether no newer change has set a setting since the restore, and if so stamps it with this one.
+// So the newest wins in whatever order the logs come, and over them all wins what is set while the ledger is paused.
+func (s *state) claim(setting string, c *pb.Change) bool {
+	if s.superseded(setting, c) {
+		return false
+	}
+	if s.lineage.Stamps == nil {
+		s.lineage.Stamps = map[string]*moneyv1.Lineage_Stamp{}
+	}
+	s.lineage.Stamps[setting] = &moneyv1.Lineage_Stamp{LifeUnixMs: LifeOf(c), Serial: c.Serial}
+	return true
+}
+
+func (s *state) superseded(setting string, c *pb.Change) bool {
+	stamp := s.lineage.Stamps[setting]
+	return cmp.Or(cmp.Compare(stamp.GetLifeUnixMs(), LifeOf(c)), cmp.Compare(stamp.GetSerial(), c.Serial)) > 0
+}
+
+// settingsOf names what a change sets. Money needs no stamps, since sums come out the same in any order.
+func settingsOf(c *pb.Change) (all []string) {
+	switch change := c.Change.(type) {
+	case *pb.Change_Edit_:
+		for _, field := range change.Edit.Fields {
+			all = append(all, settingOf(change.Edit, field))
+		}
+	case *pb.Change_RetireWorker:
+		all = []string{standingOf(change.RetireWorker)}
+	}
+	return all
+}

@@ -1,0 +1,111 @@
+package money
+
+import (
+	"cmp"
+	"slices"
+
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+func (s *state) redoEdit(c *pb.Change, e *pb.Change_Edit) (err error) {
+	for _, field := range e.Fields {
+		if !isSetting(recordOf(e), field) {
+			return Refuse(Invalid, "%.80q is no setting that this build knows", field)
+		}
+	}
+	// The count of ends only ever rises, whatever came later.
+	var ends uint32
+	if slices.Contains(e.Fields, "ends") {
+		ends = 1
+	}
+	fields := slices.DeleteFunc(slices.Clone(e.Fields), func(field string) bool {
+		return field == "ends" || s.superseded(settingOf(e, field), c)
+	})
+	set := func(record proto.Message) {
+		for _, field := range fields {
+			copyField(record, recordOf(e), field)
+		}
+	}
+	switch record := e.Record.(type) {
+	case *pb.Change_Edit_Account:
+		var a *account
+		if a, err = s.accountFor(redoer, record.Account.Name, ownerOrAdmin); err == nil {
+			set(a.Account)
+			a.Ends += ends
+			s.orderChannels(a)
+			s.feed.touch(a.Account)
+		}
+	case *pb.Change_Edit_Engine:
+		id := record.Engine.Id
+		if err = CheckName("engine", id); err == nil {
+			s.engines[id] = cmp.Or(s.engines[id], &pb.Engine{Id: id})
+			set(s.engines[id])
+			s.feed.touch(s.engines[id])
+		}
+	default:
+		err = s.redoChannelEdit(e, func(channel *pb.Channel) {
+			set(channel)
+			if channel.Ends += ends; len(fields)+int(ends) < len(e.Fields) {
+				keepToLimits(channel)
+			}
+		})
+	}
+	if err == nil {
+		for _, field := range fields {
+			s.claim(settingOf(e, field), c)
+		}
+	}
+	return err
+}
+
+func (s *state) redoChannelEdit(e *pb.Change_Edit, set func(*pb.Channel)) error {
+	logged := e.GetChannel()
+	old := s.channels[logged.GetName()]
+	switch {
+	case old == nil && e.Created:
+		_, err := s.accountFor(redoer, logged.GetAccount(), ownerOrAdmin)
+		if err = cmp.Or(err, CheckName("channel", logged.GetName())); err == nil {
+			err = checkChannel(logged)
+		}
+		if err == nil {
+			s.addChannel(logged)
+			s.feed.touch(logged)
+		}
+		return err
+	case old == nil:
+		return errNoChannel(logged.GetName())
+	case old.Account != logged.Account:
+		return Refuse(Taken, "channel %q is now another account's", old.Name)
+	}
+	changed := proto.CloneOf(old)
+	set(changed)
+	if err := checkChannel(changed); err != nil {
+		return err
+	}
+	s.replaceChannel(old, changed)
+	return nil
+}
+
+// keepToLimits keeps an owner from escaping staff's cap by setting its own before the cap is redone.
+func keepToLimits(c *pb.Channel) {
+	if c.Settings == nil || c.Limits == nil {
+		return
+	}
+	for _, each := range caps(c.Settings, c.Limits) {
+		if asked := *each.asked; asked != nil && *each.limit > 0 && (*asked == 0 || *asked > *each.limit) {
+			*each.asked = new(*each.limit)
+		}
+	}
+}
+
+// redoChannelUpdate is for a line from before version 5. Those logs have no creations, and name no account.
+func (s *state) redoChannelUpdate(c *pb.Change, r *pb.UpdateChannelRequest) error {
+	e := editOfChannelUpdate(r)
+	if s.superseded(settingOf(e, "delegation"), c) {
+		return nil // Only a creation sets that, so the channel of this name is another.
+	}
+	e.GetChannel().Account = s.channels[r.Name].GetAccount()
+	return s.redoEdit(c, e)
+}

@@ -1,0 +1,192 @@
+package money
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/hex"
+	"fmt"
+	"slices"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
+)
+
+func (s *state) redoWithdrawFunds(r *pb.WithdrawFundsRequest) error {
+	a, err := s.accountFor(redoer, r.Account, ownerOrAdmin)
+	if err = cmp.Or(err, checkAmounts(r.Deposit, r.Reserve)); err != nil {
+		return err
+	}
+	return s.transfer(redoer, outward, a.scope(), r, func() error {
+		if !s.paidEarly(a.Name, "", r.Deposit+r.Reserve) {
+			s.relockFunds(a, r.Deposit, r.Reserve)
+		}
+		return nil
+	})
+}
+
+func (s *state) relockFunds(a *account, deposit, reserve uint64) {
+	s.lend(a.scope(), &a.Deposit, &a.Debt, deposit)
+	s.lend(a.scope(), &a.Reserve, &a.Debt, reserve)
+	s.lockFunds(a, deposit, reserve)
+}
+
+func (s *state) redoWithdrawEarnings(r *pb.WithdrawEarningsRequest) error {
+	o, err := s.operatorFor(redoer, r.Operator, ownerOrAdmin)
+	if err = cmp.Or(err, checkAmounts(r.Amount)); err != nil {
+		return err
+	}
+	return s.transfer(redoer, outward, o.scope(), r, func() error {
+		if !s.paidEarly("", o.Name, r.Amount) {
+			s.relockEarnings(o, r.Amount)
+		}
+		return nil
+	})
+}
+
+func (s *state) relockEarnings(o *operator, amount uint64) {
+	s.lend(o.scope(), &o.Balance, &o.Debt, amount)
+	s.lockEarnings(o, amount)
+}
+
+func indexOfWithdrawal(all []*moneyv1.Unlock, account, operator string, amount uint64) int {
+	return slices.IndexFunc(all, func(u *moneyv1.Unlock) bool {
+		return u.GetAccount() == account && u.GetOperator() == operator && u.Amount == amount
+	})
+}
+
+// paidEarly reports, once, that a withdrawal's payout was redone before it.
+func (s *state) paidEarly(account, operator string, amount uint64) bool {
+	l := s.lineage
+	at := indexOfWithdrawal(l.PaidEarly, account, operator, amount)
+	if at >= 0 {
+		l.PaidEarly = slices.Delete(l.PaidEarly, at, at+1)
+	}
+	return at >= 0
+}
+
+// redoPayout ends the wait of a withdrawal. The money has left even if the logs lack that, so then it is taken now.
+func (s *state) redoPayout(c *pb.Change, p *pb.Change_Payout) error {
+	a, o := s.accounts[p.Account], s.operators[p.Operator]
+	if (a == nil) == (o == nil) {
+		return Refuse(Unknown, "there is no account or operator %.80q", cmp.Or(p.Account, p.Operator))
+	}
+	scope := accountScope + p.Account
+	if a == nil {
+		scope = o.scope()
+	}
+	payOut := func() error {
+		at := indexOfWithdrawal(s.unlocks, p.Account, p.Operator, p.Amount)
+		if at < 0 {
+			if at = len(s.unlocks); a != nil {
+				s.relockFunds(a, p.Amount, 0)
+			} else {
+				s.relockEarnings(o, p.Amount)
+			}
+			s.lineage.PaidEarly = append(s.lineage.PaidEarly, s.unlocks[at])
+		}
+		s.unlock(s.unlocks[at])
+		s.unlocks = slices.Delete(s.unlocks, at, at+1)
+		return nil
+	}
+	if err := checkAmounts(p.Amount); err != nil {
+		return err
+	}
+	if c.LifeUnixMs != 0 {
+		return payOut()
+	}
+	// A Redo of version 4 may have made it, and noted only this id.
+	return s.transfer(redoer, outward, scope, &pb.WithdrawEarningsRequest{RequestId: fmt.Sprintf("payout %d/%d", c.RestoredUnixMs, c.Serial)}, payOut)
+}
+
+// escrow takes the prize of a book that is not in escrow out of its account's funds.
+func (s *state) escrow(b *book) {
+	a := s.accounts[b.Account]
+	s.lend(a.scope(), a.source(b), &a.Debt, b.Prize)
+	*a.source(b) -= b.Prize
+	a.Escrow += b.Prize
+	if s.book(b.Id) == nil {
+		s.books[ticket.BookID(b.Id)] = b
+		s.file(b, s.round+1)
+	}
+	s.feed.touch(a.Account)
+}
+
+func (s *state) checkBook(b *pb.Book) error {
+	_, err := s.accountFor(redoer, b.GetAccount(), ownerOrAdmin)
+	if len(b.GetId()) != len(ticket.BookID{}) || b.GetPrize() == 0 {
+		return Refuse(Invalid, "it names no book, or no prize")
+	}
+	return cmp.Or(err, checkAmounts(b.Prize))
+}
+
+// unhold takes a book off its winner's held wins.
+func (s *state) unhold(b *book) {
+	if b.isHeld() {
+		w := s.workers[proof.Key(b.winner.Worker)]
+		w.HeldWins -= min(b.Prize, w.HeldWins)
+		s.feed.touch(w.Worker)
+	}
+}
+
+func holdOf(book []byte) string { return "book " + hex.EncodeToString(book) }
+
+func (s *state) redoPrize(c *pb.Change, p *pb.Change_Prize) error {
+	logged := &book{Book: &pb.Book{Id: p.Book, Account: p.Account, Prize: p.Amount, FromReserve: p.FromReserve}}
+	w, err := s.worker(p.Worker)
+	if err = cmp.Or(err, s.checkBook(logged.Book)); err != nil {
+		return err
+	}
+	if p.WasHeld {
+		s.claim(holdOf(p.Book), c)
+	}
+	switch b := s.book(p.Book); {
+	case b.isIn(pb.Book_STATE_PAID):
+	case b.isIn(pb.Book_STATE_ESCROWED):
+		s.unhold(b)
+		s.award(b, w, p.Offset)
+	case b != nil:
+		s.escrow(b)
+		s.award(b, w, p.Offset)
+	default:
+		// No ticket of a book that the ledger does not know can be redeemed, so it need not be remembered.
+		s.escrow(logged)
+		s.award(logged, w, p.Offset)
+		s.forget(logged)
+	}
+	return nil
+}
+
+func (b *book) isIn(state pb.Book_State) bool { return b != nil && b.State == state }
+
+func (s *state) redoReturnBook(id []byte) {
+	if b := s.book(id); b.isIn(pb.Book_STATE_ESCROWED) {
+		s.unhold(b)
+		s.giveBack(b)
+	}
+}
+
+func (s *state) redoHeldPrize(c *pb.Change, h *pb.Change_HeldPrize) error {
+	w, err := s.worker(h.Winner.GetWorker())
+	if err = cmp.Or(err, s.checkBook(h.Book), checkKey("run", h.Book.GetRun())); err != nil {
+		return err
+	}
+	b := s.book(h.Book.Id)
+	switch {
+	case len(h.Book.Seed) != seedBytes:
+		return Refuse(Invalid, "book %x has no seed", h.Book.Id)
+	case b != nil && (b.State != pb.Book_STATE_ESCROWED || b.isHeld()), s.superseded(holdOf(h.Book.Id), c):
+		return nil
+	case w.HeldUntil == 0 || !bytes.Equal(s.holding(w).Id, h.Conviction):
+		return Refuse(Unmet, "the bond of worker %x is not held for conviction %.16x", w.Key, h.Conviction)
+	case b == nil:
+		b = &book{Book: h.Book}
+		b.State, b.Payment = pb.Book_STATE_ESCROWED, nil
+		s.escrow(b)
+	}
+	b.edit()
+	b.Seed, b.winner = h.Book.Seed, nil
+	s.holdWin(b, w, h.Winner.Offset)
+	return nil
+}
