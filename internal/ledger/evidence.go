@@ -91,7 +91,7 @@ func (s *service) GetEvidence(ctx context.Context, r *pb.GetEvidenceRequest) (*p
 	if c == nil {
 		return nil, money.Refuse(money.Unknown, "there is no conviction %.16x", r.Conviction)
 	}
-	if _, err := s.machine.Operator(callerOf(ctx), c.Operator); err != nil {
+	if _, err := s.machine.Operator(callerOf(ctx), c.Operator); err != nil && peerOf(ctx).Role != proof.RoleLedger {
 		return nil, err
 	}
 	f, all := &s.evidence, &pb.Evidence{Conviction: c.Id}

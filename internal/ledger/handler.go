@@ -58,7 +58,7 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceRedeemProcedure:             ticketHolder,
 	api.LedgerServiceConvictProcedure:            {proof.RoleReferee, proof.RoleGateway},
 	api.LedgerServiceKeepEvidenceProcedure:       {proof.RoleReferee, proof.RoleGateway},
-	api.LedgerServiceGetEvidenceProcedure:        owner,
+	api.LedgerServiceGetEvidenceProcedure:        {proof.RoleNone, proof.RoleAdmin, proof.RoleLedger},
 	api.LedgerServiceOverturnProcedure:           admin,
 	api.LedgerServiceStartRunProcedure:           gateway,
 	api.LedgerServiceSyncProcedure:               {proof.RoleGateway, proof.RoleAdmin},

@@ -74,7 +74,7 @@ func TestEveryMethodRefusesEveryWrongKey(t *testing.T) {
 		"Redeem":             {"worker gateway", &pb.RedeemRequest{Ticket: canon.Marshal(n.winner(10))}},
 		"Convict":            {"referee gateway", &pb.ConvictRequest{}},
 		"KeepEvidence":       {"referee gateway", &pb.Evidence{Conviction: conviction.Id}},
-		"GetEvidence":        {"operator admin", &pb.GetEvidenceRequest{Conviction: conviction.Id}},
+		"GetEvidence":        {"operator admin ledger", &pb.GetEvidenceRequest{Conviction: conviction.Id}},
 		"Overturn":           {"admin", &pb.OverturnRequest{}},
 		"StartRun":           {"gateway", &pb.StartRunRequest{}},
 		"Sync":               {"gateway admin", &pb.SyncRequest{}},
