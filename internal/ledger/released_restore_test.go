@@ -10,6 +10,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // Commit 21d8135 took early.backup, and logged first.jsonl after it: among other changes, the withdrawal of a win of 500.
@@ -52,4 +53,27 @@ func TestAReleasedBackupWithAnUnusedChannelRestoresWhole(t *testing.T) {
 	n.restoreReleased("backup")
 	n.start(n.members...)
 	require.True(t, n.requireInspection().WithdrawalsHeld)
+}
+
+// Those logs have no prizes, so the withdrawal of the win of 500 is short.
+func TestReleasedChangeLogsAreRedone(t *testing.T) {
+	t.Parallel()
+	n := released(t, "21d8135")
+	n.restoreReleased("early.backup")
+	require.NoError(t, n.public.Save(n.path("network.json")))
+	n.start(n.members...)
+	for range 2 {
+		said := n.run(0, "redo", n.path("first.jsonl"), n.path("aside/changes.jsonl"))
+		require.Contains(t, said, "Problems: 2.")
+		require.Contains(t, said, "Short by 500: operator op")
+		require.Contains(t, said, `Refused (there is no channel "unused")`)
+	}
+	n.run(0, "release")
+	must(n.gateway.Redeem(n.ctx, &pb.RedeemRequest{Ticket: must(os.ReadFile(n.path("unclaimed.ticket")))}))
+	all := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Channels: true}))
+	op, acme, late := all.Operators[0], all.Accounts[0], all.Accounts[1]
+	require.Equal(t, []uint64{600_800, 0, 100}, []uint64{op.Withdrawn, op.Balance, op.Debt}, "the new win of 400 goes to the debt")
+	require.Equal(t, []any{uint64(70), uint64(7), true, uint32(900)}, []any{acme.Withdrawn, late.Deposit, late.Suspended, late.Limits.MaxKbps})
+	require.Equal(t, bytesOf(proof.Sum([]byte("third"))), all.Channels[0].StreamKeyHash)
+	require.Equal(t, "stolen", all.Revoked[0].Name)
 }

@@ -231,6 +231,36 @@ func TestRandomCommandsKeepEveryInvariant(t *testing.T) {
 	})
 }
 
+// A twin is restored from a snapshot after each command. Each is given all later commands, and must give the machine's results and bytes.
+func TestAMachineRestoredAfterAnyCommandGoesOnLikeTheOthers(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		s := &story{world: newWorld(t, shortRules()), payments: map[ticket.BookID]*pb.Payment{}}
+		s.addAccount("beta", 2000, 1000)
+		s.books = append(s.books, s.buy("g0", s.order("acme", 100, 100)))
+		var twins []*money.Machine
+		s.applied = func(entry []byte, result money.Result) {
+			for _, twin := range twins {
+				other := twin.Apply(entry).(money.Result)
+				require.Equal(t, result.Err, other.Err)
+				require.True(t, proto.Equal(result.Reply, other.Reply))
+			}
+		}
+		t.Repeat(map[string]func(*rapid.T){
+			"":        func(t *rapid.T) { twins = append(twins, twinOf(t, s.m)) },
+			"buy":     s.buyOne,
+			"lodge":   s.lodgeOne,
+			"redeem":  s.redeemOne,
+			"judge":   s.judge,
+			"other":   func(t *rapid.T) { s.do(s.anyOtherChange(t)) },
+			"advance": func(*rapid.T) { s.advance(1) },
+		})
+		s.advance(2 * s.rules.HoldRounds) // All that was waiting has then fallen due.
+		for _, twin := range twins {
+			require.True(t, bytes.Equal(s.m.Snapshot(), twin.Snapshot()), "a restored node drifted")
+		}
+	})
+}
+
 // The tickets tile the book, and the first is void. Each that stands must earn its price.
 func TestATicketIsWorthItsPrice(t *testing.T) {
 	const books = 400

@@ -300,12 +300,16 @@ func (c *chronicle) disaster(skipping bool) {
 			}
 		}
 	}
+	// A node that starts from a snapshot in the middle of all this must end like the others.
+	c.twin = twinOf(c, c.m)
 	for range 2 {
 		refused := c.redo(c.files...)
 		require.True(c, skipping || len(refused) == 0, refused)
 		require.Equal(c, confirmed(c, lost, !skipping), confirmed(c, c.m, !skipping))
 	}
 	c.release()
+	require.True(c, bytes.Equal(c.m.Snapshot(), c.twin.Snapshot()), "a restored node drifted")
+	c.twin = nil
 	for _, a := range c.inspect().Accounts {
 		require.Zero(c, a.Debt)
 	}

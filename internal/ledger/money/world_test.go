@@ -28,6 +28,8 @@ type world struct {
 	unixMs int64
 	// twin, if set, is given every command too.
 	twin *money.Machine
+	// applied, if set, hears of every command.
+	applied func(entry []byte, result money.Result)
 }
 
 const (
@@ -91,6 +93,9 @@ func (w *world) do(caller *moneyv1.Caller, change proto.Message) money.Result {
 	cmd.UnixMs = w.unixMs
 	entry := money.Encode(cmd)
 	result := w.m.Apply(entry).(money.Result)
+	if w.applied != nil {
+		w.applied(entry, result)
+	}
 	if w.twin != nil {
 		other := w.twin.Apply(entry).(money.Result)
 		require.Equal(w, result.Err, other.Err)

@@ -1,0 +1,67 @@
+package changelog_test
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/changelog"
+	"github.com/tombola-live/tombola/proof"
+)
+
+var ours, theirs = proof.Key{1}, proof.Key{2}
+
+// write is a node's run, in which it logs these serials of one life.
+func write(t *testing.T, path string, network proof.Key, first, last uint64) {
+	log, err := changelog.Open(path, network)
+	require.NoError(t, err)
+	for serial := first; serial <= last; serial++ {
+		log.Append(&pb.Change{LifeUnixMs: 5, Serial: serial, Change: &pb.Change_ReturnBook{ReturnBook: make([]byte, 200)}})
+	}
+	require.NoError(t, log.Close())
+}
+
+func TestANodeThatStartsWritesOnlyWhatItsFileLacks(t *testing.T) {
+	for _, last := range []uint64{10, 5000} { // The second is longer than the part that a node reads.
+		path := filepath.Join(t.TempDir(), "log")
+		write(t, path, ours, 1, last)
+		text, err := os.ReadFile(path)
+		require.NoError(t, err)
+		require.NoError(t, os.WriteFile(path, text[:len(text)-20], 0o600))
+		write(t, path, ours, 1, last+1)
+
+		text, err = os.ReadFile(path)
+		require.NoError(t, err)
+		require.EqualValues(t, last+2, bytes.Count(text, []byte("\n")), "each once, and the torn one")
+		plan, err := changelog.Read(ours, &pb.RedoResponse{}, path)
+		require.NoError(t, err)
+		require.Empty(t, plan.Missing)
+		require.Len(t, plan.Changes, int(last+1))
+	}
+}
+
+func TestAnotherNetworksLinesAreNeitherRepeatsNorRedone(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	write(t, path, theirs, 1, 5)
+	_, err := changelog.Read(ours, &pb.RedoResponse{}, path)
+	require.ErrorContains(t, err, "another network")
+	write(t, path, ours, 1, 2)
+	plan, err := changelog.Read(ours, &pb.RedoResponse{}, path)
+	require.NoError(t, err)
+	require.Len(t, plan.Changes, 2)
+}
+
+func TestAFullDiskFailsTheLog(t *testing.T) {
+	if _, err := os.Stat("/dev/full"); err != nil {
+		t.Skip(err)
+	}
+	log, err := changelog.Open("/dev/full", ours)
+	require.NoError(t, err)
+	defer log.Close()
+	log.Append(&pb.Change{Serial: 1})
+	require.ErrorContains(t, log.Run(t.Context()), "no space left")
+}

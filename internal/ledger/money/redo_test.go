@@ -1,0 +1,250 @@
+package money_test
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
+	"google.golang.org/protobuf/reflect/protoreflect"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+)
+
+func (s *saga) withdrawEarnings() {
+	s.must(as("op"), &pb.WithdrawEarningsRequest{RequestId: s.id(), Operator: "op", Amount: s.operator("op").Balance})
+	s.advance(s.rules.UnlockRounds)
+}
+
+func (s *saga) channel(name string) *pb.Channel {
+	for _, c := range s.inspect().Channels {
+		if c.Name == name {
+			return c
+		}
+	}
+	return nil
+}
+
+func (s *saga) createChannel(name, streamKey string) {
+	s.must(as("acme"), &pb.Channel{Name: name, Account: "acme", StreamKeyHash: key(streamKey)})
+}
+
+func TestABondThatWasPaidOutIsNotPaidAgainAfterARestore(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.must(as("op"), &pb.RetireWorkerRequest{Worker: key("w0")})
+	s.advance(s.rules.UnlockRounds)
+	s.withdrawEarnings()
+	s.recover(backup)
+	require.Equal(t, pb.Worker_STANDING_RETIRED, s.worker("w0").Standing)
+	s.cashOut()
+}
+
+func TestABookThatWasOpenInABackupIsSettledOnce(t *testing.T) {
+	s := newSaga(t)
+	won, void := s.buy("g0", s.order("acme", 900, 900)), s.buy("g0", s.order("acme", 50, 50))
+	s.lodge(stub(won, "w0", 0, 900), stub(void, "w1", 0, 50))
+	backup := s.m.Snapshot()
+	s.must(gateway("g0"), voids(void, 0, 50))
+	s.advance(1)
+	s.pay("acme", "w0", 7) // The backup lacks this book.
+	s.withdrawEarnings()
+
+	s.restore(backup)
+	s.advance(100) // Past the draws, and past the memory of their seeds.
+	s.refused(money.Early, nil, claim(won, "w0", 0, 900))
+	require.Empty(t, s.redo(s.files...))
+	s.release()
+	require.EqualValues(t, []uint64{907, 907, 0}, []uint64{s.account("acme").Paid, s.worker("w0").Won, s.worker("w1").Won})
+	s.cashOut()
+}
+
+func TestAWinThatNoLogHasIsPaidAtTheRelease(t *testing.T) {
+	s := newSaga(t)
+	book := s.buy("g0", s.order("acme", 900, 900))
+	s.lodge(stub(book, "w0", 0, 900))
+	s.restore(s.m.Snapshot())
+	s.advance(100)
+	require.Zero(t, s.worker("w0").Won)
+	s.release()
+	for range s.rules.ReceiptRounds {
+		require.EqualValues(t, 900, s.must(nil, claim(book, "w0", 0, 900)).(*pb.Payment).Amount)
+		s.advance(1)
+	}
+	require.EqualValues(t, 900, s.worker("w0").Won)
+}
+
+func TestWhatAWithdrawalLacksIsOwed(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.pay("acme", "w0", 900)
+	s.withdrawEarnings()
+	s.restore(backup)
+	changes := s.plan(s.files...).Changes
+	require.NotNil(t, changes[0].GetPrize())
+	for range 2 { // A repeat says the same.
+		require.Equal(t, map[string]uint64{"operator op": 900}, s.redoSome(changes[1:]...).Debts)
+	}
+	s.release()
+	s.m = twinOf(t, s.m)
+	s.pay("acme", "w0", 1000)
+	require.Equal(t, []uint64{100, 0}, []uint64{s.operator("op").Balance, s.operator("op").Debt})
+}
+
+func TestARedoNeverUndoesALaterChange(t *testing.T) {
+	s := newSaga(t)
+	rotate := func(streamKey string) {
+		s.must(admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", StreamKeyHash: key(streamKey)})
+	}
+	s.createChannel("news", "first")
+	backup := s.m.Snapshot()
+	rotate("second")
+	s.createChannel("sport", "first")
+	s.must(admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "sport", Delete: true})
+	check := func() {
+		require.Empty(t, s.redo(s.files...))
+		require.Equal(t, key("third"), s.channel("news").StreamKeyHash)
+		require.Equal(t, key("again"), s.channel("sport").StreamKeyHash)
+		require.False(t, s.channel("sport").Deleted)
+	}
+
+	s.unixMs -= 3_600_000 // Whatever the clock says.
+	s.restore(backup)
+	rotate("third")
+	s.createChannel("sport", "again")
+	check()
+	check()
+	s.release()
+	for _, backup := range [][]byte{s.m.Snapshot(), backup} {
+		s.restore(backup)
+		check()
+		s.release()
+	}
+}
+
+func TestAReleaseClosesWhatWasNotRedone(t *testing.T) {
+	s := newSaga(t)
+	s.createChannel("news", "first")
+	backup := s.m.Snapshot()
+	s.must(admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", Delete: true})
+	s.restore(backup)
+	s.release()
+	s.recover(s.m.Snapshot())
+	require.False(t, s.channel("news").Deleted)
+}
+
+func TestARedoMissesTheLifeThatALaterOneFollowed(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.behind = 0
+	s.withdrawEarnings()
+	s.behind = -1
+	s.recover(backup)
+	s.restore(backup)
+	require.Len(t, s.plan(s.files[0]).Missing, 1)
+}
+
+func TestAnUpgradeThatIsTriedAgainLogsItsOwnChanges(t *testing.T) {
+	s := newSaga(t)
+	released := &moneyv1.Snapshot{}
+	require.NoError(t, proto.Unmarshal(s.m.Snapshot(), released))
+	released.Version, released.Upgraded, released.Lineage = 3, false, nil
+	old, err := proto.Marshal(released)
+	require.NoError(t, err)
+	try := func(thief string) (backup []byte) {
+		s.m, s.unixMs = s.machine(), s.unixMs+1000
+		require.NoError(t, s.m.Restore(old))
+		s.advance(1)
+		backup = s.m.Snapshot()
+		s.must(admin, &pb.Holder{Role: "admin", Name: thief})
+		return backup
+	}
+	try("first")
+	s.recover(try("second"))
+	revoked := s.inspect().Revoked
+	require.Len(t, revoked, 1)
+	require.Equal(t, "second", revoked[0].Name)
+}
+
+func TestTwoRestoresOfABackupDifferWhenTheClockIsBehind(t *testing.T) {
+	s := newSaga(t)
+	s.recover(s.m.Snapshot())
+	backup := s.m.Snapshot()
+	for range 20 {
+		s.unixMs = 0
+		s.restore(backup)
+	}
+}
+
+func TestNoHoldEndsBeforeTheRelease(t *testing.T) {
+	s := newSaga(t)
+	overturned, stands := s.convict("w0"), s.convict("w1")
+	book := s.buy("g0", s.order("acme", 900, 900))
+	s.lodge(stub(book, "w0", 0, 900))
+	s.advance(s.rules.HoldRounds - 2)
+	backup := s.m.Snapshot()
+	s.must(admin, &pb.OverturnRequest{Id: overturned.Id})
+
+	s.restore(backup)
+	s.advance(10)
+	require.Empty(t, s.redo(s.files...))
+	require.Equal(t, []uint64{bond, 900}, []uint64{s.worker("w0").Bond, s.worker("w0").Won})
+	require.NotZero(t, s.m.Conviction(stands.Id).HeldUntil)
+	s.release()
+	require.EqualValues(t, bond, s.m.Conviction(stands.Id).Burnt)
+}
+
+// A new command fails this test until it is given an example here, or a reason why a restore may forget it.
+func TestEveryCommandIsRedoneOrExempt(t *testing.T) {
+	exempt := map[protoreflect.Name]string{
+		"found":               "every backup has it",
+		"draw":                "what falls due in a round is logged",
+		"start_run":           "a gateway starts a new run",
+		"buy_books":           "a book is logged when it is settled or held",
+		"lodge":               "it would tell the winners in advance",
+		"report":              "a void shows in its book's settlement, and tallies move no money",
+		"restore":             "it begins a life",
+		"redo":                "its changes are in their own life's log",
+		"release_withdrawals": "it ends a restore",
+	}
+	s := newSaga(t)
+	book := s.buy("g0", s.order("acme", 900, 900))
+	s.advance(1)
+	s.must(admin, &pb.ApproveEngineRequest{RequestId: s.id(), Id: "old"})
+	capped := &pb.ChannelSettings{CheckPercent: new(uint32(100)), MaxKbps: new(uint32(3000))}
+	for _, cmd := range []*moneyv1.Command{
+		command(admin, &pb.CreateAccountRequest{Name: "late", Owner: key("late")}),
+		command(admin, &pb.FundAccountRequest{RequestId: s.id(), Account: "late", Deposit: 5}),
+		command(as("acme"), &pb.SetRateCapRequest{RequestId: s.id(), Account: "acme", RateCap: 7}),
+		command(as("acme"), &pb.WithdrawFundsRequest{RequestId: s.id(), Account: "acme", Deposit: 5}),
+		command(admin, &pb.UpdateAccountRequest{RequestId: s.id(), Account: "late", Limits: &pb.ChannelSettings{MaxKbps: new(uint32(900))}}),
+		command(as("acme"), &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key("news")}),
+		command(admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", Settings: capped}),
+		command(admin, &pb.CreateOperatorRequest{Name: "late", Key: key("late")}),
+		command(admin, &pb.FundOperatorRequest{RequestId: s.id(), Operator: "late", Amount: 2 * bond}),
+		command(as("late"), &pb.WithdrawEarningsRequest{RequestId: s.id(), Operator: "late", Amount: 5}),
+		command(as("late"), s.join("late", "w2", 0)),
+		command(as("late"), &pb.RetireWorkerRequest{Worker: key("w2")}),
+		command(nil, claim(book, "w0", 0, 900)),
+		command(nil, &pb.Conviction{Id: key("evidence"), Worker: key("w1")}),
+		command(admin, &pb.OverturnRequest{Id: key("evidence")}),
+		command(admin, &pb.ApproveEngineRequest{RequestId: s.id(), Id: "new"}),
+		command(admin, &pb.RetireEngineRequest{RequestId: s.id(), Id: "old"}),
+		command(admin, &pb.Holder{Role: "admin", Name: "thief"}),
+	} {
+		name := cmd.ProtoReflect().WhichOneof(cmd.ProtoReflect().Descriptor().Oneofs().ByName("change")).Name()
+		backup, before := s.m.Snapshot(), confirmed(t, s.m, true)
+		cmd.UnixMs = s.unixMs
+		require.NoError(t, s.m.Apply(money.Encode(cmd)).(money.Result).Err, name)
+		want := confirmed(t, s.m, true)
+		require.NotEqual(t, before, want, name)
+		s.recover(backup)
+		require.Equal(t, want, confirmed(t, s.m, true), name)
+		exempt[name] = "it is redone"
+	}
+	commands := new(moneyv1.Command).ProtoReflect().Descriptor().Oneofs().ByName("change").Fields()
+	for i := range commands.Len() {
+		require.Contains(t, exempt, commands.Get(i).Name())
+	}
+}
