@@ -242,17 +242,10 @@ func TestPublisherThatReconnectsInMidSegmentPaysForOneWholeCopy(t *testing.T) {
 			second.finish()
 			n.requireListed(<-answer)
 
-			var dropped, whole []loggedAttempt
-			for _, a := range log.awaitAnswers(b.channel, first.Position) {
-				if a.trailer.Hash == first.Hash {
-					whole = append(whole, a)
-				} else {
-					dropped = append(dropped, a)
-				}
-			}
+			whole := log.awaitAnswers(b.channel, first.Position)
 			require.Positive(t, whole[0].outputBytes, "the second request waited for the last byte")
-			log.requireOwesOnly(g, append(log.requirePaidFor(dropped, first.ms()), log.requirePaidFor(whole, first.DurationMs)...))
-			require.Equal(t, 2*len(proof.DefaultLadder()), n.attempts(g, "first"))
+			log.requireOwesOnly(g, log.requirePaidFor(whole, first.DurationMs))
+			n.requireBoughtOnce(g)
 			n.requireNobodyConvicted()
 		})
 	}

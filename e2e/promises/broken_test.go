@@ -142,7 +142,7 @@ var brokenBuilds = []brokenBuild{{
 		"P10, a ticket that was replaced, or has no result, is not paid",
 	},
 	[]mutant.Edit{
-		{File: "internal/gateway/pipeline/transcoding.go", Old: "const senderSilence = ", New: "const senderSilence = 100 * time.Millisecond //"},
+		{File: "internal/gateway/pipeline/follow.go", Old: "\tsenderSilence = ", New: "senderSilence = 100 * time.Millisecond //"},
 		{File: "internal/gateway/scheduler/pay.go", Old: "price <= t.pay.Ticket.Size {\n\t\t\ts.cutPay(t, price)\n\t\t} else if t.extra = s.pay(t, price-t.pay.Ticket.Size);", New: "price == t.pay.Ticket.Size {\n} else if t.extra = s.pay(t, price/20+1);"},
 	},
 }, {

@@ -19,19 +19,18 @@ const (
 	passOnFor = time.Second
 	// retryEvery spaces the tries of a copy or a commit.
 	retryEvery = 50 * time.Millisecond
-	// A sender that has turned to another gateway, and sent this one nothing for senderGone since, is cut off from it.
-	senderGone = time.Second
 )
 
 var errNoWorkers = fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 
 // run processes a segment, and once more at its end if it could not be followed. arriving ends the wait for that end.
-func (p *Pipeline) run(ctx, arriving context.Context, in *ingest.Segment) (ingest.Result, error) {
-	r, err := p.process(ctx, arriving, in)
+func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
+	r, err := p.process(ctx, arriving, a)
+	in := a.request()
 	if errors.Is(err, errWantsWhole) {
 		in.Opened()
 		if _, err = in.Await(arriving); err == nil {
-			r, err = p.process(ctx, arriving, in)
+			r, err = p.process(ctx, arriving, a)
 		} else {
 			err = fmt.Errorf("%w: the segment's end did not come: %w", ingest.ErrUnavailable, err)
 		}
@@ -46,7 +45,8 @@ func (p *Pipeline) run(ctx, arriving context.Context, in *ingest.Segment) (inges
 }
 
 // process is a segment's whole path through the gateway, from its first frame or from its end.
-func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (ingest.Result, error) {
+func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
+	in := a.request()
 	t, err := p.accept(arriving, in)
 	if err != nil {
 		return ingest.Result{}, err
@@ -61,7 +61,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 		return ingest.Result{}, err
 	}
 	defer t.funds.Release()
-	t.claim = p.Playlists.Claim(ctx, t.Header, t.end, p.yields(in))
+	t.claim = p.Playlists.Claim(ctx, t.Header, t.end, p.yields(t, a))
 	t.claim.Orphaned, t.claim.Upload = in.Orphaned, playlist.Upload(in.Upload)
 	defer t.claim.Close()
 	opened, err := p.takePosition(ctx, t)
@@ -72,7 +72,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 	}
 	p.count(t)
 	in.Memory.PaidFor()
-	t.MayBuy, t.reopened = t.claim.Sure, opened.Reopened
+	t.MayBuy, t.reopened = t.mayBuy, opened.Reopened
 	t.Resent = t.source != nil && t.exposed()
 	p.Fleet.Start(&t.Segment, t.input, t.source)
 	t.funds.Issued()
@@ -82,7 +82,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, in *ingest.Segment) (i
 		go p.Playlists.Skip(ctx, t.Header.Channel, t.Header.Broadcast, in.Overdue) //nolint:errcheck // See above.
 	}
 
-	if err := p.follow(arriving, t); err != nil {
+	if err := p.follow(arriving, t, a); err != nil {
 		return ingest.Result{}, err
 	}
 	t.funds.Release()
@@ -193,19 +193,4 @@ func (p *Pipeline) takePosition(ctx context.Context, t *transcoding) (playlink.O
 		t.in.Opened()
 	}
 	return opened, cmp.Or(err, t.in.Stream.Snapshot().Err) // The sender may have left during the wait.
-}
-
-// yields answers for a position that another gateway waits for. One that is only slow keeps it: the other would buy the segment again.
-func (p *Pipeline) yields(in *ingest.Segment) func() error {
-	seenBytes, seenAt := -1, time.Duration(0)
-	return func() error {
-		now := in.Stream.Snapshot()
-		if len(now.Data) != seenBytes {
-			seenBytes, seenAt = len(now.Data), p.Awake()
-		}
-		if now.Trailer == nil && p.Awake()-seenAt > senderGone+p.Grace() {
-			return errors.New("its sender has turned to that gateway")
-		}
-		return p.letGo(in)
-	}
 }

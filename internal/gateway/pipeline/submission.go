@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -24,7 +23,7 @@ var errSuperseded = fmt.Errorf("%w: the segment was sent again before its end ha
 // has come it lasts until the position is decided or overdue. So a repeat either joins it, or
 // learns the decision from the playlist group, and nothing is bought twice.
 type submission struct {
-	stream *segment.Stream
+	*arrival
 	// supersede ends the wait for the rest of the stream.
 	supersede context.CancelCauseFunc
 	// result and err are set before done is closed.
@@ -47,9 +46,10 @@ func (p *Pipeline) Submit(ctx context.Context, in ingest.Segment) (ingest.Result
 	// Work that has been paid for is listed even if its sender has gone.
 	life, cancel := context.WithTimeout(context.WithoutCancel(ctx), submitTimeout)
 	arriving, supersede := context.WithCancelCause(life)
-	s := &submission{stream: in.Stream, supersede: supersede, done: make(chan struct{})}
+	s := &submission{arrival: newArrival(&in), supersede: supersede, done: make(chan struct{})}
 	if found, repeat := p.submissions.LoadOrStore(key, s); repeat {
 		cancel()
+		s.release()
 		first := found.(*submission)
 		joins := p.joins(ctx, first, &in)
 		if err := p.await(ctx, first, &in); err != nil {
@@ -59,11 +59,10 @@ func (p *Pipeline) Submit(ctx context.Context, in ingest.Segment) (ingest.Result
 		}
 		return p.Submit(ctx, in)
 	}
-	in.Memory.Share()
 	go func() {
 		defer cancel()
-		defer in.Memory.Release()
-		s.result, s.err = p.run(life, arriving, &in)
+		defer s.release()
+		s.result, s.err = p.run(life, arriving, s.arrival)
 		p.submissions.Delete(key)
 		close(s.done)
 	}()
@@ -74,16 +73,22 @@ func (p *Pipeline) Submit(ctx context.Context, in ingest.Segment) (ingest.Result
 }
 
 // joins reports whether a segment is the one that an earlier submission has. If that one's stream has
-// yet to end, its sender has given up on it, and the new one takes its place.
+// yet to end, its sender has given up on it, and the new one goes on with it or else takes its place.
 func (p *Pipeline) joins(ctx context.Context, first *submission, in *ingest.Segment) bool {
-	if first.stream == in.Stream {
+	genuine := p.genuine(in, in.Stream.Snapshot())
+	if genuine && first.resume(*in) {
+		in.Opened()
 		return true
 	}
-	if earlier := first.stream.Snapshot().Trailer; earlier != nil {
+	stream := first.request().Stream
+	if stream == in.Stream {
+		return true
+	}
+	if earlier := stream.Snapshot().Trailer; earlier != nil {
 		whole, err := in.Await(ctx)
 		return err == nil && !in.Delegated && whole.Source == earlier.Source
 	}
-	if p.genuine(in, in.Stream.Snapshot()) {
+	if genuine {
 		first.supersede(errSuperseded)
 	}
 	return false

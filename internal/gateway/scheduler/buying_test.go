@@ -74,6 +74,22 @@ func TestNothingIsBoughtOnADoubtfulLease(t *testing.T) {
 	requireComplete(t, o)
 }
 
+func TestNoCheckIsBoughtOnADoubtfulLease(t *testing.T) {
+	w := warm(t, 20)
+	w.fleet[20].frozen, w.fleet[20].state = true, silent
+	mayBuy := true
+	o := w.stream(0, func(o *outcome) { o.MayBuy = func() bool { return mayBuy } })
+	w.run(time.Second)
+	mayBuy = false
+	o.CheckAll()
+	before := len(w.tickets)
+	w.run(2 * time.Second)
+	require.Len(t, w.tickets, before)
+	mayBuy = true
+	w.run(2 * time.Second)
+	requireComplete(t, o)
+}
+
 func TestResultThatArrivedBeforeItsListingIsEarnedHoweverLateItIsRead(t *testing.T) {
 	w := warm(t, 20)
 	o, holder, task := w.silenced()

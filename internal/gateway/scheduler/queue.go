@@ -44,7 +44,7 @@ func (s *Scheduler) timeLeft(seg *Segment, share float64) time.Duration {
 }
 
 func (seg *Segment) mayBuy(why purpose) bool {
-	return why > purposeHedge || seg.MayBuy == nil || seg.MayBuy()
+	return why.forReferee() || seg.MayBuy == nil || seg.MayBuy()
 }
 
 // shed gives up on jobs that could not be listed in time, and reports whether it did.

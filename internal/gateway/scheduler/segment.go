@@ -57,7 +57,7 @@ type Segment struct {
 	// Newcomers are trimmed before channels that are established, and then each Priority from the lowest.
 	Newcomer bool
 	Priority int32
-	// MayBuy, if set, is asked before each purchase that is no check or dispute, and again as that leaves, by any goroutine.
+	// MayBuy, if set, is asked before each purchase, and again as that leaves, by any goroutine.
 	// While it says no, the segment waits.
 	MayBuy func() bool
 	Owner  Owner

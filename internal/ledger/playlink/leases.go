@@ -30,15 +30,16 @@ type leases struct {
 
 // holders are the gateways, by their clocks.
 type holders interface {
-	gone(clock uint64, suspected bool) bool
+	// gone takes the position's deadline, if that is known.
+	gone(clock uint64, suspected bool, due time.Time) bool
 	ask(clock uint64, at place)
 }
 
 type waiter struct {
 	caller
 	// cmd displaces the holder that it waits for.
-	cmd          playlist.Command
-	since, asked time.Time
+	cmd               playlist.Command
+	since, asked, due time.Time
 }
 
 // note takes a command's result. It reports whether c gets no answer to this try, and who should ask again.
@@ -57,6 +58,9 @@ func (ls *leases) note(now time.Time, c caller, cmd *playlist.Command, r *playli
 		return true, []caller{c}
 	default:
 		w := &waiter{caller: c, cmd: *cmd, since: now}
+		if r.DueIn > 0 {
+			w.due = now.Add(r.DueIn)
+		}
 		if w.cmd.Displaces = r.Behind; !ls.tend(now, at, w) {
 			ls.waiting[at] = append(ls.waiting[at], w)
 		}
@@ -67,7 +71,7 @@ func (ls *leases) note(now time.Time, c caller, cmd *playlist.Command, r *playli
 
 // tend reports whether a waiter has gone on.
 func (ls *leases) tend(now time.Time, at place, w *waiter) bool {
-	if ls.holders.gone(w.cmd.Displaces, w.orphaned) {
+	if ls.holders.gone(w.cmd.Displaces, w.orphaned, w.due) {
 		ls.submit(w.caller, &w.cmd)
 		return true
 	}

@@ -133,8 +133,8 @@ func (r *receiver) handle(frame transport.Frame) error {
 	if frame.Kind == kindWanted {
 		var at place
 		err := frame.Decode(&at)
-		if err == nil && r.client.group(at.channel).letsGo(at) {
-			r.client.writeBatcher.send(r.conn, kindRelease, &at)
+		if err == nil {
+			r.client.group(at.channel).letsGo(at, func() { r.client.writeBatcher.send(r.conn, kindRelease, &at) })
 		}
 		return err
 	}

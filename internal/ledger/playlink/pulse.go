@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/transport"
 )
@@ -26,6 +27,10 @@ const (
 	pulseMargin = 50 * time.Millisecond
 	// A node that has been held up for ownPause starts again to time every silence.
 	ownPause = 100 * time.Millisecond
+	// A gateway that was heard within nearEnd of a segment's end may have passed its trailer on: it is sure of its claim for a while
+	// after that, and a segment may end early. Its workers are then paid whatever happens, so it keeps the position until another needs
+	// all of the time that is left, takeoverTime, to make and check the whole segment.
+	nearEnd, takeoverTime = leastPatience + earlyLimit, 2500 * time.Millisecond
 	// newcomerGrace lets the gateways find a node that has just started.
 	newcomerGrace = time.Second
 )
@@ -138,8 +143,13 @@ func (v vigil) silent(heard time.Time, patience time.Duration) bool {
 	return min(v.until.Sub(heard), v.until.Sub(v.since)) > patience
 }
 
-// gone reports whether a gateway's link has closed, or has been silent for longer than the gateway asked.
-func (s *Server) gone(clock uint64, suspected bool) bool {
+// mayHavePaid reports whether a position that is due then is kept for a gateway that was last heard then.
+func mayHavePaid(heard, due time.Time) bool {
+	return heard.After(due.Add(-playlist.Deadline-nearEnd)) && time.Until(due) > takeoverTime
+}
+
+// gone reports whether a gateway's link has closed, or has been silent for longer than the gateway asked and the position can wait.
+func (s *Server) gone(clock uint64, suspected bool, due time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	l := s.byClock[clock]
@@ -149,6 +159,8 @@ func (s *Server) gone(clock uint64, suspected bool) bool {
 	patience := leastPatience + l.grace()
 	if suspected {
 		patience = suspectPatience
+	} else if mayHavePaid(l.conn.Heard(), due) {
+		return false
 	}
 	silent := func() bool { return s.vigil.silent(l.conn.Heard(), patience) }
 	// What is unread now, or was read meanwhile, ends the silence.

@@ -85,17 +85,18 @@ func (cl *Claim) Close() {
 }
 
 // letsGo answers a leader that has another gateway waiting for a position.
-func (g *remote) letsGo(at place) bool {
+func (g *remote) letsGo(at place, release func()) {
 	g.claimsMu.Lock()
 	defer g.claimsMu.Unlock()
 	var cause error
 	for _, cl := range g.claims[at] {
 		if cl.yields == nil {
-			return false
+			return
 		} else if cause = cl.yields(); cause == nil {
-			return false
+			return
 		}
 	}
+	release() // Only a request that follows it on the link can take the position back.
 	for _, cl := range g.claims[at] {
 		cl.mu.Lock()
 		if cl.asked.After(cl.doubted) {
@@ -104,7 +105,6 @@ func (g *remote) letsGo(at place) bool {
 		cl.doubted = time.Now()
 		cl.mu.Unlock()
 	}
-	return true
 }
 
 // Opened answers Take.

@@ -28,6 +28,14 @@ func (s *slot) expires() Time {
 	return s.lease.expires
 }
 
+// dueIn is the time left until it becomes a gap, or 0 if none is set.
+func (s *slot) dueIn(now Time) time.Duration {
+	if due := min(s.deadline, s.expires()); due > now && due != never {
+		return time.Duration(due-now) * time.Millisecond
+	}
+	return 0
+}
+
 // nominal is how long after its ingested a leased slot's segment should end.
 func (s *slot) nominal() time.Duration { return time.Duration(s.entry.DurationMs) * time.Millisecond }
 
@@ -53,6 +61,9 @@ func (ch *channel) take(now Time, hour uint32, cmd Command) (r Result) {
 	}
 	if cmd.waits && r.Refusal == 0 && r.Entry == nil {
 		r.Behind = holder
+		if s := ch.slot(cmd.Position); s != nil {
+			r.DueIn = s.dueIn(now)
+		}
 	}
 	return r
 }

@@ -1,0 +1,193 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/fleet"
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A worker can sign nothing before it has a trailer. So until then a segment's tickets can still be made void, and
+// a trailer is passed on only by a gateway that is sure of the position. See journal/bought-twice-after-a-pause.md.
+
+const (
+	// A sender that is silent for senderSilence loses its workers, and its segment starts again once it is whole. One that is merely slow keeps them.
+	// It is 3 s from when the next chunk was due, and time for one retransmission of what ends the silence.
+	senderSilence = 3*time.Second + segment.LongestChunkMs*time.Millisecond + 400*time.Millisecond
+	// A sender that has turned to another gateway, and sent this one nothing for senderGone since, is cut off from it.
+	senderGone = time.Second
+	// While nothing comes, a gateway looks this often whether the segment has gone elsewhere.
+	lookEvery = 2 * segment.LongestChunkMs * time.Millisecond
+)
+
+var errUnsure = fmt.Errorf("%w: its position could not be confirmed", errWantsWhole)
+
+// follow passes a source on to its workers as it comes, up to its trailer. If there is no good trailer, it gives the segment up.
+func (p *Pipeline) follow(ctx context.Context, t *transcoding, a *arrival) (err error) {
+	if t.source != nil {
+		return nil
+	}
+	a.setFollowing(true)
+	defer func() {
+		if a.setFollowing(false); err != nil {
+			p.giveUp(t, err)
+		}
+	}()
+	silence := time.NewTimer(lookEvery)
+	defer silence.Stop()
+	heard, read := p.Awake(), &reading{outline: t.Outline}
+	for level := true; ; {
+		if in := a.request(); in != t.in {
+			t.in, level, heard = in, false, p.Awake()
+		}
+		next := t.in.Stream.Snapshot()
+		if !level {
+			if level, err = catchUp(next, t.input); err != nil {
+				return err
+			}
+		}
+		switch {
+		case broke(t.in, next): // Its sender may come back.
+		case next.Err != nil:
+			return next.Err
+		case !level:
+		case next.Trailer != nil:
+			return p.passTrailer(ctx, t, next, read)
+		case next.Ms > proof.MaxDurationMs:
+			return fmt.Errorf("%w segment: it has gone on past %d ms", ingest.ErrMalformed, proof.MaxDurationMs)
+		case len(next.Data) > len(t.input.Data):
+			if err := t.Outline.Extend(next.Prefix); err != nil {
+				return malformed(err)
+			}
+			if err := p.reserve(t, t.bytesSoFar(next.Prefix)); err != nil {
+				return err
+			}
+			t.input = next.Prefix
+			p.Fleet.Feed(&t.Segment, t.input)
+			heard = p.Awake()
+			read.hasher.Follow(next.Data)
+		}
+		left := min(senderSilence-(p.Awake()-heard), time.Until(t.end.Add(playlist.Deadline)))
+		if left <= 0 {
+			return errWantsWhole
+		}
+		silence.Reset(min(left, lookEvery))
+		select {
+		case <-next.Changed:
+		case <-a.resumed:
+		case <-silence.C:
+			if !t.left.Load() {
+				t.claim.Sure() // This finds out whether the position is lost.
+			} else if p.owesNothing(t) {
+				return errWantsWhole
+			}
+		case <-t.claim.Lost():
+			return errWantsWhole
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
+	}
+}
+
+// passTrailer checks a segment's end, and gives it to the workers once no other gateway can have the position.
+func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.Snapshot, read *reading) error {
+	src, err := p.checkSource(t.channel, t.in, end, read)
+	if err == nil {
+		err = p.checkInput(t, src)
+	}
+	if err == nil {
+		p.countSize(t, src)
+		err = p.reserve(t, t.mostBytes(src))
+	}
+	if err != nil {
+		return err
+	}
+	// If the ledger is only slow, the books may still pay for some of its jobs.
+	if err := t.funds.Cover(ctx, t.basis(src)); errors.Is(err, ingest.ErrNoFunds) {
+		return err
+	}
+	t.claim.End(&src.Trailer, t.sole())
+	if !t.claim.AwaitSure(ctx, src.Ingested.Add(playlist.Deadline-shortestCheck)) {
+		return errUnsure
+	}
+	if t.exposed() {
+		p.Fleet.CheckAll(&t.Segment)
+	}
+	p.end(t, src, true)
+	return nil
+}
+
+func (p *Pipeline) end(t *transcoding, src *fleet.Source, wanted bool) {
+	t.input, t.source = src.Whole, src
+	p.Fleet.End(&t.Segment, src, wanted)
+}
+
+// giveUp ends a segment that will not be listed from here.
+func (p *Pipeline) giveUp(t *transcoding, cause error) {
+	if errors.Is(cause, errUnsure) && !t.left.Load() || p.owesNothing(t) {
+		p.Fleet.Abandon(&t.Segment)
+	} else {
+		p.closeEarly(t)
+	}
+}
+
+// owesNothing reports whether the position was lost by the network's fault, or the segment has been paid for at another gateway.
+// Otherwise a sender pays for as much as came.
+func (p *Pipeline) owesNothing(t *transcoding) bool {
+	if t.left.Load() {
+		return t.claim.Lapsed() || p.paidElsewhere(t)
+	}
+	return t.claim.Lapsed() && !t.claim.AwaitSure(context.Background(), time.Now().Add(checkEvery))
+}
+
+// paidElsewhere reports whether a segment that its sender took away has been listed, with at least as much as came here.
+// Only its first gateway asks, or a sender could go round them all, and have each one's workers for nothing.
+func (p *Pipeline) paidElsewhere(t *transcoding) bool {
+	if t.reopened {
+		return false
+	}
+	ctx, cancel := context.WithTimeout(context.Background(), checkEvery)
+	defer cancel()
+	view, err := p.Playlists.Read(ctx, t.Header.Channel, nil)
+	if err != nil || t.Header.Position < view.First || t.Header.Position >= view.Next() {
+		return false
+	}
+	entry := &view.Entries[t.Header.Position-view.First]
+	return !entry.Gap() && entry.DurationMs >= t.input.Ms
+}
+
+// closeEarly sends the workers a statement of the gateway's own for what they have had. They sign for that, are sampled as usual, and are paid its price.
+func (p *Pipeline) closeEarly(t *transcoding) {
+	t.closed.Store(true)
+	whole := t.input
+	whole.Ms = max(whole.Ms, 1)
+	src, err := p.signSource(t.Header, whole, segment.Trailer{Source: proof.Source{DurationMs: whole.Ms, Frames: whole.Frames}, Ingested: time.Now()}, new(reading))
+	if err != nil {
+		p.Fleet.Damaged(&t.Segment)
+		return
+	}
+	p.end(t, src, false)
+}
+
+// yields answers for a position that another gateway waits for. One that is only slow keeps it: the other would buy the segment again.
+func (p *Pipeline) yields(t *transcoding, a *arrival) func() error {
+	seenBytes, seenAt := -1, time.Duration(0)
+	return func() error {
+		in := a.request()
+		now := in.Stream.Snapshot()
+		if len(now.Data) != seenBytes {
+			seenBytes, seenAt = len(now.Data), p.Awake()
+		}
+		if now.Err != nil || now.Trailer == nil && p.Awake()-seenAt > senderGone+p.Grace() {
+			t.left.Store(true)
+			return errors.New("its sender has turned to that gateway")
+		}
+		return p.letGo(in)
+	}
+}

@@ -1,0 +1,40 @@
+package playlink
+
+import (
+	"context"
+	"time"
+)
+
+// sureEvery is how often a claim that is in doubt is looked at. That is rare, and a segment waits for it.
+const sureEvery = 2 * time.Millisecond
+
+// AwaitSure reports whether the claim is Sure, or has become so by a deadline.
+func (cl *Claim) AwaitSure(ctx context.Context, deadline time.Time) bool {
+	for !cl.sureOnceAnswered() {
+		select {
+		case <-time.After(sureEvery):
+		case <-cl.lost:
+			return false
+		case <-ctx.Done():
+			return false
+		}
+		if time.Now().After(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// sureOnceAnswered waits for an answer that is being given to the leader, which may rest on what was so before this call.
+func (cl *Claim) sureOnceAnswered() bool {
+	cl.group.claimsMu.Lock()
+	defer cl.group.claimsMu.Unlock()
+	return cl.Sure()
+}
+
+// Lapsed reports whether the leader may have taken this gateway for gone, since it last granted the position.
+func (cl *Claim) Lapsed() bool {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	return !cl.group.heardSince(cl.asked, time.Now())
+}
