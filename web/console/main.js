@@ -40,6 +40,7 @@ function showHealth(o, inFull) {
 /** What was shown is hidden, since it would read as current. @param {unknown} error */
 function showFailure(error) {
   element("main").hidden = true;
+  /** @type {HTMLDialogElement} */ (element("evidence")).close();
   if (error instanceof Refusal) {
     return showState("gold", error.status === 401 ? "Locked" : "Waiting", [note("gold", `${error.message}.`)]);
   }

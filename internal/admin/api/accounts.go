@@ -128,6 +128,9 @@ func (s *Server) ownerOf(ctx context.Context, account string) (none manage.Clien
 	if err := money.CheckName("account", account); err != nil {
 		return none, err
 	}
+	if err := s.checkKey(ctx); err != nil {
+		return none, err
+	}
 	id, err := identity.Load(s.config.AccountKey(account))
 	if errors.Is(err, fs.ErrNotExist) {
 		if _, err = s.account(ctx, account); err == nil {

@@ -12,6 +12,7 @@ import (
 	"net/http"
 	"net/url"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/danielgtaylor/huma/v2"
@@ -52,7 +53,8 @@ type Server struct {
 	api      huma.API
 	metrics  metrics
 	// rates holds a *rate.Limiter for each token's name.
-	rates sync.Map
+	rates   sync.Map
+	revoked atomic.Pointer[error]
 }
 
 // Open checks the config and takes the port.

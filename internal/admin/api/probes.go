@@ -15,7 +15,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 	"golang.org/x/time/rate"
 
-	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/crash"
 )
@@ -62,9 +61,11 @@ func (s *Server) routeProbes() {
 			asking.Do(func() {
 				ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), readyTimeout)
 				defer cancel()
-				_, err := s.admin.ListMembers(ctx, &pb.ListMembersRequest{})
-				ready.Store(err == nil)
+				ready.Store(s.checkKey(ctx) == nil)
 			})
+			if s.revocation() != nil {
+				return nil, huma.Error503ServiceUnavailable("the API's admin key is revoked; start it with another")
+			}
 			if !ready.Load() {
 				return nil, huma.Error503ServiceUnavailable("the ledger does not answer; see `tombola status`")
 			}

@@ -73,6 +73,9 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 		if sent, ok := any(in).(interface{ content() any }); ok {
 			v.body = sent.content()
 		}
+		if err := s.admit(ctx, c); err != nil {
+			return nil, explain(err)
+		}
 		out, err := do(ctx, v.token, in)
 		if err != nil {
 			return nil, explain(err)

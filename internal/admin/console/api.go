@@ -105,11 +105,13 @@ func (c *Console) serveTable(w http.ResponseWriter, r *http.Request) {
 	reply(w, p)
 }
 
-// latest returns the summary, which nobody changes, or answers that there is none yet.
+// latest returns the summary, which nobody changes, or answers why there is none.
 func (c *Console) latest(w http.ResponseWriter) *status.Summary {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if c.summary == nil {
+	if c.revoked != "" {
+		http.Error(w, "the ledger refuses this console's key: "+c.revoked, http.StatusUnauthorized)
+	} else if c.summary == nil {
 		http.Error(w, "the console is waiting for the ledger's first answer", http.StatusServiceUnavailable)
 	}
 	return c.summary

@@ -9,11 +9,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
 	"net"
 	"net/http"
 	"net/url"
 	"sync"
 	"time"
+
+	"connectrpc.com/connect"
 
 	"github.com/tombola-live/tombola/internal/admin/status"
 	"github.com/tombola-live/tombola/internal/admin/vitals"
@@ -51,6 +54,8 @@ type Console struct {
 	trouble string
 	fresh   time.Time
 	history *history
+	// revoked is the ledger's refusal of the console's key, after which it shows nothing.
+	revoked string
 
 	// gateways is asked only for a channel's page.
 	gateways *vitals.Client
@@ -105,6 +110,12 @@ func (c *Console) Run(ctx context.Context) {
 	for ticks := time.Tick(period); ; {
 		began := time.Now()
 		summary, err := reader.Read(ctx, ledgerTimeout)
+		// An admin may read all that a summary has.
+		if refusal, ok := errors.AsType[*connect.Error](err); ok && refusal.Code() == connect.CodePermissionDenied {
+			c.lock(refusal.Message())
+			<-ctx.Done()
+			return
+		}
 		c.record(began, summary, err)
 		select {
 		case <-ctx.Done():
@@ -112,6 +123,13 @@ func (c *Console) Run(ctx context.Context) {
 		case <-ticks:
 		}
 	}
+}
+
+func (c *Console) lock(cause string) {
+	slog.Error("the console is locked", "cause", cause)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.revoked, c.summary = cause, nil
 }
 
 func (c *Console) record(at time.Time, summary *status.Summary, err error) {
