@@ -88,11 +88,12 @@ func peerOf(ctx context.Context) identity.Peer { return ctx.Value(peerKey{}).(id
 
 func (s *service) handler() http.Handler {
 	options := connect.WithHandlerOptions(
-		connect.WithCompression("gzip", nil, nil),
+		connect.WithCompression("gzip", nil, nil), connect.WithCodec(knownFields{}),
 		connect.WithInterceptors(connect.UnaryInterceptorFunc(intercept)))
 	methods := http.NewServeMux()
 	methods.Handle(api.NewLedgerServiceHandler(s, options))
 	methods.Handle(api.NewDocketServiceHandler(s.docket, options))
+	reads := &turns{queues: map[proof.Key]*turnQueue{}}
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		peer, limit := identity.PeerOf(*r.TLS), int64(maxRequestBytes)
 		if peer.Role == proof.RoleNone {
@@ -103,7 +104,7 @@ func (s *service) handler() http.Handler {
 		r = r.WithContext(context.WithValue(r.Context(), peerKey{}, peer))
 		r.Body = http.MaxBytesReader(w, r.Body, limit)
 		_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(requestTimeout))
-		methods.ServeHTTP(w, r)
+		reads.serve(methods, w, r)
 	})
 }
 
@@ -112,10 +113,10 @@ func intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		procedure := request.Spec().Procedure
 		method := path.Base(procedure)
-		if role, roles := peerOf(ctx).Role, callers[procedure]; slices.Contains(roles, role) {
-			response, err = next(ctx, request)
-		} else {
+		if role, roles := peerOf(ctx).Role, callers[procedure]; !slices.Contains(roles, role) {
 			err = money.Refuse(money.Denied, "%s needs a key with one of the roles %v, and this key's is %v", method, roles, role)
+		} else if err = awaitTurn(ctx, procedure); err == nil {
+			response, err = next(ctx, request)
 		}
 		if err == nil {
 			callsTotal.WithLabelValues(method, "ok").Inc()

@@ -1511,8 +1511,10 @@ func (x *JoinWorkerRequest) GetConsent() []byte {
 }
 
 type RetireWorkerRequest struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Worker        []byte                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	state  protoimpl.MessageState `protogen:"open.v1"`
+	Worker []byte                 `protobuf:"bytes,1,opt,name=worker,proto3" json:"worker,omitempty"`
+	// Without one, a late copy would retire a worker that has joined again.
+	RequestId     string `protobuf:"bytes,2,opt,name=request_id,json=requestId,proto3" json:"request_id,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1552,6 +1554,13 @@ func (x *RetireWorkerRequest) GetWorker() []byte {
 		return x.Worker
 	}
 	return nil
+}
+
+func (x *RetireWorkerRequest) GetRequestId() string {
+	if x != nil {
+		return x.RequestId
+	}
+	return ""
 }
 
 type PollRequest struct {
@@ -5323,9 +5332,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
 	"\x06worker\x18\x03 \x01(\fR\x06worker\x12\x12\n" +
 	"\x04rate\x18\x04 \x01(\rR\x04rate\x12\x18\n" +
-	"\aconsent\x18\x05 \x01(\fR\aconsent\"-\n" +
+	"\aconsent\x18\x05 \x01(\fR\aconsent\"L\n" +
 	"\x13RetireWorkerRequest\x12\x16\n" +
-	"\x06worker\x18\x01 \x01(\fR\x06worker\",\n" +
+	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x1d\n" +
+	"\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\",\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
 	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\"\x80\x02\n" +

@@ -3,7 +3,6 @@ package client
 
 import (
 	"math/rand/v2"
-	"net"
 	"net/http"
 	"slices"
 	"time"
@@ -29,7 +28,7 @@ type Client struct {
 // New makes a client that calls as id. It dials a node when it first needs it.
 func New(network *identity.Network, id *identity.Identity) *Client {
 	transport := &http.Transport{
-		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		DialContext:         dial,
 		TLSClientConfig:     id.ClientTLS(network.Key, proof.RoleLedger, "h2"),
 		TLSHandshakeTimeout: 5 * time.Second,
 		Protocols:           new(http.Protocols),

@@ -15,6 +15,8 @@ import (
 const (
 	maxChannels           = 1_000_000
 	maxChannelsPerAccount = 100_000
+	// rememberedCreations is per name.
+	rememberedCreations = 64
 )
 
 func checkStreamKeyHash(hash []byte) error {
@@ -39,6 +41,9 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 	old := s.channels[c.Name]
 	switch {
 	case old.GetDeleted() && old.Account == c.Account:
+		if s.since(version5) && s.createdBefore(old, c.StreamKeyHash) {
+			return nil, Refuse(Taken, "channel %q had this stream key, and was deleted; create it with a new key", c.Name)
+		}
 	case old.GetDeleted():
 		return nil, Refuse(Taken, "channel %q was another account's, and viewers may still have its links; choose another name", c.Name)
 	case old != nil && old.Account == c.Account && bytes.Equal(old.StreamKeyHash, c.StreamKeyHash):
@@ -49,8 +54,12 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 		return nil, Refuse(Full, "the limit is %d channels in an account and %d in all", maxChannelsPerAccount, maxChannels)
 	}
 	if s.upgraded {
+		a, before := s.accounts[c.Account], old
+		if old != nil && !isStaff(caller) && s.since(version5) {
+			before = &pb.Channel{Limits: a.stricter(limitsOf(old))}
+		}
 		var err error
-		if c.Limits, err = s.accounts[c.Account].limit(caller, old, c.Settings, c.Ladder); err != nil {
+		if c.Limits, err = a.limit(caller, before, c.Settings, c.Ladder); err != nil {
 			return nil, err
 		}
 		inherit(c)
@@ -65,7 +74,29 @@ func (s *state) createChannel(caller *moneyv1.Caller, c *pb.Channel) (*pb.Channe
 		s.addChannel(c)
 		s.feed.touch(c)
 	}
+	if s.since(version5) {
+		seen := slices.Concat(s.requests[creationsOf(c)], c.StreamKeyHash)
+		s.requests[creationsOf(c)] = seen[max(len(seen)-rememberedCreations*len(c.StreamKeyHash), 0):]
+	}
 	return c, nil
+}
+
+// creationsOf is the scope that has the hashes of the keys with which a name was created. A key is random, so it serves as the request's id.
+func creationsOf(c *pb.Channel) string { return "creations of channel " + c.Name }
+
+// createdBefore knows a late copy of a creation, though its key may have been replaced since.
+func (s *state) createdBefore(old *pb.Channel, keyHash []byte) bool {
+	seen := slices.Collect(slices.Chunk(s.requests[creationsOf(old)], len(keyHash)))
+	return slices.ContainsFunc(append(seen, old.StreamKeyHash), func(hash []byte) bool { return bytes.Equal(hash, keyHash) })
+}
+
+// shedUnknown returns a channel without the fields that no build knows, which owners could store until version 5.
+func shedUnknown(c *pb.Channel) *pb.Channel {
+	known := &pb.Channel{}
+	if err := (proto.UnmarshalOptions{DiscardUnknown: true}).Unmarshal(encode(c), known); err != nil {
+		panic(err) // It has just been encoded.
+	}
+	return known
 }
 
 func (s *state) addChannel(c *pb.Channel) {
@@ -83,6 +114,9 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 			changed.Ladder = nil
 		}
 		proto.Merge(changed, &pb.Channel{StreamKeyHash: r.StreamKeyHash, Ladder: r.Ladder, Settings: r.Settings})
+		if s.since(version5) {
+			changed = shedUnknown(changed)
+		}
 		if err := checkChannel(changed); err != nil {
 			return err
 		}

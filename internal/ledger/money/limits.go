@@ -74,6 +74,18 @@ func (a *account) tighten(asked *pb.ChannelSettings) {
 	}
 }
 
+// stricter returns the limits of a channel whose name was deleted with these. Neither deleting nor keeping a name may loosen anything.
+func (a *account) stricter(old *pb.Limits) *pb.Limits {
+	if a.Limits == nil {
+		return old
+	}
+	lower := func(x, y uint32) uint32 { return min(cmp.Or(x, y), cmp.Or(y, x)) } // 0 is no cap.
+	return &pb.Limits{
+		MaxPixels: lower(old.MaxPixels, a.Limits.MaxPixels), MaxFrameRate: lower(old.MaxFrameRate, a.Limits.MaxFrameRate),
+		MaxKbps: lower(old.MaxKbps, a.Limits.MaxKbps), Priority: min(old.Priority, a.Limits.Priority), LadderSize: old.LadderSize,
+	}
+}
+
 // limit returns the limits that a channel has after a request. Staff set them, and anybody else must keep to them. old is nil for a new name.
 func (a *account) limit(caller *moneyv1.Caller, old *pb.Channel, asked *pb.ChannelSettings, ladder []*pb.Profile) (*pb.Limits, error) {
 	limits, asked := limitsOf(old), cmp.Or(asked, &pb.ChannelSettings{})

@@ -185,7 +185,7 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 	case *moneyv1.Command_JoinWorker:
 		return s.joinWorker(cmd.Caller, c.JoinWorker)
 	case *moneyv1.Command_RetireWorker:
-		return s.retireWorker(c.RetireWorker)
+		return s.retireWorker(cmd.Caller, c.RetireWorker)
 	case *moneyv1.Command_Redeem:
 		return s.redeem(c.Redeem)
 	case *moneyv1.Command_Convict:

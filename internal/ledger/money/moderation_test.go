@@ -11,7 +11,7 @@ import (
 
 func TestAnOwnerCannotEscapeASuspension(t *testing.T) {
 	w := newWorld(t, shortRules())
-	news := func() *pb.Channel { return &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key("k")} }
+	news := func() *pb.Channel { return &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key(w.id())} }
 	w.must(as("acme"), news())
 	w.must(admin, &pb.UpdateChannelRequest{RequestId: w.id(), Name: "news", Suspended: new(true)})
 	w.refused(money.Denied, as("acme"), &pb.UpdateChannelRequest{RequestId: w.id(), Name: "news", Suspended: new(false)})

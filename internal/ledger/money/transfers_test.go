@@ -57,7 +57,7 @@ func TestAKeyOfSmallOrderCannotBeRegistered(t *testing.T) {
 func TestAnOwnerCannotUndoWhatStaffSet(t *testing.T) {
 	w := newWorld(t, shortRules())
 	news := func(settings *pb.ChannelSettings) *pb.Channel {
-		return &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key("k"), Settings: settings}
+		return &pb.Channel{Name: "news", Account: "acme", StreamKeyHash: key(w.id()), Settings: settings}
 	}
 	w.must(as("acme"), news(&pb.ChannelSettings{MaxKbps: new(uint32(100))}))
 	w.must(as("acme"), w.settingsUpdate(&pb.ChannelSettings{MaxKbps: new(uint32(0))}))

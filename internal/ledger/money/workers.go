@@ -90,11 +90,18 @@ func (s *state) addWorker(w *worker) {
 	o.workers = slices.Insert(o.workers, at, w)
 }
 
-func (s *state) retireWorker(r *pb.RetireWorkerRequest) (*pb.Worker, error) {
+func (s *state) retireWorker(caller *moneyv1.Caller, r *pb.RetireWorkerRequest) (*pb.Worker, error) {
 	w := s.workers[proof.Key(r.Worker)]
+	if r.RequestId == "" || !s.since(version5) {
+		return w.Worker, s.retire(w)
+	}
+	return w.Worker, s.once(caller, s.operators[w.Operator].scope(), r, func() error { return s.retire(w) })
+}
+
+func (s *state) retire(w *worker) error {
 	switch w.Standing {
 	case pb.Worker_STANDING_BANNED:
-		return nil, errBanned(w)
+		return errBanned(w)
 	case pb.Worker_STANDING_ACTIVE:
 		w.Standing = pb.Worker_STANDING_RETIRED
 		s.lockBond(w)
@@ -102,5 +109,5 @@ func (s *state) retireWorker(r *pb.RetireWorkerRequest) (*pb.Worker, error) {
 	}
 	// Even if it is retired already, since a life that is yet to be redone may have joined it again.
 	s.log(&pb.Change{Change: &pb.Change_RetireWorker{RetireWorker: w.Key}})
-	return w.Worker, nil
+	return nil
 }

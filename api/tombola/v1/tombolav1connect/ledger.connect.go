@@ -151,6 +151,7 @@ type LedgerServiceClient interface {
 	// Admin.
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// The account's owner, or admin. The delegation is the owner's in either case.
+	// A name that was deleted needs a stream key with which it was not created before.
 	CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
 	UpdateChannel(context.Context, *v1.UpdateChannelRequest) (*v1.Channel, error)
@@ -864,6 +865,7 @@ type LedgerServiceHandler interface {
 	// Admin.
 	ListAccounts(context.Context, *v1.ListAccountsRequest) (*v1.ListAccountsResponse, error)
 	// The account's owner, or admin. The delegation is the owner's in either case.
+	// A name that was deleted needs a stream key with which it was not created before.
 	CreateChannel(context.Context, *v1.CreateChannelRequest) (*v1.Channel, error)
 	// The account's owner, or admin.
 	UpdateChannel(context.Context, *v1.UpdateChannelRequest) (*v1.Channel, error)

@@ -1,0 +1,17 @@
+package client
+
+import (
+	"context"
+	"net"
+	"time"
+)
+
+// dial makes a connection that takes its unsent bytes with it when it is closed. The kernel would otherwise go on
+// resending a call that was given up and made again, and its copy could arrive minutes after later changes.
+func dial(ctx context.Context, network, address string) (net.Conn, error) {
+	conn, err := (&net.Dialer{Timeout: 2 * time.Second}).DialContext(ctx, network, address)
+	if err == nil {
+		_ = conn.(*net.TCPConn).SetLinger(0) // It fails only for a connection that is broken already.
+	}
+	return conn, err
+}
