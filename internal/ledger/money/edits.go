@@ -32,7 +32,9 @@ func (s *state) watch(cmd *moneyv1.Command) (logEdits func()) {
 		named = append(differences(&pb.Channel{}, c.CreateChannel), "delegation", "ladder", "deleted")
 	case *moneyv1.Command_UpdateChannel:
 		channel, named = c.UpdateChannel.Name, editOfChannelUpdate(c.UpdateChannel).Fields
-		account = s.channels[channel].Account
+		if account = s.channels[channel].Account; isStaff(cmd.Caller) {
+			named = append(named, limitFields(c.UpdateChannel.Settings)...)
+		}
 	case *moneyv1.Command_ApproveEngine:
 		engine, named = c.ApproveEngine.Id, []string{"retired"}
 	case *moneyv1.Command_RetireEngine:
@@ -148,12 +150,7 @@ func copyField(to, from proto.Message, path string) {
 func editOfAccountUpdate(r *pb.UpdateAccountRequest) *pb.Change_Edit {
 	a := &pb.Account{Name: r.Account, Deleted: r.Delete, Suspended: r.GetSuspended(), Limits: &pb.Limits{}}
 	setLimits(a.Limits, r.Limits, nil)
-	fields := accessFields(r.Delete, r.Suspended)
-	for _, limit := range differences(&pb.ChannelSettings{}, r.Limits) {
-		if isSetting(a, "limits."+limit) {
-			fields = append(fields, "limits."+limit)
-		}
-	}
+	fields := append(accessFields(r.Delete, r.Suspended), limitFields(r.Limits)...)
 	return &pb.Change_Edit{Record: &pb.Change_Edit_Account{Account: a}, Fields: fields}
 }
 
@@ -175,6 +172,16 @@ func accessFields(deleted bool, suspended *bool) (fields []string) {
 	if suspended != nil {
 		if fields = append(fields, "suspended"); *suspended {
 			fields = append(fields, "ends")
+		}
+	}
+	return fields
+}
+
+// limitFields returns the limits that staff set by asking for these settings.
+func limitFields(asked *pb.ChannelSettings) (fields []string) {
+	for _, setting := range differences(&pb.ChannelSettings{}, asked) {
+		if isSetting(&pb.Channel{}, "limits."+setting) {
+			fields = append(fields, "limits."+setting)
 		}
 	}
 	return fields

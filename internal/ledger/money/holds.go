@@ -54,6 +54,13 @@ func (s *state) holdWin(b *book, w *worker, offset uint64) {
 	s.log(&pb.Change{Change: &pb.Change_HeldPrize_{HeldPrize: held}})
 }
 
+// heldWins returns the books that wait for the end of a conviction's hold.
+func (s *state) heldWins(held *pb.Conviction) []*book {
+	return slices.DeleteFunc(slices.Clone(s.due[held.HeldUntil]), func(b *book) bool {
+		return !b.isHeld() || !bytes.Equal(b.winner.Worker, held.Worker)
+	})
+}
+
 // endHold returns a copy of the conviction, which has taken its place and may be changed.
 func (s *state) endHold(held *pb.Conviction) (*pb.Conviction, *worker) {
 	c, w := proto.CloneOf(held), s.workers[proof.Key(held.Worker)]
@@ -94,11 +101,9 @@ func (s *state) acquit(held *pb.Conviction) *pb.Conviction {
 		s.cancelUnlock(w)
 		s.lockBond(w)
 	}
-	for _, b := range slices.Clone(s.due[held.HeldUntil]) {
-		if b.isHeld() && bytes.Equal(b.winner.Worker, w.Key) {
-			s.today(s.operators[w.Operator]).Released += b.Prize
-			s.payLodged(b, b.winner)
-		}
+	for _, b := range s.heldWins(held) {
+		s.today(s.operators[w.Operator]).Released += b.Prize
+		s.payLodged(b, b.winner)
 	}
 	s.feed.touch(w.Worker)
 	return c

@@ -47,9 +47,8 @@ func (s *state) redoEdit(c *pb.Change, e *pb.Change_Edit) (err error) {
 	default:
 		err = s.redoChannelEdit(e, func(channel *pb.Channel) {
 			set(channel)
-			if channel.Ends += ends; len(fields)+int(ends) < len(e.Fields) {
-				keepToLimits(channel)
-			}
+			channel.Ends += ends
+			s.keepToLimits(e, channel)
 		})
 	}
 	if err == nil {
@@ -89,12 +88,13 @@ func (s *state) redoChannelEdit(e *pb.Change_Edit, set func(*pb.Channel)) error 
 }
 
 // keepToLimits keeps an owner from escaping staff's cap by setting its own before the cap is redone.
-func keepToLimits(c *pb.Channel) {
+func (s *state) keepToLimits(e *pb.Change_Edit, c *pb.Channel) {
 	if c.Settings == nil || c.Limits == nil {
 		return
 	}
 	for _, each := range caps(c.Settings, c.Limits) {
-		if asked := *each.asked; asked != nil && *each.limit > 0 && (*asked == 0 || *asked > *each.limit) {
+		since := s.lineage.Stamps[settingOf(e, "settings."+each.name)].GetLifeUnixMs() == Name(s.lineage.Present)
+		if asked := *each.asked; since && asked != nil && *each.limit > 0 && (*asked == 0 || *asked > *each.limit) {
 			*each.asked = new(*each.limit)
 		}
 	}

@@ -23,6 +23,15 @@ func (s *state) standing(w *worker) *pb.Worker_Standing {
 	return &w.Standing
 }
 
+// setBond moves money between a bond and its operator's balance, unless a later change has said what the bond is.
+func (s *state) setBond(c *pb.Change, w *worker, bond uint64) {
+	if o := s.operators[w.Operator]; s.claim(bondOf(w.Key), c) {
+		o.Balance += w.Bond
+		s.lend(o.scope(), &o.Balance, &o.Debt, bond)
+		o.Balance, w.Bond = o.Balance-bond, bond
+	}
+}
+
 func (s *state) redoJoin(c *pb.Change, logged *pb.Worker) error {
 	o, err := s.operatorFor(redoer, logged.Operator, ownerOrAdmin)
 	if err = cmp.Or(err, checkKey("worker", logged.Key), checkAmounts(logged.Bond)); err != nil {
@@ -38,11 +47,7 @@ func (s *state) redoJoin(c *pb.Change, logged *pb.Worker) error {
 	case *s.standing(w) == pb.Worker_STANDING_BANNED:
 		return nil
 	}
-	if s.claim(bondOf(w.Key), c) {
-		o.Balance += w.Bond
-		s.lend(o.scope(), &o.Balance, &o.Debt, logged.Bond)
-		o.Balance, w.Bond = o.Balance-logged.Bond, logged.Bond
-	}
+	s.setBond(c, w, logged.Bond)
 	if s.claim(rateOf(w.Key), c) {
 		w.Rate = logged.Rate
 	}
@@ -69,7 +74,7 @@ func (s *state) redoToWorker(c *pb.Change) error {
 	case *pb.Change_ReturnBond:
 		key, redo = change.ReturnBond, func(w *worker) error { return s.redoRetire(c, w, true) }
 	case *pb.Change_Convict_:
-		key, redo = change.Convict.Conviction.GetWorker(), func(w *worker) error { return s.redoConvict(w, change.Convict) }
+		key, redo = change.Convict.Conviction.GetWorker(), func(w *worker) error { return s.redoConvict(c, w, change.Convict) }
 	case *pb.Change_MoreEvidence:
 		key, redo = change.MoreEvidence.Worker, func(w *worker) error {
 			if *s.standing(w) != pb.Worker_STANDING_BANNED {
@@ -102,7 +107,7 @@ func (s *state) redoRetire(c *pb.Change, w *worker, returned bool) error {
 }
 
 // redoConvict starts the hold afresh, since the restored ledger counts its rounds from the backup's.
-func (s *state) redoConvict(w *worker, logged *pb.Change_Convict) error {
+func (s *state) redoConvict(c *pb.Change, w *worker, logged *pb.Change_Convict) error {
 	var refunds []*moneyv1.Convict_Refund
 	for _, name := range keys(logged.Refunds) {
 		if _, err := s.accountFor(redoer, name, ownerOrAdmin); err != nil {
@@ -115,11 +120,16 @@ func (s *state) redoConvict(w *worker, logged *pb.Change_Convict) error {
 	}
 	logged.Conviction.Overturned, logged.Conviction.Refunded, logged.Conviction.Burnt = false, 0, 0
 	s.now = cmp.Or(logged.Conviction.UnixMs, s.now)
-	_, err := s.convict(logged.Conviction, true)
-	if err == nil {
-		s.convicts[string(w.Key)].Refunds = refunds
+	bond := logged.Conviction.Held
+	if err := checkAmounts(bond); err != nil {
+		return err
 	}
-	return err
+	if _, err := s.convict(logged.Conviction, true); err != nil {
+		return err
+	}
+	s.setBond(c, w, bond)
+	logged.Conviction.Held, s.convicts[string(w.Key)].Refunds = w.Bond, refunds
+	return nil
 }
 
 func (s *state) redoForfeit(id []byte) error {
@@ -127,6 +137,9 @@ func (s *state) redoForfeit(id []byte) error {
 		if bytes.Equal(c.Id, id) && !c.Overturned {
 			if c.HeldUntil > 0 {
 				s.forfeit(s.endHold(c))
+				for _, b := range s.heldWins(c) {
+					s.giveBack(b)
+				}
 			}
 			return nil
 		}

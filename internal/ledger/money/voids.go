@@ -26,7 +26,7 @@ func (s *state) void(incarnation []byte, reports []*pb.ReportRequest_Voids) *pb.
 	reply := &pb.ReportResponse{}
 	for _, report := range reports {
 		switch b := s.book(report.Book); {
-		case b == nil || b.Draw <= s.round:
+		case b == nil || b.Draw <= s.round || b.isHeld(): // One that a redo holds was drawn in another life.
 			reply.TooLate = append(reply.TooLate, report.Book)
 		case !bytes.Equal(b.Run, incarnation):
 			reply.Refused = append(reply.Refused, report.Book)
