@@ -1,5 +1,7 @@
 # A restore must not pay twice
 
+This is the first design. [Its successor](redo-forgets.md) logs prizes, bonds and convictions too, and keeps a shortfall as a debt.
+
 ## The problem
 
 A backup is for the loss of more than one ledger disk. After a restore, an owner could repeat a withdrawal that had been paid out, because

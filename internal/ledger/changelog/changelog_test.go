@@ -15,11 +15,11 @@ import (
 
 var ours, theirs = proof.Key{1}, proof.Key{2}
 
-// write is a node's run, in which it logs these serials of one life.
-func write(t *testing.T, path string, network proof.Key, first, last uint64) {
+// write is a node's run, in which it logs the first changes of one life.
+func write(t *testing.T, path string, network proof.Key, last uint64) {
 	log, err := changelog.Open(path, network)
 	require.NoError(t, err)
-	for serial := first; serial <= last; serial++ {
+	for serial := uint64(1); serial <= last; serial++ {
 		log.Append(&pb.Change{LifeUnixMs: 5, Serial: serial, Change: &pb.Change_ReturnBook{ReturnBook: make([]byte, 200)}})
 	}
 	require.NoError(t, log.Close())
@@ -28,11 +28,11 @@ func write(t *testing.T, path string, network proof.Key, first, last uint64) {
 func TestANodeThatStartsWritesOnlyWhatItsFileLacks(t *testing.T) {
 	for _, last := range []uint64{10, 5000} { // The second is longer than the part that a node reads.
 		path := filepath.Join(t.TempDir(), "log")
-		write(t, path, ours, 1, last)
+		write(t, path, ours, last)
 		text, err := os.ReadFile(path)
 		require.NoError(t, err)
 		require.NoError(t, os.WriteFile(path, text[:len(text)-20], 0o600))
-		write(t, path, ours, 1, last+1)
+		write(t, path, ours, last+1)
 
 		text, err = os.ReadFile(path)
 		require.NoError(t, err)
@@ -46,10 +46,10 @@ func TestANodeThatStartsWritesOnlyWhatItsFileLacks(t *testing.T) {
 
 func TestAnotherNetworksLinesAreNeitherRepeatsNorRedone(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "log")
-	write(t, path, theirs, 1, 5)
+	write(t, path, theirs, 5)
 	_, err := changelog.Read(ours, &pb.RedoResponse{}, path)
 	require.ErrorContains(t, err, "another network")
-	write(t, path, ours, 1, 2)
+	write(t, path, ours, 2)
 	plan, err := changelog.Read(ours, &pb.RedoResponse{}, path)
 	require.NoError(t, err)
 	require.Len(t, plan.Changes, 2)

@@ -248,3 +248,17 @@ func TestEveryCommandIsRedoneOrExempt(t *testing.T) {
 		require.Contains(t, exempt, commands.Get(i).Name())
 	}
 }
+
+func TestAnOwnerCannotEscapeACapThatIsYetToBeRedone(t *testing.T) {
+	s := newSaga(t)
+	limit := func(caller *moneyv1.Caller, kbps uint32) {
+		s.must(caller, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", Settings: &pb.ChannelSettings{MaxKbps: &kbps}})
+	}
+	s.createChannel("news", "first")
+	backup := s.m.Snapshot()
+	limit(admin, 3000)
+	s.restore(backup)
+	limit(as("acme"), 9000)
+	require.Empty(t, s.redo(s.files...))
+	require.EqualValues(t, 3000, s.channel("news").Settings.GetMaxKbps())
+}
