@@ -17,7 +17,7 @@ The same mistake was in doubts: a referee's run on an accepted output could end 
 
 Two other cures were weighed. Showing a listing only after a second commit puts a commit more into every slow wait, and moves the window without closing it. Not reading the late result until after the commit would hide the failure and prevent nothing.
 
-**What is left.** When no referee is linked or has room, another operator confirms the output instead. Otherwise one frozen worker and one dead referee would make gaps. If those two workers collude, and the third copy then comes during the commit, the window is still there.
+**What is left.** When no referee is linked or has room, another operator confirms the output instead. Otherwise one frozen worker and one dead referee would make gaps. If those two workers collude, and the third copy then comes during the commit, the window is still there. `TestTwoColludersAreNotProposedWhileAnHonestCopyIsOnItsWay` shows it, and is marked as expected to fail.
 
 The audit excused any wrong listing whose differing result may have been late. It now does so only if that result may have been lost, or a second worker gave the listed bytes.
 

@@ -17,6 +17,7 @@ import (
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -27,10 +28,11 @@ const (
 	// maxEvidenceRequestBytes is for a source and two outputs.
 	maxEvidenceRequestBytes = proof.MaxSourceBytes + 2*proof.MaxOutputBytes + 4<<10
 	sweepInterval           = time.Minute
+	// A node looks this often for evidence that it lacks. It asks its peers again after twice as long each time, up to longestCopyPause.
+	copyEvery, longestCopyPause = 250 * time.Millisecond, time.Hour
 )
 
 // An evidenceFolder has a file for each part of a conviction's evidence, named ID.PART.v1, which is an encoded pb.Evidence.
-// No file is synced, since that would hold up the log's own syncs. One that a crash has torn fails its hash, and other nodes have it.
 type evidenceFolder struct {
 	dir string
 	mu  sync.Mutex
@@ -74,7 +76,7 @@ func (s *service) KeepEvidence(_ context.Context, e *pb.Evidence) (*pb.KeepEvide
 	}
 	for name, part := range parts(e) {
 		if data, _ := proto.Marshal(part); len(data) > 0 { // Bytes always encode.
-			err = errors.Join(err, os.WriteFile(f.path(c.Id, name), data, 0o600))
+			err = errors.Join(err, durable.WriteFile(f.path(c.Id, name), data, 0o600))
 		}
 	}
 	return &pb.KeepEvidenceResponse{}, err
@@ -124,6 +126,56 @@ func (s *service) sweepEvidence() (used uint64, _ error) {
 		}
 	}
 	return used, err
+}
+
+// copyEvidence fetches from the other nodes the evidence that this one missed, or lost with its disk.
+func (s *service) copyEvidence(ctx context.Context, peers *client.Client) {
+	defer peers.Close()
+	type retry struct {
+		at    time.Time
+		pause time.Duration
+	}
+	retries := map[string]retry{}
+	pace.Repeat(ctx, copyEvery, func() {
+		next := map[string]retry{}
+		for _, c := range s.machine.Held() {
+			r := retries[string(c.Id)]
+			if time.Now().After(r.at) {
+				r.pause = min(max(2*r.pause, copyEvery), longestCopyPause)
+				if r.at = time.Now().Add(r.pause); len(s.evidence.missing(&pb.Evidence{Conviction: c.Id})) > 0 {
+					s.copyOne(ctx, peers, c)
+				}
+			}
+			next[string(c.Id)] = r
+		}
+		retries = next
+	})
+}
+
+func (s *service) copyOne(ctx context.Context, peers *client.Client, c *pb.Conviction) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	evidence, err := peers.Evidence(ctx, s.network.Key, c)
+	if err == nil {
+		wanted := &pb.Evidence{Conviction: c.Id}
+		for _, part := range s.evidence.missing(evidence) {
+			proto.Merge(wanted, part)
+		}
+		_, err = s.KeepEvidence(ctx, wanted)
+	}
+	if err != nil {
+		slog.Debug("could not copy a conviction's evidence", "conviction", hex.EncodeToString(c.Id), "error", err)
+	}
+}
+
+// missing returns the parts that have no file.
+func (f *evidenceFolder) missing(e *pb.Evidence) (lacked []*pb.Evidence) {
+	for name, part := range parts(e) {
+		if _, err := os.Stat(f.path(e.Conviction, name)); err != nil {
+			lacked = append(lacked, part)
+		}
+	}
+	return lacked
 }
 
 func (s *service) watchEvidence(ctx context.Context) {

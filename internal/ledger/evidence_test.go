@@ -6,6 +6,7 @@ import (
 
 	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
+	"google.golang.org/protobuf/proto"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
@@ -47,4 +48,21 @@ func TestEvidenceIsKeptWhileItsBondIsHeld(t *testing.T) {
 	_, next := n.convictOf(2, []byte("source"))
 	require.Zero(t, keep(next))
 	require.Len(t, files(), 2, "only the new conviction's")
+}
+
+func TestEvidenceOutlastsTheReplacementOfEveryNode(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	c, evidence := n.convictOf(1, []byte("source"))
+	evidence.WorkerOutput = []byte("wrong")
+	n.referee.Deposit(n.ctx, evidence)
+	for _, m := range n.members {
+		n.stops[m.Name]()
+		require.NoError(t, os.RemoveAll(n.path(m.Name)))
+		n.start(m)
+		n.until(func() bool {
+			got, _ := n.operator.Node(m.Address).GetEvidence(n.ctx, &pb.GetEvidenceRequest{Conviction: c.Id})
+			return proto.Equal(got, evidence)
+		})
+	}
 }

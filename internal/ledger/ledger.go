@@ -17,6 +17,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/changelog"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
@@ -95,6 +96,7 @@ func Run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() error { return changes.Run(ctx) })
 	go s.watchDisk(ctx, cfg.Dir, filepath.Dir(changeLog))
 	go s.watchEvidence(ctx)
+	go s.copyEvidence(ctx, client.New(network, id))
 	go disputes.Run(ctx)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),

@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func resent(o *outcome) { o.Resent = true }
@@ -170,4 +171,20 @@ func TestWorkersThatBoastDoNotAttractChecks(t *testing.T) {
 		// By chance it is one in 31.
 		require.Less(t, float64(both)/float64(first), map[int]float64{0: 0.07, 40: 0.2}[idlers], name)
 	}
+}
+
+func TestTwoColludersAreNotProposedWhileAnHonestCopyIsOnItsWay(t *testing.T) {
+	if knownbug.Fails(t, "the honest result may yet differ") {
+		return
+	}
+	w := alone(t)
+	w.unlisted = true
+	w.Disconnect(w.fleet[1].Worker)
+	o := w.whole(0)
+	w.fleet[0].delay(false)
+	w.join(Member{Operator: "one"}, false).answer = lie
+	w.join(Member{Operator: "another"}, false).answer = lie
+	w.until(t, func() bool { return o.done })
+	_, wrong := count([]*outcome{o})
+	require.True(t, wrong == 0 || w.Awaits(o.Segment, w.clock) || w.Review(o.Segment, Sampled), "the honest result may yet differ")
 }
