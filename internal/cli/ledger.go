@@ -28,8 +28,8 @@ type ledgerCommands struct {
 	Add     ledgerAdd     `cmd:"" help:"Add a ledger node, which runs on an empty folder."`
 	Remove  ledgerRemove  `cmd:"" help:"Remove a ledger node."`
 	Backup  ledgerBackup  `cmd:"" help:"Save the whole ledger to a file."`
-	Redo    ledgerRedo    `cmd:"" help:"After a restore, make again the transfers, revocations and suspensions that came after the backup."`
-	Release ledgerRelease `cmd:"" help:"After a restore, let withdrawals go on."`
+	Redo    ledgerRedo    `cmd:"" help:"After a restore, make again the changes that came after the backup."`
+	Release ledgerRelease `cmd:"" help:"After a restore, let broadcasts, prizes and withdrawals go on."`
 }
 
 type ledgerCreate struct {
