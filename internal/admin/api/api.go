@@ -14,6 +14,7 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unicode/utf8"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
@@ -53,7 +54,9 @@ type Server struct {
 	api      huma.API
 	metrics  metrics
 	// rates holds a *rate.Limiter for each token's name.
-	rates   sync.Map
+	rates sync.Map
+	// queues holds the turns of each account, and under no name those of all.
+	queues  sync.Map
 	revoked atomic.Pointer[error]
 }
 
@@ -139,6 +142,9 @@ func misdirected(mux *http.ServeMux, r *http.Request) (status int, cause string)
 	query, err := url.ParseQuery(r.URL.RawQuery)
 	if err != nil {
 		return http.StatusBadRequest, "the query cannot be read: " + err.Error()
+	}
+	if text, _ := url.QueryUnescape(r.URL.RawQuery); !utf8.ValidString(r.URL.Path) || !utf8.ValidString(text) {
+		return http.StatusUnprocessableEntity, "the URL has an escape that is not UTF-8"
 	}
 	for _, filter := range []string{"account", "channel", "state", "from", "to"} {
 		if query.Has(filter) && query.Get(filter) == "" {

@@ -10,10 +10,10 @@ import (
 )
 
 type newToken struct {
-	Name    name      `json:"name"`
-	Scopes  []string  `json:"scopes" minItems:"1" enum:"read,channels,moderate,accounts,money,tokens" doc:"The calling token must have each of them."`
-	Account name      `json:"account,omitempty" doc:"The only account that it reaches, which must exist. It can then have only read and channels."`
-	Expires time.Time `json:"expires,omitzero" required:"false" doc:"It is refused from then on. It expires no later than the calling token."`
+	Name    name       `json:"name"`
+	Scopes  []string   `json:"scopes" minItems:"1" enum:"read,channels,moderate,accounts,money,tokens" doc:"The calling token must have each of them."`
+	Account name       `json:"account,omitempty" doc:"The only account that it reaches, which must exist. It can then have only read and channels."`
+	Expires *time.Time `json:"expires,omitempty" nullable:"false" required:"false" doc:"It is refused from then on. It expires no later than the calling token."`
 }
 
 func (s *Server) routeTokens() {
@@ -25,7 +25,12 @@ func (s *Server) routeTokens() {
 }
 
 func (s *Server) createToken(ctx context.Context, maker Token, in *body[newToken]) (Token, error) {
-	token := Token{Name: string(in.Body.Name), Scopes: in.Body.Scopes, Account: string(in.Body.Account), Expires: in.Body.Expires}
+	token := Token{Name: string(in.Body.Name), Scopes: in.Body.Scopes, Account: string(in.Body.Account)}
+	if at := in.Body.Expires; at != nil && at.IsZero() { // In a Token, that would mean never.
+		return Token{}, money.Refuse(money.Invalid, "the token would have expired in the year 1; give a time in the future")
+	} else if at != nil {
+		token.Expires = *at
+	}
 	for _, scope := range token.Scopes {
 		if !slices.Contains(maker.Scopes, scope) {
 			return Token{}, money.Refuse(money.Denied, "token %q lacks the scope %s, so it cannot give it", maker.Name, scope)

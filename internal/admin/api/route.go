@@ -76,6 +76,11 @@ func register[In, Out any](s *Server, c call, do func(context.Context, Token, *I
 		if err := s.admit(ctx, c); err != nil {
 			return nil, explain(err)
 		}
+		done, err := s.awaitTurn(ctx, c, v.token)
+		if err != nil {
+			return nil, err
+		}
+		defer done()
 		out, err := do(ctx, v.token, in)
 		if err != nil {
 			return nil, explain(err)

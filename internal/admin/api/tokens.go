@@ -75,6 +75,9 @@ func checkToken(token Token) error {
 			return money.Refuse(money.Invalid, "a token for one account can have only the scopes read and channels, not %s", scope)
 		}
 	}
+	if token.Expires.UTC().Year() > 9999 {
+		return money.Refuse(money.Invalid, "a token cannot expire after the year 9999 in UTC; give no time, and it never will")
+	}
 	if token.expired() {
 		return money.Refuse(money.Invalid, "the token would have expired at %s; give a time in the future", token.Expires.Format(time.RFC3339))
 	}

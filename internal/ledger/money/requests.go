@@ -3,6 +3,7 @@ package money
 import (
 	"bytes"
 	"slices"
+	"unicode/utf8"
 
 	"google.golang.org/protobuf/proto"
 
@@ -43,9 +44,13 @@ func withID(seen, mark []byte) []byte {
 
 // unlessSeen runs change unless seen has the request, and returns seen with it.
 // A refused request is not remembered, so it can be tried again under the same id.
-func unlessSeen(seen []byte, r request, change func() error) ([]byte, error) {
-	if id := r.GetRequestId(); id == "" || len(id) > maxRequestID {
-		return nil, Refuse(Invalid, "request_id must have 1 to %d bytes; choose one at random and keep it for retries", maxRequestID)
+func (s *state) unlessSeen(seen []byte, r request, change func() error) ([]byte, error) {
+	length := len(r.GetRequestId())
+	if s.since(version5) {
+		length = utf8.RuneCountInString(r.GetRequestId())
+	}
+	if length == 0 || length > maxRequestID {
+		return nil, Refuse(Invalid, "request_id must have 1 to %d characters; choose one at random and keep it for retries", maxRequestID)
 	}
 	mark := fingerprint(r)
 	if earlier := withID(seen, mark); bytes.Equal(earlier, mark) {
@@ -62,7 +67,7 @@ func unlessSeen(seen []byte, r request, change func() error) ([]byte, error) {
 // once runs change unless it is among the caller's last requests on this record.
 func (s *state) once(caller *moneyv1.Caller, record string, r request, change func() error) error {
 	scope := string(caller.GetKey()) + record
-	seen, err := unlessSeen(s.requests[scope], r, change)
+	seen, err := s.unlessSeen(s.requests[scope], r, change)
 	if err == nil {
 		s.requests[scope] = seen[max(len(seen)-rememberedRequests*2*half, 0):]
 	}
@@ -87,7 +92,7 @@ func (s *state) transfer(caller *moneyv1.Caller, way direction, record string, r
 		return nil
 	}
 	scope := string(way) + record
-	seen, err := unlessSeen(s.transfers[scope], r, func() error {
+	seen, err := s.unlessSeen(s.transfers[scope], r, func() error {
 		if len(s.transfers[scope]) >= maxTransfers*2*half {
 			return Refuse(Full, "%s has had its limit of %d such transfers", record, maxTransfers)
 		}
