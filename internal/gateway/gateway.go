@@ -119,7 +119,7 @@ func (g *gateway) apply(update registry.Update) {
 	g.Apply(update, g.intake)
 	if len(update.GetGateways()) > 0 {
 		var all []segmentstore.Peer
-		for _, gw := range g.Registry.Gateways() {
+		for _, gw := range g.Registry.Holders(g.id.Certificate.Name) {
 			all = append(all, segmentstore.Peer{Name: gw.GetName(), Address: gw.GetLinkAddress(), Incarnation: proof.Key(gw.GetRun())})
 		}
 		g.Store.SetPeers(all)
