@@ -37,14 +37,17 @@ type link struct {
 	outbox []*attempt
 	wake   func()
 	window window
+	unread *unread
 	// market is from the last ping.
 	market work.Market
 }
 
-func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, conn Link) *link {
+func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, conn Link, u *unread) *link {
 	l := &link{w: w, gateway: gateway, incarnation: incarnation, engine: e, conn: conn, tasks: map[work.TaskID]*task{}, arriving: map[work.TaskID]*attempt{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
+	l.unread = u
+	u.linkTo(incarnation)
 	l.heartbeat = time.AfterFunc(work.HeartbeatEvery, l.sendHeartbeat)
 	l.wake = func() {
 		w.mu.Lock()
@@ -98,6 +101,10 @@ func (l *link) read() error {
 			err = l.trailer(frame)
 		case work.KindCancel:
 			err = l.cancelled(frame)
+		case work.KindRead, work.KindRecall:
+			err = l.readOrRecalled(frame)
+		case work.KindRepay:
+			err = l.repaid(frame)
 		case work.KindPing:
 			l.pinged(frame)
 		default:

@@ -85,10 +85,10 @@ func (a *attempt) sendNext() {
 }
 
 func (t *task) sendResult() {
-	l, rest := t.attempt.link, t.output[t.sentBytes:]
+	l := t.attempt.link
 	t.end()
 	l.window.delivered(time.Now(), t.attempt.beganAt, t.cost, l.w.capacity)
-	l.send(work.KindResult, &work.Result{Load: l.load(), ID: t.Task.ID, Receipt: *t.receipt}, rest)
+	l.sendResult(sentResult{t.Task.ID, *t.receipt, t.output}, t.sentBytes)
 	deliveredTasks.Inc()
 	if t.pay != nil {
 		l.w.wallet.Delivered(t.price)

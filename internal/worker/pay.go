@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/wallet"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // terms are what the last poll said.
@@ -50,7 +51,7 @@ func (t *task) takePay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
 func (t *task) addPay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
 	w := t.attempt.link.w
 	t.paid += pay.Ticket.Size
-	err := cmp.Or(t.checkTicket(pay, w.currentTerms().roundAt(time.Now())), t.setPrice(basis))
+	err := cmp.Or(t.attempt.link.checkTicket(pay, t.Job.ID(), w.currentTerms().roundAt(time.Now())), t.setPrice(basis))
 	if err != nil {
 		return work.BadPay, err
 	}
@@ -91,11 +92,10 @@ func (t *task) setPrice(basis work.Basis) error {
 	return nil
 }
 
-func (t *task) checkTicket(pay *work.Pay, round ticket.Round) error {
-	l := t.attempt.link
+func (l *link) checkTicket(pay *work.Pay, job proof.Hash, round ticket.Round) error {
 	book, offered, network := &pay.Book, &pay.Ticket, l.w.network.Key
 	switch {
-	case offered.Worker != l.w.id.Key() || offered.Job != t.Job.ID():
+	case offered.Worker != l.w.id.Key() || offered.Job != job:
 		return errors.New("the ticket is for another worker or job")
 	case offered.Book != book.ID || !offered.Within(book.Prize):
 		return errors.New("the ticket is not a part of its book")

@@ -68,13 +68,13 @@ func (w *worker) dropIncarnation(incarnation []byte) {
 
 func (w *worker) keepLinked(ctx context.Context, r *route) {
 	config := w.id.ClientTLS(w.network.Key, proof.RoleGateway, work.Protocol)
-	pause, lastError := minRedial, ""
+	pause, lastError, results := minRedial, "", new(unread)
 	defer w.noteLink(r.name, nil)
 	for e := w.awaitEngine(ctx); e != nil; e = w.awaitEngine(ctx) {
 		limit, began := maxRedial, time.Now()
 		conn, err := transport.Dial(ctx, r.address, config, work.Limits)
 		if err == nil {
-			limit, err = maxReapply, w.use(ctx, r.name, e, conn)
+			limit, err = maxReapply, w.use(ctx, r.name, e, conn, results)
 			if time.Since(began) > maxReapply {
 				pause = minRedial
 			}
@@ -106,7 +106,7 @@ func (w *worker) noteLink(gateway string, err error) {
 }
 
 // use runs a link until it fails, or until it has drained because ctx has ended or the engine was replaced.
-func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *transport.Conn) error {
+func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *transport.Conn, results *unread) error {
 	if err := raw.LimitUnsent(); err != nil {
 		raw.Close()
 		return err
@@ -124,7 +124,7 @@ func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *t
 	if err != nil {
 		return err
 	}
-	l := w.attach(gateway, incarnation, e, conn)
+	l := w.attach(gateway, incarnation, e, conn, results)
 	defer l.detach()
 	defer context.AfterFunc(ctx, l.drain)()
 	defer context.AfterFunc(e.current, l.drain)()

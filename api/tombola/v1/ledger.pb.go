@@ -2603,10 +2603,8 @@ type ReportRequest struct {
 	Passed   []*ReportRequest_Passed `protobuf:"bytes,4,rep,name=passed,proto3" json:"passed,omitempty"`
 	// The first round for which a later report may have voids, or 0. The leader puts
 	// that round off for up to 20 s, while the gateway goes on reporting.
-	Unsettled uint64                       `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
-	Tallies   []*ReportRequest_WorkerTally `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
-	// Voids that are taken back, for results that came on a later link. They apply after the voids above.
-	Restored      []*ReportRequest_Voids `protobuf:"bytes,7,rep,name=restored,proto3" json:"restored,omitempty"`
+	Unsettled     uint64                       `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
+	Tallies       []*ReportRequest_WorkerTally `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2679,13 +2677,6 @@ func (x *ReportRequest) GetUnsettled() uint64 {
 func (x *ReportRequest) GetTallies() []*ReportRequest_WorkerTally {
 	if x != nil {
 		return x.Tallies
-	}
-	return nil
-}
-
-func (x *ReportRequest) GetRestored() []*ReportRequest_Voids {
-	if x != nil {
-		return x.Restored
 	}
 	return nil
 }
@@ -5423,15 +5414,14 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\fLodgeRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12&\n" +
 	"\x05stubs\x18\x02 \x03(\v2\x10.tombola.v1.StubR\x05stubs\"\x0f\n" +
-	"\rLodgeResponse\"\x98\x04\n" +
+	"\rLodgeResponse\"\xdb\x03\n" +
 	"\rReportRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x125\n" +
 	"\x05voids\x18\x03 \x03(\v2\x1f.tombola.v1.ReportRequest.VoidsR\x05voids\x128\n" +
 	"\x06passed\x18\x04 \x03(\v2 .tombola.v1.ReportRequest.PassedR\x06passed\x12\x1c\n" +
 	"\tunsettled\x18\x05 \x01(\x04R\tunsettled\x12?\n" +
-	"\atallies\x18\x06 \x03(\v2%.tombola.v1.ReportRequest.WorkerTallyR\atallies\x12;\n" +
-	"\brestored\x18\a \x03(\v2\x1f.tombola.v1.ReportRequest.VoidsR\brestored\x1aF\n" +
+	"\atallies\x18\x06 \x03(\v2%.tombola.v1.ReportRequest.WorkerTallyR\atallies\x1aF\n" +
 	"\x05Voids\x12\x12\n" +
 	"\x04book\x18\x01 \x01(\fR\x04book\x12)\n" +
 	"\x06slices\x18\x02 \x03(\v2\x11.tombola.v1.SliceR\x06slices\x1a4\n" +
@@ -5786,137 +5776,136 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	62,  // 35: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
 	63,  // 36: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
 	64,  // 37: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	62,  // 38: tombola.v1.ReportRequest.restored:type_name -> tombola.v1.ReportRequest.Voids
-	84,  // 39: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	77,  // 40: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	81,  // 41: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	82,  // 42: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	80,  // 43: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	85,  // 44: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	79,  // 45: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	89,  // 46: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	87,  // 47: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	83,  // 48: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	88,  // 49: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
-	45,  // 50: tombola.v1.Members.members:type_name -> tombola.v1.Member
-	0,   // 51: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
-	13,  // 52: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
-	1,   // 53: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
-	14,  // 54: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
-	4,   // 55: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
-	19,  // 56: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
-	65,  // 57: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	88,  // 58: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
-	26,  // 59: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
-	5,   // 60: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
-	9,   // 61: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
-	66,  // 62: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
-	67,  // 63: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
-	68,  // 64: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	82,  // 65: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
-	69,  // 66: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	85,  // 67: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	70,  // 68: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	72,  // 69: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	51,  // 70: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	51,  // 71: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	73,  // 72: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	52,  // 73: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	74,  // 74: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	75,  // 75: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	88,  // 76: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	90,  // 77: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	91,  // 78: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	77,  // 79: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	79,  // 80: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	83,  // 81: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	89,  // 82: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	36,  // 83: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	85,  // 84: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	71,  // 85: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	52,  // 86: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	45,  // 87: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 88: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 89: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 90: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 91: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 92: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 93: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 94: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,   // 95: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 96: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 97: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 98: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 99: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 100: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 101: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 102: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 103: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 104: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 105: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 106: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 107: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 108: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 109: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 110: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 111: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 112: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 113: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 114: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 115: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 116: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 117: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	88,  // 118: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 119: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 120: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 121: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 122: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 123: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53,  // 124: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	55,  // 125: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	77,  // 126: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	77,  // 127: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	77,  // 128: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	77,  // 129: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	77,  // 130: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	77,  // 131: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 132: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	79,  // 133: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	79,  // 134: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 135: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	81,  // 136: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	81,  // 137: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 138: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	81,  // 139: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	82,  // 140: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	82,  // 141: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 142: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	92,  // 143: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	85,  // 144: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	85,  // 145: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 146: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 147: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 148: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 149: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 150: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 151: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 152: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 153: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	83,  // 154: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	83,  // 155: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	88,  // 156: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 157: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 158: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 159: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 160: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 161: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	54,  // 162: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	56,  // 163: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	126, // [126:164] is the sub-list for method output_type
-	88,  // [88:126] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	84,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	77,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	81,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	82,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	80,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	85,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	79,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	89,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	87,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	83,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	88,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	45,  // 49: tombola.v1.Members.members:type_name -> tombola.v1.Member
+	0,   // 50: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
+	13,  // 51: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
+	1,   // 52: tombola.v1.Change.fund_account:type_name -> tombola.v1.FundAccountRequest
+	14,  // 53: tombola.v1.Change.fund_operator:type_name -> tombola.v1.FundOperatorRequest
+	4,   // 54: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
+	19,  // 55: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
+	65,  // 56: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
+	88,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	26,  // 58: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
+	5,   // 59: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
+	9,   // 60: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
+	66,  // 61: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
+	67,  // 62: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
+	68,  // 63: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
+	82,  // 64: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	69,  // 65: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
+	85,  // 66: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	70,  // 67: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	72,  // 68: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	51,  // 69: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	51,  // 70: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	73,  // 71: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	52,  // 72: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	74,  // 73: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	75,  // 74: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	88,  // 75: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	90,  // 76: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	91,  // 77: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	77,  // 78: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	79,  // 79: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	83,  // 80: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	89,  // 81: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	36,  // 82: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	85,  // 83: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	71,  // 84: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	52,  // 85: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	45,  // 86: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 87: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 88: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 89: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 90: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 91: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 92: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 93: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,   // 94: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 95: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 96: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 97: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 98: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 99: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 100: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 101: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 102: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 103: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 104: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 105: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 106: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 107: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 108: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 109: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 110: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 111: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 112: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 113: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 114: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 115: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 116: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	88,  // 117: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 118: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 119: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 120: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 121: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 122: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53,  // 123: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	55,  // 124: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	77,  // 125: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	77,  // 126: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	77,  // 127: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	77,  // 128: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	77,  // 129: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	77,  // 130: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 131: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	79,  // 132: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	79,  // 133: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 134: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	81,  // 135: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	81,  // 136: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 137: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	81,  // 138: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	82,  // 139: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	82,  // 140: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 141: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	92,  // 142: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	85,  // 143: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	85,  // 144: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 145: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 146: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 147: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 148: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 149: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 150: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 151: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 152: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	83,  // 153: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	83,  // 154: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	88,  // 155: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 156: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 157: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 158: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 159: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 160: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	54,  // 161: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	56,  // 162: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	125, // [125:163] is the sub-list for method output_type
+	87,  // [87:125] is the sub-list for method input_type
+	87,  // [87:87] is the sub-list for extension type_name
+	87,  // [87:87] is the sub-list for extension extendee
+	0,   // [0:87] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }

@@ -35,6 +35,8 @@ type link struct {
 	ended chan struct{}
 	// posted counts its events.
 	posted atomic.Uint64
+	// lastRead is the task of the last result that has been read, until the writer tells the worker.
+	lastRead atomic.Uint64
 
 	mu     sync.Mutex
 	outbox []scheduler.Send
@@ -134,6 +136,9 @@ func (l *link) write() {
 		if late := min(time.Since(queuedAt), time.Since(drainedAt)); late > lateWrite {
 			l.leave(func() { l.worker.Excuse(late) })
 		}
+		if id := l.lastRead.Swap(0); id != 0 {
+			l.Hold(work.KindRead, &work.Cancel{ID: work.TaskID(id)})
+		}
 		held := 0
 		for i, send := range sends {
 			if !send.Stale() {
@@ -163,6 +168,14 @@ func (l *link) prepare(send scheduler.Send) {
 			l.tasks[offered.ID] = t
 			l.mu.Unlock()
 		}
+	case *work.Cancel:
+		if r := send.Recalled; r != nil {
+			l.mu.Lock()
+			defer l.mu.Unlock()
+			l.tasks[m.ID] = &task{seg: send.Owner.(*Segment), profile: r.Profile, paid: proof.Digest(l.fleet.config.Network, &r.Ticket), ended: true}
+		}
+	case *work.Repay:
+		l.sign(&m.Pay)
 	case *work.Trailer:
 		for i := range m.Repays {
 			l.sign(&m.Repays[i].Pay)

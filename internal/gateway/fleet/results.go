@@ -158,6 +158,7 @@ func (l *link) receiveResult(frame transport.Frame) error {
 		out.Shape, flaw = t.seg.source.Load().Expect.Check(t.profile, data)
 		out.Data, out.Missing, out.Malformed = data, false, flaw != nil
 	}
+	l.lastRead.Store(uint64(m.ID))
 	l.answer(m.Load, func() { l.fleet.scheduler.Delivered(l.worker, m.ID, out) })
 	return err
 }

@@ -126,6 +126,9 @@ func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	a := p.accounts[name]
+	if a == nil {
+		p.expect(name, Need{All: price, One: price, Jobs: 1}) // A result can be handed in after its account has gone idle.
+	}
 	if a == nil || len(p.unlodged) >= maxUnlodged {
 		return nil
 	}

@@ -84,6 +84,9 @@ type task struct {
 	// pay is its ticket, and extra a second for what it turned out to cost beyond that.
 	pay, extra *work.Pay
 	state      taskState
+	// recalled is set once its link has ended without its answer, and recalledAt when a later one asks for that.
+	recalled   *Recalled
+	recalledAt time.Time
 	// answerBy is when the answer to its cancel is overdue.
 	answerBy time.Time
 	// Once its rendition is listed, fetchable is set, and fetchableAt is how much of its link's stream had come by then.

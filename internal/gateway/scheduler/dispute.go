@@ -189,7 +189,7 @@ func (s *Scheduler) dropStaleEvidence(seg *Segment) {
 	}
 	for _, j := range seg.allJobs {
 		for _, t := range j.tasks {
-			if seg.age(s.now) > disputeFor || s.disputes > maxDisputes || !t.accused && s.disputes > maxDisputes/2 {
+			if min(seg.age(s.now), s.now.Sub(t.recalledAt)) > disputeFor || s.disputes > maxDisputes || !t.accused && s.disputes > maxDisputes/2 {
 				s.acquit(t)
 			}
 		}

@@ -137,7 +137,12 @@ func (f *fakeWorker) receive(send Send) {
 			f.running[slices.IndexFunc(f.running, func(t *fakeTask) bool { return t.ID == repay.Task })].extra = f.world.tickets[repay.Pay.Ticket.Offset]
 		}
 	case *work.Cancel:
-		f.cancel(m.ID)
+		if send.Kind == work.KindCancel {
+			f.cancel(m.ID)
+		} else if !f.deaf {
+			f.declines = append(f.declines, work.Decline{ID: m.ID, Cause: work.Cancelled})
+		}
+	case *work.Repay:
 	default:
 		f.pinged, f.pingedAt = true, f.world.clock
 	}

@@ -102,6 +102,11 @@ func (s *Scheduler) takeLate(t *task) {
 		w.onTime -= onTimePerLate
 	default:
 		s.void(t, v1.Tally_CAUSE_LATE)
+		return
+	}
+	if t.recalled != nil {
+		s.unpaid = append(s.unpaid, t)
+		s.payRecalled()
 	}
 	if t.rescued && t.pay != nil {
 		s.hedges -= rescueWorth // Both copies are paid after all.

@@ -62,6 +62,8 @@ type Send struct {
 	// An Assign has its segment's Owner, and the Evidence that it asks a referee to rule on.
 	Owner    Owner
 	Evidence []*Output
+	// A Recall has its Owner too, and what is needed to check the result.
+	Recalled *Recalled
 	attempt  *attempt
 }
 
@@ -97,7 +99,9 @@ type Scheduler struct {
 
 	segments []*Segment // those that are not done
 	waiting  []*Segment // those that lack a task, oldest first
-	channels map[string]*channel
+	// unanswered holds the tasks that a later link may answer, oldest first, and unpaid those that one has.
+	unanswered, unpaid []*task
+	channels           map[string]*channel
 	// usualPace is that of all channels together.
 	usualPace pace
 	// usualSpeed is the median worker's, which a few liars cannot move.
@@ -190,6 +194,8 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 }
 
 func (s *Scheduler) sweep() {
+	s.forgetUnanswered()
+	s.payRecalled()
 	s.findUsualCapacity()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })

@@ -4,7 +4,6 @@ import (
 	"slices"
 	"time"
 
-	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -114,6 +113,7 @@ func (s *Scheduler) Connect(m Member, referee bool, link Link) *Worker {
 		s.workers = append(s.workers, w)
 	}
 	s.Update(m)
+	s.recall(w)
 	return w
 }
 
@@ -128,7 +128,7 @@ func (s *Scheduler) Disconnect(w *Worker) {
 	}
 	s.reassign(w, "link lost")
 	for _, t := range w.cancelled {
-		s.void(t, v1.Tally_CAUSE_UNANSWERED)
+		s.leaveUnanswered(t)
 		t.seg.cancelled = remove(t.seg.cancelled, t)
 	}
 	w.link, w.cancelled, w.congested = nil, nil, false

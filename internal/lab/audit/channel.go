@@ -55,7 +55,9 @@ type attempt struct {
 	*record.Task
 	// excess has any part of that ticket beyond its price, and extra a second that its trailer brought.
 	excess, extra *record.Task
-	trailer       *record.Trailer
+	// again has the ticket that took their place, once its result was handed in on a later link.
+	again   *record.Task
+	trailer *record.Trailer
 	// closed says that its source was one that a gateway closed.
 	closed    bool
 	reply     *record.Reply
@@ -111,8 +113,12 @@ func (a *audit) checkChannels(dir string) error {
 			attempts[e.TaskKey].trailer = e
 		case *record.Repay:
 			r := attempts[e.TaskKey]
-			r.extra = new(*r.Task)
-			r.extra.Book, r.extra.Slice = e.Book, e.Slice
+			added := new(*r.Task)
+			if added.Book, added.Slice = e.Book, e.Slice; r.delivered() && e.At > r.reply.At {
+				r.again = added
+			} else {
+				r.extra = added
+			}
 		case *record.Reply:
 			attempts[e.TaskKey].reply = e
 		case *record.Cancel:

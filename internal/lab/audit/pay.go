@@ -16,8 +16,8 @@ const (
 	// taskLife is the longest from the end of a source until a gateway learns that a task has no result: 6 s for the
 	// segment, 8 s for the answer to a cancel, and a second to spare.
 	taskLife = 15 * time.Second
-	// These make the keys under which the excess of a task's first ticket, and its second ticket, are judged.
-	excessBit, extraBit = 1 << 63, 1 << 62
+	// These make the keys under which the excess of a task's first ticket, its second ticket, and one that takes their place, are judged.
+	excessBit, extraBit, againBit = 1 << 63, 1 << 62, 1 << 61
 )
 
 // passTicketOn sends an attempt's task to its book's bin, with its reply if that was an honest worker's result.
@@ -35,6 +35,10 @@ func (c *channel) passTicketOn(s *slot, r *attempt) {
 		r.extra.Serial ^= extraBit
 		c.passFateOn(s, r, r.extra)
 	}
+	if r.again != nil {
+		r.again.Serial ^= againBit
+		c.passFateOn(s, r, r.again)
+	}
 }
 
 // passFateOn sends one of an attempt's tickets, and what became of the attempt.
@@ -43,6 +47,8 @@ func (c *channel) passFateOn(s *slot, r *attempt, t *record.Task) {
 	c.byBook.write(key, t)
 	switch {
 	case !r.delivered() && c.foundDamaged(s, r.Rendition):
+	case r.again != nil && t != r.again:
+		c.byBook.write(key, &record.Acknowledgement{TaskKey: t.TaskKey, At: r.ended() + taskLife})
 	case r.acknowledged:
 		c.byBook.write(key, &record.Acknowledgement{TaskKey: t.TaskKey, At: r.cancelled})
 	case r.reply == nil || r.reply.Quality == record.Withheld:

@@ -111,6 +111,9 @@ func (c *channel) checkPrice(s *slot, r *attempt) {
 	if r.extra != nil {
 		paid += r.extra.Slice.Size
 	}
+	if r.again != nil && paid == price {
+		paid = r.again.Slice.Size
+	}
 	sent := len(s.segments) == 0 || slices.ContainsFunc(s.segments, func(e *record.Segment) bool {
 		if e.Source.Hash == r.trailer.Source {
 			return e.Source.DurationMs == length

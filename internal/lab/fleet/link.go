@@ -1,8 +1,9 @@
 package fleet
 
 import (
-	"math/rand/v2"
+	"encoding/binary"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/lab/record"
@@ -18,8 +19,10 @@ type link struct {
 	*transport.Conn
 	agent   *agent
 	gateway string
-	// serials start anywhere, so that no two links of a worker share one.
+	// serials start anywhere for each incarnation of a gateway, which numbers a worker's tasks on from link to link.
 	serials uint64
+	// recalled is the task of an earlier link that the worker is answering again, or 0.
+	recalled atomic.Uint64
 	// delayed is nil without a round trip.
 	delayed chan message
 	// trickle is nil except for the strategy Endless.
@@ -39,7 +42,7 @@ type message struct {
 }
 
 func (a *agent) tapLink(gateway string, conn *transport.Conn) worker.Link {
-	l := &link{Conn: conn, agent: a, gateway: gateway, serials: rand.Uint64()}
+	l := &link{Conn: conn, agent: a, gateway: gateway}
 	a.dropIntents(gateway)
 	if a.scenario.RealVideo() {
 		l.recorder = &recorder{recordings: map[work.TaskID]*recording{}}
@@ -65,6 +68,18 @@ func (l *link) Next() (transport.Frame, error) {
 	frame, err := l.Conn.Next()
 	l.noteEnd(err)
 	switch frame.Kind {
+	case work.KindWelcome:
+		if welcome := new(work.Welcome); frame.Decode(welcome) == nil {
+			l.serials = binary.BigEndian.Uint64(welcome.Incarnation.Key[:])
+		}
+	case work.KindRecall:
+		if recall := new(work.Cancel); frame.Decode(recall) == nil {
+			l.recalled.Store(uint64(recall.ID))
+		}
+	case work.KindRepay:
+		if repay := new(work.Repay); frame.Decode(repay) == nil {
+			l.noteRepay(repay, l.agent.clock().Now())
+		}
 	case work.KindAssign:
 		if assign := new(work.Assign); frame.Decode(assign) == nil {
 			l.noteAssign(assign)
@@ -135,21 +150,32 @@ func (l *link) noteTrailer(trailer *work.Trailer, payloadBytes int) {
 		TaskKey: l.key(trailer.Attempt), At: now, Source: src.Hash, DurationMs: src.DurationMs, FrameRate: src.FrameRate, Frames: src.Frames, PreRoll: src.LeadIn,
 	})
 	for _, repay := range trailer.Repays {
-		l.agent.record.Write(&record.Repay{TaskKey: l.key(repay.Task), At: now, Book: repay.Pay.Book, Slice: repay.Pay.Ticket.Slice})
+		l.noteRepay(&repay, now)
 	}
 	if l.recorder != nil {
 		l.recorder.expect(trailer.Attempt, payloadBytes, &record.Source{At: now, Statement: trailer.Source})
 	}
 }
 
+func (l *link) noteRepay(repay *work.Repay, now record.Time) {
+	l.agent.record.Write(&record.Repay{TaskKey: l.key(repay.Task), At: now, Book: repay.Pay.Book, Slice: repay.Pay.Ticket.Slice})
+}
+
+// Send records each task's answer once. Only an honest worker hands a result in again.
 func (l *link) Send(kind transport.Kind, head canon.Value, payload ...[]byte) error {
 	m := message{kind: kind, head: head, payload: payload}
 	l.overstate(head)
 	switch head := head.(type) {
 	case *work.Decline:
-		l.noteDecline(head)
+		if !l.recalled.CompareAndSwap(uint64(head.ID), 0) {
+			l.noteDecline(head)
+		}
 	case *work.Result:
-		m = l.result(m, *head)
+		if !l.recalled.CompareAndSwap(uint64(head.ID), 0) {
+			m = l.result(m, *head)
+		} else if l.agent.Strategy != scenario.Honest {
+			m = message{kind: work.KindDecline, head: &work.Decline{Load: head.Load, ID: head.ID, Cause: work.Cancelled}}
+		}
 	}
 	if l.delayed == nil {
 		return l.Conn.Send(m.kind, m.head, m.payload...)

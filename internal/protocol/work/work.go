@@ -50,6 +50,13 @@ const (
 	KindResult   // The payload is the rest of the output.
 	KindDecline
 	KindVerdict
+	// KindRead has a Cancel for its head, which names the last task whose Result the gateway has read. A worker keeps its results until then.
+	KindRead
+	// KindRecall has a Cancel for its head, which names a task that an earlier link left unanswered. It is answered
+	// with the Result that was sent there and the whole output, or else declined as Cancelled.
+	KindRecall
+	// KindRepay pays anew for a recalled Result, whose tickets were made void when its link ended.
+	KindRepay
 )
 
 // A TaskID names one task on one link. The first task of an Assign also names its attempt.

@@ -1,0 +1,76 @@
+package scheduler
+
+import (
+	"slices"
+	"time"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A result can be on its way when its link ends. Its tickets are made void then, since most such workers are dead. But the
+// worker's next link is asked for it, and it is paid with a new ticket if it is earned. See journal/silent-worker-loses-pay.md.
+
+// Checking a result takes its source, so tasks are remembered only so long, and only so much of them.
+const recallFor, recallBytes = 2 * time.Minute, 128 << 20
+
+// Recalled is what a receipt for a task of an earlier link must name.
+type Recalled struct {
+	Profile proof.Profile
+	Ticket  ticket.Ticket
+}
+
+// leaveUnanswered takes a cancelled task whose link has ended. A worker that has ignored its recall is not asked again.
+func (s *Scheduler) leaveUnanswered(t *task) {
+	if t.recalled != nil && s.now.After(t.answerBy) {
+		return
+	}
+	if t.pay != nil && !t.owed {
+		held := &t.pay.Ticket // Its link's writer may be signing it.
+		t.recalled = &Recalled{t.job.profile, ticket.Ticket{Book: held.Book, Slice: held.Slice, Worker: held.Worker, Job: held.Job}}
+	}
+	if s.void(t, v1.Tally_CAUSE_UNANSWERED); t.recalled != nil {
+		s.unanswered = append(s.unanswered, t)
+	}
+}
+
+// recall asks a new link for the results that the worker's last ones owed.
+func (s *Scheduler) recall(w *Worker) {
+	s.unanswered = slices.DeleteFunc(s.unanswered, func(t *task) bool {
+		if t.worker == w && t.engine == w.Engine {
+			// Nothing on this link came before a listing that has been made.
+			if t.fetchable, t.fetchableAt = t.fetchable || t.seg.stage == listed && t.job.handedOver, 0; !t.fetchable {
+				t.seg.cancelled = append(t.seg.cancelled, t)
+			}
+			t.recalledAt, t.answerBy, w.tasks[t.id], w.cancelled = s.now, s.now.Add(cancelTimeout), t, append(w.cancelled, t)
+			w.link.Queue(Send{Kind: work.KindRecall, Head: &work.Cancel{ID: t.id}, Owner: t.seg.Owner, Recalled: t.recalled})
+		}
+		return t.worker == w
+	})
+}
+
+// forgetUnanswered keeps the newest.
+func (s *Scheduler) forgetUnanswered() {
+	bytes, counted := 0, map[*Segment]bool{}
+	for i, t := range slices.Backward(s.unanswered) {
+		if !counted[t.seg] {
+			bytes, counted[t.seg] = bytes+len(t.seg.input.Data), true
+		}
+		if bytes > recallBytes || t.seg.age(s.now) > recallFor {
+			s.unanswered = slices.Delete(s.unanswered, i, i+1)
+		}
+	}
+}
+
+// payRecalled may have to wait for a book. The ledger pays a winner unasked, so the worker need not be linked.
+func (s *Scheduler) payRecalled() {
+	s.unpaid = slices.DeleteFunc(s.unpaid, func(t *task) bool {
+		t.pay = s.pay(t, t.seg.final().Price(t.rate, t.job.profile))
+		if t.pay != nil && t.worker.state < closing {
+			t.worker.link.Queue(Send{Kind: work.KindRepay, Head: &work.Repay{Task: t.id, Pay: *t.pay}})
+		}
+		return t.pay != nil || s.now.Sub(t.recalledAt) > recallFor
+	})
+}

@@ -1,0 +1,51 @@
+package scheduler
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+)
+
+func TestResultIsHandedInOnALaterLink(t *testing.T) {
+	for name, test := range map[string]struct {
+		listed, malformed, noBooks, paid bool
+		onTime                           int
+		away                             time.Duration
+	}{
+		"before its rendition is listed":     {paid: true},
+		"after a minute":                     {away: time.Minute, paid: true},
+		"while its account has no book":      {noBooks: true, paid: true},
+		"after the listing":                  {listed: true},
+		"after the listing, as one in 20":    {listed: true, onTime: onTimePerLate, paid: true},
+		"malformed":                          {malformed: true},
+		"when the gateway has long moved on": {away: recallFor + time.Second},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := warm(t, 20)
+			w.unlisted = !test.listed
+			_, holder, task := w.silenced()
+			w.Disconnect(holder.Worker)
+			w.run(time.Second + test.away)
+			require.True(t, w.void[task.Pay])
+
+			from := len(w.tickets)
+			holder.running, holder.onTime, task.malformed, w.noBooks = nil, test.onTime, test.malformed, test.noBooks
+			w.Connect(holder.Member, false, holder)
+			w.act()
+			holder.deliver(task)
+			holder.deliver(task)
+			holder.frozen, w.noBooks = false, false
+			w.run(2 * time.Second)
+			var price ticket.Amount
+			if test.paid {
+				price = task.Pay.Ticket.Size
+			}
+			require.Equal(t, price, w.standing(from))
+			require.True(t, holder.Idle())
+			require.Empty(t, w.unanswered)
+		})
+	}
+}
