@@ -9,15 +9,18 @@
 **Fix.** A worker keeps each result until the gateway says that it has read it. That word rides on the gateway's next write. A new link begins with a recall of each task that the last one left unanswered.
 The worker sends the result again with all of its bytes, and it is checked and compared like any late result. One that comes after the listing could be a copy, so it needs the same allowance of one in 20. If it is earned, it gets a new ticket.
 
+That was not enough for starved workers. In two runs they were still 480 and 16 short. They had few results in time to their credit, and a result beyond the allowance was void for good.
+Such a result is now a debt, which is paid as soon as its worker has given 20 more in time. A copier gains no more than before, since the share is the same.
+
 | Considered | Why not |
 |---|---|
 | Let the first ticket stand until its draw, in case the worker returns | This was the first plan. Most such workers are dead, and a gateway that then died would leave minutes of their tickets standing, which breaks P10. A busy account's draw is also only 30 s away |
 | Void it, and take the void back | A book that is all void goes back at once, and a poor account's books hold one segment. It also ends at the draw |
 | Wait longer before ending the link | A link that is really cut loses its bytes whatever the wait |
 
-**What is left.** Checking a result takes its source, so a gateway remembers unanswered tasks for 2 minutes and 128 MiB. A result is also lost if either process dies, or if its account can buy no book for 2 minutes.
-A result after the listing and beyond the allowance is unpaid. Nothing in its bytes tells it from a copy of what viewers could fetch.
+**What is left.** Checking a result takes its source, so a gateway remembers unanswered tasks for 2 minutes and 128 MiB. A result is also lost if either process dies first. A debt lasts an hour, or until its gateway stops.
+A worker that is late after the listing more than one time in 20 is not paid for the rest. No design avoids that: nothing in a result tells it from a copy of what viewers could fetch, and its worker's clock is its own word.
 
-**Tests.** `TestResultIsHandedInOnALaterLink` in the scheduler, and `TestResultIsKeptForTheNextLinkUntilItIsRead` in the worker.
+**Tests.** `TestResultIsHandedInOnALaterLink` and `TestResultAfterItsListingIsPaidOnceItsWorkerHasGivenTwentyInTime` in the scheduler, and `TestResultIsKeptForTheNextLinkUntilItIsRead` in the worker.
 
 **Cost.** Three more kinds of frame in `tombola-work/3`, one of which follows most results. A worker holds each output up to half a second longer. A gateway may hold those 128 MiB, and their outputs, outside its budget.

@@ -74,7 +74,7 @@ func (l *link) readOrRecalled(frame transport.Frame) error {
 	return nil
 }
 
-// repaid keeps the new ticket for a result that was recalled.
+// repaid keeps the new ticket for a late result.
 func (l *link) repaid(frame transport.Frame) error {
 	m := new(work.Repay)
 	if err := frame.Decode(m); err != nil || l.w.wallet == nil {

@@ -2,9 +2,12 @@ package fleet
 
 import (
 	"context"
+	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/payments"
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -59,8 +62,19 @@ func (funds *Funds) Issued() { funds.fleet.leave(funds.hold.Issued) }
 // Release frees all of them.
 func (funds *Funds) Release() { funds.fleet.leave(funds.hold.Release) }
 
-// CloseBooks gives back what a stopping gateway has not spent.
-func (f *Fleet) CloseBooks(ctx context.Context) error { return f.Close(ctx, f.beginReport) }
+// answerWait is how long a stopping gateway waits for its workers' last answers. With a segment's 6 s and the last report, it fits in a drain.
+const answerWait = 3 * time.Second
+
+// CloseBooks gives back what a stopping gateway has not spent, and the tickets of tasks that are still unanswered.
+func (f *Fleet) CloseBooks(ctx context.Context) error {
+	for unsettled, limit := true, time.Now().Add(answerWait); time.Now().Before(limit); {
+		if f.ask(func() { unsettled = f.scheduler.Unsettled() }); !unsettled || !pace.Sleep(ctx, scheduler.TickEvery) {
+			break
+		}
+	}
+	f.ask(f.scheduler.VoidUnsettled)
+	return f.Close(ctx, f.beginReport)
+}
 
 func (f *Fleet) beginReport() *v1.ReportRequest {
 	request := &v1.ReportRequest{Unsettled: 1} // If the scheduler has stopped, any ticket may be unanswered.

@@ -72,6 +72,17 @@ func TestUnansweredCancelAbortsTheLinkAndWhatHadComeStillCounts(t *testing.T) {
 	}
 }
 
+func TestGatewayThatStopsVoidsWhatIsUnanswered(t *testing.T) {
+	w := warm(t, 20)
+	o, _, task := w.silenced()
+	w.until(t, func() bool { return o.done })
+	require.True(t, w.Unsettled())
+	w.VoidUnsettled()
+	require.True(t, w.void[task.Pay])
+	require.False(t, w.Unsettled())
+	require.False(t, w.void[o.jobs[0].accepted.pay])
+}
+
 func TestWorkerThatOwesAnAnswerGetsNoMore(t *testing.T) {
 	w := warm(t, 3)
 	idler := w.fleet[0]

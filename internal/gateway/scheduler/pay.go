@@ -94,25 +94,51 @@ func (s *Scheduler) void(t *task, cause v1.Tally_Cause) {
 	}
 }
 
-// Report begins a report to the ledger, with the first draw of a ticket that may yet be made void, and the checks passed on probation since the last.
-func (s *Scheduler) Report() *v1.ReportRequest {
-	request := &v1.ReportRequest{Unsettled: math.MaxUint64}
-	note := func(t *task) {
-		for _, pay := range t.tickets() {
-			request.Unsettled = min(request.Unsettled, uint64(pay.Book.Draw))
-		}
+// Unsettled reports whether a ticket still depends on a worker's answer.
+func (s *Scheduler) Unsettled() bool { return s.firstUnsettled() != math.MaxUint64 }
+
+// VoidUnsettled is for a gateway that stops, and will hear no more answers.
+func (s *Scheduler) VoidUnsettled() {
+	s.payDebts()
+	for t := range s.unsettled {
+		s.void(t, v1.Tally_CAUSE_UNANSWERED)
 	}
-	for key, w := range s.known {
+}
+
+// unsettled yields the tasks whose tickets may yet be made void.
+func (s *Scheduler) unsettled(yield func(*task) bool) {
+	for _, w := range s.known {
 		for _, t := range w.tasks {
-			note(t)
-		}
-		if w.passed > 0 {
-			request.Passed, w.passed = append(request.Passed, &v1.ReportRequest_Passed{Worker: key[:], Jobs: w.passed}), 0
+			if !yield(t) {
+				return
+			}
 		}
 	}
 	for _, seg := range s.segments {
 		for _, t := range seg.failed {
-			note(t)
+			if !yield(t) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Scheduler) firstUnsettled() uint64 {
+	draw := uint64(math.MaxUint64)
+	for t := range s.unsettled {
+		for _, pay := range t.tickets() {
+			draw = min(draw, uint64(pay.Book.Draw))
+		}
+	}
+	return draw
+}
+
+// Report begins a report to the ledger, with the first draw of a ticket that may yet be made void, and the checks passed on probation since the last.
+func (s *Scheduler) Report() *v1.ReportRequest {
+	request := &v1.ReportRequest{Unsettled: s.firstUnsettled()}
+	for key, w := range s.known {
+		if w.passed > 0 {
+			request.Passed, w.passed = append(request.Passed, &v1.ReportRequest_Passed{Worker: key[:], Jobs: w.passed}), 0
 		}
 	}
 	return request

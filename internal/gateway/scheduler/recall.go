@@ -63,14 +63,3 @@ func (s *Scheduler) forgetUnanswered() {
 		}
 	}
 }
-
-// payRecalled may have to wait for a book. The ledger pays a winner unasked, so the worker need not be linked.
-func (s *Scheduler) payRecalled() {
-	s.unpaid = slices.DeleteFunc(s.unpaid, func(t *task) bool {
-		t.pay = s.pay(t, t.seg.final().Price(t.rate, t.job.profile))
-		if t.pay != nil && t.worker.state < closing {
-			t.worker.link.Queue(Send{Kind: work.KindRepay, Head: &work.Repay{Task: t.id, Pay: *t.pay}})
-		}
-		return t.pay != nil || s.now.Sub(t.recalledAt) > recallFor
-	})
-}

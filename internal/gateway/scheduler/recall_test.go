@@ -9,6 +9,23 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
+func TestResultAfterItsListingIsPaidOnceItsWorkerHasGivenTwentyInTime(t *testing.T) {
+	w := warm(t, 20)
+	_, holder, task := w.silenced()
+	holder.onTime = 0
+	w.run(time.Second)
+	from := len(w.tickets)
+	holder.deliver(task)
+	holder.frozen, holder.onTime = false, onTimePerLate-1
+	w.run(time.Minute)
+	require.True(t, w.void[task.Pay])
+	require.Zero(t, w.standing(from))
+	holder.onTime++
+	w.run(time.Minute)
+	require.Equal(t, task.Pay.Ticket.Size, w.standing(from))
+	require.Zero(t, holder.onTime)
+}
+
 func TestResultIsHandedInOnALaterLink(t *testing.T) {
 	for name, test := range map[string]struct {
 		listed, malformed, noBooks, paid bool

@@ -101,12 +101,11 @@ func (s *Scheduler) takeLate(t *task) {
 	case w.onTime >= onTimePerLate:
 		w.onTime -= onTimePerLate
 	default:
-		s.void(t, v1.Tally_CAUSE_LATE)
+		s.owe(t, onTimePerLate)
 		return
 	}
 	if t.recalled != nil {
-		s.unpaid = append(s.unpaid, t)
-		s.payRecalled()
+		s.owe(t, 0)
 	}
 	if t.rescued && t.pay != nil {
 		s.hedges -= rescueWorth // Both copies are paid after all.

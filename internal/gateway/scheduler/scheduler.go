@@ -99,9 +99,10 @@ type Scheduler struct {
 
 	segments []*Segment // those that are not done
 	waiting  []*Segment // those that lack a task, oldest first
-	// unanswered holds the tasks that a later link may answer, oldest first, and unpaid those that one has.
-	unanswered, unpaid []*task
-	channels           map[string]*channel
+	// unanswered holds the tasks that a later link may answer, and debts the late results that await a ticket. Both are oldest first.
+	unanswered []*task
+	debts      []debt
+	channels   map[string]*channel
 	// usualPace is that of all channels together.
 	usualPace pace
 	// usualSpeed is the median worker's, which a few liars cannot move.
@@ -195,7 +196,7 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 
 func (s *Scheduler) sweep() {
 	s.forgetUnanswered()
-	s.payRecalled()
+	s.payDebts()
 	s.findUsualCapacity()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })

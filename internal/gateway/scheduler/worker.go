@@ -90,10 +90,11 @@ type Worker struct {
 	failures     float64
 	ejectedUntil time.Time
 	// onTime counts its results that came before any cancel, less those that have paid for a late one.
-	onTime      int
-	probation   uint32
-	passed      uint32
-	accusations int
+	// debts counts its own among the scheduler's.
+	onTime, debts int
+	probation     uint32
+	passed        uint32
+	accusations   int
 	// A referee that has refused a dispute for lack of room is offered no other before disputesAfter.
 	disputesAfter time.Time
 }

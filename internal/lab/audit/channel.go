@@ -55,7 +55,7 @@ type attempt struct {
 	*record.Task
 	// excess has any part of that ticket beyond its price, and extra a second that its trailer brought.
 	excess, extra *record.Task
-	// again has the ticket that took their place, once its result was handed in on a later link.
+	// again has the ticket that took their place, if its result was late.
 	again   *record.Task
 	trailer *record.Trailer
 	// closed says that its source was one that a gateway closed.

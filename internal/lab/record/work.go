@@ -82,7 +82,7 @@ func (e *Trailer) Fields(c *canon.Codec) {
 }
 
 // A Repay follows a Trailer, for each task that it gives a second ticket. The two together are its price.
-// One that follows a result pays for all of it, in place of the tickets that were made void when its link ended.
+// One that follows a result pays for all of it, in place of the tickets that were made void because it was late.
 type Repay struct {
 	TaskKey
 	At    Time

@@ -55,7 +55,7 @@ const (
 	// KindRecall has a Cancel for its head, which names a task that an earlier link left unanswered. It is answered
 	// with the Result that was sent there and the whole output, or else declined as Cancelled.
 	KindRecall
-	// KindRepay pays anew for a recalled Result, whose tickets were made void when its link ended.
+	// KindRepay pays anew for a late Result whose tickets were made void.
 	KindRepay
 )
 
