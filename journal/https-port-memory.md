@@ -9,6 +9,8 @@
 **Fix.** A slot has a weight. A connection by TLS counts as two, and one more for each 8 KiB that TLS has had to read before it could give any up.
 A limit on handshakes alone was the first thought, and would not do: TLS never shrinks its buffers, and takes messages of the same size after the handshake.
 
-**Test.** `TestUnfinishedHandshakesTakeSlotsForTheirBytes`.
+The weight at first halved the API's 1,024 connections too, since it has the same listener. It now has twice the slots under TLS. It and `ops` also lacked the limit of 100 lines on a head, and have it.
+
+**Tests.** `TestUnfinishedHandshakesTakeSlotsForTheirBytes` and `TestAnAPIOverTLSKeepsItsConnectionsAndBoundsTheirHeads`.
 
 **Cost.** A gateway keeps half as many idle viewers over TLS as it did. Those that lose their connection dial again.

@@ -101,7 +101,12 @@ func (s *Server) Run(ctx context.Context) {
 		IdleTimeout: time.Minute, MaxHeaderBytes: 16 << 10, ErrorLog: crash.ServerLog(),
 	}
 	defer server.Close()
-	go server.Serve(connlimit.New("api", maxConnections).Listener(s.listener, s.config.TLS)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+	slots := maxConnections
+	if s.config.TLS != nil {
+		slots *= 2 // Each takes two.
+	}
+	connlimit.BoundRequests(server)
+	go server.Serve(connlimit.New("api", slots).Listener(s.listener, s.config.TLS)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
 	<-ctx.Done()
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), 3*time.Second)
 	defer cancel()

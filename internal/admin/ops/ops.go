@@ -64,6 +64,7 @@ func Run(ctx context.Context, address string, node func(*Probe) error) error {
 		ReadHeaderTimeout: 5 * time.Second, MaxHeaderBytes: 16 << 10, IdleTimeout: 2 * time.Minute,
 	}
 	defer server.Close()
+	connlimit.BoundRequests(server)
 	go server.Serve(connlimit.New("ops", maxConnections).Listener(listener, nil)) //nolint:errcheck // It returns only when it is closed.
 	return node(probe)
 }
