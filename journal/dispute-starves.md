@@ -17,7 +17,7 @@ A refusal is asked again after 250 ms. Without that pause a draining referee, wh
 
 Doubts, which are outputs that nothing speaks against, still wait for spare room. Overload makes many of those, and forcing them would starve the spot checks that listings wait for.
 
-In the run that first showed it, the cheat is now convicted on its first dispute. That channel still has gaps afterwards: one worker is left, and a one-core referee is too small to check all of 1080p60.
+In the run that first showed it, the cheat is now convicted on its first dispute. That channel had 17 gaps of 20 in one run, and 2 in another: one worker is left, and a one-core referee seldom has room to check 1080p60.
 
 ## Tests
 

@@ -22,7 +22,7 @@ A node that missed a ruling cannot reopen it, and a dispute that is heard twice 
 
 ## Tests
 
-`TestAFailedCheckOutlastsItsGatewayAndBindsTheSameBytesInAnotherBroadcast` in `e2e`, and the tests of `internal/ledger/docket`.
+`TestAFailedCheckOutlastsItsGatewayAndBindsTheSameBytesInAnotherBroadcast` in `e2e`, `TestAWorkerThatIsAccusedAtAnotherGatewayIsCheckedUntilTheRuling` in `internal/gateway/scheduler`, and the tests of `internal/ledger/docket`.
 
 ## Cost
 

@@ -9,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+	"github.com/tombola-live/tombola/proof"
 )
 
 func resent(o *outcome) { o.Resent = true }
@@ -187,4 +188,18 @@ func TestTwoColludersAreNotProposedWhileAnHonestCopyIsOnItsWay(t *testing.T) {
 	w.until(t, func() bool { return o.done })
 	_, wrong := count([]*outcome{o})
 	require.True(t, wrong == 0 || w.Awaits(o.Segment, w.clock) || w.Review(o.Segment, Sampled), "the honest result may yet differ")
+}
+
+func TestAWorkerThatIsAccusedAtAnotherGatewayIsCheckedUntilTheRuling(t *testing.T) {
+	w := alone(t)
+	runsAgain := func() uint64 {
+		before := w.Counts.Tasks[purposeReferee]
+		requireComplete(t, w.load(1, segmentTime)...)
+		return w.Counts.Tasks[purposeReferee] - before
+	}
+	require.Zero(t, runsAgain())
+	w.Suspect(map[proof.Key]bool{w.fleet[0].Key: true})
+	require.EqualValues(t, 4, runsAgain())
+	w.Suspect(nil)
+	require.Zero(t, runsAgain())
 }
