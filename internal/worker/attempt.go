@@ -50,6 +50,10 @@ func (l *link) assigned(frame transport.Frame) error {
 	if err := frame.Decode(assign); err != nil || len(assign.Tasks) == 0 {
 		return err
 	}
+	if l.w.currentTerms().inDoubt(assign) {
+		l.putOff(assign)
+		return nil
+	}
 	a := l.newAttempt(assign)
 	if taken, err := l.reserve(a); !taken {
 		return err

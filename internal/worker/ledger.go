@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -33,6 +34,7 @@ func (w *worker) follow(ctx context.Context) error {
 	}
 	lastLinked, troubled := time.Now(), false
 	for {
+		began := time.Now()
 		err := w.poll(ctx)
 		// Only a referee has a certificate, and so only its key can be revoked.
 		if errors.Is(err, ErrBanned) || w.wallet == nil && connect.CodeOf(err) == connect.CodePermissionDenied {
@@ -53,6 +55,8 @@ func (w *worker) follow(ctx context.Context) error {
 		}
 		select {
 		case <-time.After(wait):
+		case <-w.pollNow:
+			pace.Sleep(ctx, eagerPoll-time.Since(began))
 		case <-ctx.Done():
 			return nil
 		case <-diskFailed:

@@ -34,6 +34,27 @@ func (w *worker) currentTerms() terms {
 	return w.terms
 }
 
+// inDoubt reports whether an offer would be declined only for what the worker last heard from the ledger. Its gateway may have heard since.
+func (t terms) inDoubt(assign *work.Assign) bool {
+	return assign.Rate > 0 && assign.Rate < t.rate || slices.ContainsFunc(assign.Tasks, func(task work.Task) bool {
+		return task.Pay != nil && task.Pay.Book.Draw >= t.round+ticket.WorkerMargin && task.Pay.Book.Draw < t.roundAt(time.Now())+ticket.WorkerMargin
+	})
+}
+
+// putOff declines an offer in a way that lets its gateway make it again, and asks the ledger meanwhile.
+func (l *link) putOff(assign *work.Assign) {
+	select {
+	case l.w.pollNow <- struct{}{}:
+	default:
+	}
+	l.w.mu.Lock()
+	defer l.w.mu.Unlock()
+	for _, t := range assign.Tasks {
+		l.sendDecline(t.ID, work.Full, "its rate is higher, or the book may have been drawn, for all that the worker has heard from the ledger")
+	}
+	l.w.offerCredit()
+}
+
 // takePay takes the ticket that came with the task. If it fails, the cause is the one to decline with.
 func (t *task) takePay(pay *work.Pay, basis work.Basis) (work.Cause, error) {
 	switch w := t.attempt.link.w; {

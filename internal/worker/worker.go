@@ -40,6 +40,8 @@ type worker struct {
 	background sync.WaitGroup
 	// routes belongs to the goroutine that polls.
 	routes map[string]*route
+	// pollNow hurries that goroutine.
+	pollNow chan struct{}
 	// instance tells this process from another with the same key.
 	instance uint64
 
@@ -71,7 +73,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if cfg.search == nil {
 		cfg.search = engine.Doubt
 	}
-	w := &worker{cfg: cfg, routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
+	w := &worker{cfg: cfg, pollNow: make(chan struct{}, 1), routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
 	w.hearing = map[proof.Receipt]int{}
 	w.instance, w.trouble = rand.Uint64(), trouble{links: map[string]string{}, workedAt: time.Now()}
 	if w.network, w.id, err = cfg.load(); err != nil {

@@ -97,6 +97,11 @@ func (f *Fleet) Listed(seg *Segment) {
 	f.leave(func() { f.scheduler.Listed(&seg.Segment) })
 }
 
+// Unlisted says that the segment has become a gap.
+func (f *Fleet) Unlisted(seg *Segment) {
+	f.leave(func() { f.scheduler.Unlisted(&seg.Segment) })
+}
+
 // Review comes before each try to list a segment, and reports whether it was taken back to have some outputs checked.
 // It waits until all that has come by now, on the links that may still answer for the segment, has been read.
 func (f *Fleet) Review(seg *Segment, standard scheduler.Standard) (takenBack bool) {

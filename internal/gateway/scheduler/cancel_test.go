@@ -72,6 +72,22 @@ func TestUnansweredCancelAbortsTheLinkAndWhatHadComeStillCounts(t *testing.T) {
 	}
 }
 
+func TestResultThatComesWhileItsListingCommitsCouldBeACopy(t *testing.T) {
+	for _, gap := range []bool{false, true} {
+		w := alone(t)
+		w.unlisted = true
+		o, holder, task := w.silenced()
+		w.join(Member{Operator: "another"}, false)
+		w.until(t, func() bool { return o.done })
+		require.False(t, w.Review(o.Segment, Sampled))
+		if holder.onTime = 0; gap {
+			w.Unlisted(o.Segment)
+		}
+		holder.deliver(task)
+		require.Equal(t, !gap, w.void[task.Pay])
+	}
+}
+
 func TestGatewayThatStopsVoidsWhatIsUnanswered(t *testing.T) {
 	w := warm(t, 20)
 	o, _, task := w.silenced()

@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestResultAfterItsListingIsPaidOnceItsWorkerHasGivenTwentyInTime(t *testing.T) {
@@ -24,6 +25,23 @@ func TestResultAfterItsListingIsPaidOnceItsWorkerHasGivenTwentyInTime(t *testing
 	w.run(time.Minute)
 	require.Equal(t, task.Pay.Ticket.Size, w.standing(from))
 	require.Zero(t, holder.onTime)
+}
+
+// The worker made the output itself, but a gateway cannot tell that from a copy. See journal/silent-worker-loses-pay.md.
+func TestHonestResultAfterItsListingIsPaidThoughItsWorkerGivesNoMore(t *testing.T) {
+	const symptom = "an honest result went unpaid"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	w := warm(t, 20)
+	_, holder, task := w.silenced()
+	holder.onTime = 0
+	w.run(time.Second)
+	from := len(w.tickets)
+	holder.deliver(task)
+	holder.frozen = false
+	w.run(time.Minute)
+	require.Equal(t, task.Pay.Ticket.Size, w.stands(task.Pay)+w.standing(from), symptom)
 }
 
 func TestResultIsHandedInOnALaterLink(t *testing.T) {

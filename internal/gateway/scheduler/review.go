@@ -37,7 +37,9 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 			j.accepted, j.handedOver, takenBack = nil, false, true
 		}
 	}
-	if takenBack {
+	if s.Unlisted(seg); !takenBack {
+		seg.markFetchable() // Viewers can have a listing before this gateway hears that it stands.
+	} else {
 		seg.stage, seg.Outputs, seg.Tickets, seg.Attempts = ended, nil, nil, nil
 		if !slices.Contains(s.segments, seg) {
 			s.segments = append(s.segments, seg)

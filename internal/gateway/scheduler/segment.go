@@ -174,9 +174,21 @@ func (s *Scheduler) Damaged(seg *Segment) {
 // Listed says that the segment's position is decided, so workers can fetch its outputs.
 func (s *Scheduler) Listed(seg *Segment) {
 	seg.stage = listed
+	seg.markFetchable()
+}
+
+// Unlisted says that nobody can fetch the outputs that were last reviewed.
+func (*Scheduler) Unlisted(seg *Segment) {
 	for _, t := range seg.cancelled {
-		if t.fetchable = t.job.handedOver; t.fetchable {
-			t.fetchableAt = t.worker.link.Arrived()
+		t.fetchable = false
+	}
+}
+
+// markFetchable notes how far each link has come, once. Whatever follows on it could be a copy.
+func (seg *Segment) markFetchable() {
+	for _, t := range seg.cancelled {
+		if !t.fetchable && t.job.handedOver {
+			t.fetchable, t.fetchableAt = true, t.worker.link.Arrived()
 		}
 	}
 }
