@@ -25,4 +25,5 @@ To wait longer makes a gap that is paid for, and not to wait buys twice. The los
 **Tests.** `TestGatewayThatLosesASegmentBeforeItsEndPaysNothingForIt` in `e2e`, `TestAGatewayThatMayHavePassedATrailerOnKeepsItsPositionThroughAPause` in `playlink`, and `TestNoCheckIsBoughtOnADoubtfulLease` in the scheduler.
 
 **Cost.** When a gateway freezes or is cut off without its connections closing, the segments that were within 0.7 s of their end, or past it, start again 3.5 s after that end instead of at once.
+In one run of the tests' small `gateway-frozen`, the slowest of 180 segments was listed after 4.0 s, with no gap. So the full scenario will miss its target of 1.5 s. In the small `gateway-lost` the slowest took 0.44 s.
 A segment that ends during an election has its last chunk transcoded after the election. Workers are not paid for the part of a segment whose gateway lost it.

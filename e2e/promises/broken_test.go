@@ -131,7 +131,7 @@ var brokenBuilds = []brokenBuild{{
 	},
 	[]mutant.Edit{
 		{File: "internal/gateway/pipeline/source.go", Old: "case in.Delegated:", New: "case in.Delegated || statement.Hash != proof.Sum(end.Data):"},
-		{File: "internal/gateway/pipeline/transcoding.go", Old: "p.end(t, src, false)", New: "_ = src\np.Fleet.Abandon(&t.Segment)"},
+		{File: "internal/gateway/pipeline/follow.go", Old: "p.end(t, src, false)", New: "_ = src\np.Fleet.Abandon(&t.Segment)"},
 		{File: "internal/gateway/segmentstore/segmentstore.go", Old: "if !s.alone() {", New: "if false {"},
 		{File: "internal/gateway/segmentstore/repair.go", Old: "s.inBulk(orphans,", New: "s.inBulk(orphans[:0],"},
 	},
