@@ -93,7 +93,7 @@ func TestTheSampleDoesNotLeak(t *testing.T) {
 func TestALeakyBuildIsCaught(t *testing.T) {
 	t.Parallel()
 	paysChecksFromTheSameBook := mutant.Build(t, "./cmd/tombola", mutant.Edit{
-		File: "internal/gateway/payments/payments.go", Old: "pool := a.pool(rerun)", New: "pool := a.pool(false)",
+		File: "internal/gateway/payments/payments.go", Old: "p.cut(a, a.pool(rerun),", New: "p.cut(a, a.pool(false),",
 	})
 	sample := run(t, "sample-leak", "--tombola", paysChecksFromTheSameBook).Cheats.Strategies["guessing"].Sample
 	require.Greater(t, sample.Guessed, 800)

@@ -30,7 +30,7 @@ var brokenBuilds = []brokenBuild{{
 	[]string{"P1, no read shows less than an earlier one", "P6, prizes are in escrow, and money is conserved", "P6, a valid win is paid in full"},
 	[]mutant.Edit{
 		{File: "internal/ledger/money/books.go", Old: "*funds -= b.Prize", New: ""},
-		{File: "internal/ledger/money/redeem.go", Old: "Amount: b.Prize,", New: "Amount: b.Prize - 1,"},
+		{File: "internal/ledger/money/redeem.go", Old: "Amount: b.Prize, Round:", New: "Amount: b.Prize - 1, Round:"},
 		{File: "internal/ledger/playlink/read.go", Old: "type watch struct {", New: "type watch struct {\nstale *playlist.View"},
 		{File: "internal/ledger/playlink/read.go", Old: "w.view = view", New: "w.stale, w.view = w.view, view"},
 		{File: "internal/ledger/playlink/read.go", Old: "r.view = r.watch.view", New: "if r.view = r.watch.view; r.next == 0 && r.watch.stale != nil { r.view = r.watch.stale }"},
