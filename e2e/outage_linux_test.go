@@ -21,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/clip"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/push"
@@ -93,7 +94,12 @@ func TestGatewayThatIsCutOffSendsItsEncodersAway(t *testing.T) {
 
 			relay.cut.Store(true)
 			told := cause + ".*connect to another gateway"
+			sent := time.Now()
 			require.Regexp(t, "503.*"+told, uploadClip(bounded(t), cutOff, upload.StreamKey, 1), "an upload in flight")
+			if err := uploadClip(bounded(t), healthy, upload.StreamKey, 1); err != nil {
+				require.ErrorContains(t, err, "gap")
+				require.Greater(t, time.Since(sent), playlist.Deadline, "another gateway lists it, unless its 6 s are over")
+			}
 			for _, e := range encoders {
 				eventually(t, "an encoder to be dropped", func() bool { return e.State() != nil })
 			}
@@ -103,10 +109,10 @@ func TestGatewayThatIsCutOffSendsItsEncodersAway(t *testing.T) {
 			require.NotZero(t, runProgram(t, ffmpeg("mpegts", cutOff.SRTURL(srt.StreamKey))).code)
 			require.Equal(t, bought, n.attempts(cutOff, "first"))
 			require.Error(t, cutOff.Ready(t.Context()))
-			require.NoError(t, uploadClip(bounded(t), healthy, upload.StreamKey, 1))
+			require.NoError(t, uploadClip(bounded(t), healthy, upload.StreamKey, 2))
 
 			relay.cut.Store(false)
-			eventually(t, "the gateway to take encoders again", func() bool { return uploadClip(bounded(t), cutOff, upload.StreamKey, 2) == nil })
+			eventually(t, "the gateway to take encoders again", func() bool { return uploadClip(bounded(t), cutOff, upload.StreamKey, 3) == nil })
 		})
 	}
 }

@@ -22,7 +22,7 @@ var ErrNoMedia = fmt.Errorf("%w stream: no video or audio came; this address tak
 // because a player that was given the ingest address shakes hands just as an encoder does.
 func (s *Server) Admit(ctx context.Context, r *Request) error {
 	channel, err := s.Pipeline.Authorize(ctx, *r)
-	r.Channel = channel
+	r.Channel, r.Came = channel, s.present()
 	admitter, ok := s.Pipeline.(Admitter)
 	if err != nil || !ok {
 		return err

@@ -52,7 +52,7 @@ type Broadcast struct {
 	// ctx ends when no more input is wanted. Segments in flight outlive it.
 	ctx  context.Context
 	stop context.CancelCauseFunc
-	idle *time.Timer
+	idle *idleTimer
 	// cutter blocks while the encoder is ahead of the network.
 	cutter *segmenter.Segmenter
 	// held is the cutter's memory. A whole segment takes its part along when it leaves.
@@ -68,10 +68,13 @@ type Broadcast struct {
 	lastBytes int
 	clock     captureClock
 	stall     stallWatch
+	backlog   backlog
 	// onAir says that the broadcast has started, and rivalled that another was on air when its encoder came.
 	onAir, rivalled bool
 	// startRefused, if set, is why it never will.
 	startRefused error
+	// gathered has the chunks so far of a first segment that must be whole to start it.
+	gathered *segmenter.Chunk
 	// A whole segment leaves when the last is done, or when it would be due in real time.
 	due time.Time
 	// realTime says that the segment which ended at lastCut took about its own duration to arrive.
@@ -79,8 +82,9 @@ type Broadcast struct {
 	lastCut  time.Time
 	// uploaded is when the last byte came of the upload that is being cut, if any, and uploadedBefore of the one before.
 	uploaded, uploadedBefore time.Time
-	// upload is the newest that has been added, if any, and beganIn the one in which the segment in the making began.
-	upload, beganIn segment.Upload
+	// upload is the newest that has been added, if any, and uploadUnread how long that lay unread.
+	upload       segment.Upload
+	uploadUnread time.Duration
 	// onFlight, if set, is told of each segment as it ends.
 	onFlight func(*Flight)
 	// trouble is the newest cause that the encoder has not been told of.
@@ -104,11 +108,13 @@ func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 	if err != nil {
 		return nil, err
 	}
-	r.Channel = channel
+	if r.Channel = channel; r.Came.At.IsZero() {
+		r.Came = s.present()
+	}
 	b := &Broadcast{
 		server: s, request: r, channel: channel,
 		log:  slog.With("channel", channel, "protocol", r.Protocol, "remote", r.Remote),
-		pace: rate.NewLimiter(maxSpeedMs, maxLeadMs), slots: make(chan struct{}, maxFlights),
+		pace: rate.NewLimiter(maxSpeedMs, maxLeadMs), slots: make(chan struct{}, maxFlights), backlog: backlog{cut: r.Came},
 	}
 	b.held = s.Memory.Hold(channel)
 	if err := b.held.Resize(broadcastBytes); err != nil {
@@ -117,13 +123,13 @@ func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 	b.ctx, b.stop = context.WithCancelCause(ctx)
 	// An upload has been read already, and the playlist must say first whether it is a retry.
 	if r.Protocol == ProtocolHTTP {
-		if err := b.goOnAir(); err != nil {
+		if err := b.goOnAir(Start{Unread: s.Unread(r.Came)}); err != nil {
 			b.stop(err)
 			b.held.Release()
 			return nil, err
 		}
 	}
-	b.idle = time.AfterFunc(IdleTimeout, func() {
+	b.idle = s.newIdleTimer(func() {
 		// Nobody reconnects a pipe, and nothing is gained by closing one.
 		if r.Protocol != ProtocolPipe {
 			b.stop(errIdle)
@@ -134,7 +140,8 @@ func (s *Server) Begin(ctx context.Context, r Request) (*Broadcast, error) {
 	return b, nil
 }
 
-func (b *Broadcast) number() uint64 {
+// Number returns that of the broadcast, or 0 until it is on air.
+func (b *Broadcast) Number() uint64 {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return b.current.Number

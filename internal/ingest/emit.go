@@ -40,7 +40,7 @@ var (
 // Advance sends on what has been added, if the stream comes in real time. Call it inside Feed, whenever more input would have to be waited for.
 // pictureBegun says that the first bytes of another video frame have come.
 func (b *Broadcast) Advance(pictureBegun bool) error {
-	if b.growing == nil && !b.mayLeaveEarly() {
+	if b.growing == nil && b.gathered == nil && !b.mayLeaveEarly() {
 		return nil
 	}
 	return b.cutter.Advance(pictureBegun)
@@ -77,9 +77,11 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 		err = cause
 	case b.startRefused != nil:
 		err = b.startRefused
+	case !b.onAir:
+		err = b.takeOver(c)
 	case c.Header != nil:
 		b.abandon(errAbandoned)
-		err = b.launch(c)
+		err = b.launch(c, time.Now())
 	case b.growing == nil:
 		err = errAbandoned
 	default:
@@ -93,16 +95,9 @@ func (b *Broadcast) emit(c segmenter.Chunk) (err error) {
 
 // launch submits a segment with its first chunk. In real time it never waits. A stream that is ahead goes one whole segment
 // at a time, so that it takes no more of the workers than they can finish in time.
-func (b *Broadcast) launch(c segmenter.Chunk) error {
-	arrived := time.Now()
+func (b *Broadcast) launch(c segmenter.Chunk, arrived time.Time) error {
 	b.idle.Stop()
 	defer b.expectMore()
-	if !b.onAir {
-		if b.startRefused = b.takeOver(c); b.startRefused != nil {
-			b.stop(b.startRefused)
-			return b.startRefused
-		}
-	}
 	cost := int(max(c.Header.NominalMs, minCostMs))
 	// A file or a pipe is simply read more slowly. An encoder at the end of a connection may not expect that.
 	if p := b.request.Protocol; (p == ProtocolRTMP || p == ProtocolSRT) && b.pace.Tokens() < float64(cost) {
@@ -120,7 +115,7 @@ func (b *Broadcast) launch(c segmenter.Chunk) error {
 
 	b.launched++
 	ctx, timeOut := context.WithCancelCause(context.WithoutCancel(b.ctx))
-	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header}
+	f := &Flight{Done: make(chan struct{}), ended: make(chan struct{}), timeOut: timeOut, number: b.launched, header: *c.Header, upload: b.upload}
 	date, setBack := b.clock.date(arrived.UnixMilli()-int64(c.Ms), !c.Header.Discontinuity)
 	// A playlist's dates can go back only at a discontinuity.
 	f.header.Channel, f.header.Time, f.header.Discontinuity = b.channel, date, f.header.Discontinuity || setBack
@@ -195,7 +190,8 @@ func (b *Broadcast) extend(f *Flight, c segmenter.Chunk) error {
 
 // trailer starts a segment's 6 s.
 func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
-	now, ingested := time.Now(), b.ingested()
+	now := time.Now()
+	ingested, unread := b.ingested(time.Duration(c.Ms) * time.Millisecond)
 	if b.realTime, b.lastCut = inRealTime(now.Sub(b.lastCut), time.Duration(c.Ms)*time.Millisecond), now; b.realTime {
 		b.due = ingested // Any lead that it had was a backlog.
 	}
@@ -206,21 +202,27 @@ func (b *Broadcast) trailer(f *Flight, c segmenter.Chunk) segment.Trailer {
 	defer b.mu.Unlock()
 	// The segment before may have been lost since this one began.
 	f.ingested, f.discontinuity, b.broken = ingested, c.Discontinuity || b.broken, false
+	f.unread = unread
 	b.unanswered.Sent(f.name(), ingested)
-	end := segment.Trailer{Ingested: ingested, BeganIn: b.beganIn, Upload: b.upload}
-	end.Source, b.beganIn = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}, b.upload
+	end := segment.Trailer{Ingested: ingested, BeganIn: b.upload, Upload: b.upload}
+	end.Source = proof.Source{DurationMs: c.Ms, Frames: c.Frames, Discontinuity: f.discontinuity}
 	return end
 }
 
 // inRealTime reports whether media of some length took about that long to come.
 func inRealTime(took, length time.Duration) bool { return took >= length*3/4 }
 
-// ingested returns when a segment's 6 s begin. An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.
-func (b *Broadcast) ingested() time.Time {
-	if now := time.Now(); b.uploaded.IsZero() || b.due.After(now) {
-		return now
+// ingested returns when the 6 s begin of a segment that has just been cut, and how long it lay unread.
+// An upload's wait for its turn or its broadcast counts, unless it is ahead of real time.
+func (b *Broadcast) ingested(length time.Duration) (_ time.Time, unread time.Duration) {
+	now := b.server.present()
+	switch unread = b.backlog.end(now, length); {
+	case b.uploaded.IsZero():
+		return now.At.Add(-unread), unread
+	case b.due.After(now.At):
+		return now.At, 0
 	}
-	return slices.MaxFunc([]time.Time{b.uploaded, b.due}, time.Time.Compare)
+	return slices.MaxFunc([]time.Time{b.uploaded, b.due}, time.Time.Compare), b.uploadUnread
 }
 
 // seal tells a flight that its stream has ended.
@@ -246,5 +248,5 @@ func (b *Broadcast) abandon(cause error) {
 
 // expectMore restarts the wait for input. A long upload buys the time until the next is due.
 func (b *Broadcast) expectMore() {
-	b.idle.Reset(IdleTimeout + min(max(time.Until(b.due), 0), maxLeadMs*time.Millisecond))
+	b.idle.restart(IdleTimeout + min(max(time.Until(b.due), 0), maxLeadMs*time.Millisecond))
 }

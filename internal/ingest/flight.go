@@ -24,9 +24,12 @@ type Flight struct {
 	Position  proof.Position
 	Broadcast uint64
 	Opened    bool
+	// GaveBack says that the segment was refused, and that its position goes to the next.
+	GaveBack bool
 
 	// number counts the broadcast's segments from 1.
 	number int
+	upload segment.Upload
 	stream *segment.Stream
 	memory *budget.Hold
 	// ended is closed when the stream is. timeOut ends the calls for it.
@@ -35,10 +38,11 @@ type Flight struct {
 	// accepted says that the position has been opened, and refused that the latest try was turned down.
 	accepted, refused atomic.Bool
 
-	// The broadcast's lock guards these. The last two are set with the trailer.
+	// The broadcast's lock guards these. The last three are set with the trailer.
 	header        proof.Header
 	discontinuity bool
 	ingested      time.Time
+	unread        time.Duration
 }
 
 func closed(c <-chan struct{}) bool {
@@ -89,6 +93,7 @@ func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 		<-f.ended
 	}
 	if f.Err == nil {
+		f.blame()
 		b.unanswered.Answered(f.name(), f.ingested)
 		b.server.Reserve(b.channel, len(f.stream.Snapshot().Data), StreamBytes)
 	}
@@ -138,7 +143,7 @@ func (b *Broadcast) submit(ctx context.Context, f *Flight) (Result, error) {
 		return Result{}, err
 	}
 	return b.server.Pipeline.Submit(ctx, Segment{
-		Header: f.header, Stream: f.stream, Memory: f.memory, Delegated: true,
+		Header: f.header, Stream: f.stream, Memory: f.memory, Delegated: true, Upload: f.upload,
 		Overdue: b.unanswered.Overdue(f.name()), Opened: func() { f.accepted.Store(true) },
 	})
 }
@@ -160,8 +165,10 @@ var errMoved = errors.New("the position is not free")
 func (b *Broadcast) restart(ctx context.Context, number uint64, cause error) error {
 	b.restarting.Lock()
 	defer b.restarting.Unlock()
-	if b.number() == number {
-		started, err := b.start(ctx)
+	if b.Number() == number {
+		request := b.request
+		request.Follows = number
+		started, err := b.start(ctx, Start{Request: request})
 		if err != nil {
 			return errors.Join(cause, err)
 		}
@@ -194,7 +201,7 @@ func (b *Broadcast) settle(f *Flight, err error) (goesOn bool) {
 	case f.Opened:
 	case src.Position+1 == b.current.Next && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded)):
 		// Players get over one discontinuity far better than over a run of gaps.
-		b.current.Next, b.broken = src.Position, true
+		b.current.Next, b.broken, f.GaveBack = src.Position, true, true
 	default:
 		b.broken = b.broken || src.Discontinuity || f.discontinuity
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
@@ -44,13 +45,20 @@ type Request struct {
 	Channel string
 	// Admitted says that an Admitter has just passed this request, and need not judge it again.
 	Admitted bool
-	// Upload is the file that an HTTP broadcast begins with. It is refused if another gateway has listed it.
-	Upload segment.Upload
+	// Came is when the sender connected, and Follows the number of its last broadcast, or 0.
+	Came    Arrival
+	Follows uint64
+	// NoKeyframe says that its first segment has only sound, because none of its video can be decoded yet.
+	NoKeyframe bool
+	// Upload is the file that an HTTP broadcast begins with, which is refused if it has a place already. After is the one that was taken before it here, if any.
+	Upload, After segment.Upload
+	UploadHash    uint64
 	// Session, if not 0, is a number that the handshake proves. It starts one broadcast, so a recording of the connection starts none.
 	Session uint64
 }
 
-// A Start asks for a new broadcast, which fences the channel's last one.
+// A Start asks for a new broadcast, which fences the channel's last one. It fails with playlist.ErrFenced if a later sender is on air,
+// and with playlist.ErrStale if its first segment has lain unread too long to show that its sender is still there.
 type Start struct {
 	Request
 	Channel string
@@ -58,6 +66,9 @@ type Start struct {
 	Nonce [16]byte
 	// Delegated says that the gateway will sign the sources.
 	Delegated bool
+	// Unread is how long the first segment may have lain unread. First is its first chunk, if that has been cut.
+	Unread time.Duration
+	First  *segmenter.Chunk
 }
 
 // A Segment is a source on its way to a playlist.

@@ -38,6 +38,8 @@ var refusalKinds = []refusalKind{
 	{"fenced", http.StatusConflict, playlist.ErrFenced},
 	{"conflict", http.StatusConflict, playlist.ErrConflict},
 	{"too-late", http.StatusGone, playlist.ErrTooLate},
+	{"no-keyframe", http.StatusConflict, playlist.ErrNoKeyframe},
+	{"needs-whole", http.StatusConflict, ErrNeedsWhole},
 	{"too-far-ahead", http.StatusConflict, playlist.ErrTooFarAhead},
 	{"unknown-channel", http.StatusNotFound, playlist.ErrUnknownChannel},
 	{"unavailable", http.StatusServiceUnavailable, ErrUnavailable},

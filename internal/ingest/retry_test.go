@@ -132,14 +132,27 @@ func TestAnEncoderMayNumberAfresh(t *testing.T) {
 	}
 }
 
-func TestARefusedUploadsRemainderIsNotListedTwice(t *testing.T) {
+func TestAnUploadOfSeveralSegmentsThatWasRefusedIsTakenWhenTheCauseHasGone(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		u.refusal = ingest.ErrNoFunds
 		assert.Equal(u.t, http.StatusPaymentRequired, u.put(0, piece(0, 3000)).Code)
 		u.refusal = nil
-		assert.Equal(u.t, http.StatusPaymentRequired, u.put(0, piece(0, 3000)).Code)
+		u.ok(0, piece(0, 3000))
+		u.ok(0, piece(0, 3000))
 		u.end(0)
-		assert.Equal(u.t, 30, u.frames())
+		assert.Equal(u.t, 90, u.frames())
+	})
+}
+
+func TestAnUploadThatUsedUpItsPositionIsNotListedBehindIt(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.send(0, 0)
+		u.refusal = ingest.ErrUnavailable
+		u.refused(1, http.StatusServiceUnavailable)
+		u.refusal = nil
+		u.refused(1, http.StatusGone)
+		u.send(2, 2)
+		assert.Equal(u.t, []int{0, 2}, u.order())
 	})
 }
 
@@ -196,8 +209,8 @@ func TestAnUploadIsAnsweredByWhatThePlaylistShows(t *testing.T) {
 
 		w = u.put(3, piece(6, 1000))
 		assert.Equal(t, http.StatusOK, w.Code)
-		assert.Empty(t, w.Header().Get("Tombola-Outcome"))
-		assert.Equal(t, "1000", w.Header().Get("Tombola-Remainder"))
+		assert.Equal(t, "listed", w.Header().Get("Tombola-Outcome"))
+		assert.Equal(t, 210, u.frames())
 		require.NoError(t, u.server.Drain(t.Context()))
 	})
 }

@@ -196,7 +196,7 @@ func TestAnUploadThatBreaksOffIsNotListedTwice(t *testing.T) {
 			assert.Equal(u.t, http.StatusBadRequest, u.putLive(1, cutShort, io.ErrUnexpectedEOF))
 			u.send(0, 2)
 			u.send(1, 1)
-			return []int{2000, 1000, 2000, 1000}
+			return []int{2000, 1000, 1000, 2000}
 		},
 		"it is sent again while the first hangs": func(u *uploads) []int {
 			var first sync.WaitGroup
@@ -214,8 +214,13 @@ func TestAnUploadThatBreaksOffIsNotListedTwice(t *testing.T) {
 		},
 		"the gateway stops": func(u *uploads) []int {
 			time.AfterFunc(time.Second+3*frameTime/2, func() { _ = u.server.Drain(context.Background()) })
-			assert.Equal(u.t, http.StatusServiceUnavailable, u.putLive(1, piece(1, 2000), nil))
-			return []int{2000, 1000}
+			assert.Equal(u.t, http.StatusOK, u.putLive(1, piece(1, 2000), nil))
+			return []int{2000, 2000}
+		},
+		"the gateway stops long before its end": func(u *uploads) []int {
+			time.AfterFunc(3*frameTime/2+time.Second, func() { _ = u.server.Drain(context.Background()) })
+			assert.Equal(u.t, http.StatusServiceUnavailable, u.putLive(1, piece(1, 20_000), nil))
+			return []int{2000, -2000, 2000, 2000}
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -229,14 +234,12 @@ func TestAnUploadThatBreaksOffIsNotListedTwice(t *testing.T) {
 	}
 }
 
-func TestARemainderThatHasLeftDoesNotWaitLongForTheNextUpload(t *testing.T) {
+func TestAllOfAStreamedUploadIsListedBeforeItsAnswer(t *testing.T) {
 	withWatchedUploads(t, func(u *uploads, _ func() []time.Duration) {
 		for seq := range 3 {
 			require.Equal(u.t, http.StatusOK, u.putLive(seq, piece(seq, 3000), nil))
+			assert.Equal(u.t, 90*(seq+1), u.frames())
 		}
-		assert.Equal(u.t, []int{2000, 2000, 2000, 2000}, u.shape())
-		time.Sleep(2 * time.Second)
-		assert.Equal(u.t, []int{2000, 2000, 2000, 2000, 1000}, u.shape())
 	})
 }
 

@@ -14,7 +14,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// This file starts a broadcast, which fences the channel's last one. A stream does that only once it can be played.
+// This file starts a broadcast, which fences the channel's last one. A stream does that only once it can be played,
+// and the playlist group has the last word on whether it may.
 
 const (
 	// A channel whose newest segment ended within rivalWithin has an encoder on air. rivalCheck bounds the wait to learn that.
@@ -24,50 +25,94 @@ const (
 	silentAfter = 400 * time.Millisecond
 )
 
+// ErrNeedsWhole refuses a start for now, because only all of its first segment shows whether that is within the channel's caps.
+var ErrNeedsWhole = errors.New("the channel has a cap on its bitrate; start again with all of the first segment as the preview")
+
 // A Previewer is a Pipeline that can judge a stream before it has a broadcast.
 type Previewer interface {
 	// Preview returns the refusal that a segment with this header and first chunk would get for what it holds, if any.
-	Preview(header *proof.Header, first []byte) error
+	// If the chunk is all of it, end has its DurationMs and Frames.
+	Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error
 }
 
-// takeOver goes on air with a first chunk, unless that would be refused.
+// takeOver goes on air with a segment, and launches that. One that has lain unread may be a dead sender's, and one
+// without pictures may never get any. If the playlist group will not have it, the next is tried.
 func (b *Broadcast) takeOver(c segmenter.Chunk) error {
-	if err := b.server.preview(b.channel, c); err != nil {
-		return err
+	if so := b.gathered; c.Header == nil && so != nil {
+		c.Header, c.Data = so.Header, append(so.Data, c.Data...)
+		if b.gathered = &c; !c.Last {
+			return nil
+		}
+	} else if c.Header == nil {
+		return errAbandoned
 	}
-	return b.goOnAir()
+	b.gathered = nil
+	b.idle.Stop()
+	defer b.expectMore()
+	now, length := b.server.present(), time.Duration(c.Ms)*time.Millisecond
+	unread := b.backlog.unread(now, length)
+	err := error(playlist.ErrStale)
+	if unread < playlist.Deadline {
+		err = b.server.Preview(context.WithoutCancel(b.ctx), b.channel, c)
+	}
+	if b.request.NoKeyframe = b.cutter.Undecodable() != nil; err == nil {
+		err = b.goOnAir(Start{Unread: unread, First: &c})
+	}
+	switch notYet := errors.Is(err, playlist.ErrStale) || errors.Is(err, playlist.ErrNoKeyframe); {
+	case err == nil:
+		return b.launch(c, now.At)
+	case !c.Last && (notYet || errors.Is(err, ErrNeedsWhole)):
+		b.gathered = &c
+	case notYet:
+		b.backlog.end(now, length)
+		b.log.Warn("dropped a segment that cannot begin a broadcast", "unread", unread, "keyframe", !b.request.NoKeyframe)
+	default:
+		b.startRefused = err
+		b.stop(err)
+	}
+	return b.startRefused
 }
 
-func (s *Server) preview(channel string, c segmenter.Chunk) error {
+// Preview returns the refusal that a first segment would get for what it holds, if any.
+func (s *Server) Preview(ctx context.Context, channel string, c segmenter.Chunk) error {
 	previewer, ok := s.Pipeline.(Previewer)
 	if !ok {
 		return nil
 	}
 	header := *c.Header
 	header.Channel = channel
-	return previewer.Preview(&header, c.Data)
+	var end *proof.Source
+	if c.Last {
+		end = &proof.Source{DurationMs: c.Ms, Frames: c.Frames}
+	}
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return previewer.Preview(ctx, &header, c.Data, end)
 }
 
 // ErrUnplayable refuses an upload of which nothing can be decoded.
 var ErrUnplayable = fmt.Errorf("%w upload: none of it can be played, since no keyframe has come yet; begin each upload with one", ErrMalformed)
 
-// PreviewUpload refuses an upload that should not begin a broadcast, because its first segment would be refused or there is none.
-func (s *Server) PreviewUpload(channel string, u *segmenter.Upload) error {
+// PreviewUpload refuses an upload that should not begin a broadcast, because its first segment would be refused or there is none. It sets r.NoKeyframe.
+func (s *Server) PreviewUpload(ctx context.Context, r *Request, u *segmenter.Upload) error {
+	channel := ChannelOf(r.StreamKey)
 	held, seen := s.Memory.Hold(channel), errors.New("that is enough")
 	defer held.Release()
 	var first segmenter.Chunk
 	cutter := segmenter.New(func(c segmenter.Chunk) error { first = c; return seen })
 	cutter.Charge = held.Resize
-	if err := Parse(func() error { return cutter.AddUpload(u, 0, true) }); first.Header == nil {
+	if err := Parse(func() error { return cutter.AddUpload(u, 0) }); first.Header == nil {
 		return cmp.Or(Malformed(err), ErrUnplayable)
 	}
-	return s.preview(channel, first)
+	r.NoKeyframe = cutter.Undecodable() != nil
+	return s.Preview(ctx, channel, first)
 }
 
 // goOnAir starts the broadcast, in place of any other on the channel.
-func (b *Broadcast) goOnAir() error {
+func (b *Broadcast) goOnAir(start Start) error {
 	// A stream may have ended before its first segment has left.
-	started, err := b.start(context.WithoutCancel(b.ctx))
+	start.Request = b.request
+	started, err := b.start(context.WithoutCancel(b.ctx), start)
 	if err != nil {
 		return err
 	}
@@ -84,20 +129,22 @@ func (b *Broadcast) goOnAir() error {
 	defer s.mu.Unlock()
 	if stale := s.onAir[b.channel]; stale == nil {
 		s.onAir[b.channel] = b
-	} else if stale.number() < b.number() {
+	} else if stale.Number() < b.Number() {
 		stale.stop(playlist.ErrFenced)
 		s.onAir[b.channel] = b
 	}
 	return nil
 }
 
-func (b *Broadcast) start(ctx context.Context) (started playlist.Broadcast, err error) {
+func (b *Broadcast) start(ctx context.Context, start Start) (started playlist.Broadcast, err error) {
 	if err := b.server.Limits.AllowStart(b.channel, time.Now()); err != nil {
 		return started, err
 	}
-	start := Start{Request: b.request, Channel: b.channel, Delegated: true}
+	start.Channel, start.Delegated = b.channel, true
+	began, unread := b.server.present(), start.Unread
 	rand.Read(start.Nonce[:])
 	err = Persist(ctx, func(ctx context.Context) (err error) {
+		start.Unread = unread + b.server.Unread(began)
 		started, err = b.server.Pipeline.Start(ctx, start)
 		return err
 	})
@@ -113,7 +160,7 @@ func (b *Broadcast) hasRival() bool {
 	if local := b.localRival(); local != nil {
 		return local.ctx.Err() == nil
 	}
-	view := b.readPlaylist(rivalCheck)
+	view := b.server.ReadPlaylist(b.ctx, b.channel, rivalCheck)
 	if view == nil || view.Ended || len(view.Entries) == 0 {
 		return false
 	}
@@ -133,15 +180,15 @@ func (b *Broadcast) rivalIsSilent() bool {
 	return rival != nil && rival.stall.silence() >= silentAfter
 }
 
-// readPlaylist returns nil if it cannot be read within the time.
-func (b *Broadcast) readPlaylist(within time.Duration) *playlist.View {
-	reader, ok := b.server.Pipeline.(Reader)
+// ReadPlaylist returns nil if it cannot be read within the time.
+func (s *Server) ReadPlaylist(ctx context.Context, channel string, within time.Duration) *playlist.View {
+	reader, ok := s.Pipeline.(Reader)
 	if !ok {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(b.ctx, within)
+	ctx, cancel := context.WithTimeout(ctx, within)
 	defer cancel()
-	view, err := reader.ReadPlaylist(ctx, b.channel)
+	view, err := reader.ReadPlaylist(ctx, channel)
 	if err != nil {
 		return nil
 	}

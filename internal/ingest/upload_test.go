@@ -64,29 +64,28 @@ func (u *uploads) end(last int) {
 	assert.Equal(u.t, http.StatusOK, w.Code)
 }
 
-// shape lists the durations, negative after a discontinuity.
+// shape lists the durations, negative after a discontinuity. A playlist has one before each later broadcast.
 func (u *uploads) shape() (durations []int) {
-	for _, s := range u.listed() {
+	listed := u.listed()
+	for i, s := range listed {
 		durations = append(durations, int(s.Source.DurationMs))
-		if s.Source.Discontinuity {
+		if s.Source.Discontinuity || i > 0 && s.Source.Broadcast != listed[i-1].Source.Broadcast {
 			durations[len(durations)-1] *= -1
 		}
 	}
 	return durations
 }
 
-func TestUploadsOfAnyLengthBecomeTwoSeconds(t *testing.T) {
+func TestAllOfAnUploadOfAnyLengthIsListedBeforeItsAnswer(t *testing.T) {
 	for lengthMs, want := range map[int][]int{
-		1000: {2000, 1000}, 2000: {2000, 2000, 2000}, 2400: {2400, 2400, 2400}, 3000: {2000, 2000, 2000, 2000, 1000},
+		1000: {1000, 1000, 1000}, 2000: {2000, 2000, 2000}, 2400: {2400, 2400, 2400}, 3000: {2000, 1000, 2000, 1000, 2000, 1000},
 		6000: {2000, 2000, 2000, 2000, 2000, 2000, 2000, 2000, 2000},
 	} {
 		withUploads(t, func(u *uploads) {
 			for seq := range 3 {
 				u.ok(seq, piece(seq, lengthMs))
 			}
-			if lengthMs%2000 == 0 {
-				assert.Equal(u.t, want, u.shape(), "an upload's last segment does not wait for the next")
-			}
+			assert.Equal(u.t, want, u.shape(), "an upload's last segment does not wait for the next")
 			u.end(2)
 			assert.Equal(u.t, want, u.shape())
 			assert.Equal(u.t, []proof.Position{proof.Position(len(want))}, u.ends)
@@ -158,7 +157,6 @@ func TestAMissingUploadOrARestartIsADiscontinuity(t *testing.T) {
 func TestAnUploaderThatGoesQuietLeavesItsPlaylistOpen(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		u.ok(0, piece(0, 1000))
-		assert.Empty(u.t, u.shape())
 		time.Sleep(time.Minute)
 		assert.Equal(u.t, []int{1000}, u.shape())
 		u.ok(1, piece(1, 2000))
@@ -178,7 +176,7 @@ func TestLongUploadsInRealTimeAreOneBroadcast(t *testing.T) {
 	})
 }
 
-func TestDrainListsTheRemainderAndRefusesMore(t *testing.T) {
+func TestDrainLeavesThePlaylistOpenAndRefusesMore(t *testing.T) {
 	withUploads(t, func(u *uploads) {
 		u.ok(0, piece(0, 3000))
 		require.NoError(u.t, u.server.Drain(u.t.Context()))

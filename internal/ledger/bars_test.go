@@ -24,7 +24,7 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 	var nonce [16]byte
 	start := func() (playlist.Broadcast, error) {
 		nonce[0]++
-		return gateway.Start(n.ctx, "news", nonce, 0, proof.DefaultLadder(), playlist.Upload{})
+		return gateway.Start(n.ctx, "news", playlink.Start{Nonce: nonce, Ladder: proof.DefaultLadder()})
 	}
 	lists := func(b playlist.Broadcast, position proof.Position) bool {
 		source := &proof.Source{Channel: "news", Broadcast: b.Number, Position: position, DurationMs: 2000}

@@ -106,7 +106,7 @@ func (r remote) Authorize(_ context.Context, request ingest.Request) (string, er
 }
 
 func (r remote) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
-	return r.sender.start(ctx, s.Nonce)
+	return r.sender.start(ctx, s)
 }
 
 func (r remote) Submit(ctx context.Context, s ingest.Segment) (ingest.Result, error) {

@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"net/url"
 	"slices"
@@ -22,6 +23,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // SenderConfig describes one channel's way into the network.
@@ -106,16 +108,29 @@ func NewSender(cfg SenderConfig) (*Sender, error) {
 	return s, nil
 }
 
-// Start begins a broadcast, which fences the channel's last one.
+// Start begins a broadcast, which fences the channel's last one. It has no preview, so its first segment may yet be refused.
 func (s *Sender) Start(ctx context.Context) (playlist.Broadcast, error) {
-	var nonce [16]byte
-	rand.Read(nonce[:])
-	return s.start(ctx, nonce)
+	var start ingest.Start
+	rand.Read(start.Nonce[:])
+	return s.start(ctx, start)
 }
 
-func (s *Sender) start(ctx context.Context, nonce [16]byte) (playlist.Broadcast, error) {
-	body, _ := json.Marshal(push.Start{Nonce: nonce[:]})
-	got, err := s.call(ctx, &request{path: push.PathStart, body: body})
+func (s *Sender) start(ctx context.Context, start ingest.Start) (playlist.Broadcast, error) {
+	order := push.StartOrder{Channel: s.channel, Nonce: start.Nonce}
+	s.cfg.Signer.Sign(s.cfg.Network, &order)
+	asked := push.Start{Nonce: order.Nonce[:], Signature: order.Signature[:], Follows: start.Follows, NoKeyframe: start.NoKeyframe}
+	if !start.Came.At.IsZero() {
+		asked.AgeMs = uint32(min(time.Since(start.Came.At).Milliseconds(), math.MaxUint32))
+	}
+	var media []byte
+	if c := start.First; c != nil {
+		media, asked.Preview = c.Data, &push.Preview{Header: canon.Marshal(c.Header), Bytes: uint32(len(c.Data))}
+		if c.Last {
+			asked.Preview.Frames, asked.Preview.Ms = c.Frames, c.Ms
+		}
+	}
+	body, _ := json.Marshal(asked)
+	got, err := s.call(ctx, &request{path: push.PathStart, body: append(body, media...)})
 	if err != nil {
 		return playlist.Broadcast{}, err
 	}
@@ -152,7 +167,9 @@ func (s *Sender) Send(ctx context.Context, src *proof.Source, data []byte, inges
 
 // End closes the playlist after the positions before next.
 func (s *Sender) End(ctx context.Context, broadcast uint64, next proof.Position) error {
-	body, _ := json.Marshal(push.Broadcast{Number: broadcast, Next: next})
+	order := push.EndOrder{Channel: s.channel, Broadcast: push.Broadcast{Number: broadcast, Next: next}}
+	s.cfg.Signer.Sign(s.cfg.Network, &order)
+	body, _ := json.Marshal(push.End{Broadcast: order.Broadcast, Signature: order.Signature[:]})
 	_, err := s.call(ctx, &request{path: push.PathEnd, body: body})
 	return err
 }

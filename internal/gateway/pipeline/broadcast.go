@@ -31,7 +31,7 @@ var (
 
 // passing marks a playlist group's outage as one that a caller should ride out. So is a suspension that the registry does not show.
 func passing(err error) error {
-	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playlist.ErrTakenOver) || errors.Is(err, playlist.ErrSuspended) {
+	if errors.Is(err, playlink.ErrUnavailable) || errors.Is(err, playlist.ErrTakenOver) || errors.Is(err, playlist.ErrSuspended) || errors.Is(err, playlist.ErrOnItsWay) {
 		return fmt.Errorf("%w: %w", ingest.ErrUnavailable, err)
 	}
 	return err
@@ -167,20 +167,33 @@ func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) error {
 	return cmp.Or(err, p.refuseStart(s.Channel, refusal))
 }
 
+// readmit checks the key of an encoder that was admitted up to 20 s ago. A drain that has begun since lets it start, as it lets its segments through.
+func (p *Pipeline) readmit(ctx context.Context, s ingest.Start) error {
+	p.Registry.Refresh(ctx)
+	_, err := p.Authorize(ctx, s.Request)
+	return err
+}
+
 // Start implements ingest.Pipeline.
 func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcast, error) {
-	// A gateway that has begun to drain since it admitted an encoder refuses it after all.
-	if !s.Admitted || p.Peers.Draining() {
-		if err := p.Admit(ctx, s); err != nil {
-			return playlist.Broadcast{}, err
-		}
+	admit := p.Admit
+	if s.Admitted {
+		admit = p.readmit
+	}
+	if err := admit(ctx, s); err != nil {
+		return playlist.Broadcast{}, err
 	}
 	c, err := p.channel(s.Channel, s.Delegated)
 	if err != nil {
 		return playlist.Broadcast{}, err
 	}
 	p.Fleet.BuyAhead(c.Account, c.Ladder)
-	broadcast, err := p.Playlists.Start(ctx, s.Channel, s.Nonce, s.Session, c.Renditions, playlist.Upload(s.Upload))
+	broadcast, err := p.Playlists.Start(ctx, s.Channel, playlink.Start{
+		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, Upload: playlist.Upload(s.Upload), UploadHash: s.UploadHash,
+		Sender: playlist.Sender{
+			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows, After: playlist.Upload(s.After), NoKeyframe: s.NoKeyframe,
+		},
+	})
 	if err == nil {
 		p.state(s.Channel).started.Store(broadcast.Number)
 		slog.Info("broadcast admitted", "channel", s.Channel, "broadcast", broadcast.Number)

@@ -6,7 +6,6 @@ import (
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/ingest"
-	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/worker/engine"
@@ -19,20 +18,6 @@ const (
 	// burstMs is how far a stream may run ahead of its cap on bitrate. It is the usual size of an encoder's buffer.
 	burstMs = 2000
 )
-
-// Preview implements ingest.Previewer.
-func (p *Pipeline) Preview(header *proof.Header, first []byte) error {
-	channel, err := p.channel(header.Channel, true)
-	if err != nil {
-		return nil //nolint:nilerr // Start reads the registry afresh, and says so if it still holds.
-	}
-	t, err := p.newTranscoding(channel, &ingest.Segment{Header: *header, Delegated: true}, segment.Snapshot{Prefix: segment.Prefix{Data: first}})
-	if err != nil {
-		return err
-	}
-	t.state = new(channelState) // The broadcast on air keeps its own.
-	return p.checkInput(t, nil)
-}
 
 // checkInput refuses a source that is over its channel's caps, or that no worker could transcode in time.
 // It is called at a segment's first frame without the source, and at its end with it.

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/httppush"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
@@ -53,6 +54,9 @@ var _ interface {
 	ingest.Lister
 	ingest.Reader
 	ingest.Straggler
+	ingest.Previewer
+	ingest.UploadRecorder
+	httppush.OrderChecker
 } = (*Pipeline)(nil)
 
 // A channelState is what the pipeline remembers of a channel.

@@ -3,9 +3,7 @@ package httppush
 
 import (
 	"crypto/rand"
-	"encoding/json"
 	"fmt"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -54,70 +52,6 @@ func (s *server) authorizePush(w http.ResponseWriter, r *http.Request) (ingest.R
 	request := ingest.Request{StreamKey: key, Protocol: ingest.ProtocolPush, Remote: r.RemoteAddr}
 	channel, err := s.Pipeline.Authorize(r.Context(), request)
 	return request, channel, err
-}
-
-func readJSON(r *http.Request, into any) error {
-	if err := json.NewDecoder(io.LimitReader(r.Body, 1024)).Decode(into); err != nil {
-		return fmt.Errorf("%w request body: %w", ingest.ErrMalformed, err)
-	}
-	return nil
-}
-
-func (s *server) pushStart(w http.ResponseWriter, r *http.Request) {
-	broadcast, err := s.startSigned(w, r)
-	if err != nil {
-		ingest.Refuse(w, err)
-		return
-	}
-	s.showClock(w)
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(broadcast)
-}
-
-func (s *server) startSigned(w http.ResponseWriter, r *http.Request) (push.Broadcast, error) {
-	request, channel, err := s.authorizePush(w, r)
-	if err != nil {
-		return push.Broadcast{}, err
-	}
-	var body push.Start
-	if err := readJSON(r, &body); err != nil {
-		return push.Broadcast{}, err
-	}
-	if len(body.Nonce) != len(ingest.Start{}.Nonce) {
-		return push.Broadcast{}, fmt.Errorf("%w nonce: it must have 16 bytes", ingest.ErrMalformed)
-	}
-	if err := s.Limits.AllowStart(channel, time.Now()); err != nil {
-		return push.Broadcast{}, err
-	}
-	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: [16]byte(body.Nonce)})
-	if err != nil {
-		s.Report(channel, err)
-	}
-	return push.Broadcast{Number: b.Number, Next: b.Next}, err
-}
-
-func (s *server) pushEnd(w http.ResponseWriter, r *http.Request) {
-	if err := s.endSigned(w, r); err != nil {
-		ingest.Refuse(w, err)
-		return
-	}
-	w.WriteHeader(http.StatusNoContent)
-}
-
-func (s *server) endSigned(w http.ResponseWriter, r *http.Request) error {
-	_, channel, err := s.authorizePush(w, r)
-	if err != nil {
-		return err
-	}
-	var body push.Broadcast
-	if err := readJSON(r, &body); err != nil {
-		return err
-	}
-	if err := s.Limits.Acquire(channel); err != nil {
-		return err
-	}
-	defer s.Limits.Release(channel)
-	return s.Pipeline.End(r.Context(), channel, body.Number, body.Next)
 }
 
 func (s *server) pushClock(w http.ResponseWriter, _ *http.Request) {

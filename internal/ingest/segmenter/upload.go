@@ -77,8 +77,8 @@ func (s *Segmenter) AddUploadSoFar(u *Upload, from int) error {
 }
 
 // AddUpload adds the frames from an index on, and cuts at their end without waiting for more.
-// Unless whole is set, a short remainder waits for the next upload.
-func (s *Segmenter) AddUpload(u *Upload, from int, whole bool) error {
+// No frame is left to wait for the next upload, which may never come here.
+func (s *Segmenter) AddUpload(u *Upload, from int) error {
 	s.horizon = cmp.Or(u.video, u.audio)
 	defer func() { s.horizon = nil }()
 	if err := s.AddUploadSoFar(u, from); err != nil {
@@ -87,8 +87,5 @@ func (s *Segmenter) AddUpload(u *Upload, from int, whole bool) error {
 	if err := s.releaseAll(); err != nil {
 		return err
 	}
-	if whole || s.running && s.end()-s.start >= minLocked {
-		return s.Flush()
-	}
-	return nil
+	return s.Flush()
 }

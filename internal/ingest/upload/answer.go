@@ -16,9 +16,7 @@ import (
 // An answer gathers what became of one upload's segments, for its sender and for any retry.
 type answer struct {
 	channel string
-	// remainderMs is how much of the upload's end waits for the next upload.
-	remainderMs int
-	flights     sync.WaitGroup
+	flights sync.WaitGroup
 	// done is closed once every segment is decided or refused.
 	done chan struct{}
 
@@ -26,7 +24,7 @@ type answer struct {
 	segments int
 	err      error
 	partial  bool
-	// placed says that some of the upload has a place in the playlist, listed or as a gap.
+	// placed says that some of the upload has used up a position, which is listed, or is or will be a gap.
 	placed bool
 	// unlisted is the highest of its positions, until the playlist has been seen to reach that.
 	unlisted *proof.Position
@@ -66,14 +64,16 @@ func (a *answer) follow(f *ingest.Flight) {
 	a.flights.Go(func() { <-f.Done; a.record(index, f) })
 }
 
-// seal says that the upload has been cut, or why not all of it was.
-func (a *answer) seal(remainderMs int, err error) {
+// seal says that the upload has been cut, or why not all of it was. If it was, the answer also waits for what record returns.
+func (a *answer) seal(err error, record func(segments int) (tell func())) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	if err == nil && a.segments == 0 && remainderMs == 0 {
+	if err == nil && a.segments == 0 {
 		err = ingest.ErrUnplayable
+	} else if err == nil {
+		a.flights.Go(record(a.segments))
 	}
-	a.remainderMs, a.err = remainderMs, cmp.Or(a.err, err)
+	a.err = cmp.Or(a.err, err)
 	go func() { a.flights.Wait(); close(a.done) }()
 }
 
@@ -81,6 +81,7 @@ func (a *answer) record(index int, f *ingest.Flight) {
 	r, err := f.Result, f.Err
 	a.mu.Lock()
 	defer a.mu.Unlock()
+	a.placed = a.placed || !f.GaveBack
 	if f.Opened && (a.unlisted == nil || f.Position > *a.unlisted) {
 		a.unlisted = new(f.Position)
 	}
@@ -90,9 +91,9 @@ func (a *answer) record(index int, f *ingest.Flight) {
 	case err != nil:
 		a.err = cmp.Or(a.err, err)
 	case r.Gap:
-		a.placed, a.err = true, cmp.Or(a.err, ingest.Gap(r.Cause))
+		a.err = cmp.Or(a.err, ingest.Gap(r.Cause))
 	default:
-		a.placed, a.partial = true, a.partial || r.Partial
+		a.partial = a.partial || r.Partial
 		a.keep(index, r.Renditions)
 	}
 }
@@ -117,8 +118,8 @@ func (a *answer) failed() bool {
 	return a.err != nil || len(a.doubts) > 0
 }
 
-// void reports whether it is certain that none of the upload is listed or ever will be, so that it may be taken again.
-func (a *answer) void() bool {
+// void reports whether the upload has failed, and may be taken again. It may if it has no position, or if a Start will first ask the playlist group.
+func (a *answer) void(starting bool) bool {
 	select {
 	case <-a.done:
 	default:
@@ -126,7 +127,7 @@ func (a *answer) void() bool {
 	}
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.err != nil && !a.placed && len(a.doubts) == 0 && a.remainderMs == 0
+	return (a.err != nil || len(a.doubts) > 0) && (!a.placed || starting)
 }
 
 // await waits until viewers can see the upload's segments. failure is final. err says only that the wait ended first.
@@ -163,14 +164,11 @@ func (a *answer) settle(view *playlist.View) error {
 	for _, d := range a.doubts {
 		entries := slices.Concat(view.Removed, view.Entries)
 		switch i := slices.IndexFunc(entries, func(e playlist.Entry) bool { return e.Position == d.position }); {
-		case i < 0: // It may have been listed, and have left the playlist since.
-			a.placed, a.err = true, cmp.Or(a.err, d.err)
-		case entries[i].Gap():
+		// It may have been listed and have left the playlist since, or a later broadcast may have been given the position.
+		case i < 0, view.Broadcast > d.broadcast, entries[i].Gap():
 			a.err = cmp.Or(a.err, d.err)
-		case view.Broadcast > d.broadcast: // A later broadcast may have been given the position, so the entry proves nothing.
-			a.placed, a.err = true, cmp.Or(a.err, d.err)
 		default:
-			a.placed, a.partial = true, a.partial || entries[i].Lacks(view.Ladder)
+			a.partial = a.partial || entries[i].Lacks(view.Ladder)
 		}
 	}
 	a.unlisted, a.doubts = nil, nil

@@ -10,12 +10,8 @@ import (
 	"github.com/tombola-live/tombola/internal/process/crash"
 )
 
-const (
-	// An upload comes at its capture pace if, after paceWindow, it has at most twice the media that its time allows.
-	paceWindow = 200 * time.Millisecond
-	// A segment that one upload began waits this long for the next. It holds a position and workers meanwhile.
-	remainderTimeout = 1500 * time.Millisecond
-)
+// An upload comes at its capture pace if, after paceWindow, it has at most twice the media that its time allows.
+const paceWindow = 200 * time.Millisecond
 
 // A headStart is the part of an upload that the broadcast was given while the rest was still to come.
 // It outlives a request that breaks off, so that a retry adds only what is missing.
@@ -25,25 +21,28 @@ type headStart struct {
 	sum       uint32
 	broadcast *ingest.Broadcast
 	answer    *answer
+	// broken says that its request has ended.
+	broken bool
 }
 
 // An incoming upload is one whose body is being read.
 type incoming struct {
 	*uploader
-	seq int64
+	// Its hash is set once all of it has been read. That was at uploaded, and it may have lain unread for so long.
+	uploadID
+	uploaded time.Time
+	unread   time.Duration
 	// sender is its name without its number, and followed the program that was read from it.
 	sender, host string
 	followed     uint16
 	counters     mpegts.Counters
-	// whole asks for segments that hold all of it, and nothing that comes later.
+	// whole asks for its renditions in the reply.
 	whole bool
 	// unsized says that the sender did not state a length, and so may be making it as it goes.
 	unsized    bool
 	upload     segmenter.Upload
 	firstFrame time.Time
-	// opening is the checksum in its name, once that is settled.
-	opening uint32
-	given   *headStart
+	given      *headStart
 }
 
 // stream gives the broadcast the frames so far, if the upload is the next in order and comes at its capture pace.
@@ -53,8 +52,8 @@ func (in *incoming) stream(pictureBegun bool) {
 		return
 	}
 	defer in.mu.Unlock()
-	if in.given == nil && in.head == nil && in.broadcast != nil && in.history.expects(in.seq) && !in.senders.isRival(in.sender) {
-		a := newAnswer(ingest.ChannelOf(in.key), in.whole, in.server.Memory.Hold(ingest.ChannelOf(in.key)))
+	if in.given == nil && in.head == nil && in.broadcast != nil && in.history.expects(in.seq) && !in.senders.isRival(in.sender) && in.server.uploading.Err() == nil {
+		a := newAnswer(in.channel(), in.whole, in.server.Memory.Hold(in.channel()))
 		in.given = &headStart{seq: in.seq, broadcast: in.broadcast, answer: a}
 		in.head = in.given
 		in.broadcast.Follow(a.follow)
@@ -66,7 +65,7 @@ func (in *incoming) stream(pictureBegun bool) {
 }
 
 func (in *incoming) paced() bool {
-	if !in.unsized || in.upload.Len() == 0 {
+	if _, named := in.upload.Opening(); !in.unsized || !named {
 		return false
 	}
 	if in.firstFrame.IsZero() {
@@ -84,6 +83,7 @@ func (in *incoming) brokeOff() {
 	in.mu.Lock()
 	defer in.mu.Unlock()
 	if in.head == in.given && in.broadcast == in.given.broadcast {
+		in.head.broken = true
 		in.broadcast.InterruptSegment()
 	}
 }
@@ -94,16 +94,16 @@ func (h *headStart) resumes(in *incoming) bool {
 }
 
 // finishHead adds the rest of the upload that had a head start. If its broadcast has stopped since, it fails as one that is stopped in the middle.
-func (u *uploader) finishHead(in *incoming, uploaded time.Time) *answer {
+func (u *uploader) finishHead(in *incoming) *answer {
 	h := u.head
 	u.head = nil
 	if cause := context.Cause(h.broadcast.Context()); cause != nil {
 		if u.broadcast == h.broadcast {
 			_ = u.close()
 		}
-		h.answer.seal(0, cause)
+		h.answer.seal(cause, nil)
 	} else {
-		h.answer.seal(h.broadcast.AddUpload(&in.upload, in.name(), h.frames, in.whole, uploaded))
+		in.cut(h.broadcast, h.frames, h.answer)
 	}
 	return h.answer
 }
@@ -112,22 +112,7 @@ func (u *uploader) finishHead(in *incoming, uploaded time.Time) *answer {
 func (u *uploader) dropHead() {
 	if h := u.head; h != nil {
 		u.head = nil
-		h.broadcast.Follow(nil)
+		h.broadcast.DropUpload()
 		h.answer.dropRenditions()
 	}
-}
-
-// boundRemainder ends a segment that has left without its end, unless another upload goes on with it soon.
-func (u *uploader) boundRemainder() {
-	b, taken := u.broadcast, u.lastTaken
-	if b == nil || !b.InSegment() {
-		return
-	}
-	time.AfterFunc(remainderTimeout, func() {
-		u.mu.Lock()
-		defer u.mu.Unlock()
-		if u.broadcast == b && u.lastTaken.Equal(taken) && u.head == nil {
-			b.EndSegment()
-		}
-	})
 }

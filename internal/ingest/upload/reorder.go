@@ -3,39 +3,64 @@ package upload
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
-// overtaking is how long an upload waits for one before it that has not shown up at all.
-const overtaking = 300 * time.Millisecond
+const (
+	// overtaking is how long an upload waits for one before it that has not shown up at all.
+	overtaking = 300 * time.Millisecond
+	// One that has is given up when no byte of it has come in so many such waits. They are counted, so a pause of this process is only one.
+	stalledAfter = 4
+)
 
 // A reorderBuffer puts uploads in order. ffmpeg opens a connection for each
 // and waits for no reply, so they may overtake each other.
 type reorderBuffer struct {
 	mu      sync.Mutex
 	next    int64
-	present []int64
+	present []*turn
 	changed chan struct{}
 }
 
 type turn struct {
 	*reorderBuffer
 	seq int64
+	// awaited is how many bytes its body had when the read that now waits began, plus 1. It is 0 if none does.
+	awaited atomic.Int64
 }
 
-func (t *reorderBuffer) join(seq int64) turn {
+func (b *reorderBuffer) join(seq int64) *turn {
+	t := &turn{reorderBuffer: b, seq: seq}
+	t.rejoin()
+	return t
+}
+
+func (t *turn) rejoin() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	t.present = append(t.present, seq)
-	return turn{t, seq}
+	if !slices.Contains(t.present, t) {
+		t.present = append(t.present, t)
+	}
 }
 
 // wait returns when the upload is next, or no earlier one can be expected.
-func (t turn) wait() {
-	timeout := time.After(overtaking)
-	for {
+func (t *turn) wait() {
+	ticker := time.NewTicker(overtaking)
+	defer ticker.Stop()
+	type silence struct{ awaited, ticks int64 }
+	silent := map[*turn]silence{}
+	expected := func(other *turn) bool { return other.seq < t.seq && silent[other].ticks < stalledAfter }
+	for ticked, waited := false, false; ; waited = waited || ticked {
 		t.mu.Lock()
-		ready := t.seq <= t.next || timeout == nil && !slices.ContainsFunc(t.present, func(seq int64) bool { return seq < t.seq })
+		for _, other := range t.present {
+			if was, now := silent[other], other.awaited.Load(); now == 0 || now != was.awaited {
+				silent[other] = silence{awaited: now}
+			} else if ticked {
+				silent[other] = silence{now, was.ticks + 1}
+			}
+		}
+		ready := t.seq <= t.next || waited && !slices.ContainsFunc(t.present, expected)
 		if t.changed == nil {
 			t.changed = make(chan struct{})
 		}
@@ -46,24 +71,24 @@ func (t turn) wait() {
 		}
 		select {
 		case <-changed:
-		case <-timeout:
-			timeout = nil
+			ticked = false
+		case <-ticker.C:
+			ticked = true
 		}
 	}
 }
 
 // pass records that the upload was taken. A lower number than before is an encoder that restarted.
-func (t turn) pass() {
+func (t *turn) pass() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.next = t.seq + 1
 }
 
-func (t turn) leave() {
+func (t *turn) leave() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	i := slices.Index(t.present, t.seq)
-	if t.present = slices.Delete(t.present, i, i+1); t.changed != nil {
+	if t.present = slices.DeleteFunc(t.present, func(other *turn) bool { return other == t }); t.changed != nil {
 		close(t.changed)
 		t.changed = nil
 	}

@@ -121,6 +121,28 @@ func (s *senders) refusal(sender string) error {
 	return ingest.Reword(playlist.ErrConflict, cause+"; send one stream for each key, with no variants")
 }
 
+// awaitEnd reports whether a closing playlist, whose last file has this name, may be the current sender's. If that is not
+// its newest file, only its next one can tell: it has finished if none comes.
+func (s *senders) awaitEnd(sender string, seq int64) bool {
+	if s.isRival(sender) {
+		return false
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	its := func() bool { return shortened(sender) == s.last.sender && seq == s.last.seq }
+	heard, left := s.heard, time.Until(s.due)
+	if its() || left <= 0 {
+		return true
+	}
+	s.mu.Unlock()
+	select {
+	case <-heard:
+	case <-time.After(left):
+	}
+	s.mu.Lock()
+	return s.heard == heard || its()
+}
+
 // end says that the sender has finished.
 func (s *senders) end() {
 	s.mu.Lock()

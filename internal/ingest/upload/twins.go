@@ -19,9 +19,9 @@ type file struct {
 	counters     mpegts.Counters
 }
 
-func (in *incoming) file(id uploadID) *file {
+func (in *incoming) file() *file {
 	first, last := in.upload.Bounds()
-	return &file{id, shortened(in.sender), in.host, in.upload.Span(), first, last, in.counters}
+	return &file{in.uploadID, shortened(in.sender), in.host, in.upload.Span(), first, last, in.counters}
 }
 
 // ties are the ways in which one file can follow on from another.

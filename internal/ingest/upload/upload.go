@@ -20,6 +20,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/proof"
@@ -30,9 +31,6 @@ const (
 	// uploadTimeout allows for an encoder that sends a 10 s segment as it makes it.
 	uploadTimeout = 30 * time.Second
 )
-
-// headerRemainder says how many ms at an upload's end wait for the next upload, and so are not listed yet.
-const headerRemainder = "Tombola-Remainder"
 
 var (
 	segmentName       = regexp.MustCompile(`(\d{1,18})\.ts$`)
@@ -53,7 +51,7 @@ func (s *Server) upload(w http.ResponseWriter, r *http.Request) {
 
 func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) (err error) {
 	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(uploadTimeout))
-	request := ingest.Request{StreamKey: r.PathValue("key"), Protocol: ingest.ProtocolHTTP, Remote: r.RemoteAddr}
+	request := ingest.Request{StreamKey: r.PathValue("key"), Protocol: ingest.ProtocolHTTP, Remote: r.RemoteAddr, Came: s.Arrival()}
 	channel, err := s.Pipeline.Authorize(r.Context(), request)
 	if err != nil || r.Method == http.MethodDelete { // ffmpeg deletes old segments, which were never stored.
 		return err
@@ -88,10 +86,10 @@ func (s *Server) serveUpload(w http.ResponseWriter, r *http.Request) (err error)
 
 	name := r.PathValue("name")
 	if sender, seq, ok := splitName(name); ok {
-		return u.serveSegment(w, r, request, &incoming{uploader: u, seq: seq, sender: sender, host: hostOf(r)}, body)
+		return u.serveSegment(w, r, request, &incoming{uploader: u, uploadID: uploadID{seq: seq}, sender: sender, host: hostOf(r)}, body)
 	}
 	if ext := path.Ext(name); ext == ".m3u8" || ext == "" {
-		return u.servePlaylist(path.Dir(name), body)
+		return u.servePlaylist(path.Dir(name), body, request.Came)
 	}
 	return fmt.Errorf("%w name %q: upload MPEG-TS as NUMBER.ts", ingest.ErrMalformed, name)
 }
@@ -112,11 +110,17 @@ type uploadBody struct {
 	body  io.Reader
 	bytes int
 	err   error
+	// turn, if set, is told while a read waits.
+	turn *turn
 }
 
 func (b *uploadBody) Read(p []byte) (n int, err error) {
 	if b.err != nil {
 		return 0, b.err
+	}
+	if b.turn != nil {
+		b.turn.awaited.Store(int64(b.bytes) + 1)
+		defer b.turn.awaited.Store(0)
 	}
 	n, b.err = b.body.Read(p)
 	if b.bytes += n; b.bytes > maxUploadBytes {
@@ -128,29 +132,30 @@ func (b *uploadBody) Read(p []byte) (n int, err error) {
 }
 
 // servePlaylist looks only for the tag with which an encoder says that it has finished.
-func (u *uploader) servePlaylist(folder string, body io.Reader) error {
+func (u *uploader) servePlaylist(folder string, body io.Reader, came ingest.Arrival) error {
 	lines := bufio.NewScanner(body)
 	lines.Buffer(nil, ingest.PieceBytes)
-	last, ended, rival := int64(-1), false, false
+	from, last, ended := "", int64(-1), false
 	for lines.Scan() {
 		if line := bytes.TrimSpace(lines.Bytes()); string(line) == "#EXT-X-ENDLIST" {
 			ended = true
 		} else if sender, seq, ok := splitName(path.Join(folder, string(line))); ok {
-			last, rival = seq, u.senders.isRival(sender)
+			from, last = sender, seq
 		}
 	}
 	switch err := lines.Err(); {
 	case errors.Is(err, bufio.ErrTooLong):
 		return fmt.Errorf("%w playlist: a line has more than %d KiB; upload MPEG-TS as NUMBER.ts", ingest.ErrMalformed, ingest.PieceBytes>>10)
-	case err != nil || !ended || rival:
+	case err != nil || !ended:
 		return err
 	}
-	return u.end(last + 1)
+	return u.end(from, last, came)
 }
 
 func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request ingest.Request, in *incoming, body *uploadBody) error {
 	in.whole, in.unsized = strings.Contains(r.Header.Get("Accept"), "multipart/mixed"), r.ContentLength < 0
 	reply, err := u.take(request, in, body)
+	u.afterUpload(in, err)
 	if err != nil {
 		return err
 	}
@@ -162,18 +167,13 @@ func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request 
 		return nil
 	case err != nil:
 		return err
-	case failure != nil && reply.superseded:
-		return tooLate(in.seq, "failed before ("+failure.Error()+")")
+	case failure != nil && (reply.superseded || reply.retry && !errors.Is(failure, ingest.ErrGap)):
+		return ingest.Reword(playlist.ErrTooLate, fmt.Sprintf("upload %d failed before (%s), and its turn has passed; go on with the next", in.seq, failure))
 	case failure != nil:
 		return failure
 	}
 	partial, renditions := reply.summary()
-	if reply.segments > 0 {
-		w.Header().Set(push.HeaderOutcome, string(ingest.Result{Partial: partial}.Outcome()))
-	}
-	if reply.remainderMs > 0 {
-		w.Header().Set(headerRemainder, strconv.Itoa(reply.remainderMs))
-	}
+	w.Header().Set(push.HeaderOutcome, string(ingest.Result{Partial: partial}.Outcome()))
 	if in.whole {
 		writeRenditions(w, in.seq, renditions)
 	}

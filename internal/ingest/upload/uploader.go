@@ -2,7 +2,9 @@ package upload
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"net/http"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -10,6 +12,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 const (
@@ -17,7 +20,11 @@ const (
 	historyAge = 2 * time.Minute
 	// historyBytes covers a full history, and the one before it.
 	historyBytes = 2 * rememberedUploads * 512
+	// lastUpload is how long a gateway that stops waits for the rest of an upload that it has begun to list. Its last segment then has its 6 s.
+	lastUpload = 5 * time.Second
 )
+
+var errNotOnAir = ingest.Reword(playlist.ErrFenced, "the playlist ends nothing, because another sender has the channel")
 
 // An uploader makes one broadcast of the uploads that bear a stream key.
 type uploader struct {
@@ -41,8 +48,17 @@ type uploader struct {
 	held      *budget.Hold
 	expiry    *time.Timer
 	lastTaken time.Time
-	lastName  playlist.Upload
+	lastName  segment.Upload
+	lastFile  *file
+	// lastBroadcast is the number of the newest that it has had.
+	lastBroadcast uint64
+	// turnedAway says that the newest upload was refused as unplayable, or as another sender's.
+	turnedAway atomic.Bool
 }
+
+func (u *uploader) channel() string { return ingest.ChannelOf(u.key) }
+
+func (u *uploader) running() bool { return u.broadcast != nil && u.broadcast.Context().Err() == nil }
 
 func (s *Server) holdUploader(key string) *uploader {
 	s.mu.Lock()
@@ -67,105 +83,149 @@ func (u *uploader) release() {
 // A reply is one request's share of an upload's answer.
 type reply struct {
 	*answer
-	// superseded says that the request is a retry, and that a later upload has been taken.
-	superseded bool
-	close      func()
+	// retry says that the request is one, and superseded that a later upload has been taken too.
+	retry, superseded bool
+	close             func()
 }
 
 // take adds an upload to the broadcast in its turn, unless it was taken before or comes too late.
-func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) (reply, error) {
+func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) (_ reply, err error) {
 	turn := u.turns.join(in.seq)
-	defer func() { turn.leave() }()
-	memory, channel := u.server.Memory, ingest.ChannelOf(u.key)
-	held := memory.Hold(channel)
+	defer turn.leave()
+	memory := u.server.Memory
+	held := memory.Hold(u.channel())
 	defer held.Release()
-	hash, err := in.read(body, held, memory.Hold(channel))
-	if err != nil {
+	body.turn = turn
+	if in.hash, err = in.read(body, held, memory.Hold(u.channel())); err != nil {
 		return reply{}, err
 	}
-	id, uploaded := uploadID{in.seq, hash}, time.Now()
-	if wait := u.contest(in.file(id)); wait != nil {
+	in.uploaded, in.unread = time.Now(), u.server.Unread(request.Came)
+	file := in.file()
+	how, first := u.foresee(file)
+	if first || how == late || how == renumbered {
+		// Without the group's word, one that is not late goes on to a Start, which asks again.
+		if err := in.recall(turn.leave); settled(err) || err != nil && how == late {
+			return in.answerBy(err)
+		}
+		turn.rejoin()
+	}
+	if wait := u.senders.contest(file, how); wait != nil {
 		turn.leave() // The other sender's next upload must not wait for this one.
 		done := make(chan struct{})
 		defer close(done)
 		if before := u.contestant.Swap(&done); before != nil {
 			<-*before
 		}
-		err, turn = wait(), u.turns.join(in.seq)
-		if uploaded = time.Now(); err != nil {
+		if err := wait(); err != nil {
 			return reply{}, err
 		}
+		turn.rejoin()
+		in.uploaded = time.Now()
 	}
 	turn.wait()
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	how, earlier := u.classify(id)
+	how, earlier := u.classify(in.uploadID)
 	superseded := how == repeated && (!u.history.newest(earlier) || u.head != nil)
-	switch {
-	case how == repeated && (superseded || !earlier.void()):
-		return reply{earlier, superseded, earlier.use()}, nil
+	switch replaced := in.leaveStale(); {
+	case replaced && how != inOrder:
+		how = renumbered
+	case replaced:
+	case how == repeated && (superseded || !earlier.void(!u.running())):
+		return reply{earlier, true, superseded, earlier.use()}, nil
 	case how != repeated && in.given != nil && in.given != u.head:
 		return reply{}, tooLate(in.seq, "was taken only in part")
-	case how == late && in.seq < u.history.first:
-		return reply{}, tooLate(in.seq, "never came to this gateway") // Another may have listed it.
 	case how == late:
 		return reply{}, tooLate(in.seq, "is not listed whole")
 	}
-	in.leaveStale(how)
-	a, err := u.add(request, in, uploaded)
+	a, err := u.add(request, in, how)
 	if err != nil {
-		return reply{}, err
+		return in.answerBy(err)
 	}
 	turn.pass()
 	u.program.Store(uint32(in.followed))
 	go u.reserve(a, body.bytes)
-	u.history.add(how, pastUpload{id, a})
-	u.lastTaken, u.lastName = time.Now(), playlist.Upload(in.name())
-	u.boundRemainder()
-	return reply{a, false, a.use()}, nil
+	u.history.add(how, pastUpload{in.uploadID, a})
+	u.lastTaken, u.lastName, u.lastFile = time.Now(), in.name(), file
+	return reply{answer: a, close: a.use()}, nil
 }
 
 func (u *uploader) classify(id uploadID) (arrival, *answer) {
 	return u.history.classify(id, u.broadcast == nil && time.Since(u.lastTaken) >= ingest.IdleTimeout)
 }
 
-// contest returns nil for an upload of the channel's sender. For one that may be another's, it returns a function that waits to know.
-func (u *uploader) contest(f *file) (wait func() error) {
-	how := inOrder
-	if !u.senders.follows(f) {
-		u.mu.Lock()
-		if len(u.history.taken) > 0 {
-			how, _ = u.classify(f.uploadID)
-		}
-		u.mu.Unlock()
+// foresee returns how a file would arrive if it had its turn now, and whether none has been taken here.
+func (u *uploader) foresee(f *file) (how arrival, first bool) {
+	if u.senders.follows(f) {
+		return inOrder, false
 	}
-	return u.senders.contest(f, how)
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if first = len(u.history.taken) == 0; !first {
+		how, _ = u.classify(f.uploadID)
+	}
+	return how, first
+}
+
+// afterUpload notes a refusal, and lets a gateway that is stopping go on if it has waited for this upload.
+func (u *uploader) afterUpload(in *incoming, refusal error) {
+	turnedAway := errors.Is(refusal, ingest.ErrMalformed) || refusal != nil && ingest.Status(refusal) == http.StatusConflict
+	if u.turnedAway.Store(turnedAway); refusal == nil && u.server.uploading.Err() == nil {
+		return
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	if turnedAway {
+		_ = u.remember() // Its sender's closing playlist is still to come.
+	}
+	if in.given != nil {
+		in.given.broken = true
+	}
+	u.stopIfDraining()
+}
+
+func (u *uploader) stopIfDraining() {
+	if cause := context.Cause(u.server.uploading); cause != nil && u.broadcast != nil && (u.head == nil || u.head.broken) {
+		u.broadcast.Stop(cause)
+	}
 }
 
 // add gives the broadcast all of an upload that it does not have yet.
-func (u *uploader) add(request ingest.Request, in *incoming, uploaded time.Time) (*answer, error) {
+func (u *uploader) add(request ingest.Request, in *incoming, how arrival) (*answer, error) {
 	if err := u.remember(); err != nil {
 		return nil, err
 	}
 	if u.head.resumes(in) {
-		return u.finishHead(in, uploaded), nil
+		return u.finishHead(in), nil
 	}
-	u.dropHead()
-	request.Upload = in.name()
-	if u.broadcast == nil || u.broadcast.Context().Err() != nil {
-		if err := u.server.PreviewUpload(ingest.ChannelOf(u.key), &in.upload); err != nil {
+	if cause := context.Cause(u.server.uploading); cause != nil {
+		return nil, cause
+	}
+	// Another numbering is another sender, and only the playlist group can say whether it may have the channel.
+	if !u.running() || how == renumbered {
+		request.Upload, request.UploadHash, request.Follows = in.name(), in.shortHash(), u.lastBroadcast
+		// The next number on another clock is an encoder that has restarted elsewhere.
+		if how == inOrder && in.file().after(u.lastFile)&(byNumber|byTimestamps) != byNumber {
+			request.After = u.lastName
+		}
+		if err := u.server.PreviewUpload(context.Background(), &request, &in.upload); err != nil {
+			return nil, err
+		}
+		if err := u.begin(request); err != nil {
 			return nil, err
 		}
 	}
-	b, err := u.onAir(request)
-	if err != nil {
-		return in.cannotBegin(err)
-	}
-	channel := ingest.ChannelOf(u.key)
-	a := newAnswer(channel, in.whole, u.server.Memory.Hold(channel))
-	b.Follow(a.follow)
-	a.seal(b.AddUpload(&in.upload, in.name(), 0, in.whole, uploaded))
+	u.dropHead()
+	a := newAnswer(u.channel(), in.whole, u.server.Memory.Hold(u.channel()))
+	u.broadcast.Follow(a.follow)
+	in.cut(u.broadcast, 0, a)
 	return a, nil
+}
+
+// cut gives a broadcast the upload's frames from an index on.
+func (in *incoming) cut(b *ingest.Broadcast, from int, a *answer) {
+	err := b.AddUpload(&in.upload, in.name(), from, in.uploaded, in.unread)
+	a.seal(err, func(segments int) func() { return in.record(b.Number(), segments) })
 }
 
 // tooLate refuses an upload for good.
@@ -208,37 +268,48 @@ func (u *uploader) forget() {
 	u.release()
 }
 
-// onAir returns the running broadcast, and starts one if there is none.
-func (u *uploader) onAir(request ingest.Request) (*ingest.Broadcast, error) {
-	if u.broadcast != nil && u.broadcast.Context().Err() == nil {
-		return u.broadcast, nil
+// begin starts a broadcast. One that is running is closed only if that succeeds.
+func (u *uploader) begin(request ingest.Request) error {
+	if !u.running() {
+		_ = u.close()
 	}
-	_ = u.close()
 	s := u.server
 	s.mu.Lock()
 	if s.uploading.Err() != nil {
 		s.mu.Unlock()
-		return nil, ingest.ErrStopping
+		return ingest.ErrStopping
 	}
 	u.holders++
 	s.uploaded.Add(1)
 	s.mu.Unlock()
 
-	b, err := s.Begin(s.uploading, request)
+	b, err := s.Begin(context.Background(), request)
 	if err != nil {
 		u.release()
 		s.uploaded.Done()
-		return nil, err
+		return err
+	}
+	if u.broadcast != nil {
+		u.broadcast.Stop(playlist.ErrFenced)
+		_ = u.close()
 	}
 	u.broadcast = b
+	release := context.AfterFunc(s.uploading, func() {
+		late := time.AfterFunc(lastUpload, func() { b.Stop(ingest.ErrStopping) })
+		context.AfterFunc(b.Context(), func() { late.Stop() })
+		u.mu.Lock()
+		defer u.mu.Unlock()
+		u.stopIfDraining()
+	})
 	context.AfterFunc(b.Context(), func() {
+		release()
 		u.mu.Lock()
 		defer u.mu.Unlock()
 		if u.broadcast == b {
 			_ = u.close()
 		}
 	})
-	return b, nil
+	return nil
 }
 
 // close finishes the broadcast, which has stopped.
@@ -249,21 +320,32 @@ func (u *uploader) close() error {
 	}
 	defer u.server.uploaded.Done()
 	defer u.release()
-	u.broadcast = nil
+	u.broadcast, u.lastBroadcast = nil, b.Number()
 	return b.Finish()
 }
 
-// end closes the playlist after the uploads before seq.
-func (u *uploader) end(seq int64) error {
-	turn := u.turns.join(seq)
-	defer turn.leave()
+// end closes the playlist after a sender's upload of this number, which is negative if the sender named none.
+func (u *uploader) end(sender string, last int64, came ingest.Arrival) error {
+	turn := u.turns.join(last + 1)
 	turn.wait()
+	turn.leave()
+	if last >= 0 && !u.senders.awaitEnd(sender, last) {
+		return errNotOnAir
+	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
-	if u.broadcast != nil {
+	err, running := error(nil), u.running()
+	if running {
 		u.broadcast.Stop(ingest.ErrFinished)
+		err = u.close()
 	}
-	u.history.ended = true
-	u.senders.end()
-	return u.close()
+	if !running || errors.Is(err, playlist.ErrFenced) {
+		_ = u.close()
+		err = u.endElsewhere(last, came)
+	}
+	if err == nil || running {
+		u.history.ended = true
+		u.senders.end()
+	}
+	return err
 }

@@ -102,7 +102,7 @@ func (t *traffic) channel(i int) {
 	due := func(p proof.Position) time.Time { return first.Add(time.Duration(p+1) * *period) }
 	time.Sleep(time.Until(first))
 	for t.ctx.Err() == nil {
-		if _, err := home.Start(t.ctx, name, [16]byte{}, 0, proof.DefaultLadder(), playlist.Upload{}); t.ok(err) {
+		if _, err := home.Start(t.ctx, name, playlink.Start{Nonce: [16]byte{}, Ladder: proof.DefaultLadder()}); t.ok(err) {
 			break
 		}
 		time.Sleep(*work)

@@ -1,6 +1,7 @@
 package playlink
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -131,14 +132,56 @@ func (c *Client) Clock(channel string) playlist.Time {
 	return playlist.Time(c.group(channel).clock.Load())
 }
 
-// Start begins a broadcast and fences the one before it. The same nonce gets the same answer.
-// If it would begin with an upload that is listed, the error is a *playlist.ListedUpload, and ErrTooLate if later ones are.
-func (c *Client) Start(ctx context.Context, channel string, nonce [16]byte, session uint64, ladder []proof.Profile, first playlist.Upload) (playlist.Broadcast, error) {
-	result, err := c.call(ctx, playlist.Command{Op: playlist.OpStart, Channel: channel, Nonce: nonce, Session: session, Ladder: ladder, Upload: first, Announce: c.Announce})
+// A Start asks for a broadcast. Its fields are those of a playlist.Command.
+type Start struct {
+	Nonce   [16]byte
+	Session uint64
+	Ladder  []proof.Profile
+	Sender  playlist.Sender
+	// Connected is when the sender did. Zero is now.
+	Connected time.Time
+	// Upload is the file that it begins with, if any.
+	Upload     playlist.Upload
+	UploadHash uint64
+}
+
+// Start begins a broadcast and fences the one before it. The same nonce gets the same answer. The error is playlist.ErrFenced if a later
+// sender is on air, playlist.ErrStale if the first segment is too old to show that this one is there, and that of Recall for an upload that has a place.
+func (c *Client) Start(ctx context.Context, channel string, s Start) (playlist.Broadcast, error) {
+	result, err := c.call(ctx, playlist.Command{
+		Op: playlist.OpStart, Channel: channel, Nonce: s.Nonce, Session: s.Session, Ladder: s.Ladder, Announce: c.Announce,
+		Sender: s.Sender, Ingested: c.reading(cmp.Or(s.Connected, time.Now())), Upload: s.Upload, UploadHash: s.UploadHash,
+	})
 	if result.Listed != nil {
 		err = result.Listed
 	}
 	return result.Broadcast, err
+}
+
+// Uploaded records that a broadcast has cut all of an upload, into so many segments.
+func (c *Client) Uploaded(ctx context.Context, channel string, broadcast uint64, u playlist.Upload, hash uint64, segments int) error {
+	_, err := c.call(ctx, playlist.Command{Op: playlist.OpUploaded, Channel: channel, Broadcast: broadcast, Upload: u, UploadHash: hash, Segments: uint32(segments)})
+	return err
+}
+
+// Recall returns nil for an upload that has no place in the playlist. Otherwise its error is a *playlist.ListedUpload,
+// playlist.ErrGap, playlist.ErrOnItsWay, or playlist.ErrTooLate for one that will never be listed whole.
+func (c *Client) Recall(ctx context.Context, channel string, u playlist.Upload, hash uint64) error {
+	result, err := c.call(ctx, playlist.Command{Op: playlist.OpRecall, Channel: channel, Upload: u, UploadHash: hash})
+	if result.Listed != nil {
+		err = result.Listed
+	}
+	return err
+}
+
+// Finish ends the broadcast of the uploader whose last file has this number, or of any uploader if it is negative.
+func (c *Client) Finish(ctx context.Context, channel string, last int64) error {
+	cmd := playlist.Command{Op: playlist.OpFinish, Channel: channel}
+	if last >= 0 {
+		cmd.Upload = playlist.Upload{Number: uint64(last), Sum: 1}
+	}
+	_, err := c.call(ctx, cmd)
+	return err
 }
 
 // Skip makes gaps of a broadcast's undecided positions before next. It follows the Lease or Open of a later one.

@@ -144,7 +144,7 @@ func (g *gateway) lease(src *proof.Source, nominalEnd time.Time) bool {
 
 func (g *gateway) start(channel string, nonce byte) playlist.Broadcast {
 	g.cluster.t.Helper()
-	b, err := g.Start(g.ctx(), channel, [16]byte{nonce}, 0, proof.DefaultLadder(), playlist.Upload{})
+	b, err := g.Start(g.ctx(), channel, Start{Nonce: [16]byte{nonce}, Ladder: proof.DefaultLadder()})
 	require.NoError(g.cluster.t, err)
 	return b
 }

@@ -61,7 +61,7 @@ func TestTwoBroadcastsClaimOneChannel(t *testing.T) {
 		var both sync.WaitGroup
 		for i, g := range []*gateway{a, b} {
 			both.Go(func() {
-				leases[i], errs[i] = g.Start(g.ctx(), "c", [16]byte{byte(i)}, 0, proof.DefaultLadder(), playlist.Upload{})
+				leases[i], errs[i] = g.Start(g.ctx(), "c", Start{Nonce: [16]byte{byte(i)}, Ladder: proof.DefaultLadder()})
 			})
 		}
 		both.Wait()
@@ -88,7 +88,7 @@ func TestAnOldBroadcastCannotBeReplayed(t *testing.T) {
 			_, err := b.Open(b.ctx(), source("c", 1, p), time.Now())
 			require.ErrorIs(t, err, playlist.ErrFenced)
 		}
-		_, err := b.Start(b.ctx(), "c", [16]byte{1}, 0, proof.DefaultLadder(), playlist.Upload{})
+		_, err := b.Start(b.ctx(), "c", Start{Nonce: [16]byte{1}, Ladder: proof.DefaultLadder()})
 		require.ErrorIs(t, err, playlist.ErrFenced)
 		require.ErrorIs(t, a.End(a.ctx(), "c", 1, 9), playlist.ErrFenced)
 		require.NoError(t, b.End(b.ctx(), "c", 2, 3))
@@ -204,7 +204,7 @@ func TestRolesAndBadInput(t *testing.T) {
 		})
 
 		long := strings.Repeat("x", 100_000)
-		_, err = a.Start(a.ctx(), long, [16]byte{}, 0, proof.DefaultLadder(), playlist.Upload{})
+		_, err = a.Start(a.ctx(), long, Start{Nonce: [16]byte{}, Ladder: proof.DefaultLadder()})
 		require.ErrorIs(t, err, playlist.ErrInvalid)
 		_, err = a.Read(a.ctx(), long, nil)
 		require.ErrorIs(t, err, playlist.ErrUnknownChannel)

@@ -186,7 +186,7 @@ func TestABarEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
 			return all
 		})
 		require.Equal(t, "0 END", b.playlist(nil))
-		_, err := b.Start(b.ctx(), "c", [16]byte{2}, 0, proof.DefaultLadder(), playlist.Upload{})
+		_, err := b.Start(b.ctx(), "c", Start{Nonce: [16]byte{2}, Ladder: proof.DefaultLadder()})
 		require.ErrorIs(t, err, playlist.ErrSuspended)
 	})
 }

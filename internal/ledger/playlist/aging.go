@@ -80,6 +80,9 @@ func (ch *channel) nextDue() Time {
 	if ch.phase == onAir {
 		due = ch.heard.Add(Silence)
 	}
+	if len(ch.senders.fates) > 0 {
+		due = min(due, ch.heard.Add(uploadMemory))
+	}
 	if ch.announced == announcedOnAir {
 		due = min(due, ch.heard.Add(OffAir))
 	}
@@ -103,6 +106,9 @@ func (ch *channel) nextDue() Time {
 func (ch *channel) advance(now Time) bool {
 	if ch.phase == onAir && ch.heard.Add(Silence) <= now {
 		ch.phase = silent
+	}
+	if len(ch.senders.fates) > 0 && ch.heard.Add(uploadMemory) <= now {
+		ch.senders = senders{}
 	}
 	ch.expireLeases(now)
 	overdue := false
@@ -143,6 +149,7 @@ func (ch *channel) show() {
 		s := &ch.pending[n]
 		s.entry.Time = ch.shown.date(&s.entry)
 		ch.shown.add(&s.entry, s.source)
+		ch.noteShown(s)
 	}
 	ch.pending = slices.Delete(ch.pending, 0, n)
 }

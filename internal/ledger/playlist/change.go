@@ -63,7 +63,7 @@ func (ch *Change) next() proof.Position { return ch.from + proof.Position(len(ch
 // memory, so old must be the result of the last Merge.
 func (ch *Change) Merge(old *View) (*View, bool) {
 	v := View{Revision: ch.revision, First: ch.first, Discontinuities: ch.discontinuities, Ladder: ch.ladder, Ended: ch.ended}
-	v.Broadcast, v.FirstUpload = ch.broadcast, ch.firstUpload
+	v.Broadcast = ch.broadcast
 	kept := ch.added
 	switch {
 	case !ch.sound():

@@ -46,9 +46,10 @@ type channel struct {
 	beganUnderBar bool
 
 	shown   window
-	pending []slot         // the positions from shown.next() on
-	uploads []ListedUpload // the last few, oldest first
-	doubts  []doubt        // likewise
+	pending []slot // the positions from shown.next() on
+	senders senders
+	doubts  []doubt        // the last few, oldest first
+	uploads []listedUpload // likewise, of logs before version 5
 
 	due   Time
 	place int // in the timer heap, from 1; 0 if not on it
@@ -76,7 +77,9 @@ type slot struct {
 	sentMs uint32
 	// disputer is the clock of the gateway at which an output failed a check, or zero.
 	disputer uint64
-	// upload is the one that its segment ends in, and retried the lowest that a later broadcast began with.
+	// file is the upload that its segment is a part of, if any.
+	file Upload
+	// In logs before version 5, upload is the one that its segment ends in, and retried the lowest that a later broadcast began with.
 	upload, retried Upload
 }
 
@@ -98,8 +101,12 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 	if slices.Contains(ch.sessions, session(cmd.Session)) {
 		return Result{Refusal: ErrReplayed}
 	}
-	if refusal, taken := ch.takeUpload(now, cmd.Upload); !taken {
-		return refusal
+	if cmd.beforeV5 {
+		if refusal, taken := ch.takeUpload(now, cmd.Upload); !taken {
+			return refusal
+		}
+	} else if r := ch.admit(now, cmd); r.Refusal != 0 || r.Listed != nil {
+		return r
 	}
 	if cmd.Session != 0 {
 		ch.sessions = append(ch.sessions[max(0, len(ch.sessions)+1-rememberedSessions):], session(cmd.Session))
@@ -108,15 +115,13 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		ch.nonces = ch.nonces[1:]
 	}
 	ch.nonces = append(ch.nonces, cmd.Nonce)
-	if !cmd.released {
-		ch.doubtRetries(cmd.Upload)
-	}
 	// The segment that is still arriving will never end. Its position goes to the new broadcast, so a takeover leaves no gap.
-	// One that should have ended by now was lost with its gateway, unless this is its upload again.
-	if cmd.released || ch.resumesWith(cmd.Upload) || !ch.lastShouldHaveEnded(now) {
+	// One that should have ended by now was lost with its gateway.
+	if cmd.beforeV5 {
+		ch.makeWayV4(now, cmd)
+	} else if !ch.lastShouldHaveEnded(now) {
 		ch.dropArriving()
 	}
-	ch.dropRetried(now, cmd.Upload)
 	for i := range ch.pending {
 		if s := &ch.pending[i]; s.leased() {
 			s.lease.expires = min(s.lease.expires, now.Add(fenceGrace))
@@ -126,7 +131,9 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 	}
 	ch.broadcast = Broadcast{Number: ch.broadcast.Number + 1, Next: ch.next()}
 	ch.ladder, ch.phase, ch.heard, ch.beganUnderBar = cmd.Ladder, onAir, now, !cmd.released
-	ch.shown.firstUpload = cmd.Upload // The View changes with the broadcast's number, in advance.
+	if ch.shown.firstUpload = cmd.Upload; cmd.Upload.Sum != 0 && !cmd.beforeV5 {
+		ch.fateOf(cmd.Upload, ch.broadcast.Number).hash = cmd.UploadHash
+	}
 	return Result{Broadcast: ch.broadcast}
 }
 
@@ -139,6 +146,7 @@ func (ch *channel) lastShouldHaveEnded(now Time) bool {
 // dropArriving frees the position of the newest broadcast's segment that has yet to end.
 func (ch *channel) dropArriving() {
 	if s := ch.slot(ch.next() - 1); s != nil && !s.decided && s.leased() && s.lease.broadcast == ch.broadcast.Number && ch.phase != ended {
+		s.file = Upload{}
 		ch.release(s)
 	}
 }
@@ -228,7 +236,7 @@ func (ch *channel) segment(now Time, hour uint32, cmd *Command) Result {
 	default:
 		ch.lifetime = min(cmd.Until-now, maxLifetime)
 		s.entry.Listing, s.entry.Until, s.decided = cmd.Listing, now+ch.lifetime, true
-		ch.noteListed(cmd.Upload, &s.entry)
+		ch.noteListed(cmd, &s.entry)
 		ch.usage.add(Usage{hour, uint64(s.entry.DurationMs), cmd.Price})
 	}
 	entry := s.entry
@@ -279,7 +287,7 @@ func (ch *channel) lookUp(p proof.Position) (proof.Hash, *Entry) {
 func (ch *channel) open(now Time, cmd *Command) int {
 	i := ch.reach(cmd.Position)
 	s := &ch.pending[i]
-	if s.hold(cmd); !cmd.released && !s.opened() {
+	if s.hold(cmd); cmd.beforeV5 && !cmd.released && !s.opened() {
 		s.upload = cmd.Upload
 	}
 	if !s.opened() {

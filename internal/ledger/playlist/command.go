@@ -40,7 +40,7 @@ type Op uint8
 
 // The operations. Each is safe to repeat.
 const (
-	// OpStart begins a broadcast, and fences the one before it.
+	// OpStart begins a broadcast, and fences the one before it, unless that is a later sender's.
 	OpStart Op = iota + 1
 	// OpOpen records a position's source, and starts its deadline.
 	OpOpen
@@ -64,6 +64,12 @@ const (
 	OpBar
 	// OpNote is a Lease by a gateway that refuses the segment. It starts the deadline, and takes nothing.
 	OpNote
+	// OpUploaded says that a broadcast has cut all of an upload.
+	OpUploaded
+	// OpRecall asks what became of an upload.
+	OpRecall
+	// OpFinish is End for an uploader that has no broadcast at this gateway. It names the last upload, if the uploader did.
+	OpFinish
 )
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -91,12 +97,16 @@ type Command struct {
 	Session uint64
 	// Announce asks for a Notice when the broadcast starts and ends.
 	Announce Announcement
+	Sender   Sender
 
 	// End only. Stopped says that the broadcaster did not ask for it.
 	Stopped bool
 
-	// Start, Open, Decide and Dispute. The upload that the broadcast begins with, or that the segment ends in.
+	// The upload that the broadcast begins with, or that the segment is a part of.
 	Upload Upload
+	// Start, Uploaded and Recall. UploadHash covers all of its bytes, and is not 0. Segments is how many Uploaded made of them.
+	UploadHash uint64
+	Segments   uint32
 	// Decide and Dispute. EarlierUploads is how many before that one have a part of the segment.
 	EarlierUploads uint8
 	// Bar only.
@@ -141,7 +151,19 @@ type Command struct {
 
 // Fields implements canon.Value.
 func (cmd *Command) Fields(c *canon.Codec) {
-	cmd.fieldsV4(c)
+	switch cmd.fieldsV4(c); cmd.Op {
+	case OpStart:
+		cmd.Ingested.Fields(c)
+		canon.U32(c, &cmd.AgeMs)
+		cmd.Sender.Fields(c)
+		canon.U64(c, &cmd.UploadHash)
+	case OpLease, OpNote, OpFinish:
+		cmd.Upload.Fields(c)
+	case OpUploaded, OpRecall:
+		cmd.Upload.Fields(c)
+		canon.U64(c, &cmd.UploadHash)
+		canon.U32(c, &cmd.Segments)
+	}
 }
 
 func (cmd *Command) fieldsV4(c *canon.Codec) {
@@ -233,12 +255,14 @@ func (cmd *Command) Valid() bool {
 	switch cmd.Op {
 	case OpStart:
 		return len(cmd.Ladder) > 0
+	case OpUploaded, OpRecall:
+		return cmd.Upload.Sum != 0
 	case OpDispute, OpYield, OpAbort:
 		return cmd.Source != proof.Hash{}
 	case OpLease, OpNote, OpOpen, OpDecide:
 		return cmd.Source != proof.Hash{} && cmd.DurationMs > 0 && cmd.DurationMs <= proof.MaxDurationMs
 	}
-	return cmd.Op == OpEnd || cmd.Op == OpSkip || cmd.Op == OpBar
+	return cmd.Op == OpEnd || cmd.Op == OpSkip || cmd.Op == OpBar || cmd.Op == OpFinish
 }
 
 // A Batch is one entry of a group's log. With no commands it is a tick.
@@ -288,7 +312,7 @@ type Result struct {
 	Refusal Refusal
 	// Broadcast answers Start.
 	Broadcast Broadcast
-	// Listed answers a Start in its place, if its upload is listed.
+	// Listed answers a Recall, or a Start in its place, if all of its upload is listed.
 	Listed *ListedUpload
 	// Entry answers Lease, Open and Decide, once the position is decided.
 	Entry *Entry

@@ -70,6 +70,7 @@ func (m *Machine) beginEpoch(b *Batch) {
 		clocks[r.Clock] = r.Ms
 	}
 	for _, ch := range m.timerHeap {
+		ch.senders.redate(m.now, clocks)
 		if len(ch.pending) > 0 {
 			ch.recomputeDeadlines(m.now, clocks)
 			ch.due = ch.nextDue()
@@ -97,6 +98,9 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		m.channels[cmd.Channel] = ch
 	}
 	defer m.settle(ch, out)
+	if !cmd.beforeV5 {
+		ch.adoptListed()
+	}
 	switch cmd.Op {
 	case OpStart:
 		return m.start(ch, cmd)
@@ -104,7 +108,14 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		return m.end(ch, cmd)
 	case OpSkip:
 		return ch.skip(m.now, cmd)
+	case OpUploaded:
+		return ch.noteWhole(cmd)
+	case OpRecall:
+		return ch.recall(cmd)
+	case OpFinish:
+		return m.finish(ch, cmd)
 	case OpNote:
+		defer ch.notePosition(cmd)
 		return ch.note(m.now, cmd)
 	case OpBar:
 		return m.bar(ch, cmd.Bar)
@@ -113,6 +124,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	case OpYield, OpAbort:
 		return ch.endLease(m.now, cmd)
 	default:
+		defer ch.notePosition(cmd)
 		return ch.take(m.now, hour, *cmd)
 	}
 }

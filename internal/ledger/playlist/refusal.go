@@ -19,6 +19,9 @@ const (
 	ErrSuspended
 	ErrStale
 	ErrReplayed
+	ErrGap
+	ErrOnItsWay
+	ErrNoKeyframe
 )
 
 func (r Refusal) Error() string {
@@ -47,6 +50,12 @@ func (r Refusal) Error() string {
 		return "the listing waited too long for the ledger; review its outputs, and offer it again"
 	case ErrReplayed:
 		return "the connection is a copy of an earlier one; someone may be overhearing the encoder"
+	case ErrGap:
+		return "the upload was not listed within 6 s of its first arrival, and stays a gap; go on with the next"
+	case ErrOnItsWay:
+		return "an upload is still on its way through another gateway; send this again"
+	case ErrNoKeyframe:
+		return "another sender is on air, and this one has sent no keyframe yet; it can take the channel with its first"
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

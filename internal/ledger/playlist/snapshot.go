@@ -20,6 +20,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 		ch.shown.frozen = true
 		frozen := *ch
 		frozen.pending, frozen.uploads, frozen.doubts = slices.Clone(ch.pending), slices.Clone(ch.uploads), slices.Clone(ch.doubts)
+		frozen.senders = ch.senders.clone()
 		channels = append(channels, frozen)
 	}
 	return func(w io.Writer) error {
@@ -102,9 +103,12 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 		ch.shown.broadcast = ch.broadcast.Number
 		ch.pending = decodeSlots[slotV1](c)
 	} else {
-		if ch.shown.Fields(c); version == 2 {
+		switch ch.shown.Fields(c); version {
+		case 2:
 			ch.pending = decodeSlots[slotV2](c)
-		} else {
+		case 3:
+			ch.pending = decodeSlots[slotV3](c)
+		default:
 			canon.List(c, &ch.pending, MaxAhead)
 		}
 		canon.List(c, &ch.uploads, rememberedUploads)
@@ -118,6 +122,9 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 		canon.List(c, &ch.doubts, maxDoubts)
 		canon.List(c, &ch.sessions, rememberedSessions)
 	}
+	if version >= 4 {
+		ch.senders.Fields(c)
+	}
 	c.Require(ch.phase <= ended)
 }
 
@@ -126,6 +133,11 @@ func (n *nonce) Fields(c *canon.Codec) { c.Fixed(n[:]) }
 func (s *session) Fields(c *canon.Codec) { canon.U64(c, s) }
 
 func (s *slot) Fields(c *canon.Codec) {
+	s.fieldsV3(c)
+	s.file.Fields(c)
+}
+
+func (s *slot) fieldsV3(c *canon.Codec) {
 	s.fieldsV2(c)
 	c.Bool(&s.exposed)
 	s.upload.Fields(c)

@@ -21,11 +21,11 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //	start NONCE                    open BROADCAST POSITION SOURCE
 //	end BROADCAST NEXT             list BROADCAST POSITION SOURCE      gap BROADCAST POSITION SOURCE
 //	skip BROADCAST NEXT            lease, note, dispute, yield or abort BROADCAST POSITION HEADER
-//	bar ENDS
+//	bar ENDS                       whole BROADCAST SEGMENTS      recall      finish
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
 // Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=NUMBER, sum=N,
-// earlier=UPLOADS, sole=1, stale=1, suspended=1, and for elect, lost=GATEWAY.
+// hash=N, after=NUMBER, follows=BROADCAST, unread=MS, keyframe=0, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, and for elect, lost=GATEWAY.
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -62,7 +62,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		require.NoError(t, err)
 		return n
 	}
-	option := map[string]int64{"ms": 2000, "hold": 30_000, "via": 1, "sum": 1}
+	option := map[string]int64{"ms": 2000, "hold": 30_000, "via": 1, "sum": 1, "hash": 1, "keyframe": 1}
 	for _, word := range words {
 		if name, value, ok := strings.Cut(word, "="); ok {
 			option[name] = number(value)
@@ -80,6 +80,15 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		return fmt.Sprint("void=", l.machine.Apply(&Batch{Epoch: l.epoch - 1, Elapsed: 1 << 30}).Void)
 	case "start":
 		cmd = startOf("c", words[1])
+		cmd.Ingested, cmd.AgeMs = l.reading(uint64(option["via"]), option["age"]), uint32(option["age"])
+		cmd.Sender = Sender{UnreadMs: uint32(option["unread"]), Follows: uint64(option["follows"]), NoKeyframe: option["keyframe"] == 0}
+		if number, ok := option["after"]; ok {
+			cmd.Sender.After = Upload{uint64(number), uint32(option["sum"])}
+		}
+	case "whole":
+		cmd = Command{Op: OpUploaded, Channel: "c", Broadcast: uint64(number(words[1])), Segments: uint32(number(words[2]))}
+	case "recall", "finish":
+		cmd = Command{Op: map[string]Op{"recall": OpRecall, "finish": OpFinish}[words[0]], Channel: "c"}
 	case "bar":
 		cmd = Command{Op: OpBar, Channel: "c", Bar: Bar{uint64(number(words[1])), option["suspended"] == 1}}
 	case "end", "skip":
@@ -98,16 +107,17 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		}
 		if words[0] == "list" {
 			cmd.Listing, cmd.Until = listingBy(fmt.Sprint("gw", option["via"])), l.machine.Now()+Time(option["hold"])
+			cmd.Listing.Renditions = cmd.Listing.Renditions[option["partial"]:]
 		}
 	}
 	if number, ok := option["upload"]; ok {
-		cmd.Upload = Upload{uint64(number), uint32(option["sum"])}
+		cmd.Upload, cmd.UploadHash = Upload{uint64(number), uint32(option["sum"])}, uint64(option["hash"])
 	}
 	switch r := l.apply(cmd).Results[0]; {
 	case r.Refusal != 0:
-		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE"}[r.Refusal]
+		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE", "REPLAYED", "GAP", "ON-ITS-WAY", "NO-KEYFRAME"}[r.Refusal]
 	case r.Listed != nil:
-		return fmt.Sprintf("%d ms to %d", r.Listed.Ms, r.Listed.Position)
+		return map[bool]string{false: "was listed", true: "was partial"}[r.Listed.Partial]
 	case cmd.Op == OpStart:
 		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
 	case r.Behind != 0:

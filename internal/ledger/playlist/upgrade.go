@@ -63,7 +63,11 @@ func (old *slotV2) Fields(c *canon.Codec) {
 	old.exposed = old.contested
 }
 
-func decodeSlots[T slotV1 | slotV2, P interface {
+type slotV3 slot
+
+func (old *slotV3) Fields(c *canon.Codec) { (*slot)(old).fieldsV3(c) }
+
+func decodeSlots[T slotV1 | slotV2 | slotV3, P interface {
 	*T
 	canon.Value
 }](c *canon.Codec) (slots []slot) {

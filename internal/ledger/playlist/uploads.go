@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -8,15 +9,14 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// An uploader numbers its files itself, and may retry one at a gateway that has never heard of it.
-// That gateway has to start a broadcast, so a Start that names an upload is where a retry is found out.
+// This file records what became of each upload, so that any gateway can answer its retry. No segment has a part of two uploads.
 
 const (
 	rememberedUploads = 64
+	// uploadMemory is how long after a channel's last segment its uploads are known.
+	uploadMemory = 10 * time.Minute
 	// ReplayUploads is how many uploads after an encoder's first it is no longer retried. It is then the same file from its start.
 	ReplayUploads = 8
-	// After this long without a segment, a lower number is an encoder that has restarted.
-	uploaderIdle = 20 * time.Second
 )
 
 // An Upload names one file of an HTTP broadcast, by its number and a checksum of its first frames. Sum is 0 for none.
@@ -32,80 +32,171 @@ func (u *Upload) Fields(c *canon.Codec) {
 	}
 }
 
-// A ListedUpload says how much of an upload is listed, and its last position. It is the error of a Start that repeats it.
+// A ListedUpload says that all of an upload is in the playlist. It is the error of a Start or a Recall that repeats it.
 type ListedUpload struct {
-	Upload
-	Ms       uint32
-	Position proof.Position
+	// Partial says that some of it lacks a rendition.
+	Partial bool
 }
 
 func (*ListedUpload) Error() string { return "the upload is listed already" }
 
 // Fields implements canon.Value.
-func (u *ListedUpload) Fields(c *canon.Codec) {
-	u.Upload.Fields(c)
-	canon.U32(c, &u.Ms)
-	canon.U64(c, &u.Position)
+func (u *ListedUpload) Fields(c *canon.Codec) { c.Bool(&u.Partial) }
+
+// A fate is what viewers have been shown of one upload.
+type fate struct {
+	Upload
+	// Its segments are that broadcast's, at positions from this one on.
+	broadcast uint64
+	from      proof.Position
+	// hash and segments are 0 until its last frame has been cut.
+	hash             uint64
+	segments, listed uint32
+	partial, gap     bool
+	// first says that its sender began with it, and over that this sender had stopped when the next came.
+	first, over bool
 }
 
-// noteListed remembers the upload that a listed segment ended in.
-func (ch *channel) noteListed(u Upload, e *Entry) {
-	if u.Sum == 0 {
+func (f *fate) Fields(c *canon.Codec) {
+	f.Upload.Fields(c)
+	canon.U64(c, &f.broadcast)
+	canon.U64(c, &f.from)
+	canon.U64(c, &f.hash)
+	canon.U32(c, &f.segments)
+	canon.U32(c, &f.listed)
+	c.Bool(&f.partial)
+	c.Bool(&f.gap)
+	c.Bool(&f.first)
+	c.Bool(&f.over)
+}
+
+func (f *fate) has(s *slot) bool { return s.file == f.Upload && s.entry.Position >= f.from }
+
+// run returns the fates of the newest sender, by number. It is empty unless that is an uploader.
+func (s *senders) run() []fate { return s.fates[s.earlier:] }
+
+// latest returns the newest fate that matches, or nil.
+func (s *senders) latest(matches func(*fate) bool) *fate {
+	for i := len(s.fates) - 1; i >= 0; i-- {
+		if matches(&s.fates[i]) {
+			return &s.fates[i]
+		}
+	}
+	return nil
+}
+
+// fateOf returns the fate of an upload that a broadcast has taken. Only the newest broadcast can add one, so it may be nil.
+func (ch *channel) fateOf(u Upload, broadcast uint64) *fate {
+	s := &ch.senders
+	if f := s.latest(func(f *fate) bool { return f.Upload == u && f.broadcast == broadcast }); f != nil || broadcast != ch.broadcast.Number {
+		return f
+	}
+	if len(s.fates) == rememberedUploads {
+		s.fates, s.earlier = slices.Delete(s.fates, 0, 1), s.earlier-min(s.earlier, 1)
+	}
+	i, _ := slices.BinarySearchFunc(s.run(), u.Number, func(f fate, number uint64) int { return cmp.Compare(f.Number, number) })
+	i += int(s.earlier)
+	s.fates = slices.Insert(s.fates, i, fate{Upload: u, broadcast: broadcast, from: ch.broadcast.Next, first: len(s.run()) == 0})
+	return &s.fates[i]
+}
+
+// notePosition binds a position to the upload of the segment that a command has put there.
+func (ch *channel) notePosition(cmd *Command) {
+	s := ch.slot(cmd.Position)
+	if cmd.beforeV5 || cmd.Upload.Sum == 0 || s == nil || s.source != cmd.Source && s.lease.header != cmd.Source {
 		return
 	}
-	recent := ch.uploads[max(0, len(ch.uploads)-ReplayUploads/2):]
-	if i := slices.IndexFunc(recent, func(l ListedUpload) bool { return l.Upload == u }); i >= 0 {
-		recent[i].Ms, recent[i].Position = recent[i].Ms+e.DurationMs, max(recent[i].Position, e.Position)
-		return
-	}
-	ch.uploads = append(slices.Delete(ch.uploads, 0, max(0, len(ch.uploads)+1-rememberedUploads)), ListedUpload{u, e.DurationMs, e.Position})
+	s.file = cmd.Upload
+	ch.fateOf(cmd.Upload, cmd.Broadcast)
 }
 
-// takeUpload refuses to begin a broadcast with an upload that is listed, or that later ones have passed.
-// Otherwise no earlier broadcast may list that upload any more, or any after it.
-func (ch *channel) takeUpload(now Time, u Upload) (refusal Result, taken bool) {
-	if u.Sum == 0 {
-		return Result{}, true
+// noteWhole runs Uploaded.
+func (ch *channel) noteWhole(cmd *Command) Result {
+	if f := ch.fateOf(cmd.Upload, cmd.Broadcast); f != nil {
+		f.hash, f.segments = cmd.UploadHash, cmd.Segments
 	}
-	if n := len(ch.uploads); n > 0 {
-		oldest, newest := ch.uploads[0].Number, ch.uploads[n-1].Number
-		for i, l := range slices.Backward(ch.uploads) {
-			first := i == 0 || u.Number <= 1 || ch.uploads[i-1].Number >= u.Number+ReplayUploads
-			if replay := first && (ch.phase != onAir || newest >= u.Number+ReplayUploads); l.Upload == u && !replay {
-				return Result{Listed: &l}, false
-			}
-		}
-		if u.Number <= newest {
-			used := slices.ContainsFunc(ch.uploads, func(l ListedUpload) bool { return l.Number == u.Number })
-			if !used && u.Number+ReplayUploads/2 > oldest && ch.phase == onAir && now < ch.heard.Add(uploaderIdle) {
-				return Result{Refusal: ErrTooLate}, false
-			}
-			ch.uploads = nil // The encoder numbers afresh.
-		}
-	}
-	for i := range ch.pending {
-		if s := &ch.pending[i]; s.retried.Sum == 0 || u.Number < s.retried.Number {
-			s.retried = u
-		}
-	}
-	return Result{}, true
+	return Result{}
 }
 
-// superseded reports whether a later broadcast may have been sent this upload again.
-func (s *slot) superseded(u Upload) bool {
-	return u.Sum != 0 && s.retried.Sum != 0 && u.Number >= s.retried.Number
+// noteShown counts a position that viewers can now see.
+func (ch *channel) noteShown(s *slot) {
+	switch f := ch.senders.latest(func(f *fate) bool { return f.has(s) }); {
+	case f == nil:
+	case s.entry.Gap():
+		f.gap = true
+	default:
+		f.listed, f.partial = f.listed+1, f.partial || s.entry.Lacks(ch.ladder)
+	}
 }
 
-// dropRetried settles the positions of uploads that are being sent again, since nobody may list them now and they would hide the retry.
-// Those at the end go to the new broadcast, so that a gateway's death leaves no gap.
-func (ch *channel) dropRetried(now Time, u Upload) {
-	for i := len(ch.pending) - 1; i >= 0; i-- {
-		switch s := &ch.pending[i]; {
-		case s.decided || !s.superseded(s.upload):
-		case i == len(ch.pending)-1 && ch.resumesWith(u):
-			ch.pending = ch.pending[:i]
-		default:
-			ch.gap(now, i)
+// repeated returns the fate of the upload that a command has again, if any. replay says that its file is being sent once more from the start.
+func (ch *channel) repeated(cmd *Command) (f *fate, replay bool) {
+	f = ch.senders.latest(func(f *fate) bool { return f.Upload == cmd.Upload && (f.hash == 0 || f.hash == cmd.UploadHash) })
+	if f == nil || !f.first {
+		return f, false
+	}
+	passed := ch.senders.latest(func(later *fate) bool {
+		return later.broadcast >= f.broadcast && later.Number >= f.Number+ReplayUploads
+	})
+	return f, f.over || ch.phase != onAir || passed != nil
+}
+
+// freeable returns the index in pending from which the positions can go to a broadcast that begins with this upload.
+// They are undecided and at the end, and have that upload or later ones.
+func (ch *channel) freeable(u Upload) int {
+	from := len(ch.pending)
+	for i := from - 1; i >= 0; i-- {
+		if s := &ch.pending[i]; !s.decided && s.file.Sum != 0 && s.file.Number >= u.Number {
+			from = i
+		} else if !s.idle() {
+			break
 		}
 	}
+	return from
+}
+
+// placed reports whether some of an upload is shown, or has a position among these.
+func (f *fate) placed(pending []slot) bool {
+	return f.listed > 0 || f.gap || f.waitsIn(pending)
+}
+
+func (f *fate) waitsIn(pending []slot) bool {
+	return slices.ContainsFunc(pending, func(s slot) bool { return f.has(&s) })
+}
+
+// recall answers the retry of an upload. The result is zero if the upload may yet be taken: it has no place, or one that can be freed.
+func (ch *channel) recall(cmd *Command) Result {
+	f, replay := ch.repeated(cmd)
+	switch {
+	case f == nil, replay, !f.placed(ch.pending[:ch.freeable(cmd.Upload)]):
+		return Result{}
+	case f.gap && f == &ch.senders.fates[len(ch.senders.fates)-1]:
+		return Result{Refusal: ErrGap}
+	case !f.gap && f.waitsIn(ch.pending):
+		return Result{Refusal: ErrOnItsWay}
+	case f.gap, f.listed != f.segments:
+		return Result{Refusal: ErrTooLate}
+	}
+	return Result{Listed: &ListedUpload{f.partial}}
+}
+
+// finish runs Finish. Only the uploader on air can end its broadcast, and only once its last upload has all of its positions.
+func (m *Machine) finish(ch *channel, cmd *Command) Result {
+	run := ch.senders.run()
+	if ch.phase == ended {
+		return Result{}
+	} else if len(run) == 0 {
+		return Result{Refusal: ErrFenced}
+	}
+	newest, last := run[len(run)-1], cmd.Upload
+	if last.Sum == 0 {
+		last = newest.Upload
+	}
+	switch {
+	case last.Number < newest.Number, last.Number > newest.Number+ReplayUploads:
+		return Result{Refusal: ErrFenced}
+	case ch.sending(m.now) && (last.Number > newest.Number || newest.segments == 0):
+		return Result{Refusal: ErrOnItsWay}
+	}
+	return m.end(ch, &Command{Broadcast: ch.broadcast.Number, Position: ch.next()})
 }

@@ -54,9 +54,8 @@ type View struct {
 	Removed []Entry
 	// Ladder is that of the newest broadcast.
 	Ladder []proof.Profile
-	// Broadcast is its number, and FirstUpload the upload that it began with, if any.
-	Broadcast   uint64
-	FirstUpload Upload
+	// Broadcast is its number.
+	Broadcast uint64
 	// Ended says that the newest broadcast is over, and that all of its positions are decided.
 	Ended bool
 	// Revision counts the channel's changes, so that two views can be ordered.

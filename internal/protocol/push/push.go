@@ -2,11 +2,7 @@
 // requests, each with the stream key as its bearer token.
 package push
 
-import (
-	"time"
-
-	"github.com/tombola-live/tombola/proof"
-)
+import "time"
 
 // Start and End have JSON bodies. A segment's body is a series of records. Clock only asks for HeaderClock,
 // and Room whether a segment would be refused for want of room.
@@ -72,14 +68,3 @@ const (
 	Partial Outcome = "partial"
 	Gap     Outcome = "gap"
 )
-
-// Start asks for a broadcast. The same 16-byte nonce gets the same one.
-type Start struct {
-	Nonce []byte `json:"nonce"`
-}
-
-// Broadcast answers a Start, and is the body of an end.
-type Broadcast struct {
-	Number uint64         `json:"broadcast"`
-	Next   proof.Position `json:"next"`
-}

@@ -1,0 +1,79 @@
+package pipeline
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// This file answers for senders that have no broadcast at this gateway.
+
+// Preview implements ingest.Previewer.
+func (p *Pipeline) Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error {
+	p.Registry.Refresh(ctx) // A cap may be moments old.
+	channel, err := p.channel(header.Channel, false)
+	if err != nil {
+		return nil //nolint:nilerr // Start says so, in its own order.
+	}
+	start := segment.Snapshot{Prefix: segment.Prefix{Data: first}}
+	if end != nil {
+		start.Frames, start.Ms, start.Trailer = end.Frames, end.DurationMs, &segment.Trailer{Source: *end}
+	}
+	t, err := p.newTranscoding(channel, &ingest.Segment{Header: *header, Delegated: true}, start)
+	if err != nil {
+		return err
+	}
+	t.state = new(channelState) // The broadcast on air keeps its own.
+	if err := p.checkInput(t, t.source); err != nil || end != nil || channel.Settings.GetMaxKbps() == 0 {
+		return err
+	}
+	return ingest.ErrNeedsWhole
+}
+
+// CheckOrder implements httppush.OrderChecker. Where the stream key alone can broadcast, it can also start and end.
+func (p *Pipeline) CheckOrder(ctx context.Context, name string, order proof.Statement) error {
+	if order == nil {
+		p.Registry.Refresh(ctx) // The channel may have been made the publisher's only moments ago.
+	}
+	channel, err := p.channel(name, order == nil)
+	if err == nil && order != nil && !channel.Certificate.Broadcaster.Signs(p.Network.Key, order) {
+		return fmt.Errorf("%w: the request is not signed by the key of channel %q's account", ingest.ErrUnauthorized, name)
+	}
+	return err
+}
+
+// RecordUpload implements ingest.UploadRecorder.
+func (p *Pipeline) RecordUpload(ctx context.Context, channel string, broadcast uint64, u segment.Upload, hash uint64, segments int) error {
+	return passing(p.Playlists.Uploaded(ctx, channel, broadcast, playlist.Upload(u), hash, segments))
+}
+
+// RecallUpload implements ingest.UploadRecorder.
+func (p *Pipeline) RecallUpload(ctx context.Context, channel string, u segment.Upload, hash uint64) error {
+	if err := p.Playlists.Recall(ctx, channel, playlist.Upload(u), hash); !errors.Is(err, playlist.ErrUnknownChannel) {
+		return passing(err)
+	}
+	return nil
+}
+
+// EndUploads implements ingest.UploadRecorder.
+func (p *Pipeline) EndUploads(ctx context.Context, channel string, last int64) error {
+	if _, err := p.channel(channel, true); err != nil {
+		return err
+	} else if !p.Registry.Fresh() {
+		return errOutOfTouch // The key may have been rotated.
+	}
+	err := p.Playlists.Finish(ctx, channel, last)
+	if err == nil {
+		p.Admission.End(channel)
+		slog.Info("broadcast.ended", "channel", channel)
+	} else if errors.Is(err, playlist.ErrUnknownChannel) {
+		return nil
+	}
+	return passing(err)
+}

@@ -1,0 +1,156 @@
+package httppush
+
+import (
+	"context"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/segmenter"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/protocol/push"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// This file starts and ends a publisher's broadcast.
+
+// An OrderChecker is a Pipeline that knows whose key signs for a channel.
+type OrderChecker interface {
+	// CheckOrder refuses an order that the channel's account has not signed. A nil order is a request with no signature.
+	CheckOrder(ctx context.Context, channel string, order proof.Statement) error
+}
+
+func (s *server) checkOrder(ctx context.Context, channel string, order proof.Statement, signed *proof.Signed, signature []byte) error {
+	if copy(signed.Signature[:], signature) == 0 {
+		order = nil
+	}
+	if checker, ok := s.Pipeline.(OrderChecker); ok {
+		return checker.CheckOrder(ctx, channel, order)
+	}
+	return nil
+}
+
+// readJSON returns what follows the value.
+func readJSON(body io.Reader, into any) (rest io.Reader, err error) {
+	decoder := json.NewDecoder(io.LimitReader(body, 1024))
+	if err := decoder.Decode(into); err != nil {
+		return nil, fmt.Errorf("%w request body: %w", ingest.ErrMalformed, err)
+	}
+	return io.MultiReader(decoder.Buffered(), body), nil
+}
+
+func (s *server) pushStart(w http.ResponseWriter, r *http.Request) {
+	progress := s.startProgress(w, r)
+	defer progress.stop()
+	broadcast, err := s.startSigned(w, r, progress)
+	progress.stop()
+	if err != nil {
+		ingest.Refuse(w, err)
+		return
+	}
+	s.showClock(w)
+	w.Header().Set("Content-Type", "application/json")
+	_ = json.NewEncoder(w).Encode(broadcast)
+}
+
+func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content io.Reader) (_ push.Broadcast, err error) {
+	came := s.Arrival()
+	request, channel, err := s.authorizePush(w, r)
+	if err != nil {
+		return push.Broadcast{}, err
+	}
+	var body push.Start
+	media, err := readJSON(content, &body)
+	if err != nil {
+		return push.Broadcast{}, err
+	}
+	order := push.StartOrder{Channel: channel}
+	if len(body.Nonce) != len(order.Nonce) {
+		return push.Broadcast{}, fmt.Errorf("%w nonce: it must have 16 bytes", ingest.ErrMalformed)
+	}
+	order.Nonce = [16]byte(body.Nonce)
+	defer func() {
+		if err != nil && !errors.Is(err, ingest.ErrNeedsWhole) {
+			s.Report(channel, err)
+		}
+	}()
+	// The first chunk is read before any refusal, or its sender might never read that.
+	first, release, err := s.readPreview(channel, body.Preview, media)
+	defer release()
+	if err != nil {
+		return push.Broadcast{}, err
+	}
+	if err := s.checkOrder(r.Context(), channel, &order, &order.Signed, body.Signature); err != nil {
+		return push.Broadcast{}, err
+	}
+	if err := s.Limits.AllowStart(channel, time.Now()); err != nil {
+		return push.Broadcast{}, err
+	}
+	if first != nil {
+		if err := s.Preview(r.Context(), channel, *first); err != nil {
+			return push.Broadcast{}, err
+		}
+	}
+	request.Came, request.Follows, request.NoKeyframe = came, body.Follows, body.NoKeyframe
+	request.Came.At = came.At.Add(-time.Duration(body.AgeMs) * time.Millisecond)
+	if len(body.Signature) > 0 {
+		request.Session = binary.BigEndian.Uint64(body.Nonce) // Whoever overhears a signed start cannot use it later.
+	}
+	b, err := s.Pipeline.Start(r.Context(), ingest.Start{Request: request, Channel: channel, Nonce: order.Nonce, Unread: s.Unread(came)})
+	if errors.Is(err, playlist.ErrReplayed) {
+		err = fmt.Errorf("%w: %w", ingest.ErrUnauthorized, err)
+	} else if errors.Is(err, playlist.ErrStale) {
+		err = fmt.Errorf("%w: it has only just woken from a pause, and cannot tell how old the request is", ingest.ErrUnavailable)
+	}
+	return push.Broadcast{Number: b.Number, Next: b.Next}, err
+}
+
+// readPreview returns no chunk if there is no preview. Call release in any case.
+func (s *server) readPreview(channel string, p *push.Preview, media io.Reader) (first *segmenter.Chunk, release func(), err error) {
+	b := &body{server: s, records: push.Reader{Body: media}, memory: s.Memory.Hold(channel), stream: segment.New(0, 0)}
+	if p == nil {
+		return nil, b.memory.Release, nil
+	}
+	first = &segmenter.Chunk{Header: new(proof.Header), Frames: p.Frames, Ms: p.Ms, Last: p.Ms > 0}
+	if err := canon.Unmarshal(p.Header, first.Header); err != nil {
+		return nil, b.memory.Release, malformed("the header of its preview: %w", err)
+	}
+	err = b.readMedia(p.Bytes, 0, int(p.Bytes))
+	first.Data = b.data
+	return first, b.memory.Release, err
+}
+
+func (s *server) pushEnd(w http.ResponseWriter, r *http.Request) {
+	if err := s.endSigned(w, r); err != nil {
+		ingest.Refuse(w, err)
+		return
+	}
+	w.WriteHeader(http.StatusNoContent)
+}
+
+func (s *server) endSigned(w http.ResponseWriter, r *http.Request) error {
+	_, channel, err := s.authorizePush(w, r)
+	if err != nil {
+		return err
+	}
+	var body push.End
+	if _, err := readJSON(r.Body, &body); err != nil {
+		return err
+	}
+	if err := s.Limits.Acquire(channel); err != nil {
+		return err
+	}
+	defer s.Limits.Release(channel)
+	order := push.EndOrder{Channel: channel, Broadcast: body.Broadcast}
+	if err := s.checkOrder(r.Context(), channel, &order, &order.Signed, body.Signature); err != nil {
+		return err
+	}
+	return s.Pipeline.End(r.Context(), channel, body.Number, body.Next)
+}

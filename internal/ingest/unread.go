@@ -1,0 +1,95 @@
+package ingest
+
+import (
+	"sync/atomic"
+	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+)
+
+// This file tells when input reached the machine. While the process is paused or starved, its kernel goes on taking it.
+
+// An Arrival is the earliest that a sender or its request may have come.
+type Arrival struct {
+	At time.Time
+	// slept is how long the process had slept by then.
+	slept time.Duration
+}
+
+func (s *Server) slept() (total, lately time.Duration) {
+	if s.Slept == nil {
+		return 0, 0
+	}
+	return s.Slept()
+}
+
+// present is the Arrival of a sender that is known to be there now, as one that has just answered in a handshake is.
+func (s *Server) present() Arrival {
+	total, _ := s.slept()
+	return Arrival{time.Now(), total}
+}
+
+// Arrival dates a request that has just been read. If the process has only just woken, it may have come at any time in its sleep.
+func (s *Server) Arrival() Arrival {
+	total, lately := s.slept()
+	return Arrival{time.Now().Add(-lately), total - lately}
+}
+
+// Unread returns how long a request may have lain unread so far.
+func (s *Server) Unread(a Arrival) time.Duration { return s.present().slept - a.slept }
+
+// A backlog is how far a stream is read behind its arrival. Only the process's own sleep adds to it, so what a sender has held up is new when it comes.
+type backlog struct {
+	// cut is when the last segment was, and behind how long that had lain unread.
+	cut    Arrival
+	behind time.Duration
+}
+
+// unread returns how long ago a segment of this length, which ends with what has just been read, was all there.
+func (l *backlog) unread(now Arrival, length time.Duration) time.Duration {
+	took, slept := now.At.Sub(l.cut.At), now.slept-l.cut.slept
+	carried := l.behind
+	if inRealTime(took-slept, max(length, time.Second)) {
+		carried = 0 // It was waited for, so nothing older was left.
+	}
+	return max(min(carried+slept, l.behind+took-length), 0)
+}
+
+func (l *backlog) end(now Arrival, length time.Duration) time.Duration {
+	l.cut, l.behind = now, l.unread(now, length)
+	return l.behind
+}
+
+const causeUnread = "this gateway was paused or short of CPU, and read it too late; the encoder is not at fault"
+
+// blame corrects the cause of a gap that the process's own sleep has made.
+func (f *Flight) blame() {
+	if f.Result.Gap && f.unread > playlist.Deadline/2 {
+		f.Result.Cause = causeUnread
+	}
+}
+
+// An idleTimer waits for input. The process's own sleep does not count against the sender.
+type idleTimer struct {
+	*time.Timer
+	server *Server
+	slept  atomic.Int64
+}
+
+func (s *Server) newIdleTimer(expired func()) *idleTimer {
+	t := &idleTimer{server: s}
+	t.Timer = time.AfterFunc(IdleTimeout, func() {
+		if slept := s.present().slept - time.Duration(t.slept.Load()); slept > playlist.UnreadLimit {
+			t.restart(min(slept, IdleTimeout))
+		} else {
+			expired()
+		}
+	})
+	t.restart(IdleTimeout)
+	return t
+}
+
+func (t *idleTimer) restart(d time.Duration) {
+	t.slept.Store(int64(t.server.present().slept))
+	t.Reset(d)
+}

@@ -1,0 +1,76 @@
+package ingest_test
+
+import (
+	"bytes"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/publisher"
+)
+
+// A heldUp stream is sent in real time, and none of it can be read between two moments.
+type heldUp struct {
+	*bytes.Reader
+	began, from, until time.Time
+	frames             time.Duration
+}
+
+func holdUp(data []byte, from, until time.Duration) *heldUp {
+	return &heldUp{Reader: bytes.NewReader(data), began: time.Now(), from: time.Now().Add(from), until: time.Now().Add(until)}
+}
+
+func (h *heldUp) Read(p []byte) (int, error) {
+	n, err := h.Reader.Read(p[:mpegts.PacketBytes])
+	if n > 0 && p[1]&0x1f == 1 {
+		h.frames++
+		time.Sleep(time.Until(h.began.Add(h.frames * frameTime)))
+	}
+	if time.Now().After(h.from) {
+		time.Sleep(time.Until(h.until))
+	}
+	return n, err
+}
+
+// slept stands for a process that was the cause of that.
+func (h *heldUp) slept() (total, lately time.Duration) {
+	return min(max(time.Since(h.from), 0), h.until.Sub(h.from)), 0
+}
+
+func TestASegmentIsDatedByItsArrivalThoughTheProcessWasAsleep(t *testing.T) {
+	for _, asleep := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			p, _ := watched()
+			server, stream := ingest.NewServer(p), holdUp(piece(0, 30_000), 5*time.Second, 17*time.Second)
+			if asleep {
+				server.Slept = stream.slept
+			}
+			require.NoError(t, publisher.ServePipe(t.Context(), server, key, stream))
+			assert.Equal(t, 900, p.frames())
+			var ms time.Duration
+			for _, s := range p.listed() {
+				ms += time.Duration(s.Source.DurationMs) * time.Millisecond
+				if sent := stream.began.Add(ms); !asleep && ms > 5500*time.Millisecond && sent.Before(stream.until) {
+					assert.False(t, s.Ingested.Before(stream.until), "what the sender held up is new when it comes")
+				} else if asleep {
+					assert.WithinDuration(t, sent, s.Ingested, 200*time.Millisecond, "the segment that ends at %s", ms)
+				}
+			}
+		})
+	}
+}
+
+func TestAStreamThatLayUnreadStartsNothing(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := new(pipeline)
+		server, stream := ingest.NewServer(p), holdUp(piece(0, 4000), 100*time.Millisecond, 14*time.Second)
+		server.Slept = stream.slept
+		require.NoError(t, publisher.ServePipe(t.Context(), server, key, stream))
+		assert.Zero(t, p.current.Number)
+	})
+}

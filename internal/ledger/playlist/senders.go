@@ -1,0 +1,220 @@
+package playlist
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// This file decides who may take a channel. The order in which gateways read their senders says nothing, since any of them may have been paused.
+
+const (
+	// UnreadLimit is how long a first segment may have lain unread at its gateway, and still show that its sender is there.
+	UnreadLimit = time.Second
+	// sameMoment covers the error in two gateways' words on when their senders connected.
+	sameMoment = 500 * time.Millisecond
+	// For uploaderIdle after a segment, a number just below an uploader's first is its own, overtaken. Later it is an encoder that has restarted.
+	uploaderIdle = 20 * time.Second
+	maxOusted    = 4
+)
+
+// A Sender is what a gateway knows of whoever asks for a broadcast. The Start's Ingested is when it connected.
+type Sender struct {
+	// UnreadMs is how long its first segment may have lain unread, while the gateway was not running.
+	UnreadMs uint32
+	// Follows is the number of its last broadcast, or 0.
+	Follows uint64
+	// After is its last upload that this gateway took, if the present one comes next.
+	After Upload
+	// NoKeyframe says that it sends video of which none can be decoded yet, so that its first segment has only sound.
+	NoKeyframe bool
+}
+
+// Fields implements canon.Value.
+func (s *Sender) Fields(c *canon.Codec) {
+	canon.U32(c, &s.UnreadMs)
+	canon.U64(c, &s.Follows)
+	s.After.Fields(c)
+	c.Bool(&s.NoKeyframe)
+}
+
+// senders is what a channel knows of who is on air, and of who was.
+type senders struct {
+	// The newest connected at this reading of its gateway's clock, which was since on the group's.
+	connected Reading
+	since     Time
+	// fates has the last uploads, oldest first. So many of them are earlier senders'.
+	fates   []fate
+	earlier uint8
+	ousted  []ousted
+}
+
+func (s *senders) Fields(c *canon.Codec) {
+	s.connected.Fields(c)
+	canon.U64(c, &s.since)
+	canon.List(c, &s.fates, rememberedUploads)
+	canon.U8(c, &s.earlier)
+	canon.List(c, &s.ousted, maxOusted)
+	c.Require(int(s.earlier) <= len(s.fates))
+}
+
+func (s senders) clone() senders {
+	s.fates, s.ousted = slices.Clone(s.fates), slices.Clone(s.ousted)
+	return s
+}
+
+// An ousted uploader has lost the channel. It has no connection to close, and may not read its answers, so it is known by its numbers going on.
+type ousted struct {
+	// from is the first number that it may still send, and next the likeliest.
+	from, next uint64
+	// It was last heard then, when its successor had made so many uploads.
+	heard   Time
+	uploads uint8
+}
+
+func (o *ousted) Fields(c *canon.Codec) {
+	canon.U64(c, &o.from)
+	canon.U64(c, &o.next)
+	canon.U64(c, &o.heard)
+	canon.U8(c, &o.uploads)
+}
+
+const unrelated = math.MaxUint64
+
+// distance returns how far a number is from the likeliest.
+func (o *ousted) distance(number uint64) uint64 {
+	if number < o.from || number > o.next+rememberedUploads {
+		return unrelated
+	}
+	return max(number, o.next) - min(number, o.next)
+}
+
+func (s *senders) oust(o ousted) {
+	s.ousted = append(slices.Delete(s.ousted, 0, max(0, len(s.ousted)+1-maxOusted)), o)
+}
+
+// A standing is how a Start's sender stands to the newest.
+type standing uint8
+
+const (
+	newcomer standing = iota
+	same
+	// overtaken is the same uploader, with a file that later ones have passed.
+	overtaken
+	replaced
+)
+
+// admit refuses a Start, or makes its sender the newest. The result is then zero.
+func (ch *channel) admit(now Time, cmd *Command) Result {
+	s, u := &ch.senders, cmd.Upload
+	if r := ch.recall(cmd); r.Refusal != 0 || r.Listed != nil {
+		return r
+	}
+	own := cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended
+	is, known := ch.standingOf(now, cmd, own)
+	since, unread := now-min(now, Time(cmd.AgeMs)), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
+	recent := ch.hasBroadcast() && now < ch.heard.Add(OffAir)
+	switch {
+	case is == overtaken:
+		return Result{Refusal: ErrTooLate}
+	case is == same && own:
+	case unread >= Deadline, unread > UnreadLimit && recent:
+		return Result{Refusal: ErrStale}
+	case is != same && ch.sending(now) && (is == replaced || s.since > since.Add(sameMoment)):
+		if known != nil {
+			known.next, known.heard, known.uploads = max(known.next, u.Number+1), now, uint8(len(s.run()))
+		} else if u.Sum != 0 {
+			s.oust(ousted{u.Number, u.Number + 1, now, uint8(len(s.run()))})
+		}
+		return Result{Refusal: ErrFenced}
+	case is != same && ch.sending(now) && cmd.Sender.NoKeyframe:
+		return Result{Refusal: ErrNoKeyframe}
+	}
+	ch.doubtRetries(u)
+	if is != same {
+		ch.changeSender(now, cmd)
+		s.connected, s.since = cmd.Ingested, since
+	} else if u.Sum != 0 {
+		// Nobody may list these now, and as gaps they would stand before their own retries.
+		ch.pending = ch.pending[:ch.freeable(u)]
+		s.fates = s.fates[:int(s.earlier)+len(slices.DeleteFunc(s.run(), func(f fate) bool { return f.Number >= u.Number }))]
+	}
+	return Result{}
+}
+
+// standingOf also returns the record of an uploader that was replaced, if it has one.
+func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *ousted) {
+	s, u, run := &ch.senders, cmd.Upload, ch.senders.run()
+	switch {
+	case u.Sum == 0 && own:
+		return same, nil
+	case u.Sum == 0 && cmd.Sender.Follows != 0:
+		return replaced, nil
+	case u.Sum == 0:
+		return newcomer, nil
+	}
+	again, replay := ch.repeated(cmd)
+	after := slices.IndexFunc(run, func(f fate) bool { return f.Upload == cmd.Sender.After })
+	ours := uint64(unrelated)
+	if len(run) > 0 && !replay {
+		oldest, next := run[0].Number, run[len(run)-1].Number+1
+		switch used := slices.IndexFunc(run, func(f fate) bool { return f.Number == u.Number }); {
+		case used >= 0 && &run[used] != again && after >= 0 && after == used-1:
+			return replaced, nil // Another sender has gone on with its numbers.
+		case used >= 0 && &run[used] != again:
+		case u.Number >= next:
+			ours = (&ousted{from: next, next: next}).distance(u.Number)
+		case u.Number < oldest && (u.Number+ReplayUploads/2 <= oldest || ch.phase != onAir || now >= ch.heard.Add(uploaderIdle)):
+		case slices.ContainsFunc(run, func(f fate) bool { return f.Number > u.Number && f.placed(ch.pending[:ch.freeable(u)]) }):
+			return overtaken, nil
+		default:
+			ours = 0
+		}
+	}
+	// Encoders count from 0 or 1, so those are a new one's unless the gateway knows better.
+	elsewhere := cmd.Sender.After.Sum != 0 && after < 0
+	for i := range s.ousted {
+		o := &s.ousted[i]
+		theirs := o.distance(u.Number)
+		if theirs == unrelated || now >= o.heard.Add(Silence) || u.Number <= 1 && !elsewhere || after >= 0 {
+			continue
+		}
+		// An encoder that has restarted catches up with its old numbers. Had the old one been alive, it would have been heard meanwhile.
+		keepsUp := len(run) < int(o.uploads)+2
+		if ours == unrelated || now < o.heard.Add(OffAir) && (theirs+1 < ours || keepsUp && (theirs < ours || theirs == ours && elsewhere)) {
+			return replaced, o
+		}
+	}
+	if ours == unrelated || ch.phase == ended {
+		return newcomer, nil
+	}
+	return same, nil
+}
+
+// changeSender makes an earlier sender of the newest.
+func (ch *channel) changeSender(now Time, cmd *Command) {
+	s, u := &ch.senders, cmd.Upload
+	s.ousted = slices.DeleteFunc(s.ousted, func(o ousted) bool { return u.Sum != 0 && o.distance(u.Number) != unrelated })
+	if run := s.run(); len(run) > 0 {
+		if run[0].over = !ch.sending(now); ch.phase != ended {
+			newest := run[len(run)-1].Number
+			s.oust(ousted{newest, newest + 1, ch.heard, 0})
+		}
+	}
+	// A file that is sent again from its start brings the same uploads, which are no retries. A full list may have lost that start.
+	if _, replay := ch.repeated(cmd); replay || u.Sum != 0 && len(s.fates) == rememberedUploads {
+		s.fates = nil
+	}
+	s.earlier = uint8(len(s.fates))
+}
+
+// redate charges the newest sender's age for the time that the group's clock did not count. If that is unknown, it keeps nobody out.
+func (s *senders) redate(now Time, clocks map[uint64]int64) {
+	if ms, known := clocks[s.connected.Clock]; known {
+		s.since = min(s.since, now-min(now, Time(max(ms-s.connected.Ms, 0))))
+	} else {
+		s.since = 0
+	}
+}
