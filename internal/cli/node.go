@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -44,10 +45,23 @@ func (n Node) run(ctx context.Context, role string, node func(*config.File, *ops
 		return usageError{err}
 	}
 	slog.Info("starting", "role", role, "ops", file.Ops)
-	if err := ops.Run(ctx, file.Ops, func(probe *ops.Probe) error { return node(file, probe) }); err != nil {
+	if err := ops.Run(ctx, file.Ops, func(probe *ops.Probe) error { return afresh(ctx, file, probe, node) }); err != nil {
 		return err
 	}
 	slog.Info("stopped", "role", role)
+	return nil
+}
+
+// afresh runs a node again after each restore of the ledger, which voids all that the node holds in memory.
+func afresh(ctx context.Context, file *config.File, probe *ops.Probe, node func(*config.File, *ops.Probe) error) error {
+	for again := true; again; again = ctx.Err() == nil {
+		err := node(file, probe)
+		if !client.Restored(err) {
+			return err
+		}
+		slog.Warn("starting afresh", "cause", err)
+		probe.Reset()
+	}
 	return nil
 }
 

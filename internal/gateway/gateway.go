@@ -91,6 +91,7 @@ func (g *gateway) join(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("join the network: %w", err)
 	}
+	g.Registry.Expect(started.GetLifeUnixMs())
 	first, err := g.Registry.Sync(ctx)
 	if err != nil {
 		return err

@@ -18,7 +18,7 @@ func (s *service) StartRun(ctx context.Context, r *pb.StartRunRequest) (*pb.Star
 		return nil, err
 	}
 	certificate := &proof.Certificate{Role: proof.RoleRun, Key: proof.Key(r.Run), Name: peerOf(ctx).Name}
-	return &pb.StartRunResponse{Certificate: s.sign(certificate)}, nil
+	return &pb.StartRunResponse{Certificate: s.sign(certificate), LifeUnixMs: s.machine.Stats().Life}, nil
 }
 
 func (s *service) Sync(ctx context.Context, r *pb.SyncRequest) (*pb.SyncResponse, error) {

@@ -55,7 +55,7 @@ func (s *service) Poll(ctx context.Context, r *pb.PollRequest) (*pb.PollResponse
 	}
 	peer := peerOf(ctx)
 	return optimistic(ctx, s, func() (*pb.PollResponse, error) {
-		return s.machine.Poll(peer.Key, peer.Role == proof.RoleReferee, r.DrawsFrom)
+		return s.machine.Poll(peer.Key, peer.Role == proof.RoleReferee, r)
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 	"connectrpc.com/connect"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof/canon"
@@ -37,7 +38,7 @@ func (w *worker) follow(ctx context.Context) error {
 		began := time.Now()
 		err := w.poll(ctx)
 		// Only a referee has a certificate, and so only its key can be revoked.
-		if errors.Is(err, ErrBanned) || w.wallet == nil && connect.CodeOf(err) == connect.CodePermissionDenied {
+		if errors.Is(err, ErrBanned) || client.Restored(err) || w.wallet == nil && connect.CodeOf(err) == connect.CodePermissionDenied {
 			return err
 		}
 		if err != nil && !troubled && ctx.Err() == nil {
@@ -66,7 +67,7 @@ func (w *worker) follow(ctx context.Context) error {
 }
 
 func (w *worker) poll(ctx context.Context) error {
-	request := new(pb.PollRequest)
+	request := &pb.PollRequest{LifeUnixMs: w.life}
 	if w.wallet != nil {
 		defer w.wallet.Flush()
 		request.DrawsFrom = uint64(w.wallet.NextDraw())
@@ -77,6 +78,7 @@ func (w *worker) poll(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	w.life = reply.LifeUnixMs
 	standing, heldUntil := reply.GetWorker().GetStanding(), reply.GetWorker().GetHeldUntil()
 	banned := standing == pb.Worker_STANDING_BANNED
 	switch was := w.currentTerms(); {

@@ -38,8 +38,9 @@ type worker struct {
 	// alive ends when the drain does. Until then, background counts the links and disputes.
 	alive      context.Context
 	background sync.WaitGroup
-	// routes belongs to the goroutine that polls.
+	// routes and life, which is the ledger's, belong to the goroutine that polls.
 	routes map[string]*route
+	life   int64
 	// pollNow hurries that goroutine.
 	pollNow chan struct{}
 	// instance tells this process from another with the same key.
@@ -67,7 +68,7 @@ type worker struct {
 }
 
 // Run serves until ctx ends, then finishes the tasks in hand. It fails if the
-// engine fails its self-test, the disk fails, the worker is banned, or the referee is revoked.
+// engine fails its self-test, the disk fails, the worker is banned, the referee is revoked, or the ledger is restored.
 func Run(ctx context.Context, cfg Config) (err error) {
 	cfg.patience = cmp.Or(cfg.patience, usualPatience)
 	if cfg.search == nil {

@@ -1566,7 +1566,10 @@ func (x *RetireWorkerRequest) GetRequestId() string {
 type PollRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The first round whose draw is wanted; 0 for none.
-	DrawsFrom     uint64 `protobuf:"varint,1,opt,name=draws_from,json=drawsFrom,proto3" json:"draws_from,omitempty"`
+	DrawsFrom uint64 `protobuf:"varint,1,opt,name=draws_from,json=drawsFrom,proto3" json:"draws_from,omitempty"`
+	// That of the last response, or 0. If the ledger has since been restored, the call is refused
+	// as ABORTED, and the caller must forget all that it has learnt.
+	LifeUnixMs    int64 `protobuf:"varint,2,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1608,6 +1611,13 @@ func (x *PollRequest) GetDrawsFrom() uint64 {
 	return 0
 }
 
+func (x *PollRequest) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
+}
+
 type PollResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Rules *Rules                 `protobuf:"bytes,1,opt,name=rules,proto3" json:"rules,omitempty"`
@@ -1620,7 +1630,9 @@ type PollResponse struct {
 	// The gateways to dial: a worker's share, or all of them for a referee.
 	Gateways []*Gateway `protobuf:"bytes,5,rep,name=gateways,proto3" json:"gateways,omitempty"`
 	// All that are live, by id.
-	Engines       []*Engine `protobuf:"bytes,6,rep,name=engines,proto3" json:"engines,omitempty"`
+	Engines []*Engine `protobuf:"bytes,6,rep,name=engines,proto3" json:"engines,omitempty"`
+	// The name of the ledger's present Life.
+	LifeUnixMs    int64 `protobuf:"varint,7,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1695,6 +1707,13 @@ func (x *PollResponse) GetEngines() []*Engine {
 		return x.Engines
 	}
 	return nil
+}
+
+func (x *PollResponse) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
 }
 
 type RedeemRequest struct {
@@ -2112,7 +2131,9 @@ func (x *StartRunRequest) GetCdnUrl() string {
 type StartRunResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The Certificate statement for the run key.
-	Certificate   []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	Certificate []byte `protobuf:"bytes,1,opt,name=certificate,proto3" json:"certificate,omitempty"`
+	// As in PollResponse.
+	LifeUnixMs    int64 `protobuf:"varint,2,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2154,12 +2175,20 @@ func (x *StartRunResponse) GetCertificate() []byte {
 	return nil
 }
 
+func (x *StartRunResponse) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
+}
+
 type SyncRequest struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	// The version of the last response; 0 for everything.
 	Version uint64 `protobuf:"varint,1,opt,name=version,proto3" json:"version,omitempty"`
-	// As in PollRequest.
+	// These two are as in PollRequest.
 	DrawsFrom     uint64 `protobuf:"varint,2,opt,name=draws_from,json=drawsFrom,proto3" json:"draws_from,omitempty"`
+	LifeUnixMs    int64  `protobuf:"varint,3,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -2208,6 +2237,13 @@ func (x *SyncRequest) GetDrawsFrom() uint64 {
 	return 0
 }
 
+func (x *SyncRequest) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
+	}
+	return 0
+}
+
 // Records are never removed. Those that changed since the request's version are sent whole.
 type SyncResponse struct {
 	state   protoimpl.MessageState `protogen:"open.v1"`
@@ -2224,10 +2260,12 @@ type SyncResponse struct {
 	// Retired ones too.
 	Engines []*Engine `protobuf:"bytes,9,rep,name=engines,proto3" json:"engines,omitempty"`
 	// When the ledger was last restored from a backup, in ms since 1970, or 0. It differs even between two restores of one backup.
-	RestoredUnixMs int64     `protobuf:"varint,10,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
-	Revoked        []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	RestoredUnixMs int64 `protobuf:"varint,10,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
+	// As in PollResponse.
+	LifeUnixMs    int64     `protobuf:"varint,11,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *SyncResponse) Reset() {
@@ -2326,6 +2364,13 @@ func (x *SyncResponse) GetEngines() []*Engine {
 func (x *SyncResponse) GetRestoredUnixMs() int64 {
 	if x != nil {
 		return x.RestoredUnixMs
+	}
+	return 0
+}
+
+func (x *SyncResponse) GetLifeUnixMs() int64 {
+	if x != nil {
+		return x.LifeUnixMs
 	}
 	return 0
 }
@@ -5327,17 +5372,21 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x13RetireWorkerRequest\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x1d\n" +
 	"\n" +
-	"request_id\x18\x02 \x01(\tR\trequestId\",\n" +
+	"request_id\x18\x02 \x01(\tR\trequestId\"N\n" +
 	"\vPollRequest\x12\x1d\n" +
 	"\n" +
-	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\"\x80\x02\n" +
+	"draws_from\x18\x01 \x01(\x04R\tdrawsFrom\x12 \n" +
+	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
+	"lifeUnixMs\"\xa2\x02\n" +
 	"\fPollResponse\x12'\n" +
 	"\x05rules\x18\x01 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
 	"\x05round\x18\x02 \x01(\x04R\x05round\x12&\n" +
 	"\x05draws\x18\x03 \x03(\v2\x10.tombola.v1.DrawR\x05draws\x12*\n" +
 	"\x06worker\x18\x04 \x01(\v2\x12.tombola.v1.WorkerR\x06worker\x12/\n" +
 	"\bgateways\x18\x05 \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
-	"\aengines\x18\x06 \x03(\v2\x12.tombola.v1.EngineR\aengines\"'\n" +
+	"\aengines\x18\x06 \x03(\v2\x12.tombola.v1.EngineR\aengines\x12 \n" +
+	"\flife_unix_ms\x18\a \x01(\x03R\n" +
+	"lifeUnixMs\"'\n" +
 	"\rRedeemRequest\x12\x16\n" +
 	"\x06ticket\x18\x01 \x01(\fR\x06ticket\"u\n" +
 	"\x0eConvictRequest\x12\x18\n" +
@@ -5369,13 +5418,17 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"rtmps_port\x18* \x01(\rR\trtmpsPort\x12\x1f\n" +
 	"\vingest_host\x18+ \x01(\tR\n" +
 	"ingestHost\x12\x17\n" +
-	"\acdn_url\x18, \x01(\tR\x06cdnUrl\"4\n" +
+	"\acdn_url\x18, \x01(\tR\x06cdnUrl\"V\n" +
 	"\x10StartRunResponse\x12 \n" +
-	"\vcertificate\x18\x01 \x01(\fR\vcertificate\"F\n" +
+	"\vcertificate\x18\x01 \x01(\fR\vcertificate\x12 \n" +
+	"\flife_unix_ms\x18\x02 \x01(\x03R\n" +
+	"lifeUnixMs\"h\n" +
 	"\vSyncRequest\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12\x1d\n" +
 	"\n" +
-	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\"\xd6\x03\n" +
+	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\x12 \n" +
+	"\flife_unix_ms\x18\x03 \x01(\x03R\n" +
+	"lifeUnixMs\"\xf8\x03\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -5387,7 +5440,9 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\bgateways\x18\b \x03(\v2\x13.tombola.v1.GatewayR\bgateways\x12,\n" +
 	"\aengines\x18\t \x03(\v2\x12.tombola.v1.EngineR\aengines\x12(\n" +
 	"\x10restored_unix_ms\x18\n" +
-	" \x01(\x03R\x0erestoredUnixMs\x12,\n" +
+	" \x01(\x03R\x0erestoredUnixMs\x12 \n" +
+	"\flife_unix_ms\x18\v \x01(\x03R\n" +
+	"lifeUnixMs\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\xe6\x01\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +

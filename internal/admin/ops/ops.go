@@ -33,6 +33,12 @@ func (p *Probe) Ready() { p.ready.Store(true) }
 // Health sets a cheap check that runs on every request for /readyz.
 func (p *Probe) Health(check func() error) { p.check.Store(&check) }
 
+// Reset says that the node is starting again.
+func (p *Probe) Reset() {
+	p.ready.Store(false)
+	p.check.Store(nil)
+}
+
 func (p *Probe) state(ctx context.Context) error {
 	if ctx.Err() != nil {
 		return errors.New("stopping")

@@ -28,6 +28,7 @@ type Reader struct {
 
 	// Channels are most of the ledger's bytes and seldom change, so only changes are fetched.
 	version  uint64
+	life     int64
 	channels map[string]*tombolav1.Channel
 
 	// The last answers, which stand in during an outage.
@@ -88,16 +89,16 @@ func (r *Reader) readMoney(ctx context.Context, timeout time.Duration) error {
 }
 
 func (r *Reader) syncChannels(ctx context.Context) error {
-	changes, err := r.ledger.Sync(ctx, &tombolav1.SyncRequest{Version: r.version})
+	changes, err := r.ledger.Sync(ctx, &tombolav1.SyncRequest{Version: r.version, LifeUnixMs: r.life})
+	if client.Restored(err) {
+		r.version, r.life = 0, 0
+		clear(r.channels)
+		changes, err = r.ledger.Sync(ctx, &tombolav1.SyncRequest{})
+	}
 	if err != nil {
 		return err
 	}
-	if changes.Version < r.version { // The ledger was restored from a backup.
-		r.version = 0
-		clear(r.channels)
-		return r.syncChannels(ctx)
-	}
-	r.version = changes.Version
+	r.version, r.life = changes.Version, changes.LifeUnixMs
 	for _, c := range changes.Channels {
 		r.channels[c.Name] = &tombolav1.Channel{Name: c.Name, Account: c.Account, Settings: c.Settings, Suspended: c.Suspended, Deleted: c.Deleted}
 	}

@@ -14,6 +14,7 @@ import (
 	"connectrpc.com/connect"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
@@ -94,6 +95,9 @@ func New(ledger Ledger) *Registry {
 	d.next.Store(new(make(chan struct{})))
 	return d
 }
+
+// Expect names the life of the ledger that the registry is a copy of. It must come before Sync.
+func (d *Registry) Expect(life int64) { d.request.LifeUnixMs = life }
 
 // An Update is what one read changed.
 type Update struct {
@@ -185,7 +189,7 @@ func parseChannels(records []*v1.Channel) (channels []*Channel, err error) {
 }
 
 // Follow keeps the registry fresh until ctx ends, and passes each update to apply.
-// It fails only if the ledger refuses this gateway's key.
+// It fails only if the ledger refuses this gateway's key, or has been restored.
 func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 	ticker := time.NewTicker(syncEvery)
 	defer ticker.Stop()
@@ -205,7 +209,7 @@ func (d *Registry) Follow(ctx context.Context, apply func(Update)) error {
 		if err == nil {
 			apply(update)
 		}
-		if close(done); connect.CodeOf(err) == connect.CodePermissionDenied {
+		if close(done); connect.CodeOf(err) == connect.CodePermissionDenied || client.Restored(err) {
 			return err
 		} else if err != nil && ctx.Err() == nil {
 			slog.Warn("no answer from the ledger", "error", err)

@@ -58,6 +58,10 @@ func (c *Client) Node(address string) tombolav1connect.LedgerServiceClient {
 	return tombolav1connect.NewLedgerServiceClient(&http.Client{Transport: c.transport}, "https://"+address, options()...)
 }
 
+// Restored reports whether a call was refused because the ledger has been restored since the life that it named.
+// Its caller must then forget all that it has learnt from the ledger.
+func Restored(err error) bool { return connect.CodeOf(err) == connect.CodeAborted }
+
 // Close drops the connections. Calls under way end with their contexts.
 func (c *Client) Close() { c.transport.CloseIdleConnections() }
 

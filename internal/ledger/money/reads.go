@@ -18,21 +18,31 @@ type Stats struct {
 	RoundMs uint32
 	Round   uint64
 	Books   int
+	// Life is the Name of the present one.
+	Life int64
 }
 
 // Stats is cheap.
 func (m *Machine) Stats() Stats {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return Stats{m.rules.GetRoundMs(), m.round, len(m.books)}
+	return Stats{m.rules.GetRoundMs(), m.round, len(m.books), Name(m.lineage.Present)}
 }
 
 // read copies a reply that points into the state, before the state can change.
-func read[M proto.Message](m *Machine, build func() (M, error)) (none M, err error) {
+func read[M proto.Message](m *Machine, build func() (M, error)) (M, error) {
+	return readOn(m, 0, build)
+}
+
+// readOn is read for a caller that keeps what it has learnt in the life of this name. With 0 it has learnt nothing.
+func readOn[M proto.Message](m *Machine, life int64, build func() (M, error)) (none M, err error) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
 	if m.rules == nil {
 		return none, errUnfounded
+	}
+	if life != 0 && (m.lineage.Resuming || life != Name(m.lineage.Present)) {
+		return none, errOutlived
 	}
 	if m.lineage.Resuming {
 		return none, errResuming
@@ -117,9 +127,9 @@ func (s *state) gatewaysNamed(names []string) []*pb.Gateway {
 }
 
 // Poll answers a referee or a worker that has joined. Only an active worker is given gateways.
-func (m *Machine) Poll(key proof.Key, referee bool, drawsFrom uint64) (*pb.PollResponse, error) {
-	return read(m, func() (*pb.PollResponse, error) {
-		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.liveEngines()}
+func (m *Machine) Poll(key proof.Key, referee bool, r *pb.PollRequest) (*pb.PollResponse, error) {
+	return readOn(m, r.LifeUnixMs, func() (*pb.PollResponse, error) {
+		reply := &pb.PollResponse{Rules: m.rules, Round: m.round, Engines: m.liveEngines(), LifeUnixMs: Name(m.lineage.Present)}
 		if referee {
 			reply.Gateways = m.gatewaysNamed(m.present)
 		} else {
@@ -132,7 +142,7 @@ func (m *Machine) Poll(key proof.Key, referee bool, drawsFrom uint64) (*pb.PollR
 				reply.Gateways = m.gatewaysNamed(Assigned(w.Salt, m.present, m.reach()))
 			}
 		}
-		reply.Draws = m.draws(drawsFrom)
+		reply.Draws = m.draws(r.DrawsFrom)
 		return reply, nil
 	})
 }
@@ -140,16 +150,16 @@ func (m *Machine) Poll(key proof.Key, referee bool, drawsFrom uint64) (*pb.PollR
 // Sync returns what changed since a version.
 func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 	var channels []*pb.Channel
-	reply, err := read(m, func() (*pb.SyncResponse, error) {
+	reply, err := readOn(m, r.LifeUnixMs, func() (*pb.SyncResponse, error) {
 		if r.Version > m.feed.version {
-			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; restart this gateway", r.Version, m.feed.version)
+			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; start again from 0", r.Version, m.feed.version)
 		}
 		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.draws(r.DrawsFrom)}
 		if reach := uint32(m.reach()); reach != m.rules.GatewaysPerWorker {
 			reply.Rules = proto.CloneOf(m.rules)
 			reply.Rules.GatewaysPerWorker = reach
 		}
-		reply.RestoredUnixMs = m.lineage.Present.RestoredUnixMs
+		reply.RestoredUnixMs, reply.LifeUnixMs = m.lineage.Present.RestoredUnixMs, Name(m.lineage.Present)
 		for change := range m.feed.since(r.Version) {
 			switch record := change.record.(type) {
 			case *pb.Account:

@@ -27,6 +27,8 @@ const (
 	Full
 	// Unfounded requests came before the ledger had its rules.
 	Unfounded
+	// Outlived requests build on what the ledger said before it was restored.
+	Outlived
 )
 
 var codes = map[Reason]connect.Code{
@@ -38,6 +40,7 @@ var codes = map[Reason]connect.Code{
 	Early:     connect.CodeOutOfRange,
 	Full:      connect.CodeResourceExhausted,
 	Unfounded: connect.CodeUnavailable,
+	Outlived:  connect.CodeAborted,
 }
 
 // Code is how the ledger's API names the reason.

@@ -11,6 +11,7 @@ import (
 
 var (
 	errResuming = Refuse(Unfounded, "the ledger is starting for the first time since its restore; try again")
+	errOutlived = Refuse(Outlived, "the ledger was restored from a backup, so what it said before no longer holds")
 	errHeld     = Refuse(Unmet, "withdrawals are held, because the ledger was restored from a backup; "+
 		"try again once the network's staff have run `tombola ledger release`")
 	errPaused = Refuse(Early, "no money moves, because the ledger was restored from a backup; "+

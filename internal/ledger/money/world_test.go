@@ -217,7 +217,7 @@ func (w *world) operator(name string) *pb.Operator {
 }
 
 func (w *world) poll(worker string, drawsFrom uint64) *pb.PollResponse {
-	reply, err := w.m.Poll(proof.Key(key(worker)), false, drawsFrom)
+	reply, err := w.m.Poll(proof.Key(key(worker)), false, &pb.PollRequest{DrawsFrom: drawsFrom})
 	require.NoError(w, err)
 	return reply
 }
