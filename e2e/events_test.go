@@ -1,16 +1,20 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"net/http"
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 // ids returns those of the events so far, without repeats.
@@ -38,7 +42,7 @@ func TestABroadcastStartsOnceAndOnlyIfItIsListed(t *testing.T) {
 	require.NoError(t, n.Gateways[0].Restart(bounded(t)))
 	encode(t, n.Gateways[1].RTMPURL(c.StreamKey), smallPicture, withSound)
 	h.await("broadcast.resumed/news/")
-	// One group's events come in order, so any of the refused stream's would be here by now.
+	// One group's events are tried in order, so any of the refused stream's would be here by now.
 	ids := slices.DeleteFunc(h.ids(), func(id string) bool { return id[:len("broadcast")] != "broadcast" })
 	require.Equal(t, []string{"broadcast.started/news/1", "broadcast.ended/news/1", "broadcast.resumed/news/2"}, ids)
 }
@@ -77,4 +81,35 @@ func TestEventsGetNewIDsAfterARestore(t *testing.T) {
 	n.tombola("ledger", "release").ok()
 	require.Equal(t, http.StatusOK, n.pushClip(key))
 	require.Equal(t, before["broadcast"], h.await("broadcast.started/news/1@")["broadcast"])
+}
+
+func TestGapsThatNoGatewayDecidedMakeEvents(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Gateways = 1, 2
+	n := startNetwork(t, spec)
+	c := n.createChannel("news")
+	live := n.broadcastClip(c)
+	h.await("broadcast.started/news/1")
+	require.Equal(t, "news", h.await(fmt.Sprint("segment.gap/news/", live.dropNext()))["channel"])
+
+	n.Ledgers[0].Pause()
+	time.Sleep(playlist.Deadline + 3*time.Second)
+	n.Ledgers[0].Resume()
+	live.end()
+	var gaps [][][]byte
+	eventually(t, "the playlist's end", func() bool {
+		_, text := httpGet(t, beside(c.PlaylistURL, "240p.m3u8"))
+		gaps = regexp.MustCompile(`(\d+)-gap`).FindAllSubmatch(text, -1)
+		return bytes.Contains(text, []byte("#EXT-X-ENDLIST"))
+	})
+	whole := 0
+	for _, gap := range gaps {
+		// A segment with a proof is listed in another rendition.
+		if code, _ := httpGet(t, beside(c.PlaylistURL, string(gap[1])+".proof")); code == http.StatusNotFound {
+			h.await("segment.gap/news/" + string(gap[1]))
+			whole++
+		}
+	}
+	require.Greater(t, whole, 1)
 }

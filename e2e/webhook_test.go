@@ -156,15 +156,7 @@ func TestEventWebhookHearsOfBroadcastsGapsFundsAndConvictions(t *testing.T) {
 	require.Equal(t, http.StatusPaymentRequired, n.pushClip(n.addAccount("broke", 1).StreamKey("broke")))
 	require.Equal(t, "broke", h.await("funds.empty/broke/")["account"])
 
-	// Alone, and with every output malformed, this worker is convicted and leaves the channel with gaps.
-	honest, err := engine.New(n.Network)
-	require.NoError(t, err)
-	cheat := n.Workers[0]
-	n.impersonate(cheat, func(cfg *worker.Config) {
-		cfg.Engine = truncatingEngine{honest}
-		cfg.WrapLedger = func(l worker.Ledger) worker.Ledger { return &deafLedger{Ledger: l} }
-	})
-	require.NoError(t, cluster.Stop(t.Context(), n.Workers[1:]...))
+	cheat := n.leaveOnlyACheat()
 	require.Subset(t, h.await("worker.convicted/"), map[string]any{"worker": cheat.Key.String(), "operator": "operator-1"})
 	gap := h.await("segment.gap/news/")
 	require.Equal(t, "news", gap["channel"])
@@ -177,6 +169,37 @@ func TestEventWebhookHearsOfBroadcastsGapsFundsAndConvictions(t *testing.T) {
 	for _, e := range h.events {
 		require.NotEqual(t, "demo", e["account"], "a well-funded account is no news: %v", e)
 	}
+}
+
+// The gateway that saw the conviction has no webhook, as if it had died before it could tell anyone.
+func TestAConvictionThatNoGatewayReportedIsReportedByTheNextToStart(t *testing.T) {
+	t.Parallel()
+	h, spec := startHooks(t)
+	spec.Ledgers, spec.Gateways = 1, 1
+	n := startNetwork(t, spec)
+	gateway, env := n.Gateways[0], n.Gateways[0].Env
+	gateway.Env = append(slices.Clone(env), "TOMBOLA_GATEWAY_EVENT_WEBHOOK=")
+	require.NoError(t, gateway.Restart(bounded(t)))
+	cheat, live := n.leaveOnlyACheat(), n.broadcastClip(n.createChannel("news"))
+	eventually(t, "the conviction", func() bool { return len(n.status().Convictions) > 0 })
+	live.end()
+	require.Empty(t, h.ids())
+	gateway.Env = env
+	require.NoError(t, gateway.Restart(bounded(t)))
+	require.Equal(t, cheat.Key.String(), h.await("worker.convicted/")["worker"])
+}
+
+// leaveOnlyACheat returns a worker whose every output is malformed, so that it is convicted and leaves channels with gaps.
+func (n *network) leaveOnlyACheat() *cluster.Node {
+	honest, err := engine.New(n.Network)
+	require.NoError(n.t, err)
+	cheat := n.Workers[0]
+	n.impersonate(cheat, func(cfg *worker.Config) {
+		cfg.Engine = truncatingEngine{honest}
+		cfg.WrapLedger = func(l worker.Ledger) worker.Ledger { return &deafLedger{Ledger: l} }
+	})
+	require.NoError(n.t, cluster.Stop(n.t.Context(), n.Workers[1:]...))
+	return cheat
 }
 
 // truncatingEngine returns one packet of each output.

@@ -108,7 +108,6 @@ func (g *gateway) join(ctx context.Context) error {
 	g.intake = ingest.NewServerWithin(&g.Pipeline, g.memory)
 	g.intake.Slept = g.cores.Slept
 	g.intake.Troubles, g.intake.Successors = &g.Channels.Troubles, g.Peers
-	first.Workers = nil // Old convictions are no news.
 	g.apply(first)
 	return nil
 }

@@ -60,7 +60,8 @@ func Run(ctx context.Context, config Config) error {
 	life, stop := context.WithCancel(context.WithoutCancel(ctx))
 	core, life := errgroup.WithContext(life)
 	for _, loop := range []func(context.Context){
-		g.Fleet.Run, g.Events.Run, paceCollector,
+		g.Fleet.Run, paceCollector,
+		func(ctx context.Context) { g.Events.Run(ctx, g.Playlists) },
 		func(ctx context.Context) { g.Peers.Run(ctx, g.intake.SendAway) },
 		func(ctx context.Context) { admission.Watch(ctx, g.Admission, g.Fleet, &g.cores, g.Link, g.Store) },
 	} {

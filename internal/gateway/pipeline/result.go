@@ -20,7 +20,6 @@ func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []
 	r, level, bytes := result(entry, t.channel, renditions), admission.LevelOf(len(t.Ladder), t.Cut), 0
 	if r.Gap {
 		p.Fleet.Unlisted(&t.Segment)
-		p.Events.Gap(t.Header.Channel, t.Header.Position)
 	} else {
 		p.Fleet.Listed(&t.Segment)
 	}

@@ -2,11 +2,11 @@ package webhook_test
 
 import (
 	"cmp"
-	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -16,7 +16,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
-	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -24,195 +23,220 @@ type request struct {
 	id     string
 	at     time.Time
 	status int
-	events []webhook.Event
+	event  webhook.Event
 }
 
-// service answers with these statuses in turn, and then with 200. A 429 asks for two seconds.
-func service(t *testing.T, statuses ...int) (*webhook.Events, <-chan request) {
-	requests, answers := make(chan request, 100), make(chan int, len(statuses))
-	for _, status := range statuses {
-		answers <- status
-	}
-	close(answers)
-	url := webhook.Serve(func(w http.ResponseWriter, r *http.Request) {
-		got := request{id: r.Header.Get("Webhook-Id"), at: time.Now(), status: cmp.Or(<-answers, http.StatusOK)}
-		assert.NoError(t, json.NewDecoder(r.Body).Decode(&got.events))
-		select {
-		case requests <- got:
-		case <-t.Context().Done():
+type service struct {
+	url      string
+	mu       sync.Mutex
+	requests []request
+}
+
+// serve answers as it is told. A 429 asks for two seconds, and a 0 is silence.
+func serve(t *testing.T, answer func(webhook.Event) int) *service {
+	s := new(service)
+	s.url = webhook.Serve(func(w http.ResponseWriter, r *http.Request) {
+		var one [1]webhook.Event
+		assert.NoError(t, json.NewDecoder(r.Body).Decode(&one))
+		s.mu.Lock()
+		status := answer(one[0])
+		s.requests = append(s.requests, request{r.Header.Get("Webhook-Id"), time.Now(), status, one[0]})
+		s.mu.Unlock()
+		if status == 0 {
+			<-r.Context().Done()
+			return
 		}
-		if got.status == http.StatusTooManyRequests {
+		if status == http.StatusTooManyRequests {
 			w.Header().Set("Retry-After", "2")
 		}
-		w.WriteHeader(got.status)
+		w.WriteHeader(status)
 	})
-	return webhook.NewEvents(endpoint(t, url), "one"), requests
+	return s
 }
 
-// run sends until the test has ended.
-func run(t *testing.T, events *webhook.Events) {
-	var running sync.WaitGroup
-	running.Go(func() { events.Run(t.Context()) })
-	t.Cleanup(running.Wait)
-}
-
-func next(t *testing.T, requests <-chan request) request {
-	select {
-	case r := <-requests:
-		return r
-	case <-time.After(time.Minute):
-		require.FailNow(t, "no request came")
-		return request{}
+// inTurn answers with these statuses, and then with 200.
+func inTurn(statuses ...int) func(webhook.Event) int {
+	return func(webhook.Event) (status int) {
+		if len(statuses) > 0 {
+			status, statuses = statuses[0], statuses[1:]
+		}
+		return cmp.Or(status, http.StatusOK)
 	}
 }
 
-func TestARetryKeepsItsIDAndWaitsAsItIsTold(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		events, requests := service(t, 429, 404, 500, 500)
-		events.Gap("news", 7)
-		run(t, events)
-		first, second := next(t, requests), next(t, requests)
-		require.GreaterOrEqual(t, second.at.Sub(first.at), 2*time.Second)
-		for _, retry := range []request{second, next(t, requests), next(t, requests), next(t, requests)} {
-			require.Equal(t, first.id, retry.id)
-			require.Equal(t, first.events, retry.events)
+// within returns the requests that come in so long.
+func (s *service) within(d time.Duration) (requests []request) {
+	time.Sleep(d)
+	synctest.Wait()
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	requests, s.requests = s.requests, nil
+	return requests
+}
+
+func taken(requests []request) (ids []string) {
+	for _, r := range requests {
+		if r.status == http.StatusOK {
+			ids = append(ids, r.event.ID)
 		}
-		events.Restored(1234)
-		events.Gap("news", 7)
-		after := next(t, requests)
-		require.NotEqual(t, first.id, after.id)
-		require.Equal(t, "segment.gap/news/7@1234", after.events[0].ID)
-	})
+	}
+	return ids
 }
 
-// group makes one more notice each time that it is asked.
-type group struct {
-	mu      sync.Mutex
-	notices []playlist.Notice
-	first   uint64
+func TestARetryIsTheSameEventAndWaitsAsItIsTold(t *testing.T) {
+	for _, segments := range []string{"g", "l"} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newGroup(t), serve(t, inTurn(429, 404, 500, 500))
+			g.broadcast("news", segments)
+			happened := time.Now()
+			g.gateway(s.url)
+			requests := s.within(time.Minute)
+			first := requests[0]
+			require.True(t, happened.Equal(first.event.Time))
+			require.GreaterOrEqual(t, requests[1].at.Sub(first.at), 2*time.Second)
+			for _, retry := range requests[1:5] {
+				require.Equal(t, []any{first.id, first.event}, []any{retry.id, retry.event})
+			}
+		})
+	}
 }
 
-func (g *group) Collect(_ context.Context, delivered uint64) ([]playlist.Notice, error) {
-	g.mu.Lock()
-	defer g.mu.Unlock()
-	n := uint64(len(g.notices))
-	g.notices, g.first = append(g.notices, playlist.Notice{Number: n, Channel: "news", Broadcast: n + 1, Turn: playlist.Started}), max(g.first, delivered)
-	return g.notices[g.first:], nil
-}
-
-func (*group) Clock(string) playlist.Time { return 0 }
-
-func TestNoticesAreOfferedAgainAsTheyWere(t *testing.T) {
+func TestAnEventAfterARestoreHasAnotherID(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		events, requests := service(t, 503)
-		go events.Relay(t.Context(), new(group))
-		first, retry := next(t, requests), next(t, requests)
-		require.Equal(t, "broadcast.started/news/1", first.events[0].ID)
-		require.Equal(t, []any{first.id, first.events}, []any{retry.id, retry.events})
-		require.Equal(t, "broadcast.started/news/2", next(t, requests).events[0].ID)
+		s := serve(t, inTurn())
+		for _, restored := range []int64{0, 1234} {
+			g := newGroup(t)
+			events, _ := g.gateway(s.url)
+			events.Restored(restored)
+			g.broadcast("news", "g")
+			time.Sleep(time.Second)
+		}
+		requests := s.within(0)
+		require.Equal(t, []string{"segment.gap/news/0", "segment.gap/news/0@1234"}, taken(requests))
+		require.NotEqual(t, requests[0].id, requests[1].id)
+		require.Equal(t, new(proof.Position(0)), requests[0].event.Position)
 	})
 }
 
 func TestAServiceThatIsGoneGetsNothingMore(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		events, requests := service(t, 410)
-		ctx, stop := context.WithTimeout(t.Context(), 3*time.Second)
-		defer stop()
-		var running sync.WaitGroup
-		running.Go(func() { events.Relay(ctx, new(group)) })
-		next(t, requests)
-		time.Sleep(time.Second)
-		events.Gap("news", 7)
-		running.Go(func() { events.Run(ctx) })
-		running.Wait()
-		require.Empty(t, requests)
+		g, s := newGroup(t), serve(t, inTurn(410))
+		events, _ := g.gateway(s.url)
+		g.broadcast("news", "l")
+		require.Len(t, s.within(time.Second), 1)
+		g.broadcast("news", "g")
+		events.LowFunds("acme", true)
+		require.Empty(t, s.within(time.Minute))
 	})
 }
 
-// Gateways hear of one event among different others, and a receiver may drop repeats by the header alone.
-func TestAnEventHasOneWebhookIDAtEveryGateway(t *testing.T) {
+// A receiver may drop repeats by the header alone.
+func TestEventsOutliveTheGatewayThatSawThemAndKeepTheirIDs(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		idsOf := func(others int) map[string]string {
-			events, requests := service(t)
-			g := new(group)
-			for i := range others {
-				events.Gap("news", proof.Position(i))
-				_, _ = g.Collect(t.Context(), 0)
+		g, silent, s := newGroup(t), serve(t, func(webhook.Event) int { return 0 }), serve(t, inTurn())
+		events, kill := g.gateway(silent.url)
+		events.Convicted(proof.Key{1}, "alder", 0)
+		events.LowFunds("acme", false)
+		g.broadcast("news", "lg")
+		tried := silent.within(time.Second)
+		kill()
+		events, _ = g.gateway(s.url)
+		events.Convicted(proof.Key{1}, "alder", 0)
+		events.Convicted(proof.Key{1}, "alder", 1)
+		requests := s.within(6 * time.Second)
+
+		conviction := "worker.convicted/alder/" + proof.Key{1}.String()
+		require.Len(t, tried, 4)
+		want := []string{conviction + "/2", "broadcast.ended/news/1"}
+		for _, first := range tried {
+			require.True(t, slices.ContainsFunc(requests, func(r request) bool { return r.id == first.id }))
+			if want = append(want, first.event.ID); first.event.ID == conviction {
+				require.Equal(t, []any{proof.Key{1}, "alder"}, []any{first.event.Worker, first.event.Operator})
 			}
-			events.Convicted(proof.Key{1}, "alder", 0)
-			run(t, events)
-			go events.Relay(t.Context(), g)
-			ids := map[string]string{}
-			for len(ids) < 2 {
-				r := next(t, requests)
-				for _, event := range r.events {
-					if event.Type == "worker.convicted" || event.ID == "broadcast.started/news/1" {
-						ids[event.ID] = r.id
-					}
-				}
-			}
-			return ids
 		}
-		require.Equal(t, idsOf(0), idsOf(3))
+		require.Contains(t, want, conviction)
+		require.ElementsMatch(t, want, taken(requests))
 	})
 }
 
-// backlog is a group that has all of its notices from the start.
-type backlog []playlist.Notice
-
-func (b *backlog) Collect(_ context.Context, delivered uint64) ([]playlist.Notice, error) {
-	*b = slices.DeleteFunc(*b, func(n playlist.Notice) bool { return n.Number < delivered })
-	return *b, nil
-}
-
-func (*backlog) Clock(string) playlist.Time { return 0 }
-
-func TestEachChannelsNoticesArriveOnceAndInOrderThoughSomeFail(t *testing.T) {
+func TestEachChannelsEventsArriveOnceAndInOrderThoughSomeFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		const channels = 20
-		var notices backlog
-		for i := range uint64(3 * channels) {
-			notices = append(notices, playlist.Notice{Number: i, Channel: fmt.Sprint(i % channels), Broadcast: i / channels, Turn: playlist.Started})
+		const channels = 50
+		g, s := newGroup(t), serve(t, inTurn(slices.Repeat([]int{200, 500, 200, 503}, 50)...))
+		for i := range 2 * channels {
+			g.broadcast(fmt.Sprint(i%channels), "lgg")
 		}
-		events, requests := service(t, 200, 500, 200, 503)
-		go events.Relay(t.Context(), &notices)
-		got := map[string][]uint64{}
-		for range 3*channels + 2 {
-			if r := next(t, requests); r.status == http.StatusOK {
-				got[r.events[0].Channel] = append(got[r.events[0].Channel], r.events[0].Broadcast)
-			}
+		g.gateway(s.url)
+		g.gateway(s.url)
+		g.gateway("http://nobody")
+		got := map[string]string{}
+		for _, id := range taken(s.within(time.Minute)) {
+			parts := strings.Split(id, "/")
+			family, kind, _ := strings.Cut(parts[0], ".")
+			got[family+parts[1]] += kind + parts[2] + " "
 		}
 		for channel := range channels {
-			require.Equal(t, []uint64{0, 1, 2}, got[fmt.Sprint(channel)])
+			require.Equal(t, "started1 ended1 started2 ended2 ", got[fmt.Sprint("broadcast", channel)])
+			require.Equal(t, "gap1 gap2 gap4 gap5 ", got[fmt.Sprint("segment", channel)])
 		}
 	})
 }
 
-func TestAStoppingGatewayTriesOnceMoreUnlessItWasAskedToWait(t *testing.T) {
-	for status, more := range map[int]int{500: 1, 429: 0} {
+func TestEventsThatAreNeverTakenHoldUpNoOthers(t *testing.T) {
+	for _, refusal := range []int{404, 500, 0} {
 		synctest.Test(t, func(t *testing.T) {
-			events, requests := service(t, status, 500, 500)
-			events.Gap("news", 7)
-			ctx, stop := context.WithTimeout(t.Context(), 100*time.Millisecond)
-			defer stop()
-			events.Run(ctx)
-			require.Len(t, requests, 1+more, status)
+			g, s := newGroup(t), serve(t, func(e webhook.Event) int {
+				if strings.HasPrefix(e.Channel, "gone") || e.Type == "segment.gap" || e.Type == "funds.low" {
+					return refusal
+				}
+				return http.StatusOK
+			})
+			for i := range 600 {
+				g.broadcast(fmt.Sprint("gone", i), "lg")
+			}
+			events, _ := g.gateway(s.url)
+			events.LowFunds("acme", false)
+			require.Empty(t, taken(s.within(90*time.Second)))
+			g.broadcast("news", "glg")
+			events.LowFunds("acme", true)
+			requests := s.within(7 * time.Second)
+			require.Len(t, taken(requests), 3, refusal)
+			require.Less(t, len(requests), 7*100, "the refused ones are tried at a bounded rate")
 		})
 	}
 }
 
-func TestAnEventThatIsNeverTakenHoldsUpTheRestForAnHour(t *testing.T) {
+func TestAGapThatIsNeverTakenHoldsUpItsChannelsGapsForAnHour(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		events, requests := service(t, slices.Repeat([]int{400}, 1000)...)
-		events.Gap("news", 7)
-		run(t, events)
-		first := next(t, requests)
-		events.Gap("news", 8)
-		r := first
-		for last := first; r.id == first.id; last = r {
-			r = next(t, requests)
-			require.LessOrEqual(t, r.at.Sub(last.at), 8*time.Second)
+		g, s := newGroup(t), serve(t, func(e webhook.Event) int { return map[bool]int{true: 400, false: 200}[*e.Position == 0] })
+		g.broadcast("news", "gg")
+		g.gateway(s.url)
+		requests := s.within(time.Hour + 9*time.Second)
+		for i, r := range requests[1:] {
+			require.LessOrEqual(t, r.at.Sub(requests[i].at), 8*time.Second)
 		}
-		require.InDelta(t, time.Hour, r.at.Sub(first.at), float64(8*time.Second))
+		require.Equal(t, []string{"segment.gap/news/1"}, taken(requests))
+		require.InDelta(t, time.Hour, requests[len(requests)-1].at.Sub(requests[0].at), float64(8*time.Second))
+	})
+}
+
+func TestFundsAreMentionedOnceInTenMinutesByAllGatewaysTogether(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		time.Sleep(9*time.Minute + 50*time.Second) // The clock is about to pass a multiple of ten.
+		g, s := newGroup(t), serve(t, inTurn())
+		one, _ := g.gateway(s.url)
+		other, _ := g.gateway(s.url)
+		for range 25 * 60 / 7 {
+			one.LowFunds("acme", true)
+			time.Sleep(7 * time.Second)
+			other.LowFunds("acme", true)
+		}
+		requests := s.within(0)
+		require.Len(t, requests, 3)
+		for i, r := range requests[1:] {
+			require.Equal(t, []string{"funds.empty", "acme"}, []string{r.event.Type, r.event.Account})
+			require.NotEqual(t, requests[i].id, r.id)
+			require.GreaterOrEqual(t, r.event.Time.Sub(requests[i].event.Time), 10*time.Minute)
+		}
 	})
 }

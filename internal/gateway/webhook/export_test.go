@@ -3,6 +3,7 @@ package webhook
 import (
 	"crypto/rand"
 	"errors"
+	"log/slog"
 	"net/http"
 	"net/http/httptest"
 	"sync"
@@ -18,10 +19,16 @@ func (s *services) RoundTrip(r *http.Request) (*http.Response, error) {
 	}
 	response := httptest.NewRecorder()
 	handler.(http.HandlerFunc)(response, r)
-	return response.Result(), r.Context().Err()
+	if err := r.Context().Err(); err != nil {
+		return nil, err
+	}
+	return response.Result(), nil
 }
 
-func init() { client.Transport = new(services) }
+func init() {
+	client.Transport = new(services)
+	slog.SetDefault(slog.New(slog.DiscardHandler))
+}
 
 // Serve returns a URL at which the handler answers.
 func Serve(handler http.HandlerFunc) string {

@@ -1,65 +1,107 @@
 package webhook
 
 import (
-	"cmp"
 	"context"
+	"fmt"
+	"log/slog"
 	"slices"
+	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
 )
 
-var kinds = map[playlist.Turn]string{playlist.Started: "broadcast.started", playlist.Resumed: "broadcast.resumed"}
+const collectEvery = 500 * time.Millisecond
 
-var reasons = map[playlist.Turn]string{
-	playlist.Finished: "finished", playlist.Stopped: "stopped", playlist.Replaced: "replaced", playlist.Lost: "lost",
-}
-
-// A Group is a playlist group, which keeps its notices until they are delivered.
+// A Group is a playlist group, which keeps its notices until they are delivered, and decides when each is tried.
 type Group interface {
-	// Collect returns the first notices, unless another gateway has them, and forgets those that are numbered below delivered.
-	Collect(ctx context.Context, delivered uint64) ([]playlist.Notice, error)
-	Clock(channel string) playlist.Time
+	Collect(context.Context, playlist.Round) (notices []playlist.Notice, dropped uint64, err error)
+	Clock(subject string) playlist.Time
 }
 
 // Relay takes a group's notices to the webhook until ctx ends.
 func (e *Events) Relay(ctx context.Context, group Group) {
-	const collectEvery = 500 * time.Millisecond
-	var delivered uint64
-	// unsent is what the service has not taken of the batch, which is offered again as it was.
-	var batch, unsent []Event
-	// While the service is to be left alone, a gateway only confirms what it has delivered, so that another may have the rest.
-	for pause := collectEvery; pace.Sleep(ctx, pause) && (delivered > 0 || e.await(ctx)); {
-		notices, err := group.Collect(ctx, delivered)
-		if err == nil {
-			delivered = 0 // A ledger that is restored from a backup numbers them afresh.
-		}
-		if len(notices) == 0 || e.quiet(0) > 0 {
-			pause = collectEvery
+	var answers []playlist.Answer
+	// While the service is to be left alone, a gateway only gives its answers, so that another may have the rest.
+	for pause := collectEvery; pace.Sleep(ctx, pause) && (len(answers) > 0 || e.await(ctx)); {
+		notices, lost, err := group.Collect(ctx, playlist.Round{Answers: answers, Resting: e.quiet(0) > 0})
+		if pause = collectEvery; err != nil {
 			continue
 		}
-		if now := e.describe(notices, group.Clock(notices[0].Channel)); len(unsent) == 0 || len(now) < len(batch) || now[0].ID != batch[0].ID {
-			batch, unsent = now, now
-		}
-		if unsent, pause = e.deliver(ctx, unsent), longer(pause); len(unsent) == 0 {
-			delivered, pause = notices[len(batch)-1].Number+1, 0
+		dropped.Add(float64(lost))
+		answers = e.deliver(ctx, group, notices)
+		// Refusals alone are no reason to hurry.
+		if slices.ContainsFunc(answers, func(a playlist.Answer) bool { return a.Taken }) ||
+			slices.ContainsFunc(notices, func(n playlist.Notice) bool { return n.Refusals == 0 }) {
+			pause = 0
 		}
 	}
 }
 
-// describe returns the first notices that may arrive in any order, since no two are one channel's.
-func (e *Events) describe(notices []playlist.Notice, groupClock playlist.Time) (batch []Event) {
-	for _, n := range notices {
-		if len(batch) == maxBatch || slices.ContainsFunc(batch, func(earlier Event) bool { return earlier.Channel == n.Channel }) {
-			break
-		}
-		kind := cmp.Or(kinds[n.Turn], "broadcast.ended")
-		age := time.Duration(max(groupClock, n.At)-n.At) * time.Millisecond
-		batch = append(batch, Event{
-			ID: e.id(kind, n.Channel, again(n.Broadcast, n.Resumes)), Type: kind, Time: time.Now().Add(-age).UTC(), Gateway: e.gateway,
-			Channel: n.Channel, Broadcast: n.Broadcast, Reason: reasons[n.Turn],
-		})
+// deliver makes one attempt at each notice. Each has a request of its own, so that its Webhook-Id does not depend on the others.
+func (e *Events) deliver(ctx context.Context, group Group, notices []playlist.Notice) (answers []playlist.Answer) {
+	if len(notices) == 0 {
+		return nil
 	}
-	return batch
+	replies := make([]answer, len(notices))
+	var posting sync.WaitGroup
+	for i, n := range notices {
+		event := e.describe(n, group.Clock(n.Subject))
+		posting.Go(func() { replies[i] = e.endpoint.post(ctx, proof.Sum([]byte(event.ID)).String()[:32], []Event{event}) })
+	}
+	posting.Wait()
+	var worst answer
+	for i, a := range replies {
+		if answers = append(answers, playlist.Answer{Number: notices[i].Number, Taken: a.err == nil}); a.err != nil && a.wait >= worst.wait {
+			worst = a
+		}
+	}
+	if worst.err == nil {
+		failing.Set(0)
+		return answers
+	}
+	failing.Set(1)
+	if e.quiet(worst.wait); worst.wait == never {
+		slog.Error("the event webhook says that it is gone, so it gets nothing more; correct gateway.event_webhook, and restart")
+	} else if ctx.Err() == nil && e.logLimit.Allow() {
+		slog.Warn("the event webhook did not take events, which are kept", "error", worst.err, "retry_after", worst.wait)
+	}
+	return answers
+}
+
+var kinds = map[playlist.Turn]struct{ name, reason string }{
+	playlist.Started: {name: "broadcast.started"}, playlist.Resumed: {name: "broadcast.resumed"},
+	playlist.Finished: {"broadcast.ended", "finished"}, playlist.Stopped: {"broadcast.ended", "stopped"},
+	playlist.Replaced: {"broadcast.ended", "replaced"}, playlist.Lost: {"broadcast.ended", "lost"},
+	playlist.Gapped: {name: "segment.gap"}, playlist.Convicted: {name: "worker.convicted"},
+	playlist.FundsLow: {name: "funds.low"}, playlist.FundsEmpty: {name: "funds.empty"},
+}
+
+func (e *Events) describe(n playlist.Notice, groupClock playlist.Time) Event {
+	kind := kinds[n.Turn]
+	event := Event{Type: kind.name, Reason: kind.reason, Time: time.UnixMilli(int64(n.Date)).UTC(), Gateway: e.gateway}
+	if n.Date == 0 {
+		event.Time = time.Now().Add(-time.Duration(max(groupClock, n.At)-n.At) * time.Millisecond).UTC()
+	}
+	subject, instance := n.Subject, any(n.Broadcast)
+	switch n.Turn {
+	case playlist.Gapped:
+		event.Channel, event.Position, instance = n.Subject, &n.Position, n.Position
+	case playlist.FundsLow, playlist.FundsEmpty:
+		event.Account, instance = n.Subject, n.Number
+	case playlist.Convicted:
+		_ = event.Worker.UnmarshalText([]byte(n.Subject)) // Convicted wrote it.
+		event.Operator, subject, instance = n.Operator, n.Operator, n.Subject
+	default:
+		event.Channel, event.Broadcast = n.Subject, n.Broadcast
+	}
+	if event.ID = fmt.Sprintf("%s/%s/%v", kind.name, subject, instance); n.Times > 0 {
+		event.ID += fmt.Sprint("/", n.Times+1)
+	}
+	if restored := e.restored.Load(); restored != 0 {
+		event.ID += fmt.Sprint("@", restored)
+	}
+	return event
 }

@@ -18,6 +18,7 @@ import (
 
 	standard "github.com/standard-webhooks/standard-webhooks/libraries/go"
 
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport/webclient"
 )
 
@@ -30,7 +31,7 @@ var client = http.Client{
 
 func newTransport() *http.Transport {
 	transport := webclient.NewTransport()
-	transport.MaxIdleConnsPerHost = maxBatch
+	transport.MaxIdleConnsPerHost = playlist.MaxCollected
 	return transport
 }
 

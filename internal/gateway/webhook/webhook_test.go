@@ -3,10 +3,8 @@ package webhook_test
 import (
 	"encoding/json"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
-	"sync/atomic"
 	"testing"
 	"testing/synctest"
 
@@ -47,35 +45,6 @@ func TestOnlySuccessApproves(t *testing.T) {
 		_, err := ask("200")
 		require.Error(t, err)
 		require.NotContains(t, err.Error(), "secret")
-	})
-}
-
-func TestEventsAreRetriedAndFundsMentionedOnce(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		var calls atomic.Int32
-		got := make(chan []webhook.Event, 3)
-		url := webhook.Serve(func(w http.ResponseWriter, r *http.Request) {
-			if calls.Add(1) == 1 {
-				w.WriteHeader(http.StatusBadGateway)
-				return
-			}
-			var batch []webhook.Event
-			assert.NoError(t, json.NewDecoder(r.Body).Decode(&batch))
-			got <- batch
-		})
-		events := webhook.NewEvents(endpoint(t, url), "one")
-		events.Gap("news", 0)
-		events.LowFunds("acme", false)
-		events.LowFunds("acme", false)
-		run(t, events)
-
-		all := append(<-got, <-got...)
-		slices.SortFunc(all, func(a, b webhook.Event) int { return strings.Compare(b.ID, a.ID) })
-		require.Len(t, all, 2)
-		require.Equal(t, "segment.gap/news/0", all[0].ID)
-		require.NotNil(t, all[0].Position)
-		require.Equal(t, "funds.low", all[1].Type)
-		require.EqualValues(t, 3, calls.Load())
 	})
 }
 

@@ -31,7 +31,7 @@ const (
 
 // A Client is a gateway's side. Any goroutine may call it.
 type Client struct {
-	// Announce asks for notices of the start and the end of each broadcast that Start begins. Set it before any call.
+	// Announce asks for notices of the start, the end and the gaps of each broadcast that Start begins. Set it before any call.
 	Announce playlist.Announcement
 	// Awake times the nodes' silences, and Lag says how long messages lie unread here. Set them before Run, or else this process is taken never to be late.
 	Awake func() time.Duration
@@ -200,22 +200,6 @@ func (c *Client) End(ctx context.Context, channel string, broadcast uint64, next
 func (c *Client) Stop(ctx context.Context, channel string, broadcast uint64) error {
 	_, err := c.call(ctx, playlist.Command{Op: playlist.OpEnd, Channel: channel, Broadcast: broadcast, Stopped: true})
 	return err
-}
-
-// An Outbox is one group's notices.
-type Outbox struct {
-	*Client
-	group *remote
-}
-
-// Outbox returns that of the group with this index.
-func (c *Client) Outbox(group int) Outbox { return Outbox{c, c.groups[group]} }
-
-// Collect says that the notices numbered below next are delivered, and returns the oldest of the rest.
-// It returns none while another gateway is delivering them.
-func (o Outbox) Collect(ctx context.Context, next uint64) ([]playlist.Notice, error) {
-	result, err := o.group.call(ctx, &playlist.Command{Op: playlist.OpCollect, Position: proof.Position(next), Ingested: playlist.Reading{Clock: o.clock}})
-	return result.Notices, err
 }
 
 // Read returns a view that is no older than any that a gateway had when Read was called.

@@ -162,7 +162,8 @@ func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, c
 	}
 	e.last = now
 	batch := playlist.Batch{Epoch: e.id, Begins: begins, Elapsed: playlist.Time(0).Add(now - e.began), Commands: commands}
-	batch.Hour = uint32(time.Now().Unix() / 3600)
+	date := time.Now()
+	batch.Hour, batch.Date = uint32(date.Unix()/3600), uint64(date.UnixMilli())
 	p.server.clocks.stamp(now, &batch)
 
 	id := e.id

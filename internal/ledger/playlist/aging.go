@@ -3,6 +3,8 @@ package playlist
 import (
 	"slices"
 	"time"
+
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -103,7 +105,7 @@ func (ch *channel) nextDue() Time {
 }
 
 // advance does all that is due, shows the decided prefix, and reports whether the View changed.
-func (ch *channel) advance(now Time) bool {
+func (ch *channel) advance(now Time, gapShown func(proof.Position)) bool {
 	if ch.phase == onAir && ch.heard.Add(Silence) <= now {
 		ch.phase = silent
 	}
@@ -120,7 +122,7 @@ func (ch *channel) advance(now Time) bool {
 
 	s := &ch.shown
 	old, oldest, next := s.viewHeader, s.oldest(), s.next()
-	ch.show()
+	ch.show(gapShown)
 	s.retire(now, s.next() > next)
 	moved := s.first != old.first || s.next() != next
 	if moved || len(s.listed()) == 0 {
@@ -143,13 +145,15 @@ func (ch *channel) advance(now Time) bool {
 }
 
 // show moves the decided prefix of pending to the window.
-func (ch *channel) show() {
+func (ch *channel) show(gapShown func(proof.Position)) {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
 		s.entry.Time = ch.shown.date(&s.entry)
 		ch.shown.add(&s.entry, s.source)
-		ch.noteShown(s)
+		if ch.noteShown(s); s.entry.Gap() {
+			gapShown(s.entry.Position)
+		}
 	}
 	ch.pending = slices.Delete(ch.pending, 0, n)
 }

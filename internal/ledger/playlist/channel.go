@@ -40,7 +40,9 @@ type channel struct {
 	lifetime  Time // how long the last listing was given; a gap gets the same
 	announced announced
 	resumes   uint32 // how often the broadcast has come back after it was announced as lost
-	usage     History
+	// announcesGaps is never set by a log before version 5, whose gateways reported them.
+	announcesGaps bool
+	usage         History
 	// beganUnderBar is false for a broadcast from before there were bars, which any old order would otherwise end.
 	bar           Bar
 	beganUnderBar bool

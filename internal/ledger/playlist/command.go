@@ -29,7 +29,7 @@ const (
 	MaxNameBytes = 255
 
 	// snapshotVersion 2 added leases, holders, uploads and the details of a listing, 3 bars, doubted uploads and sessions,
-	// and 4 senders and the fates of uploads.
+	// and 4 senders, the fates of uploads, and lanes of notices.
 	snapshotVersion = 4
 	// logVersion 2 added OpSkip, and 3 to 5 the same as snapshots 2 to 4. An older entry means what it always did.
 	logVersion = 5
@@ -58,7 +58,7 @@ const (
 	OpYield
 	// OpAbort says that a leased segment broke off for good. It becomes a gap.
 	OpAbort
-	// OpCollect asks for the group's notices, and says that those numbered below Position are delivered. It names no channel.
+	// OpCollect asks for some of the group's notices, and says what became of the last. It names no channel.
 	OpCollect
 	// OpBar passes on the money group's word that a channel's broadcast must end, or that the channel is suspended or no longer is.
 	OpBar
@@ -70,6 +70,8 @@ const (
 	OpRecall
 	// OpFinish is End for an uploader that has no broadcast at this gateway. It names the last upload, if the uploader did.
 	OpFinish
+	// OpReport asks for a notice about the account or the worker that stands in the channel's place.
+	OpReport
 )
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -95,7 +97,7 @@ type Command struct {
 	Ladder []proof.Profile
 	// Session, if not 0, is a number that the encoder's handshake proves, and that it draws anew for each connection.
 	Session uint64
-	// Announce asks for a Notice when the broadcast starts and ends.
+	// Announce asks for a Notice when the broadcast starts and ends, and for each of its gaps.
 	Announce Announcement
 	Sender   Sender
 
@@ -111,6 +113,10 @@ type Command struct {
 	EarlierUploads uint8
 	// Bar only.
 	Bar Bar
+	// Collect only.
+	Round *Round
+	// Report only.
+	Report *Report
 
 	// All but Start.
 	Broadcast uint64
@@ -163,6 +169,10 @@ func (cmd *Command) Fields(c *canon.Codec) {
 		cmd.Upload.Fields(c)
 		canon.U64(c, &cmd.UploadHash)
 		canon.U32(c, &cmd.Segments)
+	case OpCollect:
+		canon.Optional(c, &cmd.Round)
+	case OpReport:
+		canon.Optional(c, &cmd.Report)
 	}
 }
 
@@ -239,7 +249,7 @@ func (cmd *Command) fieldsV2(c *canon.Codec) {
 // Valid reports whether the command is within the limits, whatever the state.
 func (cmd *Command) Valid() bool {
 	if cmd.Op == OpCollect {
-		return cmd.Channel == ""
+		return cmd.Channel == "" && (cmd.beforeV5 || cmd.Round != nil)
 	}
 	l := &cmd.Listing
 	longest := max(len(cmd.Channel), len(l.Holders[0]), len(l.Holders[1]))
@@ -255,6 +265,8 @@ func (cmd *Command) Valid() bool {
 	switch cmd.Op {
 	case OpStart:
 		return len(cmd.Ladder) > 0
+	case OpReport:
+		return cmd.Report.valid()
 	case OpUploaded, OpRecall:
 		return cmd.Upload.Sum != 0
 	case OpDispute, OpYield, OpAbort:
@@ -278,9 +290,14 @@ type Batch struct {
 	Readings []Reading
 	// Elapsed is the time since the epoch's first batch was made.
 	Elapsed Time
-	// Hour labels the usage, in hours since 1970 by the leader's clock. It is 0 in logs from before usage was counted.
-	Hour     uint32
+	// Hour labels the usage, in hours since 1970. It is 0 in logs from before usage was counted.
+	Hour uint32
+	// Date labels notices, in Unix ms.
+	Date     uint64
 	Commands []Command
+
+	// beforeV5 marks a batch of log 4 or earlier.
+	beforeV5 bool
 }
 
 // Fields implements canon.Value.
@@ -292,6 +309,9 @@ func (b *Batch) Fields(c *canon.Codec) {
 	c.Bool(&b.Begins)
 	canon.List(c, &b.Readings, MaxReadings)
 	canon.U64(c, &b.Elapsed)
+	if c.Decoding() {
+		b.beforeV5 = version < 5
+	}
 	if version < 3 {
 		b.Commands = decodeCommands[commandV2](c)
 		return
@@ -302,6 +322,7 @@ func (b *Batch) Fields(c *canon.Codec) {
 	case 4:
 		b.Commands = decodeCommands[commandV4](c)
 	default:
+		canon.U64(c, &b.Date)
 		canon.List(c, &b.Commands, MaxCommands)
 	}
 }
@@ -322,8 +343,9 @@ type Result struct {
 	Behind uint64
 	// DueIn, beside Behind, is the time left until the position becomes a gap, or 0 if that is unknown.
 	DueIn time.Duration
-	// Notices answers Collect.
+	// Notices answers Collect. Dropped counts those that were given up since the last answer to one.
 	Notices []Notice
+	Dropped uint64
 }
 
 // Fields implements canon.Value.
@@ -333,5 +355,6 @@ func (r *Result) Fields(c *canon.Codec) {
 	canon.Optional(c, &r.Listed)
 	canon.Optional(c, &r.Entry)
 	c.Bool(&r.Reopened)
-	canon.List(c, &r.Notices, maxCollected)
+	canon.List(c, &r.Notices, MaxCollected)
+	canon.U64(c, &r.Dropped)
 }

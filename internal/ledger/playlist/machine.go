@@ -15,6 +15,11 @@ type Machine struct {
 	channels   map[string]*channel
 	timerHeap  timerHeap
 	outbox     outbox
+	// batch describes the one that is being applied, and is no part of the state.
+	batch struct {
+		date     uint64
+		beforeV5 bool
+	}
 }
 
 // NewMachine returns a group with no channels, at time zero.
@@ -52,6 +57,7 @@ func (m *Machine) Apply(b *Batch) Outcome {
 		return Outcome{Void: true}
 	}
 	m.now = max(m.now, m.epochBegan+b.Elapsed)
+	m.batch.date, m.batch.beforeV5 = b.Date, b.beforeV5
 
 	out := Outcome{Results: make([]Result, len(b.Commands))}
 	for len(m.timerHeap) > 0 && m.timerHeap[0].due <= m.now {
@@ -83,8 +89,15 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	if !cmd.Valid() {
 		return Result{Refusal: ErrInvalid}
 	}
-	if cmd.Op == OpCollect {
-		return Result{Notices: m.outbox.collect(m.now, cmd)}
+	switch {
+	case cmd.Op == OpCollect && cmd.beforeV5:
+		m.outbox.collectV4(m.now, cmd)
+		return Result{}
+	case cmd.Op == OpCollect:
+		return m.outbox.collect(m.now, cmd.Ingested.Clock, cmd.Round)
+	case cmd.Op == OpReport:
+		m.report(cmd.Channel, cmd.Report)
+		return Result{}
 	}
 	ch := m.channels[cmd.Channel]
 	if !ch.hasBroadcast() && cmd.Op != OpStart && cmd.Op != OpBar {
@@ -100,6 +113,7 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 	defer m.settle(ch, out)
 	if !cmd.beforeV5 {
 		ch.adoptListed()
+		ch.announcesGaps = ch.announcesGaps || ch.announced != announcedOver // A broadcast may outlast an upgrade.
 	}
 	switch cmd.Op {
 	case OpStart:
@@ -134,7 +148,7 @@ func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
-	if ch.hasBroadcast() && ch.advance(m.now) {
+	if ch.hasBroadcast() && ch.advance(m.now, func(p proof.Position) { m.announceGap(ch, p) }) {
 		out.Changed = append(out.Changed, ch.name)
 	}
 	m.noteSilence(ch)

@@ -8,20 +8,12 @@ import (
 	"github.com/tombola-live/tombola/proof/canon"
 )
 
-// This file keeps word of each broadcast's start and end until a gateway has delivered it. Only the group knows of them all,
-// and only the group outlives the gateway that had the broadcast.
+// This file says when a group makes a notice. Only the group knows of every start, end and gap.
 
-const (
-	// OffAir is how long a broadcast may open nothing and still count as on air. It allows for uploads of 10 s each.
-	OffAir = 12 * time.Second
-	// maxNotices bounds those that wait in one group. The oldest are dropped.
-	maxNotices   = 1 << 14
-	maxCollected = 500
-	// collectorTerm is how long one gateway has to deliver notices before another is given them.
-	collectorTerm = 5 * time.Second
-)
+// OffAir is how long a broadcast may open nothing and still count as on air. It allows for uploads of 10 s each.
+const OffAir = 12 * time.Second
 
-// A Turn is what became of a broadcast.
+// A Turn is what a notice says.
 type Turn uint8
 
 // The turns. A broadcast has Started once it has listed a segment, or has Resumed if it took the place of one that was on air.
@@ -33,6 +25,10 @@ const (
 	Lost
 	Resumed
 	Started
+	Gapped
+	FundsLow
+	FundsEmpty
+	Convicted
 )
 
 // An Announcement says which notices a broadcast asks for.
@@ -46,26 +42,59 @@ const (
 	AnnounceAll
 )
 
-// A Notice says that a broadcast has started, has ended, or has come back.
+// A Notice says what has happened to a channel, an account or a worker.
 type Notice struct {
 	// Number counts the group's notices from 0.
-	Number    uint64
-	Channel   string
+	Number uint64
+	// Subject is the name of the channel or the account, or the worker's key.
+	Subject   string
 	Broadcast uint64
 	Turn      Turn
-	// Resumes is how often the broadcast has come back.
-	Resumes uint32
-	At      Time
+	// Times is how often the broadcast has come back, or the worker's conviction was overturned.
+	Times uint32
+	At    Time
+	// Date is in Unix ms. It is 0 in a notice from a log before version 5.
+	Date     uint64
+	Position proof.Position
+	Operator string
+	// Refusals counts the attempts at it that failed, up to 255.
+	Refusals uint8
 }
 
 // Fields implements canon.Value.
 func (n *Notice) Fields(c *canon.Codec) {
+	n.fieldsV3(c)
+	canon.U64(c, &n.Date)
+	canon.U64(c, &n.Position)
+	c.String(&n.Operator)
+	canon.U8(c, &n.Refusals)
+}
+
+func (n *Notice) fieldsV3(c *canon.Codec) {
 	canon.U64(c, &n.Number)
-	c.String(&n.Channel)
+	c.String(&n.Subject)
 	canon.U64(c, &n.Broadcast)
 	canon.U8(c, &n.Turn)
-	canon.U32(c, &n.Resumes)
+	canon.U32(c, &n.Times)
 	canon.U64(c, &n.At)
+}
+
+// A Report is a gateway's word of what the money group did. Its fields are a Notice's.
+type Report struct {
+	Turn     Turn
+	Times    uint32
+	Operator string
+}
+
+// Fields implements canon.Value.
+func (r *Report) Fields(c *canon.Codec) {
+	canon.U8(c, &r.Turn)
+	canon.U32(c, &r.Times)
+	c.String(&r.Operator)
+}
+
+func (r *Report) valid() bool {
+	return r != nil && (r.Turn == FundsLow || r.Turn == FundsEmpty || r.Turn == Convicted) && len(r.Operator) <= MaxNameBytes
 }
 
 // announced is what the notices so far say of a channel's newest broadcast.
@@ -83,42 +112,14 @@ const (
 	unlistedStopped
 )
 
-type outbox struct {
-	notices []Notice
-	next    uint64
-	// collector is the clock of the gateway that has the first notices, until the given time.
-	collector uint64
-	until     Time
-}
-
-func (o *outbox) Fields(c *canon.Codec) {
-	canon.List(c, &o.notices, maxNotices)
-	canon.U64(c, &o.next)
-	canon.U64(c, &o.collector)
-	canon.U64(c, &o.until)
-}
-
-func (o *outbox) collect(now Time, cmd *Command) []Notice {
-	for len(o.notices) > 0 && o.notices[0].Number < uint64(cmd.Position) {
-		o.notices, o.until = o.notices[1:], 0
-	}
-	if len(o.notices) == 0 || now < o.until && o.collector != cmd.Ingested.Clock {
-		return nil
-	}
-	// Asking again does not lengthen a term, or a gateway that cannot deliver would keep the notices for ever.
-	if now >= o.until {
-		o.collector, o.until = cmd.Ingested.Clock, now.Add(collectorTerm)
-	}
-	return slices.Clone(o.notices[:min(len(o.notices), maxCollected)])
-}
-
 func (m *Machine) announce(ch *channel, broadcast uint64, turn Turn) {
-	o := &m.outbox
-	if len(o.notices) == maxNotices {
-		o.notices = o.notices[1:]
+	m.post(Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes})
+}
+
+func (m *Machine) announceGap(ch *channel, position proof.Position) {
+	if ch.announcesGaps {
+		m.post(Notice{Subject: ch.name, Turn: Gapped, Position: position})
 	}
-	o.notices = append(o.notices, Notice{o.next, ch.name, broadcast, turn, ch.resumes, m.now})
-	o.next++
 }
 
 func (ch *channel) sending(now Time) bool { return ch.phase == onAir && now < ch.heard.Add(OffAir) }
@@ -133,6 +134,7 @@ func (m *Machine) start(ch *channel, cmd *Command) Result {
 	if ch.announced == announcedOnAir {
 		m.announce(ch, last, Replaced)
 	}
+	ch.announcesGaps = cmd.Announce != AnnounceNothing && !cmd.beforeV5
 	switch ch.resumes = 0; {
 	case cmd.Announce == AnnounceNothing:
 		ch.announced = announcedOver

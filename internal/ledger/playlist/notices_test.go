@@ -9,10 +9,6 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-func (l *leader) collect(gateway uint64, next proof.Position) []Notice {
-	return l.apply(Command{Op: OpCollect, Position: next, Ingested: Reading{Clock: gateway}}).Results[0].Notices
-}
-
 func (l *leader) startAnnounced(nonce string) {
 	cmd := startOf("news", nonce)
 	cmd.Announce = announceEnds
@@ -45,27 +41,12 @@ func TestEveryEndOfABroadcastIsAnnouncedOnce(t *testing.T) {
 	l.restart(t)
 
 	var turns []string
-	for _, n := range l.collect(1, 0) {
-		turns = append(turns, fmt.Sprint(n.Broadcast, n.Turn, n.Resumes))
+	for _, n := range l.deliver(broadcastQueue) {
+		turns = append(turns, fmt.Sprint(n.Broadcast, n.Turn, n.Times))
 	}
 	require.Equal(t, []string{
 		fmt.Sprint(1, Lost, 0), fmt.Sprint(1, Resumed, 1), fmt.Sprint(1, Replaced, 1), fmt.Sprint(2, Stopped, 0), fmt.Sprint(3, Finished, 0),
 	}, turns)
-}
-
-func TestNoticesOutliveTheGatewayThatCollectedThem(t *testing.T) {
-	l := newLeader()
-	l.startAnnounced("first")
-	l.startAnnounced("second")
-	require.Len(t, l.collect(1, 0), 1)
-	l.wait(collectorTerm.Milliseconds() - 1)
-	require.Len(t, l.collect(1, 0), 1)
-	require.Empty(t, l.collect(2, 0))
-	l.wait(1)
-	require.Len(t, l.collect(2, 0), 1)
-	require.Empty(t, l.collect(2, 1))
-	l.wait(collectorTerm.Milliseconds())
-	require.Empty(t, l.collect(1, 0))
 }
 
 func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
@@ -104,7 +85,7 @@ func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
 	decide(listingBy("gateway-1"))
 
 	var turns []string
-	for _, n := range l.collect(1, 0) {
+	for _, n := range l.deliver(broadcastQueue) {
 		turns = append(turns, fmt.Sprint(n.Broadcast, n.Turn))
 	}
 	require.Equal(t, []string{

@@ -75,8 +75,10 @@ func (s *state) Fields(c *canon.Codec) {
 	var h header
 	h.Fields(c)
 	s.now, s.epoch, s.epochBegan = h.now, h.epoch, h.epochBegan
-	if s.version > 1 {
+	if s.version >= 4 {
 		s.outbox.Fields(c)
+	} else if s.version > 1 {
+		s.outbox.decodeV3(c)
 	}
 	for last := ""; h.channels > 0; h.channels-- {
 		ch := new(channel)
@@ -124,6 +126,7 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	}
 	if version >= 4 {
 		ch.senders.Fields(c)
+		c.Bool(&ch.announcesGaps)
 	}
 	c.Require(ch.phase <= ended)
 }

@@ -46,9 +46,9 @@ func TestReplicasNumberTheNoticesOfOneMomentAlike(t *testing.T) {
 	twin := l.twin(t)
 	l.wait(OffAir.Milliseconds())
 	twin.wait(OffAir.Milliseconds())
-	notices := l.collect(1, 0)
+	notices := l.deliver(broadcastQueue)
 	require.Len(t, notices, 40)
-	require.Equal(t, notices, twin.collect(1, 0))
+	require.Equal(t, notices, twin.deliver(broadcastQueue))
 }
 
 // anyCommand draws from every operation, whether or not a gateway would send it now.
@@ -72,7 +72,13 @@ func (l *leader) anyCommand(t *rapid.T) Command {
 		cmd.Upload = Upload{}
 	}
 	if cmd.Op == OpCollect {
-		cmd.Channel = ""
+		answer := rapid.Custom(func(t *rapid.T) Answer {
+			return Answer{rapid.Uint64Range(0, l.machine.outbox.next).Draw(t, "number"), rapid.Bool().Draw(t, "taken")}
+		})
+		cmd.Channel, cmd.Round = "", &Round{Answers: rapid.SliceOfN(answer, 0, 3).Draw(t, "answers")}
+	}
+	if cmd.Op == OpReport {
+		cmd.Report = &Report{Turn: rapid.SampledFrom([]Turn{FundsLow, FundsEmpty, Convicted}).Draw(t, "turn")}
 	}
 	return cmd
 }

@@ -93,3 +93,28 @@ func decodeChangeV1(c *canon.Codec) *Change {
 	}
 	return &change
 }
+
+// Before log 5 and snapshot 4, a group had one queue, which one gateway at a time delivered from its start.
+
+type noticeV3 Notice
+
+func (old *noticeV3) Fields(c *canon.Codec) { (*Notice)(old).fieldsV3(c) }
+
+func (o *outbox) decodeV3(c *canon.Codec) {
+	var old []noticeV3
+	canon.List(c, &old, maxNotices)
+	for _, n := range old {
+		o.letters[broadcastQueue] = append(o.letters[broadcastQueue], letter{Notice: Notice(n)})
+	}
+	o.fieldsV3(c)
+}
+
+func (o *outbox) collectV4(now Time, cmd *Command) {
+	queue := &o.letters[broadcastQueue]
+	for len(*queue) > 0 && (*queue)[0].Number < uint64(cmd.Position) {
+		*queue, o.until = (*queue)[1:], 0
+	}
+	if len(*queue) > 0 && now >= o.until {
+		o.collector, o.until = cmd.Ingested.Clock, now.Add(collectorTerm)
+	}
+}

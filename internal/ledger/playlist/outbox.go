@@ -1,0 +1,233 @@
+package playlist
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// This file keeps notices until a gateway has delivered them, since only the group outlives gateways.
+// Notices wait in lanes. Only the first of a lane is handed out, so each lane keeps its order, and holds up no other.
+
+const (
+	// maxNotices bounds each of a group's queues. The oldest are dropped.
+	maxNotices = 1 << 14
+	// MaxCollected is how many notices a gateway is given at once. No two are of one lane.
+	MaxCollected = 32
+	// collectorTerm is how long a gateway has to deliver a notice before another is given it.
+	collectorTerm = 5 * time.Second
+	// The pause after a refusal doubles from firstPause, up to lastPause.
+	firstPause, lastPause = 500 * time.Millisecond, 7 * time.Second
+	// patience is how long a gap or a word on funds is tried, so that one which is never taken does not stop its lane for good.
+	patience = time.Hour
+	// fundsEvery is how often an account's funds may be mentioned.
+	fundsEvery = 10 * time.Minute
+)
+
+// The queues, in the order in which they are served. A flood in one drops nothing from another.
+const (
+	broadcastQueue = iota
+	convictionQueue
+	fundsQueue
+	gapQueue
+	queues
+)
+
+func (t Turn) queue() int {
+	switch t {
+	case Convicted:
+		return convictionQueue
+	case FundsLow, FundsEmpty:
+		return fundsQueue
+	case Gapped:
+		return gapQueue
+	default:
+		return broadcastQueue
+	}
+}
+
+// An Answer says whether the service took the notice with this number.
+type Answer struct {
+	Number uint64
+	Taken  bool
+}
+
+// Fields implements canon.Value.
+func (a *Answer) Fields(c *canon.Codec) {
+	canon.U64(c, &a.Number)
+	c.Bool(&a.Taken)
+}
+
+// A Round is a gateway's word on the notices that it was last given.
+type Round struct {
+	Answers []Answer
+	// Resting says that it wants no more for now.
+	Resting bool
+}
+
+// Fields implements canon.Value.
+func (r *Round) Fields(c *canon.Codec) {
+	canon.List(c, &r.Answers, MaxCollected)
+	c.Bool(&r.Resting)
+}
+
+// A letter is a notice, and where its delivery stands.
+type letter struct {
+	Notice
+	// carrier is the clock of the gateway that had it last. That may have it again at again, and any other at free.
+	carrier     uint64
+	again, free Time
+}
+
+func (l *letter) Fields(c *canon.Codec) {
+	l.Notice.Fields(c)
+	canon.U64(c, &l.carrier)
+	canon.U64(c, &l.again)
+	canon.U64(c, &l.free)
+}
+
+func (l *letter) ready(now Time, gateway uint64) bool {
+	if gateway == l.carrier {
+		return l.again <= now
+	}
+	return l.free <= now
+}
+
+// refuse lets other gateways try first, since this one may be alone in not reaching the service.
+func (l *letter) refuse(now Time) {
+	pause := min(firstPause<<min(l.Refusals, 8), lastPause)
+	l.Refusals, l.again, l.free = min(l.Refusals, 254)+1, now.Add(pause), now.Add(pause/2)
+}
+
+// A mention is a report that has been made, and is no news until the given time.
+type mention struct {
+	subject string
+	turn    Turn
+	times   uint32
+	until   Time
+}
+
+func (m *mention) Fields(c *canon.Codec) {
+	c.String(&m.subject)
+	canon.U8(c, &m.turn)
+	canon.U32(c, &m.times)
+	canon.U64(c, &m.until)
+}
+
+type outbox struct {
+	// Each is in order of number.
+	letters [queues][]letter
+	next    uint64
+	// dropped counts those that no gateway has yet been told of.
+	dropped  uint64
+	mentions []mention
+	// In logs before version 5, collector is the clock of the gateway that has the first notices, until the given time.
+	collector uint64
+	until     Time
+}
+
+func (o *outbox) Fields(c *canon.Codec) {
+	for q := range o.letters {
+		canon.List(c, &o.letters[q], maxNotices)
+	}
+	o.fieldsV3(c)
+	canon.U64(c, &o.dropped)
+	canon.List(c, &o.mentions, maxNotices)
+}
+
+func (o *outbox) fieldsV3(c *canon.Codec) {
+	canon.U64(c, &o.next)
+	canon.U64(c, &o.collector)
+	canon.U64(c, &o.until)
+}
+
+// post numbers and dates a notice, and queues it.
+func (m *Machine) post(n Notice) {
+	o := &m.outbox
+	queue := &o.letters[n.Turn.queue()]
+	if len(*queue) == maxNotices {
+		if *queue = (*queue)[1:]; !m.batch.beforeV5 {
+			o.dropped++
+		}
+	}
+	n.Number, n.At, n.Date = o.next, m.now, m.batch.date
+	*queue, o.next = append(*queue, letter{Notice: n}), o.next+1
+}
+
+// report posts what a gateway has seen, unless one has said so already.
+func (m *Machine) report(subject string, r *Report) {
+	o := &m.outbox
+	o.mentions = slices.DeleteFunc(o.mentions, func(old mention) bool { return old.until <= m.now })
+	if slices.ContainsFunc(o.mentions, func(old mention) bool { return old.subject == subject && old.turn == r.Turn && old.times == r.Times }) {
+		return
+	}
+	until := never
+	if r.Turn != Convicted {
+		until = m.now.Add(fundsEvery)
+	}
+	o.mentions = append(o.mentions[max(0, len(o.mentions)+1-maxNotices):], mention{subject, r.Turn, r.Times, until})
+	m.post(Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator})
+}
+
+func (o *outbox) collect(now Time, gateway uint64, round *Round) (r Result) {
+	for _, answer := range round.Answers {
+		o.settle(now, gateway, answer)
+	}
+	r.Dropped, o.dropped = o.dropped, 0
+	if round.Resting {
+		return r
+	}
+	for _, l := range o.choose(now, gateway) {
+		l.carrier, l.free = gateway, now.Add(collectorTerm)
+		l.again = now // The answer may be lost, and the command repeated.
+		r.Notices = append(r.Notices, l.Notice)
+	}
+	return r
+}
+
+func (o *outbox) settle(now Time, gateway uint64, answer Answer) {
+	for q, queue := range o.letters {
+		i, found := slices.BinarySearchFunc(queue, answer.Number, func(l letter, number uint64) int { return cmp.Compare(l.Number, number) })
+		switch {
+		case !found:
+		case answer.Taken:
+			o.letters[q] = slices.Delete(queue, i, i+1)
+		case (q == fundsQueue || q == gapQueue) && queue[i].At.Add(patience) <= now:
+			o.letters[q], o.dropped = slices.Delete(queue, i, i+1), o.dropped+1
+		case queue[i].carrier == gateway:
+			queue[i].refuse(now)
+		}
+	}
+}
+
+// choose returns the first letters of lanes that a gateway may try now. Those that were never refused come first,
+// and then those that have waited longest, so that any number which are never taken starve no other.
+func (o *outbox) choose(now Time, gateway uint64) (chosen []*letter) {
+	type lane struct {
+		subject string
+		turn    Turn
+	}
+	var retries []*letter
+	for q, queue := range o.letters {
+		seen := map[lane]bool{}
+		for i := 0; i < len(queue) && len(chosen) < MaxCollected; i++ {
+			l := &queue[i]
+			in := lane{subject: l.Subject}
+			if q == fundsQueue {
+				in.turn = l.Turn
+			}
+			switch {
+			case seen[in], !l.ready(now, gateway):
+			case l.Refusals == 0:
+				chosen = append(chosen, l)
+			default:
+				retries = append(retries, l)
+			}
+			seen[in] = true
+		}
+	}
+	slices.SortStableFunc(retries, func(a, b *letter) int { return cmp.Compare(a.free, b.free) })
+	return append(chosen, retries[:min(len(retries), MaxCollected-len(chosen))]...)
+}

@@ -1,0 +1,92 @@
+package playlist
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/proof"
+)
+
+func (l *leader) collect(gateway uint64, answers ...Answer) Result {
+	return l.apply(Command{Op: OpCollect, Round: &Round{Answers: answers}, Ingested: Reading{Clock: gateway}}).Results[0]
+}
+
+// deliver takes every notice, and returns those of one queue.
+func (l *leader) deliver(queue int) (all []Notice) {
+	for notices := l.collect(1).Notices; len(notices) > 0; {
+		var answers []Answer
+		for _, n := range notices {
+			if answers = append(answers, Answer{n.Number, true}); n.Turn.queue() == queue {
+				all = append(all, n)
+			}
+		}
+		notices = l.collect(1, answers...).Notices
+	}
+	return all
+}
+
+func TestNoticesOutliveTheGatewayThatCollectedThem(t *testing.T) {
+	l := newLeader()
+	l.startAnnounced("first")
+	l.startAnnounced("second")
+	require.Len(t, l.collect(1).Notices, 1)
+	require.Len(t, l.collect(1).Notices, 1)
+	l.wait(collectorTerm.Milliseconds() - 1)
+	require.Empty(t, l.collect(2).Notices)
+	l.wait(1)
+	require.Len(t, l.collect(2).Notices, 1)
+
+	require.Empty(t, l.collect(2, Answer{0, false}).Notices)
+	l.wait(firstPause.Milliseconds() / 2)
+	require.Empty(t, l.collect(2).Notices, "one that has failed gives way to the others")
+	require.Len(t, l.collect(3).Notices, 1)
+	require.Empty(t, l.collect(3, Answer{0, true}).Notices)
+	l.wait(collectorTerm.Milliseconds())
+	require.Empty(t, l.collect(1).Notices)
+}
+
+func TestEveryGapIsAnnouncedOnceWhoeverDecidedIt(t *testing.T) {
+	l := newLeader()
+	for _, channel := range []string{"news", "unannounced"} {
+		start := startOf(channel, "nonce")
+		if channel == "news" {
+			start.Announce = AnnounceAll
+		}
+		command := func(op Op, p proof.Position) Command {
+			cmd := l.openOf(channel, 1, p, fmt.Sprint(p), 1, 0)
+			cmd.Op = op
+			return cmd
+		}
+		listed := command(OpDecide, 6)
+		listed.Listing, listed.Until = listingBy("gateway-1"), l.machine.Now()+30_000
+		// Its gateway gives 0 up, 1 breaks off, 2 is refused, 3 never comes, and the gateway dies with 4. The sender skips 5.
+		l.apply(start, command(OpDecide, 0), command(OpLease, 1), command(OpAbort, 1), command(OpNote, 2), command(OpOpen, 4))
+		l.restart(t)
+		l.elect(12_000, 1)
+		l.wait(Deadline.Milliseconds())
+		l.apply(listed, command(OpSkip, 6))
+	}
+	var gaps []string
+	for _, n := range l.deliver(gapQueue) {
+		gaps = append(gaps, fmt.Sprint(n.Subject, n.Position))
+	}
+	require.Equal(t, []string{"news0", "news1", "news2", "news3", "news4", "news5"}, gaps)
+}
+
+func TestAFloodOfGapsDropsOnlyGapsAndCountsThem(t *testing.T) {
+	l := newLeader()
+	l.startAnnounced("first")
+	l.startAnnounced("second")
+	for p := range proof.Position(maxNotices + 3) {
+		gap := l.openOf("news", 2, p, "source", 1, 0)
+		gap.Op = OpDecide
+		l.machine.Apply(&Batch{Epoch: l.epoch, Commands: []Command{gap}})
+	}
+	l.restart(t)
+	r := l.collect(1)
+	require.EqualValues(t, 3, r.Dropped)
+	require.Equal(t, []any{Replaced, proof.Position(3)}, []any{r.Notices[0].Turn, r.Notices[1].Position})
+	require.Zero(t, l.collect(2).Dropped)
+}
