@@ -11,6 +11,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -35,6 +36,22 @@ const (
 
 // Run serves until ctx ends.
 func Run(ctx context.Context, cfg Config) error {
+	if cfg.Ready != nil {
+		cfg.Ready = sync.OnceFunc(cfg.Ready)
+	}
+	err := run(ctx, cfg)
+	if !errors.Is(err, raft.ErrOutgrown) {
+		return err
+	}
+	aside := fmt.Sprintf("%s.outgrown-%d", logDir(cfg.Dir), time.Now().Unix())
+	slog.Warn("this ledger node sets its log aside, and copies the others", "reason", err, "moved_to", aside)
+	if err := os.Rename(logDir(cfg.Dir), aside); err != nil {
+		return fmt.Errorf("ledger.dir: %w", err)
+	}
+	return run(ctx, cfg)
+}
+
+func run(ctx context.Context, cfg Config) error {
 	if err := cfg.check(); err != nil {
 		return err
 	}
@@ -161,7 +178,7 @@ func loadKeys(cfg Config) (*identity.Network, *identity.Identity, *proof.Signer,
 func (s *service) serving() error {
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		if !s.node.Status(g).Serving {
-			return fmt.Errorf("group %d is recovering or has no leader", g)
+			return cmp.Or(s.node.Strangers(), fmt.Errorf("group %d is recovering or has no leader", g))
 		}
 	}
 	if s.machine.Stats().RoundMs == 0 {

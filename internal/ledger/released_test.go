@@ -47,9 +47,10 @@ func released(t *testing.T, commit string) *network {
 	}
 	n.secret, n.public = must(identity.Load(n.path("network.key"))), must(identity.LoadNetwork(n.path("network.json")))
 
-	// A lone node dials nobody, so it need not listen at the address in its folder.
+	// No peer dials a lone node, so it need not listen at the address in its folder.
 	n.members = []raft.Member{{Name: "ledger-0", Address: must(cluster.FreeAddress())}}
 	n.public.Ledgers = []string{n.members[0].Address}
+	require.NoError(t, n.public.Save(n.path("network.json")))
 	n.admin, n.gateway = n.party(proof.RoleAdmin), n.party(proof.RoleGateway)
 	return n
 }

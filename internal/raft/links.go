@@ -1,6 +1,7 @@
 package raft
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -17,7 +18,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const protocolName = "tombola-replica/2"
+const protocolName = "tombola-replica/3"
 
 const (
 	// kindOpen begins a link that carries packets both ways.
@@ -51,14 +52,15 @@ type links struct {
 	ctx     context.Context
 	dialers map[string]context.CancelFunc // by address
 	open    map[string][]*transport.Conn  // by name, newest last
-	// addresses holds where each name was last reached.
-	addresses map[string]string
+	// addresses holds where each name was last reached, and names who was last reached at each address.
+	addresses, names map[string]string
 }
 
 func newLinks(n *Node) *links {
 	return &links{
 		node: n, tls: n.cfg.Identity.ClientTLS(n.cfg.Network.Key, proof.RoleLedger, protocolName),
-		dialers: map[string]context.CancelFunc{}, open: map[string][]*transport.Conn{}, addresses: map[string]string{},
+		dialers: map[string]context.CancelFunc{}, open: map[string][]*transport.Conn{},
+		addresses: map[string]string{}, names: map[string]string{},
 	}
 }
 
@@ -100,6 +102,13 @@ func (l *links) keep(ctx context.Context, addresses map[string]bool) {
 	}
 }
 
+// nameAt returns the name of the node at an address, or the address if none has been reached there.
+func (l *links) nameAt(address string) string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return cmp.Or(l.names[address], address)
+}
+
 func (l *links) wait() { l.running.Wait() }
 
 func (l *links) dial(ctx context.Context, address string) (*transport.Conn, error) {
@@ -110,13 +119,13 @@ func (l *links) redial(ctx context.Context, address string) {
 	for reported := false; ; {
 		conn, err := l.dial(ctx, address)
 		if err == nil {
+			l.mu.Lock()
+			l.addresses[conn.Peer().Name], l.names[address] = address, conn.Peer().Name
+			l.mu.Unlock()
 			if conn.Peer().Name == l.node.name {
 				conn.Close()
 				return
 			}
-			l.mu.Lock()
-			l.addresses[conn.Peer().Name] = address
-			l.mu.Unlock()
 			release := context.AfterFunc(ctx, conn.Close)
 			_ = conn.Send(kindOpen, nil) // A broken link shows when it is read.
 			err, reported = l.carry(conn), false

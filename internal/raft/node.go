@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
 	"time"
 
@@ -103,7 +104,7 @@ func Open(cfg Config) (*Node, error) {
 }
 
 // Run returns nil once ctx has ended and the node's groups are handed on. It returns an
-// error if the disk fails, and the process should then exit.
+// error if the disk fails, and the process should then exit. After ErrOutgrown, it need not.
 func (n *Node) Run(ctx context.Context) error {
 	running, stop := context.WithCancel(context.WithoutCancel(ctx))
 	defer stop()
@@ -127,18 +128,20 @@ func (n *Node) Run(ctx context.Context) error {
 	}
 	appliers.Wait()
 	refuse(unsent)
-	if err != nil {
+	if err != nil && !errors.Is(err, ErrOutgrown) {
 		return err // A store that failed may never finish a write, or a Close.
 	}
 	others.Wait()
 	n.saving.Wait()
 	n.links.wait()
 	select {
-	case err := <-n.failed:
-		return err
+	case failure := <-n.failed:
+		if err = failure; !errors.Is(err, ErrOutgrown) {
+			return err
+		}
 	default:
-		return n.disk.Close()
 	}
+	return cmp.Or(n.disk.Close(), err)
 }
 
 // keepTime ticks until ctx has ended and the node has retired, or something fails.
@@ -183,7 +186,9 @@ func (n *Node) event(f func(*core.Core)) (ran bool) {
 	if n.stopped {
 		return false
 	}
-	f(n.core)
+	if f(n.core); n.core.Outgrown() {
+		n.fail(ErrOutgrown)
+	}
 	actions := n.core.Take()
 	for _, p := range actions.Packets {
 		n.links.send(p)
@@ -229,28 +234,54 @@ func (n *Node) contact(ctx context.Context) {
 			addresses[m.Address] = true
 		}
 		recovering.Set(gauge(!c.Recovered()))
-		if !c.Recovered() {
-			for _, address := range n.cfg.Network.Ledgers {
-				addresses[address] = true
+		if c.Recovered() {
+			return
+		}
+		var names []string
+		for _, address := range n.cfg.Network.Ledgers {
+			if addresses[address] = true; !slices.Contains(c.Members(), Member{Name: n.name, Address: address}) {
+				names = append(names, n.links.nameAt(address))
 			}
 		}
+		c.Expect(names)
 	})
 	n.links.keep(ctx, addresses)
 }
 
 func (n *Node) reportRecovery() {
 	n.event(func(c *core.Core) {
+		if err := strangers(c); err != nil {
+			slog.Error(err.Error(), "node", n.name)
+		}
 		members := c.Members()
 		switch {
 		case c.Recovered():
+		case len(members) == 1 && members[0].Name == n.name:
+			slog.Warn("this ledger node's folder says that it is the only one, but its network file names others; start them, or take them out of the file if they were removed",
+				"node", n.name, "waiting_for", c.Unanswered())
 		case len(members) == 0:
-			slog.Warn("this ledger node's folder is empty, and it has reached no node with a ledger; start the others, or create the cluster", "node", n.name)
+			slog.Warn("this ledger node's folder is empty, and it has reached too few nodes with one ledger; start the others, or create the cluster", "node", n.name)
 		case !slices.ContainsFunc(members, func(m Member) bool { return m.Name == n.name }):
 			slog.Warn("this ledger node is not a member; add it to the cluster", "node", n.name)
 		default:
 			slog.Warn("this ledger node is still recovering", "node", n.name, "waiting_for", c.Unanswered())
 		}
 	})
+}
+
+func strangers(c *core.Core) error {
+	names := c.Strangers()
+	if len(names) == 0 {
+		return nil
+	}
+	return fmt.Errorf("this ledger node holds another history than %s, as after a restore that not all took part in; "+
+		"stop each node whose history is not wanted, move its folder away, and start it again", strings.Join(names, ", "))
+}
+
+// Strangers returns an error that names the nodes of another history, if any are within reach.
+func (n *Node) Strangers() (err error) {
+	n.event(func(c *core.Core) { err = strangers(c) })
+	return err
 }
 
 // SetReach says how many gateways the node is in touch with. One that has far fewer than another hands its groups on.

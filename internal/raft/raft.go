@@ -4,15 +4,20 @@
 package raft
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
+	"hash/fnv"
 	"io"
+	"math/rand/v2"
 	"net"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/tombola-live/tombola/internal/raft/core"
 	"github.com/tombola-live/tombola/internal/raft/storage"
+	"github.com/tombola-live/tombola/proof"
 )
 
 type (
@@ -42,6 +47,8 @@ var (
 	ErrOverloaded = core.ErrOverloaded
 	// ErrRefused reports a change of members that was not made. The error that wraps it says why.
 	ErrRefused = core.ErrRefused
+	// ErrOutgrown ends a node that must be run again on an empty folder.
+	ErrOutgrown = errors.New("its folder is from when it was the only ledger node, and the ledger has had others since")
 )
 
 // Create makes one member's folder for a new cluster. Every member needs one, made from the same
@@ -53,7 +60,7 @@ func Create(dir, self string, members []Member, groups int) error {
 	if err := checkMembers(self, members); err != nil {
 		return err
 	}
-	return storage.Create(vfs.Default, dir, storage.Owner{Name: self, Groups: uint32(groups)}, core.Genesis(members, groups))
+	return storage.Create(vfs.Default, dir, storage.Owner{Name: self, Groups: uint32(groups)}, core.Genesis(members, groups, newToken()))
 }
 
 // Restore is like Create, but the cluster carries on from what Node.Backup returned. All that came
@@ -71,7 +78,17 @@ func Restore(dir, self string, members []Member, backup []byte, commands ...[]by
 		b.Groups[0].Commit(cmd)
 	}
 	owner := storage.Owner{Network: b.Network, Name: self, Groups: uint32(len(b.Groups))}
-	return storage.Create(vfs.Default, dir, owner, core.FromBackup(b.Groups, members))
+	return storage.Create(vfs.Default, dir, owner, core.FromBackup(b.Groups, members, originOf(backup, members, commands), newToken()))
+}
+
+func newToken() core.Token { return core.Token(rand.Uint64()) }
+
+// originOf sums all that the nodes of one restore must agree on.
+func originOf(backup []byte, members []Member, commands [][]byte) uint64 {
+	sum := fnv.New64a()
+	byName := slices.SortedFunc(slices.Values(members), func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	fmt.Fprintf(sum, "%x %q %x", proof.Sum(backup), byName, commands)
+	return sum.Sum64()
 }
 
 func checkMembers(self string, members []Member) error {

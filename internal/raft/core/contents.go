@@ -18,8 +18,9 @@ const firstIndex = 1
 
 // Contents is all that a node keeps on disk.
 type Contents struct {
-	Known  Incarnations
-	Groups []Saved
+	History History
+	Known   Incarnations
+	Groups  []Saved
 }
 
 // Saved is one group's part of Contents. The zero value is an empty disk.
@@ -75,12 +76,13 @@ func (s *Saved) Commit(cmd []byte) {
 
 // A Write changes a disk's Contents.
 type Write struct {
-	// Known is nil if it is unchanged.
+	// History and Known are nil if they are unchanged.
+	History *History
 	Known   Incarnations
 	Changes []Change
 }
 
-func (w *Write) empty() bool { return w.Known == nil && len(w.Changes) == 0 }
+func (w *Write) empty() bool { return w.History == nil && w.Known == nil && len(w.Changes) == 0 }
 
 // A Change is a step in one group's part of a Write. Its fields take effect in order.
 type Change struct {
@@ -95,18 +97,18 @@ type Change struct {
 	Entries  []*pb.Entry
 }
 
-// Genesis returns what each member of a new cluster starts from.
-func Genesis(members []Member, groups int) Contents {
+// Genesis returns what a member of a new cluster starts from. Each has a token of its own.
+func Genesis(members []Member, groups int, token Token) Contents {
 	saved := make([]Saved, groups)
 	for i := range saved {
 		saved[i] = Saved{State: State{Term: 1, Commit: firstIndex}, Snapshot: Snapshot{Index: firstIndex, Term: 1}}
 	}
-	return FromBackup(saved, members)
+	return FromBackup(saved, members, 0, token)
 }
 
-// FromBackup returns what each member starts from, in a cluster that carries on from a Backup.
-func FromBackup(backup []Saved, members []Member) Contents {
-	var contents Contents
+// FromBackup is like Genesis, for a cluster that carries on from a Backup. All its members have one origin.
+func FromBackup(backup []Saved, members []Member, origin uint64, token Token) Contents {
+	contents := Contents{History: History{Origin: origin, Tokens: []Token{token}}}
 	for _, saved := range backup {
 		saved.Snapshot.Membership = Membership{Index: saved.Snapshot.Index, Version: 1, Members: members}
 		entries := make([]*pb.Entry, len(saved.Entries))

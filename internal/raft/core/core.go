@@ -66,6 +66,11 @@ type Core struct {
 	// reach is how many gateways this node is in touch with, and unreached for how many ticks that has been too few.
 	reach, unreached int
 
+	history History
+	// expected holds the other nodes of the network file, once the driver has told.
+	expected       []string
+	told, outgrown bool
+
 	// incarnation is this start's number, and known holds the highest seen for each node.
 	incarnation uint64
 	known       Incarnations
@@ -83,6 +88,11 @@ type Core struct {
 
 type peer struct {
 	name string
+	// history and members are what it said of its own when it last spoke, and blank that it held no entry.
+	history History
+	members []Member
+	spoke   int
+	blank   bool
 	// heard is the tick of the last hello; fitSince is when they began to say Fit without a break.
 	heard, fitSince   int
 	informed, fit     bool
@@ -107,12 +117,13 @@ type held struct {
 func New(cfg Config) *Core {
 	c := &Core{
 		name: cfg.Self, id: idOf(cfg.Self), rand: cfg.Rand, snapshotBytes: cfg.SnapshotBytes, spreadRate: cfg.SpreadRate,
-		known: cfg.Disk.Known, peers: map[uint64]*peer{}, next: new(batch),
+		history: historyOf(cfg.Disk), known: cfg.Disk.Known, peers: map[uint64]*peer{}, next: new(batch),
 	}
 	for i, saved := range cfg.Disk.Groups {
 		c.groups = append(c.groups, newGroup(c, GroupID(i), saved))
 	}
 	c.reincarnate(c.known.of(c.id))
+	c.nameHistory()
 	c.settle()
 	return c
 }
@@ -124,7 +135,7 @@ func (c *Core) Take() Actions {
 		c.out.Write = &c.writing.Write
 	}
 	for _, p := range c.out.Packets {
-		p.Known = c.known
+		p.History, p.Known = c.history, c.known
 	}
 	out := c.out
 	c.out = Actions{}
@@ -136,6 +147,9 @@ func (c *Core) Tick() {
 	c.ticks++
 	if c.ticks%askTicks == 0 && !c.Recovered() {
 		c.packetTo("").Ask = true
+		for _, g := range c.groups {
+			g.weigh()
+		}
 	}
 	if c.ticks%helloTicks == 0 {
 		c.greet()
@@ -149,16 +163,32 @@ func (c *Core) Tick() {
 }
 
 func (c *Core) greet() {
+	committed := make([]EntryID, len(c.groups))
+	for i, g := range c.groups {
+		committed[i] = g.applied
+	}
 	c.packetTo("").Hello = &Hello{
 		Informed: c.informed(), Fit: c.Recovered() && c.willing() && !c.disk.lagging, Wanted: c.wanted, Followed: c.followed,
-		SpreadRate: uint64(c.spreadRate), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest),
+		SpreadRate: uint64(c.spreadRate), Reach: uint32(c.reach), WriteTicks: uint32(c.disk.longest), Blank: c.blank(), Committed: committed,
 	}
 }
 
 // Receive handles a packet from the named node.
 func (c *Core) Receive(from string, p *Packet) {
-	id := idOf(from)
-	sender := c.meet(from)
+	defer c.settle()
+	id, sender := idOf(from), c.meet(from)
+	if !c.recognises(sender, p) {
+		return
+	}
+	if p.Hello != nil {
+		c.compare(p.Hello.Wanted)
+	}
+	if len(p.Answers) > 0 {
+		c.compare(p.Answers[0].Membership)
+	}
+	if c.outgrown {
+		return
+	}
 	c.learn(p.Known)
 	if p.Ask {
 		c.answer(from)
@@ -180,7 +210,6 @@ func (c *Core) Receive(from string, p *Packet) {
 			}
 		}
 	}
-	c.settle()
 }
 
 // Written reports that the last Write is durable.
@@ -270,6 +299,9 @@ func (c *Core) greeted(p *peer, hello *Hello) {
 	p.heard, p.informed, p.fit, p.followed = c.ticks, hello.Informed, hello.Fit, hello.Followed
 	p.spreadRate, p.reach, p.writeTicks = int(hello.SpreadRate), int(hello.Reach), int(hello.WriteTicks)
 	c.want(hello.Wanted)
+	for i, committed := range hello.Committed[:min(len(hello.Committed), len(c.groups))] {
+		c.groups[i].hearOfCommit(committed)
+	}
 }
 
 // alive reports whether a peer is up and takes part in Raft.

@@ -129,7 +129,12 @@ func (g *group) receive(m Message) {
 }
 
 // step ignores Raft's only refusal, which is of a reply from a node that is no longer a member.
-func (g *group) step(m *pb.Message) { _ = g.raft.Step(m) }
+func (g *group) step(m *pb.Message) {
+	if m.GetType() == pb.MsgAppResp {
+		g.discount(m)
+	}
+	_ = g.raft.Step(m)
+}
 
 // follow makes this node a follower in the given term, if that is later than its own.
 func (g *group) follow(term uint64) {

@@ -6,6 +6,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	pb "go.etcd.io/raft/v3/raftpb"
+
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // entryOverheadBytes is roughly what an entry costs in memory, beside its data.
@@ -13,6 +15,12 @@ const entryOverheadBytes = 128
 
 // An EntryID names an entry. Of two logs, the one with the greater last EntryID is ahead.
 type EntryID struct{ Term, Index uint64 }
+
+// Fields implements canon.Value.
+func (a *EntryID) Fields(c *canon.Codec) {
+	canon.U64(c, &a.Term)
+	canon.U64(c, &a.Index)
+}
 
 func (a EntryID) compare(b EntryID) int {
 	return cmp.Or(cmp.Compare(a.Term, b.Term), cmp.Compare(a.Index, b.Index))

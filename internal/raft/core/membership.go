@@ -100,7 +100,14 @@ func (c *Core) Contacts() []Member {
 	for _, g := range c.groups {
 		contacts = append(contacts, g.membership.Members...)
 		if g.recovery != nil {
-			contacts = append(contacts, g.recovery.membership.Members...)
+			for _, m := range g.recovery.memberships {
+				contacts = append(contacts, m.Members...)
+			}
+		}
+	}
+	if !c.history.Named {
+		for _, p := range c.peers {
+			contacts = append(contacts, p.members...) // It takes a history only on the word of most of them.
 		}
 	}
 	return slices.DeleteFunc(contacts, func(m Member) bool { return m.Name == c.name })
@@ -159,6 +166,8 @@ func (g *group) vet(m Member, add bool, next Membership) error {
 		return fmt.Errorf("a network has at most %d ledger nodes; remove one first", MaxMembers)
 	case len(next.Members) == 0:
 		return fmt.Errorf("%s is the last ledger node", m.Name)
+	case add && slices.Contains(c.Strangers(), m.Name):
+		return fmt.Errorf("%s holds another history of the ledger; start it on an empty folder", m.Name)
 	case add && m.Name != c.name && !c.alive(c.meet(m.Name)):
 		// As a member it would need more answers than it does now, perhaps from a node that is dead.
 		return fmt.Errorf("%s has not reached the other ledger nodes; check that it runs, and its network file", m.Name)
@@ -166,6 +175,31 @@ func (g *group) vet(m Member, add bool, next Membership) error {
 		return fmt.Errorf("only %d of the %d members would be up, which is no majority; start the others, or remove the dead ones first", up, len(next.Members))
 	}
 	return nil
+}
+
+// discount keeps the member that is leaving a cluster of three from acknowledging its own removal, or anything after it.
+// Nobody asks a node that was removed, so each of the two that stay must hold all that the other could lose.
+func (g *group) discount(ack *pb.Message) {
+	if len(g.membership.Members) != 3 || ack.GetReject() {
+		return
+	}
+	if next := g.newestMembership(); len(next.Members) == 2 && !next.has(ack.GetFrom()) {
+		ack.Index = new(min(ack.GetIndex(), next.Index-1))
+	}
+}
+
+// hearOfCommit ends a change of members that only a peer knows to be committed. If that peer is the one that left, it cannot
+// lead, and its longer log keeps it from voting. So the last member would wait for ever for a vote that it no longer needs.
+func (g *group) hearOfCommit(committed EntryID) {
+	if g.leader != 0 || committed.Index <= g.state.Commit || g.newestMembership().Index <= g.state.Commit {
+		return
+	}
+	// Raft commits the entry only if its log has it. The reply goes to nobody.
+	g.step(&pb.Message{
+		Type: pb.MsgApp.Enum(), From: new(uint64(nobody)), Term: new(g.state.Term),
+		LogTerm: &committed.Term, Index: &committed.Index, Commit: &committed.Index,
+	})
+	g.follow(g.state.Term)
 }
 
 // followWanted takes a playlist group one member closer to group 0.
@@ -243,8 +277,13 @@ func (c *Core) want(r Membership) {
 }
 
 // committedMembership looks ahead of what is applied, which waits for the disk.
-func (g *group) committedMembership() Membership {
-	for _, e := range slices.Backward(g.log.between(g.applied.Index, g.state.Commit)) {
+func (g *group) committedMembership() Membership { return g.membershipAt(g.state.Commit) }
+
+// newestMembership is the last in the log. Another node may know that it is committed.
+func (g *group) newestMembership() Membership { return g.membershipAt(g.log.last().Index) }
+
+func (g *group) membershipAt(index uint64) Membership {
+	for _, e := range slices.Backward(g.log.between(g.applied.Index, index)) {
 		if e.GetType() == pb.EntryConfChange {
 			_, membership := decodeMembership(e)
 			return membership

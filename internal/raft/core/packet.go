@@ -11,8 +11,9 @@ const maxListed = 1 << 20
 // A Packet is all that one node has for another at one moment, over all groups.
 type Packet struct {
 	// To is not sent. If empty, the packet is for every node that can be reached.
-	To    string
-	Known Incarnations
+	To      string
+	History History
+	Known   Incarnations
 	// Ask is set by a node that is recovering. Answers has one for each group.
 	Ask      bool
 	Answers  []Answer
@@ -28,6 +29,7 @@ func (p *Packet) Snapshot() (GroupID, *Snapshot) { return p.Messages[0].Group, p
 
 // Fields implements canon.Value.
 func (p *Packet) Fields(c *canon.Codec) {
+	p.History.Fields(c)
 	p.Known.Fields(c)
 	c.Bool(&p.Ask)
 	canon.List(c, &p.Answers, MaxGroups)
@@ -47,6 +49,10 @@ type Hello struct {
 	Reach uint32
 	// WriteTicks is the longest of its writes of late.
 	WriteTicks uint32
+	// Blank says that it holds no entry.
+	Blank bool
+	// Committed is the last entry that it has applied, in each group.
+	Committed []EntryID
 }
 
 // Fields implements canon.Value.
@@ -58,6 +64,8 @@ func (h *Hello) Fields(c *canon.Codec) {
 	canon.U64(c, &h.SpreadRate)
 	canon.U32(c, &h.Reach)
 	canon.U32(c, &h.WriteTicks)
+	c.Bool(&h.Blank)
+	canon.List(c, &h.Committed, MaxGroups)
 }
 
 // A Message is one Raft message. The link that carries it says who it is from and for.

@@ -15,8 +15,8 @@ import (
 // or an earlier one. Until its log is level with theirs, it votes only for one that is.
 type recovery struct {
 	answers map[uint64]Answer
-	// membership is the newest that the node or an answer has shown.
-	membership Membership
+	// memberships are those that may be in force: the newest that is known to be committed, and any after it in a log.
+	memberships []Membership
 	// informed is set once enough have answered. No log behind floor is sure to hold all that was committed.
 	informed bool
 	floor    EntryID
@@ -25,17 +25,18 @@ type recovery struct {
 
 // An Answer tells a recovering node how far a peer has come in one group.
 type Answer struct {
-	Term       uint64
-	Last       EntryID
-	Membership Membership
+	Term uint64
+	Last EntryID
+	// Membership is the newest that it knows to be committed, and Newest the last in its log.
+	Membership, Newest Membership
 }
 
 // Fields implements canon.Value.
 func (a *Answer) Fields(c *canon.Codec) {
 	canon.U64(c, &a.Term)
-	canon.U64(c, &a.Last.Term)
-	canon.U64(c, &a.Last.Index)
+	a.Last.Fields(c)
 	a.Membership.Fields(c)
+	a.Newest.Fields(c)
 }
 
 // Recovered reports whether the node has caught up in all groups. Until then, no other node's disk may be lost.
@@ -47,18 +48,30 @@ func (c *Core) informed() bool {
 	return !slices.ContainsFunc(c.groups, func(g *group) bool { return g.recovery != nil && !g.recovery.informed })
 }
 
-// Unanswered returns the members that have shown no log, while the node needs more answers.
+// Unanswered returns the nodes that have shown no log, while this one needs more answers.
 func (c *Core) Unanswered() (names []string) {
 	for _, g := range c.groups {
-		if r := g.recovery; r != nil && !r.informed {
-			for _, m := range r.membership.Members {
-				if r.answers[idOf(m.Name)].Last.Index == 0 && m.Name != c.name && !slices.Contains(names, m.Name) {
+		r := g.recovery
+		if r == nil || r.informed {
+			continue
+		}
+		for _, membership := range r.memberships {
+			if c.aloneIn(membership) {
+				names = append(names, g.unheard()...)
+			}
+			for _, m := range membership.Members {
+				if r.answers[idOf(m.Name)].Last.Index == 0 && m.Name != c.name {
 					names = append(names, m.Name)
 				}
 			}
 		}
 	}
-	return names
+	slices.Sort(names)
+	return slices.Compact(names)
+}
+
+func (g *group) standing() Answer {
+	return Answer{Term: g.state.Term, Last: g.log.last(), Membership: g.committedMembership(), Newest: g.newestMembership()}
 }
 
 // answer waits until the asker's incarnation is on disk. A node answers even while it recovers
@@ -67,7 +80,7 @@ func (c *Core) answer(to string) {
 	asker := c.known.of(idOf(to))
 	answers := make([]Answer, len(c.groups))
 	for i, g := range c.groups {
-		answers[i] = Answer{Term: g.state.Term, Last: g.log.last(), Membership: g.committedMembership()}
+		answers[i] = g.standing()
 	}
 	c.whenDurable(func() {
 		if c.known.of(idOf(to)) == asker {
@@ -83,46 +96,82 @@ func (g *group) answered(from uint64, a Answer) {
 	}
 }
 
-func (g *group) weigh() {
-	r := g.recovery
-	r.membership = g.committedMembership()
-	term := g.state.Term
-	for _, a := range r.answers {
-		if term = max(term, a.Term); a.Membership.Index > r.membership.Index {
-			r.membership = a.Membership
+// survey returns the highest term that the node has heard of, and the memberships that may be in force, oldest first.
+func (g *group) survey() (term uint64, memberships []Membership) {
+	own := g.standing()
+	term, committed := own.Term, own.Membership
+	for _, a := range g.recovery.answers {
+		if term = max(term, a.Term); a.Membership.Index > committed.Index {
+			committed = a.Membership
 		}
 	}
-	var lasts []EntryID
-	size, others, stocked := len(r.membership.Members), 0, 0
-	for _, m := range r.membership.Members {
+	// If a later one was committed, it is in the log of a member that must answer.
+	memberships = []Membership{committed, own.Newest}
+	for _, m := range committed.Members {
+		memberships = append(memberships, g.recovery.answers[idOf(m.Name)].Newest)
+	}
+	return term, append(memberships[:1], slices.DeleteFunc(memberships[1:], func(m Membership) bool { return m.Index <= committed.Index })...)
+}
+
+func lost(last EntryID, h History) bool { return last.Index == 0 && !h.Newcomer }
+
+// voices returns how far the logs of the other members that have answered reach, least first, and how many of those are not lost.
+func (g *group) voices(membership Membership) (lasts []EntryID, others, stocked int) {
+	for _, m := range membership.Members {
 		if m.Name != g.core.name {
 			others++
-			if a, ok := r.answers[idOf(m.Name)]; ok {
-				lasts = append(lasts, a.Last)
-				stocked += int(min(a.Last.Index, 1))
+			if a, ok := g.recovery.answers[idOf(m.Name)]; ok {
+				if lasts = append(lasts, a.Last); !lost(a.Last, g.core.meet(m.Name).history) {
+					stocked++
+				}
 			}
 		}
 	}
-	// Of an even membership this is one more than it needs, which covers the memberships before and after it.
-	needed := min(others, size/2+1)
-	if size == 0 || len(lasts) < needed {
+	slices.SortFunc(lasts, EntryID.compare)
+	return lasts, others, stocked
+}
+
+// leapTerms is more than two nodes could go through without the third, while they can commit nothing.
+const leapTerms = 1000
+
+func (g *group) weigh() {
+	r := g.recovery
+	if r == nil {
 		return
 	}
-	// Two lost disks are more than the rule can make up for, so one empty disk does not vouch for another.
-	if g.log.last().Index == 0 && stocked < min(others, (size+1)/2) {
-		return
-	}
-	// Any set of that size will do. The lowest keeps a dead node's uncommitted tail from blocking elections.
+	var term uint64
 	var floor EntryID
-	if slices.SortFunc(lasts, EntryID.compare); needed > 0 {
-		floor = lasts[needed-1]
+	term, r.memberships = g.survey()
+	for i, membership := range r.memberships {
+		size := len(membership.Members)
+		lasts, others, stocked := g.voices(membership)
+		// Of an even membership this is one more than it needs, which covers the one before it.
+		needed := min(others, size/2+1)
+		if i > 0 {
+			needed = min(needed, (size+1)/2)
+		}
+		if size == 0 || len(lasts) < needed || g.core.aloneIn(membership) && !g.heardAll() {
+			return
+		}
+		// Two lost disks are more than the rule can make up for, so one empty disk does not vouch for another.
+		if i == 0 && lost(g.log.last(), g.core.history) && stocked < min(others, (size+1)/2) {
+			return
+		}
+		// Any set of that size will do. The lowest keeps a dead node's uncommitted tail from blocking elections.
+		if needed > 0 && lasts[needed-1].compare(floor) > 0 {
+			floor = lasts[needed-1]
+		}
 	}
-	if !r.informed {
-		r.informed, r.floor, g.fence = true, floor, term
-		g.follow(term)
-	} else if floor.compare(r.floor) < 0 {
-		r.floor = floor
+	if r.informed {
+		r.floor = slices.MinFunc([]EntryID{r.floor, floor}, EntryID.compare)
+		return
 	}
+	// Two members have no answer to spare for the three before them. This node may have elected the third, unknown to the second.
+	if committed := r.memberships[0]; len(committed.Members) == 2 && committed.has(g.core.id) {
+		term += leapTerms
+	}
+	r.informed, r.floor, g.fence = true, floor, term
+	g.follow(term)
 }
 
 // admits reports whether Raft may see a message.

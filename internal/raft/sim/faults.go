@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 const maxHosts = 8
 
 type faults struct {
+	shape  Shape
 	healed bool
 	// victim lost its disk, and has not been seen to recover. No other disk is lost meanwhile.
 	victim *host
@@ -39,6 +41,9 @@ func (w *world) misbehave() {
 		if w.chance(0.65) {
 			mix = append(mix, fault)
 		}
+	}
+	if w.shape.restless {
+		mix = append(mix, w.changeMembers, w.changeMembers, w.changeMembers, w.loseDisk)
 	}
 	w.every(pick(w, 100*time.Millisecond, 250*time.Millisecond, 600*time.Millisecond), func() bool {
 		if !w.healed {
@@ -85,10 +90,19 @@ func (w *world) losePower() {
 	}
 }
 
+// diskIsBad reports whether the last host to lose its disk has yet to recover.
+func (w *world) diskIsBad() bool {
+	return w.victim != nil && (!w.victim.up() || !w.victim.core.Recovered())
+}
+
+// loseDisk spares a ledger that has, or may have, one member. Its disk is the only copy.
 func (w *world) loseDisk() {
+	if len(w.members) == 1 || len(w.members) == 2 && w.change != nil && !w.change.add {
+		return
+	}
 	h := w.target()
-	if v := w.victim; v != nil && (!v.up() || !v.core.Recovered()) {
-		h = v
+	if w.diskIsBad() {
+		h = w.victim
 	}
 	w.victim = h
 	w.restart(h)
@@ -181,7 +195,7 @@ func (w *world) mendAll() {
 	}
 }
 
-// changeMembers acts as an operator: it repeats one change until that is complete, and keeps three to six members.
+// changeMembers acts as an operator: it repeats one change until that is complete.
 func (w *world) changeMembers() {
 	leader := w.leader(0)
 	if w.change != nil || !leader.up() || !leader.status[0].Leading {
@@ -189,7 +203,9 @@ func (w *world) changeMembers() {
 	}
 	members := w.members
 	switch {
-	case len(members) > 3 && (len(members) == 6 || w.chance(0.5)):
+	case len(members) == 2 && w.diskIsBad():
+		return
+	case len(members) > w.shape.least && (len(members) == w.shape.most || w.chance(0.5)):
 		w.change = &change{host: pick(w, members...)}
 	case len(w.hosts) < maxHosts:
 		w.change = &change{host: w.addHost(), add: true}
@@ -197,8 +213,19 @@ func (w *world) changeMembers() {
 	default:
 		return
 	}
-	w.reshaped = true
-	current := w.change
+	w.pursue(w.change)
+}
+
+// networkFile names the members that the operator knows of.
+func (w *world) networkFile() (names []string) {
+	for _, h := range w.members {
+		names = append(names, h.Name)
+	}
+	return names
+}
+
+func (w *world) pursue(current *change) {
+	w.change, w.reshaped = current, true
 	w.every(200*time.Millisecond, func() bool {
 		if w.change == current {
 			w.tryChange(w.leader(0), current)
@@ -211,6 +238,7 @@ func (w *world) tryChange(h *host, c *change) {
 	done := func(version any, err error) {
 		if err == nil && w.change == c && h.core.Changed(version.(uint64), c.host.Name) {
 			w.note("members changed", c.host, "added", c.add)
+			w.counts[fmt.Sprint("changed from ", len(w.members), " members")]++
 			w.change = nil
 			if c.add {
 				w.members = append(w.members, c.host)

@@ -58,6 +58,7 @@ func (h *host) start() {
 		Self: h.Name, Disk: clone(h.disk), Rand: rand.New(rand.NewPCG(w.rand.Uint64(), 0)),
 		SnapshotBytes: pick(w, 2<<10, 16<<10, 1<<20), SpreadRate: h.spreadRate(),
 	})}
+	p.core.Expect(w.networkFile())
 	for g := range p.machines {
 		p.machines[g] = newWitness(w, core.GroupID(g))
 	}
@@ -87,6 +88,12 @@ func (h *host) crash() {
 		h.world.note("lost write", h)
 	}
 	h.process = nil
+}
+
+func (h *host) returnWith(disk core.Contents) {
+	h.crash()
+	h.disk = disk
+	h.start()
 }
 
 func (h *host) resume() {
@@ -132,7 +139,12 @@ func (h *host) do(f func(*core.Core)) {
 		h.postponed = append(h.postponed, f)
 		return
 	}
-	f(h.core)
+	if f(h.core); h.core.Outgrown() {
+		require(h == h.world.victim, "%s gave up a good disk", h)
+		h.world.note("outgrown disk", h)
+		h.returnWith(emptyDisk())
+		return
+	}
 	actions := h.core.Take()
 	for _, t := range actions.Tasks {
 		h.perform(t)
@@ -179,6 +191,9 @@ func clone(disk core.Contents) core.Contents {
 }
 
 func persist(disk *core.Contents, w *core.Write) {
+	if w.History != nil {
+		disk.History = *w.History
+	}
 	if w.Known != nil {
 		disk.Known = w.Known
 	}

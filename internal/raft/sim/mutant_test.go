@@ -26,7 +26,7 @@ func TestDeliberateFaultsAreCaught(t *testing.T) {
 		}, {
 			File: core + "recovery.go", Old: "needed := min(others, size/2+1)", New: "needed := 0",
 		}}},
-		"voting for a log that is behind": {"TestSeeds", lost, []mutant.Edit{{
+		"voting for a log that is behind": {"TestScriptAForgottenEntry", lost, []mutant.Edit{{
 			File: core + "recovery.go", Old: "return !behind &&", New: "return (true || behind) &&",
 		}}},
 		"voting twice in a term": {"TestScriptAForgottenVote", "two leaders", []mutant.Edit{{

@@ -63,12 +63,6 @@ func (h *host) tick(times int) {
 	}
 }
 
-func (h *host) returnWith(disk core.Contents) {
-	h.crash()
-	h.disk = disk
-	h.start()
-}
-
 // try proposes a command, and returns where to see whether it was acknowledged.
 func (h *host) try() *bool {
 	acknowledged := new(bool)
@@ -186,6 +180,21 @@ func TestScriptAForgottenTermDoesNotReviveAnOldLeader(t *testing.T) {
 		x.tick(2)
 		old.tick(2)
 		require(!*old.try(), "a deposed leader committed")
+	})
+}
+
+func TestScriptAForgottenEntryElectsNoLogWithoutIt(t *testing.T) {
+	script(t, 3, func(w *world, hosts []*host) {
+		leader, x, lagging := hosts[0], hosts[1], hosts[2]
+		disk := clone(x.disk)
+		w.stopClocks(true)
+		w.connect(set(leader, x))
+		require(*leader.try(), "two of three did not commit")
+		x.forget(disk, leader, lagging)
+		w.connect(set(x, lagging))
+		w.stopClocks(false)
+		w.runFor(3 * time.Second)
+		lagging.try()
 	})
 }
 

@@ -58,11 +58,27 @@ type world struct {
 	faults
 }
 
+// A Shape is the sizes that a run's cluster goes through.
+type Shape struct {
+	// It begins with one of first, and keeps from least to most members.
+	first       []int
+	least, most int
+	// restless says that its members change in every run, and often.
+	restless bool
+}
+
+// The shapes.
+var (
+	Usual = Shape{first: []int{3, 3, 5, 5, 5}, least: 3, most: 6}
+	Small = Shape{first: []int{1, 2, 3}, least: 1, most: 3, restless: true}
+)
+
 // Run plays one seed, and returns the first broken promise. It describes the run to trace, unless that is nil.
-func Run(seed uint64, trace io.Writer) (Report, error) {
+func Run(shape Shape, seed uint64, trace io.Writer) (Report, error) {
 	w := newWorld(seed, trace)
+	w.shape = shape
 	err := w.play(func() {
-		w.found(pick(w, 3, 3, 5, 5, 5))
+		w.found(pick(w, shape.first...))
 		w.work()
 		w.misbehave()
 		w.runFor(faultyFor)
@@ -109,8 +125,10 @@ func (w *world) found(size int) {
 	}
 	for _, h := range w.hosts {
 		w.members = append(w.members, h)
-		h.disk = core.Genesis(members, groups)
+		h.disk = core.Genesis(members, groups, core.Token(len(w.members)))
 		h.copies = append(h.copies, clone(h.disk))
+	}
+	for _, h := range w.hosts {
 		h.start()
 	}
 }

@@ -17,7 +17,7 @@ func (d *Disk) load(owner Owner) (core.Contents, error) {
 	if err := d.checkOwner(owner); err != nil {
 		return contents, err
 	}
-	if err := d.get(key(keyKnown, 0), &contents.Known); err != nil {
+	if err := errors.Join(d.get(key(keyHistory, 0), &contents.History), d.get(key(keyKnown, 0), &contents.Known)); err != nil {
 		return contents, d.damaged(err)
 	}
 	for i := range contents.Groups {

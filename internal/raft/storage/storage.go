@@ -29,6 +29,7 @@ const (
 	keyState
 	keySnapshot
 	keyEntry
+	keyHistory
 )
 
 func key(kind byte, g core.GroupID) []byte {
@@ -73,7 +74,7 @@ func Create(fs vfs.FS, dir string, owner Owner, contents core.Contents) error {
 	if err != nil {
 		return err
 	}
-	var w core.Write
+	w := core.Write{History: &contents.History}
 	for i, saved := range contents.Groups {
 		w.Changes = append(w.Changes, core.Change{Group: core.GroupID(i), State: saved.State, Install: &saved.Snapshot, Entries: saved.Entries})
 	}
@@ -149,6 +150,9 @@ func (d *Disk) Write(w *core.Write) error {
 		errs = append(errs, b.DeleteRange(entryKey(g, from), entryKey(g, before), nil))
 	}
 	const end = 1<<64 - 1
+	if w.History != nil {
+		set(key(keyHistory, 0), w.History)
+	}
 	if w.Known != nil {
 		set(key(keyKnown, 0), &w.Known)
 	}

@@ -21,7 +21,7 @@ import (
 
 var (
 	owner   = Owner{Network: proof.Key{1}, Name: "a", Groups: 2}
-	genesis = core.Genesis([]core.Member{{Name: "a", Address: "a:1"}}, 2)
+	genesis = core.Genesis([]core.Member{{Name: "a", Address: "a:1"}}, 2, 1)
 )
 
 func entries(term, from, through uint64, data []byte) (list []*pb.Entry) {
