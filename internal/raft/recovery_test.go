@@ -189,7 +189,7 @@ func TestTheWinIsLostWithoutTheRecoveryRule(t *testing.T) {
 	const file = "internal/raft/core/recovery.go"
 	output := mutant.Test(t, "./internal/raft", "TestAWinSurvives", []mutant.Edit{
 		{File: file, Old: "needed := min(others, size/2+1)", New: "needed := 0"},
-		{File: file, Old: "stocked < min(others, (size+1)/2)", New: "false"},
+		{File: file, Old: "stocked < min(others, (size+1)/2)", New: "stocked < 0 * others"},
 	})
 	require.Contains(t, output, "the two nodes without the win went on")
 }
