@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"slices"
 
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -42,5 +43,15 @@ func Reach(k, gateways, workers int) int {
 }
 
 func (s *state) reach() int {
-	return Reach(int(s.rules.GatewaysPerWorker), len(s.present), len(s.workers))
+	return Reach(int(s.rules.GatewaysPerWorker), len(s.present), s.active)
+}
+
+// countActive runs once a round. Retired and banned keys are kept for ever, and serve no gateway.
+func (s *state) countActive() {
+	s.active = 0
+	for _, w := range s.workers {
+		if w.Standing == pb.Worker_STANDING_ACTIVE {
+			s.active++
+		}
+	}
 }

@@ -59,6 +59,8 @@ type state struct {
 	gateways  map[string]*gateway
 	// present names the gateways that are not absent, in order.
 	present []string
+	// active is how many workers were so at the last round. Only reads may depend on it.
+	active  int
 	revoked map[holder]*pb.Holder
 	engines map[string]*pb.Engine
 

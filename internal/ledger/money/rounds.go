@@ -46,6 +46,7 @@ func (s *state) advance(draw *pb.Draw) error {
 		s.unlockDue()
 	}
 	s.markAbsentees()
+	s.countActive()
 	return nil
 }
 

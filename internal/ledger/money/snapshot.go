@@ -150,6 +150,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 	}
 	s.restoreRecords(snap.Records)
 	s.findDebtors()
+	s.countActive()
 	for _, runs := range snap.Runs {
 		s.gateways[runs.Gateway].incarnations = runs.Runs
 	}
