@@ -1,7 +1,9 @@
 package playlink
 
 import (
+	"context"
 	"io"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -91,8 +93,8 @@ func (c *cluster) grace(g *gateway) time.Duration {
 	s := c.leader("c").run.Load().server
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if l := s.byClock[g.clock]; l != nil {
-		return l.grace()
+	if links := s.byClock[g.clock]; len(links) > 0 {
+		return links[0].grace()
 	}
 	return 0
 }
@@ -192,4 +194,49 @@ func TestAGatewayThatLagsKeepsItsPositionThroughASilenceUntilItLetsGo(t *testing
 		require.True(t, <-tookOver)
 		require.False(t, claim.Sure(), "it buys nothing more")
 	})
+}
+
+// A gateway also dials the address that a leader gives for itself, if it has not yet reached that node by a listed one.
+func TestAGatewayIsNotGoneWhileOneOfItsLinksIsAlive(t *testing.T) {
+	for name, ends := range map[string]bool{"the other closes": true, "the other falls silent": false} {
+		t.Run(name, func(t *testing.T) {
+			simnet.Test(t, func(t *testing.T) {
+				c, a, b := underOneLeader(t)
+				a.start("c", 1)
+				var yields, frozen atomic.Bool
+				src, ended := source("c", 1, 0), time.Now().Add(time.Hour)
+				claim := a.Claim(a.ctx(), new(src.Header()), ended, func() error {
+					if yields.Load() {
+						return io.EOF
+					}
+					return nil
+				})
+				_, err := claim.Take(a.ctx())
+				require.NoError(t, err)
+
+				var running sync.WaitGroup
+				defer running.Wait()
+				second, end := context.WithCancel(t.Context())
+				defer end()
+				listener := simnet.Listen(t)
+				go relay(t.Context(), listener, c.hosts[0].Address, &frozen, new(atomic.Bool))
+				a.connect(second, &running, listener.Addr().String(), false)
+				time.Sleep(time.Second)
+				if frozen.Store(!ends); ends {
+					end()
+				}
+
+				tookOver := make(chan bool, 1)
+				go func() {
+					opened, _ := b.Lease(b.ctx(), new(src.Header()), ended)
+					tookOver <- opened.Reopened
+				}()
+				time.Sleep(2 * time.Second)
+				require.Empty(t, tookOver, "two gateways are sure of one position")
+				require.True(t, claim.Sure())
+				yields.Store(true)
+				require.True(t, <-tookOver)
+			})
+		})
+	}
 }

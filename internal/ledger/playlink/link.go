@@ -133,8 +133,9 @@ func (r *receiver) handle(frame transport.Frame) error {
 	if frame.Kind == kindWanted {
 		var at place
 		err := frame.Decode(&at)
-		if err == nil {
-			r.client.group(at.channel).letsGo(at, func() { r.client.writeBatcher.send(r.conn, kindRelease, &at) })
+		// A release must go by the link that carries the commands, or it could arrive after a later one.
+		if g := r.client.group(at.channel); err == nil && g.follows(r.pulser) {
+			g.letsGo(at, func() { r.client.writeBatcher.send(r.conn, kindRelease, &at) })
 		}
 		return err
 	}

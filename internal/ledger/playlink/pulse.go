@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -148,34 +149,39 @@ func mayHavePaid(heard, due time.Time) bool {
 	return heard.After(due.Add(-playlist.Deadline-nearEnd)) && time.Until(due) > takeoverTime
 }
 
-// gone reports whether a gateway's link has closed, or has been silent for longer than the gateway asked and the position can wait.
+// gone reports whether each of a gateway's links has closed, or has been silent for longer than the gateway asked and the position can wait.
 func (s *Server) gone(clock uint64, suspected bool, due time.Time) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	l := s.byClock[clock]
-	if l == nil {
+	links := s.byClock[clock]
+	if len(links) == 0 {
 		return s.now() > newcomerGrace || s.clocks.knows(clock)
+	} else if slices.ContainsFunc(links, func(l *gatewayLink) bool { return !s.vigil.givesUp(l, suspected, due) }) {
+		return false
 	}
+	if l := links[0]; !l.conn.Heard().Equal(l.mourned) {
+		l.mourned = l.conn.Heard()
+		slog.Warn("a gateway has fallen silent, so others may take its segments", "gateway", l.conn.Peer().Name, "silent", time.Since(l.mourned).Round(time.Millisecond))
+	}
+	return true
+}
+
+func (v vigil) givesUp(l *gatewayLink, suspected bool, due time.Time) bool {
 	patience := leastPatience + l.grace()
 	if suspected {
 		patience = suspectPatience
 	} else if mayHavePaid(l.conn.Heard(), due) {
 		return false
 	}
-	silent := func() bool { return s.vigil.silent(l.conn.Heard(), patience) }
+	silent := func() bool { return v.silent(l.conn.Heard(), patience) }
 	// What is unread now, or was read meanwhile, ends the silence.
-	gone := silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
-	if gone && !l.conn.Heard().Equal(l.mourned) {
-		l.mourned = l.conn.Heard()
-		slog.Warn("a gateway has fallen silent, so others may take its segments", "gateway", l.conn.Peer().Name, "silent", time.Since(l.mourned).Round(time.Millisecond))
-	}
-	return gone
+	return silent() && l.conn.Arrived() <= l.conn.Consumed() && silent()
 }
 
 func (s *Server) ask(clock uint64, at place) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if l := s.byClock[clock]; l != nil {
+	for _, l := range s.byClock[clock] {
 		s.writeBatcher.hold(l.conn, kindWanted, &at)
 	}
 }

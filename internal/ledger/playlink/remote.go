@@ -190,6 +190,11 @@ type following struct {
 	since time.Time
 }
 
+func (g *remote) follows(p *pulser) bool {
+	f := g.following.Load()
+	return f != nil && f.pulser == p
+}
+
 // heardSince reports whether the leader that answered a request which was sent then still leads, and has had no cause to take this gateway for gone.
 func (g *remote) heardSince(sent, now time.Time) bool {
 	f := g.following.Load()

@@ -45,8 +45,8 @@ type Server struct {
 
 	mu    sync.Mutex
 	links map[*transport.Conn]*gatewayLink
-	// byClock has each gateway's newest link.
-	byClock map[uint64]*gatewayLink
+	// byClock has each gateway's links. It can have several: by two addresses, or an old one that has not been seen to close.
+	byClock map[uint64][]*gatewayLink
 	vigil   vigil
 }
 
@@ -54,7 +54,7 @@ type Server struct {
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
 		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, writeBatcher: newWriteBatcher(),
-		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
+		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	for i := range network.PlaylistGroups {
 		s.groups = append(s.groups, newHosted(s, i))
@@ -173,7 +173,8 @@ func (s *Server) serve(_ context.Context, conn *transport.Conn) error {
 	s.mu.Unlock()
 	defer func() {
 		s.mu.Lock()
-		if delete(s.links, conn); s.byClock[l.clock] == l {
+		delete(s.links, conn)
+		if s.byClock[l.clock] = slices.DeleteFunc(s.byClock[l.clock], func(o *gatewayLink) bool { return o == l }); len(s.byClock[l.clock]) == 0 {
 			delete(s.byClock, l.clock)
 		}
 		s.mu.Unlock()
@@ -214,7 +215,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		}
 		s.mu.Lock()
 		if l.clock == 0 {
-			l.clock, s.byClock[e.Received.Clock] = e.Received.Clock, l
+			l.clock, s.byClock[e.Received.Clock] = e.Received.Clock, append(s.byClock[e.Received.Clock], l)
 		}
 		l.late.observe(time.Now(), s.now()-e.Sent)
 		s.mu.Unlock()
