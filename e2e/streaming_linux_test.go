@@ -32,9 +32,12 @@ func (log *workLog) beginArrival(b *broadcaster) (*arrival, <-chan *segment) {
 	return a, answer
 }
 
+// requireBoughtOnce allows a second start only for the jobs of a worker that the gateway found silent.
 func (n *network) requireBoughtOnce(g *cluster.Node) {
 	n.t.Helper()
-	require.Equal(n.t, len(proof.DefaultLadder()), n.attempts(g, "first"))
+	jobs, started := len(proof.DefaultLadder()), n.attempts(g, "first")
+	require.GreaterOrEqual(n.t, started, jobs)
+	require.LessOrEqual(n.t, started, jobs*(1+n.metric(g, "stalls_total")))
 }
 
 func TestOutputFlowsBeforeTheLastByteAndARepeatBuysNothing(t *testing.T) {
@@ -85,7 +88,7 @@ func TestSenderThatFallsBehindIsTranscodedEarlyAndListedWhole(t *testing.T) {
 			const position = 1
 			log.awaitOutput(c.Name, position, 250)
 			sender.Signal(syscall.SIGSTOP)
-			closed := log.awaitAnswers(c.Name, position)
+			closed := log.awaitMade(c.Name, position)
 			had := closed[0].trailer.DurationMs
 			log.requirePaidFor(closed, had)
 			sender.Signal(syscall.SIGCONT)
@@ -111,17 +114,22 @@ func TestSenderThatFallsBehindIsTranscodedEarlyAndListedWhole(t *testing.T) {
 
 func TestPublisherThatStopsPaysForWhatItSentAndLeavesAGap(t *testing.T) {
 	t.Parallel()
-	for name, stop := range map[string]func(*arrival){
-		"silent":   func(*arrival) {},
-		"hangs up": func(a *arrival) { a.stream.Abort(errors.New("the test has stopped it")) },
+	hangUp := func(a *arrival, _ *workLog) { a.stream.Abort(errors.New("the test has stopped it")) }
+	for name, stop := range map[string]func(*arrival, *workLog){
+		"silent":   func(*arrival, *workLog) {},
+		"hangs up": hangUp,
+		"leaves as its workers stall": func(a *arrival, log *workLog) {
+			hangUp(a, log)
+			log.stall(log.n.Gateways[0])
+		},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			n, log := startLogged(t, 2)
 			payroll, b := n.watchVoids(), n.broadcaster("stops", n.Gateways[0])
 			a, _ := log.beginArrival(b)
-			stop(a)
-			closed := log.awaitAnswers(b.channel, a.Position)
+			stop(a, log)
+			closed := log.awaitMade(b.channel, a.Position)
 			receipts := log.requirePaidFor(closed, a.ms())
 			log.requireOwesOnly(n.Gateways[0], receipts)
 
@@ -151,7 +159,7 @@ func TestEncoderThatStopsPaysForWhatItSent(t *testing.T) {
 	short := n.viewer(killed.Name).review(position + 1)[position]
 	require.NotNil(t, short)
 	require.Less(t, short.Source.DurationMs, uint32(2000))
-	log.requirePaidFor(log.awaitAnswers(killed.Name, position), short.Source.DurationMs)
+	log.requirePaidFor(log.awaitMade(killed.Name, position), short.Source.DurationMs)
 
 	// This one's segment cannot be ended, and nobody can send it again.
 	revoked := n.createChannel("revoked")
@@ -163,7 +171,7 @@ func TestEncoderThatStopsPaysForWhatItSent(t *testing.T) {
 	require.True(t, v.await(n.Gateways[1], "240p", position+1)[position].gap)
 	require.Less(t, time.Since(began), deadline, "the gap waited for the lease to run out")
 	require.NotContains(t, v.review(position+1), proof.Position(position))
-	closed := log.awaitAnswers(revoked.Name, position)
+	closed := log.awaitMade(revoked.Name, position)
 	require.Less(t, closed[0].trailer.DurationMs, uint32(2000))
 	log.requirePaidFor(closed, closed[0].trailer.DurationMs)
 	n.requireNobodyConvicted()
@@ -191,7 +199,7 @@ func TestPublisherThatSignsOtherBytesIsRefusedAndPays(t *testing.T) {
 	require.ErrorIs(t, refused.err, ingest.ErrMalformed)
 	require.ErrorContains(t, refused.err, "not the ones that were signed")
 
-	closed := log.awaitAnswers(b.channel, a.Position)
+	closed := log.awaitMade(b.channel, a.Position)
 	require.LessOrEqual(t, closed[0].trailer.DurationMs, a.ms())
 	log.requireOwesOnly(n.Gateways[0], log.requirePaidFor(closed, closed[0].ms))
 	n.requireBoughtOnce(n.Gateways[0])
@@ -242,7 +250,7 @@ func TestPublisherThatReconnectsInMidSegmentPaysForOneWholeCopy(t *testing.T) {
 			second.finish()
 			n.requireListed(<-answer)
 
-			whole := log.awaitAnswers(b.channel, first.Position)
+			whole := log.awaitMade(b.channel, first.Position)
 			require.Positive(t, whole[0].outputBytes, "the second request waited for the last byte")
 			log.requireOwesOnly(g, log.requirePaidFor(whole, first.DurationMs))
 			n.requireBoughtOnce(g)

@@ -25,6 +25,15 @@ type workLog struct {
 	mu       sync.Mutex
 	attempts []loggedAttempt
 	offers   []offer
+	// speaking is held to keep every worker silent.
+	speaking sync.RWMutex
+}
+
+// stall keeps the workers silent until a gateway has taken tasks from one, as a busy machine can at any time.
+func (log *workLog) stall(g *cluster.Node) {
+	log.speaking.Lock()
+	defer log.speaking.Unlock()
+	eventually(log.n.t, "a stall", func() bool { return log.n.metric(g, "stalls_total") > 0 })
 }
 
 type loggedAttempt struct {
@@ -91,6 +100,17 @@ func (log *workLog) awaitAnswers(channel string, position proof.Position) (attem
 	return attempts
 }
 
+// awaitMade is awaitAnswers for a source that workers are to sign for. It leaves out the attempts that were
+// taken from a silent worker before the trailer, and waits for those that replace them.
+func (log *workLog) awaitMade(channel string, position proof.Position) (attempts []loggedAttempt) {
+	log.n.t.Helper()
+	eventually(log.n.t, "a trailer", func() bool {
+		attempts = slices.DeleteFunc(log.awaitAnswers(channel, position), func(a loggedAttempt) bool { return a.trailer == nil })
+		return len(attempts) > 0
+	})
+	return attempts
+}
+
 // requirePaidFor requires receipts for every rendition of an attempt's first ms, each for a ticket of just that price. It returns them.
 func (log *workLog) requirePaidFor(attempts []loggedAttempt, ms uint32) (receipts []proof.Receipt) {
 	t := log.n.t
@@ -104,7 +124,11 @@ func (log *workLog) requirePaidFor(attempts []loggedAttempt, ms uint32) (receipt
 			receipts, renditions[receipt.Job.Profile.Name] = append(receipts, receipt), true
 		}
 	}
-	require.Len(t, renditions, len(proof.DefaultLadder()))
+	// A job that a referee is spot-checking goes to no other worker if its own falls silent.
+	if g, missing := log.n.Node(attempts[0].link.gateway), len(proof.DefaultLadder())-len(renditions); missing > 0 {
+		require.Positive(t, log.n.metric(g, "stalls_total"), "only %v were made", renditions)
+		require.LessOrEqual(t, missing, log.n.attempts(g, "referee"), "only %v were made", renditions)
+	}
 	return receipts
 }
 
@@ -184,6 +208,8 @@ func (l *loggedLink) Next() (transport.Frame, error) {
 }
 
 func (l *loggedLink) Send(kind transport.Kind, head canon.Value, payload ...[]byte) error {
+	l.log.speaking.RLock()
+	defer l.log.speaking.RUnlock()
 	switch m := head.(type) {
 	case *work.Progress:
 		l.note(m.Attempt, func(a *loggedAttempt) {

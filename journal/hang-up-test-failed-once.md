@@ -1,13 +1,15 @@
-# The test of a publisher that hangs up failed once, and the cause is not known
+# The test of a publisher that hangs up failed once
 
-`TestPublisherThatStopsPaysForWhatItSentAndLeavesAGap/hangs_up` failed once in an earlier full run, and its output was not kept.
+`TestPublisherThatStopsPaysForWhatItSentAndLeavesAGap/hangs_up` failed once in an earlier full run, and its output was not kept. So the cause below is one that makes it fail, and not certainly the one that did.
 
-A model-run attempt to repeat it used the same code. About 30 runs on four shared cores passed, and so did 16 on one core beside two busy loops.
+**What did not show it.** About 30 runs on four shared cores, 16 on one core beside two busy loops, and 100 on two cores of a machine with a load of 100, all passed.
 
-Reading gave three candidates, and none is shown:
+**Cause.** The test's workers run inside the test's process, beside a dozen other tests. If that process is held up for 240 ms, the gateway rightly takes their tasks away and starts them again.
+The test assumed that this never happens: it took the first attempt's trailer, required exactly four first runs, and stopped waiting as soon as the cancelled attempts had answered.
+With the workers kept silent on purpose it failed at once. It then failed in 3 of 10 runs for a second reason: a job that had drawn a spot check is left to its referee, and has no worker's receipt. The gateway paid correctly throughout.
 
-- A worker that is silent for 240 ms on a busy machine loses its tasks. The test requires exactly four first runs, and a closed segment's tasks are not replaced.
-- The test allows the gap to be 125 ms early. The gateway's and the ledger's readings of each other's clocks both err toward an earlier deadline, by a round trip.
-- A closed segment's tickets were replaced, or cut down if no book had room, and the test accepted only the first. Tickets are now [always cut down](refused-with-third-unspent.md), and the test checks that.
+**Fix.** The helpers that this test shares with six others now follow the attempts that had the trailer. They allow a second start, or a job that only a referee made, only if the gateway counted a silent worker. With none, they require what they did before. The sums of money are required exactly in either case.
 
-A hang-up also [no longer closes its segment at once](bought-twice-after-a-reset.md), so this case now takes the same path as a silent sender. If it fails again, keep the output.
+**Test.** The new case `leaves_as_its_workers_stall` has the stall in every run.
+
+Reading gave two other candidates. The gap might come a round trip early; that was never seen, and its bound is unchanged. And tickets were once replaced where the test expected them to be cut down; they are now [always cut down](refused-with-third-unspent.md).
