@@ -17,14 +17,18 @@ The same mistake was in doubts: a referee's run on an accepted output could end 
 
 Two other cures were weighed. Showing a listing only after a second commit puts a commit more into every slow wait, and moves the window without closing it. Not reading the late result until after the commit would hide the failure and prevent nothing.
 
-**What is left.** When no referee is linked or has room, another operator confirms the output instead. Otherwise one frozen worker and one dead referee would make gaps. If those two workers collude, and the third copy then comes during the commit, the window is still there. `TestTwoColludersAreNotProposedWhileAnHonestCopyIsOnItsWay` shows it, and is marked as expected to fail.
+When no referee is linked or has room, another operator confirms the output instead. Otherwise one frozen worker and one dead referee would make gaps. At first that left the window open, if those two colluded and the third copy came during the commit.
+Now the silent copy has 1 s from its cancel. Then the gateway ends its link, and reads what had come on it, before it proposes. So every receipt that reaches the gateway's machine before a listing stands is compared before that listing is proposed.
+A copy whose link had ended had the same window, with no collusion: its worker could [hand it in](silent-worker-loses-pay.md) during the commit. It is now asked for only once the listing is decided, and is then compared and paid like any late result.
+Two colluders can still be listed while an honest copy is cut off, as they can when there is no third copy at all.
 
 The audit excused any wrong listing whose differing result may have been late. It now does so only if that result may have been lost, or a second worker gave the listed bytes.
 
 ## Tests
 
-`TestNothingIsProposedThatACopyOnItsWayCouldDispute` and `TestAMereDoubtWaitsUntilItsOutputIsListed` in `internal/gateway/scheduler`. Four cases in `internal/lab/audit` that showed the old excuse now need the second worker.
+`TestNothingIsProposedThatACopyOnItsWayCouldDispute`, `TestTwoColludersAreNotProposedWhileAnHonestCopyIsOnItsWay`, `TestWithNoRefereeAResultThatComesUntilItsLinkHasEndedStopsTheListing`, `TestNoResultIsAskedForWhileItsListingCommits` and `TestAMereDoubtWaitsUntilItsOutputIsListed` in `internal/gateway/scheduler`. Four cases in `internal/lab/audit` that showed the old excuse now need the second worker.
 
 ## Cost
 
 A hedged job is listed one round trip later, when its cancel is answered. One whose worker froze after the trailer takes a referee's run, or a paid check, and with neither to be had its rendition is left out.
+With no referee to be had, it also waits until 1 s after the cancel, and the silent worker must link again.

@@ -10,6 +10,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
@@ -55,7 +56,7 @@ type patience struct {
 }
 
 // After two missed chunks a gateway is silent. An honest source may have a single frame, and be a second behind.
-var usualPatience = patience{greeting: 5 * time.Second, silence: 2 * segment.LongestChunkMs * time.Millisecond, source: 4 * time.Second}
+var usualPatience = patience{greeting: 5 * time.Second, silence: 2 * segment.LongestChunkMs * time.Millisecond, source: work.SourceTimeout}
 
 // A Link is what a worker uses of a transport.Conn. Send must not block.
 type Link interface {

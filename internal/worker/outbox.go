@@ -88,7 +88,7 @@ func (t *task) sendResult() {
 	l := t.attempt.link
 	t.end()
 	l.window.delivered(time.Now(), t.attempt.beganAt, t.cost, l.w.capacity)
-	l.sendResult(sentResult{t.Task.ID, *t.receipt, t.output}, t.sentBytes)
+	l.sendResult(sentResult{id: t.Task.ID, receipt: *t.receipt, output: t.output}, t.sentBytes)
 	deliveredTasks.Inc()
 	if t.pay != nil {
 		l.w.wallet.Delivered(t.price)

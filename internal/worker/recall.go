@@ -1,6 +1,7 @@
 package worker
 
 import (
+	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -24,12 +25,17 @@ type sentResult struct {
 	id      work.TaskID
 	receipt proof.Receipt
 	output  []byte
+	// lostAt is when its link was found to have ended, or zero.
+	lostAt time.Time
 }
 
 // linkTo drops what a gateway that has restarted no longer knows of.
 func (u *unread) linkTo(incarnation proof.Key) {
 	if u.incarnation != incarnation {
 		*u = unread{incarnation: incarnation}
+	}
+	for i, r := range u.results {
+		u.results[i].lostAt = cmp.Or(r.lostAt, time.Now())
 	}
 }
 
@@ -63,12 +69,14 @@ func (l *link) readOrRecalled(frame transport.Frame) error {
 	defer l.w.mu.Unlock()
 	switch u, i := l.unread, l.unread.index(m.ID); {
 	case frame.Kind == work.KindRead:
-		u.results = slices.Delete(u.results, 0, i+1)
+		// A gateway may put a recall off, so reading this link's results says nothing of an earlier one's.
+		kept := slices.DeleteFunc(u.results[:i+1], func(r sentResult) bool { return r.lostAt.IsZero() || time.Since(r.lostAt) > work.RecallFor })
+		u.results = slices.Delete(u.results, len(kept), i+1)
 	case i < 0:
 		l.sendDecline(m.ID, work.Cancelled, "")
 	default:
 		r := u.results[i]
-		u.results = slices.Delete(u.results, i, i+1)
+		r.lostAt, u.results = time.Time{}, slices.Delete(u.results, i, i+1)
 		l.sendResult(r, 0)
 	}
 	return nil

@@ -25,11 +25,14 @@ func TestResultIsKeptForTheNextLinkUntilItIsRead(t *testing.T) {
 	s.conn.Close()
 
 	next := g.welcome()
+	next.assign(1)
+	later, _ := next.result()
+	next.send(work.KindRead, &work.Cancel{ID: later.ID})
 	next.send(work.KindRecall, &work.Cancel{ID: lost.ID})
 	again, output := next.result()
 	require.Equal(t, lost.Receipt, again.Receipt)
 	require.Equal(t, lost.Receipt.Output, proof.Sum(output))
 
 	next.send(work.KindRepay, &work.Repay{Task: lost.ID, Pay: *s.pay(o, o.Tasks[0].Profile, 2000)})
-	require.Eventually(t, func() bool { return w.summary().Pending == 3 }, time.Minute, time.Millisecond)
+	require.Eventually(t, func() bool { return w.summary().Pending == 4 }, time.Minute, time.Millisecond)
 }

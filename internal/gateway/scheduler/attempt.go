@@ -98,6 +98,8 @@ type task struct {
 	unsampled bool
 	// rescue says that it was started because another lagged, and rescued that such a task took its place.
 	rescue, rescued bool
+	// outrun says that it was lagging when another, which never did, delivered its job.
+	outrun bool
 	// owed says that its ticket stands with no output, because the source was damaged.
 	owed bool
 	// passed says that it has counted toward its worker's probation.
@@ -190,10 +192,10 @@ func (s *Scheduler) feed(a *attempt) {
 	rest := seg.input.Data[a.sentBytes:]
 	a.sentBytes = len(seg.input.Data)
 	if seg.trailer == nil {
-		a.sent(s.now, seg.input.Ms, false)
+		a.sent(s.now, seg.input, false)
 		a.send(work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
 	} else if repays := s.repay(a); len(a.tasks) > 0 {
-		a.sent(s.now, seg.input.Ms, true)
+		a.sent(s.now, seg.input, true)
 		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
 		s.noteEnding(a)
 	}

@@ -151,7 +151,7 @@ func (f *fakeWorker) receive(send Send) {
 func (f *fakeWorker) feed(attempt work.TaskID, bytes int, ms uint32, last bool) {
 	for _, t := range f.running {
 		if t.attempt == attempt {
-			if t.bytes += bytes; t.bytes != int(ms) {
+			if t.bytes += bytes; t.bytes != int(ms) && (last || !f.world.misstates) {
 				panic("the chunks do not join up")
 			}
 			took := serviceTime[t.Profile.Height] * float64(bytes) / 2000 * t.slow * (1 + 0.1*f.world.noise.NormFloat64())

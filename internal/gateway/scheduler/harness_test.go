@@ -31,6 +31,8 @@ type world struct {
 	stale, unlisted bool
 	sends           []func()
 	finished        []*outcome
+	// misstates says that a chunk's Ms need not be its bytes.
+	misstates bool
 	// expiry is that of the last attempt sent.
 	expiry time.Time
 

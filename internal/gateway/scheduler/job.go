@@ -61,7 +61,8 @@ type job struct {
 
 	// Once set, these stay set: losing a copy never waives a check.
 	check, spot, disputed bool
-	// unheard says that a copy which could still differ is not waited for. A referee must then confirm the output, or with noReferee another operator.
+	// unheard says that a copy which could still differ is not waited for. A referee must then confirm the output.
+	// With noReferee another operator does, and that copy's link is ended.
 	unheard, noReferee bool
 
 	// verdict is a referee's output, which is right by definition.
@@ -229,12 +230,10 @@ func (s *Scheduler) close(j *job) {
 			s.void(t, v1.Tally_CAUSE_REFUSED)
 		}
 	}
-	// A worker that fell behind is at fault only if another kept up. Otherwise the source may be, or the whole fleet's links.
-	anotherKeptUp := j.has(func(t *task) bool {
-		return !t.lagged && !t.worker.Referee && (t.state == running && t.finished > 0 || t.state == delivered)
-	})
 	for _, t := range slices.Backward(j.tasks) {
-		if t.lagged && anotherKeptUp && j.accepted != nil && (!s.full() || t.withholds()) {
+		// A worker that fell behind is at fault only if another did the same work sooner. Otherwise the source
+		// may be, or what its sender said of its chunks, or the whole fleet's links.
+		if t.outrun && j.accepted != nil && (!s.full() || t.withholds()) {
 			s.blame(j.seg, t.worker)
 		}
 		if t.state == running && t.purpose != purposeDispute {

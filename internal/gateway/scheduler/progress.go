@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
 const (
@@ -16,6 +17,8 @@ const (
 	recoverable = 2
 	// An attempt that is stuckAfter past that is hedged before others, and under its own operator if need be.
 	stuckAfter = time.Second
+	// A worker's wait for a chunk is the time until that is queued, and any pause before it is written. One of them is at least half of it.
+	starvedAfter = work.SourceTimeout / 2
 	// A frame of pre-roll is only decoded, so it counts as this share of one.
 	preRollShare = 0.25
 	// A pace stays within these, and one attempt moves it by a quarter of at most a doubling or a halving.
@@ -96,21 +99,31 @@ type progress struct {
 	lag        lag
 	// lagged says that it has been behind at some time, which a worker can choose to be, and laggedEarly that it was before its last chunk.
 	lagged, laggedEarly bool
+	// starved says that the gateway has kept its source waiting for so long that its worker may give it up.
+	starved bool
 }
 
 type chunk struct {
 	// The chunk runs from fromMs to toMs of the segment.
 	fromMs, toMs uint32
-	sentAt       time.Time
-	last         bool
+	// It runs from fromFrame to toFrame too.
+	fromFrame, toFrame uint32
+	sentAt             time.Time
+	last               bool
 }
 
-func (p *progress) sent(now time.Time, ms uint32, last bool) {
-	c := chunk{toMs: ms, sentAt: now, last: last}
+func (p *progress) sent(now time.Time, input segment.Prefix, last bool) {
+	c := chunk{toMs: input.Ms, toFrame: input.Frames, sentAt: now, last: last}
 	if n := len(p.chunks); n > 0 {
-		c.fromMs = min(p.chunks[n-1].toMs, ms)
+		c.fromMs, c.fromFrame, p.starved = min(p.chunks[n-1].toMs, c.toMs), min(p.chunks[n-1].toFrame, c.toFrame), p.heldUp(now)
 	}
 	p.chunks = append(p.chunks, c)
+}
+
+// heldUp reports whether the gateway, or its sender, is the likely cause if the attempt is lost.
+func (p *progress) heldUp(now time.Time) bool {
+	newest := p.chunks[len(p.chunks)-1]
+	return p.starved || !newest.last && now.Sub(newest.sentAt) >= starvedAfter
 }
 
 func (a *attempt) lags() bool { return a.lag > keepingUp }
@@ -129,8 +142,12 @@ func (a *attempt) catchingUp() bool {
 func (a *attempt) expected() time.Time {
 	c, h := a.chunks[a.finished], a.seg.Header
 	ms := float64(c.toMs - c.fromMs)
-	if a.finished == 0 && h.FrameRate > 0 {
-		ms += preRollShare * float64(h.LeadIn) * 1e6 / float64(h.FrameRate)
+	if h.FrameRate > 0 {
+		frameMs := 1e6 / float64(h.FrameRate)
+		// Frames can come in a bunch. One more or less is only rounding.
+		if ms = max(ms, (float64(c.toFrame-c.fromFrame)-1)*frameMs); a.finished == 0 {
+			ms += preRollShare * float64(h.LeadIn) * frameMs
+		}
 	}
 	if a.purpose == purposeDispute {
 		ms *= 2

@@ -2,7 +2,6 @@ package scheduler
 
 import (
 	"slices"
-	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -14,7 +13,7 @@ import (
 // worker's next link is asked for it, and it is paid with a new ticket if it is earned. See journal/silent-worker-loses-pay.md.
 
 // Checking a result takes its source, so tasks are remembered only so long, and only so much of them.
-const recallFor, recallBytes = 2 * time.Minute, 128 << 20
+const recallFor, recallBytes = work.RecallFor, 128 << 20
 
 // Recalled is what a receipt for a task of an earlier link must name.
 type Recalled struct {
@@ -36,10 +35,19 @@ func (s *Scheduler) leaveUnanswered(t *task) {
 	}
 }
 
-// recall asks a new link for the results that the worker's last ones owed.
-func (s *Scheduler) recall(w *Worker) {
+// mayCommit reports whether a listing of the job is with the ledger. A result that came now would be a check that is too late to stop it.
+// If the gateway never learns the decision, that has been made once the ledger answers again.
+func (s *Scheduler) mayCommit(j *job) bool {
+	return j.seg.proposed && j.mayBeProposed() && (j.seg.age(s.now) < disputeFor || s.now.After(s.freshUntil))
+}
+
+// recall asks new links for the results that their workers' last ones owed.
+func (s *Scheduler) recall() {
 	s.unanswered = slices.DeleteFunc(s.unanswered, func(t *task) bool {
-		if t.worker == w && t.engine == w.Engine {
+		w := t.worker
+		if w.state >= closing || s.mayCommit(t.job) {
+			return false
+		} else if t.engine == w.Engine {
 			// Nothing on this link came before a listing that has been made.
 			if t.fetchable, t.fetchableAt = t.fetchable || t.seg.stage == listed && t.job.handedOver, 0; !t.fetchable {
 				t.seg.cancelled = append(t.seg.cancelled, t)
@@ -47,7 +55,7 @@ func (s *Scheduler) recall(w *Worker) {
 			t.recalledAt, t.answerBy, w.tasks[t.id], w.cancelled = s.now, s.now.Add(cancelTimeout), t, append(w.cancelled, t)
 			w.link.Queue(Send{Kind: work.KindRecall, Head: &work.Cancel{ID: t.id}, Owner: t.seg.Owner, Recalled: t.recalled})
 		}
-		return t.worker == w
+		return true
 	})
 }
 

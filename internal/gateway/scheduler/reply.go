@@ -116,6 +116,9 @@ func (s *Scheduler) takeOnTime(t *task) {
 	a, w, j := t.attempt, t.worker, t.job
 	a.gaveResult, w.carried = true, max(w.carried, w.held, a.cost)
 	s.stop(t, delivered)
+	for _, o := range j.tasks {
+		o.outrun = o.outrun || o.state == running && o.lags() && !a.lagged && !w.Referee
+	}
 	if j == a.seg.jobs[0] {
 		s.learn(a)
 	}
@@ -159,6 +162,8 @@ func (s *Scheduler) Declined(w *Worker, id work.TaskID, cause work.Cause, detail
 	switch {
 	case t.purpose == purposeDispute && cause != work.BadSource:
 		s.mistrial(t, cause)
+	case cause == work.Full && t.heldUp(s.now):
+		w.load.Credit = 0
 	case cause == work.Full && trusted && t.finished == 0 && !t.lagged:
 		w.load.Credit = 0
 		s.fail(w, fullFailure)

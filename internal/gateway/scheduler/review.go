@@ -29,7 +29,7 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 			j.requireCheck()
 		}
 		j.disputed = j.disputed || standard == Refereed || seg.Docket != nil && seg.Docket.Failed(t.output.Receipt.Output)
-		unheard := j.hasUnanswered(func(*task) bool { return true }) && (!j.noReferee || !j.confirms(t))
+		unheard := j.hasUnanswered(func(*task) bool { return true })
 		if t.worker.Banned {
 			convicts = append(convicts, t.worker)
 		}
@@ -37,7 +37,8 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 			j.accepted, j.handedOver, takenBack = nil, false, true
 		}
 	}
-	if s.Unlisted(seg); !takenBack {
+	if seg.markUnfetchable(); !takenBack {
+		seg.proposed = true
 		seg.markFetchable() // Viewers can have a listing before this gateway hears that it stands.
 	} else {
 		seg.stage, seg.Outputs, seg.Tickets, seg.Attempts = ended, nil, nil, nil

@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/protocol/work"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -175,9 +174,6 @@ func TestWorkersThatBoastDoNotAttractChecks(t *testing.T) {
 }
 
 func TestTwoColludersAreNotProposedWhileAnHonestCopyIsOnItsWay(t *testing.T) {
-	if knownbug.Fails(t, "the honest result may yet differ") {
-		return
-	}
 	w := alone(t)
 	w.unlisted = true
 	w.Disconnect(w.fleet[1].Worker)

@@ -196,6 +196,7 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 
 func (s *Scheduler) sweep() {
 	s.forgetUnanswered()
+	s.recall()
 	s.payDebts()
 	s.findUsualCapacity()
 	if len(s.workers) > 0 {

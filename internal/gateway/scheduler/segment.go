@@ -90,6 +90,8 @@ type Segment struct {
 	// unwanted says that it will not be listed. What has started is finished, checked and paid for, and nothing is replaced.
 	unwanted bool
 	queued   bool
+	// proposed says that a listing of it has passed its review, and gap that its position became one instead.
+	proposed, gap bool
 	// damageDoubted says that a referee was asked whether its source is damaged.
 	damageDoubted bool
 	// readBy is how far its links must be read before a hedge starts, or zero.
@@ -177,8 +179,13 @@ func (s *Scheduler) Listed(seg *Segment) {
 	seg.markFetchable()
 }
 
-// Unlisted says that nobody can fetch the outputs that were last reviewed.
+// Unlisted says that the segment has become a gap.
 func (*Scheduler) Unlisted(seg *Segment) {
+	seg.gap = true
+	seg.markUnfetchable()
+}
+
+func (seg *Segment) markUnfetchable() {
 	for _, t := range seg.cancelled {
 		t.fetchable = false
 	}
@@ -201,7 +208,7 @@ func (s *Scheduler) Awaits(seg *Segment, ready time.Time) bool {
 		unpaid := t.pay != nil && w.onTime < onTimePerLate*len(w.cancelled)
 		// A withholder that ignores its cancels is soon on trial, and then delays nothing.
 		alive := !w.onTrial() && (w.state == serving || w.state == silent && w.lossy())
-		mayDiffer := t.job.accepted != nil && !t.job.accepted.worker.Referee && !w.Banned && s.waitsFor(t)
+		mayDiffer := t.job.accepted != nil && !t.job.accepted.worker.Referee && !w.Banned && (s.waitsFor(t) || t.job.lacksOnlyAnswers())
 		return mayDiffer || unpaid && alive && t.answerBy.Sub(s.now) > cancelTimeout-answerGrace && seg.age(s.now) < lastCall || !w.link.CaughtUp(ready)
 	})
 }

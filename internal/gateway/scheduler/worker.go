@@ -114,7 +114,7 @@ func (s *Scheduler) Connect(m Member, referee bool, link Link) *Worker {
 		s.workers = append(s.workers, w)
 	}
 	s.Update(m)
-	s.recall(w)
+	s.recall()
 	return w
 }
 
@@ -124,7 +124,7 @@ func (s *Scheduler) Disconnect(w *Worker) {
 	if s.engines[w.Engine]--; s.engines[w.Engine] == 0 {
 		delete(s.engines, w.Engine)
 	}
-	if len(w.attempts) > 0 {
+	if len(w.attempts) > 0 && !slices.ContainsFunc(w.attempts, func(a *attempt) bool { return a.heldUp(s.now) }) {
 		s.fail(w, 1)
 	}
 	s.reassign(w, "link lost")
@@ -266,7 +266,7 @@ func (s *Scheduler) quiet(w *Worker) bool {
 func (w *Worker) Excuse(pause time.Duration) {
 	w.excused += pause
 	for _, a := range w.attempts {
-		if a.finished < len(a.chunks) && a.lag == keepingUp {
+		if a.starved = a.starved || pause >= starvedAfter; a.finished < len(a.chunks) && a.lag == keepingUp {
 			a.finishedAt = later(a.finishedAt, a.chunks[a.finished].sentAt).Add(pause)
 		}
 	}
@@ -281,7 +281,7 @@ func (s *Scheduler) watch(w *Worker) {
 	switch owes := len(w.attempts) > 0 || w.state == serving && !w.timedFrom.IsZero(); {
 	case w.state == closing:
 		return
-	case len(w.cancelled) > 0 && s.overdue(w, w.cancelled[0].answerBy):
+	case len(w.cancelled) > 0 && s.overdue(w, w.cancelled[0].answerBy), slices.ContainsFunc(w.cancelled, s.barsListing):
 		w.state = closing
 		w.link.Abort()
 		s.reassign(w, "link lost")

@@ -29,6 +29,12 @@ const AckTimeout = 3 * time.Second
 // HeartbeatEvery is the longest that a worker stays silent on a link while it holds a task from it.
 const HeartbeatEvery = 70 * time.Millisecond
 
+// SourceTimeout is how long a worker keeps an attempt of whose source nothing more comes.
+const SourceTimeout = 4 * time.Second
+
+// RecallFor is how long a gateway may ask for a result that was on its way when a link ended.
+const RecallFor = 2 * time.Minute
+
 // MaxClaims bounds the receipts in one dispute.
 const MaxClaims = 8
 
