@@ -21,6 +21,7 @@ import (
 const (
 	// HTTP connections and streams have their share of memory_mb, less some for the program itself.
 	programBytes = 9 << 20
+	mostWaiting  = 4096
 	// A renewed certificate is in use within certificateCheck.
 	certificateCheck = 10 * time.Second
 )
@@ -30,14 +31,14 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 	var files syscall.Rlimit
 	_ = syscall.Getrlimit(syscall.RLIMIT_NOFILE, &files) // It cannot fail.
 	limiter := connlimit.New("http", connectionLimit(g.config.MemoryMB, files.Cur))
-	serve := func(l net.Listener, config *tls.Config) *http.Server {
+	serve := func(l net.Listener, secure bool) *http.Server {
 		server := &http.Server{
 			Handler:           handler,
 			ReadHeaderTimeout: 10 * time.Second,
 			IdleTimeout:       time.Minute,
 			MaxHeaderBytes:    16 << 10,
 			ErrorLog:          crash.ServerLog(),
-			ConnContext:       func(ctx context.Context, _ net.Conn) context.Context { return g.readers.Connected(ctx, config != nil) },
+			ConnContext:       func(ctx context.Context, _ net.Conn) context.Context { return g.readers.Connected(ctx, secure) },
 			Protocols:         new(http.Protocols),
 			HTTP2: &http.HTTP2Config{
 				// Each blocking reload holds a stream.
@@ -51,14 +52,17 @@ func (g *gateway) serveHTTP(ports ports, handler http.Handler) (stop func()) {
 		server.Protocols.SetHTTP1(true)
 		server.Protocols.SetUnencryptedHTTP2(true) // The listener takes TLS off.
 		connlimit.BoundRequests(server)
-		go server.Serve(g.readers.Listener(limiter.Listener(l, config), config != nil)) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+		go server.Serve(l) //nolint:errcheck // It returns only when it is closed.
 		return server
 	}
-	plain := serve(ports.http, nil)
+	plain := serve(g.readers.Listener(limiter.Listener(ports.http, nil)), false)
 	if ports.https == nil {
 		return func() { _ = plain.Close() }
 	}
-	secure := serve(ports.https, ports.tls)
+	certificate, _ := ports.tls.GetCertificate(nil) // It gives the last that could be read.
+	// Those that wait for a handshake have no slot yet, so that they push out nobody who is being served.
+	waiting := g.readers.SecureListener(connlimit.Retrying(ports.https), certificate.PrivateKey, int(min(mostWaiting, files.Cur/16)))
+	secure := serve(limiter.Listener(waiting, ports.tls), true)
 	return func() { _, _ = plain.Close(), secure.Close() }
 }
 

@@ -90,7 +90,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 	defer shut()
 	context.AfterFunc(open, func() { _ = server.Close() })
 	go pace.Repeat(open, reviewEvery, s.review)
-	accepted := &tlsListener{Listener: listener, server: s, config: config, open: open, arrivals: make(chan arrival)}
+	accepted := &tlsListener{Listener: connlimit.Retrying(listener), server: s, config: config, open: open, arrivals: make(chan arrival)}
 	go accepted.run()
 	if err := server.Serve(accepted); ctx.Err() == nil {
 		return err
@@ -134,8 +134,8 @@ func (l *tlsListener) run() {
 	for l.open.Err() == nil {
 		raw, err := l.Listener.Accept()
 		if err != nil {
-			l.announce(arrival{err: err}) // The server waits before it asks again, or gives up.
-			continue
+			l.announce(arrival{err: err})
+			return
 		}
 		origin := connlimit.Origin(raw.RemoteAddr())
 		if !l.server.dials.Allow(origin) {

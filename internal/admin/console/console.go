@@ -22,6 +22,7 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -105,7 +106,7 @@ func (c *Console) Run(ctx context.Context) {
 	reader := status.NewReader(c.config.Network, c.config.Admin)
 	defer reader.Close()
 	defer c.gateways.Close()
-	go server.Serve(c.listener) //nolint:errcheck // It retries failed accepts, and returns when it is closed.
+	go server.Serve(connlimit.Retrying(c.listener)) //nolint:errcheck // It returns only when it is closed.
 
 	for ticks := time.Tick(period); ; {
 		began := time.Now()

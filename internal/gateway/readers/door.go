@@ -18,22 +18,16 @@ var busyAnswer = fmt.Appendf(nil, "HTTP/1.1 503 Service Unavailable\r\nAccess-Co
 // Listener accepts only a batch of connections in each round. The rest wait in the kernel, first in, first out, whatever they are for.
 // To keep that queue short, newcomers to a crowded channel are turned away before they cost what net/http spends on a connection.
 // Only plain HTTP/1 shows its channel so early.
-func (q *Queue) Listener(l net.Listener, tls bool) net.Listener {
-	if tls {
-		return &listener{Listener: l, queue: q, cost: connectionCost + handshakeCost}
-	}
-	return &listener{Listener: l, queue: q, cost: connectionCost}
-}
+func (q *Queue) Listener(l net.Listener) net.Listener { return &listener{Listener: l, queue: q} }
 
 type listener struct {
 	net.Listener
 	queue *Queue
-	cost  time.Duration
 	head  [headBytes]byte
 }
 
 func (l *listener) Accept() (net.Conn, error) {
-	for cost := l.cost; ; cost = doorCost {
+	for cost := connectionCost; ; cost = doorCost {
 		l.queue.accept(cost)
 		conn, err := l.Listener.Accept()
 		if err != nil || !l.queue.crowded(l.channelOf(conn)) {

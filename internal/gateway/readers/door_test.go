@@ -72,7 +72,7 @@ func TestACrowdsNewcomersAreTurnedAwayAheadOfEverybodyElse(t *testing.T) {
 		newcomers = append(newcomers, kernel.dial(t, "GET /hls/final/720p.m3u8"+rest))
 		require.NoError(t, kernel.dial(t, request).Close())
 	}
-	l := q.Listener(kernel, false)
+	l := q.Listener(kernel)
 	for _, request := range others {
 		conn, err := l.Accept()
 		require.NoError(t, err)

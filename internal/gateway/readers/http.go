@@ -14,6 +14,8 @@ import (
 const (
 	connectionCost, handshakeCost = 80 * time.Microsecond, 300 * time.Microsecond
 	requestCost                   = 60 * time.Microsecond
+	// rsaCost is what a key of 2,048 bits adds to a handshake.
+	rsaCost = time.Millisecond
 	// doorCost is that of a connection that is turned away.
 	doorCost = 40 * time.Microsecond
 	// A KiB costs kibCost, and more with TLS or in HTTP/2's frames.

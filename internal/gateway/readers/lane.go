@@ -45,13 +45,16 @@ func (l *lane) crowdWaited(now time.Time, longerThan time.Duration) bool {
 
 // next chooses the turn to give, and says whether it is only for a refusal.
 func (l *lane) next(now time.Time) (t *turn, refusal error) {
-	if l.ageLead <= 0 {
+	// A crowd that is not even refused in time hangs up, and dials again at a far greater cost.
+	if l.ageLead <= 0 && !l.crowdWaited(now, holdFor) {
 		l.ageLead += l.byAge[0].cost
 		return l.byAge[0], nil
 	}
 	if t = l.byArrival[0]; t.cost > largeCost && (now.Sub(t.since) > holdFor || l.crowdWaited(now, crowdHold)) {
 		t.cost, refusal = requestCost, errBusy
 	}
-	l.ageLead -= t.cost
+	if l.ageLead > 0 {
+		l.ageLead -= t.cost
+	}
 	return t, refusal
 }

@@ -88,7 +88,7 @@ func TestConnectionsAreAcceptedABatchAtATimeWhateverAnswersWait(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		q := spentQueue()
 		q.acceptCredit = 3 * connectionCost
-		l := q.Listener(endlessListener{}, false)
+		l := q.Listener(endlessListener{})
 		var accepted atomic.Int32
 		go func() {
 			for range 10 {

@@ -2,6 +2,8 @@ package segmentstore
 
 import (
 	"context"
+	"crypto/tls"
+	"encoding/binary"
 	"fmt"
 	"slices"
 	"testing"
@@ -13,6 +15,7 @@ import (
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 func TestAnyGatewayGetsWhatOneHeld(t *testing.T) {
@@ -223,6 +226,24 @@ func TestOnlyGatewaysMayAsk(t *testing.T) {
 			require.Error(t, err)
 			conn.Close()
 		}
+	})
+}
+
+func TestAPeerThatFreezesInMidCopyKeepsNoRoom(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		f := newFleet(t, 1)
+		n, id := f.nodes["g0"], identity.Issue(f.network, proof.RoleGateway, "frozen")
+		raw, err := transport.DialContext(t.Context(), "tcp", n.peer.Address)
+		require.NoError(t, err)
+		conn := tls.Client(raw, id.ClientTLS(f.network.Key(), proof.RoleGateway, protocolName))
+		defer conn.Close()
+		const size = 1 << 20
+		head := canon.Marshal(&copyRequest{channel: "news", blobs: []blobHead{{bytes: size}}})
+		prefix := binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32([]byte{byte(kindCopy)}, uint32(len(head))), size)
+		_, err = conn.Write(slices.Concat(prefix, head, make([]byte, size/8)))
+		require.NoError(t, err)
+		f.eventually("the copy has its room", func() bool { return n.reserved.Load() == size })
+		f.eventually("the room is given back", func() bool { return n.reserved.Load() == 0 })
 	})
 }
 

@@ -97,6 +97,9 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 		end := s.cfg.Receiving(total)
 		defer func() { end(err == nil) }()
 	}
+	// A frozen peer would keep the room, and its copy would pass for a sign of a full link.
+	stalled := time.AfterFunc(hangUpAfter, conn.Close)
+	defer stalled.Stop()
 	lastHeartbeat := time.Now()
 	for i, b := range m.blobs {
 		seg.blobs[i] = Blob{b.hash, make([]byte, b.bytes)}
@@ -106,6 +109,7 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 			}
 			if time.Since(lastHeartbeat) > heartbeatInterval {
 				lastHeartbeat = time.Now()
+				stalled.Reset(hangUpAfter)
 				_ = conn.Send(kindHeartbeat, nil) // A closed link fails the next read.
 			}
 		}

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/transport/connlimit"
 )
 
 const (
@@ -30,18 +31,15 @@ func Serve(ctx context.Context, s *ingest.Server, listener net.Listener) error {
 	defer conns.Wait()
 	defer cancel()
 	context.AfterFunc(ctx, func() { listener.Close() })
-	for {
-		conn, err := listener.Accept()
+	for patient := connlimit.Retrying(listener); ; {
+		conn, err := patient.Accept()
 		switch {
 		case err == nil:
 			conns.Go(func() { serve(ctx, s, conn) })
 		case ctx.Err() != nil:
 			return nil
-		case errors.Is(err, net.ErrClosed):
-			return err
 		default:
-			slog.Warn("accepting an RTMP connection", "error", err)
-			time.Sleep(100 * time.Millisecond) // Out of descriptors, most likely.
+			return err
 		}
 	}
 }

@@ -19,20 +19,21 @@ const SlotBytes = 24 << 10
 // after they are decrypted. It finds HTTP/2 by its preface, as it does without TLS.
 // Such a connection counts as two slots, and as more once its peer has made TLS keep larger buffers.
 func (r *Limiter) Listener(l net.Listener, config *tls.Config) net.Listener {
-	return listener{l.(*net.TCPListener), r, config}
+	return listener{Retrying(l), r, config}
 }
 
 type listener struct {
-	*net.TCPListener
+	net.Listener
 	limiter *Limiter
 	config  *tls.Config
 }
 
 func (l listener) Accept() (net.Conn, error) {
-	conn, err := l.AcceptTCP()
+	accepted, err := l.Listener.Accept()
 	if err != nil {
 		return nil, err
 	}
+	conn := accepted.(*net.TCPConn)
 	c := &limitedConn{halfCloser: conn, socket: conn, origin: Origin(conn.RemoteAddr())}
 	c.slot = l.limiter.Acquire(c.origin, func() { _ = conn.Close(); c.endRequests() })
 	if l.config != nil {
