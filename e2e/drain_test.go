@@ -8,6 +8,7 @@ import (
 	"net/url"
 	"os/exec"
 	"strings"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -57,6 +58,8 @@ type movableEncoder struct {
 	writer *rawmessage.Writer
 	// statuses has the objects of the gateway's onStatus messages on the connection's own stream.
 	statuses chan amf0.Object
+	// answered says that the gateway has answered its publish.
+	answered *atomic.Bool
 }
 
 func connectMovable(t *testing.T, address, tcURL, key string) *movableEncoder {
@@ -66,7 +69,7 @@ func connectMovable(t *testing.T, address, tcURL, key string) *movableEncoder {
 	_, _, err = handshake.DoClient(conn, false, false)
 	require.NoError(t, err)
 	counted := bytecounter.NewReadWriter(conn)
-	e := &movableEncoder{t, conn, rawmessage.NewWriter(counted, counted.Writer, false), make(chan amf0.Object, 1)}
+	e := &movableEncoder{t, conn, rawmessage.NewWriter(counted, counted.Writer, false), make(chan amf0.Object, 1), new(atomic.Bool)}
 	go func() {
 		for reader := message.NewReader(counted, counted.Reader, func(uint32) error { return nil }); ; {
 			m, err := reader.Read()
@@ -75,6 +78,8 @@ func connectMovable(t *testing.T, address, tcURL, key string) *movableEncoder {
 			}
 			if c, ok := m.(*message.CommandAMF0); ok && c.Name == "onStatus" && c.MessageStreamID == 0 {
 				e.statuses <- c.Arguments[1].(amf0.Object)
+			} else if ok && c.Name == "onStatus" {
+				e.answered.Store(true)
 			}
 		}
 	}()

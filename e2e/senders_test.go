@@ -146,3 +146,55 @@ func TestAnEncoderThatWasAdmittedBeforeADrainIsListed(t *testing.T) {
 	require.NoError(t, err)
 	require.NotEmpty(t, entries)
 }
+
+func TestAnUploaderOverItsCapNeitherTakesTheChannelNorEscapesByMoving(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 1})
+	key := n.addAccount("news", plenty).StreamKey("news")
+	n.tombola("channel", "set", "news", "--max-kbps", "500").ok()
+	heavy := func(g *cluster.Node, film, number uint64) int {
+		piece, _ := filler.Source(film, number, 220<<10, 2000)
+		return post(fmt.Sprintf("%s/live/%s/%d.ts", g.URL(), key, number), "", piece, time.Minute)
+	}
+	require.Equal(t, http.StatusOK, uploadTo(n.Gateways[0], key, 1, 0))
+	assert.Equal(t, http.StatusConflict, heavy(n.Gateways[1], 2, 0))
+
+	var statuses []int
+	for number := range uint64(4) {
+		statuses = append(statuses, heavy(n.Gateways[number%2], 1, 1+number))
+	}
+	assert.Equal(t, http.StatusOK, statuses[0], "the one on air may have a burst")
+	assert.Contains(t, statuses, http.StatusBadRequest)
+}
+
+func TestAFilmIsListedAgainAfterAnEndThatItsGatewayDidNotSee(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 1})
+	key := n.addAccount("news", plenty).StreamKey("news")
+	for range 2 {
+		for number := range uint64(3) {
+			require.Equal(t, http.StatusOK, uploadTo(n.Gateways[0], key, 1, number))
+		}
+		require.Equal(t, http.StatusOK, post(n.Gateways[1].URL()+"/live/"+key+"/index.m3u8", "", []byte("2.ts\n#EXT-X-ENDLIST\n"), time.Minute))
+	}
+	entries, err := n.viewer("news").read(n.Gateways[0], "720p")
+	require.NoError(t, err)
+	require.Len(t, entries, 6)
+}
+
+func TestAnEndReachesAnEncoderThatIsNotYetOnAir(t *testing.T) {
+	t.Parallel()
+	config, segments := flvSegments(t, 2)
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2})
+	g, c := n.Gateways[0], n.createChannel("early")
+	address, err := url.Parse(g.RTMPURL(""))
+	require.NoError(t, err)
+	e := connectMovable(t, address.Host, "rtmp://"+address.Host+"/live", c.StreamKey)
+	eventually(t, "the encoder to be admitted", e.answered.Load)
+	n.tombola("channel", "end", c.Name).ok()
+	e.send(config...)
+	e.send(segments[0]...)
+	e.send(segments[1][:10]...)
+	eventually(t, "the encoder to be refused", func() bool { return strings.Contains(g.LogTail(20), "was ended by the channel's owner") })
+	assert.NotContains(t, g.LogTail(100), "broadcast started")
+}

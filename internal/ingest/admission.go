@@ -15,6 +15,11 @@ type Admitter interface {
 	Admit(ctx context.Context, s Start) error
 }
 
+// An EndCounter is an Admitter whose channels' broadcasts can be ended by order. Start refuses a sender that was admitted before one.
+type EndCounter interface {
+	Ends(channel string) uint64
+}
+
 // ErrNoMedia refuses a peer that shook hands and sent no frame.
 var ErrNoMedia = fmt.Errorf("%w stream: no video or audio came; this address takes broadcasts only, so watch by HLS", ErrMalformed)
 
@@ -35,6 +40,9 @@ func (s *Server) Admit(ctx context.Context, r *Request) error {
 		return admitter.Admit(ctx, Start{Request: *r, Channel: channel, Delegated: true})
 	})
 	r.Admitted = err == nil
+	if counter, ok := admitter.(EndCounter); ok {
+		r.Ends = counter.Ends(channel)
+	}
 	return err
 }
 

@@ -71,8 +71,8 @@ type Broadcast struct {
 	backlog   backlog
 	// onAir says that the broadcast has started, and rivalled that another was on air when its encoder came.
 	onAir, rivalled bool
-	// startRefused, if set, is why it never will.
-	startRefused error
+	// startRefused, if set, is why it never will, and dropped why its last segment did not.
+	startRefused, dropped error
 	// gathered has the chunks so far of a first segment that must be whole to start it.
 	gathered *segmenter.Chunk
 	// A whole segment leaves when the last is done, or when it would be due in real time.
@@ -213,8 +213,14 @@ func Malformed(err error) error {
 func (b *Broadcast) Finish() error {
 	cause := context.Cause(b.ctx)
 	var unflushed error
-	// A stream that is refused must not take the channel over with the little that came before.
-	if b.onAir || !errors.Is(cause, ErrMalformed) && !OutOfMemory(cause) {
+	finished := errors.Is(cause, ErrFinished)
+	if !b.onAir {
+		b.request.Gone = !finished && !errors.Is(cause, ErrUnavailable)
+	}
+	switch {
+	case !finished && b.stall.waited >= playlist.Deadline: // What is left is too old to list, and would only bring the broadcast back on air.
+	case !b.onAir && (errors.Is(cause, ErrMalformed) || OutOfMemory(cause)): // It must not take the channel over with the little that came before.
+	default:
 		b.Feed(func() error { unflushed = Malformed(b.cutter.Flush()); return unflushed })
 	}
 	undecodable := Malformed(b.cutter.Undecodable())
@@ -231,9 +237,9 @@ func (b *Broadcast) Finish() error {
 	}
 	s.mu.Unlock()
 
-	switch finished := errors.Is(cause, ErrFinished); {
+	switch {
 	case !b.onAir && finished:
-		cause = cmp.Or(b.startRefused, unflushed, undecodable)
+		cause = cmp.Or(b.startRefused, unflushed, undecodable, b.dropped)
 	case finished:
 		cause = Persist(context.WithoutCancel(b.ctx), func(ctx context.Context) error {
 			return s.Pipeline.End(ctx, b.channel, b.current.Number, b.current.Next)
@@ -266,11 +272,15 @@ func Persist(ctx context.Context, call func(context.Context) error) error {
 	until := time.Now().Add(5 * time.Second)
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	for ; ; time.Sleep(retryPause) {
+	for before := error(nil); ; time.Sleep(retryPause) {
 		last := !time.Now().Before(until)
 		err := call(ctx)
+		if errors.Is(err, context.DeadlineExceeded) && ctx.Err() != nil {
+			return cmp.Or(before, err) // A try that was cut short has less to say.
+		}
 		if !errors.Is(err, ErrUnavailable) || errors.Is(err, ErrSentAway) || last || ctx.Err() != nil {
 			return err
 		}
+		before = err
 	}
 }

@@ -48,8 +48,12 @@ type Request struct {
 	// Came is when the sender connected, and Follows the number of its last broadcast, or 0.
 	Came    Arrival
 	Follows uint64
-	// NoKeyframe says that its first segment has only sound, because none of its video can be decoded yet.
-	NoKeyframe bool
+	// Flaw, if set, is ErrNoKeyframe or ErrHeavyStart, which its first segment gets if another sender is on air.
+	Flaw error
+	// Gone says that its connection broke before it was on air.
+	Gone bool
+	// Ends is what the Admitter had counted when it passed the request.
+	Ends uint64
 	// Upload is the file that an HTTP broadcast begins with, which is refused if it has a place already. After is the one that was taken before it here, if any.
 	Upload, After segment.Upload
 	UploadHash    uint64

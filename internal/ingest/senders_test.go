@@ -48,3 +48,17 @@ func TestAStalledUploadDoesNotHoldBackTheRest(t *testing.T) {
 		assert.Equal(u.t, []int{0, 2}, u.order())
 	})
 }
+
+func TestFilesBehindARestartedEncodersFirstAreNoRetries(t *testing.T) {
+	withUploads(t, func(u *uploads) {
+		u.send(0, 8)
+		u.ok(9, piece(9, 8000))
+		var again sync.WaitGroup
+		for seq := range 5 {
+			again.Go(func() { u.ok(seq, piece(seq, 2000)) })
+			time.Sleep(2 * time.Second)
+		}
+		again.Wait()
+		assert.Equal(u.t, []int{0, 1, 2, 3, 4}, u.order()[13:])
+	})
+}

@@ -19,6 +19,8 @@ type stallWatch struct {
 	suspected bool
 	// timer is nil unless it is set.
 	timer *time.Timer
+	// waited is how long the last wait took. It is the feeding goroutine's alone.
+	waited time.Duration
 }
 
 // silence returns how long an open segment has waited for input, or 0 if that cannot be told at once.
@@ -35,13 +37,18 @@ func (w *stallWatch) silence() time.Duration {
 
 // Await runs wait, which blocks until there is more input and leaves the broadcast alone. Call it inside Feed.
 func (b *Broadcast) Await(wait func()) {
-	if !b.InSegment() {
+	w, began := &b.stall, b.server.present()
+	defer func() {
+		now := b.server.present()
+		w.waited = now.At.Sub(began.At) - (now.slept - began.slept)
+	}()
+	// A stream that is ahead of real time has most of a segment in the cutter, though none has begun.
+	if !b.InSegment() && (b.realTime || !b.onAir) {
 		wait()
 		return
 	}
-	w := &b.stall
 	w.mu.Lock()
-	if w.since, w.suspected = time.Now(), false; w.timer == nil {
+	if w.since, w.suspected = began.At, false; w.timer == nil {
 		w.timer = time.AfterFunc(stallAfter-secondLook, b.checkStall)
 	}
 	w.mu.Unlock()
@@ -65,7 +72,7 @@ func (b *Broadcast) checkStall() {
 		w.timer.Reset(secondLook)
 		return
 	default:
-		b.InterruptSegment()
+		b.Feed(func() error { return Malformed(b.cutter.Interrupt()) })
 	}
 	w.timer = nil
 }

@@ -25,13 +25,19 @@ const (
 	silentAfter = 400 * time.Millisecond
 )
 
-// ErrNeedsWhole refuses a start for now, because only all of its first segment shows whether that is within the channel's caps.
-var ErrNeedsWhole = errors.New("the channel has a cap on its bitrate; start again with all of the first segment as the preview")
+// These refuse a start for now.
+var (
+	// ErrNeedsWhole says that only all of the first segment shows whether that is within the channel's caps.
+	ErrNeedsWhole = errors.New("the channel has a cap on its bitrate; start again with all of the first segment as the preview")
+	ErrNoKeyframe = errors.New("another sender is on air, and this one has sent no keyframe yet; it can take the channel with its first")
+	// ErrHeavyStart is for a stream that may be in a burst, or may be stopped a moment after it has thrown the other off.
+	ErrHeavyStart = errors.New("another sender is on air, and this one's bitrate is over the channel's cap; it can take the channel with a segment that is within it")
+)
 
 // A Previewer is a Pipeline that can judge a stream before it has a broadcast.
 type Previewer interface {
 	// Preview returns the refusal that a segment with this header and first chunk would get for what it holds, if any.
-	// If the chunk is all of it, end has its DurationMs and Frames.
+	// If the chunk is all of it, end has its DurationMs and Frames. ErrHeavyStart counts only if another sender is on air.
 	Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error
 }
 
@@ -52,20 +58,25 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 	now, length := b.server.present(), time.Duration(c.Ms)*time.Millisecond
 	unread := b.backlog.unread(now, length)
 	err := error(playlist.ErrStale)
-	if unread < playlist.Deadline {
-		err = b.server.Preview(context.WithoutCancel(b.ctx), b.channel, c)
+	if b.request.Flaw = flawOf(b.cutter); unread < playlist.Deadline {
+		err = b.server.Preview(context.WithoutCancel(b.ctx), &b.request, c)
 	}
-	if b.request.NoKeyframe = b.cutter.Undecodable() != nil; err == nil {
+	if err == nil {
 		err = b.goOnAir(Start{Unread: unread, First: &c})
 	}
-	switch notYet := errors.Is(err, playlist.ErrStale) || errors.Is(err, playlist.ErrNoKeyframe); {
+	switch notYet := errors.Is(err, playlist.ErrStale) || errors.Is(err, ErrNoKeyframe) || errors.Is(err, ErrHeavyStart); {
 	case err == nil:
 		return b.launch(c, now.At)
 	case !c.Last && (notYet || errors.Is(err, ErrNeedsWhole)):
 		b.gathered = &c
 	case notYet:
 		b.backlog.end(now, length)
-		b.log.Warn("dropped a segment that cannot begin a broadcast", "unread", unread, "keyframe", !b.request.NoKeyframe)
+		if errors.Is(err, playlist.ErrStale) {
+			err = errStaleStart
+		}
+		b.dropped = err
+		b.tell(err)
+		b.server.Troubles.note(b.channel, err, "dropped a segment that cannot begin a broadcast", "protocol", b.request.Protocol, "remote", b.request.Remote)
 	default:
 		b.startRefused = err
 		b.stop(err)
@@ -73,30 +84,42 @@ func (b *Broadcast) takeOver(c segmenter.Chunk) error {
 	return b.startRefused
 }
 
-// Preview returns the refusal that a first segment would get for what it holds, if any.
-func (s *Server) Preview(ctx context.Context, channel string, c segmenter.Chunk) error {
+var errStaleStart = errors.New("a first segment lay unread while this process was paused, and so started no broadcast")
+
+func flawOf(cutter *segmenter.Segmenter) error {
+	if cutter.Undecodable() != nil {
+		return ErrNoKeyframe
+	}
+	return nil
+}
+
+// Preview returns the refusal that a first segment would get for what it holds, if any. It may set r.Flaw.
+func (s *Server) Preview(ctx context.Context, r *Request, c segmenter.Chunk) error {
 	previewer, ok := s.Pipeline.(Previewer)
 	if !ok {
 		return nil
 	}
 	header := *c.Header
-	header.Channel = channel
+	header.Channel = ChannelOf(r.StreamKey)
 	var end *proof.Source
 	if c.Last {
 		end = &proof.Source{DurationMs: c.Ms, Frames: c.Frames}
 	}
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
-	return previewer.Preview(ctx, &header, c.Data, end)
+	err := previewer.Preview(ctx, &header, c.Data, end)
+	if errors.Is(err, ErrHeavyStart) {
+		r.Flaw, err = cmp.Or(r.Flaw, err), nil
+	}
+	return err
 }
 
 // ErrUnplayable refuses an upload of which nothing can be decoded.
 var ErrUnplayable = fmt.Errorf("%w upload: none of it can be played, since no keyframe has come yet; begin each upload with one", ErrMalformed)
 
-// PreviewUpload refuses an upload that should not begin a broadcast, because its first segment would be refused or there is none. It sets r.NoKeyframe.
+// PreviewUpload refuses an upload that should not begin a broadcast, because its first segment would be refused or there is none. It sets r.Flaw.
 func (s *Server) PreviewUpload(ctx context.Context, r *Request, u *segmenter.Upload) error {
-	channel := ChannelOf(r.StreamKey)
-	held, seen := s.Memory.Hold(channel), errors.New("that is enough")
+	held, seen := s.Memory.Hold(ChannelOf(r.StreamKey)), errors.New("that is enough")
 	defer held.Release()
 	var first segmenter.Chunk
 	cutter := segmenter.New(func(c segmenter.Chunk) error { first = c; return seen })
@@ -104,8 +127,8 @@ func (s *Server) PreviewUpload(ctx context.Context, r *Request, u *segmenter.Upl
 	if err := Parse(func() error { return cutter.AddUpload(u, 0) }); first.Header == nil {
 		return cmp.Or(Malformed(err), ErrUnplayable)
 	}
-	r.NoKeyframe = cutter.Undecodable() != nil
-	return s.Preview(ctx, channel, first)
+	r.Flaw = flawOf(cutter)
+	return s.Preview(ctx, r, first)
 }
 
 // goOnAir starts the broadcast, in place of any other on the channel.
@@ -120,7 +143,7 @@ func (b *Broadcast) goOnAir(start Start) error {
 	b.current = started
 	b.mu.Unlock()
 	b.onAir = true
-	b.request.Admitted, b.request.Upload, b.request.Session = false, segment.Upload{}, 0 // A restart is judged afresh.
+	b.request.Admitted, b.request.Upload, b.request.Session, b.request.Flaw = false, segment.Upload{}, 0, nil // A restart is judged afresh.
 	b.log.Info("broadcast started", "position", started.Next)
 	broadcasts.WithLabelValues(b.request.Protocol).Inc()
 

@@ -70,7 +70,7 @@ func TestAStreamThatLayUnreadStartsNothing(t *testing.T) {
 		p := new(pipeline)
 		server, stream := ingest.NewServer(p), holdUp(piece(0, 4000), 100*time.Millisecond, 14*time.Second)
 		server.Slept = stream.slept
-		require.NoError(t, publisher.ServePipe(t.Context(), server, key, stream))
+		require.ErrorContains(t, publisher.ServePipe(t.Context(), server, key, stream), "lay unread")
 		assert.Zero(t, p.current.Number)
 	})
 }

@@ -118,7 +118,7 @@ func (s *Sender) Start(ctx context.Context) (playlist.Broadcast, error) {
 func (s *Sender) start(ctx context.Context, start ingest.Start) (playlist.Broadcast, error) {
 	order := push.StartOrder{Channel: s.channel, Nonce: start.Nonce}
 	s.cfg.Signer.Sign(s.cfg.Network, &order)
-	asked := push.Start{Nonce: order.Nonce[:], Signature: order.Signature[:], Follows: start.Follows, NoKeyframe: start.NoKeyframe}
+	asked := push.Start{Nonce: order.Nonce[:], Signature: order.Signature[:], Follows: start.Follows, NoKeyframe: errors.Is(start.Flaw, ingest.ErrNoKeyframe), Gone: start.Gone}
 	if !start.Came.At.IsZero() {
 		asked.AgeMs = uint32(min(time.Since(start.Came.At).Milliseconds(), math.MaxUint32))
 	}

@@ -167,10 +167,14 @@ func (p *Pipeline) Admit(ctx context.Context, s ingest.Start) error {
 	return cmp.Or(err, p.refuseStart(s.Channel, refusal))
 }
 
-// readmit checks the key of an encoder that was admitted up to 20 s ago. A drain that has begun since lets it start, as it lets its segments through.
+// readmit checks the key of an encoder that was admitted up to 20 s ago, and that it has not been ordered off since.
+// A drain that has begun since lets it start, as it lets its segments through.
 func (p *Pipeline) readmit(ctx context.Context, s ingest.Start) error {
 	p.Registry.Refresh(ctx)
 	_, err := p.Authorize(ctx, s.Request)
+	if err == nil && p.Ends(s.Channel) > s.Ends {
+		return errStopped
+	}
 	return err
 }
 
@@ -191,10 +195,13 @@ func (p *Pipeline) Start(ctx context.Context, s ingest.Start) (playlist.Broadcas
 	broadcast, err := p.Playlists.Start(ctx, s.Channel, playlink.Start{
 		Nonce: s.Nonce, Session: s.Session, Ladder: c.Renditions, Connected: s.Came.At, Upload: playlist.Upload(s.Upload), UploadHash: s.UploadHash,
 		Sender: playlist.Sender{
-			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows, After: playlist.Upload(s.After), NoKeyframe: s.NoKeyframe,
+			UnreadMs: uint32(min(s.Unread, playlist.Deadline).Milliseconds()), Follows: s.Follows, After: playlist.Upload(s.After),
+			Yields: s.Flaw != nil, Gone: s.Gone, Ends: p.Ends(s.Channel),
 		},
 	})
-	if err == nil {
+	if errors.Is(err, playlist.ErrYields) {
+		err = s.Flaw
+	} else if err == nil {
 		p.state(s.Channel).started.Store(broadcast.Number)
 		slog.Info("broadcast admitted", "channel", s.Channel, "broadcast", broadcast.Number)
 	}

@@ -19,7 +19,10 @@ var (
 	errStopped   = ingest.Reword(playlist.ErrFenced, "the broadcast was ended by the channel's owner or the network's staff")
 )
 
-// Apply stops the encoders of channels that must end, and frees their room. A broadcast is admitted only
+// Ends implements ingest.EndCounter.
+func (p *Pipeline) Ends(channel string) uint64 { return p.Registry.Ends(channel) }
+
+// Apply stops the encoders of channels that must end, and frees their room. The playlist group closes their playlists. A broadcast is admitted only
 // after a fresh read of the ledger, so one that began after the order has not been seen here yet.
 //
 // It also closes the playlists of broadcasts under old keys. Their senders are refused at their next segments, and are told why.
@@ -29,14 +32,13 @@ func (p *Pipeline) Apply(update registry.Update, intake *ingest.Server) {
 		if causes[channel] = errStopped; p.Registry.Suspended(channel) {
 			causes[channel] = errSuspended
 		}
-		p.stopBroadcast(channel, 0)
+		p.Admission.End(channel)
 	}
 	if len(causes) > 0 {
 		intake.SendAway(func(channel string) error { return causes[channel] })
 	}
-	const lastSegment = 3 * time.Second
 	for _, channel := range update.Rotated {
-		p.stopBroadcast(channel, lastSegment)
+		p.stopBroadcast(channel)
 	}
 }
 
@@ -47,9 +49,10 @@ func (p *Pipeline) lastBroadcast(channel string) uint64 {
 }
 
 // stopBroadcast closes the playlist after a while, unless a later broadcast has it by then. If that fails, silence closes it.
-func (p *Pipeline) stopBroadcast(channel string, after time.Duration) {
+func (p *Pipeline) stopBroadcast(channel string) {
+	const lastSegment = 3 * time.Second
 	broadcast := p.lastBroadcast(channel)
-	time.AfterFunc(after, func() {
+	time.AfterFunc(lastSegment, func() {
 		stop := func(ctx context.Context) error { return passing(p.Playlists.Stop(ctx, channel, broadcast)) }
 		if broadcast > 0 && ingest.Persist(context.Background(), stop) == nil {
 			p.Admission.End(channel)

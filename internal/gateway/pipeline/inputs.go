@@ -2,6 +2,8 @@ package pipeline
 
 import (
 	"fmt"
+	"math"
+	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
@@ -27,7 +29,7 @@ func (p *Pipeline) checkInput(t *transcoding, src *fleet.Source) error {
 	defer t.state.mu.Unlock()
 	in := &t.state.input
 	if in.broadcast != t.Header.Broadcast {
-		*in = inputState{broadcast: t.Header.Broadcast}
+		in.broadcast, in.taken, in.restarted = t.Header.Broadcast, false, true
 	}
 	// A fleet that shrinks later is overload, which passes, so it is no cause to end a broadcast.
 	var largest work.CPU
@@ -92,13 +94,16 @@ func checkCost(b work.Basis, ladder []proof.Profile, largest work.CPU) error {
 	return nil
 }
 
-// An inputState is what a gateway remembers of a channel's latest broadcast.
+// An inputState is what a gateway remembers of a channel's input.
 type inputState struct {
 	broadcast uint64
 	taken     bool
-	// excessBits is how far the positions before next have run ahead of the cap.
+	// excessBits is how far the positions before next have run ahead of the cap. It outlasts a broadcast, since an uploader can begin one with each file.
 	excessBits int64
 	next       proof.Position
+	// counted is when the last of them was, and restarted says that a broadcast has begun since.
+	counted   time.Time
+	restarted bool
 }
 
 // freshBytes counts a source's video and sound without its pre-roll, which an earlier segment has brought.
@@ -112,9 +117,15 @@ func (in *inputState) checkBitrate(e *validate.Expectation, mostKbps uint32) err
 		return nil
 	}
 	burst := int64(mostKbps) * burstMs
-	if e.Source.Position >= in.next {
-		in.excessBits = max(min(in.excessBits, burst)+8*int64(freshBytes(e))-int64(mostKbps)*int64(e.Source.DurationMs), 0)
-		in.next = e.Source.Position + 1
+	if position, length := e.Source.Position, int64(e.Source.DurationMs); position >= in.next || in.restarted {
+		carried := min(in.excessBits, burst)
+		if in.restarted {
+			// Time off air pays the excess back. Positions that went to other gateways were no such time.
+			sentMs := int64(min(max(position, in.next)-in.next+1, math.MaxUint32)) * length
+			carried = max(carried-int64(mostKbps)*min(max(time.Since(in.counted).Milliseconds()-sentMs, 0), burstMs), 0)
+		}
+		in.excessBits = max(carried+8*int64(freshBytes(e))-int64(mostKbps)*length, 0)
+		in.next, in.counted, in.restarted = position+1, time.Now(), false
 	}
 	if in.excessBits > burst {
 		return fmt.Errorf("%w: its bitrate is over the channel's cap of %d kbit/s; lower it, or raise --max-kbps", ingest.ErrOverLimit, mostKbps)

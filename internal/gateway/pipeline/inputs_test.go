@@ -2,6 +2,8 @@ package pipeline
 
 import (
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -71,4 +73,21 @@ func TestTheCapOnBitrateAllowsABurst(t *testing.T) {
 	require.Equal(t, 0, refusedAt(0, 2100))
 	require.Equal(t, 3, refusedAt(0, 1300, 1300, 1300, 1300))
 	require.Equal(t, 2, refusedAt(0, 10, 10, 2100), "a quiet time earns no credit")
+}
+
+func TestANewBroadcastGetsNoNewBurst(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var in inputState
+		begin := func(after time.Duration, position proof.Position) error {
+			time.Sleep(after)
+			e := &validate.Expectation{Source: proof.Source{Position: position, DurationMs: 2000, Frames: 60}}
+			e.Info.Video = mpegts.Track{Units: make([]mpegts.AccessUnit, 60), Bytes: 1900 * 250}
+			in.restarted = true
+			return in.checkBitrate(e, 1000)
+		}
+		require.NoError(t, begin(0, 0))
+		require.ErrorIs(t, begin(6*time.Second, 3), ingest.ErrOverLimit, "two files went to other gateways")
+		require.ErrorIs(t, begin(2*time.Second, 3), ingest.ErrOverLimit, "the next file is refused too")
+		require.NoError(t, begin(4*time.Second, 3), "it has been off air for 2 s")
+	})
 }

@@ -30,10 +30,15 @@ func (p *Pipeline) Preview(ctx context.Context, header *proof.Header, first []by
 		return err
 	}
 	t.state = new(channelState) // The broadcast on air keeps its own.
-	if err := p.checkInput(t, t.source); err != nil || end != nil || channel.Settings.GetMaxKbps() == 0 {
+	switch err := p.checkInput(t, t.source); {
+	case err != nil || channel.Settings.GetMaxKbps() == 0:
 		return err
+	case end == nil:
+		return ingest.ErrNeedsWhole
+	case t.state.input.excessBits > 0:
+		return ingest.ErrHeavyStart
 	}
-	return ingest.ErrNeedsWhole
+	return nil
 }
 
 // CheckOrder implements httppush.OrderChecker. Where the stream key alone can broadcast, it can also start and end.

@@ -93,12 +93,15 @@ func (s *server) startSigned(w http.ResponseWriter, r *http.Request, content io.
 	if err := s.Limits.AllowStart(channel, time.Now()); err != nil {
 		return push.Broadcast{}, err
 	}
+	if body.NoKeyframe {
+		request.Flaw = ingest.ErrNoKeyframe
+	}
 	if first != nil {
-		if err := s.Preview(r.Context(), channel, *first); err != nil {
+		if err := s.Preview(r.Context(), &request, *first); err != nil {
 			return push.Broadcast{}, err
 		}
 	}
-	request.Came, request.Follows, request.NoKeyframe = came, body.Follows, body.NoKeyframe
+	request.Came, request.Follows, request.Gone = came, body.Follows, body.Gone
 	request.Came.At = came.At.Add(-time.Duration(body.AgeMs) * time.Millisecond)
 	if len(body.Signature) > 0 {
 		request.Session = binary.BigEndian.Uint64(body.Nonce) // Whoever overhears a signed start cannot use it later.

@@ -70,8 +70,8 @@ func parseStreamID(id string) (streamID, error) {
 	}
 	fields := map[string]string{}
 	for field := range strings.SplitSeq(text, ",") {
-		name, value, _ := strings.Cut(field, "=")
-		if name == "m" && value != "publish" {
+		name, value, valued := strings.Cut(field, "=")
+		if valued && name == "m" && value != "publish" {
 			return streamID{}, errMode
 		}
 		fields[name] = cmp.Or(fields[name], value)

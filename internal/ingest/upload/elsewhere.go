@@ -33,6 +33,7 @@ func (in *incoming) leaveStale() (replaced bool) {
 	}
 	view := in.server.ReadPlaylist(context.Background(), in.channel(), within)
 	replaced = view != nil && view.Broadcast > in.lastBroadcast
+	in.history.ended = in.history.ended || view != nil && view.Ended
 	if in.broadcast != nil && (replaced || view != nil && view.Ended) {
 		in.broadcast.Stop(playlist.ErrFenced)
 		in.dropHead()

@@ -28,29 +28,48 @@ type turn struct {
 	seq int64
 	// awaited is how many bytes its body had when the read that now waits began, plus 1. It is 0 if none does.
 	awaited atomic.Int64
+	// aside says that it waits for something else, and so keeps no new upload waiting. The buffer's lock guards it.
+	aside bool
 }
 
 func (b *reorderBuffer) join(seq int64) *turn {
 	t := &turn{reorderBuffer: b, seq: seq}
-	t.rejoin()
+	b.change(func() { b.present = append(b.present, t) })
 	return t
 }
 
-func (t *turn) rejoin() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if !slices.Contains(t.present, t) {
-		t.present = append(t.present, t)
+func (b *reorderBuffer) change(do func()) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if do(); b.changed != nil {
+		close(b.changed)
+		b.changed = nil
 	}
 }
 
+func (t *turn) stepAside() { t.change(func() { t.aside = true }) }
+
+func (t *turn) rejoin() { t.change(func() { t.aside = false }) }
+
 // wait returns when the upload is next, or no earlier one can be expected.
 func (t *turn) wait() {
+	t.until(func(earlier []*turn, waited bool) bool {
+		return t.seq <= t.next || waited && !slices.ContainsFunc(earlier, func(other *turn) bool { return !other.aside })
+	})
+}
+
+// waitForLower returns when no upload with a lower number is being served.
+func (t *turn) waitForLower() {
+	t.until(func(earlier []*turn, _ bool) bool { return len(earlier) == 0 })
+}
+
+// until calls ready under the lock, with the earlier uploads that have not stalled, and whether one that is absent has had its time.
+func (t *turn) until(ready func(earlier []*turn, waited bool) bool) {
 	ticker := time.NewTicker(overtaking)
 	defer ticker.Stop()
 	type silence struct{ awaited, ticks int64 }
 	silent := map[*turn]silence{}
-	expected := func(other *turn) bool { return other.seq < t.seq && silent[other].ticks < stalledAfter }
+	passed := func(other *turn) bool { return other.seq >= t.seq || silent[other].ticks >= stalledAfter }
 	for ticked, waited := false, false; ; waited = waited || ticked {
 		t.mu.Lock()
 		for _, other := range t.present {
@@ -60,13 +79,13 @@ func (t *turn) wait() {
 				silent[other] = silence{now, was.ticks + 1}
 			}
 		}
-		ready := t.seq <= t.next || waited && !slices.ContainsFunc(t.present, expected)
+		done := ready(slices.DeleteFunc(slices.Clone(t.present), passed), waited)
 		if t.changed == nil {
 			t.changed = make(chan struct{})
 		}
 		changed := t.changed
 		t.mu.Unlock()
-		if ready {
+		if done {
 			return
 		}
 		select {
@@ -86,10 +105,5 @@ func (t *turn) pass() {
 }
 
 func (t *turn) leave() {
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	if t.present = slices.DeleteFunc(t.present, func(other *turn) bool { return other == t }); t.changed != nil {
-		close(t.changed)
-		t.changed = nil
-	}
+	t.change(func() { t.present = slices.DeleteFunc(t.present, func(other *turn) bool { return other == t }) })
 }

@@ -102,15 +102,23 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	in.uploaded, in.unread = time.Now(), u.server.Unread(request.Came)
 	file := in.file()
 	how, first := u.foresee(file)
+	if first || how == repeated || how == late {
+		// A lower number may be an encoder's first since its restart, and then this is no retry.
+		turn.waitForLower()
+		was := how
+		if how, first = u.foresee(file); how != was && was != inOrder {
+			in.uploaded = time.Now()
+		}
+	}
 	if first || how == late || how == renumbered {
 		// Without the group's word, one that is not late goes on to a Start, which asks again.
-		if err := in.recall(turn.leave); settled(err) || err != nil && how == late {
+		if err := in.recall(turn.stepAside); settled(err) || err != nil && how == late {
 			return in.answerBy(err)
 		}
 		turn.rejoin()
 	}
 	if wait := u.senders.contest(file, how); wait != nil {
-		turn.leave() // The other sender's next upload must not wait for this one.
+		turn.stepAside() // The other sender's next upload must not wait for this one.
 		done := make(chan struct{})
 		defer close(done)
 		if before := u.contestant.Swap(&done); before != nil {
@@ -125,9 +133,10 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 	turn.wait()
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	replaced := in.leaveStale()
 	how, earlier := u.classify(in.uploadID)
 	superseded := how == repeated && (!u.history.newest(earlier) || u.head != nil)
-	switch replaced := in.leaveStale(); {
+	switch {
 	case replaced && how != inOrder:
 		how = renumbered
 	case replaced:

@@ -33,8 +33,12 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 		return Result{}
 	}
 	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended) {
-		m.end(ch, &Command{Broadcast: ch.broadcast.Number, Stopped: true})
-		for i := range ch.pending {
+		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
+		if bar.Ends > ch.senders.ends {
+			m.end(ch, &Command{Broadcast: ch.broadcast.Number, Stopped: true})
+			until = ch.next()
+		}
+		for i := 0; i < len(ch.pending) && ch.pending[i].entry.Position < until; i++ {
 			ch.gap(m.now, i) // Or it would be listed later, or hide until then what is decided behind it.
 		}
 	}

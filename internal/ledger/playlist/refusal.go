@@ -21,7 +21,7 @@ const (
 	ErrReplayed
 	ErrGap
 	ErrOnItsWay
-	ErrNoKeyframe
+	ErrYields
 )
 
 func (r Refusal) Error() string {
@@ -54,8 +54,8 @@ func (r Refusal) Error() string {
 		return "the upload was not listed within 6 s of its first arrival, and stays a gap; go on with the next"
 	case ErrOnItsWay:
 		return "an upload is still on its way through another gateway; send this again"
-	case ErrNoKeyframe:
-		return "another sender is on air, and this one has sent no keyframe yet; it can take the channel with its first"
+	case ErrYields:
+		return "another sender is on air, and this first segment is no cause to replace it; start with a later one"
 	}
 	return fmt.Sprintf("playlist refusal %d, from a newer build", uint8(r))
 }

@@ -28,8 +28,10 @@ type Sender struct {
 	Follows uint64
 	// After is its last upload that this gateway took, if the present one comes next.
 	After Upload
-	// NoKeyframe says that it sends video of which none can be decoded yet, so that its first segment has only sound.
-	NoKeyframe bool
+	// Yields says that its first segment does not show that it can stay on air. Gone says that its connection has broken since.
+	Yields, Gone bool
+	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
+	Ends uint64
 }
 
 // Fields implements canon.Value.
@@ -37,7 +39,9 @@ func (s *Sender) Fields(c *canon.Codec) {
 	canon.U32(c, &s.UnreadMs)
 	canon.U64(c, &s.Follows)
 	s.After.Fields(c)
-	c.Bool(&s.NoKeyframe)
+	c.Bool(&s.Yields)
+	c.Bool(&s.Gone)
+	canon.U64(c, &s.Ends)
 }
 
 // senders is what a channel knows of who is on air, and of who was.
@@ -45,6 +49,8 @@ type senders struct {
 	// The newest connected at this reading of its gateway's clock, which was since on the group's.
 	connected Reading
 	since     Time
+	// ends is the Sender's of the newest broadcast, which no order up to that is meant for.
+	ends uint64
 	// fates has the last uploads, oldest first. So many of them are earlier senders'.
 	fates   []fate
 	earlier uint8
@@ -54,6 +60,7 @@ type senders struct {
 func (s *senders) Fields(c *canon.Codec) {
 	s.connected.Fields(c)
 	canon.U64(c, &s.since)
+	canon.U64(c, &s.ends)
 	canon.List(c, &s.fates, rememberedUploads)
 	canon.U8(c, &s.earlier)
 	canon.List(c, &s.ousted, maxOusted)
@@ -69,7 +76,7 @@ func (s senders) clone() senders {
 type ousted struct {
 	// from is the first number that it may still send, and next the likeliest.
 	from, next uint64
-	// It was last heard then, when its successor had made so many uploads.
+	// It was last heard then, when its successor had made so many uploads. That is 0 if it has not been heard since it was replaced.
 	heard   Time
 	uploads uint8
 }
@@ -116,10 +123,13 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 	is, known := ch.standingOf(now, cmd, own)
 	since, unread := now-min(now, Time(cmd.AgeMs)), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
 	recent := ch.hasBroadcast() && now < ch.heard.Add(OffAir)
+	_, replay := ch.repeated(cmd)
 	switch {
 	case is == overtaken:
 		return Result{Refusal: ErrTooLate}
 	case is == same && own:
+	case cmd.Sender.Gone && recent:
+		return Result{Refusal: ErrFenced}
 	case unread >= Deadline, unread > UnreadLimit && recent:
 		return Result{Refusal: ErrStale}
 	case is != same && ch.sending(now) && (is == replaced || s.since > since.Add(sameMoment)):
@@ -129,9 +139,10 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 			s.oust(ousted{u.Number, u.Number + 1, now, uint8(len(s.run()))})
 		}
 		return Result{Refusal: ErrFenced}
-	case is != same && ch.sending(now) && cmd.Sender.NoKeyframe:
-		return Result{Refusal: ErrNoKeyframe}
+	case is != same && ch.sending(now) && cmd.Sender.Yields && !replay:
+		return Result{Refusal: ErrYields}
 	}
+	s.ends = cmd.Sender.Ends
 	ch.doubtRetries(u)
 	if is != same {
 		ch.changeSender(now, cmd)
@@ -166,6 +177,7 @@ func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *oust
 		case used >= 0 && &run[used] != again:
 		case u.Number >= next:
 			ours = (&ousted{from: next, next: next}).distance(u.Number)
+		case u.Number < oldest && !slices.ContainsFunc(run, func(f fate) bool { return f.first }): // Only a run's first few can overtake one from before it.
 		case u.Number < oldest && (u.Number+ReplayUploads/2 <= oldest || ch.phase != onAir || now >= ch.heard.Add(uploaderIdle)):
 		case slices.ContainsFunc(run, func(f fate) bool { return f.Number > u.Number && f.placed(ch.pending[:ch.freeable(u)]) }):
 			return overtaken, nil
@@ -178,11 +190,16 @@ func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *oust
 	for i := range s.ousted {
 		o := &s.ousted[i]
 		theirs := o.distance(u.Number)
-		if theirs == unrelated || now >= o.heard.Add(Silence) || u.Number <= 1 && !elsewhere || after >= 0 {
+		switch {
+		case theirs == unrelated || u.Number <= 1 && !elsewhere || after >= 0:
+			continue
+		case theirs == 0 && ours > 1, theirs < ours && elsewhere: // It goes on where it left off, however long it has stalled.
+			return replaced, o
+		case now >= o.heard.Add(Silence):
 			continue
 		}
 		// An encoder that has restarted catches up with its old numbers. Had the old one been alive, it would have been heard meanwhile.
-		keepsUp := len(run) < int(o.uploads)+2
+		keepsUp := len(run) < int(o.uploads)+2 || o.uploads > 0 && elsewhere
 		if ours == unrelated || now < o.heard.Add(OffAir) && (theirs+1 < ours || keepsUp && (theirs < ours || theirs == ours && elsewhere)) {
 			return replaced, o
 		}

@@ -25,7 +25,7 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
 // Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=NUMBER, sum=N,
-// hash=N, after=NUMBER, follows=BROADCAST, unread=MS, keyframe=0, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, and for elect, lost=GATEWAY.
+// hash=N, after=NUMBER, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, released=1, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, and for elect, lost=GATEWAY.
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -62,7 +62,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		require.NoError(t, err)
 		return n
 	}
-	option := map[string]int64{"ms": 2000, "hold": 30_000, "via": 1, "sum": 1, "hash": 1, "keyframe": 1}
+	option := map[string]int64{"ms": 2000, "hold": 30_000, "via": 1, "sum": 1, "hash": 1}
 	for _, word := range words {
 		if name, value, ok := strings.Cut(word, "="); ok {
 			option[name] = number(value)
@@ -81,7 +81,9 @@ func (l *leader) play(t require.TestingT, words []string) string {
 	case "start":
 		cmd = startOf("c", words[1])
 		cmd.Ingested, cmd.AgeMs = l.reading(uint64(option["via"]), option["age"]), uint32(option["age"])
-		cmd.Sender = Sender{UnreadMs: uint32(option["unread"]), Follows: uint64(option["follows"]), NoKeyframe: option["keyframe"] == 0}
+		cmd.Sender = Sender{UnreadMs: uint32(option["unread"]), Follows: uint64(option["follows"]), Ends: uint64(option["ends"])}
+		cmd.Sender.Yields, cmd.Sender.Gone = option["yields"] == 1, option["gone"] == 1
+		cmd.released, cmd.beforeV5 = option["released"] == 1, option["released"] == 1
 		if number, ok := option["after"]; ok {
 			cmd.Sender.After = Upload{uint64(number), uint32(option["sum"])}
 		}
@@ -115,7 +117,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 	}
 	switch r := l.apply(cmd).Results[0]; {
 	case r.Refusal != 0:
-		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE", "REPLAYED", "GAP", "ON-ITS-WAY", "NO-KEYFRAME"}[r.Refusal]
+		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE", "REPLAYED", "GAP", "ON-ITS-WAY", "YIELDS"}[r.Refusal]
 	case r.Listed != nil:
 		return map[bool]string{false: "was listed", true: "was partial"}[r.Listed.Partial]
 	case cmd.Op == OpStart:

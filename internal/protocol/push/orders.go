@@ -14,8 +14,10 @@ type Start struct {
 	AgeMs   uint32 `json:"age_ms,omitempty"`
 	Follows uint64 `json:"follows,omitempty"`
 	// NoKeyframe says that its first segment has only sound, because none of its video can be decoded yet.
-	NoKeyframe bool     `json:"no_keyframe,omitempty"`
-	Preview    *Preview `json:"preview,omitempty"`
+	NoKeyframe bool `json:"no_keyframe,omitempty"`
+	// Gone says that the encoder's connection has broken, and that this segment is all that it left.
+	Gone    bool     `json:"gone,omitempty"`
+	Preview *Preview `json:"preview,omitempty"`
 }
 
 // A Preview describes the start of the first segment, whose bytes follow the Start's closing brace.

@@ -1,0 +1,11 @@
+package registry
+
+// Ends counts the orders to end a channel's broadcast, as a playlist.Bar does.
+func (d *Registry) Ends(name string) uint64 {
+	v := d.view.Load()
+	c := v.channels[name]
+	if c == nil {
+		return 0
+	}
+	return uint64(c.ends + v.accounts[c.Account].GetEnds())
+}

@@ -1,0 +1,23 @@
+package playlist
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestAnUploaderMayRestartAfterAnyNumberOfFiles(t *testing.T) {
+	for files := ReplayUploads + 1; files < rememberedUploads+2*ReplayUploads; files++ {
+		l := newLeader()
+		play := func(format string, a ...any) string { return l.play(t, strings.Fields(fmt.Sprintf(format, a...))) }
+		play("start n1 upload=0")
+		for i := range files {
+			play("list 1 %d a%[1]d upload=%[1]d", i)
+			play("whole 1 1 upload=%d", i)
+		}
+		require.Equal(t, fmt.Sprint("#2 at ", files), play("start n2 upload=0"))
+		require.Equal(t, "ok", play("recall upload=5"), "the same film's next files are no retries")
+	}
+}
