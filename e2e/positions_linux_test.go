@@ -47,12 +47,12 @@ func TestGapsAreShownWhileOnlyTheMoneyGroupIsOut(t *testing.T) {
 	time.Sleep(4 * time.Second)
 	go b.push(b.next())
 	time.Sleep(2 * time.Second)
-	sent := b.next()
-	go b.push(sent)
-	time.Sleep(7500 * time.Millisecond)
+	sent, ingested := b.next(), time.Now()
+	go b.sender.Send(t.Context(), &sent.Source, sent.data, ingested) //nolint:errcheck // Only the playlist matters.
+	time.Sleep(time.Until(ingested.Add(deadline)))
 	_, err := v.read(n.Gateways[0], "240p")
 	require.NoError(t, err, "the playlist group answers")
-	require.Greater(t, v.next, sent.Position, "a segment that was sent 7.5 s ago is neither listed nor a gap")
+	require.Greater(t, v.next, sent.Position, "a segment that was sent 6 s ago is neither listed nor a gap")
 }
 
 // To the two gateways that are left, this is a cut between their site and the one with most of the ledger.

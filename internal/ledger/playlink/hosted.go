@@ -59,6 +59,13 @@ func newHosted(s *Server, index int) *hosted {
 	}
 }
 
+// publish shows what the machine's clock says to those who do not hold its lock.
+func (g *hosted) publish() {
+	g.clock.Store(uint64(g.machine.Now()))
+	epoch, elapsed := g.machine.Due()
+	g.proposer.timer.Store(&timer{epoch, elapsed})
+}
+
 // Apply implements raft.Machine.
 func (g *hosted) Apply(entry []byte) any {
 	var batch playlist.Batch
@@ -72,7 +79,7 @@ func (g *hosted) Apply(entry []byte) any {
 	for _, channel := range outcome.Changed {
 		g.push(channel)
 	}
-	g.clock.Store(uint64(g.machine.Now()))
+	g.publish()
 	return &outcome
 }
 
@@ -93,7 +100,7 @@ func (g *hosted) Restore(snapshot []byte) error {
 	for channel := range g.subscriptions {
 		g.push(channel)
 	}
-	g.clock.Store(uint64(g.machine.Now()))
+	g.publish()
 	return nil
 }
 

@@ -14,7 +14,7 @@ import (
 )
 
 const (
-	// tickInterval is the most time between a group's log entries. It is how late a gap can be declared.
+	// tickInterval is the most time between a group's log entries.
 	tickInterval = 100 * time.Millisecond
 	// stallLimit is the longest step of a group's clock. A leader that was stopped for longer begins a new epoch.
 	stallLimit = time.Second
@@ -36,11 +36,20 @@ type proposer struct {
 	// due says that the next round will call flush. flushed is when that last had an entry to propose.
 	due     bool
 	flushed time.Duration
+	// proposed is epoch, as of the last entry.
+	proposed epoch
 
 	inFlight atomic.Int32
 	// broken is the last epoch of which a batch may have been lost.
 	broken atomic.Uint64
 	epoch  epoch // flush's alone
+	timer  atomic.Pointer[timer]
+}
+
+// A timer is when the machine, as it has been applied here, next has something to do.
+type timer struct {
+	epoch   uint64
+	elapsed playlist.Time
 }
 
 type epoch struct {
@@ -51,6 +60,7 @@ type epoch struct {
 
 func newProposer(s *Server, id raft.GroupID) *proposer {
 	p := &proposer{server: s, id: id}
+	p.timer.Store(new(timer))
 	p.leases = &leases{holders: s, submit: p.submit, waiting: map[place][]*waiter{}}
 	return p
 }
@@ -87,7 +97,17 @@ func (p *proposer) poll(leading bool) {
 	}
 }
 
-func (p *proposer) tickDue() bool { return p.server.now()-p.flushed > tickInterval-pollInterval/2 }
+// tickDue reports whether time alone calls for an entry.
+func (p *proposer) tickDue() bool {
+	now := p.server.now()
+	return now-p.flushed > tickInterval-pollInterval/2 || p.behind(now) && !p.behind(p.proposed.last)
+}
+
+// behind reports whether the machine may lack something, such as a gap, that was due by then.
+func (p *proposer) behind(then time.Duration) bool {
+	t, e := p.timer.Load(), &p.proposed
+	return t.epoch != e.id || playlist.Time(0).Add(then-e.began) >= t.elapsed
+}
 
 func (p *proposer) schedule() {
 	if !p.due {
@@ -97,15 +117,16 @@ func (p *proposer) schedule() {
 }
 
 // flush proposes all that is queued, or a tick. An entry that commits proves as much as a read index request
-// does, so read index requests need a round of their own only when there is no entry.
+// does, so read index requests need a round of their own only when there is no entry. No read is answered ahead of a gap that is due.
 func (p *proposer) flush(r *round) {
+	term := leadingTerm(p.server.node.Status(p.id))
 	p.mu.Lock()
 	if !p.due {
 		p.mu.Unlock()
 		return
 	}
 	commands, callers, readIndexes := p.commands, p.callers, p.readIndexes
-	entry := len(commands) > 0 || p.tickDue()
+	entry := len(commands) > 0 || p.tickDue() || len(readIndexes) > 0 && (term != p.epoch.term || p.behind(p.server.now()))
 	p.commands, p.callers = make([]playlist.Command, 0, len(commands)), make([]caller, 0, len(callers))
 	if p.due, p.readIndexes = false, nil; entry {
 		p.flushed = p.server.now()
@@ -117,7 +138,6 @@ func (p *proposer) flush(r *round) {
 		p.confirm(r, readIndexes)
 		return
 	}
-	term := leadingTerm(p.server.node.Status(p.id))
 	for term != 0 && p.inFlight.Load() < maxInFlight {
 		n := min(len(commands), playlist.MaxCommands)
 		p.propose(r, term, commands[:n], slices.Clip(callers[:n]), readIndexes)
@@ -125,6 +145,9 @@ func (p *proposer) flush(r *round) {
 			break
 		}
 	}
+	p.mu.Lock()
+	p.proposed = p.epoch
+	p.mu.Unlock()
 	p.retry(append(callers, readIndexes...))
 }
 

@@ -19,8 +19,8 @@ const (
 	// openAfter is how long a leased segment may be undecided after its end before it is opened. It is
 	// shorter than a publisher waits before it resends, and than the time that a fenced broadcast has left.
 	openAfter = 300 * time.Millisecond
-	// A segment is opened at once if it ended more than earlyLimit before its nominal end, since its lease would make a gap
-	// that much too late, or more than lateLimit after, since its lease will soon make one.
+	// A segment is opened at once if it ended more than earlyLimit before its nominal end, since its lease would make its gap
+	// too late, or more than lateLimit after, since its lease will soon make one.
 	earlyLimit = 100 * time.Millisecond
 	lateLimit  = playlist.Deadline / 2
 )
@@ -115,14 +115,14 @@ type Opened struct {
 	Reopened bool
 }
 
-// Take leases the position of a segment that is arriving, which becomes a gap if it is neither opened nor decided 6 s after
+// Take leases the position of a segment that is arriving, which becomes a gap if it is neither opened nor decided 5.9 s after
 // its nominal end. After End it opens the position, which binds the source and starts the 6 s.
 //
 // While another gateway works on the position, Take waits for that one to decide it, to let it go or to fail.
 // Every Open but the first is Reopened, even after a try of this call whose answer was lost.
 func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	cl.mu.Lock()
-	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd)
+	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd.Add(-earlyLimit))
 	cmd.Upload = cl.Upload
 	if cl.mustOpen = false; cl.whole != nil {
 		cmd = *cl.whole

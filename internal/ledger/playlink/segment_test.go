@@ -190,3 +190,23 @@ func TestABarEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
 		require.ErrorIs(t, err, playlist.ErrSuspended)
 	})
 }
+
+func TestAReadAtTheDeadlineShowsTheGap(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		_, a, b := twoGateways(t)
+		a.start("c", 1)
+		for p := range proof.Position(8) {
+			// Deadlines fall between the group's ticks. Half of the segments end as early as they can without being opened.
+			ended := time.Now().Add(200*time.Millisecond + time.Duration(p)*13*time.Millisecond - playlist.Deadline)
+			if p%2 == 0 {
+				a.open(source("c", 1, p), ended)
+			} else {
+				a.lease(source("c", 1, p), ended.Add(earlyLimit))
+			}
+			time.Sleep(time.Until(ended.Add(playlist.Deadline)))
+			view, err := b.Read(b.ctx(), "c", nil)
+			require.NoError(t, err)
+			require.Equal(t, p+1, view.Next())
+		}
+	})
+}

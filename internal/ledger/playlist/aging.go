@@ -23,8 +23,8 @@ func deadlineAt(now Time, left time.Duration, ageMs int64) Time {
 	return now + Time(limit-min(max(ageMs, 0), limit))
 }
 
-// recomputeDeadlines charges pending positions for the time that the group's clock did not count.
-func (ch *channel) recomputeDeadlines(now Time, clocks map[uint64]int64) {
+// recomputeDeadlines charges pending positions for the time that the group's clock did not count. By the leaders' wall clocks, that was outage.
+func (ch *channel) recomputeDeadlines(now, outage Time, clocks map[uint64]int64) {
 	for i := range ch.pending {
 		s := &ch.pending[i]
 		var deadline *Time
@@ -41,7 +41,7 @@ func (ch *channel) recomputeDeadlines(now Time, clocks map[uint64]int64) {
 		if known {
 			*deadline = min(*deadline, deadlineAt(now, left, ms-s.ingested.Ms))
 		} else {
-			*deadline = min(*deadline, now.Add(left+clockGrace))
+			*deadline = min(*deadline-min(*deadline, outage), now.Add(left+clockGrace))
 		}
 	}
 }

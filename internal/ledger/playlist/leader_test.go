@@ -16,8 +16,10 @@ const testGateways = 3
 type leader struct {
 	machine     *Machine
 	real, began int64
-	epoch       uint64
-	log         [][]byte
+	// wall is what the leader's wall clock read when real was 0. It tells nothing if it is 0.
+	wall  int64
+	epoch uint64
+	log   [][]byte
 }
 
 func newLeader() *leader {
@@ -32,6 +34,9 @@ func (l *leader) reading(gateway uint64, ageMs int64) Reading {
 
 func (l *leader) commit(b *Batch) Outcome {
 	b.Epoch, b.Elapsed = l.epoch, Time(l.real-l.began)
+	if l.wall != 0 {
+		b.Date = uint64(l.wall + l.real)
+	}
 	l.log = append(l.log, canon.Marshal(b))
 	return l.machine.Apply(b)
 }

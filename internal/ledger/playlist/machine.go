@@ -15,7 +15,7 @@ type Machine struct {
 	channels   map[string]*channel
 	timerHeap  timerHeap
 	outbox     outbox
-	// batch describes the one that is being applied, and is no part of the state.
+	// batch describes the last that was applied. Only its date is a part of the state.
 	batch struct {
 		date     uint64
 		beforeV5 bool
@@ -37,6 +37,14 @@ type Outcome struct {
 
 // Now returns the group's clock.
 func (m *Machine) Now() Time { return m.now }
+
+// Due returns the current epoch, and the least Elapsed with which one of its batches would find something due.
+func (m *Machine) Due() (epoch uint64, elapsed Time) {
+	if len(m.timerHeap) == 0 {
+		return m.epoch, never
+	}
+	return m.epoch, max(m.timerHeap[0].due, m.now) - m.epochBegan
+}
 
 // Since encodes a channel's Change for a receiver that has every position before next, and
 // returns the first that it will then lack. It returns nil if the channel has never broadcast.
@@ -71,6 +79,11 @@ func (m *Machine) Apply(b *Batch) Outcome {
 
 func (m *Machine) beginEpoch(b *Batch) {
 	m.epoch, m.epochBegan = b.Epoch, m.now
+	// A wall clock may be wrong, so this only ever brings a gap forward, and only where no reading tells the age.
+	var outage Time
+	if m.batch.date != 0 && b.Date > m.batch.date {
+		outage = Time(b.Date - m.batch.date)
+	}
 	clocks := make(map[uint64]int64, len(b.Readings))
 	for _, r := range b.Readings {
 		clocks[r.Clock] = r.Ms
@@ -78,7 +91,7 @@ func (m *Machine) beginEpoch(b *Batch) {
 	for _, ch := range m.timerHeap {
 		ch.senders.redate(m.now, clocks)
 		if len(ch.pending) > 0 {
-			ch.recomputeDeadlines(m.now, clocks)
+			ch.recomputeDeadlines(m.now, outage, clocks)
 			ch.due = ch.nextDue()
 		}
 	}

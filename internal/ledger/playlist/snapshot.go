@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"cmp"
+	"encoding/binary"
 	"fmt"
 	"io"
 	"slices"
@@ -14,7 +15,7 @@ import (
 // Equal states give equal bytes. It is quick, because entries never change and need no copy.
 func (m *Machine) Freeze() func(io.Writer) error {
 	buf := canon.Append([]byte{snapshotVersion}, &header{m.now, m.epoch, m.epochBegan, uint32(len(m.channels))})
-	buf = canon.Append(buf, &m.outbox)
+	buf = binary.BigEndian.AppendUint64(canon.Append(buf, &m.outbox), m.batch.date)
 	channels := make([]channel, 0, len(m.channels))
 	for _, ch := range m.channels {
 		ch.shown.frozen = true
@@ -50,7 +51,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 	return nil
 }
 
-// A header is followed by the outbox, and then by the channels, in order of name.
+// A header is followed by the outbox, the last batch's date, and then the channels, in order of name.
 type header struct {
 	now        Time
 	epoch      uint64
@@ -77,6 +78,7 @@ func (s *state) Fields(c *canon.Codec) {
 	s.now, s.epoch, s.epochBegan = h.now, h.epoch, h.epochBegan
 	if s.version >= 4 {
 		s.outbox.Fields(c)
+		canon.U64(c, &s.batch.date)
 	} else if s.version > 1 {
 		s.outbox.decodeV3(c)
 	}

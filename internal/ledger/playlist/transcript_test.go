@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"os"
@@ -25,7 +26,8 @@ var update = flag.Bool("update", false, "rewrite the transcripts' answers")
 //	wait MS                        elect MS (a new epoch, after an outage that long)      stale (a batch of the old epoch)
 //
 // Options are age=MS, ms=DURATION, hold=MS, via=GATEWAY, break=1, waits=1 (its holder is not gone), checked=1 (or 2, by referees), upload=NUMBER, sum=N,
-// hash=N, after=NUMBER, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, released=1, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, and for elect, lost=GATEWAY.
+// hash=N, after=NUMBER, follows=BROADCAST, unread=MS, yields=1, gone=1, ends=N, released=1, partial=1, earlier=UPLOADS, sole=1, stale=1, suspended=1, and for elect, lost=GATEWAY
+// and wall=MS (what the wall clock of this leader and the next read at the start).
 // In a playlist, "4" is listed, "4g" is a gap, "/4" follows a discontinuity and "(4)" is removed.
 func TestTranscripts(t *testing.T) {
 	files, err := filepath.Glob("testdata/*.txt")
@@ -74,6 +76,7 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		l.wait(number(words[1]))
 		return "ok"
 	case "elect":
+		l.wall = cmp.Or(option["wall"], l.wall)
 		l.elect(number(words[1]), uint64(option["lost"]))
 		return "ok"
 	case "stale":
