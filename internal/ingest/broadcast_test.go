@@ -140,6 +140,19 @@ func TestABroadcastThatIsTooFarAheadStartsAgain(t *testing.T) {
 	})
 }
 
+func TestABroadcastThatARestoreHasForgottenStartsAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		p := &pipeline{submit: func(s submitted) error {
+			if s.Source.Broadcast == 1 && s.Source.Position >= 2 {
+				return playlist.ErrUnknownChannel
+			}
+			return nil
+		}}
+		require.NoError(t, play(t, p, 5, 2*time.Second))
+		assert.Equal(t, 5*60, p.frames())
+	})
+}
+
 func TestARefusalThatTimeCannotCureStopsTheBroadcast(t *testing.T) {
 	for want, change := range map[error]func(*pipeline){
 		playlist.ErrFenced:     func(p *pipeline) { p.current.Number++ },

@@ -80,7 +80,7 @@ func (f *Flight) name() *proof.Source {
 // fly takes a segment from its first frame to its decision. Only its goroutine moves the segment once it is placed.
 func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 	f.Result, f.Err = b.offer(ctx, f)
-	if errors.Is(f.Err, playlist.ErrTooFarAhead) {
+	if errors.Is(f.Err, playlist.ErrTooFarAhead) || errors.Is(f.Err, playlist.ErrUnknownChannel) {
 		f.Err = b.restart(ctx, f.header.Broadcast, f.Err)
 	} else if errors.Is(f.Err, playlist.ErrConflict) || errors.Is(f.Err, playlist.ErrTooLate) {
 		f.Err = errMoved // The position was used again, but a gateway had opened it after all.
@@ -161,7 +161,7 @@ func fatal(err error) bool {
 // errMoved says that a segment needs another position.
 var errMoved = errors.New("the position is not free")
 
-// restart starts a new broadcast for one that an outage left too far behind its encoder.
+// restart starts a new broadcast for one that an outage left too far behind its encoder, or that a restore has made the ledger forget.
 func (b *Broadcast) restart(ctx context.Context, number uint64, cause error) error {
 	b.restarting.Lock()
 	defer b.restarting.Unlock()

@@ -38,10 +38,7 @@ func (w *stallWatch) silence() time.Duration {
 // Await runs wait, which blocks until there is more input and leaves the broadcast alone. Call it inside Feed.
 func (b *Broadcast) Await(wait func()) {
 	w, began := &b.stall, b.server.present()
-	defer func() {
-		now := b.server.present()
-		w.waited = now.At.Sub(began.At) - (now.slept - began.slept)
-	}()
+	defer func() { w.waited = b.server.awakeSince(began) }()
 	// A stream that is ahead of real time has most of a segment in the cutter, though none has begun.
 	if !b.InSegment() && (b.realTime || !b.onAir) {
 		wait()

@@ -1,7 +1,7 @@
 package ingest
 
 import (
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -38,6 +38,8 @@ func (s *Server) Arrival() Arrival {
 // Unread returns how long a request may have lain unread so far.
 func (s *Server) Unread(a Arrival) time.Duration { return s.present().slept - a.slept }
 
+func (s *Server) awakeSince(a Arrival) time.Duration { return time.Since(a.At) - s.Unread(a) }
+
 // A backlog is how far a stream is read behind its arrival. Only the process's own sleep adds to it, so what a sender has held up is new when it comes.
 type backlog struct {
 	// cut is when the last segment was, and behind how long that had lain unread.
@@ -71,25 +73,43 @@ func (f *Flight) blame() {
 
 // An idleTimer waits for input. The process's own sleep does not count against the sender.
 type idleTimer struct {
-	*time.Timer
 	server *Server
-	slept  atomic.Int64
+
+	mu    sync.Mutex
+	timer *time.Timer
+	// It expires when the process has been awake for limit since then. limit is 0 while it is stopped.
+	since Arrival
+	limit time.Duration
 }
 
 func (s *Server) newIdleTimer(expired func()) *idleTimer {
-	t := &idleTimer{server: s}
-	t.Timer = time.AfterFunc(IdleTimeout, func() {
-		if slept := s.present().slept - time.Duration(t.slept.Load()); slept > playlist.UnreadLimit {
-			t.restart(min(slept, IdleTimeout))
-		} else {
+	t := &idleTimer{server: s, since: s.present(), limit: IdleTimeout}
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.timer = time.AfterFunc(IdleTimeout, func() {
+		t.mu.Lock()
+		defer t.mu.Unlock()
+		switch left := t.limit - s.awakeSince(t.since); {
+		case t.limit == 0:
+		case left > 0:
+			t.timer.Reset(left)
+		default:
 			expired()
 		}
 	})
-	t.restart(IdleTimeout)
 	return t
 }
 
 func (t *idleTimer) restart(d time.Duration) {
-	t.slept.Store(int64(t.server.present().slept))
-	t.Reset(d)
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.since, t.limit = t.server.present(), d
+	t.timer.Reset(d)
+}
+
+func (t *idleTimer) Stop() {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.limit = 0
+	t.timer.Stop()
 }

@@ -214,8 +214,8 @@ func (u *uploader) add(request ingest.Request, in *incoming, how arrival) (*answ
 	if !u.running() || how == renumbered {
 		request.Upload, request.UploadHash, request.Follows = in.name(), in.shortHash(), u.lastBroadcast
 		// The next number on another clock is an encoder that has restarted elsewhere.
-		if how == inOrder && in.file().after(u.lastFile)&(byNumber|byTimestamps) != byNumber {
-			request.After = u.lastName
+		if file := in.file(); how == inOrder && file.after(u.lastFile)&(byNumber|byTimestamps) != byNumber {
+			request.After, request.Prompt = u.lastName, file.seq == u.lastFile.seq+1 && time.Since(u.lastTaken) < file.length+dueSlack
 		}
 		if err := u.server.PreviewUpload(context.Background(), &request, &in.upload); err != nil {
 			return nil, err

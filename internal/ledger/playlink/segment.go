@@ -19,10 +19,11 @@ const (
 	// openAfter is how long a leased segment may be undecided after its end before it is opened. It is
 	// shorter than a publisher waits before it resends, and than the time that a fenced broadcast has left.
 	openAfter = 300 * time.Millisecond
-	// A segment is opened at once if it ended more than earlyLimit before its nominal end, since its lease would make its gap
+	// A segment is opened at once if it ended before its nominal end, since its lease would make its gap
 	// too late, or more than lateLimit after, since its lease will soon make one.
+	lateLimit = playlist.Deadline / 2
+	// earlyLimit is how long before its nominal end a segment in real time may end.
 	earlyLimit = 100 * time.Millisecond
-	lateLimit  = playlist.Deadline / 2
 )
 
 // A Claim is this gateway's hold on one position, from its segment's first frame to its decision.
@@ -115,14 +116,14 @@ type Opened struct {
 	Reopened bool
 }
 
-// Take leases the position of a segment that is arriving, which becomes a gap if it is neither opened nor decided 5.9 s after
+// Take leases the position of a segment that is arriving, which becomes a gap if it is neither opened nor decided 6 s after
 // its nominal end. After End it opens the position, which binds the source and starts the 6 s.
 //
 // While another gateway works on the position, Take waits for that one to decide it, to let it go or to fail.
 // Every Open but the first is Reopened, even after a try of this call whose answer was lost.
 func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	cl.mu.Lock()
-	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd.Add(-earlyLimit))
+	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd)
 	cmd.Upload = cl.Upload
 	if cl.mustOpen = false; cl.whole != nil {
 		cmd = *cl.whole
@@ -141,7 +142,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 }
 
 // End takes the segment's signed trailer, and its publisher's word on it. A position that is leased is then opened in the
-// background, unless it is decided soon and the lease's expiry is close enough to the true deadline.
+// background, unless it is decided soon and the lease's expiry is a little before the true deadline.
 func (cl *Claim) End(trailer *segment.Trailer, sole bool) {
 	src, ingested := &trailer.Source, trailer.Ingested
 	cl.mu.Lock()
@@ -155,7 +156,7 @@ func (cl *Claim) End(trailer *segment.Trailer, sole bool) {
 		return
 	}
 	wait := time.Until(ingested.Add(openAfter))
-	if late := ingested.Sub(cl.nominalEnd); late < -earlyLimit || late > lateLimit {
+	if late := ingested.Sub(cl.nominalEnd); late < 0 || late > lateLimit {
 		wait = 0
 	}
 	cl.slow = time.AfterFunc(wait, func() {

@@ -105,9 +105,8 @@ func TestOnlyASlowSegmentIsOpenedAfterItsLease(t *testing.T) {
 			opens        bool
 		}{
 			{far, 0, false},
-			{far, -earlyLimit, false},
 			{far, lateLimit, false},
-			{far, -2 * earlyLimit, true},
+			{far, -time.Millisecond, true},
 			{far, 2 * lateLimit, true},
 			{-openAfter, 0, true},
 		} {
@@ -196,12 +195,12 @@ func TestAReadAtTheDeadlineShowsTheGap(t *testing.T) {
 		_, a, b := twoGateways(t)
 		a.start("c", 1)
 		for p := range proof.Position(8) {
-			// Deadlines fall between the group's ticks. Half of the segments end as early as they can without being opened.
+			// Deadlines fall between the group's ticks.
 			ended := time.Now().Add(200*time.Millisecond + time.Duration(p)*13*time.Millisecond - playlist.Deadline)
 			if p%2 == 0 {
 				a.open(source("c", 1, p), ended)
 			} else {
-				a.lease(source("c", 1, p), ended.Add(earlyLimit))
+				a.lease(source("c", 1, p), ended)
 			}
 			time.Sleep(time.Until(ended.Add(playlist.Deadline)))
 			view, err := b.Read(b.ctx(), "c", nil)

@@ -28,6 +28,8 @@ type Sender struct {
 	Follows uint64
 	// After is its last upload that this gateway took, if the present one comes next.
 	After Upload
+	// Prompt says that it does so by its number and its timestamps, and came when it was due. A restart would have taken longer.
+	Prompt bool
 	// Yields says that its first segment does not show that it can stay on air. Gone says that its connection has broken since.
 	Yields, Gone bool
 	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
@@ -39,6 +41,7 @@ func (s *Sender) Fields(c *canon.Codec) {
 	canon.U32(c, &s.UnreadMs)
 	canon.U64(c, &s.Follows)
 	s.After.Fields(c)
+	c.Bool(&s.Prompt)
 	c.Bool(&s.Yields)
 	c.Bool(&s.Gone)
 	canon.U64(c, &s.Ends)
@@ -193,7 +196,7 @@ func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *oust
 		switch {
 		case theirs == unrelated || u.Number <= 1 && !elsewhere || after >= 0:
 			continue
-		case theirs == 0 && ours > 1, theirs < ours && elsewhere: // It goes on where it left off, however long it has stalled.
+		case theirs == 0 && ours > 1, elsewhere && !own && (theirs < ours || cmd.Sender.Prompt): // It goes on where it left off, however long it has stalled.
 			return replaced, o
 		case now >= o.heard.Add(Silence):
 			continue
