@@ -16,16 +16,16 @@ import (
 	"github.com/stretchr/testify/require"
 )
 
-// trimmingProxy shows 720p as a gateway does that has left it out for so many positions, from the one that is stored.
-func trimmingProxy(t *testing.T, gateway string, count int64) (base string, from *atomic.Int64) {
+// trimmingProxy shows a rendition as a gateway does that has left it out for so many positions, from the one that is stored.
+func trimmingProxy(t *testing.T, gateway, rendition string, count int64) (base string, from *atomic.Int64) {
 	origin, err := url.Parse(gateway)
 	require.NoError(t, err)
 	proxy, from := httputil.NewSingleHostReverseProxy(origin), new(atomic.Int64)
 	from.Store(1 << 32)
 	proxy.ErrorHandler = func(w http.ResponseWriter, _ *http.Request, _ error) { w.WriteHeader(http.StatusBadGateway) }
-	entry := regexp.MustCompile(`(#EXTINF.*\n720p/)(\d+)-\w+`)
+	entry := regexp.MustCompile(`(#EXTINF.*\n` + rendition + `/)(\d+)-\w+`)
 	proxy.ModifyResponse = func(r *http.Response) error {
-		if !strings.HasSuffix(r.Request.URL.Path, "/720p.m3u8") {
+		if !strings.HasSuffix(r.Request.URL.Path, "/"+rendition+".m3u8") {
 			return nil
 		}
 		text, err := io.ReadAll(r.Body)
@@ -50,7 +50,7 @@ func TestPlayerStepsDownWhileItsRenditionIsLeftOut(t *testing.T) {
 	const count = 5
 	n := startNetwork(t, smallLiveSpec)
 	encode(t, n.createChannel("newsroom").RTMPURL, tallPicture, withSound)
-	base, from := trimmingProxy(t, n.Gateways[0].URL(), count)
+	base, from := trimmingProxy(t, n.Gateways[0].URL(), "720p", count)
 	auto, byHand := openPlayer(t, base+"/watch/newsroom"), openPlayer(t, base+"/watch/newsroom")
 	byHand.choose("720p")
 	byHand.shows("#subject", "720p")

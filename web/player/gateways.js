@@ -1,4 +1,6 @@
 const maxAttempts = 4;
+// A 4xx may be a proxy's own, so a request is refused only once so many gateways have given one.
+const refusalsNeeded = 2;
 const maxBytes = 32 << 20;
 // A request that is silent for hedgeMs is made at the next gateway too. Each false alarm doubles that, up to slowestHedgeMs.
 const hedgeMs = 500;
@@ -12,7 +14,7 @@ const returnMs = 30_000;
  * @property {string} base
  * @property {AbortSignal} signal
  * @property {number} hedgeMs
- * @property {boolean} overdue it began because another gateway was silent
+ * @property {boolean} overdue it began because another gateway was silent, or refused
  * @property {() => void} hedge asks the next gateway too
  * @property {() => void} spoke withdraws the hedge
  */
@@ -36,6 +38,8 @@ export class Gateways {
   #index = 0;
   #hedgeMs = hedgeMs;
   #returnAt = Infinity;
+  /** It counts refused requests, so that each takes its second opinion from another gateway. */
+  #refused = 0;
 
   /**
    * @param {string[]} bases each gateway's URL of the channel's folder, the preferred one first
@@ -47,8 +51,8 @@ export class Gateways {
   }
 
   /**
-   * Runs attempt on the gateway in use, and on the next ones while it fails or is silent. The first to
-   * succeed is used from then on. All gateways would give the same 4xx answer, so that ends it at once.
+   * Runs attempt on the gateway in use, and on the next ones while it fails, refuses or is silent. The first
+   * to succeed is used from then on. One that refuses is kept until then, since it may well be right.
    * @template T
    * @param {AbortSignal} signal
    * @param {(attempt: Attempt) => Promise<T>} attempt
@@ -57,7 +61,9 @@ export class Gateways {
   withFailover(signal, attempt) {
     if (performance.now() >= this.#returnAt) [this.#index, this.#returnAt] = [0, Infinity];
     const { bases } = this;
-    const first = this.#index;
+    const [first, skipped] = [this.#index, this.#refused];
+    /** @type {HttpError[]} */
+    const refusals = [];
     /** @type {AbortController[]} in the order in which they began; one that has ended is aborted */
     const tries = [];
     /** @param {number} from */
@@ -68,7 +74,7 @@ export class Gateways {
       /** @param {number} turn */
       const begin = async (turn, overdue = false) => {
         if (turn !== tries.length || turn === Math.min(bases.length, maxAttempts)) return;
-        const index = (first + turn) % bases.length;
+        const index = turn === 0 ? first : (first + 1 + ((skipped + turn - 1) % (bases.length - 1))) % bases.length;
         const own = new AbortController();
         tries.push(own);
         const spoke = () => {
@@ -95,13 +101,18 @@ export class Gateways {
         } catch (error) {
           if (own.signal.aborted) return;
           own.abort();
-          if (signal.aborted || (error instanceof HttpError && error.status < 500)) {
+          const refused = error instanceof HttpError && error.status < 500;
+          if (refused) refusals.push(error);
+          if (signal.aborted || refusals.length === refusalsNeeded) {
             withdraw(0);
           } else {
-            if (index === this.#index) this.#index = (index + 1) % bases.length;
-            begin(turn + 1);
+            if (!refused && index === this.#index) this.#index = (index + 1) % bases.length;
+            begin(turn + 1, refused);
           }
-          if (tries.every((t) => t.signal.aborted)) reject(error);
+          if (!tries.every((t) => t.signal.aborted)) return;
+          if (refusals.length > 0) this.#refused++;
+          // A gateway says why there is nothing with a 404, which tells more than a proxy's refusal or another's silence.
+          reject(refusals.findLast((refusal) => refusal.status === 404) ?? error);
         }
       };
       begin(0);

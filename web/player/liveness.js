@@ -7,6 +7,9 @@ const liveWithinMs = 30_000;
 /** @type {Liveness} */
 export const over = { state: "waiting", text: "No longer live", detail: "This is the end of a broadcast." };
 
+/** The age of a picture that stands still says nothing of the broadcast. @type {Liveness} */
+export const stopped = { state: "waiting", text: "Not playing", detail: "Nothing has played since." };
+
 /** @param {number} ms */
 function span(ms) {
   const seconds = Math.round(ms / 1000);
@@ -30,13 +33,14 @@ export function liveness(time, now, lagMs) {
     return { state: "waiting", text, detail: "You have paused or gone back." };
   }
   if (time === 0) return { state: "waiting", text: "Not known to be live", detail: "Its sender signs no time." };
-  if (age < -liveWithinMs) {
-    const detail = `It is dated ${span(-age)} from now, so its signer's clock or yours is wrong.`;
-    return { state: "waiting", text: "Not known to be live", detail };
+  if (age < 0) {
+    const detail = `It is dated ${span(Math.max(-age, 1000))} from now, so its signer's clock or yours is wrong.`;
+    if (age < -liveWithinMs) return { state: "waiting", text: "Not known to be live", detail };
+    return { state: "playing", text: "Live", detail };
   }
   if (age > liveWithinMs) {
     const detail = "It is a replay or is delayed, or its signer's clock or yours is wrong.";
     return { state: "failed", text: `Not live: captured ${span(age)} ago`, detail };
   }
-  return { state: "playing", text: `Live, ${span(Math.max(age, 0))} behind`, detail: "That is close to your clock." };
+  return { state: "playing", text: `Live, ${span(age)} behind`, detail: "That is within 30 s of your clock." };
 }

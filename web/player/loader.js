@@ -31,6 +31,13 @@ export function renditionOf(playlistURL) {
   return decodeURIComponent(path.slice(path.lastIndexOf("/") + 1).replace(/\.m3u8$/, ""));
 }
 
+/** A proxy may answer with a page of its own, and that is a reason to ask another gateway. @param {Uint8Array} bytes */
+export function playlistIn(bytes) {
+  const text = utf8.decode(bytes);
+  if (!text.startsWith("#EXTM3U")) throw new HttpError(502, "the answer is not a playlist");
+  return text;
+}
+
 /**
  * Gets a playlist, with or without a blocking reload.
  * @param {Attempt} at
@@ -120,13 +127,13 @@ export function verifyingLoader(source) {
        * @param {(attempt: Attempt) => Promise<T>} attempt
        */
       const get = (attempt) => source.gateways.withFailover(this.#stop.signal, attempt);
-      const text = (/** @type {Uint8Array} */ playlist) => startingAt(utf8.decode(playlist), source.from);
+      const text = (/** @type {Uint8Array} */ playlist) => startingAt(playlistIn(playlist), source.from);
       switch (context.type) {
         case LoaderContextType.MANIFEST:
           // At a broadcast's start, a gateway holds this for up to 6 s.
-          return text(await get((at) => this.#download(at, path, { silenceMs: 8000, held: true })));
+          return get((at) => this.#download(at, path, { silenceMs: 8000, held: true }).then(text));
         case LoaderContextType.LEVEL: {
-          const playlist = text(await get((at) => reload(at, path, this.#download.bind(this))));
+          const playlist = await get((at) => reload(at, path, this.#download.bind(this)).then(text));
           await source.onPlaylist(renditionOf(href), playlist);
           return playlist;
         }

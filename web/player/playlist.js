@@ -30,21 +30,22 @@ function reaches(text, position) {
  */
 export const endOf = (text) => numberOf(text, "MEDIA-SEQUENCE") + split(text).segments.length;
 
-/** @type {(text: string, position: number, gap: boolean) => number | undefined} */
-function firstFrom(text, position, gap) {
+/** @type {(text: string, position: number, gap: boolean) => number[]} */
+function positionsFrom(text, position, gap) {
   const first = numberOf(text, "MEDIA-SEQUENCE");
-  const i = split(text).segments.findIndex((lines, i) => first + i >= position && /^#EXT-X-GAP$/m.test(lines) === gap);
-  return i < 0 ? undefined : first + i;
+  return split(text).segments.flatMap((lines, i) =>
+    first + i >= position && /^#EXT-X-GAP$/m.test(lines) === gap ? [first + i] : [],
+  );
 }
 
 /**
  * Returns the first position from this one on that has something to play, if there is one.
  * @type {(text: string, position: number) => number | undefined}
  */
-export const playableFrom = (text, position) => firstFrom(text, position, false);
+export const playableFrom = (text, position) => positionsFrom(text, position, false).at(0);
 
-/** @type {typeof playableFrom} */
-export const gapFrom = (text, position) => firstFrom(text, position, true);
+/** @type {(text: string, position: number) => number[]} */
+export const gapsFrom = (text, position) => positionsFrom(text, position, true);
 
 /**
  * Names the renditions of a multivariant playlist, lowest first.

@@ -19,7 +19,8 @@ export const audioRendition = "audio";
  * `madeAs` is the rendition that the bytes were made for, which may be listed under other names too.
  * The time is when the first frame reached the source's signer, in Unix ms. It is 0 in a proof of version 1.
  * @typedef {Wanted & {broadcaster: string, delegated: boolean, worker: string, engine: string,
- *   gateway: string, gatewayKey: string, hash: string, bytes: number, time: number, madeAs: string}} Verdict
+ *   gateway: string, gatewayKey: string, hash: string, bytes: number, time: number, madeAs: string,
+ *   broadcast: number}} Verdict
  *
  * @typedef {{message: Uint8Array, signature: Uint8Array}} Signed
  */
@@ -125,6 +126,9 @@ function parse(data, network) {
   return proof;
 }
 
+/** Returns the number of the broadcast that a proof claims. It checks nothing. @param {Uint8Array} proof */
+export const broadcastOf = (proof) => Number(parse(proof, "").source.broadcast);
+
 /**
  * @param {unknown} ok
  * @param {string} otherwise
@@ -199,6 +203,7 @@ export function verifySegment(wanted, proof, segment) {
     hash,
     bytes: segment.length,
     time: Number(source.time),
+    broadcast: Number(source.broadcast),
     madeAs: receipt?.profile.name ?? wanted.rendition,
   };
 }

@@ -1,14 +1,13 @@
 // A session is one hls.js instance. It lasts while the tracks stay the same, since a browser cannot add or drop one.
 /** @import { ErrorData, Fragment } from "hls.js" */
-/** @import { Attempt } from "./gateways.js" */
 /** @import { Source } from "./loader.js" */
 /** @import { Verdict } from "./proof.js" */
 /** @import { State } from "./states.js" */
 import Hls, { ErrorDetails, ErrorTypes, Events } from "hls.js";
-import { download } from "./gateways.js";
-import { liveness, over } from "./liveness.js";
+import { Listings, pathOf } from "./listings.js";
+import { liveness, over, stopped } from "./liveness.js";
 import { reload, renditionOf, verifyingLoader } from "./loader.js";
-import { endOf, playableFrom, renditionsIn } from "./playlist.js";
+import { endOf, gapsFrom, playableFrom } from "./playlist.js";
 import { audioRendition } from "./proof.js";
 import * as quality from "./quality.js";
 import { sleep } from "./sleep.js";
@@ -30,8 +29,8 @@ const stuckAfterMs = 4000;
 const pollMs = 1000;
 /** The first segment after an outage waits this long once it is seen. With a session's start, the second may then be 1 s late. */
 const headStartMs = 700;
-/** hls.js reads the list of renditions only once, so the session looks this often for new ones. */
-const ladderMs = 10_000;
+/** hls.js reads the list of renditions only once, and only from one gateway, so the session looks this often for more. */
+const lookMs = 10_000;
 
 /**
  * How a session begins, which is also how the one before it ends.
@@ -50,6 +49,7 @@ const tracksOf = ({ elementaryStreams: { audio, video } }) => `${audio !== null}
 
 export class Session {
   #hls;
+  #listings;
   #trims;
   #video;
   #source;
@@ -65,6 +65,10 @@ export class Session {
   #newest;
   /** @type {number | undefined} a position that is listed, and that only a new session can play */
   #next;
+  /** Whether that position is known to be another broadcast's. */
+  #nextIsNew = false;
+  /** Whether the viewer has chosen sound only, and a broadcast is on air that has none. */
+  #silent = false;
   /** @type {State | undefined} what has gone wrong since the last good segment */
   #trouble;
   /** It is false while the viewer is behind by their own choice. */
@@ -94,7 +98,7 @@ export class Session {
     const loader = verifyingLoader({
       ...source,
       from: start.from,
-      onPlaylist: (rendition, text) => this.#trims.inspect(rendition, text, () => this.#lacks()),
+      onPlaylist: (rendition, text) => this.#trims.inspect(rendition, text),
       onVerified: (fragment, verdict) => {
         this.#verdicts.set(fragment, verdict);
         this.#trouble = undefined;
@@ -117,7 +121,8 @@ export class Session {
       maxLiveSyncPlaybackRate: 1.1,
       backBufferLength: 30,
     });
-    this.#trims = new Trims(this.#hls, (path) => this.#read(path), this.#stop.signal);
+    this.#listings = new Listings(source.gateways, this.#stop.signal);
+    this.#trims = new Trims(this.#hls, this.#listings, this.#stop.signal, () => this.#lacks());
   }
 
   /**
@@ -142,13 +147,15 @@ export class Session {
     for (const event of ["play", "pause"]) video.addEventListener(event, notePause, until);
     // One who goes back from the end stays paused.
     video.addEventListener("seeking", () => video.played.length > 0 && notePause(), until);
+    // A browser pauses a muted video that started by itself while it is out of sight, unless it is asked to play.
+    video.addEventListener("playing", () => video.paused || this.#play(), until);
     for (const event of ["playing", "waiting", "pause", "ended"]) {
       video.addEventListener(event, () => this.#tick(), until);
     }
     view.element("quality").addEventListener("change", () => this.#choose(), until);
     view.element("go-live").addEventListener("click", () => this.#goLive(), until);
     signal.addEventListener("abort", () => this.#end(this.#start), until);
-    const timers = [setInterval(() => this.#tick(), tickMs), setInterval(() => this.#watchLadder(), ladderMs)];
+    const timers = [setInterval(() => this.#tick(), tickMs), setInterval(() => this.#look(), lookMs)];
 
     hls.loadSource(`${this.#source.base}${this.#start.soundOnly ? audioRendition : "index"}.m3u8`);
     hls.attachMedia(video);
@@ -173,12 +180,6 @@ export class Session {
     return Math.max(this.#start.from, Number(this.#newest?.sn ?? -1) + 1);
   }
 
-  /** @type {(path: string, get?: (at: Attempt, path: string) => Promise<Uint8Array>) => Promise<string>} */
-  async #read(path, get = download) {
-    const bytes = await this.#source.gateways.withFailover(this.#stop.signal, (at) => get(at, path));
-    return new TextDecoder().decode(bytes);
-  }
-
   /** By now hls.js has kept those of the levels that it can play. */
   #renditions() {
     return this.#hls.levels.map((level) => renditionOf(level.uri));
@@ -194,10 +195,18 @@ export class Session {
     else if (chosen) this.#hls.startLevel = this.#hls.loadLevel = this.#trims.want(renditions.indexOf(chosen));
   }
 
+  #look() {
+    const rendition = this.#renditions()[Math.max(this.#hls.loadLevel, 0)];
+    // A cache that goes on giving an old playlist fails no request.
+    if (rendition && performance.now() - this.#movedAt > stuckAfterMs)
+      this.#listings.lookElsewhere(rendition, this.#lacks());
+    this.#watchLadder();
+  }
+
   /** Offers the renditions that have appeared since the session began. A viewer at the live edge moves to a session that has them. */
   async #watchLadder() {
-    if (!this.#newest || this.#next !== undefined) return;
-    const listed = await this.#read("index.m3u8").then(renditionsIn, () => []); // Playback shows any trouble.
+    if (this.#given.length === 0 || this.#next !== undefined) return;
+    const listed = await this.#listings.renditions();
     const added = listed.filter((name) => !this.#given.includes(name));
     if (added.length === 0 || this.#stop.signal.aborted) return;
     const pictures = listed.filter((name) => name !== audioRendition);
@@ -207,15 +216,19 @@ export class Session {
   }
 
   /** Plays what the browser has, and leaves the rest to a new session. @param {number} position */
-  #leaveAt(position) {
-    this.#next ??= position;
+  async #leaveAt(position) {
     this.#hls.stopLoad();
+    if (this.#next !== undefined) return;
+    this.#next = position;
+    const broadcast = await this.#listings.broadcastAt(position);
+    this.#nextIsNew = broadcast !== undefined && broadcast !== this.#onScreen?.verdict.broadcast;
   }
 
   #choose() {
     const chosen = quality.remember();
     const level = this.#renditions().indexOf(chosen);
-    const here = !this.#start.soundOnly && chosen !== audioRendition && (level >= 0 || chosen === "");
+    // What a viewer who is behind has in hand may no longer be listed, so it cannot be loaded again in another quality.
+    const here = !this.#start.soundOnly && chosen !== audioRendition && (level >= 0 ? this.#following : chosen === "");
     if (here) this.#hls.nextLevel = this.#trims.want(level);
     else this.#end({ from: this.#start.from });
   }
@@ -240,11 +253,13 @@ export class Session {
   }
 
   /** @param {ErrorData} error */
-  #failed({ type, details, frag, fatal }) {
+  #failed({ type, details, frag, fatal, response }) {
     if (details === ErrorDetails.BUFFER_STALLED_ERROR) this.#stalledAt = performance.now();
     if (details === ErrorDetails.FRAG_GAP && frag) this.#missed(Number(frag.sn));
-    if (details === ErrorDetails.LEVEL_EMPTY_ERROR) {
-      // All has aged out. hls.js would ask less and less often, and could not join what comes to what it has.
+    const withdrawn = this.#start.soundOnly && details === ErrorDetails.LEVEL_LOAD_ERROR && response?.code === 404;
+    if (details === ErrorDetails.LEVEL_EMPTY_ERROR || withdrawn) {
+      // All has aged out, or the ladder has no sound now.
+      // hls.js would ask less and less often, and could not join what comes to what it has.
       this.#trouble = this.#onScreen ? states.late : states.starting;
       this.#hls.stopLoad();
       return this.#awaitVideo(this.#lacks());
@@ -261,7 +276,7 @@ export class Session {
   /** @param {number} position that the rendition lacks */
   async #missed(position) {
     // A segment that has a proof was listed, so if the audio rendition lacks it, it has no sound.
-    const silent = this.#start.soundOnly && (await this.#read(`${position}.proof`).then(Boolean, () => false));
+    const silent = this.#start.soundOnly && (await this.#listings.broadcastAt(position)) !== undefined;
     this.#trouble = silent ? states.silent : states.gaps;
     if (!silent) view.showGap(position);
   }
@@ -273,7 +288,7 @@ export class Session {
   async #awaitVideo(position) {
     if (this.#polling) return;
     this.#polling = true;
-    const path = `${encodeURIComponent(this.#renditions()[0])}.m3u8`;
+    const path = pathOf(this.#renditions()[0]);
     /** @type {number | undefined} what an open playlist will list next */
     let awaited;
     while (!this.#stop.signal.aborted && this.#next === undefined) {
@@ -281,23 +296,43 @@ export class Session {
       const address = awaited === undefined ? path : `${path}?_HLS_msn=${awaited}`;
       awaited = undefined;
       try {
-        const text = await this.#read(address, reload);
+        const text = await this.#listings.read(address, reload);
         const first = playableFrom(text, position);
         if (first !== undefined) {
           await sleep(headStartMs);
-          [this.#next, this.#resumed] = [this.#next ?? first, true];
+          this.#resumed = true;
+          this.#leaveAt(first);
           return this.#tick();
         }
+        if (gapsFrom(text, position).length > 0) await this.#tryOtherRenditions(position);
+        else this.#silent = false;
         if (!text.includes("#EXT-X-ENDLIST")) awaited = endOf(text);
         else if (this.#trouble === states.late) this.#trouble = states.ended;
-      } catch {
+      } catch (error) {
         // A gateway soon ends a wait for a channel that has stopped. A new session then would wait for two segments.
         if (address !== path) continue;
-        // The next broadcast may lack this rendition. A new session shows any other cause.
+        if (await this.#tryOtherRenditions(position)) continue;
+        // A new session would show the picture, which the viewer has turned off.
+        if (this.#start.soundOnly && stateOf(error) === states.late) continue;
+        // A new session shows the cause.
         const starved = !this.#paused && this.#video.readyState < this.#video.HAVE_FUTURE_DATA;
-        if (starved || this.#video.ended) this.#next ??= position;
+        if (starved || this.#video.ended) this.#leaveAt(position);
       }
     }
+  }
+
+  /** Reports whether there is a picture from this position on, which the watched rendition lacks. @param {number} from */
+  async #tryOtherRenditions(from) {
+    const { position, ended } = await this.#listings.firstPicture(from);
+    const found = position < Infinity && !this.#stop.signal.aborted;
+    this.#silent = Boolean(this.#start.soundOnly) && found && !ended;
+    if (found && !this.#start.soundOnly) this.#leaveAt(position);
+    else if (ended) this.#trouble = states.ended;
+    return found;
+  }
+
+  #play() {
+    this.#video.play().catch(() => {}); // The viewer has paused again.
   }
 
   #goLive() {
@@ -305,7 +340,7 @@ export class Session {
     this.#following = true;
     if (this.#next !== undefined) return this.#end({ from: this.#next, paused: false });
     if (position !== null) this.#video.currentTime = position;
-    this.#video.play().catch(() => {}); // The viewer has paused again.
+    this.#play();
   }
 
   /** Returns how many seconds going to live would skip. */
@@ -343,24 +378,27 @@ export class Session {
     const behind = lag > behindAfter && !this.#following;
     const captured =
       verdict.time && verdict.time + 1000 * Math.min(video.currentTime - fragment.start, fragment.duration);
-    view.showDelay(live ? liveness(captured, Date.now(), behind ? 1000 * lag : 0) : over);
+    if (!live) view.showDelay(over);
+    else view.showDelay(state.picture ? liveness(captured, Date.now(), behind ? 1000 * lag : 0) : stopped);
     view.element("go-live").hidden = !behind && (this.#next === undefined || this.#following);
   }
 
   /** @type {(paused: boolean, starved: boolean, stillMs: number) => State} */
   #state(paused, starved, stillMs) {
     const [video, playlist] = [this.#video, this.#hls.latestLevelDetails];
+    if (this.#silent && (video.ended || starved)) return states.silent;
     if (video.ended) return states.ended;
-    if (paused && this.#next !== undefined) return states.pausedBeforeNext;
+    if (paused && this.#nextIsNew) return states.pausedBeforeNext;
     if (paused) return this.#onScreen ? states.paused : states.ready;
     // The browser did not allow it to start by itself.
     if (video.paused && video.readyState === video.HAVE_ENOUGH_DATA && stillMs > explainAfterMs) return states.ready;
     if (!this.#onScreen) {
       const short = playlist?.live && playlist.fragments.length < 2;
-      return this.#trouble ?? (short || (!playlist && stillMs > 2 * explainAfterMs) ? states.starting : states.loading);
+      return this.#trouble ?? (short ? states.starting : states.loading);
     }
     if (stillMs < explainAfterMs) {
-      if (starved) return states.buffering;
+      // hls.js jumps over each gap in a run, which moves the time and shows no picture.
+      if (starved) return this.#trouble ?? states.buffering;
       return this.#start.soundOnly ? states.soundOnly : states.playing;
     }
     // With video in hand, it is the browser that is behind.

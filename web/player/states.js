@@ -44,7 +44,8 @@ export const states = {
 export function stateOf(error) {
   if (error instanceof Refusal) return states.refused;
   if (!(error instanceof HttpError)) return states.unreachable;
-  if (error.message.includes("no such channel")) return states.noChannel;
+  // No channel's name needs an escape or has a capital.
+  if (/no such channel|paths are in lower case/.test(error.message)) return states.noChannel;
   if (error.message.includes("not on air")) return states.offAir;
-  return error.status === 404 || error.message.includes("is late") ? states.late : states.unavailable;
+  return /is late|no such (segment|rendition)/.test(error.message) ? states.late : states.unavailable;
 }

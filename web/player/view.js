@@ -7,6 +7,7 @@ import { audioRendition } from "./proof.js";
 const tiles = 24;
 const alertMs = 15_000;
 let alertTimer = 0;
+let keyOrigin = "";
 
 /** @param {string} id */
 export const element = (id) => /** @type {HTMLElement} */ (document.getElementById(id));
@@ -46,13 +47,8 @@ export function showGateway(base) {
  * @param {boolean} pinned
  */
 export function showNetwork(key, pinned) {
-  showLink(
-    "network",
-    key,
-    pinned
-      ? "Pinned by your link. It certifies the broadcaster and the gateway."
-      : "As this page gave it. It certifies the broadcaster and the gateway.",
-  );
+  keyOrigin = pinned ? "Pinned by your link." : "As this page gave it.";
+  showLink("network", key, keyOrigin);
   element("pin").setAttribute("href", `#key=${key}`);
   element("pin").hidden = pinned;
 }
@@ -92,6 +88,7 @@ export function showDelay({ state, text, detail }) {
 export function showPlaying(v) {
   element("chain").dataset.position = String(v.position);
   setText("subject", `segment ${v.position}, ${v.rendition}`);
+  setText("network-note", `${keyOrigin} It certifies the broadcaster and the gateway.`);
   showLink("broadcaster", v.broadcaster, v.delegated ? "Let the gateway sign the source." : "Signed the source.");
   setText("time", v.time === 0 ? "none" : new Date(v.time).toLocaleString());
   showLink("worker", v.worker || "none", workerNote(v));

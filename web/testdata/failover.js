@@ -105,12 +105,24 @@ const cases = {
     await pass(60_000);
     await isServedBy(gateways, "b");
   },
-  async "a 4xx ends the request, and so does the last gateway's failure"() {
-    const refused = assert.rejects(request(open()), HttpError);
-    asked.a.answer(404);
+  async "a 4xx needs a second opinion, from another gateway each time, and one that is right is kept"() {
+    const gateways = open();
+    const refused = assert.rejects(request(gateways), new HttpError(404, "not on air"));
+    asked.a.answer(404, "not on air");
+    await pass(0);
+    asked.b.answer(403);
     await refused;
-    assert.deepEqual(Object.keys(asked), ["a"]);
+    assert.deepEqual(Object.keys(asked), ["a", "b"]);
 
+    const done = request(gateways);
+    asked.a.answer(404);
+    await pass(0);
+    assert.deepEqual(Object.keys(asked), ["a", "c"]);
+    asked.c.answer(200);
+    await done;
+    await isServedBy(gateways, "c");
+  },
+  async "the last gateway's failure ends the request"() {
     const failed = assert.rejects(request(open()), /went silent/);
     for (let i = 0; i < 7; i++) await pass(500);
     await failed;
