@@ -24,9 +24,9 @@ import (
 )
 
 // startConsole runs `tombola console` until the test ends, and returns the link that it prints.
-func (n *network) startConsole() string {
+func (n *network) startConsole(flags ...string) string {
 	log := filepath.Join(n.t.TempDir(), "log")
-	process, err := cluster.Spawn(exec.Command(binary, "console", "--dir", string(n.Folder), "--listen", "127.0.0.1:0", "--json"), log)
+	process, err := cluster.Spawn(exec.Command(binary, append([]string{"console", "--dir", string(n.Folder), "--listen", "127.0.0.1:0", "--json"}, flags...)...), log)
 	require.NoError(n.t, err)
 	n.t.Cleanup(process.Kill)
 	var printed struct {

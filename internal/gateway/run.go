@@ -75,7 +75,7 @@ func Run(ctx context.Context, config Config) error {
 	}
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
 	core.Go(func() error {
-		vitals := status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels)
+		vitals := status.Handler(life, g.Incarnation.Key(), g.Peers, g.Fleet, g.Channels, g.Awake)
 		port := transport.NewLinkServer(g.trust, sharesOf(config.MemoryMB).link)
 		return port.Serve(life, ports.link, g.id.ServerTLS(g.Network.Key), vitals, g.Fleet.Protocol(), fleet.Outdated(1), fleet.Outdated(2), g.Store.Protocol())
 	})

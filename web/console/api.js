@@ -67,7 +67,12 @@ async function call(method, path, key) {
 export async function enter() {
   const token = /^#token=(\w+)$/.exec(location.hash)?.[1];
   if (!token) return;
-  localStorage.setItem(stored, await call("POST", "session", token));
+  try {
+    localStorage.setItem(stored, await call("POST", "session", token));
+  } catch (error) {
+    // An old link does not undo a session, and the next request tells whether there is one.
+    if (!(error instanceof Refusal && error.status === 401)) throw error;
+  }
   history.replaceState(null, "", "/");
 }
 

@@ -60,12 +60,13 @@ function verdict({ alerts, channel, health }) {
 export function showChannel(name, page, o) {
   element("channel-name").textContent = name;
   element("channel-body").hidden = !page;
-  if (!page) return patch(element("channel-facts"), [html("span", { class: "dim" }, "There is no such channel.")]);
+  const absent = o.trouble ? "Unknown, since the ledger does not answer." : "There is no such channel.";
+  if (!page) return patch(element("channel-facts"), [html("span", { class: "dim" }, absent)]);
   const { channel, health } = page;
   /** @type {Child[]} */
   const facts = [
     channelState(channel, o),
-    html("span", {}, "Account ", link("accounts", channel.account)),
+    html("span", {}, "Account ", link("accounts", "name", channel.account)),
     watch(channel, o),
   ];
   patch(

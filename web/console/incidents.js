@@ -29,7 +29,7 @@ function bar(parts) {
 /** @param {Run} run */
 function runLine({ worker, operator, purpose, outcome, start_ms, end_ms }) {
   const span = `from ${whole(start_ms)}${end_ms === null ? "" : ` to ${whole(end_ms)}`} ms`;
-  const who = operator ? [link("workers", worker, worker.slice(0, 16)), ` of ${operator}`] : ["a referee"];
+  const who = operator ? [link("workers", "key", worker, worker.slice(0, 16)), ` of ${operator}`] : ["a referee"];
   return html("p", { class: "dim" }, `${purpose}: `, ...who, `, ${outcome}, ${span}`);
 }
 

@@ -6,7 +6,7 @@ import { showEvidence } from "./evidence.js";
 import { unknown, whole } from "./format.js";
 import { tables } from "./tables.js";
 
-/** @typedef {{table: string, q: string, sort: string, page: string}} Place */
+/** @typedef {{table: string, q: string, in: string, sort: string, page: string}} Place */
 
 const search = /** @type {HTMLInputElement} */ (element("search"));
 /** @type {Page} */
@@ -14,8 +14,14 @@ let shown = { rows: [], page: 1, pages: 1, matches: 0 };
 
 /** @returns {Place} */
 export function place() {
-  const { table, q = "", sort = "", page = "" } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
-  return { table: Object.hasOwn(tables, table) ? table : "channels", q, sort, page };
+  const {
+    table,
+    q = "",
+    in: column = "",
+    sort = "",
+    page = "",
+  } = Object.fromEntries(new URLSearchParams(location.hash.slice(1)));
+  return { table: Object.hasOwn(tables, table) ? table : "channels", q, in: column, sort, page };
 }
 
 /** @param {Partial<Place>} to */
@@ -24,7 +30,7 @@ const address = (to) => `#${new URLSearchParams(Object.entries(to).filter(([, va
 /** @param {Partial<Place>} change */
 const go = (change) => location.replace(address({ ...place(), ...change }));
 
-search.addEventListener("input", () => go({ q: search.value, page: "" }));
+search.addEventListener("input", () => go({ q: search.value, in: "", page: "" }));
 element("previous").addEventListener("click", () => go({ page: String(Math.max(shown.page - 1, 1)) }));
 element("next").addEventListener("click", () => go({ page: String(Math.min(shown.page + 1, shown.pages)) }));
 element("rows").addEventListener("click", ({ target }) => {

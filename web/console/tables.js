@@ -15,8 +15,8 @@ const pill = (tone, text) => html("span", { class: `pill ${tone}` }, text);
 /** A long name is cut short, so that it cannot push the state off the screen. @type {(to: Record<string, string>, text: string) => Element} */
 const anchor = (to, text) => html("a", { class: "name", title: text, href: `#${new URLSearchParams(to)}` }, text);
 
-/** @type {(table: string, name: string, text?: string) => Element} */
-export const link = (table, name, text = name) => anchor({ table, q: `"${name}"` }, text);
+/** Leads to a table's rows that have this name in that column. @type {(table: string, column: string, name: string, text?: string) => Element} */
+export const link = (table, column, name, text = name) => anchor({ table, q: `"${name}"`, in: column }, text);
 
 /** @type {(n: number, tone?: string) => Element} */
 const count = (n, tone = "") => html("span", { class: n ? tone : "dim" }, whole(n));
@@ -43,7 +43,7 @@ const size = (bytes) => (bytes < 2 ** 30 ? `${whole(bytes / 2 ** 20)} MiB` : `${
 const health = { title: "State", cell: nodeState };
 
 /** @type {Column} */
-const operator = { title: "Operator", sort: "operator", cell: (r) => link("operators", r.operator) };
+const operator = { title: "Operator", sort: "operator", cell: (r) => link("operators", "name", r.operator) };
 
 /** @type {Column["cell"]} */
 export function watch(r, o) {
@@ -57,7 +57,7 @@ export function channelState(r, o) {
   if (o.trouble) return pill("dim", "unknown");
   if (r.suspended) return pill("gold", "suspended");
   if (r.live && o.state === "down") return pill("bad", "interrupted");
-  if (r.condition) return pill("bad", r.condition);
+  if (r.condition) return pill(r.condition === "had gaps" ? "gold" : "bad", r.condition);
   return r.live ? pill("good", "live") : pill("dim", "off air");
 }
 
@@ -85,14 +85,23 @@ function lasts(r, o) {
   // Without the ledger a balance is old, and without a gateway nothing is spent.
   if (o.trouble || (!o.reporting && !r.dry)) return pill("dim", "unknown");
   if (r.dry) return pill("bad", "run dry");
+  if (r.lasts_seconds === null && r.unmeasured_channels) return pill("dim", "unknown");
   if (r.lasts_seconds === null) return html("span", { class: "dim" }, "not spending");
   const seconds = Number(r.lasts_seconds);
-  return pill(seconds < 3600 ? "bad" : seconds < 86_400 ? "gold" : "good", duration(seconds));
+  const text = `${r.unmeasured_channels ? "under " : ""}${duration(seconds)}`;
+  return pill(seconds < 3600 ? "bad" : seconds < 86_400 ? "gold" : "good", text);
 }
+
+/** @type {Column} */
+const cost = only((r, o) => o.reporting && !o.trouble && (r.cost_per_hour || !r.unmeasured_channels), {
+  ...number("Cost an hour", "cost_per_hour"),
+  cell: (r) => (r.unmeasured_channels ? `over ${whole(r.cost_per_hour)}` : count(r.cost_per_hour)),
+});
 
 /** @type {Column["cell"]} */
 function standing(r, o) {
-  if (r.standing === "banned") return link("convictions", r.key, `banned${r.bond_held ? ", bond held" : ""}: see why`);
+  if (r.standing === "banned")
+    return link("convictions", "worker", r.key, `banned${r.bond_held ? ", bond held" : ""}: see why`);
   if (r.standing !== "active") return pill("dim", r.standing);
   if (!o.reporting) return pill("dim", "bonded");
   if (r.gateways && r.idle_cause) return pill("gold", r.idle_cause);
@@ -130,7 +139,7 @@ export const tables = {
     search: "channel or account",
     columns: [
       { ...name("Channel"), cell: (r) => anchor({ channel: r.name }, r.name) },
-      { title: "Account", sort: "account", cell: (r) => link("accounts", r.account) },
+      { title: "Account", sort: "account", cell: (r) => link("accounts", "name", r.account) },
       { title: "State", sort: "live", cell: channelState },
       number("Next position", "next_position"),
       number("In playlist", "listed"),
@@ -143,10 +152,10 @@ export const tables = {
     title: "Balances",
     search: "account",
     columns: [
-      { ...name("Account"), cell: (r) => link("channels", r.name) },
+      { ...name("Account"), cell: (r) => link("channels", "account", r.name) },
       { title: "Lasts", sort: "lasts_seconds", cell: lasts },
       only((_, o) => !o.trouble, number("Live channels", "live_channels")),
-      only((_, o) => o.reporting && !o.trouble, number("Cost an hour", "cost_per_hour")),
+      cost,
       {
         ...number("Rate cap", "rate_cap"),
         cell: (r) => (r.priced_out ? pill("bad", `${whole(r.rate_cap)}, below all workers`) : count(r.rate_cap)),
@@ -161,7 +170,7 @@ export const tables = {
     title: "Operators",
     search: "operator",
     columns: [
-      { ...name("Operator"), cell: (r) => link("workers", r.name) },
+      { ...name("Operator"), cell: (r) => link("workers", "operator", r.name) },
       number("Workers", "active"),
       fromGateways(number("Connected", "connected")),
       number("On probation", "on_probation", "gold"),

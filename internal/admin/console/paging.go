@@ -14,6 +14,8 @@ const pageRows = 25
 type query struct {
 	// search is part of a name, or a whole one in double quotes.
 	search string
+	// in is the one column to search, as a link from another table asks. Empty is all.
+	in string
 	// sort is a column, with "-" before it for descending. Empty keeps the summary's order: trouble first.
 	sort string
 	page int
@@ -34,11 +36,14 @@ type table interface {
 
 // A list is a table of one of the summary's slices.
 type list[T any] struct {
-	rows     func(*status.Summary) []T
-	names    func(T) []string
+	rows func(*status.Summary) []T
+	// names are what a search looks at, by column.
+	names    names[T]
 	troubled func(T) bool
 	columns  columns[T]
 }
+
+type names[T any] map[string]func(T) string
 
 type columns[T any] map[string]func(a, b T) int
 
@@ -58,8 +63,11 @@ func (l list[T]) count(s *status.Summary) (rows, troubled int) {
 func (l list[T]) page(s *status.Summary, q query) (page, error) {
 	rows, matches := []T{}, matcher(q.search)
 	for _, row := range l.rows(s) {
-		if slices.ContainsFunc(l.names(row), matches) {
-			rows = append(rows, row)
+		for column, name := range l.names {
+			if (q.in == "" || q.in == column) && matches(name(row)) {
+				rows = append(rows, row)
+				break
+			}
 		}
 	}
 	if column, descending := strings.CutPrefix(q.sort, "-"); column != "" {

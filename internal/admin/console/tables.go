@@ -12,8 +12,11 @@ import (
 // tables says how each list is searched and sorted. web/console/tables.js says how it looks.
 var tables = map[string]table{
 	"channels": list[status.Channel]{
-		rows:     func(s *status.Summary) []status.Channel { return s.Channels },
-		names:    func(r status.Channel) []string { return []string{r.Name, r.Account} },
+		rows: func(s *status.Summary) []status.Channel { return s.Channels },
+		names: names[status.Channel]{
+			"name":    func(r status.Channel) string { return r.Name },
+			"account": func(r status.Channel) string { return r.Account },
+		},
 		troubled: func(r status.Channel) bool { return r.Condition != "" },
 		columns: columns[status.Channel]{
 			"name":          by(func(r status.Channel) string { return r.Name }),
@@ -25,8 +28,10 @@ var tables = map[string]table{
 		},
 	},
 	"accounts": list[status.Account]{
-		rows:     func(s *status.Summary) []status.Account { return s.Accounts },
-		names:    func(r status.Account) []string { return []string{r.Name} },
+		rows: func(s *status.Summary) []status.Account { return s.Accounts },
+		names: names[status.Account]{
+			"name": func(r status.Account) string { return r.Name },
+		},
 		troubled: func(r status.Account) bool { return lasts(r) < lowFunds.Seconds() },
 		columns: columns[status.Account]{
 			"name":          by(func(r status.Account) string { return r.Name }),
@@ -41,8 +46,10 @@ var tables = map[string]table{
 		},
 	},
 	"operators": list[status.Operator]{
-		rows:  func(s *status.Summary) []status.Operator { return s.Operators },
-		names: func(r status.Operator) []string { return []string{r.Name} },
+		rows: func(s *status.Summary) []status.Operator { return s.Operators },
+		names: names[status.Operator]{
+			"name": func(r status.Operator) string { return r.Name },
+		},
 		columns: columns[status.Operator]{
 			"name":         by(func(r status.Operator) string { return r.Name }),
 			"active":       by(func(r status.Operator) int { return r.Active }),
@@ -59,7 +66,12 @@ var tables = map[string]table{
 	"workers": list[status.Worker]{
 		troubled: func(r status.Worker) bool { return r.Standing == "active" && r.Gateways == 0 || r.IdleCause != "" },
 		rows:     func(s *status.Summary) []status.Worker { return s.Workers },
-		names:    func(r status.Worker) []string { return []string{r.Key.String(), r.Operator, r.Standing, r.Engine} },
+		names: names[status.Worker]{
+			"key":      func(r status.Worker) string { return r.Key.String() },
+			"operator": func(r status.Worker) string { return r.Operator },
+			"standing": func(r status.Worker) string { return r.Standing },
+			"engine":   func(r status.Worker) string { return r.Engine },
+		},
 		columns: columns[status.Worker]{
 			"operator":       by(func(r status.Worker) string { return r.Operator }),
 			"standing":       by(func(r status.Worker) string { return r.Standing }),
@@ -71,8 +83,13 @@ var tables = map[string]table{
 		},
 	},
 	"convictions": list[status.Conviction]{
-		rows:  func(s *status.Summary) []status.Conviction { return s.Convictions },
-		names: func(r status.Conviction) []string { return []string{r.Worker, r.Operator, r.Channel, r.State} },
+		rows: func(s *status.Summary) []status.Conviction { return s.Convictions },
+		names: names[status.Conviction]{
+			"worker":   func(r status.Conviction) string { return r.Worker },
+			"operator": func(r status.Conviction) string { return r.Operator },
+			"channel":  func(r status.Conviction) string { return r.Channel },
+			"state":    func(r status.Conviction) string { return r.State },
+		},
 		columns: columns[status.Conviction]{
 			"operator":    by(func(r status.Conviction) string { return r.Operator }),
 			"age_seconds": by(func(r status.Conviction) uint64 { return r.AgeSeconds }),
@@ -84,8 +101,11 @@ var tables = map[string]table{
 		},
 	},
 	"gateways": list[status.Gateway]{
-		rows:     func(s *status.Summary) []status.Gateway { return s.Gateways },
-		names:    func(r status.Gateway) []string { return []string{r.Name, r.URL} },
+		rows: func(s *status.Summary) []status.Gateway { return s.Gateways },
+		names: names[status.Gateway]{
+			"name": func(r status.Gateway) string { return r.Name },
+			"url":  func(r status.Gateway) string { return r.URL },
+		},
 		troubled: func(r status.Gateway) bool { return r.Problem != "" },
 		columns: columns[status.Gateway]{
 			"name":       by(func(r status.Gateway) string { return r.Name }),
@@ -97,8 +117,11 @@ var tables = map[string]table{
 		},
 	},
 	"ledger": list[status.LedgerNode]{
-		rows:     func(s *status.Summary) []status.LedgerNode { return s.Ledgers },
-		names:    func(r status.LedgerNode) []string { return []string{r.Name, r.Address} },
+		rows: func(s *status.Summary) []status.LedgerNode { return s.Ledgers },
+		names: names[status.LedgerNode]{
+			"name":    func(r status.LedgerNode) string { return r.Name },
+			"address": func(r status.LedgerNode) string { return r.Address },
+		},
 		troubled: func(r status.LedgerNode) bool { return r.Problem != "" },
 		columns: columns[status.LedgerNode]{
 			"name":            by(func(r status.LedgerNode) string { return r.Name }),

@@ -76,7 +76,10 @@ func (s *Summary) diagnoseLedger(err error) {
 	case err != nil:
 		s.alert(Down, "ledger", fmt.Sprintf("The ledger does not answer: %d of its %d nodes can be reached, and it needs %d that reach each other.", all-len(dead), all, quorum),
 			"No segment is listed and no channel plays.", either(len(dead) > 0, "Start or reconnect "+list(dead)+".", "Check the links between its nodes, and their logs."))
-	case len(lost) > 0 && spare <= 0:
+	case spare < 0:
+		s.alert(Degraded, "ledger", "The ledger is coming out of an outage, or going into one: "+are(lost, "is", "are")+" not serving all of its groups.",
+			"The channels of a group without a leader are not listed, and get gaps.", "If this lasts, check the links between its nodes, and their logs.")
+	case len(lost) > 0 && spare == 0:
 		s.alert(AtRisk, "ledger", "The ledger is one failure from stopping: "+are(lost, "is", "are")+" not serving.",
 			"If another node fails, every channel stops.", "Bring "+list(lost)+" back, and restart no other node until then.")
 	case len(lost) > 0:
@@ -166,9 +169,21 @@ func (s *Summary) diagnoseAccounts() {
 }
 
 func (s *Summary) diagnoseChannels() {
+	var asleep []string
+	for _, c := range s.Channels {
+		if c.Condition == paused && c.pausedAt != "" && !slices.Contains(asleep, c.pausedAt) {
+			asleep = append(asleep, c.pausedAt)
+		}
+	}
+	if len(asleep) > 0 {
+		s.alert(Degraded, "channels", "Of the gateways, "+are(asleep, "was", "were")+" paused or had no CPU.", "Channels there have lost video.",
+			"Check the machine for a stopped process, swapping, or other load.")
+	}
 	// Among thousands some encoder is always in trouble, and that is none of the network's.
 	ours := []string{hasGaps, overloaded, notServed, stranded}
-	if losing := namesOf(s.Channels, func(c Channel) (string, bool) { return c.Name, slices.Contains(ours, c.Condition) }); len(losing) > 0 {
+	if losing := namesOf(s.Channels, func(c Channel) (string, bool) {
+		return c.Name, slices.Contains(ours, c.Condition) || c.Condition == paused && c.pausedAt == ""
+	}); len(losing) > 0 {
 		s.alert(Degraded, "channels", either(len(losing) == 1, "The channel ", "The channels ")+are(losing, "is", "are")+" losing video.",
 			"Viewers see a stutter, a lower quality or nothing.", "Open a channel's page for the cause.")
 	}

@@ -63,6 +63,10 @@ func (a *answers) trouble(kind string, ageMs int64) {
 	a.reports["g0"].Troubles = map[string]vitals.Trouble{"news": {Kind: kind, AgeMs: ageMs}}
 }
 
+func (a *answers) pause(resumed bool) {
+	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 1, PausedMs: 12_000, Resumed: resumed}}
+}
+
 // addWorkers connects more to g0 alone, and puts them first in its list.
 func (a *answers) addWorkers(count int) {
 	for i := range count {
@@ -89,6 +93,20 @@ func TestAChannelsPageBlamesWhoeverFailed(t *testing.T) {
 	require.Contains(t, blame(a, &vitals.Feed{AgeMs: 32_000}), "has failed: g2", "it had moved there from g0")
 	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 19}}
 	require.Regexp(t, `^\[{degraded Its encoder has stopped sending[^{]*$`, blame(a, &vitals.Feed{AgeMs: 13_000}))
+	a.reports["g0"].Feeds = nil
+	a.trouble("gap", 300_000)
+	require.Contains(t, blame(a, nil), "has failed: g2", "it had left g0 long before")
+
+	a = healthy()
+	a.playlist.Next, a.playlist.OnAir, a.reports["g2"].Total.Seconds = 20, false, 50
+	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 10}}
+	a.trouble("gap", 1000)
+	require.Equal(t, noVideo, a.summary().Channels[0].Condition, "g0 has had it throughout an outage of the ledger")
+
+	a = healthy()
+	a.playlist.OnAir = false
+	a.pause(false)
+	require.Regexp(t, `^\[{degraded Its gateway, g0, was paused or had no CPU for 12 s[^{]*$`, blame(a, &vitals.Feed{AgeMs: 13_000}))
 
 	a = healthy()
 	a.state.Accounts[1].Deposit = 0
@@ -106,6 +124,13 @@ func TestTheAccountThatSpendsFastestRunsDryFirst(t *testing.T) {
 	require.Equal(t, "z", s.Accounts[0].Name)
 	require.EqualValues(t, 108*3600, s.Accounts[0].PerHour)
 	require.EqualValues(t, []uint64{83, 222}, []uint64{*s.Accounts[0].LastsSeconds, *s.Accounts[1].LastsSeconds})
+
+	// Then no gateway knows of either.
+	later := Summarize(a.state, []playlist.Summary{a.playlist, {Channel: "gone", Live: true, Ladder: proof.DefaultLadder()}})
+	require.Equal(t, 1, later.Accounts[0].Unmeasured)
+	later.costs = s.costs
+	later.addReports(nil)
+	require.Equal(t, s.Accounts, later.Accounts)
 }
 
 func TestEachTroubleHasOneAlert(t *testing.T) {
@@ -128,7 +153,20 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 		{func(a *answers) { a.reports["g0"].Workers = 0 }, AtRisk, "No worker is connected to g0.", ""},
 		{func(a *answers) { a.reports["g0"].Referees = 0 }, AtRisk, "No referee is connected to g0.", ""},
 		{func(a *answers) { a.state.Accounts[1].RateCap = 99 }, Degraded, "The account z has a rate cap below", pricedOut},
-		{func(a *answers) { a.state.Accounts[1].Deposit = 50_000 }, AtRisk, "The account z runs dry within an hour.", ""},
+		{func(a *answers) {
+			a.state.Accounts[1].Deposit, a.reports["g0"].Feeds = 50_000, map[string]vitals.Pulse{"news": {Price: 500, Ms: 2000}}
+		}, AtRisk, "The account z runs dry within an hour.", ""},
+		{func(a *answers) { a.state.Accounts[1].Deposit = 50_000 }, Healthy, "", ""},
+		{func(a *answers) {
+			a.state.Accounts[1].Deposit, a.playlist.Live = 15_000, false
+			a.trouble("no-funds", 20_000)
+		}, Healthy, "", ""},
+		{func(a *answers) { a.loseLedgerNodes(5) }, Degraded, "The ledger is coming out of an outage", ""},
+		{func(a *answers) { a.playlist.Next, a.playlist.Gaps = 30, 3; a.trouble("unavailable", 20_000) }, Healthy, "", hadGaps},
+		{func(a *answers) { a.playlist.OnAir = false; a.pause(false) }, Degraded, "g0 was paused", paused},
+		{func(a *answers) { a.trouble("paused", 0); a.pause(true) }, Degraded, "g0 was paused", paused},
+		{func(a *answers) { a.playlist.Gaps = 3; a.pause(true) }, Healthy, "", hadGaps},
+		{func(a *answers) { a.playlist.OnAir = false; a.pause(true) }, Healthy, "", noVideo},
 		{func(a *answers) { a.playlist.Gaps = 1; a.trouble("gap", 0) }, Degraded, "The channel news is losing video.", hasGaps},
 		{func(a *answers) { a.playlist.Gaps = 1 }, Healthy, "", inputGaps},
 		{func(a *answers) { a.playlist.Gaps = 1; a.trouble("broke-off", 0) }, Healthy, "", brokeOff},

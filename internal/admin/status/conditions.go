@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"github.com/tombola-live/tombola/internal/admin/vitals"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 // A channel's conditions.
@@ -19,7 +20,9 @@ const (
 	refused    = "refused"
 	noVideo    = "no video"
 	stranded   = "gateway lost"
+	paused     = "gateway paused"
 	brokeOff   = "encoder broke off"
+	hadGaps    = "had gaps"
 	inputGaps  = "input has gaps"
 	hasGaps    = "gaps"
 	damaged    = "damaged input"
@@ -43,12 +46,12 @@ func (s *Summary) assess() {
 	}
 	s.addSpending(accounts)
 	for _, a := range accounts {
-		a.PricedOut, a.Dry = a.RateCap < lowest, float64(a.Deposit) < 2*a.perSecond
+		a.PricedOut, a.Dry = a.RateCap < lowest, a.funds() < 2*a.needs
 	}
 	for _, c := range s.Channels {
 		if a, t := accounts[c.Account], c.Trouble; a != nil && t != nil && t.Kind == "no-funds" {
-			// Books that lose come back to a deposit, so one that has run dry is seldom at 0.
-			a.refused, a.Dry = true, a.Dry || float64(a.Deposit) < 60*a.perSecond
+			// Books that lose come back to a deposit, so one that has run dry is seldom at 0. An old refusal may have been put right.
+			a.refused, a.Dry = true, a.Dry || t.AgeMs < currentMs && float64(a.Deposit) < 60*a.needs
 		}
 	}
 	failed := slices.ContainsFunc(s.Gateways, func(g Gateway) bool { return !g.Answered && !g.Absent })
@@ -87,11 +90,13 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 		return noFunds
 	case c.Live && a.PricedOut:
 		return pricedOut
+	case c.Live && (kind == "paused" || c.pulse.PausedMs > 0 && (kind == "gap" || !c.pulse.Resumed && (c.Silent || c.Gaps > 0))):
+		return paused
 	case kind == "overloaded":
 		return overloaded
 	case kind == "unavailable" || kind == "no-workers":
 		return notServed
-	case kind != "" && kind != "gap" && kind != "damage" && kind != "broke-off":
+	case kind != "" && kind != "gap" && kind != "damage" && kind != "broke-off" && kind != "paused":
 		return refused
 	case !c.Live:
 		return ""
@@ -105,12 +110,20 @@ func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 		return hasGaps
 	case kind == "broke-off":
 		return brokeOff
+	case c.Gaps > 0 && c.explainedGaps():
+		return hadGaps
 	case c.Gaps > 0: // A gateway that makes a gap says why.
 		return inputGaps
 	case kind == "damage":
 		return damaged
 	}
 	return ""
+}
+
+// explainedGaps reports whether a gateway had a cause for gaps within the time that the playlist covers.
+func (c *Channel) explainedGaps() bool {
+	t, coveredMs := c.Trouble, int64(c.Listed)*2000+playlist.Deadline.Milliseconds()
+	return c.pulse.PausedMs > 0 || t != nil && t.Kind != "broke-off" && t.Kind != "damage" && t.AgeMs < coveredMs
 }
 
 // Explain says why a channel's viewers may not be seeing it whole. The feed is nil if no gateway has had a segment in the last minute.
@@ -133,8 +146,12 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 			"No worker takes its jobs, so segments become gaps.", "Raise the cap with `tombola account cap`.")
 	}
 	quiet := c.Live && (feed == nil || feed.AgeMs > 2000+silentMs)
+	if len(alerts) == 0 && c.pulse.PausedMs > 0 && (c.Condition == paused || quiet && !c.pulse.Resumed) {
+		add(fmt.Sprintf("Its gateway, %s, was paused or had no CPU for %.0f s.", c.pausedAt, float64(c.pulse.PausedMs)/1000),
+			"Viewers have lost video.", "Check that gateway's machine. If the encoder gave up meanwhile, connect it again.")
+	}
 	if len(alerts) == 0 && c.stranded && quiet {
-		add(fmt.Sprintf("The gateway that had its encoder has failed: %s down or just restarted.", are(s.failedGateways(), "is", "are")),
+		add(fmt.Sprintf("The gateway that had its encoder has failed: %s not answering, or just restarted.", are(s.failedGateways(), "is", "are")),
 			"Viewers are waiting.", "The encoder must connect again, to a gateway that serves.")
 	}
 	if len(alerts) == 0 && c.Trouble != nil && c.Trouble.AgeMs < currentMs && c.Trouble.Kind != "broke-off" {
@@ -150,6 +167,9 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 	if feed != nil && feed.LongestWaitMs != nil && *feed.LongestWaitMs > slowMs {
 		add(fmt.Sprintf("A segment took %.1f s to be transcoded and listed.", float64(*feed.LongestWaitMs)/1000),
 			"Players close to live may have stopped for it.", "The list of slow segments has the cause.")
+	}
+	if len(alerts) == 0 && c.Condition == hadGaps {
+		add("Its playlist still has the gaps of an earlier trouble.", "Players skip them.", "The lists below have the cause.")
 	}
 	if len(alerts) == 0 && c.Live && c.Gaps > 0 {
 		add(either(c.Condition == hasGaps, "Its playlist has gaps from a gateway that failed.", "Some of its segments never reached a gateway."),

@@ -82,7 +82,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		g.Problem, g.Workers, g.Referees, g.HeldBytes = cmp.Or(r.Problem, g.Problem), r.Workers, r.Referees, r.HeldBytes
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)
-		s.addFeeds(r)
+		s.addFeeds(g.Name, r)
 		for _, key := range r.Linked {
 			links[key], running[key] = links[key]+1, r.Engines[key]
 		}
@@ -103,6 +103,7 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 	}
 	s.addRunning(running)
 	s.findStranded()
+	s.recallCosts()
 	s.assess()
 }
 
@@ -123,17 +124,26 @@ func (s *Summary) findStranded() {
 	}
 	for i := range s.Channels {
 		c := &s.Channels[i]
-		c.stranded = c.Live && c.Next > 0 && (c.pulse.Next == 0 && c.Trouble == nil || c.pulse.Next > 0 && c.pulse.Next+undecided < c.Next)
+		troubledWithin := func(ms int64) bool { return c.Trouble != nil && c.Trouble.AgeMs < ms }
+		// A gateway that still refuses it, or makes its gaps, has it, though the ledger decided its last positions alone.
+		moved := c.pulse.Next > 0 && c.pulse.Next+undecided < c.Next && (!troubledWithin(currentMs) || c.Trouble.Kind == "broke-off")
+		c.stranded = c.Live && c.Next > 0 && (moved || c.pulse.Next == 0 && !troubledWithin(playlist.Silence.Milliseconds()))
 	}
 }
 
 // addFeeds keeps each channel's newest trouble.
-func (s *Summary) addFeeds(r *vitals.Report) {
+func (s *Summary) addFeeds(gateway string, r *vitals.Report) {
 	for i := range s.Channels {
 		c := &s.Channels[i]
 		p := r.Feeds[c.Name]
 		c.StallMs = max(c.StallMs, p.StallMs)
-		c.pulse = vitals.Pulse{Next: max(c.pulse.Next, p.Next), Price: c.pulse.Price + p.Price, Ms: c.pulse.Ms + p.Ms}
+		if p.PausedMs > 0 {
+			c.pausedAt, c.pulse.PausedMs = gateway, p.PausedMs
+		}
+		if p.Next > c.pulse.Next {
+			c.pulse.Next, c.pulse.Resumed = p.Next, p.Resumed || p.PausedMs == 0 // It may have moved to a gateway that was not paused.
+		}
+		c.pulse.Price, c.pulse.Ms = c.pulse.Price+p.Price, c.pulse.Ms+p.Ms
 		if t, ok := r.Troubles[c.Name]; ok && (c.Trouble == nil || t.AgeMs < c.Trouble.AgeMs) {
 			c.Trouble = &t
 		}

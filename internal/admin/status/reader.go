@@ -35,6 +35,7 @@ type Reader struct {
 	members   []*tombolav1.Member
 	state     *tombolav1.InspectResponse
 	playlists []playlist.Summary
+	costs     map[string]vitals.Pulse
 }
 
 // NewReader returns a reader that calls as admin.
@@ -63,7 +64,9 @@ func (r *Reader) Read(ctx context.Context, timeout time.Duration) (*Summary, err
 	}
 	s := Summarize(r.state, r.playlists)
 	s.Ledgers, s.Unread = nodes, err != nil && r.state.Rules == nil
+	s.costs = r.costs
 	s.addReports(reports)
+	r.costs = s.costs
 	s.diagnose(err)
 	return s, err
 }

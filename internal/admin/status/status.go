@@ -28,6 +28,8 @@ type Summary struct {
 	Convictions []Conviction   `json:"convictions"`
 
 	withdrawalsHeld bool
+	// costs has the last that was measured of each live channel's. It may be nil, or kept from one summary to the next.
+	costs map[string]vitals.Pulse
 }
 
 // Totals are counts over the whole network.
@@ -68,6 +70,8 @@ type Channel struct {
 	pulse vitals.Pulse
 	// stranded says that its newest segments were at a gateway that has failed since.
 	stranded bool
+	// pausedAt names the gateway whose pause is in pulse.
+	pausedAt string
 }
 
 // An Account is a broadcaster's balances, and how fast they fall.
@@ -78,9 +82,11 @@ type Account struct {
 	Reserve uint64 `json:"reserve"`
 	Escrow  uint64 `json:"escrow"`
 	Paid    uint64 `json:"paid"`
-	// PerHour is the price of what its channels listed in the last minute, with their re-runs. Prizes are too lumpy to measure it by.
-	PerHour uint64 `json:"cost_per_hour"`
-	// LastsSeconds is how long the deposit covers that. It is nil if nothing is being spent.
+	// PerHour is the price of what its live channels last listed, with their re-runs. Prizes are too lumpy to measure it by.
+	// It leaves out the Unmeasured ones, which are not known to have listed anything.
+	PerHour    uint64 `json:"cost_per_hour"`
+	Unmeasured int    `json:"unmeasured_channels"`
+	// LastsSeconds is how long the deposit and the escrow cover that. It is nil if that is 0.
 	LastsSeconds *uint64 `json:"lasts_seconds"`
 	// Dry says that it has channels and cannot pay for them, whether or not they are live.
 	Dry     bool   `json:"dry"`
@@ -88,8 +94,8 @@ type Account struct {
 	// PricedOut says that every worker asks more than RateCap.
 	PricedOut bool `json:"priced_out"`
 
-	// perSecond is the cost of its live channels, or of an ordinary one. It is 0 if it has no channel.
-	perSecond float64
+	// perSecond is PerHour's. needs adds a guess for each unmeasured channel, or for one if none is live. It is 0 with no channel.
+	perSecond, needs float64
 	// rate is the mean of the workers that it can afford.
 	rate ticket.Rate
 	// refused says that a gateway has lately refused a segment of its for lack of funds.

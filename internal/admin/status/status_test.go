@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 	"github.com/tombola-live/tombola/proof"
@@ -21,7 +22,7 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 		Accounts: []*tombolav1.Account{
 			{Name: "idle", RateCap: 200, Deposit: 16_000},
 			{Name: "rich", RateCap: 200, Deposit: 1e9},
-			{Name: "short", RateCap: 200, Deposit: 16_300, Reserve: 1e6},
+			{Name: "short", RateCap: 200, Deposit: 10_000, Escrow: 6300, Reserve: 1e6},
 		},
 		Channels: []*tombolav1.Channel{
 			{Name: "a", Account: "idle"},
@@ -42,6 +43,12 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 	// The mean rate is 100, and re-runs cost 8% more.
 	segment, _ := work.Basis{Width: 1280, Height: 720, Jobs: 2, FrameRate: 30_000, Ms: 2000}.Prices(100, ladder)
 	perSecond := 1.08 * float64(segment) / 2
+	require.Equal(t, "short", s.Accounts[2].Name)
+	require.InDelta(t, perSecond, s.Accounts[2].needs, 0.001)
+	require.Nil(t, s.Accounts[2].LastsSeconds, "a guess is not shown")
+	pulse := vitals.Pulse{Price: uint64(segment), Ms: 2000}
+	s.addFeeds("g", &vitals.Report{Feeds: map[string]vitals.Pulse{"b": pulse, "c": pulse}})
+	s.assess()
 	require.Equal(t, "short", s.Accounts[0].Name)
 	require.InDelta(t, perSecond*3600, s.Accounts[0].PerHour, 1)
 	require.EqualValues(t, uint64(16_300/perSecond), *s.Accounts[0].LastsSeconds)
@@ -69,7 +76,7 @@ func TestTroubleShowsOnOneScreenAmongThousands(t *testing.T) {
 	require.Less(t, strings.Count(text.String(), "\n"), 40)
 	require.Contains(t, text.String(), "6000 of 6000, 1 with gaps")
 	require.Regexp(t, `GAPS\nch-5555 .* 3\n`, text.String())
-	require.Regexp(t, `LASTS\nch-4444 .* 0 s\n`, text.String())
+	require.Regexp(t, `LASTS\nch-4444 .* dry\n`, text.String())
 	require.Regexp(t, `ch-17/480p/9 +bad0`, text.String())
 	require.Contains(t, text.String(), "and 5990 more")
 }

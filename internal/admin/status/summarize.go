@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
@@ -92,33 +93,49 @@ func (s *Summary) addAccounts(state *tombolav1.InspectResponse) {
 // addSpending works out how fast each deposit falls.
 func (s *Summary) addSpending(accounts map[string]*Account) {
 	for _, a := range accounts {
-		a.Live, a.perSecond, a.PerHour, a.LastsSeconds = 0, 0, 0, nil
+		a.Live, a.Unmeasured, a.perSecond, a.needs, a.PerHour, a.LastsSeconds = 0, 0, 0, 0, 0, nil
 	}
 	for _, c := range s.Channels {
-		if a := accounts[c.Account]; a != nil && c.Live {
-			a.Live, a.perSecond = a.Live+1, a.perSecond+c.perSecond(a.rate)
+		switch a := accounts[c.Account]; {
+		case a == nil || !c.Live:
+		case c.pulse.Ms == 0:
+			a.Live, a.Unmeasured, a.needs = a.Live+1, a.Unmeasured+1, a.needs+c.order.perSecond(a.rate)
+		default:
+			cost := c.order.factor * 1000 * float64(c.pulse.Price) / float64(c.pulse.Ms)
+			a.Live, a.perSecond, a.needs = a.Live+1, a.perSecond+cost, a.needs+cost
 		}
 	}
 	for _, a := range accounts {
 		if a.perSecond > 0 {
-			a.PerHour, a.LastsSeconds = uint64(a.perSecond*3600+0.5), new(uint64(float64(a.Deposit)/a.perSecond))
+			a.PerHour, a.LastsSeconds = uint64(a.perSecond*3600+0.5), new(uint64(a.funds()/a.perSecond))
 		}
 	}
 	for _, c := range s.Channels {
-		if a := accounts[c.Account]; a != nil && a.Live == 0 && a.perSecond == 0 {
-			a.perSecond = order{proof.DefaultLadder(), rerunFactor}.perSecond(a.rate)
+		if a := accounts[c.Account]; a != nil && a.Live == 0 && a.needs == 0 {
+			a.needs = order{proof.DefaultLadder(), rerunFactor}.perSecond(a.rate)
 		}
 	}
 }
 
-// perSecond is what a live channel spends. Only if it has listed nothing lately is that a guess.
-func (c *Channel) perSecond(rate ticket.Rate) float64 {
-	if c.pulse.Ms == 0 {
-		return c.order.perSecond(rate)
+// funds counts the escrow, since the books that it backs are either being spent or will give it back.
+func (a *Account) funds() float64 { return float64(a.Deposit) + float64(a.Escrow) }
+
+// recallCosts gives a live channel that has listed nothing lately the cost that it last had.
+func (s *Summary) recallCosts() {
+	last := s.costs
+	s.costs = map[string]vitals.Pulse{}
+	for i := range s.Channels {
+		c := &s.Channels[i]
+		if c.pulse.Ms == 0 {
+			c.pulse.Price, c.pulse.Ms = last[c.Name].Price, last[c.Name].Ms
+		}
+		if c.Live {
+			s.costs[c.Name] = c.pulse
+		}
 	}
-	return c.order.factor * 1000 * float64(c.pulse.Price) / float64(c.pulse.Ms)
 }
 
+// perSecond guesses what an order costs.
 func (o order) perSecond(rate ticket.Rate) float64 {
 	ordinary := work.Reference // The ledger does not know a channel's source.
 	ordinary.Jobs = len(o.ladder)

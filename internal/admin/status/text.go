@@ -51,7 +51,11 @@ func (s *Summary) WriteText(w io.Writer, rows int) {
 		return []any{c.Name, span(new(uint64(c.Trouble.AgeMs / 1000))), c.Trouble.Count, c.Trouble.Cause}
 	})
 	table(w, rows, "ACCOUNT\tLIVE\tDEPOSIT\tRESERVE\tESCROW\tPAID\tPER HOUR\tLASTS", s.Accounts, func(a Account) []any {
-		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, a.PerHour, either(a.Dry && a.LastsSeconds == nil, "dry", span(a.LastsSeconds))}
+		cost, lasts := fmt.Sprint(a.PerHour), span(a.LastsSeconds)
+		if a.Unmeasured > 0 {
+			cost, lasts = either(a.PerHour > 0, "over "+cost, "unknown"), either(a.PerHour > 0, "under "+lasts, "unknown")
+		}
+		return []any{a.Name, a.Live, a.Deposit, a.Reserve, a.Escrow, a.Paid, cost, either(a.Dry && a.LastsSeconds == nil, "dry", lasts)}
 	})
 	table(w, rows, "OPERATOR\tWORKERS\tCONNECTED\tPROBATION\tRETIRED\tBANNED\tBONDED\tHELD\tWON\tBALANCE", s.Operators, func(o Operator) []any {
 		return []any{o.Name, o.Active, o.Connected, o.Probation, o.Retired, o.Banned, o.Bonded, o.Held, o.Won, o.Balance}

@@ -48,11 +48,14 @@ type Pulse struct {
 	// Price is that of what was listed, and Ms its length.
 	Price uint64 `json:"price"`
 	Ms    uint64 `json:"ms"`
+	// PausedMs is how long the gateway did not run, if it had the channel then. Resumed says that video has since come as usual.
+	PausedMs int64 `json:"paused_ms,omitempty"`
+	Resumed  bool  `json:"resumed,omitempty"`
 }
 
 // A Trouble is the newest cause of a channel's gaps or refusals.
 type Trouble struct {
-	// Kind is "gap", "damage", "broke-off", or the code of a refusal.
+	// Kind is "gap", "damage", "broke-off", "paused" for what came of the gateway's own pause, or the code of a refusal.
 	Kind  string `json:"kind"`
 	Cause string `json:"cause"`
 	// Count is how often it has happened since the cause was another.

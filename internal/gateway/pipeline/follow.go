@@ -116,6 +116,7 @@ func (p *Pipeline) passTrailer(ctx context.Context, t *transcoding, end segment.
 	if !t.claim.AwaitSure(ctx, src.Ingested.Add(playlist.Deadline-shortestCheck)) {
 		return errUnsure
 	}
+	t.times.Confirmed = time.Now()
 	if t.exposed() {
 		p.Fleet.CheckAll(&t.Segment)
 	}

@@ -68,7 +68,7 @@ func (p *Pipeline) process(ctx, arriving context.Context, a *arrival) (ingest.Re
 	if err != nil {
 		return ingest.Result{}, p.explain(ctx, t.Header.Channel, err)
 	} else if opened.Entry != nil {
-		return result(opened.Entry, t.channel, nil), nil
+		return p.alreadyDecided(t, opened.Entry), nil
 	}
 	p.count(t)
 	in.Memory.PaidFor()

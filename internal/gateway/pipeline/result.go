@@ -1,6 +1,7 @@
 package pipeline
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -43,13 +44,37 @@ func (p *Pipeline) conclude(t *transcoding, entry *playlist.Entry, renditions []
 
 // cause says why a segment is a gap in all of its renditions or in some, in words for its broadcaster.
 func (p *Pipeline) cause(t *transcoding, all, abandoned bool) string {
-	switch {
+	switch delay := p.delay(t, t.times.Cleared()); {
+	case delay != "":
+		return delay
 	case abandoned:
 		return "this gateway lost touch with the ledger or with the other gateways"
 	case all && len(t.Outputs) > 0:
 		return "its renditions were made, but the ledger or a second gateway did not take them within 6 s"
 	}
 	return p.Fleet.Cause(&t.Segment)
+}
+
+// delay names what took most of a segment's 6 s, if that was neither its workers nor its listing. It could be worked on from cleared.
+func (p *Pipeline) delay(t *transcoding, cleared time.Time) string {
+	switch ingested := t.source.Ingested; {
+	case p.Channels.Slept(ingested, p.Awake()) > playlist.Deadline/2:
+		return "this gateway was paused or short of CPU; neither the encoder nor a worker is at fault"
+	case cleared.Sub(ingested) <= playlist.Deadline/2:
+		return ""
+	case t.in.Delegated:
+		return "the ledger did not give it funds and its position in time"
+	}
+	return "it did not get its position in time; check the ledger, and the publisher's uplink"
+}
+
+// alreadyDecided reports a segment whose position was decided before this gateway could begin it.
+func (p *Pipeline) alreadyDecided(t *transcoding, entry *playlist.Entry) ingest.Result {
+	r := result(entry, t.channel, nil)
+	if r.Gap {
+		r.Cause = cmp.Or(p.delay(t, time.Now()), r.Cause)
+	}
+	return r
 }
 
 // result reports the entry that stands, which another gateway may have decided.

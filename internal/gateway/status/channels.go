@@ -46,7 +46,20 @@ type Decision struct {
 }
 
 // Times are the ends of a segment's steps. Its last byte came at its source's Ingested. One that it did not finish has no time.
-type Times struct{ Leased, Made, Lodged, Copied, Decided time.Time }
+type Times struct {
+	Leased time.Time
+	// Confirmed is when the ledger let the last byte of a segment that was leased before its end go to the workers.
+	Confirmed                     time.Time
+	Made, Lodged, Copied, Decided time.Time
+}
+
+// Cleared returns when the segment's work stopped waiting for the ledger.
+func (t *Times) Cleared() time.Time {
+	if t.Confirmed.After(t.Leased) {
+		return t.Confirmed
+	}
+	return t.Leased
+}
 
 // A segment is a Decision without its media. It never changes once it is kept.
 type segment struct {
@@ -87,6 +100,7 @@ type Channels struct {
 	// incidents has every channel's, oldest first.
 	incidents list.List
 	swept     time.Time
+	pauses    pauses
 }
 
 // Note takes a decision.
@@ -125,11 +139,9 @@ func (c *Channels) keep(s *segment) bool {
 			last = r
 		}
 	}
-	if last != nil {
-		s.late, s.paused = max(s.lateAfter(last), 0), max(s.Decided.Sub(last.Decided)-(s.Awake-last.Awake), 0)
-		if last.wait() > s.duration {
-			s.paused += last.paused // The pause that held that one up went on while this one was due.
-		}
+	c.pauses.observe(s.Decided, s.Awake)
+	if s.paused = c.pauses.since(s.ingested); last != nil {
+		s.late, s.paused = max(s.lateAfter(last), 0), c.pauses.since(last.ingested)
 	}
 	ch.recent = append(slices.Delete(ch.recent, 0, max(len(ch.recent)+1-maxRecent, 0)), s)
 	if s.outcome() == "listed" && s.late+s.wait() < slow {

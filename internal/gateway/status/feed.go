@@ -23,18 +23,20 @@ func (c *Channels) health(name string, now time.Time) (health vitals.Channel) {
 	for _, s := range incidents {
 		health.Incidents = append(health.Incidents, s.describe(now))
 	}
+	paused := c.longPauses()
 	for _, t := range c.Troubles.Of(name) {
-		health.Troubles = append(health.Troubles, describeTrouble(t))
+		health.Troubles = append(health.Troubles, describeTrouble(t, paused))
 	}
-	health.Feed = c.feed(recent, now)
+	health.Feed = c.feed(recent, paused, now)
 	return health
 }
 
 // describeAll adds each channel's newest trouble and its pulse to a report.
 func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 	report.Troubles, report.Feeds = map[string]vitals.Trouble{}, map[string]vitals.Pulse{}
+	paused := c.longPauses()
 	for name, t := range c.Troubles.Recent() {
-		report.Troubles[name] = describeTrouble(t)
+		report.Troubles[name] = describeTrouble(t, paused)
 	}
 	c.mu.Lock()
 	names := slices.Collect(maps.Keys(c.channels))
@@ -47,17 +49,30 @@ func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 				p.Price, p.Ms = p.Price+s.Price, p.Ms+uint64(s.duration.Milliseconds())
 			}
 		}
-		if p.StallMs = c.stallMs(name, timeline(recent, now)); p.Next > 0 {
+		if n, ok := paused.before(now, knownFor); ok && len(recent) > 0 && recent[0].ingested.Before(n.to) {
+			p.PausedMs = n.slept.Milliseconds()
+			p.Resumed = slices.ContainsFunc(recent, func(s *segment) bool { return !s.Result.Gap && s.ingested.Sub(n.to) > aftermath })
+		}
+		if p.StallMs = c.stallMs(name, timeline(recent, now), paused, now); p.Next > 0 {
 			report.Feeds[name] = p
 		}
 	}
 }
 
-func describeTrouble(t ingest.Trouble) vitals.Trouble {
+// symptoms are the kinds of trouble that a gateway's own pause can cause, and whose words would blame another.
+var symptoms = map[string]string{
+	"broke-off": "the encoder's connection did not outlast that", "damage": "part of the video was lost",
+	"unavailable": "it lost touch with the network", "no-workers": "it lost touch with its workers", "too-late": "a segment came too late",
+}
+
+func describeTrouble(t ingest.Trouble, paused longPauses) vitals.Trouble {
+	if n, ok := paused.before(t.At, aftermath); ok && symptoms[t.Kind] != "" {
+		t.Kind, t.Cause = "paused", pausedFor(n.slept)+", and "+symptoms[t.Kind]
+	}
 	return vitals.Trouble{Kind: t.Kind, Cause: t.Cause, Count: t.Count, AgeMs: time.Since(t.At).Milliseconds()}
 }
 
-func (c *Channels) feed(recent []*segment, now time.Time) *vitals.Feed {
+func (c *Channels) feed(recent []*segment, paused longPauses, now time.Time) *vitals.Feed {
 	recent = since(recent, now.Add(-feedSpan))
 	var waits []int64
 	var bytes, ms, frames int
@@ -75,7 +90,7 @@ func (c *Channels) feed(recent []*segment, now time.Time) *vitals.Feed {
 		Codecs: strings.Trim(newest.video+","+newest.audio, ","), Width: newest.width, Height: newest.height,
 		Segments: len(recent), Gaps: len(recent) - len(waits), Kbps: 8 * bytes / ms, FrameRate: float64(frames*100_000/ms) / 100,
 	}
-	f.StallMs = c.stallMs(newest.channel, f.Recent)
+	f.StallMs = c.stallMs(newest.channel, f.Recent, paused, now)
 	if slices.Sort(waits); len(waits) > 0 {
 		f.MedianWaitMs, f.LongestWaitMs = &waits[len(waits)/2], &waits[len(waits)-1]
 	}
@@ -100,7 +115,10 @@ func timeline(recent []*segment, now time.Time) (list []vitals.Segment) {
 }
 
 // stallMs adds lateness up, so that a link that is a little too slow counts as one that stops does.
-func (c *Channels) stallMs(name string, segments []vitals.Segment) (most int64) {
+func (c *Channels) stallMs(name string, segments []vitals.Segment, paused longPauses, now time.Time) (most int64) {
+	if _, ok := paused.before(now, stallSpan); ok {
+		return 0 // An encoder that was not read falls behind.
+	}
 	var behind int64
 	for _, s := range segments {
 		if s.AgeMs < stallSpan.Milliseconds() {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -50,6 +51,15 @@ func TestAPauseOfTheGatewayIsNoStallOfTheUplink(t *testing.T) {
 		channels.Note(d)
 	}
 	require.Zero(t, channels.health("news", at(6120)).Feed.StallMs)
+}
+
+func TestAConnectionThatBreaksInAPauseIsNoFaultOfTheEncoder(t *testing.T) {
+	var channels Channels
+	channels.pauses.observe(at(0), 0)
+	channels.pauses.observe(at(30_000), time.Second)
+	for ms, kind := range map[int]string{-1: "broke-off", 30_100: "paused", 36_000: "broke-off"} {
+		require.Equal(t, kind, describeTrouble(ingest.Trouble{Kind: "broke-off", At: at(ms)}, channels.longPauses()).Kind, ms)
+	}
 }
 
 func TestAChannelThatHasGoneIsForgotten(t *testing.T) {

@@ -42,7 +42,7 @@ func (s *segment) stages() (stages [len(steps)]time.Duration) {
 		}
 	}
 	at := s.ingested
-	for i, end := range [...]time.Time{s.Leased, began, s.Made, s.Lodged, s.Copied, s.Decided} {
+	for i, end := range [...]time.Time{s.Cleared(), began, s.Made, s.Lodged, s.Copied, s.Decided} {
 		if end.IsZero() {
 			end = s.Decided
 		}
@@ -97,7 +97,7 @@ func (s *segment) cause(stages [len(steps)]time.Duration, attempts []scheduler.T
 	case s.late+wait < slow:
 		return "its ladder was trimmed, because workers, the link or memory were short"
 	case s.paused >= (s.late+wait)/2:
-		cause = "the gateway was paused, or had no CPU, for " + took(s.paused)
+		cause = pausedFor(s.paused)
 	case s.late > longest:
 		cause = "its last byte reached the gateway " + took(s.late) + " late; check the encoder and its uplink"
 	case steps[stage].blame != "":

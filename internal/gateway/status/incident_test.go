@@ -50,6 +50,7 @@ func TestEachSlowSegmentGetsItsCause(t *testing.T) {
 		"no worker had room.* took 1.4 s": decision(1, 2000, 3400, 3400, 3410, 3420, run("first", "delivered", 3000, 3400)),
 		"stopped answering.* took 1.4 s":  decision(1, 2000, 3400, 3400, 3410, 3420, run("first", "stalled", 0, 2200), run("retry", "delivered", 2200, 3400)),
 		"ledger took 1.5 s to give":       with(decision(1, 2000, 3600, 3600, 3610, 3620, run("first", "delivered", 3500, 3600)), func(s *Decision) { s.Leased = at(3500) }),
+		"ledger took 1.7 s to give":       with(decision(1, 2000, 3750, 3750, 3760, 3770, run("first", "delivered", 0, 3750)), func(s *Decision) { s.Confirmed = at(3700) }),
 		"once it was whole.* 1.0 s":       with(decision(1, 2000, 3400, 3400, 3410, 3420, run("first", "delivered", 2400, 3400)), func(s *Decision) { s.Leased = at(2400) }),
 		"ladder was trimmed":              with(decision(1, 2000, 2050, 2050, 2060, 2070, first), func(s *Decision) { s.Result.Partial = true }),
 		"^not taken: its copy .* 6.0 s": with(decision(1, 2000, 2010, 2010, 0, 8000, first), func(s *Decision) {
@@ -78,6 +79,17 @@ func TestAPauseThatSpansTwoSegmentsIsTheCauseOfBoth(t *testing.T) {
 		s.Awake -= 4 * time.Second
 		l.Note(s)
 		require.Contains(t, l.health("news", s.Decided).Incidents[0].Cause, "paused")
+	}
+}
+
+func TestAPauseIsTheCauseOfEverySegmentThatLayUnreadInIt(t *testing.T) {
+	var l Channels
+	l.pauses.observe(at(0), 0)
+	for _, position := range []int{3, 1, 2, 0} {
+		s := decision(proof.Position(position), 2000+2000*position, 12_000, 12_000, 12_010, 12_020, run("first", "delivered", 11_900, 12_000))
+		s.Awake, s.Leased = 500*time.Millisecond, at(11_900)
+		l.Note(s)
+		require.Contains(t, l.health("news", s.Decided).Incidents[0].Cause, "paused", position)
 	}
 }
 

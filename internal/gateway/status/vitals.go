@@ -12,14 +12,18 @@ import (
 	"github.com/tombola-live/tombola/internal/admin/vitals"
 	"github.com/tombola-live/tombola/internal/gateway/fleet"
 	"github.com/tombola-live/tombola/internal/gateway/peers"
+	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/proof"
 )
 
 // Handler answers `tombola status`, the console and other gateways until ctx ends.
-func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, channels *Channels) http.Handler {
+func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, workforce *fleet.Fleet, channels *Channels, awake func() time.Duration) http.Handler {
 	meter := vitals.NewMeter(prometheus.DefaultGatherer)
 	go meter.Run(ctx)
+	observe := func() { channels.Slept(time.Now(), awake()) }
+	go pace.Repeat(ctx, napSpan, observe)
 	report := func() vitals.Report {
+		observe()
 		report := meter.Read()
 		report.Incarnation = incarnation
 		if watch.Draining() {
@@ -35,5 +39,8 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		report.Engines = workforce.Engines()
 		return report
 	}
-	return vitals.WithChannels(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), func(name string) vitals.Channel { return channels.health(name, time.Now()) })
+	return vitals.WithChannels(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), func(name string) vitals.Channel {
+		observe()
+		return channels.health(name, time.Now())
+	})
 }
