@@ -64,6 +64,8 @@ type job struct {
 	// unheard says that a copy which could still differ is not waited for. A referee must then confirm the output.
 	// With noReferee another operator does, and that copy's link is ended.
 	unheard, noReferee bool
+	// stranded counts the copies that had the trailer when their link ended, and that a later link may hand in.
+	stranded int
 
 	// verdict is a referee's output, which is right by definition.
 	verdict, accepted    *task
@@ -112,7 +114,7 @@ func (s *Scheduler) accept(j *job) {
 	if j.spot && (!s.hasReferee(j.engine) || j.refereeFailures > 0) {
 		j.spot, j.check = false, true
 	}
-	j.unheard = j.hasUnanswered(func(t *task) bool { return !s.waitsFor(t) })
+	j.unheard = j.stranded > 0 || j.hasUnanswered(func(t *task) bool { return !s.waitsFor(t) })
 	if j.accepted = j.listable(); j.accepted == nil {
 		return
 	}

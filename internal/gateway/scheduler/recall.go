@@ -32,6 +32,7 @@ func (s *Scheduler) leaveUnanswered(t *task) {
 	}
 	if s.void(t, v1.Tally_CAUSE_UNANSWERED); t.recalled != nil {
 		s.unanswered = append(s.unanswered, t)
+		t.job.stranded++
 	}
 }
 
@@ -47,7 +48,8 @@ func (s *Scheduler) recall() {
 		w := t.worker
 		if w.state >= closing || s.mayCommit(t.job) {
 			return false
-		} else if t.engine == w.Engine {
+		}
+		if t.job.stranded--; t.engine == w.Engine {
 			// Nothing on this link came before a listing that has been made.
 			if t.fetchable, t.fetchableAt = t.fetchable || t.seg.stage == listed && t.job.handedOver, 0; !t.fetchable {
 				t.seg.cancelled = append(t.seg.cancelled, t)

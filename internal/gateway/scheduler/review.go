@@ -29,7 +29,7 @@ func (s *Scheduler) Review(seg *Segment, standard Standard) (takenBack bool) {
 			j.requireCheck()
 		}
 		j.disputed = j.disputed || standard == Refereed || seg.Docket != nil && seg.Docket.Failed(t.output.Receipt.Output)
-		unheard := j.hasUnanswered(func(*task) bool { return true })
+		unheard := j.hasUnanswered(func(*task) bool { return true }) || j.stranded > 0 && (!j.noReferee || !j.confirms(t))
 		if t.worker.Banned {
 			convicts = append(convicts, t.worker)
 		}

@@ -63,3 +63,13 @@ func TestNoResultIsAskedForWhileItsListingCommits(t *testing.T) {
 		})
 	}
 }
+
+func TestARefereeVouchesAgainstACopyWhoseLinkHasEnded(t *testing.T) {
+	w := alone(t)
+	o, honest, _ := w.silenced()
+	w.join(Member{Operator: "cheat"}, false).answer = lie
+	w.run(50 * time.Millisecond)
+	w.Disconnect(honest.Worker)
+	w.run(settleAfter)
+	requireComplete(t, o)
+}
