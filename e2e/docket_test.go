@@ -2,17 +2,24 @@ package e2e
 
 import (
 	"math/rand/v2"
+	"os"
 	"path/filepath"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
+	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
 )
 
 // One output fails its check while no referee runs, and its gateway dies.
@@ -52,4 +59,26 @@ func TestAFailedCheckOutlastsItsGatewayAndBindsTheSameBytesInAnotherBroadcast(t 
 		files, _ := filepath.Glob(filepath.Join(n.Ledgers[0].DataDir(), "evidence", "*"))
 		return len(files) == 3
 	})
+}
+
+// The nodes had no room for its evidence. While it is open, all of its worker's jobs are bought twice.
+func TestADisputeThatCanNeverBeHeardIsClosed(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: -1})
+	ledger, accused := n.Ledgers[0], identity.New()
+	receipt := &proof.Receipt{Job: proof.Job{Channel: "news", Engine: n.inspect().Engines[0].Id}, Worker: accused.Key()}
+	accused.Sign(n.Network.Key, receipt)
+	require.NoError(t, cluster.Stop(bounded(t), n.Referees[0], ledger))
+	dir := filepath.Join(ledger.DataDir(), "disputes")
+	store, err := docket.OpenStore(dir, n.Network.Key, nil)
+	require.NoError(t, err)
+	_, err = store.FileDispute(t.Context(), &v1.Dispute{Receipt: canon.Marshal(receipt), Ruling: docket.Open})
+	require.NoError(t, err)
+	files, _ := filepath.Glob(filepath.Join(dir, "*"))
+	require.NoError(t, os.Chtimes(files[0], time.Time{}, time.Now().Add(-time.Minute)))
+	require.NoError(t, cluster.Start(bounded(t), ledger))
+	eventually(t, "an open dispute", func() bool { return n.metric(n.Gateways[0], "open_disputes") == 1 })
+
+	require.NoError(t, n.Referees[0].Start())
+	eventually(t, "its end", func() bool { return n.metric(n.Gateways[0], "open_disputes") == 0 })
 }

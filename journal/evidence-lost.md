@@ -19,6 +19,8 @@ It is outside the replicated log, for three reasons. A source would hold up the 
 A node that missed a ruling cannot reopen it, and a dispute that is heard twice does no harm.
 
 **What is left.** A gateway has no disk. If it is killed before any ledger node or referee has had the dispute, nothing that knew of it remains.
+A disk would shorten that time from an outage's length to a sync's, but not to nothing: the gateway can die between reading a receipt and any write. To everybody else that is a gateway that died just before the receipt came, and no referee has found anything.
+The segment's next gateway checks every job, so one cheat still gets nothing listed. `TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody` shows the loss, and is marked as expected to fail.
 
 ## Tests
 

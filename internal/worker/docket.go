@@ -5,7 +5,6 @@ import (
 	"errors"
 	"log/slog"
 	"maps"
-	"slices"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/docket"
@@ -20,6 +19,8 @@ const (
 	// A dispute is left to its gateway for adoptAfter. One that fails here waits twice as long each time, up to longestAdjournment.
 	adoptAfter, longestAdjournment = 4 * time.Second, 10 * time.Minute
 	adoptEvery                     = 250 * time.Millisecond
+	// By lapseAfter a gateway has let go of its own copy of the evidence.
+	lapseAfter = 40 * time.Second
 )
 
 // workDocket rules, one at a time, on the disputes that no gateway has brought: it may have stopped, or have had no referee.
@@ -33,18 +34,25 @@ func (w *worker) workDocket(ctx context.Context) {
 	pace.Repeat(ctx, adoptEvery, func() {
 		open, e := w.docket.View().Open, w.engine.Load()
 		maps.DeleteFunc(adjourned, func(_ proof.Receipt, a adjournment) bool { return time.Since(a.until) > longestAdjournment })
-		i := slices.IndexFunc(open, func(c docket.Claim) bool {
-			return c.Job.Engine == e.ID && time.Since(c.FiledAt) >= adoptAfter && time.Now().After(adjourned[c.Receipt].until) && !w.isHearing(c.Receipt)
-		})
-		if i < 0 {
-			return
-		}
-		claim := open[i].Receipt
-		if err := w.adopt(ctx, e, &claim); err != nil && ctx.Err() == nil {
-			tries := adjourned[claim].tries
-			wait := min(time.Second<<min(tries, 10), longestAdjournment)
-			adjourned[claim] = adjournment{time.Now().Add(wait), tries + 1}
-			slog.Warn("could not rule on a dispute", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "again_in", wait, "error", err)
+		for _, c := range open {
+			claim := c.Receipt
+			if c.Job.Engine != e.ID || time.Since(c.FiledAt) < adoptAfter || time.Now().Before(adjourned[claim].until) || w.isHearing(claim) {
+				continue
+			}
+			switch err := w.adopt(ctx, e, &claim); {
+			case ctx.Err() != nil:
+			case errors.Is(err, docket.ErrNoEvidence) && time.Since(c.FiledAt) > lapseAfter:
+				// Its bytes stay barred. Left open, it would have an honest party's work bought twice for a day.
+				slog.Warn("a dispute is closed unheard", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "error", err)
+				w.docket.Rule(&claim, docket.Rejected)
+				continue
+			case err != nil:
+				tries := adjourned[claim].tries
+				wait := min(time.Second<<min(tries, 10), longestAdjournment)
+				adjourned[claim] = adjournment{time.Now().Add(wait), tries + 1}
+				slog.Warn("could not rule on a dispute", "worker", claim.Worker, "channel", claim.Job.Channel, "position", claim.Job.Position, "again_in", wait, "error", err)
+			}
+			return // Others may have ruled meanwhile.
 		}
 	})
 }

@@ -27,6 +27,8 @@ const (
 	listTimeout, evidenceTimeout = 3 * time.Second, 30 * time.Second
 	// maxUnfiledBytes bounds the evidence that waits for a node. Past it, a dispute is filed without.
 	maxUnfiledBytes = 256 << 20
+	// refusedFor leaves a gateway the time to bring a dispute to a referee itself.
+	refusedFor = time.Minute
 )
 
 // A Docket is safe for concurrent use.
@@ -238,6 +240,7 @@ func (d *Docket) pass(ctx context.Context, n *node) {
 		switch connect.CodeOf(err) {
 		case connect.CodeInvalidArgument, connect.CodeResourceExhausted, connect.CodeFailedPrecondition:
 			slog.Warn("a ledger node did not keep a dispute", "error", err)
+			time.AfterFunc(refusedFor, func() { d.closeIfUnkept(proof.Sum(next.Receipt)) })
 		default:
 			if err != nil {
 				pace.Sleep(ctx, askEvery)
@@ -247,6 +250,20 @@ func (d *Docket) pass(ctx context.Context, n *node) {
 		d.mu.Lock()
 		n.unfiled = slices.DeleteFunc(n.unfiled, func(o *pb.Dispute) bool { return o == next })
 		d.mu.Unlock()
+	}
+}
+
+// closeIfUnkept ends a dispute that every node has refused. No referee would ever hear of it.
+func (d *Docket) closeIfUnkept(id proof.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	r := d.own[id]
+	if r.ruling == Open && !slices.ContainsFunc(d.nodes, func(n *node) bool {
+		return n.listed[id].receipt != nil || slices.ContainsFunc(n.unfiled, func(o *pb.Dispute) bool { return bytes.Equal(o.Receipt, r.receipt) })
+	}) {
+		r.ruling = Rejected
+		d.own[id] = r
+		signal(d.changed)
 	}
 }
 
@@ -267,14 +284,21 @@ func (d *Docket) Flush(ctx context.Context) error {
 	}
 }
 
+// ErrNoEvidence says that every node has answered, and none has a claim's evidence.
+var ErrNoEvidence = errors.New("no ledger node has kept its evidence")
+
 // Evidence returns a claim's source and output, and the other renditions that were made with it, from the first node that has them.
 func (d *Docket) Evidence(ctx context.Context, receipt *proof.Receipt) (*pb.Evidence, []proof.Profile, error) {
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	request, answers := &pb.GetDisputeRequest{Receipt: canon.Marshal(receipt)}, make(chan *pb.Dispute, len(d.nodes))
+	var lacking atomic.Int64
 	for _, n := range d.nodes {
 		go func() {
-			dispute, _ := n.GetDispute(ctx, request) // Any one will do.
+			dispute, err := n.GetDispute(ctx, request) // Any one will do.
+			if connect.CodeOf(err) == connect.CodeNotFound {
+				lacking.Add(1)
+			}
 			answers <- dispute
 		}()
 	}
@@ -291,6 +315,9 @@ func (d *Docket) Evidence(ctx context.Context, receipt *proof.Receipt) (*pb.Evid
 		if err == nil {
 			return dispute.Evidence, beside, nil
 		}
+	}
+	if int(lacking.Load()) == len(d.nodes) {
+		return nil, nil, ErrNoEvidence
 	}
 	return nil, nil, errors.New("no ledger node that answered has its evidence")
 }

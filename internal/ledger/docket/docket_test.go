@@ -3,17 +3,21 @@ package docket
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -28,7 +32,11 @@ type host struct {
 
 func call[Request, Reply any](ctx context.Context, h *host, method func(*Store, context.Context, Request) (Reply, error), request Request) (none Reply, _ error) {
 	if s := h.store.Load(); s != nil {
-		return method(s, ctx, request)
+		reply, err := method(s, ctx, request)
+		if refusal := new(money.Refusal); errors.As(err, &refusal) {
+			err = connect.NewError(refusal.Reason.Code(), err)
+		}
+		return reply, err
 	}
 	return none, errors.New("down")
 }
@@ -60,7 +68,11 @@ func follow(t *testing.T, hosts []*host) (*Docket, context.CancelFunc) {
 }
 
 func signed(output string) (*proof.Receipt, *pb.Evidence) {
-	worker, statement := identity.New(), &proof.Source{Channel: "news", Hash: proof.Sum([]byte("source")), DurationMs: 2000}
+	return signedBy(identity.New(), output)
+}
+
+func signedBy(worker *identity.Identity, output string) (*proof.Receipt, *pb.Evidence) {
+	statement := &proof.Source{Channel: "news", Hash: proof.Sum([]byte("source")), DurationMs: 2000}
 	receipt := &proof.Receipt{Job: proof.Job{Channel: "news", Source: proof.Digest(network, statement)}, Output: proof.Sum([]byte(output)), Worker: worker.Key()}
 	worker.Sign(network, receipt)
 	return receipt, &pb.Evidence{SourceStatement: canon.Marshal(statement), Source: []byte("source"), WorkerOutput: []byte(output)}
@@ -135,4 +147,83 @@ func TestANodeRefusesWhatTheWorkerDidNotSignForAndKeepsARuling(t *testing.T) {
 	require.Len(t, list.Disputes, 1)
 	require.Equal(t, Rejected, list.Disputes[0].Ruling)
 	require.Zero(t, s.evidenceBytes)
+}
+
+func TestOneWorkersEvidenceDoesNotCrowdOutAnothers(t *testing.T) {
+	s := (&host{dir: t.TempDir()}).start(t)
+	file := func(worker *identity.Identity, output string) (kept func() bool) {
+		receipt, evidence := signedBy(worker, output)
+		_, _ = s.FileDispute(t.Context(), &pb.Dispute{Receipt: canon.Marshal(receipt), Ruling: Open, Evidence: evidence})
+		return func() bool {
+			_, err := s.GetDispute(t.Context(), &pb.GetDisputeRequest{Receipt: canon.Marshal(receipt)})
+			return err == nil
+		}
+	}
+	busy := identity.New()
+	oldest := file(busy, "0")
+	room := 5 * s.evidenceBytes
+	s.fits = func(size uint64) bool { return s.evidenceBytes+size <= room }
+	for i := range 8 {
+		file(busy, fmt.Sprint(i+1))
+	}
+	require.True(t, file(identity.New(), "a")())
+	require.False(t, file(busy, "b")())
+	require.True(t, oldest())
+	require.Equal(t, room, s.evidenceBytes)
+}
+
+func TestEvidenceIsLostOnlyIfEveryNodeSaysSo(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
+		referee, _ := follow(t, hosts)
+		receipt, _ := signed("wrong")
+		for i, h := range hosts {
+			h.start(t)
+			_, _, err := referee.Evidence(t.Context(), receipt)
+			require.Equal(t, i == 2, errors.Is(err, ErrNoEvidence))
+		}
+	})
+}
+
+func TestADisputeThatEveryNodeRefusesAccusesNobodyForLong(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
+		for _, h := range hosts {
+			s := h.start(t)
+			for i := range maxDisputes {
+				s.records[proof.Sum(fmt.Append(nil, i))] = record{ruling: Open, filedAt: time.Now()}
+			}
+		}
+		gateway, _ := follow(t, hosts)
+		receipt, evidence := signed("right")
+		gateway.Accuse(receipt, nil, evidence)
+		time.Sleep(refusedFor / 2)
+		require.True(t, gateway.View().Accused[receipt.Worker])
+		time.Sleep(refusedFor)
+		require.Empty(t, gateway.View().Accused)
+		require.True(t, gateway.View().Failed("news", receipt.Output))
+	})
+}
+
+// A gateway has no disk. See journal/evidence-lost.md.
+func TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody(t *testing.T) {
+	const symptom = "the dispute was lost"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
+		gateway, kill := follow(t, hosts)
+		receipt, evidence := signed("wrong")
+		gateway.Accuse(receipt, nil, evidence)
+		time.Sleep(time.Second)
+		kill()
+		synctest.Wait()
+		for _, h := range hosts {
+			h.start(t)
+		}
+		restarted, _ := follow(t, hosts)
+		time.Sleep(time.Minute)
+		require.True(t, restarted.View().Accused[receipt.Worker], symptom)
+	})
 }

@@ -29,7 +29,7 @@ import (
 
 const (
 	keptFor = 24 * time.Hour
-	// Past maxDisputes, those that have a ruling make room. Past maxEvidenceBytes, a dispute is kept without its evidence.
+	// Past maxDisputes, those that have a ruling make room. Past maxEvidenceBytes, some are kept without their evidence.
 	maxDisputes      = 4096
 	maxEvidenceBytes = 1 << 30
 	sweepEvery       = time.Minute
@@ -165,7 +165,7 @@ func (s *Store) FileDispute(_ context.Context, d *pb.Dispute) (*pb.FileDisputeRe
 		err, r.evidenceBytes = os.RemoveAll(s.path(id, evidenceSuffix)), 0
 	case r.ruling != Open || r.evidenceBytes > 0 || len(d.Evidence.GetSource()) == 0:
 		return &pb.FileDisputeResponse{}, nil
-	case s.evidenceBytes+size > maxEvidenceBytes || !s.fits(size):
+	case !s.makeRoomForEvidence(d.Receipt, size):
 		return nil, money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence")
 	default:
 		if err = write(s.path(id, evidenceSuffix), d); err == nil {
@@ -174,6 +174,41 @@ func (s *Store) FileDispute(_ context.Context, d *pb.Dispute) (*pb.FileDisputeRe
 	}
 	s.show(id, r)
 	return &pb.FileDisputeResponse{}, err
+}
+
+// makeRoomForEvidence drops the newest evidence against the worker that has the most, while that is more than this one would have.
+// One conviction is enough, so no cheat can crowd out what there is against another.
+func (s *Store) makeRoomForEvidence(receipt []byte, size uint64) bool {
+	for s.evidenceBytes+size > maxEvidenceBytes || !s.fits(size) {
+		held, newest := map[proof.Key]uint64{}, map[proof.Key]proof.Hash{}
+		var most proof.Key
+		for id, r := range s.records {
+			if r.evidenceBytes == 0 {
+				continue
+			}
+			worker := signer(r.receipt)
+			if r.filedAt.After(s.records[newest[worker]].filedAt) {
+				newest[worker] = id
+			}
+			if held[worker] += r.evidenceBytes; held[worker] > held[most] {
+				most = worker
+			}
+		}
+		id := newest[most]
+		r := s.records[id]
+		if held[most]-r.evidenceBytes < held[signer(receipt)]+size || os.RemoveAll(s.path(id, evidenceSuffix)) != nil {
+			return false
+		}
+		r.evidenceBytes = 0
+		s.show(id, r)
+	}
+	return true
+}
+
+func signer(encoded []byte) proof.Key {
+	var receipt proof.Receipt
+	_ = canon.Unmarshal(encoded, &receipt) // It was checked when it was filed.
+	return receipt.Worker
 }
 
 // makeRoom removes the dispute that matters least: the oldest that was cleared, or else rejected.
