@@ -37,17 +37,21 @@ type link struct {
 	outbox []*attempt
 	wake   func()
 	window window
-	unread *unread
+	// endedAt is zero while it takes tasks.
+	endedAt time.Time
 	// market is from the last ping.
 	market work.Market
 }
 
-func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, conn Link, u *unread) *link {
+func (w *worker) attach(gateway string, incarnation proof.Key, e *localEngine, conn Link) *link {
 	l := &link{w: w, gateway: gateway, incarnation: incarnation, engine: e, conn: conn, tasks: map[work.TaskID]*task{}, arriving: map[work.TaskID]*attempt{}}
 	w.mu.Lock()
 	defer w.mu.Unlock()
-	l.unread = u
-	u.linkTo(incarnation)
+	for old := range w.links {
+		if old.incarnation == incarnation { // The gateway has ended it, though that has not been heard here.
+			old.endTasks()
+		}
+	}
 	l.heartbeat = time.AfterFunc(work.HeartbeatEvery, l.sendHeartbeat)
 	l.wake = func() {
 		w.mu.Lock()
@@ -69,11 +73,7 @@ func (l *link) detach() {
 	defer l.w.mu.Unlock()
 	delete(l.w.links, l)
 	linkCount.Dec()
-	for _, t := range l.tasks {
-		t.end()
-		cancelledTasks.Inc()
-		l.w.cancelled++
-	}
+	l.endTasks()
 	l.heartbeat.Stop()
 	l.w.offerCredit()
 }
@@ -153,6 +153,19 @@ func (l *link) sendHeartbeat() {
 }
 
 // The rest need the worker's lock.
+
+// endTasks keeps the results that were waiting to be sent.
+func (l *link) endTasks() {
+	l.endedAt = time.Now()
+	for _, t := range l.tasks {
+		if t.end(); t.receipt != nil {
+			l.w.keep(t.result())
+		} else {
+			cancelledTasks.Inc()
+			l.w.cancelled++
+		}
+	}
+}
 
 func (l *link) sendLoad() {
 	load := l.load()

@@ -88,11 +88,6 @@ func (t *task) sendResult() {
 	l := t.attempt.link
 	t.end()
 	l.window.delivered(time.Now(), t.attempt.beganAt, t.cost, l.w.capacity)
-	l.sendResult(sentResult{id: t.Task.ID, receipt: *t.receipt, output: t.output}, t.sentBytes)
-	deliveredTasks.Inc()
-	if t.pay != nil {
-		l.w.wallet.Delivered(t.price)
-		expectedAmount.Add(float64(t.price))
-	}
+	l.sendResult(t.result(), t.sentBytes)
 	l.w.offerCredit()
 }

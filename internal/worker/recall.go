@@ -1,7 +1,6 @@
 package worker
 
 import (
-	"cmp"
 	"log/slog"
 	"slices"
 	"time"
@@ -11,55 +10,65 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// maxUnreadBytes is more than a link's buffers hold.
+// maxUnreadBytes, for each gateway, is more than a link's buffers hold.
 const maxUnreadBytes = 32 << 20
 
-// unread holds the results that were sent to one gateway, oldest first, until it says that it has read them.
-// It outlives a link, so that the next can hand them in. The worker's lock guards it.
-type unread struct {
-	incarnation proof.Key
-	results     []sentResult
-}
+// A worker keeps each result that it has signed until its gateway says that it has read it. That outlasts the link, and
+// the gateway's absence from the ledger, so that a later link can hand it in. All but readOrRecalled need the worker's lock.
 
-type sentResult struct {
+type unreadResult struct {
+	// link is the last that it was sent on, or was to be.
+	link    *link
 	id      work.TaskID
 	receipt proof.Receipt
 	output  []byte
-	// lostAt is when its link was found to have ended, or zero.
-	lostAt time.Time
+	// unsent is its task, if it has never left.
+	unsent *task
 }
 
-// linkTo drops what a gateway that has restarted no longer knows of.
-func (u *unread) linkTo(incarnation proof.Key) {
-	if u.incarnation != incarnation {
-		*u = unread{incarnation: incarnation}
+func (t *task) result() unreadResult {
+	return unreadResult{t.attempt.link, t.Task.ID, *t.receipt, t.output, t}
+}
+
+// keep drops the gateway's oldest results if there are too many.
+func (w *worker) keep(r unreadResult) {
+	kept := w.unread[r.link.incarnation]
+	kept = append(kept, r)
+	for i, bytes := len(kept)-1, 0; i >= 0; i-- {
+		if bytes += len(kept[i].output); bytes > maxUnreadBytes {
+			kept = slices.Delete(kept, 0, i+1)
+			break
+		}
 	}
-	for i, r := range u.results {
-		u.results[i].lostAt = cmp.Or(r.lostAt, time.Now())
-	}
+	w.unread[r.link.incarnation] = kept
 }
 
-func (u *unread) index(id work.TaskID) int {
-	return slices.IndexFunc(u.results, func(r sentResult) bool { return r.id == id })
-}
-
-func (u *unread) add(r sentResult) {
-	u.results = append(u.results, r)
-	for i, bytes := len(u.results)-1, 0; i >= 0; i-- {
-		if bytes += len(u.results[i].output); bytes > maxUnreadBytes {
-			u.results = slices.Delete(u.results, 0, i+1)
-			return
+// forgetUnread drops the results that no gateway will ask for any more.
+func (w *worker) forgetUnread() {
+	for gateway, results := range w.unread {
+		w.unread[gateway] = slices.DeleteFunc(results, func(r unreadResult) bool {
+			return !r.link.endedAt.IsZero() && time.Since(r.link.endedAt) > work.RecallFor
+		})
+		if len(w.unread[gateway]) == 0 {
+			delete(w.unread, gateway)
 		}
 	}
 }
 
 // sendResult sends the rest of an output, from a place in it.
-func (l *link) sendResult(r sentResult, from int) {
-	l.unread.add(r)
+func (l *link) sendResult(r unreadResult, from int) {
+	if t := r.unsent; t != nil {
+		if deliveredTasks.Inc(); t.pay != nil {
+			l.w.wallet.Delivered(t.price)
+			expectedAmount.Add(float64(t.price))
+		}
+	}
+	r.link, r.unsent = l, nil
+	l.w.keep(r)
 	l.send(work.KindResult, &work.Result{Load: l.load(), ID: r.id, Receipt: r.receipt}, r.output[from:])
 }
 
-// readOrRecalled takes a gateway's word on a result that was sent.
+// readOrRecalled takes a gateway's word on a result.
 func (l *link) readOrRecalled(frame transport.Frame) error {
 	var m work.Cancel
 	if err := frame.Decode(&m); err != nil {
@@ -67,16 +76,17 @@ func (l *link) readOrRecalled(frame transport.Frame) error {
 	}
 	l.w.mu.Lock()
 	defer l.w.mu.Unlock()
-	switch u, i := l.unread, l.unread.index(m.ID); {
+	results := l.w.unread[l.incarnation]
+	switch i := slices.IndexFunc(results, func(r unreadResult) bool { return r.id == m.ID }); {
 	case frame.Kind == work.KindRead:
 		// A gateway may put a recall off, so reading this link's results says nothing of an earlier one's.
-		kept := slices.DeleteFunc(u.results[:i+1], func(r sentResult) bool { return r.lostAt.IsZero() || time.Since(r.lostAt) > work.RecallFor })
-		u.results = slices.Delete(u.results, len(kept), i+1)
+		others := slices.DeleteFunc(results[:i+1], func(r unreadResult) bool { return r.link == l })
+		l.w.unread[l.incarnation] = slices.Delete(results, len(others), i+1)
 	case i < 0:
 		l.sendDecline(m.ID, work.Cancelled, "")
 	default:
-		r := u.results[i]
-		r.lostAt, u.results = time.Time{}, slices.Delete(u.results, i, i+1)
+		r := results[i]
+		l.w.unread[l.incarnation] = slices.Delete(results, i, i+1)
 		l.sendResult(r, 0)
 	}
 	return nil

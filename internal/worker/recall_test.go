@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -35,4 +36,39 @@ func TestResultIsKeptForTheNextLinkUntilItIsRead(t *testing.T) {
 
 	next.send(work.KindRepay, &work.Repay{Task: lost.ID, Pay: *s.pay(o, o.Tasks[0].Profile, 2000)})
 	require.Eventually(t, func() bool { return w.summary().Pending == 4 }, time.Minute, time.Millisecond)
+}
+
+func TestResultThatNeverLeftIsKeptThroughItsGatewaysAbsence(t *testing.T) {
+	for name, closes := range map[string]bool{"its link ends": true, "the end of its link is not heard": false} {
+		t.Run(name, func(t *testing.T) {
+			w := newWorker(t)
+			held, linked := w.holdRenditions(), false
+			w.cfg.WrapLink = func(_ string, conn *transport.Conn) Link {
+				if linked {
+					return wideLink{conn}
+				}
+				linked = true
+				return &fullLink{Conn: conn}
+			}
+			g := w.gateway("gateway-1")
+			w.start()
+			s := g.welcome()
+			id := s.assign(1).Tasks[0].ID
+			receive(t, held).release()
+
+			// A new address ends the worker's route, as an absence does.
+			back := w.gateway("gateway-1")
+			back.incarnation = g.incarnation
+			next := back.accept()
+			if closes {
+				s.conn.Close()
+			}
+			next.send(work.KindWelcome, &work.Welcome{Incarnation: *g.incarnation.Certificate})
+			next.send(work.KindRecall, &work.Cancel{ID: id})
+			result, output := next.result()
+			require.Equal(t, id, result.ID)
+			require.Equal(t, result.Receipt.Output, proof.Sum(output))
+			s.conn.Close()
+		})
+	}
 }

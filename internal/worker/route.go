@@ -36,6 +36,9 @@ type route struct {
 
 // steer starts routes to these gateways, and drains all others.
 func (w *worker) steer(gateways []*pb.Gateway) {
+	w.mu.Lock()
+	w.forgetUnread()
+	w.mu.Unlock()
 	for name, r := range w.routes {
 		if !slices.ContainsFunc(gateways, func(g *pb.Gateway) bool { return g.Name == name && g.LinkAddress == r.address }) {
 			r.leave()
@@ -68,13 +71,13 @@ func (w *worker) dropIncarnation(incarnation []byte) {
 
 func (w *worker) keepLinked(ctx context.Context, r *route) {
 	config := w.id.ClientTLS(w.network.Key, proof.RoleGateway, work.Protocol)
-	pause, lastError, results := minRedial, "", new(unread)
+	pause, lastError := minRedial, ""
 	defer w.noteLink(r.name, nil)
 	for e := w.awaitEngine(ctx); e != nil; e = w.awaitEngine(ctx) {
 		limit, began := maxRedial, time.Now()
 		conn, err := transport.Dial(ctx, r.address, config, work.Limits)
 		if err == nil {
-			limit, err = maxReapply, w.use(ctx, r.name, e, conn, results)
+			limit, err = maxReapply, w.use(ctx, r.name, e, conn)
 			if time.Since(began) > maxReapply {
 				pause = minRedial
 			}
@@ -106,7 +109,7 @@ func (w *worker) noteLink(gateway string, err error) {
 }
 
 // use runs a link until it fails, or until it has drained because ctx has ended or the engine was replaced.
-func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *transport.Conn, results *unread) error {
+func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *transport.Conn) error {
 	if err := raw.LimitUnsent(); err != nil {
 		raw.Close()
 		return err
@@ -124,7 +127,7 @@ func (w *worker) use(ctx context.Context, gateway string, e *localEngine, raw *t
 	if err != nil {
 		return err
 	}
-	l := w.attach(gateway, incarnation, e, conn, results)
+	l := w.attach(gateway, incarnation, e, conn)
 	defer l.detach()
 	defer context.AfterFunc(ctx, l.drain)()
 	defer context.AfterFunc(e.current, l.drain)()

@@ -53,6 +53,8 @@ type worker struct {
 	capacity, held work.CPU
 	heldBytes      int
 	links          map[*link]struct{}
+	// unread holds results by their gateway's incarnation, oldest first.
+	unread map[proof.Key][]unreadResult
 	// settling is the cost of the disputes that a referee is running.
 	settling work.CPU
 	// unfiled holds a referee's verdicts until the ledger has them.
@@ -74,7 +76,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 	if cfg.search == nil {
 		cfg.search = engine.Doubt
 	}
-	w := &worker{cfg: cfg, pollNow: make(chan struct{}, 1), routes: map[string]*route{}, links: map[*link]struct{}{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
+	w := &worker{cfg: cfg, pollNow: make(chan struct{}, 1), routes: map[string]*route{}, links: map[*link]struct{}{}, unread: map[proof.Key][]unreadResult{}, unfiled: map[*work.Verdict]struct{}{}, convicted: map[proof.Key][]byte{}}
 	w.hearing = map[proof.Receipt]int{}
 	w.instance, w.trouble = rand.Uint64(), trouble{links: map[string]string{}, workedAt: time.Now()}
 	if w.network, w.id, err = cfg.load(); err != nil {
