@@ -9,6 +9,9 @@ import (
 	"time"
 )
 
+// A handshake counts this many times while those who have had theirs are about to hang up, which would waste it.
+const dearer = 4
+
 // SecureListener is Listener for connections that will speak TLS, which hides their channel until the handshake is paid for.
 // In a queue that is seconds long, each handshake would be for a viewer who has given up, and none would ever get in.
 // So the newest goes first, and of more than most that wait, the oldest is closed.
@@ -54,7 +57,11 @@ func (s *stack) fill() {
 }
 
 func (s *stack) Accept() (net.Conn, error) {
-	s.queue.accept(s.cost)
+	if s.queue.overdue() {
+		s.queue.accept(dearer * s.cost)
+	} else {
+		s.queue.accept(s.cost)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for len(s.waiting) == 0 {

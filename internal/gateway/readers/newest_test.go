@@ -82,3 +82,16 @@ func TestACrowdThatIsAboutToHangUpIsRefusedBeforeAnyIsServed(t *testing.T) {
 	_, refusal := l.next(now)
 	require.NoError(t, refusal)
 }
+
+func TestAHandshakeThatCostsSeveralBatchesWaitsForThemAll(t *testing.T) {
+	q := New()
+	q.accept(3 * forAccepts(leastBatch))
+	for range 2 {
+		<-q.spent
+		q.round(time.Now(), leastBatch)
+		require.LessOrEqual(t, q.acceptCredit, time.Duration(0))
+	}
+	<-q.spent
+	q.round(time.Now(), leastBatch)
+	require.Equal(t, forAccepts(leastBatch), q.acceptCredit)
+}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -78,8 +79,9 @@ func (q *Queue) Run(ctx context.Context) error {
 func (q *Queue) round(now time.Time, batch time.Duration) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	accepted := forAccepts(q.batch) - q.acceptCredit
+	accepted, owed := forAccepts(q.batch)-q.acceptCredit, max(-q.acceptCredit, 0)
 	q.batch, q.credit, q.acceptCredit = batch, max(batch-accepted, batch-forAccepts(batch)), forAccepts(batch)
+	q.spend(&q.acceptCredit, owed) // One handshake can cost several batches.
 	q.began.Broadcast()
 	for q.credit > 0 && len(q.rotation) > 0 {
 		l := q.rotation[0]
@@ -146,6 +148,14 @@ func (q *Queue) accept(cost time.Duration) {
 		q.began.Wait()
 	}
 	q.spend(&q.acceptCredit, cost)
+}
+
+// overdue reports whether some crowd waits so long even for its refusals that it is about to hang up.
+func (q *Queue) overdue() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	now := time.Now()
+	return slices.ContainsFunc(q.rotation, func(l *lane) bool { return l.crowdWaited(now, holdFor) })
 }
 
 // crowded reports whether a channel's viewers already wait so long that one more would make others hang up and dial again.
