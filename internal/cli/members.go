@@ -61,7 +61,7 @@ func askMember(ctx context.Context, ledger caller, m *tombolav1.Member) memberRe
 	if node, err := ledger.Node(m.Address).GetNode(ctx, &tombolav1.GetNodeRequest{}); err == nil {
 		r.Name, r.State, r.Round = cmp.Or(r.Name, node.Name), "serving", node.Round
 		for _, g := range node.Groups {
-			if !g.Serving {
+			if !g.Serving || node.DiskHung {
 				r.State = "waiting"
 			}
 			if g.Leading {

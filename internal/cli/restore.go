@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -32,7 +33,7 @@ func (r redoResult) Print(w io.Writer) {
 		fmt.Fprintln(w, problem)
 	}
 	if r.PassedOver > 0 {
-		fmt.Fprintf(w, "Passed over, since the backup is from after an upgrade or a release that went on without them: %d.\n", r.PassedOver)
+		fmt.Fprintf(w, "Passed over, since an upgrade or a release went on without them: %d.\n", r.PassedOver)
 	}
 	fmt.Fprintln(w, "Nothing can be broadcast or withdrawn until you run `tombola ledger release`.")
 }
@@ -57,6 +58,9 @@ func (c ledgerRedo) Run(ctx context.Context, w io.Writer) error {
 		reply, err := redo()
 		if err != nil {
 			return err
+		}
+		if len(reply.Lives) == 0 {
+			return errors.New("the ledger nodes run an earlier release, which cannot take this one's redo; run it with their program")
 		}
 		plan, err := changelog.Read(network.Key, reply, c.Logs...)
 		if err != nil {

@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"path"
 	"slices"
+	"strconv"
 	"time"
 
 	"connectrpc.com/connect"
@@ -82,7 +83,10 @@ var callers = map[string][]proof.Role{
 	api.DocketServiceGetDisputeProcedure:   {proof.RoleReferee},
 }
 
-type peerKey struct{}
+type (
+	peerKey struct{}
+	seenKey struct{}
+)
 
 func peerOf(ctx context.Context) identity.Peer { return ctx.Value(peerKey{}).(identity.Peer) }
 
@@ -113,6 +117,9 @@ func intercept(next connect.UnaryFunc) connect.UnaryFunc {
 	return func(ctx context.Context, request connect.AnyRequest) (response connect.AnyResponse, err error) {
 		procedure := request.Spec().Procedure
 		method := path.Base(procedure)
+		if seen, err := strconv.ParseUint(request.Header().Get(client.VersionHeader), 10, 64); err == nil {
+			ctx = context.WithValue(ctx, seenKey{}, &seen)
+		}
 		if role, roles := peerOf(ctx).Role, callers[procedure]; !slices.Contains(roles, role) {
 			err = money.Refuse(money.Denied, "%s needs a key with one of the roles %v, and this key's is %v", method, roles, role)
 		} else if err = awaitTurn(ctx, procedure); err == nil {
@@ -132,6 +139,11 @@ func intercept(next connect.UnaryFunc) connect.UnaryFunc {
 func coded(err error) *connect.Error {
 	if refusal, ok := errors.AsType[*money.Refusal](err); ok {
 		return connect.NewError(refusal.Reason.Code(), err)
+	}
+	if unseen, ok := errors.AsType[*money.Unseen](err); ok {
+		answer := connect.NewError(connect.CodeAborted, err)
+		answer.Meta().Set(client.VersionHeader, strconv.FormatUint(unseen.Version, 10))
+		return answer
 	}
 	if errors.Is(err, raft.ErrRefused) {
 		return connect.NewError(connect.CodeFailedPrecondition, err)

@@ -76,14 +76,14 @@ func run(ctx context.Context, cfg Config) error {
 	defer changes.Close()
 	machine, playlists := money.New(), playlink.NewServer(network)
 	bars := &bars{bar: playlists.Bar, pending: map[string]order{}}
-	machine.Hook(money.Hooks{Log: changes.Append, Order: bars.add})
+	machine.Hook(money.Hooks{Log: changes.Append, Redone: changes.Keep, Order: bars.add})
 	var s *service
 	disputes, err := docket.OpenStore(filepath.Join(cfg.Dir, "disputes"), network.Key, func(bytes uint64) bool { return s.spares(bytes) })
 	if err != nil {
 		return fmt.Errorf("ledger.dir: %w", err)
 	}
 	node, err := raft.Open(raft.Config{
-		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(),
+		Dir: logDir(cfg.Dir), Identity: id, Network: network, SpreadRate: cfg.spreadRate(), OtherWrite: changes.Waited,
 		Machines: append([]raft.Machine{logged{machine, changes}}, playlists.Machines()...),
 	})
 	if err != nil {
@@ -92,7 +92,7 @@ func run(ctx context.Context, cfg Config) error {
 	playlists.Attach(node)
 	s = &service{name: id.Certificate.Name, network: network, secret: secret, node: node, machine: machine, playlists: playlists, bars: bars}
 	s.evidence.dir, s.docket = evidenceDir, disputes
-	s.changes = changes
+	s.changes, s.edits.paidUntil = changes, map[string]time.Time{}
 	s.port = transport.NewServer(s.trust)
 	if cfg.Health != nil {
 		cfg.Health(s.serving)
@@ -177,7 +177,10 @@ func loadKeys(cfg Config) (*identity.Network, *identity.Identity, *proof.Signer,
 // serving says why this node cannot serve, if it cannot.
 func (s *service) serving() error {
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
-		if !s.node.Status(g).Serving {
+		switch status := s.node.Status(g); {
+		case status.Stalled:
+			return errors.New("the disk of this node's folder, or of its change log, has hung")
+		case !status.Serving:
 			return cmp.Or(s.node.Strangers(), fmt.Errorf("group %d is recovering or has no leader", g))
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/json"
 	"os"
+	"slices"
 	"testing"
 
 	"connectrpc.com/connect"
@@ -76,6 +77,7 @@ func TestAReleasedLedgerKeepsItsInvoicesAndCaps(t *testing.T) {
 	id := must(identity.Load(n.path("owner.key")))
 	n.owner = party{id, client.New(n.public, id)}
 	defer n.owner.Close()
+	n.awaitUpgrade()
 	before := n.account()
 	for _, part := range []string{"snapshot", "log"} {
 		must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{RequestId: part + "-invoice", Account: "acme", Deposit: 1000, Reserve: 50}))
@@ -109,9 +111,16 @@ func (n *network) requireReleasedState() {
 	require.EqualValues(n, 2*400, paid()-before, "only the unclaimed wins are paid now")
 }
 
+// awaitUpgrade waits for a round, so that the ledger has had a command of this release.
+func (n *network) awaitUpgrade() {
+	first := n.round()
+	n.until(func() bool { return n.round() > first })
+}
+
 func (n *network) requireReleasedMoney() {
 	var want pb.InspectResponse
 	require.NoError(n, proto.Unmarshal(must(os.ReadFile(n.path("inspection.pb"))), &want))
+	n.awaitUpgrade()
 	got := must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Books: true, Channels: true}))
 	require.GreaterOrEqual(n, got.Round, want.Round)
 	// Rounds go on, and in them the gateway is missed.
@@ -120,6 +129,9 @@ func (n *network) requireReleasedMoney() {
 	for i, a := range want.Accounts {
 		if a.Suspended { // The first new command counts its suspension.
 			a.Ends = got.Accounts[i].Ends
+		}
+		if a.Name == "acme" && a.Limits == nil && slices.ContainsFunc(want.Channels, func(c *pb.Channel) bool { return c.Settings.GetMaxKbps() > 0 }) {
+			a.Limits = &pb.Limits{MaxKbps: 3000, Priority: -2} // It carries its channel's caps over.
 		}
 	}
 	require.Equal(n, prototext.Format(&want), prototext.Format(got))

@@ -11,7 +11,11 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/cli"
+	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -100,3 +104,61 @@ func TestARestorePaysNothingTwiceAndForgetsNoRevocation(t *testing.T) {
 }
 
 func second[T any](_ T, err error) error { return err }
+
+func TestARedoThatRevokesItsOwnKeyIsFinishedWithAnother(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	backup := must(n.admin.Backup(n.ctx, &pb.BackupRequest{})).Backup
+	id := identity.Issue(n.secret.Signer, proof.RoleAdmin, "second")
+	successor := party{id, client.New(n.public, id)}
+	defer successor.Close()
+	must(successor.Revoke(n.ctx, &pb.Holder{Role: "admin", Name: "admin"}))
+	for range money.MaxRedone {
+		must(successor.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
+	}
+	n.restore(backup, ".lost")
+	redo := []string{"redo", n.path("ledger-0.lost/changes.jsonl"), n.path("ledger-1.lost/changes.jsonl"), n.path("ledger-2.lost/changes.jsonl")}
+	require.Contains(t, n.run(1, redo...), "is revoked; issue a key under a new name")
+	n.admin = successor
+	require.Contains(t, n.run(0, redo...), "Problems: 0.")
+	require.EqualValues(t, 1_000_000+money.MaxRedone, n.account().Deposit)
+}
+
+func TestANodeWhoseChangeLogIsFullStopsAndLosesNoLine(t *testing.T) {
+	t.Parallel()
+	if _, err := os.Stat("/dev/full"); err != nil {
+		t.Skip(err)
+	}
+	n := newNetwork(t)
+	n.stops[n.members[0].Name]()
+	must(n.admin.FundAccount(n.ctx, &pb.FundAccountRequest{Account: "acme", Deposit: 1}))
+	full := n.config(n.members[0])
+	full.ChangeLog = "/dev/full"
+	require.ErrorContains(t, ledger.Run(n.ctx, full), "could not write the change log")
+
+	n.start(n.members[0])
+	lines := func(m raft.Member) int {
+		return bytes.Count(must(os.ReadFile(n.path(m.Name+"/changes.jsonl"))), []byte("\n"))
+	}
+	n.until(func() bool { return lines(n.members[0]) == 6 && lines(n.members[1]) == 6 })
+}
+
+func TestAnOwnerCannotFillTheChangeLog(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
+	set := func(by party, kbps uint32) error {
+		return second(by.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: "news", Settings: &pb.ChannelSettings{MaxKbps: &kbps}}))
+	}
+	log := func() []byte { return must(os.ReadFile(n.path(n.leader().Name + "/changes.jsonl"))) }
+	require.NoError(t, set(n.owner, 1))
+	require.NoError(t, set(n.owner, 1))
+	require.Equal(t, 1, bytes.Count(log(), []byte("settings.max_kbps")), "a request that changes nothing has no line")
+
+	var err error
+	for kbps := uint32(2); err == nil; kbps++ {
+		err = set(n.owner, kbps)
+	}
+	require.ErrorContains(t, err, "may change settings 2 times a second")
+	require.NoError(t, set(n.admin, 1), "staff are not held up")
+}

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"context"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -34,6 +35,7 @@ type service struct {
 	bars      *bars
 	port      *transport.Server
 	voids     voidWait
+	edits     editPace
 	// disk is the folder's, and fullest is that or the change log's.
 	disk, fullest atomic.Pointer[vfs.DiskUsage]
 }
@@ -104,6 +106,7 @@ func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
 	tenant := cmd.Caller.GetTenant()
 	cmd.Caller = callerOf(ctx)
 	cmd.Caller.Tenant = tenant
+	cmd.Caller.Seen, _ = ctx.Value(seenKey{}).(*uint64)
 	_, err := optimistic(ctx, s, func() (struct{}, error) { return struct{}{}, s.machine.Permit(cmd) })
 	return err
 }
@@ -113,10 +116,17 @@ func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.C
 	if err := s.permit(ctx, cmd); err != nil {
 		return reply, err
 	}
+	editor, records := s.machine.Editor(cmd)
+	if err := s.edits.take(editor, records); err != nil {
+		return reply, err
+	}
 	message, err := s.propose(ctx, cmd)
+	if errors.As(err, new(*money.Unseen)) { // Another change came first, and the caller will send this one again.
+		s.edits.giveBack(editor)
+	}
 	// Nobody is told of a change that a restore could lose. A gateway is told of none, and must not wait for a second disk.
 	if err == nil && cmd.Caller.Gateway == "" {
-		err = s.changes.Sync()
+		err = s.changes.Await(ctx)
 	}
 	reply, _ = message.(Reply)
 	return reply, err

@@ -50,7 +50,7 @@ func (s *service) RetireWorker(ctx context.Context, r *pb.RetireWorkerRequest) (
 }
 
 func (s *service) Poll(ctx context.Context, r *pb.PollRequest) (*pb.PollResponse, error) {
-	if !s.node.Status(moneyGroup).Serving {
+	if status := s.node.Status(moneyGroup); !status.Serving || status.Stalled && !status.Leading {
 		return nil, &raft.NotLeaderError{}
 	}
 	peer := peerOf(ctx)

@@ -86,7 +86,7 @@ func (a *applier) snapshot(s *core.Snapshot) {
 func (a *applier) announce(now *Status) {
 	before := a.status.Swap(now)
 	terms.WithLabelValues(a.label()).Set(float64(now.Term))
-	serving.WithLabelValues(a.label()).Set(gauge(now.Serving))
+	serving.WithLabelValues(a.label()).Set(gauge(now.Serving && !now.Stalled))
 	leading.WithLabelValues(a.label()).Set(gauge(now.Leading))
 	if now.Leading == before.Leading {
 		return

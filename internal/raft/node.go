@@ -50,6 +50,8 @@ type Config struct {
 	SnapshotBytes int
 	// SpreadRate is the bytes of log a second from which a group has a leader of its own. Nil means its share of spreadRate.
 	SpreadRate *int
+	// OtherWrite, if set, says for how long a write to another disk that a leader needs has been out. It must be quick.
+	OtherWrite func() time.Duration
 	// FS holds Dir. Nil means the operating system's.
 	FS vfs.FS
 }
@@ -154,6 +156,9 @@ func (n *Node) keepTime(ctx, running context.Context) error {
 		select {
 		case <-tick:
 			n.event(func(c *core.Core) {
+				if n.cfg.OtherWrite != nil {
+					c.SetOtherWrite(n.cfg.OtherWrite())
+				}
 				c.Tick()
 				leads = c.Leads()
 			})

@@ -4153,8 +4153,10 @@ type GetNodeResponse struct {
 	// Of the file system that holds its folder.
 	DiskFreeBytes  uint64 `protobuf:"varint,5,opt,name=disk_free_bytes,json=diskFreeBytes,proto3" json:"disk_free_bytes,omitempty"`
 	DiskTotalBytes uint64 `protobuf:"varint,6,opt,name=disk_total_bytes,json=diskTotalBytes,proto3" json:"disk_total_bytes,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// A write to its folder or its change log has been out for seconds.
+	DiskHung      bool `protobuf:"varint,7,opt,name=disk_hung,json=diskHung,proto3" json:"disk_hung,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *GetNodeResponse) Reset() {
@@ -4227,6 +4229,13 @@ func (x *GetNodeResponse) GetDiskTotalBytes() uint64 {
 		return x.DiskTotalBytes
 	}
 	return 0
+}
+
+func (x *GetNodeResponse) GetDiskHung() bool {
+	if x != nil {
+		return x.DiskHung
+	}
+	return false
 }
 
 type Activity_Usage struct {
@@ -5007,8 +5016,10 @@ func (x *Change_Convict) GetRefunds() map[string]uint64 {
 }
 
 type Change_Lives struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Lives         []*Life                `protobuf:"bytes,1,rep,name=lives,proto3" json:"lives,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Lives []*Life                `protobuf:"bytes,1,rep,name=lives,proto3" json:"lives,omitempty"`
+	// The life begins with an upgrade to money format 5, so staff went back from any earlier life of that format.
+	Upgrade       bool `protobuf:"varint,2,opt,name=upgrade,proto3" json:"upgrade,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -5048,6 +5059,13 @@ func (x *Change_Lives) GetLives() []*Life {
 		return x.Lives
 	}
 	return nil
+}
+
+func (x *Change_Lives) GetUpgrade() bool {
+	if x != nil {
+		return x.Upgrade
+	}
+	return false
 }
 
 // A Gap is the serials from first to last.
@@ -5530,7 +5548,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0f\n" +
 	"\rBackupRequest\"(\n" +
 	"\x0eBackupResponse\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xab\x12\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xc5\x12\n" +
 	"\x06Change\x12(\n" +
 	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12 \n" +
 	"\flife_unix_ms\x18\x0f \x01(\x03R\n" +
@@ -5598,9 +5616,10 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arefunds\x18\x02 \x03(\v2'.tombola.v1.Change.Convict.RefundsEntryR\arefunds\x1a:\n" +
 	"\fRefundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a/\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
 	"\x05Lives\x12&\n" +
-	"\x05lives\x18\x01 \x03(\v2\x10.tombola.v1.LifeR\x05livesB\b\n" +
+	"\x05lives\x18\x01 \x03(\v2\x10.tombola.v1.LifeR\x05lives\x12\x18\n" +
+	"\aupgrade\x18\x02 \x01(\bR\aupgradeB\b\n" +
 	"\x06change\"\xc9\x01\n" +
 	"\x04Life\x12(\n" +
 	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12\x18\n" +
@@ -5627,14 +5646,15 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01J\x04\b\x01\x10\x02J\x04\b\x02\x10\x03\"\x1b\n" +
 	"\x19ReleaseWithdrawalsRequest\"\x1c\n" +
 	"\x1aReleaseWithdrawalsResponse\"\x10\n" +
-	"\x0eGetNodeRequest\"\xfe\x02\n" +
+	"\x0eGetNodeRequest\"\x9b\x03\n" +
 	"\x0fGetNodeResponse\x12\x12\n" +
 	"\x04name\x18\x01 \x01(\tR\x04name\x129\n" +
 	"\x06groups\x18\x02 \x03(\v2!.tombola.v1.GetNodeResponse.GroupR\x06groups\x12\x14\n" +
 	"\x05round\x18\x03 \x01(\x04R\x05round\x12&\n" +
 	"\x04seen\x18\x04 \x03(\v2\x12.tombola.v1.HolderR\x04seen\x12&\n" +
 	"\x0fdisk_free_bytes\x18\x05 \x01(\x04R\rdiskFreeBytes\x12(\n" +
-	"\x10disk_total_bytes\x18\x06 \x01(\x04R\x0ediskTotalBytes\x1a\x8b\x01\n" +
+	"\x10disk_total_bytes\x18\x06 \x01(\x04R\x0ediskTotalBytes\x12\x1b\n" +
+	"\tdisk_hung\x18\a \x01(\bR\bdiskHung\x1a\x8b\x01\n" +
 	"\x05Group\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\rR\x02id\x12\x18\n" +
 	"\aleading\x18\x02 \x01(\bR\aleading\x12\x18\n" +

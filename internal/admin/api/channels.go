@@ -79,25 +79,31 @@ func (s *Server) routeChannels() {
 			return s.admin.Channel(ctx, token.Account, in.Name)
 		})
 	route(s, call{"changeChannel", "PATCH /v1/channels/{name}", ScopeChannels, "Change a channel's ladder or settings", 0}, s.changeChannel)
-	route(s, call{"rotateKey", "POST /v1/channels/{name}/rotate-key", ScopeChannels, "Replace the stream key, and show the new one once", 0}, s.onChannel(s.admin.RotateKey))
-	route(s, call{"endBroadcast", "POST /v1/channels/{name}/end", ScopeChannels, "End the broadcast that is on air", 0}, s.onChannel(s.admin.EndBroadcast))
+	route(s, call{"rotateKey", "POST /v1/channels/{name}/rotate-key", ScopeChannels, "Replace the stream key, and show the new one once", 0}, s.onChannel(manage.Client.RotateKey))
+	route(s, call{"endBroadcast", "POST /v1/channels/{name}/end", ScopeChannels, "End the broadcast that is on air", 0}, s.onChannel(manage.Client.EndBroadcast))
 	route(s, call{"suspendChannel", "POST /v1/channels/{name}/suspend", ScopeModerate, "End the broadcast, and refuse new ones", 0}, s.suspendChannel(true))
 	route(s, call{"resumeChannel", "POST /v1/channels/{name}/resume", ScopeModerate, "Lift a channel's suspension", 0}, s.suspendChannel(false))
 	routeDeletion(s, call{"deleteChannel", "DELETE /v1/channels/{name}", ScopeChannels, "End the broadcast, and delete the channel", 0},
 		func(ctx context.Context, token Token, in *Named) error {
-			return s.admin.DeleteChannel(ctx, token.Account, in.Name)
+			return s.actingFor(token).DeleteChannel(ctx, token.Account, in.Name)
 		})
 }
 
 type channelAction = func(context.Context, Token, *Named) (manage.Channel, error)
 
+func (s *Server) actingFor(token Token) manage.Client {
+	client := s.admin
+	client.Tenant = token.Account != ""
+	return client
+}
+
 // onChannel acts on a channel that the token reaches. A name never passes to another account, so the check stays true.
-func (s *Server) onChannel(act func(ctx context.Context, name string) (manage.Channel, error)) channelAction {
+func (s *Server) onChannel(act func(c manage.Client, ctx context.Context, name string) (manage.Channel, error)) channelAction {
 	return func(ctx context.Context, token Token, in *Named) (manage.Channel, error) {
 		if channel, err := s.admin.Channel(ctx, token.Account, in.Name); err != nil {
 			return channel, err
 		}
-		return act(ctx, in.Name)
+		return act(s.actingFor(token), ctx, in.Name)
 	}
 }
 

@@ -168,7 +168,7 @@ func (c Client) NewChannelFor(ctx context.Context, owner Client, request *pb.Cre
 // RotateKey gives a channel a new key. A broadcast under the old one is refused from its next segment.
 func (c Client) RotateKey(ctx context.Context, name string) (Channel, error) {
 	key, hash := newKey(name)
-	record, err := c.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: name, StreamKeyHash: hash})
+	record, err := c.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: name, StreamKeyHash: hash, AsTenant: c.Tenant})
 	if err != nil {
 		return Channel{}, err
 	}
@@ -187,7 +187,7 @@ func (c Client) ChangeChannel(ctx context.Context, request *pb.UpdateChannelRequ
 // EndBroadcast ends what is on air, and waits a moment for its gateway to do so.
 func (c Client) EndBroadcast(ctx context.Context, name string) (Channel, error) {
 	const wait, poll = 2 * time.Second, 50 * time.Millisecond
-	first, err := c.ChangeChannel(ctx, &pb.UpdateChannelRequest{Name: name, End: true})
+	first, err := c.ChangeChannel(ctx, &pb.UpdateChannelRequest{Name: name, End: true, AsTenant: c.Tenant})
 	now := first
 	for began := time.Now(); err == nil && now.State == "live" && now.Broadcast == first.Broadcast && time.Since(began) < wait && pace.Sleep(ctx, poll); {
 		now, err = c.Channel(ctx, "", name)
@@ -200,6 +200,6 @@ func (c Client) DeleteChannel(ctx context.Context, account, name string) error {
 	if _, err := c.Channel(ctx, account, name); err != nil {
 		return err
 	}
-	_, err := c.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: name, Delete: true})
+	_, err := c.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: name, Delete: true, AsTenant: c.Tenant})
 	return err
 }

@@ -15,13 +15,15 @@ type Client struct {
 	*client.Client
 	Network *identity.Network
 	ID      *identity.Identity
+	// Tenant says that an admin's key changes channels for a platform's customer.
+	Tenant bool
 
 	liveness *liveness
 }
 
 // New returns a client that must be closed.
 func New(network *identity.Network, id *identity.Identity) Client {
-	return Client{client.New(network, id), network, id, new(liveness)}
+	return Client{Client: client.New(network, id), Network: network, ID: id, liveness: new(liveness)}
 }
 
 // A Page asks for the first names after a cursor. A Limit of 0 means all.

@@ -2,6 +2,7 @@ package changelog_test
 
 import (
 	"bytes"
+	"encoding/json"
 	"os"
 	"path/filepath"
 	"testing"
@@ -64,4 +65,29 @@ func TestAFullDiskFailsTheLog(t *testing.T) {
 	defer log.Close()
 	log.Append(&pb.Change{Serial: 1})
 	require.ErrorContains(t, log.Run(t.Context()), "no space left")
+}
+
+// 21d8135 passes over a line with a field that it does not know, and misses a change only if it reads a later one.
+func TestAnEarlierReleaseSeesThatItCannotReadTheLog(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "log")
+	log, err := changelog.Open(path, ours)
+	require.NoError(t, err)
+	log.Append(&pb.Change{LifeUnixMs: 5, Serial: 1, Change: &pb.Change_Follows{Follows: &pb.Change_Lives{Upgrade: true}}})
+	require.NoError(t, log.Close())
+	text, err := os.ReadFile(path)
+	require.NoError(t, err)
+	var first struct {
+		Restored int64  `json:"restored_unix_ms,string"`
+		Serial   uint64 `json:"serial,string"`
+		Time     string `json:"time"`
+	}
+	lines := json.NewDecoder(bytes.NewReader(text))
+	lines.DisallowUnknownFields()
+	require.NoError(t, lines.Decode(&first))
+	require.Greater(t, first.Serial, uint64(1))
+
+	plan, err := changelog.Read(ours, &pb.RedoResponse{}, path)
+	require.NoError(t, err)
+	require.Empty(t, plan.Missing)
+	require.Len(t, plan.Changes, 1)
 }

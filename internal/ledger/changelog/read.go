@@ -24,7 +24,7 @@ type Plan struct {
 	Changes []*pb.Change
 	// Missing describes those that neither the ledger nor any file has.
 	Missing []string
-	// Closed counts those of lives that a release has put behind the ledger.
+	// Closed counts those of lives that a release, or a way back from an upgrade, has put behind the ledger.
 	Closed int
 }
 
@@ -35,8 +35,12 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 		lives[money.Name(life)] = life
 	}
 	plan, wanted, closed := &Plan{}, map[id]*pb.Change{}, map[id]bool{}
+	var upgraded int64
 	for _, path := range paths {
 		err := scan(path, networkOf(network), func(c *pb.Change) error {
+			if c.GetFollows().GetUpgrade() {
+				upgraded = max(upgraded, c.LifeUnixMs)
+			}
 			switch id := idOf(c); {
 			case money.Has(lives[id.life], id.serial):
 			case id.life < ledger.ClosedBeforeUnixMs:
@@ -50,6 +54,13 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 		})
 		if err != nil {
 			return nil, err
+		}
+	}
+	for id, c := range wanted {
+		// An earlier release keeps no record of an upgrade that staff went back from.
+		if c.LifeUnixMs != 0 && id.life < upgraded && lives[id.life] == nil {
+			delete(wanted, id)
+			closed[id] = true
 		}
 	}
 	plan.Closed = len(closed)

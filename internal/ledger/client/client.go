@@ -68,6 +68,6 @@ func (c *Client) Close() { c.transport.CloseIdleConnections() }
 func options() []connect.ClientOption {
 	return []connect.ClientOption{
 		connect.WithAcceptCompression("gzip", nil, nil), // Keys, seeds and signatures do not shrink.
-		connect.WithInterceptors(connect.UnaryInterceptorFunc(fillRequestID), connect.UnaryInterceptorFunc(explainOutage)),
+		connect.WithInterceptors(connect.UnaryInterceptorFunc(fillRequestID), connect.UnaryInterceptorFunc(fence), connect.UnaryInterceptorFunc(explainOutage)),
 	}
 }

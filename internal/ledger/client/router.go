@@ -77,6 +77,7 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 
 	var (
 		began    = time.Now()
+		header   = request.Header.Clone() // An attempt can outlast the call, and fence changes the original.
 		first    = *preferred.Load()
 		cursor   = slices.Index(r.nodes, first)
 		open     = map[string]bool{}
@@ -92,7 +93,7 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 		wait = hedgeDelay
 		go func() {
 			select {
-			case ended <- r.try(ctx, node, request, body):
+			case ended <- r.try(ctx, node, request, header, body):
 			case <-ctx.Done():
 			}
 		}()
@@ -149,12 +150,12 @@ func explainOutage(next connect.UnaryFunc) connect.UnaryFunc {
 }
 
 // try reads the whole response, because a node can also stop halfway through one.
-func (r *router) try(ctx context.Context, node string, original *http.Request, body []byte) attempt {
+func (r *router) try(ctx context.Context, node string, original *http.Request, header http.Header, body []byte) attempt {
 	request, err := http.NewRequestWithContext(ctx, original.Method, "https://"+node+original.URL.Path, bytes.NewReader(body))
 	if err != nil {
 		return attempt{node: node, err: err}
 	}
-	request.Header = original.Header
+	request.Header = header
 	response, err := r.transport.RoundTrip(request)
 	if err != nil {
 		return attempt{node: node, err: err}

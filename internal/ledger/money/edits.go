@@ -15,8 +15,8 @@ import (
 // The settings of accounts, channels and engines are logged by comparing each record before and after a command.
 // So a new setting, or a new effect of a command, is logged and redone with no code of its own.
 
-// watch returns a function that logs the settings that a permitted command has since changed. Those that it
-// names count even if they had that value, since they may have another in a life that is yet to be redone.
+// watch returns a function that logs the settings that a permitted command has since changed. While the ledger is paused,
+// those that it names count even if they had that value, since they may have another in a life that is yet to be redone.
 func (s *state) watch(cmd *moneyv1.Command) (logEdits func()) {
 	var (
 		account, channel, engine string
@@ -69,7 +69,10 @@ func (s *state) watch(cmd *moneyv1.Command) (logEdits func()) {
 }
 
 func (s *state) logEdit(edit *pb.Change_Edit, before, after proto.Message, named []string) {
-	fields := slices.Concat(differences(before, after), named)
+	fields := differences(before, after)
+	if s.paused() || edit.Created || !before.ProtoReflect().IsValid() {
+		fields = append(fields, named...)
+	}
 	fields = slices.DeleteFunc(fields, func(field string) bool { return !isSetting(after, field) })
 	slices.Sort(fields)
 	if edit.Fields = slices.Compact(fields); len(fields) == 0 {

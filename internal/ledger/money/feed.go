@@ -31,6 +31,14 @@ func (f *feed) touchAt(version uint64, record proto.Message) {
 	f.places[record] = f.order.PushBack(change{version, record})
 }
 
+// versionOf returns that of a record's last change, or 0.
+func (f *feed) versionOf(record proto.Message) uint64 {
+	if place := f.places[record]; place != nil {
+		return place.Value.(change).version
+	}
+	return 0
+}
+
 func (f *feed) drop(record proto.Message) {
 	if place := f.places[record]; place != nil {
 		f.order.Remove(place)

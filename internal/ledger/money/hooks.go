@@ -11,6 +11,8 @@ import (
 type Hooks struct {
 	// Log is given each change that a restore must not undo. It must not keep it.
 	Log func(*pb.Change)
+	// Redone is given each change of an earlier life that has been made again.
+	Redone func(*pb.Change)
 	// Order is given how often a channel's broadcast has had to end, and whether it may begin another.
 	Order func(channel string, ends uint32, suspended bool)
 }

@@ -70,24 +70,27 @@ func (s *state) dateAfter(earlier int64, entropy []byte) int64 {
 	return earlier + 1 + int64(binary.BigEndian.Uint64(chance[:])%wrongClockSpreadMs)
 }
 
-func (s *state) begin(life *pb.Life) {
+func (s *state) begin(life *pb.Life, upgrade bool) {
 	l := s.lineage
+	if l.Present.BeganUnixMs == 0 {
+		s.carryCapsOver()
+	}
 	if Name(l.Present) > 0 || l.Present.Changes > 0 {
 		l.Earlier = append(l.Earlier, l.Present)
 	}
-	if l.Present = life; len(l.Earlier) > 0 {
-		s.logLineage()
+	if l.Present = life; len(l.Earlier) > 0 || upgrade {
+		s.logLineage(upgrade)
 	}
 }
 
-func (s *state) logLineage() {
-	s.log(&pb.Change{Change: &pb.Change_Follows{Follows: &pb.Change_Lives{Lives: s.lineage.Earlier}}})
+func (s *state) logLineage(upgrade bool) {
+	s.log(&pb.Change{Change: &pb.Change_Follows{Follows: &pb.Change_Lives{Lives: s.lineage.Earlier, Upgrade: upgrade}}})
 }
 
 // nameLife begins a life at a founding or an upgrade. One that is tried twice must not number its changes alike.
 func (s *state) nameLife(cmd *moneyv1.Command) {
 	if l := s.lineage; s.since(version5) && l.Present.BeganUnixMs == 0 && !l.Resuming && cmd.GetRestore() == nil {
-		s.begin(&pb.Life{RestoredUnixMs: l.Present.RestoredUnixMs, BeganUnixMs: s.dateAfter(Name(l.Present), nil)})
+		s.begin(&pb.Life{RestoredUnixMs: l.Present.RestoredUnixMs, BeganUnixMs: s.dateAfter(Name(l.Present), nil)}, s.rules != nil)
 	}
 }
 
@@ -99,7 +102,7 @@ func (s *state) resume(entropy []byte) {
 		return
 	}
 	date := s.dateAfter(Name(l.Present), entropy)
-	s.begin(&pb.Life{RestoredUnixMs: date, BeganUnixMs: date})
+	s.begin(&pb.Life{RestoredUnixMs: date, BeganUnixMs: date}, false)
 }
 
 // outlive keeps the present life the newest, when a clock was wrong and a log has a later name.
@@ -114,7 +117,7 @@ func (s *state) outlive(name int64) {
 			stamp.LifeUnixMs, stamp.Serial = Name(life), 0
 		}
 	}
-	s.begin(life)
+	s.begin(life, false)
 }
 
 // claim reports whether no newer change has set a setting since the restore, and if so stamps it with this one.

@@ -96,7 +96,7 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	case *moneyv1.Command_Report:
 		err = s.checkIncarnation(caller.GetGateway(), c.Report.Run)
 	}
-	return err
+	return cmp.Or(err, s.checkSeen(cmd))
 }
 
 func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {

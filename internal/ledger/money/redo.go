@@ -5,6 +5,8 @@ import (
 	"cmp"
 	"time"
 
+	"google.golang.org/protobuf/proto"
+
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
@@ -17,7 +19,7 @@ const MaxRedone = 200
 var redoer = &moneyv1.Caller{Key: new(proof.Key)[:], Admin: true}
 
 // redo makes each change that the ledger does not have. A change says what happened, and not what was asked for,
-// so the rules that allowed it are not asked again. It is not logged again either: its own life's log has it.
+// so the rules that allowed it are not asked again. It is logged again as it was, since its own life's log may be gone by the next restore.
 func (s *state) redo(r *pb.RedoRequest) (*pb.RedoResponse, error) {
 	l := s.lineage
 	switch {
@@ -57,7 +59,7 @@ func (s *state) redoOnce(c *pb.Change) error {
 		return Refuse(Invalid, "no earlier life of this ledger can have made it")
 	}
 	s.outlive(name)
-	now := s.now
+	now, logged := s.now, proto.CloneOf(c) // Parts of c become records.
 	if then, err := time.Parse(time.RFC3339, c.Time); err == nil {
 		s.now = then.UnixMilli()
 	}
@@ -70,7 +72,9 @@ func (s *state) redoOnce(c *pb.Change) error {
 		life = &pb.Life{RestoredUnixMs: c.RestoredUnixMs, BeganUnixMs: c.LifeUnixMs}
 		l.Earlier = append(l.Earlier, life)
 	}
-	gain(life, c.Serial)
+	if gain(life, c.Serial); s.hooks.Redone != nil {
+		s.hooks.Redone(logged)
+	}
 	return nil
 }
 

@@ -1,6 +1,8 @@
 package money_test
 
 import (
+	"bytes"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -140,22 +142,44 @@ func TestARedoMissesTheLifeThatALaterOneFollowed(t *testing.T) {
 	s.behind = 0
 	s.withdrawEarnings()
 	s.behind = -1
-	s.recover(backup)
+	s.restore(backup)
+	s.behind = 0
+	require.Empty(t, s.redo(s.files...))
+	s.behind = -1
+	s.release()
 	s.restore(backup)
 	require.Len(t, s.plan(s.files[0]).Missing, 1)
 }
 
+// asVersion3 returns a snapshot as 586289e would have written it.
+func (s *saga) asVersion3() []byte {
+	released := &moneyv1.Snapshot{}
+	require.NoError(s, proto.Unmarshal(s.m.Snapshot(), released))
+	released.Version, released.Upgraded, released.Lineage = 3, false, nil
+	for _, r := range released.Records {
+		if a := r.GetAccount(); a != nil {
+			a.Limits = nil
+		} else if c := r.GetChannel(); c != nil {
+			c.Limits = nil
+		}
+	}
+	released.Requests = slices.DeleteFunc(released.Requests, func(r *moneyv1.Requests) bool { return bytes.HasPrefix(r.Scope, []byte("creations")) })
+	old, err := proto.Marshal(released)
+	require.NoError(s, err)
+	return old
+}
+
+func (s *saga) upgrade(from []byte) {
+	s.m, s.unixMs = s.machine(), s.unixMs+1000
+	require.NoError(s, s.m.Restore(from))
+	s.advance(1)
+}
+
 func TestAnUpgradeThatIsTriedAgainLogsItsOwnChanges(t *testing.T) {
 	s := newSaga(t)
-	released := &moneyv1.Snapshot{}
-	require.NoError(t, proto.Unmarshal(s.m.Snapshot(), released))
-	released.Version, released.Upgraded, released.Lineage = 3, false, nil
-	old, err := proto.Marshal(released)
-	require.NoError(t, err)
+	old := s.asVersion3()
 	try := func(thief string) (backup []byte) {
-		s.m, s.unixMs = s.machine(), s.unixMs+1000
-		require.NoError(t, s.m.Restore(old))
-		s.advance(1)
+		s.upgrade(old)
 		backup = s.m.Snapshot()
 		s.must(admin, &pb.Holder{Role: "admin", Name: thief})
 		return backup
@@ -261,4 +285,91 @@ func TestAnOwnerCannotEscapeACapThatIsYetToBeRedone(t *testing.T) {
 	limit(as("acme"), 9000)
 	require.Empty(t, s.redo(s.files...))
 	require.EqualValues(t, 3000, s.channel("news").Settings.GetMaxKbps())
+}
+
+func TestAnUpgradeThatStaffWentBackFromIsNotRedone(t *testing.T) {
+	s := newSaga(t)
+	s.createChannel("sport", "first")
+	backup := s.asVersion3()
+	s.newDisks(t)
+	s.upgrade(backup)
+	s.must(admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "sport", Delete: true})
+	s.upgrade(backup)
+	s.createChannel("news", "first")
+	want := confirmed(t, s.m, true)
+	s.restore(backup)
+	for range 2 {
+		require.Empty(t, s.redo(s.files...))
+		require.Equal(t, want, confirmed(t, s.m, true))
+	}
+}
+
+func TestWhatWasRedoneIsInTheNewChangeLogs(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.pay("acme", "w0", 900)
+	s.withdrawEarnings()
+	s.convict("w1")
+	s.createChannel("news", "first")
+	want := confirmed(t, s.m, true)
+	for range 2 {
+		fetched := s.files
+		s.newDisks(t)
+		s.restore(backup)
+		require.Empty(t, s.redo(fetched...))
+		s.release()
+		require.Equal(t, want, confirmed(t, s.m, true))
+	}
+}
+
+func TestAFileThatComesLateUndoesNothing(t *testing.T) {
+	s := newSaga(t)
+	s.createChannel("news", "first")
+	backup := s.m.Snapshot()
+	for _, late := range []bool{true, false} {
+		if s.behind = -1; late {
+			s.behind = 0
+		}
+		s.must(admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", StreamKeyHash: key(s.id()), Suspended: new(!late)})
+		s.must(admin, &pb.UpdateAccountRequest{RequestId: s.id(), Account: "acme", Suspended: new(!late)})
+	}
+	want := confirmed(t, s.m, true)
+	s.restore(backup)
+	gapped := s.plan(s.files[0])
+	require.Len(t, gapped.Missing, 1)
+	s.redoSome(gapped.Changes...)
+	require.Empty(t, s.redo(s.files...))
+	require.Equal(t, want, confirmed(t, s.m, true))
+}
+
+func TestCapsFromBeforeAnUpgradeBindAnAccountsNewChannels(t *testing.T) {
+	s := newSaga(t)
+	s.createChannel("news", "first")
+	s.must(admin, &pb.UpdateChannelRequest{RequestId: s.id(), Name: "news", Settings: &pb.ChannelSettings{
+		MaxKbps: new(uint32(3000)), MaxFrameRate: new(uint32(30)), Priority: new(int32(-2)),
+	}})
+	old := s.asVersion3()
+	for name, c := range map[string]struct {
+		arrive func([]byte)
+		kbps   uint32
+	}{
+		"in place":      {s.upgrade, 3000},
+		"from a backup": {s.restore, 3000},
+		"through version 4, where staff set another": {func(old []byte) {
+			s.m = s.machine()
+			require.NoError(t, s.m.Restore(old))
+			cmd := command(admin, &pb.UpdateAccountRequest{RequestId: s.id(), Account: "acme", Limits: &pb.ChannelSettings{MaxKbps: new(uint32(5000))}})
+			cmd.Version = 4
+			entry, err := proto.Marshal(cmd)
+			require.NoError(t, err)
+			require.NoError(t, s.m.Apply(entry).(money.Result).Err)
+		}, 5000},
+	} {
+		c.arrive(old)
+		s.refused(money.Denied, as("acme"), &pb.Channel{Name: "other", Account: "acme", StreamKeyHash: key("k"), Settings: &pb.ChannelSettings{MaxKbps: new(c.kbps + 1)}})
+		s.createChannel("other", "first")
+		got := s.channel("other").Settings
+		require.Equal(t, []any{c.kbps, uint32(30), int32(-2)}, []any{got.GetMaxKbps(), got.GetMaxFrameRate(), got.GetPriority()}, name)
+		require.Nil(t, s.account("beta").Limits)
+	}
 }

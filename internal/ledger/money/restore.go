@@ -39,7 +39,7 @@ func (s *state) release() *pb.ReleaseWithdrawalsResponse {
 	paused := s.paused()
 	s.lineage.WithdrawalsHeld, s.lineage.Stamps, s.lineage.PaidEarly = false, nil, nil
 	if paused {
-		s.logLineage()
+		s.logLineage(false)
 		s.recallBooks()
 		s.settleDue()
 	}

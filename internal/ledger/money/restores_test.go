@@ -41,13 +41,7 @@ type saga struct {
 func newSaga(t *testing.T) *saga {
 	s := &saga{behind: -1, lives: map[int64]bool{0: true}}
 	s.world = &world{TestingT: t, rules: shortRules(), random: rand.NewChaCha8([32]byte{1}), unixMs: 1_800_000_000_000}
-	for dir := t.TempDir(); len(s.logs) < 3; {
-		path := filepath.Join(dir, fmt.Sprint(len(s.logs)))
-		log, err := changelog.Open(path, proof.Key{})
-		require.NoError(t, err)
-		t.Cleanup(func() { require.NoError(t, log.Close()) })
-		s.files, s.logs = append(s.files, path), append(s.logs, log)
-	}
+	s.newDisks(t)
 	s.m = s.machine()
 	s.must(nil, s.rules)
 	s.addAccount("acme", 3_000_000, 100_000)
@@ -57,16 +51,38 @@ func newSaga(t *testing.T) *saga {
 	return s
 }
 
+func (s *saga) sync() {
+	for _, log := range s.logs {
+		require.NoError(s, log.Sync())
+	}
+}
+
+// newDisks gives the nodes empty change logs.
+func (s *saga) newDisks(t *testing.T) {
+	s.sync()
+	s.files, s.logs = nil, nil
+	for dir := t.TempDir(); len(s.logs) < 3; {
+		path := filepath.Join(dir, fmt.Sprint(len(s.logs)))
+		log, err := changelog.Open(path, proof.Key{})
+		require.NoError(t, err)
+		t.Cleanup(func() { require.NoError(t, log.Close()) })
+		s.files, s.logs = append(s.files, path), append(s.logs, log)
+	}
+}
+
 func (s *saga) machine() *money.Machine {
 	m := money.New()
-	m.Hook(money.Hooks{Log: func(c *pb.Change) {
-		s.in += c.GetFundAccount().GetDeposit() + c.GetFundAccount().GetReserve() + c.GetFundOperator().GetAmount()
-		s.out += c.GetPayout().GetAmount()
+	write := func(how func(*changelog.Log, *pb.Change), c *pb.Change) {
 		for i, log := range s.logs {
 			if i != s.behind {
-				log.Append(c)
+				how(log, c)
 			}
 		}
+	}
+	m.Hook(money.Hooks{Redone: func(c *pb.Change) { write((*changelog.Log).Keep, c) }, Log: func(c *pb.Change) {
+		s.in += c.GetFundAccount().GetDeposit() + c.GetFundAccount().GetReserve() + c.GetFundOperator().GetAmount()
+		s.out += c.GetPayout().GetAmount()
+		write((*changelog.Log).Append, c)
 	}})
 	return m
 }
@@ -87,6 +103,7 @@ func (s *saga) redoSome(changes ...*pb.Change) *pb.RedoResponse {
 }
 
 func (s *saga) plan(files ...string) *changelog.Plan {
+	s.sync()
 	plan, err := changelog.Read(proof.Key{}, s.redoSome(), files...)
 	require.NoError(s, err)
 	return plan

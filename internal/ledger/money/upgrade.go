@@ -4,6 +4,9 @@ import (
 	"bytes"
 	"strings"
 
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -23,6 +26,26 @@ func (s *state) upgrade() {
 		if a.Suspended {
 			a.Ends++
 			s.orderChannels(a)
+		}
+	}
+}
+
+// carryCapsOver runs before the first command of version 5. The caps that a channel had before version 4 count
+// as staff's, and so bind the account's new channels too. A limit that staff have given the account since stays.
+func (s *state) carryCapsOver() {
+	for _, name := range keys(s.accounts) {
+		a := s.accounts[name]
+		given := proto.CloneOf(a.Limits)
+		for _, c := range a.channels {
+			if l := limitsOf(c); given == nil || c.Limits == nil {
+				a.tighten(&pb.ChannelSettings{MaxPixels: &l.MaxPixels, MaxFrameRate: &l.MaxFrameRate, MaxKbps: &l.MaxKbps, Priority: &l.Priority})
+			}
+		}
+		if given != nil {
+			proto.Merge(a.Limits, given)
+		}
+		if !proto.Equal(a.Limits, given) {
+			s.feed.touch(a.Account)
 		}
 	}
 }

@@ -106,8 +106,11 @@ func (s *state) retire(w *worker) error {
 		w.Standing = pb.Worker_STANDING_RETIRED
 		s.lockBond(w)
 		s.feed.touch(w.Worker)
+	case pb.Worker_STANDING_RETIRED, pb.Worker_STANDING_UNSPECIFIED:
+		if !s.paused() { // Or else a life that is yet to be redone may have joined it again.
+			return nil
+		}
 	}
-	// Even if it is retired already, since a life that is yet to be redone may have joined it again.
 	s.log(&pb.Change{Change: &pb.Change_RetireWorker{RetireWorker: w.Key}})
 	return nil
 }

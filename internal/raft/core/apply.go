@@ -22,6 +22,8 @@ type Status struct {
 	Leading bool
 	// Serving is true once the node has recovered and knows a leader.
 	Serving bool
+	// Stalled is true while one of its disks has hung. Its machine may then stand still, however well it hears its leader.
+	Stalled bool
 	Leader  Member
 	Term    uint64
 }
@@ -128,7 +130,7 @@ func (c *Core) Snapshotted(id GroupID, s *Snapshot) {
 }
 
 func (g *group) publish() {
-	status := Status{Term: g.state.Term}
+	status := Status{Term: g.state.Term, Stalled: g.core.stalled()}
 	if g.recovery == nil {
 		status.Leader = g.membership.member(g.leader)
 		status.Leading, status.Serving = g.leading(), status.Leader.Name != ""

@@ -270,7 +270,7 @@ func (c *Core) whenDurable(f func()) { c.next.held = append(c.next.held, held{th
 
 // willing reports whether this node should lead.
 func (c *Core) willing() bool {
-	return !c.retiring && (c.writing == nil || c.ticks-c.disk.began < stallTicks)
+	return !c.retiring && c.presentWrite() < stallTicks
 }
 
 func (c *Core) packetTo(name string) *Packet {

@@ -1,5 +1,7 @@
 package core
 
+import "time"
+
 // Every commit waits for the leader's own write. So a node whose writes take several times as long as a peer's
 // does not lead. It is a comparison and not a limit, since where every disk is slow a move would gain nothing.
 const (
@@ -17,17 +19,31 @@ const (
 // A diskSpeed is in ticks.
 type diskSpeed struct {
 	began, last int
-	longest     float64
-	outrun      int
-	lagging     bool
+	// other is the age of a write to the node's other disk, once that has stalled.
+	other   int
+	longest float64
+	outrun  int
+	lagging bool
 }
 
 // writeTicks is how long the last write took, or the present one if that is longer.
-func (c *Core) writeTicks() int {
+func (c *Core) writeTicks() int { return max(c.disk.last, c.presentWrite(), c.disk.other) }
+
+func (c *Core) presentWrite() int {
 	if c.writing == nil {
-		return c.disk.last
+		return 0
 	}
-	return max(c.disk.last, c.ticks-c.disk.began)
+	return c.ticks - c.disk.began
+}
+
+func (c *Core) stalled() bool { return max(c.presentWrite(), c.disk.other) >= stallTicks }
+
+// SetOtherWrite says for how long a write to another of the node's disks has been out. No commit waits for that,
+// so it counts only as a stall, and the node still leads if no peer is better off.
+func (c *Core) SetOtherWrite(waited time.Duration) {
+	if c.disk.other = int(waited / TickInterval); c.disk.other < stallTicks {
+		c.disk.other = 0
+	}
 }
 
 // fastestPeer returns the least writeTicks of the peers that could lead in this node's place, if there are any.

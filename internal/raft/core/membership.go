@@ -153,7 +153,8 @@ func (g *group) vet(m Member, add bool, next Membership) error {
 	c, old := g.core, g.membership.member(idOf(m.Name))
 	up := 0
 	for _, member := range next.Members {
-		if member.Name == c.name || c.alive(c.meet(member.Name)) {
+		// A node whose disk has hung still says hello, but acknowledges nothing.
+		if p := c.meet(member.Name); member.Name == c.name || c.alive(p) && p.writeTicks < stallTicks {
 			up++
 		}
 	}

@@ -545,7 +545,9 @@ type Caller struct {
 	// Its name, if it is a gateway.
 	Gateway string `protobuf:"bytes,3,opt,name=gateway,proto3" json:"gateway,omitempty"`
 	// It acts for a platform's customer.
-	Tenant        bool `protobuf:"varint,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	Tenant bool `protobuf:"varint,4,opt,name=tenant,proto3" json:"tenant,omitempty"`
+	// Since version 5. If it is set, a change of settings is made only while its record has this version.
+	Seen          *uint64 `protobuf:"varint,5,opt,name=seen,proto3,oneof" json:"seen,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -606,6 +608,13 @@ func (x *Caller) GetTenant() bool {
 		return x.Tenant
 	}
 	return false
+}
+
+func (x *Caller) GetSeen() uint64 {
+	if x != nil && x.Seen != nil {
+		return *x.Seen
+	}
+	return 0
 }
 
 // Restore follows the last command of a backup. Each node adds it by itself, so it can hold no time: the next draw dates it.
@@ -1898,12 +1907,14 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\arestore\x18\x1a \x01(\v2\x19.tombola.money.v1.RestoreH\x00R\arestore\x12-\n" +
 	"\x04redo\x18\x1b \x01(\v2\x17.tombola.v1.RedoRequestH\x00R\x04redo\x12X\n" +
 	"\x13release_withdrawals\x18\x1c \x01(\v2%.tombola.v1.ReleaseWithdrawalsRequestH\x00R\x12releaseWithdrawalsB\b\n" +
-	"\x06change\"b\n" +
+	"\x06change\"\x84\x01\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
 	"\x05admin\x18\x02 \x01(\bR\x05admin\x12\x18\n" +
 	"\agateway\x18\x03 \x01(\tR\agateway\x12\x16\n" +
-	"\x06tenant\x18\x04 \x01(\bR\x06tenant\"\t\n" +
+	"\x06tenant\x18\x04 \x01(\bR\x06tenant\x12\x17\n" +
+	"\x04seen\x18\x05 \x01(\x04H\x00R\x04seen\x88\x01\x01B\a\n" +
+	"\x05_seen\"\t\n" +
 	"\aRestore\"S\n" +
 	"\x04Join\x127\n" +
 	"\arequest\x18\x01 \x01(\v2\x1d.tombola.v1.JoinWorkerRequestR\arequest\x12\x12\n" +
@@ -2171,6 +2182,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_Redo)(nil),
 		(*Command_ReleaseWithdrawals)(nil),
 	}
+	file_tombola_money_v1_money_proto_msgTypes[1].OneofWrappers = []any{}
 	file_tombola_money_v1_money_proto_msgTypes[9].OneofWrappers = []any{
 		(*Record_Account)(nil),
 		(*Record_Channel)(nil),

@@ -1,0 +1,85 @@
+package ledger_test
+
+import (
+	"bytes"
+	"context"
+	"io"
+	"net"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// A slowPath relays one connection, and can keep back what the client sends.
+type slowPath struct {
+	node    net.Conn
+	holding atomic.Bool
+	held    chan []byte
+}
+
+func (p *slowPath) Write(data []byte) (int, error) {
+	if !p.holding.Load() {
+		return p.node.Write(data)
+	}
+	p.held <- bytes.Clone(data)
+	return len(data), nil
+}
+
+func (p *slowPath) relay(listener net.Listener) {
+	conn, err := listener.Accept()
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	go io.Copy(p, conn) //nolint:errcheck // It ends with the connection.
+	for buffer := make([]byte, 1<<16); err == nil; {
+		var size int
+		size, err = p.node.Read(buffer)
+		_, _ = conn.Write(buffer[:size])
+	}
+}
+
+func TestACallThatWasGivenUpDoesNotUndoLaterChanges(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
+	listener := must(net.Listen("tcp", "127.0.0.1:0"))
+	defer listener.Close()
+	path := &slowPath{node: must(net.Dial("tcp", n.leader().Address)), held: make(chan []byte, 100)}
+	defer path.node.Close()
+	go path.relay(listener)
+	distant := *n.public
+	distant.Ledgers = []string{listener.Addr().String()}
+	caller := client.New(&distant, n.admin.Identity)
+	defer caller.Close()
+	must(caller.Node(distant.Ledgers[0]).GetNode(n.ctx, &pb.GetNodeRequest{}))
+	rotate := func(ctx context.Context, by *client.Client, key string) error {
+		return second(by.UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: "news", StreamKeyHash: bytesOf(proof.Sum([]byte(key)))}))
+	}
+
+	// The whole call is on its way when its caller gives up, and the news of that is lost.
+	path.holding.Store(true)
+	ctx, giveUp := context.WithCancel(n.ctx)
+	failed := make(chan error)
+	go func() { failed <- rotate(ctx, caller, "never shown") }()
+	sent := <-path.held
+	rounds := func(count uint64) {
+		last := n.round() + count
+		n.until(func() bool { return n.round() >= last })
+	}
+	for rounds(5); len(path.held) > 0; {
+		sent = append(sent, <-path.held...)
+	}
+	giveUp()
+	require.Error(t, <-failed)
+
+	require.NoError(t, rotate(n.ctx, n.admin.Client, "shown"))
+	must(path.node.Write(sent))
+	rounds(10)
+	require.Equal(t, bytesOf(proof.Sum([]byte("shown"))), must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Channels: true})).Channels[0].StreamKeyHash)
+}

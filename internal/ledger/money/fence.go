@@ -1,0 +1,84 @@
+package money
+
+import (
+	"google.golang.org/protobuf/proto"
+
+	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+)
+
+// A call that its caller has given up can still arrive, after its repeat and after later changes, and would undo them.
+// So a change of settings names the version of its record. Only a caller that still waits can learn a newer one.
+
+// An Unseen refuses a change whose caller has not seen its record's Version. The caller may send it again with that.
+type Unseen struct{ Version uint64 }
+
+func (*Unseen) Error() string { return "the record has changed since its caller saw it" }
+
+func (s *state) checkSeen(cmd *moneyv1.Command) error {
+	if cmd.Caller == nil || cmd.Caller.Seen == nil {
+		return nil
+	}
+	if version := s.feed.versionOf(s.setBy(cmd)); version != 0 && version != *cmd.Caller.Seen {
+		return &Unseen{version}
+	}
+	return nil
+}
+
+// setBy returns the record whose settings a command replaces, if it exists. Transfers add up the same in any order.
+func (s *state) setBy(cmd *moneyv1.Command) proto.Message {
+	var account, channel, engine string
+	var key []byte
+	switch c := cmd.Change.(type) {
+	case *moneyv1.Command_SetRateCap:
+		account = c.SetRateCap.Account
+	case *moneyv1.Command_UpdateAccount:
+		account = c.UpdateAccount.Account
+	case *moneyv1.Command_CreateChannel:
+		channel = c.CreateChannel.Name
+	case *moneyv1.Command_UpdateChannel:
+		channel = c.UpdateChannel.Name
+	case *moneyv1.Command_ApproveEngine:
+		engine = c.ApproveEngine.Id
+	case *moneyv1.Command_RetireEngine:
+		engine = c.RetireEngine.Id
+	case *moneyv1.Command_JoinWorker:
+		key = c.JoinWorker.Request.GetWorker()
+	case *moneyv1.Command_RetireWorker:
+		key = c.RetireWorker.Worker
+	}
+	if a := s.accounts[account]; a != nil {
+		return a.Account
+	}
+	if c := s.channels[channel]; c != nil {
+		return c
+	}
+	if w, err := s.worker(key); err == nil {
+		return w.Worker
+	}
+	return s.engines[engine]
+}
+
+// Editor names the account or operator whose owner or customer changes a setting by a permitted command, and counts its
+// channels or workers. It names none for staff, and none for a new record, of which there can be only so many.
+func (m *Machine) Editor(cmd *moneyv1.Command) (scope string, records int) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	var a *account
+	switch record := m.setBy(cmd).(type) {
+	case *pb.Account:
+		a = m.accounts[record.Name]
+	case *pb.Channel:
+		if create := cmd.GetCreateChannel(); create == nil || create.Account == record.Account {
+			a = m.accounts[record.Account]
+		}
+	case *pb.Worker:
+		if join := cmd.GetJoinWorker(); join == nil || join.Request.GetOperator() == record.Operator {
+			return m.operators[record.Operator].scope(), len(m.operators[record.Operator].workers)
+		}
+	}
+	if a == nil || isStaff(cmd.Caller) {
+		return "", 0
+	}
+	return a.scope(), len(a.channels)
+}
