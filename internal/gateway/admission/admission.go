@@ -11,6 +11,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
 // A Resource is something that a gateway can be short of.
@@ -54,6 +57,8 @@ func (r *Refusal) Error() string {
 type Channel struct {
 	Name     string
 	Priority int32
+	// RateCap is its account's.
+	RateCap ticket.Rate
 }
 
 // A Controller holds one gateway's channels and its capacity. It reads no clock and does no I/O. Any goroutine may call it.
@@ -71,6 +76,10 @@ type Controller struct {
 	// demand is what the channels on air cost with their whole ladders, and least with their lowest renditions.
 	// waiting is the cost of the established ones that were sent away, and still ask.
 	demand, least, waiting Load
+	// The fleet's gauge is of the workers up to the watched rate. dear is what channels cost the dearer ones, and is no part of demand.
+	watched ticket.Rate
+	dearer  []scheduler.Tier
+	dear    float64
 	// typical is the mean cost of a channel, and stands in for one that is not known yet.
 	typical    Load
 	observedAt time.Time
@@ -95,7 +104,7 @@ func (c *Controller) Check(now time.Time, ch Channel) (known bool, refusal *Refu
 	if s == nil || !s.refused && !s.onAir(now) {
 		return false, nil
 	}
-	if s.Priority = ch.Priority; s.refused {
+	if s.Channel = ch; s.refused {
 		refusal = c.enter(now, s)
 	}
 	return true, refusal
@@ -152,6 +161,9 @@ func (c *Controller) judge(s *seat) (short Resource, fits bool) {
 	whole, least := c.cost(s)
 	outranks := false
 	for r := range Resources {
+		if r == Fleet && c.fitsDear(s, whole[r]) {
+			continue
+		}
 		g := &c.gauges[r]
 		// A dear channel is one step of the pace like any other, and takes no second one when it is weighed.
 		demand, cost, capacity := c.demand[r]+c.waiting[r], whole[r], g.most()
@@ -199,7 +211,7 @@ func (c *Controller) Weigh(now time.Time, name string, seg Segment) *Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.seats[name]
-	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= over*s.whole[Fleet] {
+	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= over*(s.whole[Fleet]+s.dear) {
 		return nil
 	}
 	s.Segment = seg

@@ -78,7 +78,7 @@ func (c *Controller) review(now time.Time, span time.Duration) (stalled bool) {
 		case now.Sub(s.due) > forgetAfter:
 			delete(c.seats, name)
 		}
-		s.whole, s.least = Load{}, Load{}
+		s.whole, s.least, s.dear = Load{}, Load{}, 0
 	}
 	slices.SortFunc(c.order, func(a, b *seat) int {
 		sending := cmp.Compare(min(b.Duration, 1), min(a.Duration, 1)) // One that has sent nothing is only a guess, and loses least.
@@ -89,7 +89,7 @@ func (c *Controller) review(now time.Time, span time.Duration) (stalled bool) {
 			c.typical[r] = sum[r] / known[r]
 		}
 	}
-	c.demand, c.least = Load{}, Load{}
+	c.demand, c.least, c.dear = Load{}, Load{}, 0
 	for _, s := range c.order {
 		c.count(s, true)
 	}

@@ -38,8 +38,9 @@ type seat struct {
 	onTrial, refused bool
 	short            Resource
 	sentAwayAt       time.Time
-	// whole and least are its parts of the controller's sums.
+	// These are its parts of the controller's sums.
 	whole, least Load
+	dear         float64
 }
 
 func (s *seat) established() bool { return s.calm >= establishedAfter }
@@ -82,9 +83,14 @@ func (c *Controller) cost(s *seat) (whole, least Load) {
 func (c *Controller) count(s *seat, onAir bool) {
 	c.demand.add(s.whole, -1)
 	c.least.add(s.least, -1)
-	if s.whole, s.least = (Load{}), (Load{}); onAir {
+	c.dear -= s.dear
+	if s.whole, s.least, s.dear = (Load{}), (Load{}), 0; onAir {
 		s.whole, s.least = c.cost(s)
 	}
+	if _, some := c.dearCredit(s); some {
+		s.dear, s.whole[Fleet], s.least[Fleet] = s.whole[Fleet], 0, 0
+	}
+	c.dear += s.dear
 	c.demand.add(s.whole, 1)
 	c.least.add(s.least, 1)
 }

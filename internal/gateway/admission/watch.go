@@ -55,6 +55,7 @@ func Watch(ctx context.Context, c *Controller, workers *fleet.Fleet, cpu *cores.
 			Memory: {Estimate: storeShare * float64(size), Full: float64(spare) < (1-storeShare)*float64(size)},
 		}
 		last = time.Now()
+		c.Cover(load.Watched, load.Dearer)
 		workers.Afford(c.Observe(last, readings))
 
 		now := c.Status()

@@ -23,13 +23,13 @@ const onAirAfter = 4
 
 var errFull = fmt.Errorf("%w: its memory is full, or that of every gateway that could keep a copy", ingest.ErrUnavailable)
 
-func ranked(c *registry.Channel) admission.Channel {
-	return admission.Channel{Name: c.Certificate.Name, Priority: c.Settings.GetPriority()}
+func (p *Pipeline) ranked(c *registry.Channel) admission.Channel {
+	return admission.Channel{Name: c.Certificate.Name, Priority: c.Settings.GetPriority(), RateCap: p.Registry.RateCap(c.Account)}
 }
 
 // seat keeps room for a channel, or refuses it. It reads the playlist of one that is not known here, unless that is given.
 func (p *Pipeline) seat(ctx context.Context, c *registry.Channel, view *playlist.View) (refusal *admission.Refusal, err error) {
-	known, refusal := p.Admission.Check(time.Now(), ranked(c))
+	known, refusal := p.Admission.Check(time.Now(), p.ranked(c))
 	if known {
 		return refusal, nil
 	}
@@ -42,13 +42,13 @@ func (p *Pipeline) seat(ctx context.Context, c *registry.Channel, view *playlist
 	if view != nil && !view.Ended {
 		listed = len(slices.DeleteFunc(slices.Concat(view.Removed, view.Entries), func(e playlist.Entry) bool { return e.Gap() }))
 	}
-	return p.Admission.Enter(time.Now(), ranked(c), listed >= onAirAfter), nil
+	return p.Admission.Enter(time.Now(), p.ranked(c), listed >= onAirAfter), nil
 }
 
 // check returns the refusal that a channel is sure to get, if any. It is cheap, since there are many just when there is no room.
 func (p *Pipeline) check(channel string) (refusal *admission.Refusal) {
 	if c := p.Registry.Channel(channel); c != nil {
-		_, refusal = p.Admission.Check(time.Now(), ranked(c))
+		_, refusal = p.Admission.Check(time.Now(), p.ranked(c))
 	}
 	return refusal
 }

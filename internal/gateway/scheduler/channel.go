@@ -3,6 +3,8 @@ package scheduler
 import (
 	"math"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
 // checkFullyFor is how long all of a channel's jobs are checked, after a source on which a cheat would risk nothing.
@@ -19,6 +21,8 @@ type channel struct {
 	since, onAirUntil time.Time
 	// A lower class is trimmed first.
 	class int64
+	// rateCap is its account's.
+	rateCap ticket.Rate
 	// demands has that of its last ladder with each number of top renditions cut, and cut is the plan's number.
 	demands    []demand
 	cut        int
@@ -40,7 +44,7 @@ func (c *channel) note(now time.Time, seg *Segment) {
 	if c.class = int64(seg.Priority); !seg.Newcomer {
 		c.class += 2 * established
 	}
-	c.demands = c.demands[:0]
+	c.rateCap, c.demands = seg.RateCap, c.demands[:0]
 	for cut := range max(len(seg.Ladder), 1) {
 		d := demand{cores: Cost(seg, seg.Ladder[cut:])}
 		for _, profile := range seg.Ladder[cut:] {

@@ -11,6 +11,9 @@ import (
 
 // A Fleet sums up the workers that could be given jobs, in nominal cores.
 type Fleet struct {
+	// The sums are of the workers that ask at most Watched, if that is set. Dearer has the others.
+	Watched ticket.Rate
+	Dearer  []Tier
 	// Credit is the part of their Capacity that other gateways do not hold, and Free the part that nobody does.
 	Capacity, Credit, Free float64
 	// Slack is the part of the Credit that is kept for reruns.
@@ -32,11 +35,12 @@ type Fleet struct {
 
 // Fleet reports on the workers, and on the queue for them.
 func (s *Scheduler) Fleet() (f Fleet) {
-	f.Cuts = s.cuts
-	f.Capacity, f.Credit, f.Free, _ = s.credit()
+	f.Cuts, f.Watched, f.Dearer = s.cuts, s.watched, s.dearer
+	f.Capacity, f.Credit, f.Free, _ = s.credit(0)
 	for i, w := range s.workers {
-		offer := s.offer(w)
-		f.Slack += min(slackForReruns*cores(offer.Capacity), cores(offer.Credit))
+		if offer := s.offer(w); s.watches(w) {
+			f.Slack += min(slackForReruns*cores(offer.Capacity), cores(offer.Credit))
+		}
 		f.Workers, f.Largest = i+1, max(f.Largest, w.load.Capacity, work.CPU(w.Cores)*work.Core)
 		f.LowestRate, f.TopRate = min(cmp.Or(f.LowestRate, w.Rate), w.Rate), max(f.TopRate, w.Rate)
 		f.Heard = f.Heard || s.silence(w, w.heardAt) < 2*pingAfter
@@ -49,9 +53,12 @@ func (s *Scheduler) Fleet() (f Fleet) {
 	return f
 }
 
-// credit sums up the fleet. What is unbooked is what is free, less what this gateway has overbooked.
-func (s *Scheduler) credit() (capacity, credit, free, unbooked float64) {
+// credit sums up the workers that are watched, or within a cap. What is unbooked is what is free, less what this gateway has overbooked.
+func (s *Scheduler) credit(limit ticket.Rate) (capacity, credit, free, unbooked float64) {
 	for _, w := range s.workers {
+		if !s.watches(w) && w.Rate > limit {
+			continue
+		}
 		offer := s.offer(w)
 		room := min(w.room(), offer.Credit-min(w.held, offer.Credit))
 		capacity, credit, free = capacity+cores(offer.Capacity), credit+cores(offer.Credit), free+cores(room)
@@ -60,15 +67,6 @@ func (s *Scheduler) credit() (capacity, credit, free, unbooked float64) {
 		}
 	}
 	return capacity, credit, free, unbooked
-}
-
-// Survey sets what idle workers are told with their pings. topCap is the highest of all accounts.
-func (s *Scheduler) Survey(topCap ticket.Rate) {
-	s.market = work.Market{OnAir: len(s.segments) > 0, LowestRate: s.Fleet().LowestRate}
-	for _, seg := range s.segments {
-		s.market.TopCap = max(s.market.TopCap, seg.RateCap)
-	}
-	s.market.TopCap = cmp.Or(s.market.TopCap, topCap)
 }
 
 // Cost returns what some rungs of a segment cost on one worker, in nominal cores. Checks past the usual share count too.

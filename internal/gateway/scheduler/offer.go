@@ -15,7 +15,7 @@ const (
 
 // offer is what a worker adds to the fleet's sums, which decide admission and trimming for everybody. So its word alone moves them little.
 func (s *Scheduler) offer(w *Worker) work.Load {
-	if !w.usable() || s.now.Before(w.ejectedUntil) || !s.affordableToAny(w) {
+	if !w.usable() || s.now.Before(w.ejectedUntil) {
 		return work.Load{}
 	} else if s.usualCapacity == 0 {
 		return w.load
@@ -25,11 +25,6 @@ func (s *Scheduler) offer(w *Worker) work.Load {
 		most = min(most, w.load.Credit) // Nothing shows that the rest exists.
 	}
 	return work.Load{Capacity: min(w.load.Capacity, most), Credit: min(w.load.Credit, most)}
-}
-
-// affordableToAny reports whether an account that is on air pays the worker's rate.
-func (s *Scheduler) affordableToAny(w *Worker) bool {
-	return s.market.TopCap == 0 || w.Rate <= s.market.TopCap
 }
 
 // findUsualCapacity takes the median among the workers that have delivered.

@@ -137,7 +137,7 @@ func (s *Scheduler) burst() float64 {
 
 // mayHedge reports whether the fleet has room to spare, and the budget a hedge. A job that is stuck takes its turn for room like any other.
 func (s *Scheduler) mayHedge(j *job) bool {
-	return !s.full() && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
+	return (!s.full() || s.canPayMore(j.seg.RateCap)) && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
 }
 
 // choose returns a worker for the first of the jobs, and those of them that it should take.
@@ -148,13 +148,13 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 		return s.chooseReferee(jobs, why)
 	}
 	all := cost(jobs, why)
-	if s.noRoomFor > 0 && all >= s.noRoomFor && jobs[0].seg.RateCap <= cmp.Or(s.market.TopCap, math.MaxUint32) {
+	if s.noRoomFor > 0 && all >= s.noRoomFor && !s.canPayMore(jobs[0].seg.RateCap) {
 		return nil, nil
 	}
 	seg, pace := jobs[0].seg, jobs[0].seg.pace
 	// A late rerun ends with its top rendition, so that gets a worker to itself. It costs one more copy and decode.
 	if len(jobs) > 1 && jobs[0] == seg.jobs[0] && jobs[0].started() && why <= purposeHedge && 3*seg.input.Ms >= 2*seg.Header.NominalMs && !s.full() && s.affordable >= 1 {
-		if capacity, _, free, _ := s.credit(); free >= capacity/someShare {
+		if capacity, _, free, _ := s.credit(seg.RateCap); free >= capacity/someShare {
 			return s.choose(jobs[:1], why)
 		}
 	}
@@ -162,11 +162,11 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if w != nil && (pace.suits(w) || why == purposeCheck) {
 		return w, taken
 	}
-	capacity, _, free, spare := s.credit()
+	capacity, _, free, spare := s.credit(seg.RateCap)
 	if why == purposeCheck {
 		spare += capacity / slackShare
 	}
-	if spare >= cores(all) && (len(s.cuts) == 0 || seg.channel.class >= established && s.spares) {
+	if spare >= cores(all) && (len(s.cuts) == 0 || s.canPayMore(seg.RateCap) || seg.channel.class >= established && s.spares) {
 		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && (w == nil || pace.suits(o)) {
 			return o, taken
 		}
@@ -177,7 +177,7 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if free >= capacity/plentyShare {
 		return s.best(s.workers, jobs, why, cost(jobs[:1], why), (*Worker).room)
 	}
-	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && s.affordableToAny(w) && w.room() >= all }) {
+	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && s.watches(w) && w.room() >= all }) {
 		s.noRoomFor = all
 	}
 	return nil, nil

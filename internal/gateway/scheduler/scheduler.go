@@ -117,6 +117,7 @@ type Scheduler struct {
 	accused map[proof.Key]bool
 
 	planner
+	caps
 
 	// Counts only ever rise.
 	Counts Counts

@@ -54,8 +54,8 @@ func (s *Scheduler) plan() {
 	s.cuts = nil
 	for _, c := range s.channels {
 		if c.cut = 0; s.now.Before(c.onAirUntil) {
-			whole, least := c.demands[0].cores, c.demands[len(c.demands)-1].cores
-			sum, onAir, floor = sum.plus(c.demands[0], 1), append(onAir, c), floor+least
+			whole, least := s.demandOf(c, 0).cores, s.demandOf(c, len(c.demands)-1).cores
+			sum, onAir, floor = sum.plus(s.demandOf(c, 0), 1), append(onAir, c), floor+least
 			if c.class >= established {
 				kept, least = kept+whole, whole
 			}
@@ -95,10 +95,18 @@ func (s *Scheduler) plan() {
 	})
 	s.cuts = map[string]int{}
 	for _, c := range onAir {
-		for ; c.cut+1 < len(c.demands) && !sum.within(most); c.cut++ {
-			sum, s.cuts[c.name] = sum.plus(c.demands[c.cut], -1).plus(c.demands[c.cut+1], 1), c.cut+1
+		for ; c.cut+1 < len(c.demands) && (sum.kbps > most.kbps || sum.cores > most.cores && !s.canPayMore(c.rateCap)); c.cut++ {
+			sum, s.cuts[c.name] = sum.plus(s.demandOf(c, c.cut), -1).plus(s.demandOf(c, c.cut+1), 1), c.cut+1
 		}
 	}
+}
+
+// demandOf is what a channel takes of the gateway, and of the workers that are watched, with so many renditions cut.
+func (s *Scheduler) demandOf(c *channel, cut int) demand {
+	if s.canPayMore(c.rateCap) {
+		return demand{kbps: c.demands[cut].kbps}
+	}
+	return c.demands[cut]
 }
 
 // uncut returns the jobs that the plan leaves to their channel. A segment that is nearly a gap keeps only its lowest.
