@@ -87,3 +87,14 @@ func TestAWorkerSaysThatItsEngineHasNoReferee(t *testing.T) {
 	require.Regexp(t, status.RunningEngine.ID+".*"+users, n.tombola("engine", "list").ok())
 	require.Regexp(t, users+"\n\nTell those operators", n.tombola("engine", "retire", status.RunningEngine.ID).ok())
 }
+
+func TestWithoutTheLedgerAWorkersStatusDoesNotSayThatItHasNothing(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 1, Workers: 1})
+	status := []string{"worker", "status", "--config", n.Workers[0].ConfigFile()}
+	require.Regexp(t, `(?s)Bond +[1-9].*Actual earnings +0\n`, tombola(t, status...).ok())
+	n.Ledgers[0].Kill()
+	text := tombola(t, status...).ok()
+	require.Regexp(t, `Actual earnings +unknown, and at least 0\n`, text)
+	require.NotRegexp(t, "Bond|Rate", text)
+}

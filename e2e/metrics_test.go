@@ -17,9 +17,8 @@ import (
 func TestDocsAndAlertsNameOnlyMetricsThatExist(t *testing.T) {
 	t.Parallel()
 	n := startNetwork(t, cluster.Spec{})
-	// Some series appear with their first count.
+	// An alert on a rise would miss the first refusal, were that to begin its series. Some of the others appear with a first segment.
 	require.Equal(t, http.StatusOK, n.pushClip(n.createChannel("news").StreamKey))
-	require.Equal(t, http.StatusPaymentRequired, n.pushClip(n.addAccount("broke", 1).StreamKey("broke")))
 	var exported strings.Builder
 	for _, node := range n.Nodes() {
 		_, text := httpGet(t, node.OpsURL()+"/metrics")

@@ -136,5 +136,5 @@ func TestViewersNeitherStarveABroadcastNorKeepOneOut(t *testing.T) {
 	require.Equal(t, push.Listed, late.push(late.next()).outcome)
 	stop()
 	running.requireAllListed()
-	require.NotContains(t, metrics(), "tombola_ingest_refusals_total{")
+	require.NotRegexp(t, `tombola_ingest_refusals_total\{.*\} [1-9]`, metrics())
 }

@@ -156,10 +156,14 @@ type workerStatus struct {
 type workerStatusResult struct{ worker.Status }
 
 func (r workerStatusResult) Print(w io.Writer) {
-	lines(w, "Worker", r.Key, "Idle because", r.IdleCause, "Operator", r.Operator, "Standing", r.Standing, "The ledger said", r.LedgerError,
-		"Rate", r.Rate, "Bond", r.Bond, "Jobs of probation left", r.Probation, "Gateways", strings.Join(r.Gateways, ", "),
-		"Jobs done", r.Jobs, "Jobs cancelled, unpaid", r.Cancelled, "Expected earnings", r.Expected, "Actual earnings", r.Earned, "Undrawn tickets, void ones too", r.PendingValue)
-	if r.HeldUntil > 0 {
+	lines(w, "Worker", r.Key, "Idle because", r.IdleCause, "Standing", r.Standing, "The ledger said", r.LedgerError)
+	earned := fmt.Sprintf("unknown, and at least %d", r.Won)
+	if r.Record != nil {
+		earned = fmt.Sprint(r.Earned)
+		lines(w, "Operator", r.Operator, "Rate", r.Rate, "Bond", r.Bond, "Jobs of probation left", r.Probation, "Gateways", strings.Join(r.Gateways, ", "))
+	}
+	lines(w, "Jobs done", r.Jobs, "Jobs cancelled, unpaid", r.Cancelled, "Expected earnings", r.Expected, "Actual earnings", earned, "Undrawn tickets, void ones too", r.PendingValue)
+	if r.Record != nil && r.HeldUntil > 0 {
 		lines(w, "Wins held with the bond", r.HeldWins, "Both are forfeited", r.ForfeitAt.Format("2006-01-02 15:04 MST"))
 	}
 	if running := r.RunningEngine; running.ID != "" && running != r.Engine {

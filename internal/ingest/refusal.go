@@ -50,6 +50,13 @@ var refusals = promauto.NewCounterVec(prometheus.CounterOpts{
 	Name: "tombola_ingest_refusals_total", Help: "Requests, streams and segments that were refused, by cause.",
 }, []string{"cause"})
 
+// Each cause shows from the start, or a rate would miss its first refusal.
+func init() {
+	for _, kind := range refusalKinds {
+		refusals.WithLabelValues(kind.code)
+	}
+}
+
 func kindOf(err error) refusalKind {
 	for _, kind := range refusalKinds {
 		if errors.Is(err, kind.err) {

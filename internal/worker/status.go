@@ -22,21 +22,10 @@ type Status struct {
 	wallet.Summary
 
 	// Standing is "active", "retired" or "banned". It is "unknown" if the ledger gave LedgerError instead.
-	Standing    string        `json:"standing"`
-	LedgerError string        `json:"ledger_error,omitempty"`
-	Operator    string        `json:"operator"`
-	Rate        ticket.Rate   `json:"rate"`
-	Bond        ticket.Amount `json:"bond"`
-	// HeldUntil is the round in which a convict's bond and HeldWins are forfeited. It is 0 if nothing is held.
-	HeldUntil ticket.Round  `json:"held_until_round"`
-	HeldWins  ticket.Amount `json:"held_wins"`
-	// ForfeitAt is the earliest that that round can come.
-	ForfeitAt time.Time `json:"held_until,omitzero"`
-	// Probation is how many more jobs are sure to be checked.
-	Probation uint32 `json:"probation"`
-	// Earned is all that the ledger has paid for this worker, with the wins that gateways redeemed for it.
-	Earned   ticket.Amount `json:"earned"`
-	Gateways []string      `json:"gateways"`
+	Standing    string `json:"standing"`
+	LedgerError string `json:"ledger_error,omitempty"`
+	// Record is nil then.
+	*Record
 
 	Running bool `json:"running"`
 	// IdleCause and Cancelled are as in State.
@@ -50,6 +39,23 @@ type Status struct {
 	RunningEngine engine.Build `json:"running_engine,omitzero"`
 }
 
+// A Record is what only the ledger knows of a worker.
+type Record struct {
+	Operator string        `json:"operator"`
+	Rate     ticket.Rate   `json:"rate"`
+	Bond     ticket.Amount `json:"bond"`
+	// HeldUntil is the round in which a convict's bond and HeldWins are forfeited. It is 0 if nothing is held.
+	HeldUntil ticket.Round  `json:"held_until_round"`
+	HeldWins  ticket.Amount `json:"held_wins"`
+	// ForfeitAt is the earliest that that round can come.
+	ForfeitAt time.Time `json:"held_until,omitzero"`
+	// Probation is how many more jobs are sure to be checked.
+	Probation uint32 `json:"probation"`
+	// Earned is all that the ledger has paid for this worker, with the wins that gateways redeemed for it.
+	Earned   ticket.Amount `json:"earned"`
+	Gateways []string      `json:"gateways"`
+}
+
 // ReadStatus works beside a running worker, whose totals it sees up to a round late.
 func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
 	network, id, err := cfg.load()
@@ -59,7 +65,7 @@ func ReadStatus(ctx context.Context, cfg Config) (Status, error) {
 	if id.Certificate != nil {
 		return Status{}, errors.New("worker.key is a referee's, and a referee has no standing or earnings")
 	}
-	status := Status{Key: id.Key(), Standing: "unknown", Gateways: []string{}}
+	status := Status{Key: id.Key(), Standing: "unknown"}
 	if status.Summary, err = wallet.Read(cfg.Dir, wallet.Owner{Network: network.Key, Worker: id.Key()}); err != nil {
 		return Status{}, err
 	}
@@ -97,6 +103,7 @@ func (s *Status) addState(dir string) (err error) {
 
 func (s *Status) addLedger(reply *pb.PollResponse) {
 	w := reply.GetWorker()
+	s.Record = &Record{Gateways: []string{}}
 	s.IdleCause = cmp.Or(standingCauses[w.GetStanding()], s.IdleCause)
 	s.Standing = strings.ToLower(strings.TrimPrefix(w.GetStanding().String(), "STANDING_"))
 	s.Operator, s.Rate, s.Probation = w.GetOperator(), ticket.Rate(w.GetRate()), w.GetProbation()

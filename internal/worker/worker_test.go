@@ -2,6 +2,7 @@ package worker
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"testing"
@@ -241,6 +242,9 @@ func TestRedeemsWinnersAcrossARestart(t *testing.T) {
 	require.Equal(t, w.summary(), status.Summary)
 	require.Equal(t, "unknown", status.Standing)
 	require.Contains(t, status.LedgerError, "names no ledger node")
+	text, err := json.Marshal(status)
+	require.NoError(t, err)
+	require.NotRegexp(t, `"(earned|bond|rate)"`, string(text), "only the ledger knows these")
 }
 
 func TestABanEndsTheWorker(t *testing.T) {

@@ -24,6 +24,13 @@ var (
 		Name: "tombola_hls_refused_total", Help: "Requests of viewers that were refused, by HTTP status."}, []string{"status"})
 )
 
+// Each status shows from the start, or a rate would miss its first refusal.
+func init() {
+	for _, status := range []string{"400", "404", "405", "503"} {
+		refused.WithLabelValues(status)
+	}
+}
+
 // A resource is a kind of response. Its header values are shared by all responses.
 type resource struct {
 	contentType, cacheControl []string

@@ -41,6 +41,7 @@ type Client struct {
 	id           *identity.Identity
 	clock        uint64
 	born         time.Time
+	calendar     *calendar
 	groups       []*remote
 	writeBatcher *writeBatcher
 	grace        atomic.Int64
@@ -53,7 +54,7 @@ type Client struct {
 // NewClient returns a client, whose calls wait for Run.
 func NewClient(network *identity.Network, id *identity.Identity) *Client {
 	c := &Client{
-		network: network, id: id, clock: rand.Uint64() | 1, born: time.Now(), writeBatcher: newWriteBatcher(),
+		network: network, id: id, clock: rand.Uint64() | 1, born: time.Now(), calendar: newCalendar(false), writeBatcher: newWriteBatcher(),
 		links: map[string]*link{}, names: map[string]bool{},
 	}
 	c.Awake, c.Lag = func() time.Duration { return time.Since(c.born) }, func(time.Time) time.Duration { return 0 }

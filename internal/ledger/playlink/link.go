@@ -188,8 +188,9 @@ func (r *receiver) heartbeat(frame transport.Frame) error {
 		r.client.writeBatcher.spacing.Store(int64(min(b.Spacing, maxSpacing)))
 		r.granted.Store(int64(b.Grace))
 	}
+	r.client.calendar.hear(r.conn.Peer().Name, b.UnixMs)
 	// The first echo goes before any command, so the node can always tell a command's age.
-	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now())})
+	r.client.writeBatcher.send(r.conn, kindEcho, &echo{Sent: b.Sent, Received: r.client.reading(time.Now()), UnixMs: r.client.calendar.agreed()})
 	for i, g := range r.client.groups {
 		g.observe(r.pulser, &b.Groups[i])
 	}

@@ -185,8 +185,8 @@ func (p *proposer) propose(r *round, term uint64, commands []playlist.Command, c
 	}
 	e.last = now
 	batch := playlist.Batch{Epoch: e.id, Begins: begins, Elapsed: playlist.Time(0).Add(now - e.began), Commands: commands}
-	date := time.Now()
-	batch.Hour, batch.Date = uint32(date.Unix()/3600), uint64(date.UnixMilli())
+	date := p.server.calendar.agreed()
+	batch.Hour, batch.Date = uint32(date/time.Hour.Milliseconds()), uint64(date)
 	p.server.clocks.stamp(now, &batch)
 
 	id := e.id

@@ -128,6 +128,8 @@ func (p *pulse) Fields(c *canon.Codec) {
 type heartbeat struct {
 	// Sent is a reading of the node's monotonic clock, for the gateway to echo.
 	Sent time.Duration
+	// UnixMs is one of its wall clock.
+	UnixMs int64
 	// Spacing is the least time that the gateway should leave between its writes.
 	Spacing time.Duration
 	// Grace is what this gateway has asked for, or the delays on its link have earned it.
@@ -137,6 +139,7 @@ type heartbeat struct {
 
 func (b *heartbeat) Fields(c *canon.Codec) {
 	canon.U64(c, &b.Sent)
+	canon.U64(c, &b.UnixMs)
 	canon.U64(c, &b.Spacing)
 	canon.U64(c, &b.Grace)
 	c.Require(b.Spacing >= 0 && b.Grace >= 0 && b.Grace <= mostGrace)
@@ -163,9 +166,12 @@ func (s *groupStatus) Fields(c *canon.Codec) {
 type echo struct {
 	Sent     time.Duration
 	Received playlist.Reading
+	// UnixMs is the date, as the gateway's calendar has it.
+	UnixMs int64
 }
 
 func (e *echo) Fields(c *canon.Codec) {
 	canon.U64(c, &e.Sent)
 	e.Received.Fields(c)
+	canon.U64(c, &e.UnixMs)
 }

@@ -39,6 +39,7 @@ type Server struct {
 	born         time.Time
 	node         Node
 	clocks       clocks
+	calendar     *calendar
 	groups       []*hosted
 	writeBatcher *writeBatcher
 	rounds       rounds
@@ -53,7 +54,7 @@ type Server struct {
 // NewServer returns a server with empty machines. Attach it before it runs or serves.
 func NewServer(network *identity.Network) *Server {
 	s := &Server{
-		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, writeBatcher: newWriteBatcher(),
+		born: time.Now(), clocks: clocks{known: map[uint64]timedEcho{}}, calendar: newCalendar(true), writeBatcher: newWriteBatcher(),
 		links: map[*transport.Conn]*gatewayLink{}, byClock: map[uint64][]*gatewayLink{}, rounds: rounds{asking: map[*transport.Conn]struct{}{}},
 	}
 	for i := range network.PlaylistGroups {
@@ -126,7 +127,7 @@ func (s *Server) Run(ctx context.Context) error {
 func (s *Server) now() time.Duration { return time.Since(s.born) }
 
 func (s *Server) heartbeat() heartbeat {
-	b := heartbeat{Sent: s.now(), Groups: make([]groupStatus, len(s.groups))}
+	b := heartbeat{Sent: s.now(), UnixMs: s.calendar.own(), Groups: make([]groupStatus, len(s.groups))}
 	for i, g := range s.groups {
 		status := s.node.Status(g.id)
 		b.Groups[i] = groupStatus{
@@ -219,7 +220,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		}
 		l.late.observe(time.Now(), s.now()-e.Sent)
 		s.mu.Unlock()
-		if !s.clocks.observe(s.now(), e) {
+		if s.calendar.hear(conn.Peer().Name, e.UnixMs); !s.clocks.observe(s.now(), e) {
 			return fmt.Errorf("more than %d gateways started within %s", playlist.MaxReadings, clockMemory)
 		}
 	case kindCommand:

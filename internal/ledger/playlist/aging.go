@@ -3,8 +3,6 @@ package playlist
 import (
 	"slices"
 	"time"
-
-	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -105,7 +103,7 @@ func (ch *channel) nextDue() Time {
 }
 
 // advance does all that is due, shows the decided prefix, and reports whether the View changed.
-func (ch *channel) advance(now Time, gapShown func(proof.Position)) bool {
+func (ch *channel) advance(now Time, shown func(*Entry)) bool {
 	if ch.phase == onAir && ch.heard.Add(Silence) <= now {
 		ch.phase = silent
 	}
@@ -122,7 +120,7 @@ func (ch *channel) advance(now Time, gapShown func(proof.Position)) bool {
 
 	s := &ch.shown
 	old, oldest, next := s.viewHeader, s.oldest(), s.next()
-	ch.show(gapShown)
+	ch.show(shown)
 	s.retire(now, s.next() > next)
 	moved := s.first != old.first || s.next() != next
 	if moved || len(s.listed()) == 0 {
@@ -145,15 +143,14 @@ func (ch *channel) advance(now Time, gapShown func(proof.Position)) bool {
 }
 
 // show moves the decided prefix of pending to the window.
-func (ch *channel) show(gapShown func(proof.Position)) {
+func (ch *channel) show(shown func(*Entry)) {
 	n := 0
 	for ; n < len(ch.pending) && ch.pending[n].decided; n++ {
 		s := &ch.pending[n]
 		s.entry.Time = ch.shown.date(&s.entry)
 		ch.shown.add(&s.entry, s.source)
-		if ch.noteShown(s); s.entry.Gap() {
-			gapShown(s.entry.Position)
-		}
+		ch.noteShown(s)
+		shown(&s.entry)
 	}
 	ch.pending = slices.Delete(ch.pending, 0, n)
 }

@@ -42,6 +42,7 @@ type channel struct {
 	resumes   uint32 // how often the broadcast has come back after it was announced as lost
 	// announcesGaps is never set by a log before version 5, whose gateways reported them.
 	announcesGaps bool
+	debuts        []debut // oldest first
 	usage         History
 	// beganUnderBar is false for a broadcast from before there were bars, which any old order would otherwise end.
 	bar           Bar

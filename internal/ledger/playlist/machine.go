@@ -161,7 +161,7 @@ func (ch *channel) hasBroadcast() bool { return ch != nil && ch.broadcast.Number
 
 // settle brings a channel up to date with the clock, and puts it back on the timer heap.
 func (m *Machine) settle(ch *channel, out *Outcome) {
-	if ch.hasBroadcast() && ch.advance(m.now, func(p proof.Position) { m.announceGap(ch, p) }) {
+	if ch.hasBroadcast() && ch.advance(m.now, func(e *Entry) { m.announceShown(ch, e) }) {
 		out.Changed = append(out.Changed, ch.name)
 	}
 	m.noteSilence(ch)

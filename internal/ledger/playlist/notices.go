@@ -116,24 +116,19 @@ func (m *Machine) announce(ch *channel, broadcast uint64, turn Turn) {
 	m.post(Notice{Subject: ch.name, Broadcast: broadcast, Turn: turn, Times: ch.resumes})
 }
 
-func (m *Machine) announceGap(ch *channel, position proof.Position) {
-	if ch.announcesGaps {
-		m.post(Notice{Subject: ch.name, Turn: Gapped, Position: position})
-	}
-}
-
 func (ch *channel) sending(now Time) bool { return ch.phase == onAir && now < ch.heard.Add(OffAir) }
 
 func (m *Machine) start(ch *channel, cmd *Command) Result {
-	last := ch.broadcast.Number
+	last := ch.broadcast
 	succeeds := ch.announced == announcedOnAir || ch.announced == unlistedSuccessor && ch.sending(m.now)
 	result := ch.start(m.now, cmd)
-	if ch.broadcast.Number == last {
+	if ch.broadcast.Number == last.Number {
 		return result
 	}
 	if ch.announced == announcedOnAir {
-		m.announce(ch, last, Replaced)
+		m.announce(ch, last.Number, Replaced)
 	}
+	m.putOff(ch, last, ch.announced, ch.broadcast.Next, Replaced)
 	ch.announcesGaps = cmd.Announce != AnnounceNothing && !cmd.beforeV5
 	switch ch.resumes = 0; {
 	case cmd.Announce == AnnounceNothing:
@@ -164,6 +159,7 @@ func (m *Machine) end(ch *channel, cmd *Command) Result {
 	case unlisted:
 		ch.announced = later // Its only segment may still be on its way.
 	case announcedOver, announcedLost, unlistedSuccessor:
+		m.putOff(ch, ch.broadcast, ch.announced, ch.next(), turn)
 		ch.announced = announcedOver
 	case unlistedFinished, unlistedStopped:
 	}

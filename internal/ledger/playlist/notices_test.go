@@ -2,8 +2,10 @@ package playlist
 
 import (
 	"fmt"
+	"strings"
 	"testing"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/proof"
@@ -91,4 +93,42 @@ func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
 	require.Equal(t, []string{
 		fmt.Sprint(2, Started), fmt.Sprint(2, Finished), fmt.Sprint(3, Started), fmt.Sprint(3, Replaced), fmt.Sprint(5, Resumed), fmt.Sprint(5, Lost), fmt.Sprint(6, Started),
 	}, turns)
+}
+
+func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testing.T) {
+	// A broadcast is a number, its segment is opened by o and listed by l, and e ends it.
+	for steps, want := range map[string]string{
+		"1 o1 e1 2 l1 o2 l2":      "1 Started, 1 Finished, 2 Started",
+		"1 o1 2 o2 l2 l1":         "1 Started, 1 Replaced, 2 Resumed",
+		"1 o1 l1 2 o2 e2 l2":      "1 Started, 1 Replaced, 2 Resumed, 2 Finished",
+		"1 o1 2 o2 3 o3 l1 l2 l3": "1 Started, 1 Replaced, 2 Resumed, 2 Replaced, 3 Resumed",
+		"1 o1 2 o2 e2 3 l2 g1":    "2 Started, 2 Finished",
+		"1 o1 l1 2 o2 e2 g2 3 o3": "1 Started, 1 Replaced",
+	} {
+		l := newLeader()
+		for step := range strings.FieldsSeq(steps) {
+			broadcast := uint64(step[len(step)-1] - '0')
+			cmd := l.openOf("news", broadcast, proof.Position(broadcast-1), fmt.Sprint(broadcast), 1, 0)
+			switch step[0] {
+			case 'o':
+			case 'l':
+				cmd.Op, cmd.Listing, cmd.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000
+			case 'g':
+				cmd.Op = OpDecide
+			case 'e':
+				cmd.Op, cmd.Position = OpEnd, cmd.Position+1
+			default:
+				cmd = startOf("news", step)
+				cmd.Announce = AnnounceAll
+			}
+			require.Zero(t, l.apply(cmd).Results[0].Refusal, steps)
+			l.restart(t)
+		}
+		var got []string
+		for _, n := range l.deliver(broadcastQueue) {
+			got = append(got, fmt.Sprint(n.Broadcast, " ", map[Turn]string{Started: "Started", Resumed: "Resumed", Finished: "Finished", Replaced: "Replaced"}[n.Turn]))
+		}
+		assert.Equal(t, want, strings.Join(got, ", "), steps)
+		assert.Empty(t, l.machine.channels["news"].debuts, steps)
+	}
 }

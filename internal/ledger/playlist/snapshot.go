@@ -21,7 +21,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 		ch.shown.frozen = true
 		frozen := *ch
 		frozen.pending, frozen.uploads, frozen.doubts = slices.Clone(ch.pending), slices.Clone(ch.uploads), slices.Clone(ch.doubts)
-		frozen.senders = ch.senders.clone()
+		frozen.senders, frozen.debuts = ch.senders.clone(), slices.Clone(ch.debuts)
 		channels = append(channels, frozen)
 	}
 	return func(w io.Writer) error {
@@ -129,6 +129,7 @@ func (ch *channel) fields(c *canon.Codec, version uint8) {
 	if version >= 4 {
 		ch.senders.Fields(c)
 		c.Bool(&ch.announcesGaps)
+		canon.List(c, &ch.debuts, MaxAhead)
 	}
 	c.Require(ch.phase <= ended)
 }

@@ -29,7 +29,7 @@ func (u *Usage) include(other Usage) { u.Ms, u.Price = u.Ms+other.Ms, u.Price+ot
 // A History is all of a channel's usage. A copy of it never changes.
 type History struct {
 	old, newest Usage
-	// closed only ever grows at its end. A leader with a wrong clock may leave it out of order.
+	// closed only ever grows at its end. Wrong clocks may leave it out of order.
 	closed []Usage
 }
 

@@ -1,0 +1,86 @@
+package playlink
+
+import (
+	"slices"
+	"sync"
+	"time"
+)
+
+// This file tells the date, which labels usage and notices. One machine's wall clock may be wrong, so a gateway
+// takes the median of its own and the nodes', and a leader that of its own and the gateways' verdicts.
+
+const (
+	// A message that was held up carries an old date. So a peer's clock counts as set back, by
+	// more than setBackBy, only once it has read so for setBackFor.
+	setBackBy, setBackFor = time.Second, 5 * time.Second
+	// A peer that has been silent for peerMemory has no say.
+	peerMemory = time.Minute
+)
+
+type calendar struct {
+	// wall is this machine's clock.
+	wall func() time.Time
+	// yields says whose word stands if there is only one peer. It is the gateway's, which may have heard more nodes.
+	yields bool
+
+	mu    sync.Mutex
+	peers map[string]peerDate
+}
+
+// A peerDate says that a peer's clock read unixMs at a moment of this machine's monotonic clock.
+type peerDate struct {
+	unixMs int64
+	at     time.Time
+	// behindSince is when it began to read less than that foretells, if it does.
+	behindSince time.Time
+}
+
+func (d peerDate) reads(now time.Time) int64 { return d.unixMs + now.Sub(d.at).Milliseconds() }
+
+func newCalendar(yields bool) *calendar {
+	return &calendar{wall: time.Now, yields: yields, peers: map[string]peerDate{}}
+}
+
+// hear takes the date that a peer has sent.
+func (c *calendar) hear(peer string, unixMs int64) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	now := time.Now()
+	last, known := c.peers[peer]
+	switch {
+	case !known || unixMs >= last.reads(now)-setBackBy.Milliseconds():
+	case last.behindSince.IsZero():
+		c.peers[peer] = peerDate{last.unixMs, last.at, now}
+		return
+	case now.Sub(last.behindSince) < setBackFor:
+		return
+	}
+	c.peers[peer] = peerDate{unixMs: unixMs, at: now}
+}
+
+// own returns this machine's date, in Unix ms.
+func (c *calendar) own() int64 {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.wall().UnixMilli()
+}
+
+// agreed returns the median date, in Unix ms.
+func (c *calendar) agreed() int64 {
+	now, dates := time.Now(), append(make([]int64, 0, 16), c.own())
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, d := range c.peers {
+		if now.Sub(d.at) < peerMemory {
+			dates = append(dates, d.reads(now))
+		}
+	}
+	switch {
+	case len(dates) == 2 && c.yields:
+		return dates[1]
+	case len(dates) == 2:
+		return dates[0]
+	}
+	slices.Sort(dates)
+	return dates[len(dates)/2]
+}

@@ -1,0 +1,57 @@
+package playlink
+
+import (
+	"fmt"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/simnet"
+)
+
+func (c *calendar) shift(by time.Duration) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.wall = func() time.Time { return time.Now().Add(by) }
+}
+
+func TestOneWrongClockFilesNoUsageUnderTheWrongHour(t *testing.T) {
+	for _, by := range []time.Duration{-50 * time.Hour, 50 * time.Hour} {
+		for _, wrong := range []string{"leader", "gateway"} {
+			t.Run(fmt.Sprint(wrong, by), func(t *testing.T) {
+				simnet.Test(t, func(t *testing.T) {
+					c := newCluster(t, 3, 1)
+					g, leader := c.gateway("a"), c.leader("c").run.Load().server
+					map[string]*calendar{"leader": leader.calendar, "gateway": g.calendar}[wrong].shift(by)
+					time.Sleep(time.Second)
+					g.start("c", 1)
+					first := time.Now().Unix() / 3600
+					require.True(t, g.list(source("c", 1, 0), time.Now()))
+					_, usage, err := leader.Describe("c")
+					require.NoError(t, err)
+					require.Len(t, usage.ByHour(), 1)
+					require.Contains(t, []int64{first, time.Now().Unix() / 3600}, int64(usage.ByHour()[0].Hour))
+				})
+			})
+		}
+	}
+}
+
+func TestADateThatWasHeldUpIsNoClockSetBack(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, sent := newCalendar(true), time.Now().UnixMilli()
+		c.hear("gateway", sent)
+		time.Sleep(20 * time.Second)
+		c.hear("gateway", sent+100)
+		c.hear("gateway", sent+200)
+		require.Equal(t, time.Now().UnixMilli(), c.agreed())
+
+		time.Sleep(setBackFor)
+		c.hear("gateway", sent)
+		require.Equal(t, sent, c.agreed(), "by now it is")
+		time.Sleep(peerMemory)
+		require.Equal(t, time.Now().UnixMilli(), c.agreed())
+	})
+}
