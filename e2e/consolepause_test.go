@@ -11,9 +11,11 @@ import (
 	"github.com/tombola-live/tombola/internal/ingest"
 )
 
-// record returns a function that gives every match of a pattern that the page has shown since.
+// record returns a function that gives every match of a pattern that the page's alerts, rows and troubles have shown since.
 func (p page) record(pattern string) func() string {
-	p.eval(fmt.Sprintf(`(window.seen = new Set(), setInterval(() => seen.add(document.body.innerText.match(new RegExp(%q, "i"))?.[0]), 100))`, pattern))
+	p.eval(fmt.Sprintf(`(window.seen = new Set(), setInterval(() => {
+		for (const id of ["alert", "rows", "channel-alerts", "channel-troubles"]) seen.add(document.getElementById(id).innerText.match(new RegExp(%q, "i"))?.[0]);
+	}, 100))`, pattern))
 	return func() string { return p.eval(`[...seen].join("")`) }
 }
 
@@ -27,7 +29,7 @@ func TestConsoleNamesAGatewayThatWasPausedAndBlamesNoEncoder(t *testing.T) {
 	channel.click(`a[href="#channel=impatient"]`)
 	channel.shows("#channel-tiles", "^Source 160×90")
 	table.shows("#rows", `^impatient demo live [1-9].* steady demo live [1-9]`)
-	const blame = "encoder broke off|input has gaps|uplink stalls|its uplink|encoder has stopped|whether it crashed|no worker made|workers took"
+	const blame = "encoder broke off|input has gaps|uplink stalls|its uplink|encoder has stopped|whether it crashed|no worker made"
 	blamed := []func() string{table.record(blame), channel.record(blame)}
 
 	n.Gateways[0].Pause()

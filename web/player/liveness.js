@@ -3,6 +3,8 @@
 /** @typedef {{state: "playing" | "waiting" | "failed", text: string, detail: string}} Liveness */
 
 const liveWithinMs = 30_000;
+/** A segment that was sent all at once is dated by its arrival, so its last frame seems this much younger than it is. */
+const segmentMs = 2500;
 
 /** @type {Liveness} */
 export const over = { state: "waiting", text: "No longer live", detail: "This is the end of a broadcast." };
@@ -33,14 +35,18 @@ export function liveness(time, now, lagMs) {
     return { state: "waiting", text, detail: "You have paused or gone back." };
   }
   if (time === 0) return { state: "waiting", text: "Not known to be live", detail: "Its sender signs no time." };
-  if (age < 0) {
-    const detail = `It is dated ${span(Math.max(-age, 1000))} from now, so its signer's clock or yours is wrong.`;
+  if (age < -segmentMs) {
+    const detail = `It is dated ${span(-age)} from now, so its signer's clock or yours is wrong.`;
     if (age < -liveWithinMs) return { state: "waiting", text: "Not known to be live", detail };
-    return { state: "playing", text: "Live", detail };
+    return { state: "playing", text: `Live, dated ${span(-age)} ahead`, detail };
   }
   if (age > liveWithinMs) {
     const detail = "It is a replay or is delayed, or its signer's clock or yours is wrong.";
     return { state: "failed", text: `Not live: captured ${span(age)} ago`, detail };
   }
-  return { state: "playing", text: `Live, ${span(age)} behind`, detail: "That is within 30 s of your clock." };
+  return {
+    state: "playing",
+    text: `Live, ${span(Math.max(age, 0))} behind`,
+    detail: "That is within 30 s of your clock.",
+  };
 }
