@@ -6,7 +6,9 @@ import (
 	"fmt"
 	"io"
 	"net/http"
+	"net/http/httptrace"
 	"net/url"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -49,11 +51,16 @@ func get(ctx context.Context, u *url.URL, limit int64) (answer, error) {
 	return a, err
 }
 
-// ask fetches u, and tries again while the answer is 503.
+// ask fetches u, and tries again while the answer is 503, or is lost on the way from a server that it has reached.
 func ask(ctx context.Context, u *url.URL, limit int64) (answer, error) {
+	var reached atomic.Bool
+	ctx = httptrace.WithClientTrace(ctx, &httptrace.ClientTrace{GotConn: func(httptrace.GotConnInfo) { reached.Store(true) }})
 	for start := time.Now(); ; {
 		a, err := askOnce(ctx, u, limit)
-		if err != nil || a.status != http.StatusServiceUnavailable || time.Since(start) > stallTimeout {
+		if int64(len(a.body)) > limit {
+			return answer{}, fmt.Errorf("%s is over the limit of %d bytes", u, limit)
+		}
+		if again := a.status == http.StatusServiceUnavailable || err != nil && reached.Load(); !again || time.Since(start) > stallTimeout {
 			return a, err
 		}
 		if !pace.Sleep(ctx, askAgainAfter) {
@@ -75,8 +82,6 @@ func askOnce(ctx context.Context, u *url.URL, limit int64) (answer, error) {
 	body, err := io.ReadAll(io.LimitReader(response.Body, limit+1))
 	if err != nil {
 		return answer{}, fmt.Errorf("%s: %w", u, err)
-	} else if int64(len(body)) > limit {
-		return answer{}, fmt.Errorf("%s is over the limit of %d bytes", u, limit)
 	}
 	return answer{response.StatusCode, body, response.Request.URL}, nil
 }

@@ -114,6 +114,21 @@ func TestChecksTheNewestOfEachRendition(t *testing.T) {
 	require.Contains(t, report.String(), "  captured 2027-01-15T08:00:00.000Z\n")
 }
 
+func TestAsksAgainWhenItsConnectionIsLost(t *testing.T) {
+	t.Parallel()
+	var lost atomic.Int32
+	base := serve(t, func(path string, body []byte, _ func(string) []byte) []byte {
+		// net/http itself repeats a request once, on a connection that it had used before.
+		if strings.HasSuffix(path, ".ts") && lost.Add(1) <= 3 {
+			panic(http.ErrAbortHandler)
+		}
+		return body
+	})
+	report, err := verify.Run(t.Context(), verify.Options{URL: base + "news/480p.m3u8", Network: signers.Network.Key(), Segments: 2})
+	require.NoError(t, err)
+	require.Equal(t, []proof.Position{11, 12}, positions(report.Renditions[0]))
+}
+
 func TestWaitsForMoreAndSkipsGaps(t *testing.T) {
 	t.Parallel()
 	report, err := verify.Run(t.Context(), verify.Options{URL: serve(t, nil) + "news/480p.m3u8", Network: signers.Network.Key(), Segments: 5})
