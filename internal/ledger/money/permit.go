@@ -96,7 +96,21 @@ func (s *state) permit(cmd *moneyv1.Command) (err error) {
 	case *moneyv1.Command_Report:
 		err = s.checkIncarnation(caller.GetGateway(), c.Report.Run)
 	}
+	if err == nil && s.paused() && s.takesName(cmd) {
+		return errNamesHeld
+	}
 	return cmp.Or(err, s.checkSeen(cmd))
+}
+
+// takesName reports whether a command makes a new account or operator. In a life that is yet to be redone, somebody else may have money under that name.
+func (s *state) takesName(cmd *moneyv1.Command) bool {
+	switch c := cmd.Change.(type) {
+	case *moneyv1.Command_CreateAccount:
+		return s.accounts[c.CreateAccount.Name] == nil
+	case *moneyv1.Command_CreateOperator:
+		return s.operators[c.CreateOperator.Name] == nil
+	}
+	return false
 }
 
 func (s *state) accountFor(caller *moneyv1.Caller, name string, who access) (*account, error) {

@@ -16,6 +16,8 @@ var (
 		"try again once the network's staff have run `tombola ledger release`")
 	errPaused = Refuse(Early, "no money moves, because the ledger was restored from a backup; "+
 		"try again once the network's staff have run `tombola ledger release`")
+	errNamesHeld = Refuse(Unmet, "no account or operator can be created, because the ledger was restored from a backup; "+
+		"try again once the network's staff have run `tombola ledger release`")
 	errNotHeld = Refuse(Unmet, "changes can be redone only between a restore and `tombola ledger release`")
 )
 
