@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"io"
-	"maps"
 	"math"
 	"os"
 	"slices"
@@ -34,10 +33,20 @@ type ledgerCommands struct {
 
 type ledgerCreate struct {
 	Configured
-	Member     map[string]address `help:"A first ledger node, this one included. Give the same ones on each." required:"" placeholder:"NAME=HOST:PORT" mapsep:","`
-	Rule       map[string]uint64  `help:"A rule to change from its default, for good. Give the same ones on each." placeholder:"NAME=N" mapsep:"," xor:"origin"`
-	FromBackup string             `help:"Carry on from a backup, rules included. Withdrawals are then held." placeholder:"FILE" xor:"origin"`
+	Member     []member          `help:"A first ledger node, this one included. Give the same ones on each, in the order in which they should lead." required:"" placeholder:"NAME=HOST:PORT"`
+	Rule       map[string]uint64 `help:"A rule to change from its default, for good. Give the same ones on each." placeholder:"NAME=N" mapsep:"," xor:"origin"`
+	FromBackup string            `help:"Carry on from a backup, rules included. Withdrawals are then held." placeholder:"FILE" xor:"origin"`
 	Output
+}
+
+type member raft.Member
+
+func (m *member) UnmarshalText(text []byte) error {
+	var found bool
+	if m.Name, m.Address, found = strings.Cut(string(text), "="); !found {
+		return fmt.Errorf("%q is not NAME=HOST:PORT", text)
+	}
+	return new(address).UnmarshalText([]byte(m.Address))
 }
 
 type createdResult struct {
@@ -67,9 +76,8 @@ func (c ledgerCreate) Run(w io.Writer) error {
 	}
 	var members []raft.Member
 	var addresses []string
-	for _, name := range slices.Sorted(maps.Keys(c.Member)) {
-		members = append(members, raft.Member{Name: name, Address: string(c.Member[name])})
-		addresses = append(addresses, string(c.Member[name]))
+	for _, m := range c.Member {
+		members, addresses = append(members, raft.Member(m)), append(addresses, m.Address)
 	}
 	// A node that was told of too few members would be a majority by itself.
 	if slices.Sort(addresses); !slices.Equal(addresses, slices.Sorted(slices.Values(network.Ledgers))) {

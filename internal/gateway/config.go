@@ -68,6 +68,12 @@ func Defaults() Config {
 
 // complete checks the settings, and fills in those that follow from others.
 func (c *Config) complete() error {
+	// To listen on "" would be to listen on every interface.
+	for key, address := range map[string]string{"http": c.HTTP, "link": c.Link} {
+		if address == "" {
+			return fmt.Errorf("gateway.%s is empty, and cannot be turned off; give it a host:port, on 127.0.0.1 if nobody else should reach it", key)
+		}
+	}
 	if c.MemoryMB == 0 {
 		var err error
 		if c.MemoryMB, err = machineMemoryMB(); err != nil {

@@ -7,6 +7,8 @@ import (
 	"encoding/json"
 	"fmt"
 	"os"
+	"slices"
+	"time"
 
 	"github.com/tombola-live/tombola/internal/process/durable"
 	"github.com/tombola-live/tombola/proof"
@@ -18,7 +20,7 @@ const fileVersion = 1
 type Network struct {
 	Version int       `json:"version"`
 	Key     proof.Key `json:"key"`
-	// Ledgers holds the host:port of each ledger node.
+	// Ledgers holds the host:port of each ledger node, as they were at the start. Nodes has today's.
 	Ledgers []string `json:"ledgers"`
 	// PlaylistGroups is fixed when the network is created.
 	PlaylistGroups int `json:"playlist_groups"`
@@ -28,6 +30,9 @@ type Network struct {
 	EngineHash proof.Hash `json:"engine_hash,omitzero"`
 	// EngineCost is the builtin engine's work for two seconds of 360p, in thousands of hashes.
 	EngineCost uint32 `json:"engine_cost,omitempty"`
+
+	// file is nil unless the network was loaded.
+	file *networkFile
 }
 
 // LoadNetwork reads a network file.
@@ -39,6 +44,7 @@ func LoadNetwork(path string) (*Network, error) {
 	if n.Key.Weak() {
 		return nil, fmt.Errorf("network file %s has no key, or one that anybody can sign for", path)
 	}
+	n.file = &networkFile{path: path, key: n.Key, ledgers: slices.Clone(n.Ledgers), read: time.Now()}
 	return &n, nil
 }
 

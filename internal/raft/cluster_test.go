@@ -70,6 +70,7 @@ type cluster struct {
 	signer  *proof.Signer
 	network *identity.Network
 	groups  int
+	perByte time.Duration
 	hosts   []*host
 	// adjust, if set, changes each node's Config before it opens.
 	adjust func(*raft.Config)
@@ -94,8 +95,11 @@ type host struct {
 	protocol *transport.Protocol
 }
 
-func newCluster(t testing.TB, size, groups int) *cluster {
-	c := &cluster{t: t, signer: proof.NewSigner(), groups: groups}
+func newCluster(t testing.TB, size, groups int) *cluster { return newSlowCluster(t, size, groups, 0) }
+
+// newSlowCluster has links on which each byte takes so long.
+func newSlowCluster(t testing.TB, size, groups int, perByte time.Duration) *cluster {
+	c := &cluster{t: t, signer: proof.NewSigner(), groups: groups, perByte: perByte}
 	c.network = &identity.Network{Key: c.signer.Key(), PlaylistGroups: groups - 1}
 	for range size {
 		c.network.Ledgers = append(c.network.Ledgers, c.newHost().Address)
@@ -115,6 +119,9 @@ func (c *cluster) members() (members []raft.Member) {
 
 func (c *cluster) newHost() *host {
 	listener := simnet.Listen(c.t)
+	if c.perByte > 0 {
+		listener = slowListener{listener, c.perByte}
+	}
 	name := string(rune('A' + len(c.hosts)))
 	h := &host{
 		Member: raft.Member{Name: name, Address: listener.Addr().String()}, cluster: c,

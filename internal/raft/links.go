@@ -10,6 +10,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/tombola-live/tombola/internal/process/pace"
@@ -31,10 +32,11 @@ const (
 
 const (
 	redialInterval = 50 * time.Millisecond
-	pingInterval   = 250 * time.Millisecond
+	// pingInterval is well within the time for which a follower backs a silent leader.
+	pingInterval = 125 * time.Millisecond
 	// A link is dropped after silentPings of its own pings with nothing heard. After a partition,
 	// a new connection is much quicker than TCP's retries on the old one.
-	silentPings     = 8
+	silentPings     = 16
 	snapshotTimeout = 2 * time.Minute
 )
 
@@ -158,9 +160,12 @@ func (l *links) carry(conn *transport.Conn) error {
 			delete(l.open, name)
 		}
 	}()
-	go watch(conn)
+	var read atomic.Pointer[time.Time]
+	read.Store(new(conn.Heard()))
+	go l.watch(conn, &read)
 	for {
 		frame, err := conn.Next()
+		read.Store(new(conn.Heard()))
 		if err == nil && frame.Kind == kindPacket {
 			err = l.receive(name, frame)
 		}
@@ -170,8 +175,10 @@ func (l *links) carry(conn *transport.Conn) error {
 	}
 }
 
-func watch(conn *transport.Conn) {
-	heard, silent := conn.Heard(), 0
+// watch drops a link that is silent, and tells the core of a frame that is slow to arrive. read is when bytes
+// had last arrived at the end of the last frame.
+func (l *links) watch(conn *transport.Conn, read *atomic.Pointer[time.Time]) {
+	name, heard, silent := conn.Peer().Name, conn.Heard(), 0
 	for ping := time.Tick(pingInterval); silent < silentPings; silent++ {
 		select {
 		case <-ping:
@@ -180,7 +187,9 @@ func watch(conn *transport.Conn) {
 		}
 		_ = conn.Send(kindPing, nil) // A broken link shows when it is read.
 		if now := conn.Heard(); now.After(heard) {
-			heard, silent = now, 0
+			if heard, silent = now, 0; now.After(*read.Load()) {
+				l.node.event(func(c *core.Core) { c.Receiving(name) })
+			}
 		}
 	}
 	conn.Close()

@@ -133,7 +133,13 @@ func (n *Node) Run(ctx context.Context) error {
 	if err != nil && !errors.Is(err, ErrOutgrown) {
 		return err // A store that failed may never finish a write, or a Close.
 	}
-	others.Wait()
+	written := make(chan struct{})
+	go func() { others.Wait(); close(written) }()
+	select {
+	case <-written:
+	case err := <-n.disk.Failed():
+		return err
+	}
 	n.saving.Wait()
 	n.links.wait()
 	select {

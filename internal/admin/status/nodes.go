@@ -64,6 +64,9 @@ func ledgerNode(member *tombolav1.Member, answer *tombolav1.GetNodeResponse) Led
 			node.Problem = "recovering, or without a leader"
 		}
 	}
+	if answer.GetDiskHung() {
+		node.Problem = "stuck on a disk that has hung"
+	}
 	return node
 }
 

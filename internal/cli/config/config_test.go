@@ -40,7 +40,7 @@ func TestEnvironmentOverridesFileOverridesDefaults(t *testing.T) {
 	t.Setenv("TOMBOLA_GATEWAY_AUTH_WEBHOOK", "http://auth.example/a: b #c")
 	t.Setenv("TOMBOLA_WORKER_DIR", "here")
 	t.Setenv("TOMBOLA_NETWORK", "a flag's variable is no setting")
-	f, err := load(t, "\ufeffgateway:\r\n  window: 20s\r\n  memory_mb: '0512'\r\n  key: keys/g.key\r\n  network: /etc/n.json\r\nworker:\r\n")
+	f, err := load(t, "\ufeffgateway:\r\n  window: 20s\r\n  memory_mb: '0512'\r\n  key: keys/g.key\r\n  network: /etc/n.json\r\nworker: {}\r\n")
 	require.NoError(t, err)
 	require.Equal(t, 45*time.Second, f.Gateway.Window)
 	require.Equal(t, 512, f.Gateway.MemoryMB)
@@ -62,6 +62,7 @@ func TestMistakesAreNamed(t *testing.T) {
 		"worker:\n  slots: ''":             `worker.slots: want a whole number`,
 		"gateway:\n  window: 30":           `gateway.window: want a duration`,
 		"gateway:\n  rtmp:":                `gateway.rtmp: has no value`,
+		"ops: a\ngateway:\n":               `line 2: gateway: has no keys`,
 		"gateway:\n  http: [a]":            `gateway.http: want text`,
 		"log: debug":                       `line 1: want lines of "key: value"`,
 		"ops: a\n---\nlog: {level: debug}": `a second document`,

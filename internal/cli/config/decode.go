@@ -38,7 +38,8 @@ func decode(node *yaml.Node, into reflect.Value, path string) error {
 		return nil
 	}
 	if node.ShortTag() == "!!null" {
-		return nil
+		// A copy that was cut short ends like this, and so does a section whose keys have lost their indent.
+		return fmt.Errorf("line %d: %s: has no keys; write them below it, indented, or remove the line for the defaults", node.Line, path)
 	}
 	if node.Kind != yaml.MappingNode {
 		return fmt.Errorf("line %d: want lines of \"key: value\", not %q", node.Line, node.Value)

@@ -2,7 +2,8 @@
 package client
 
 import (
-	"math/rand/v2"
+	"cmp"
+	"hash/maphash"
 	"net/http"
 	"slices"
 	"time"
@@ -22,7 +23,7 @@ const LeaderHeader = "Tombola-Leader"
 type Client struct {
 	tombolav1connect.LedgerServiceClient
 	transport *http.Transport
-	nodes     []string
+	network   *identity.Network
 }
 
 // New makes a client that calls as id. It dials a node when it first needs it.
@@ -43,14 +44,16 @@ func New(network *identity.Network, id *identity.Identity) *Client {
 	}
 	transport.Protocols.SetHTTP2(true)
 	// An order of its own spreads a fleet's polls over the nodes, also after a rolling restart.
-	nodes := slices.Clone(network.Ledgers)
-	rand.Shuffle(len(nodes), func(i, j int) { nodes[i], nodes[j] = nodes[j], nodes[i] })
-	r := &router{transport: transport, nodes: nodes, calls: make(chan struct{}, maxCalls)}
-	if len(nodes) > 0 {
+	seed := maphash.MakeSeed()
+	shuffled := func() []string {
+		return slices.SortedFunc(slices.Values(network.Nodes()), func(a, b string) int { return cmp.Compare(maphash.String(seed, a), maphash.String(seed, b)) })
+	}
+	r := &router{transport: transport, nodes: shuffled, calls: make(chan struct{}, maxCalls)}
+	if nodes := shuffled(); len(nodes) > 0 {
 		r.leader.Store(&nodes[0])
 		r.reader.Store(&nodes[0])
 	}
-	return &Client{tombolav1connect.NewLedgerServiceClient(r, "https://ledger", options()...), transport, nodes}
+	return &Client{tombolav1connect.NewLedgerServiceClient(r, "https://ledger", options()...), transport, network}
 }
 
 // Node returns a client that makes one attempt, at the node with this host:port.

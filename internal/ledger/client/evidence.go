@@ -35,7 +35,7 @@ func (c *Client) Deposit(ctx context.Context, evidence *pb.Evidence) {
 	apart := &Client{transport: c.transport.Clone()}
 	defer apart.Close()
 	var nodes sync.WaitGroup
-	for _, address := range c.nodes {
+	for _, address := range c.network.Nodes() {
 		nodes.Go(func() {
 			_, err := apart.Node(address).KeepEvidence(ctx, evidence)
 			for connect.CodeOf(err) == connect.CodeUnavailable && pace.Sleep(ctx, depositPause) {
@@ -57,8 +57,9 @@ func (c *Client) Evidence(ctx context.Context, network proof.Key, conviction *pb
 		evidence *pb.Evidence
 		err      error
 	}
-	answers := make(chan answer, len(c.nodes))
-	for _, address := range c.nodes {
+	nodes := c.network.Nodes()
+	answers := make(chan answer, len(nodes))
+	for _, address := range nodes {
 		go func() {
 			evidence, err := c.Node(address).GetEvidence(ctx, &pb.GetEvidenceRequest{Conviction: conviction.Id})
 			if err == nil {
@@ -71,7 +72,7 @@ func (c *Client) Evidence(ctx context.Context, network proof.Key, conviction *pb
 		all     *pb.Evidence
 		failure error
 	)
-	for range c.nodes {
+	for range nodes {
 		a := <-answers
 		if a.err != nil {
 			failure = a.err

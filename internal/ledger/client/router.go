@@ -37,7 +37,7 @@ const (
 // No node has two attempts of one call, which keeps retries from adding to a slow leader's load.
 type router struct {
 	transport http.RoundTripper
-	nodes     []string
+	nodes     func() []string
 	calls     chan struct{}
 	// leader and reader are the nodes that last answered a call for the leader, and a poll.
 	leader, reader atomic.Pointer[string]
@@ -53,7 +53,8 @@ type attempt struct {
 
 // Do implements connect.HTTPClient.
 func (r *router) Do(request *http.Request) (*http.Response, error) {
-	if len(r.nodes) == 0 {
+	nodes := r.nodes()
+	if len(nodes) == 0 {
 		return nil, errors.New("the network file names no ledger node")
 	}
 	body, err := readAll(request.Body)
@@ -79,7 +80,7 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 		began    = time.Now()
 		header   = request.Header.Clone() // An attempt can outlast the call, and fence changes the original.
 		first    = *preferred.Load()
-		cursor   = slices.Index(r.nodes, first)
+		cursor   = slices.Index(nodes, first)
 		open     = map[string]bool{}
 		ended    = make(chan attempt)
 		timer    = time.NewTimer(hedgeDelay)
@@ -105,10 +106,11 @@ func (r *router) Do(request *http.Request) (*http.Response, error) {
 			ctx.Value(outageKey{}).(*atomic.Pointer[error]).Store(&err)
 			return nil, err
 		case <-timer.C:
-			followed = ""
-			for range r.nodes {
-				if cursor = (cursor + 1) % len(r.nodes); !open[r.nodes[cursor]] {
-					ask(r.nodes[cursor])
+			followed, nodes = "", r.nodes()
+			timer.Reset(maxPause) // If all are being asked, the network file may yet name another.
+			for range nodes {
+				if cursor = (cursor + 1) % len(nodes); !open[nodes[cursor]] {
+					ask(nodes[cursor])
 					break
 				}
 			}

@@ -57,7 +57,7 @@ func (f *fakeLedger) RoundTrip(r *http.Request) (*http.Response, error) {
 
 func newFake(behave func(string, time.Duration) string) (*fakeLedger, tombolav1connect.LedgerServiceClient) {
 	f := &fakeLedger{began: time.Now(), behave: behave, attempts: map[string]int{}}
-	r := &router{transport: f, nodes: []string{"a", "b", "c", "d", "e"}, calls: make(chan struct{}, maxCalls)}
+	r := &router{transport: f, nodes: func() []string { return []string{"a", "b", "c", "d", "e"} }, calls: make(chan struct{}, maxCalls)}
 	r.leader.Store(new("a"))
 	r.reader.Store(new("b"))
 	return f, tombolav1connect.NewLedgerServiceClient(r, "https://ledger", options()...)

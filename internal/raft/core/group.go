@@ -105,6 +105,18 @@ func (g *group) wait() {
 	}
 }
 
+// Receiving reports that a packet from the named node is still arriving. Its heartbeats wait behind that, and on a slow
+// link a large one outlasts an election timeout. So each group that it leads takes this for a heartbeat.
+func (c *Core) Receiving(from string) {
+	for _, g := range c.groups {
+		if id := idOf(from); g.leader == id && g.lead == nil {
+			g.wait()
+			// The leader counts a stale refusal as a sign of life. An answer to a heartbeat would have it send the packet again.
+			g.send(&pb.Message{Type: pb.MsgAppResp.Enum(), To: &id, Term: new(g.state.Term), Reject: new(true)})
+		}
+	}
+}
+
 func (g *group) receive(m Message) {
 	if !g.admits(m.raft) {
 		return

@@ -130,7 +130,9 @@ func (c *Core) changeMembers(m Member, add bool, done func(any, error)) {
 		g.finish(requests, nil, g.notLeader())
 		return
 	}
-	next := g.membership.with(m, add)
+	next := g.membership
+	next.Members = g.ranked()
+	next = next.with(m, add)
 	if err := g.vet(m, add, next); err != nil {
 		g.finish(requests, nil, fmt.Errorf("%w: %w", ErrRefused, err))
 	} else if g.membership.has(idOf(m.Name)) == add {
@@ -272,9 +274,26 @@ func (g *group) setMembership(r Membership) {
 }
 
 func (c *Core) want(r Membership) {
-	if r.Version > c.wanted.Version {
+	if r.Version > c.wanted.Version || c.wanted.reorders(r) && slices.CompareFunc(r.Members, c.wanted.Members, byName) < 0 {
 		c.wanted = r
 	}
+}
+
+func byName(a, b Member) int { return cmp.Compare(a.Name, b.Name) }
+
+// reorders reports whether the other has the same members, perhaps in another order. The first members' folders are made
+// one by one, and staff may name them in a different order on each. All then take one, or they would pass the lead around for ever.
+func (r Membership) reorders(other Membership) bool {
+	return r.Version == other.Version && len(r.Members) == len(other.Members) &&
+		!slices.ContainsFunc(other.Members, func(m Member) bool { return !slices.Contains(r.Members, m) })
+}
+
+// ranked returns the group's members in the order in which they should lead.
+func (g *group) ranked() []Member {
+	if wanted := g.core.wanted; wanted.reorders(g.membership) {
+		return wanted.Members
+	}
+	return g.membership.Members
 }
 
 // committedMembership looks ahead of what is applied, which waits for the disk.

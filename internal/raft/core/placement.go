@@ -25,7 +25,7 @@ func (l *load) tick() {
 
 // candidates returns the members in the order in which they should lead the group, as its leader sees it.
 func (g *group) candidates() []Member {
-	members, load := g.membership.Members, g.lead.load
+	members, load := g.ranked(), g.lead.load
 	own := int(g.id) % len(members)
 	limit := g.core.leastSpreadRate()
 	busy := load.rate >= limit
@@ -51,7 +51,7 @@ func (c *Core) leastSpreadRate() int {
 
 // isHeir reports whether this node is the first live member besides the leader. It stands before the others, so all groups elect the same one.
 func (g *group) isHeir() bool {
-	for _, m := range g.membership.Members {
+	for _, m := range g.ranked() {
 		if m.Name == g.core.name {
 			return true
 		}

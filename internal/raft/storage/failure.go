@@ -6,9 +6,10 @@ import (
 	"log/slog"
 	"runtime"
 	"runtime/debug"
+	"strings"
 	"syscall"
 
-	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 func (d *Disk) fail(err error) {
@@ -18,13 +19,55 @@ func (d *Disk) fail(err error) {
 	}
 }
 
-// logCreated does not return to a Pebble that could not start a log. It would panic and
-// then unlock a mutex that it does not hold, which ends the process without our advice.
-func (d *Disk) logCreated(info pebble.WALCreateInfo) {
-	if info.Err != nil {
-		d.fail(info.Err)
+// halt does not return to Pebble after an error. It would panic, perhaps on a goroutine of its
+// own or without a mutex that it then unlocks, and so end the process without our advice.
+func (d *Disk) halt(err error) {
+	if err != nil {
+		d.fail(err)
 		select {}
 	}
+}
+
+// haltingFS halts at the failure of a log, since Pebble tells no listener of one that it cannot close.
+type haltingFS struct {
+	vfs.FS
+	disk *Disk
+}
+
+func (fs haltingFS) Create(name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.Create(name, category)
+	return fs.guard(name, file, err)
+}
+
+func (fs haltingFS) ReuseForWrite(old, name string, category vfs.DiskWriteCategory) (vfs.File, error) {
+	file, err := fs.FS.ReuseForWrite(old, name, category)
+	return fs.guard(name, file, err)
+}
+
+func (fs haltingFS) guard(name string, file vfs.File, err error) (vfs.File, error) {
+	if err == nil && strings.HasSuffix(name, ".log") {
+		file = haltingFile{file, fs.disk}
+	}
+	return file, err
+}
+
+type haltingFile struct {
+	vfs.File
+	disk *Disk
+}
+
+func (f haltingFile) Write(p []byte) (int, error) {
+	n, err := f.File.Write(p)
+	return n, f.check(err)
+}
+
+func (f haltingFile) Sync() error     { return f.check(f.File.Sync()) }
+func (f haltingFile) SyncData() error { return f.check(f.File.SyncData()) }
+func (f haltingFile) Close() error    { return f.check(f.File.Close()) }
+
+func (f haltingFile) check(err error) error {
+	f.disk.halt(err)
+	return err
 }
 
 // unlessFailed runs f, and stops waiting for it when the store fails. The folder then stays locked.
@@ -55,7 +98,7 @@ func (d *Disk) damaged(err error) error {
 	return fmt.Errorf("ledger folder %s is damaged: %w; if the other nodes are healthy, move it away and start the node again, to copy their state", d.dir, err)
 }
 
-// catch turns a panic into an error, because that is how Pebble reports a failed write of its log. The node stops on it.
+// catch turns a panic into an error, because that is how Pebble reports some failures. The node stops on it.
 func catch(err *error) {
 	switch p := recover().(type) {
 	case nil:
@@ -68,7 +111,7 @@ func catch(err *error) {
 	}
 }
 
-type logger struct{}
+type logger struct{ disk *Disk }
 
 func (logger) Infof(string, ...any) {}
 
@@ -77,7 +120,7 @@ func (logger) Errorf(format string, args ...any) {
 }
 
 // Fatalf must not return.
-func (logger) Fatalf(format string, args ...any) {
+func (l logger) Fatalf(format string, args ...any) {
 	var cause error
 	for _, arg := range args {
 		if err, ok := arg.(error); ok {
@@ -87,5 +130,5 @@ func (logger) Fatalf(format string, args ...any) {
 	if cause == nil {
 		cause = fmt.Errorf(format, args...)
 	}
-	panic(fmt.Errorf("the ledger's store failed: %w", cause))
+	l.disk.halt(fmt.Errorf("the ledger's store failed: %w", cause))
 }

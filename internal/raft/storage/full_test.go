@@ -2,6 +2,7 @@ package storage
 
 import (
 	"math/rand/v2"
+	"runtime/debug"
 	"strings"
 	"syscall"
 	"testing"
@@ -55,9 +56,30 @@ func TestAStartOnAFullDiskFails(t *testing.T) {
 	}
 }
 
-// Pebble starts another log with each table in memory, and panics without its lock if it cannot.
+// Pebble starts another log with each table in memory, and then flushes that table. It panics if it cannot do either.
 func TestADiskThatFillsBetweenLogsSaysSo(t *testing.T) {
-	mem, full := vfs.NewCrashableMem(), noRoom(errorfs.OpCreate, ".log")
+	for name, full := range map[string]*errorfs.Toggle{
+		"a new log":             noRoom(errorfs.OpCreate, ".log"),
+		"the manifest":          noRoom(errorfs.OpFileWrite, "MANIFEST"),
+		"the manifest's sync":   noRoom(errorfs.OpFileSync, "MANIFEST"),
+		"the end of an old log": noRoomToEndALog(),
+	} {
+		t.Run(name, func(t *testing.T) { fillBetweenLogs(t, full) })
+	}
+}
+
+// noRoomToEndALog fails the sync by which Pebble closes a log.
+func noRoomToEndALog() *errorfs.Toggle {
+	return &errorfs.Toggle{Injector: errorfs.InjectorFunc(func(op errorfs.Op) error {
+		if op.Kind == errorfs.OpFileSyncData && strings.Contains(string(debug.Stack()), "rotateWAL") {
+			return syscall.ENOSPC
+		}
+		return nil
+	})}
+}
+
+func fillBetweenLogs(t *testing.T, full *errorfs.Toggle) {
+	mem := vfs.NewCrashableMem()
 	d := create(t, errorfs.Wrap(mem, full))
 	full.On()
 	for index := uint64(2); index < 1000; index++ {

@@ -118,8 +118,8 @@ func Open(fs vfs.FS, dir string, owner Owner) (*Disk, core.Contents, error) {
 func (d *Disk) openLog() (db *pebble.DB, err error) {
 	defer catch(&err)
 	options := &pebble.Options{
-		FS:                 d.fs,
-		Logger:             logger{},
+		FS:                 haltingFS{d.fs, d},
+		Logger:             logger{d},
 		FormatMajorVersion: pebble.FormatValueSeparation,
 		MemTableSize:       16 << 20,
 		// By default a commit waits for a slow flush or compaction. A log is better off piling up.
@@ -127,7 +127,7 @@ func (d *Disk) openLog() (db *pebble.DB, err error) {
 		L0StopWritesThreshold:       64,
 		EventListener: &pebble.EventListener{
 			BackgroundError: d.fail,
-			WALCreated:      d.logCreated,
+			WALCreated:      func(info pebble.WALCreateInfo) { d.halt(info.Err) },
 			DataCorruption:  func(info pebble.DataCorruptionInfo) { d.fail(info.Details) },
 		},
 	}
@@ -209,5 +209,5 @@ func (d *Disk) Failed() <-chan error { return d.failed }
 // Close releases the folder.
 func (d *Disk) Close() error {
 	d.dropping.Wait()
-	return errors.Join(d.db.Close(), d.lock.Close())
+	return d.unlessFailed(func() error { return errors.Join(d.db.Close(), d.lock.Close()) })
 }
