@@ -43,6 +43,8 @@ type network struct {
 	public  *identity.Network
 	members []raft.Member
 	stops   map[string]func()
+	// health holds each node's check, by name.
+	health sync.Map
 
 	admin, owner, operator, worker, gateway, referee party
 	incarnation                                      *proof.Signer
@@ -123,6 +125,7 @@ func (n *network) launch(m raft.Member) <-chan struct{} {
 	ctx, cancel := context.WithCancel(context.Background())
 	ready, cfg := make(chan struct{}), n.config(m)
 	cfg.Ready = func() { close(ready) }
+	cfg.Health = func(check func() error) { n.health.Store(m.Name, check) }
 	var running sync.WaitGroup
 	running.Go(func() {
 		if err := ledger.Run(ctx, cfg); err != nil {

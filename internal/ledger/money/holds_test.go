@@ -117,3 +117,15 @@ func TestAConvictionIsRememberedWhileItsBondIsHeld(t *testing.T) {
 	w.convict("w1")
 	require.Len(t, w.inspect().Convictions, 10_000)
 }
+
+func TestARefundToADeletedAccountCanBeWithdrawn(t *testing.T) {
+	w := newWorld(t, shortRules())
+	w.addAccount("gone", 900, 0)
+	w.pay("gone", "w0", 900)
+	w.convict("w0")
+	w.must(admin, &pb.UpdateAccountRequest{RequestId: w.id(), Account: "gone", Delete: true})
+	require.EqualValues(t, 900, w.forfeit().Refunded)
+	w.must(as("gone"), &pb.WithdrawFundsRequest{RequestId: w.id(), Account: "gone", Deposit: 900})
+	w.advance(w.rules.UnlockRounds)
+	require.EqualValues(t, 900, w.account("gone").Withdrawn)
+}

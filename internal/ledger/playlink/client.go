@@ -48,14 +48,13 @@ type Client struct {
 
 	mu    sync.Mutex
 	links map[string]*link // by address
-	names map[string]bool  // of the nodes that the network file's addresses have led to
 }
 
 // NewClient returns a client, whose calls wait for Run.
 func NewClient(network *identity.Network, id *identity.Identity) *Client {
 	c := &Client{
 		network: network, id: id, clock: rand.Uint64() | 1, born: time.Now(), calendar: newCalendar(false), writeBatcher: newWriteBatcher(),
-		links: map[string]*link{}, names: map[string]bool{},
+		links: map[string]*link{},
 	}
 	c.Awake, c.Lag = func() time.Duration { return time.Since(c.born) }, func(time.Time) time.Duration { return 0 }
 	for i := range max(network.PlaylistGroups, 1) {
@@ -76,17 +75,21 @@ func (c *Client) Run(ctx context.Context) error {
 	defer crash.OnPanic()
 	running.Go(func() { c.writeBatcher.run(ctx) })
 	running.Go(func() { c.pulse(ctx) })
-	for _, address := range c.network.Ledgers {
-		c.connect(ctx, &running, address, true)
+	connectListed := func() {
+		for _, address := range c.network.Nodes() {
+			c.connect(ctx, &running, address)
+		}
 	}
+	connectListed()
 	last := c.Awake()
 	pace.Repeat(ctx, clientTick, func() {
 		elapsed := c.Awake() - last
 		last += elapsed
 		c.tickLinks(elapsed)
+		connectListed()
 		for _, g := range c.groups {
 			if name, address := g.tick(elapsed); address != "" && !c.listed(name) {
-				c.connect(ctx, &running, address, false)
+				c.connect(ctx, &running, address)
 			}
 		}
 	})

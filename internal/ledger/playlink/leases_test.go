@@ -220,7 +220,7 @@ func TestAGatewayIsNotGoneWhileOneOfItsLinksIsAlive(t *testing.T) {
 				defer end()
 				listener := simnet.Listen(t)
 				go relay(t.Context(), listener, c.hosts[0].Address, &frozen, new(atomic.Bool))
-				a.connect(second, &running, listener.Addr().String(), false)
+				a.connect(second, &running, listener.Addr().String())
 				time.Sleep(time.Second)
 				if frozen.Store(!ends); ends {
 					end()

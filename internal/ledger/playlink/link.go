@@ -29,10 +29,12 @@ type link struct {
 	*pulser // nil between connections
 	heard   time.Time
 	silent  time.Duration
+	// name is that of the node that it last led to.
+	name string
 }
 
 // connect keeps a link to an address. One that is not listed in the network file is given up when it fails.
-func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address string, listed bool) {
+func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.links[address] != nil || len(c.links) >= maxLinks {
@@ -42,12 +44,12 @@ func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address s
 	c.links[address] = l
 	config := c.id.ClientTLS(c.network.Key, proof.RoleLedger, protocolName)
 	running.Go(func() {
-		for again := true; again; again = listed && ctx.Err() == nil {
+		for again := true; again; again = slices.Contains(c.network.Nodes(), address) && ctx.Err() == nil {
 			dialCtx, cancel := context.WithTimeout(ctx, dialTimeout)
 			conn, err := transport.Dial(dialCtx, address, config, clientLimits)
 			cancel()
 			if err == nil {
-				err = c.use(ctx, l, conn, listed)
+				err = c.use(ctx, l, conn)
 			}
 			slog.Debug("no playlist link", "ledger", address, "error", err)
 			pace.Sleep(ctx, redialDelay)
@@ -58,10 +60,11 @@ func (c *Client) connect(ctx context.Context, running *sync.WaitGroup, address s
 	})
 }
 
+// listed reports whether an address of the network file leads to the named node.
 func (c *Client) listed(name string) bool {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return c.names[name]
+	return slices.ContainsFunc(c.network.Nodes(), func(address string) bool { return c.links[address] != nil && c.links[address].name == name })
 }
 
 func (c *Client) pulsers(into []*pulser) []*pulser {
@@ -91,13 +94,10 @@ func (c *Client) tickLinks(elapsed time.Duration) {
 }
 
 // use reads a connection until it fails.
-func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn, listed bool) error {
+func (c *Client) use(ctx context.Context, l *link, conn *transport.Conn) error {
 	r := receiver{client: c, pulser: &pulser{conn: conn}}
 	c.mu.Lock()
-	*l = link{pulser: r.pulser}
-	if listed {
-		c.names[conn.Peer().Name] = true
-	}
+	*l = link{pulser: r.pulser, name: conn.Peer().Name}
 	c.mu.Unlock()
 	defer func() {
 		conn.Close()

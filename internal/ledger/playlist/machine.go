@@ -79,6 +79,9 @@ func (m *Machine) Apply(b *Batch) Outcome {
 
 func (m *Machine) beginEpoch(b *Batch) {
 	m.epoch, m.epochBegan = b.Epoch, m.now
+	if !b.beforeV5 {
+		m.levelRevisions()
+	}
 	// A wall clock may be wrong, so this only ever brings a gap forward, and only where no reading tells the age.
 	var outage Time
 	if m.batch.date != 0 && b.Date > m.batch.date {
@@ -121,7 +124,9 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 			return Result{Refusal: ErrInvalid}
 		}
 		ch = &channel{name: cmd.Channel, lifetime: firstLifetime}
-		m.channels[cmd.Channel] = ch
+		if m.channels[cmd.Channel] = ch; !cmd.beforeV5 {
+			ch.shown.revision = firstRevision
+		}
 	}
 	defer m.settle(ch, out)
 	if !cmd.beforeV5 {

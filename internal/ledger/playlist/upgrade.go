@@ -118,3 +118,14 @@ func (o *outbox) collectV4(now Time, cmd *Command) {
 		o.collector, o.until = cmd.Ingested.Clock, now.Add(collectorTerm)
 	}
 }
+
+// firstRevision is where a channel's count begins since log version 5. No earlier count has come near it.
+const firstRevision = 1 << 40
+
+// levelRevisions brings replicas to one count. 19020d4 counted fewer changes than a replay of its log does, so each
+// replica's depends on where its last snapshot of that release was.
+func (m *Machine) levelRevisions() {
+	for _, ch := range m.channels {
+		ch.shown.revision = max(ch.shown.revision, firstRevision)
+	}
+}

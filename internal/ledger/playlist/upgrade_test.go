@@ -86,3 +86,26 @@ func TestALaterLogIsRefused(t *testing.T) {
 	entry[0]++
 	require.Error(t, canon.Unmarshal(entry, new(Batch)))
 }
+
+// 19020d4 wrote this log, in which a broadcast replaces another, and the snapshot after it.
+func TestReplicasAgreeOnRevisionsWhereverTheirOldSnapshotsWere(t *testing.T) {
+	text, err := os.ReadFile("testdata/released-19020d4-restart.hex")
+	require.NoError(t, err)
+	lines := strings.Fields(string(text))
+	replayed, restored := NewMachine(), NewMachine()
+	for i, line := range lines {
+		data, err := hex.DecodeString(line)
+		require.NoError(t, err)
+		if b := new(Batch); i < len(lines)-1 {
+			require.NoError(t, canon.Unmarshal(data, b))
+			replayed.Apply(b)
+		} else {
+			require.NoError(t, restored.Restore(data))
+		}
+	}
+	for _, m := range []*Machine{replayed, restored} {
+		(&leader{machine: m, epoch: m.epoch}).elect(0, 0)
+	}
+	require.Equal(t, replayed.View("c").Revision, restored.View("c").Revision)
+	require.Equal(t, replayed.Snapshot(), restored.Snapshot())
+}
