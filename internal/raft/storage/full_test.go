@@ -82,15 +82,22 @@ func fillBetweenLogs(t *testing.T, full *errorfs.Toggle) {
 	mem := vfs.NewCrashableMem()
 	d := create(t, errorfs.Wrap(mem, full))
 	full.On()
-	for index := uint64(2); index < 1000; index++ {
+	var err error
+	written := 0
+	for index := uint64(2); err == nil && written < 300; index++ {
 		w := core.Write{Changes: []core.Change{{Entries: entries(2, index, index, make([]byte, 64<<10))}}}
-		if err := d.unlessFailed(func() error { return d.Write(&w) }); err != nil {
-			require.ErrorContains(t, err, "free some space")
-			requireEntries(t, mem, int(index-2))
-			return
+		if err = d.unlessFailed(func() error { return d.Write(&w) }); err == nil {
+			written++
 		}
 	}
-	t.Fatal("no write failed")
+	if err == nil { // The flush has begun, and has yet to reach the manifest.
+		select {
+		case err = <-d.Failed():
+		case <-time.After(5 * time.Minute):
+		}
+	}
+	require.ErrorContains(t, err, "free some space")
+	requireEntries(t, mem, written)
 }
 
 func TestANewFolderSurvivesAPowerLossAtAnyDepth(t *testing.T) {
