@@ -103,7 +103,7 @@ func (h *Host) settle(ctx context.Context) error {
 	}
 	h.record.Write(first)
 	round := time.Duration(first.Ledger.Rules.RoundMs) * time.Millisecond
-	var lastDraw uint64
+	var lastDraw, claimsFrom uint64
 	for _, b := range first.Ledger.Books {
 		if b.State == tombolav1.Book_STATE_ESCROWED {
 			lastDraw = max(lastDraw, b.Draw)
@@ -119,7 +119,11 @@ func (h *Host) settle(ctx context.Context) error {
 		unpaid := slices.ContainsFunc(e.Ledger.Books, func(b *tombolav1.Book) bool {
 			return b.State == tombolav1.Book_STATE_ESCROWED && b.Draw <= lastDraw
 		})
-		e.Settled = !unpaid || e.Ledger.Round >= lastDraw+redeemRounds
+		waits := slices.ContainsFunc(e.Ledger.Books, func(b *tombolav1.Book) bool { return b.AwaitsVoids && b.Draw <= lastDraw })
+		if waits {
+			claimsFrom = e.Ledger.Round
+		}
+		e.Settled = !unpaid || e.Ledger.Round >= max(lastDraw, claimsFrom)+redeemRounds
 		e.Final = e.Settled || e.Sent >= deadline
 		if h.record.Write(e); e.Final {
 			break

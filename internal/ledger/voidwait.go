@@ -6,8 +6,8 @@ import (
 	"time"
 )
 
-// A void must come before its book's draw, and books can be shorter than a slow task. So each report of a gateway
-// names the first round that it may still have voids for, and the leader puts that round off.
+// Books can be shorter than a slow task, and a worker that knew the draw would finish only a winner. So each report of a gateway
+// names the first round that it may still have voids for, and the leader puts that round off. If it cannot, the payout waits.
 
 const (
 	// A gateway reports once a round. It is no longer waited for when it has missed two, and then reportGrace has passed.

@@ -126,6 +126,8 @@ func (w *worker) collect(ctx context.Context, draws []*pb.Draw) error {
 			switch {
 			case refused(err):
 				slog.Info("a ticket that covers the winning point was not paid", "book", winner.Book, "error", err)
+			case connect.CodeOf(err) == connect.CodeOutOfRange:
+				return nil // The book waits for its gateway's voids, which is no trouble of the ledger's.
 			case err != nil:
 				return err
 			case bytes.Equal(payment.Worker, winner.Worker[:]):

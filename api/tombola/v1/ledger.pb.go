@@ -2646,8 +2646,8 @@ type ReportRequest struct {
 	Sequence uint64                  `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	Voids    []*ReportRequest_Voids  `protobuf:"bytes,3,rep,name=voids,proto3" json:"voids,omitempty"`
 	Passed   []*ReportRequest_Passed `protobuf:"bytes,4,rep,name=passed,proto3" json:"passed,omitempty"`
-	// The first round for which a later report may have voids, or 0. The leader puts
-	// that round off for up to 20 s, while the gateway goes on reporting.
+	// The first round for which a later report may have voids, or 0. The leader puts that round off for up to 20 s, while
+	// the gateway goes on reporting. If it is drawn all the same, the run's books wait for their voids before they are paid out.
 	Unsettled     uint64                       `protobuf:"varint,5,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	Tallies       []*ReportRequest_WorkerTally `protobuf:"bytes,6,rep,name=tallies,proto3" json:"tallies,omitempty"`
 	unknownFields protoimpl.UnknownFields
@@ -2728,7 +2728,7 @@ func (x *ReportRequest) GetTallies() []*ReportRequest_WorkerTally {
 
 type ReportResponse struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
-	// Books whose voids were refused because they had been drawn.
+	// Books whose voids were refused because they had been drawn, and were not waiting for them.
 	TooLate [][]byte `protobuf:"bytes,1,rep,name=too_late,json=tooLate,proto3" json:"too_late,omitempty"`
 	// Books of another run, with a void outside them, or with over 4,096 separate voids.
 	Refused       [][]byte `protobuf:"bytes,2,rep,name=refused,proto3" json:"refused,omitempty"`

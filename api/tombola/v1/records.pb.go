@@ -1429,7 +1429,9 @@ type Book struct {
 	// The sum of the sizes of all voids, which outlasts them.
 	VoidTotal uint64 `protobuf:"varint,11,opt,name=void_total,json=voidTotal,proto3" json:"void_total,omitempty"`
 	// The seed of its draw, if a convict won it or a restore delayed it. Such a book can outlast the ledger's list of seeds.
-	Seed          []byte `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
+	Seed []byte `protobuf:"bytes,12,opt,name=seed,proto3" json:"seed,omitempty"`
+	// It is drawn, but is not paid out until its gateway has reported the last of its voids.
+	AwaitsVoids   bool `protobuf:"varint,13,opt,name=awaits_voids,json=awaitsVoids,proto3" json:"awaits_voids,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1546,6 +1548,13 @@ func (x *Book) GetSeed() []byte {
 		return x.Seed
 	}
 	return nil
+}
+
+func (x *Book) GetAwaitsVoids() bool {
+	if x != nil {
+		return x.AwaitsVoids
+	}
+	return false
 }
 
 // A Payment is the receipt for a win.
@@ -2208,7 +2217,7 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x04name\x18\x02 \x01(\tR\x04name\"3\n" +
 	"\x05Slice\x12\x16\n" +
 	"\x06offset\x18\x01 \x01(\x04R\x06offset\x12\x12\n" +
-	"\x04size\x18\x02 \x01(\x04R\x04size\"\xb6\x03\n" +
+	"\x04size\x18\x02 \x01(\x04R\x04size\"\xd9\x03\n" +
 	"\x04Book\x12\x0e\n" +
 	"\x02id\x18\x01 \x01(\fR\x02id\x12\x18\n" +
 	"\aaccount\x18\x02 \x01(\tR\aaccount\x12\x10\n" +
@@ -2223,7 +2232,8 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	" \x01(\v2\x13.tombola.v1.PaymentR\apayment\x12\x1d\n" +
 	"\n" +
 	"void_total\x18\v \x01(\x04R\tvoidTotal\x12\x12\n" +
-	"\x04seed\x18\f \x01(\fR\x04seed\"V\n" +
+	"\x04seed\x18\f \x01(\fR\x04seed\x12!\n" +
+	"\fawaits_voids\x18\r \x01(\bR\vawaitsVoids\"V\n" +
 	"\x05State\x12\x15\n" +
 	"\x11STATE_UNSPECIFIED\x10\x00\x12\x12\n" +
 	"\x0eSTATE_ESCROWED\x10\x01\x12\x0e\n" +

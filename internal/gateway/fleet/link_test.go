@@ -32,6 +32,8 @@ func (freePayer) Issue(_ string, _ bool, price ticket.Amount, _ proof.Key, _ pro
 }
 func (freePayer) Void(*work.Pay, ticket.Amount, v1.Tally_Cause) {}
 
+func (freePayer) Voided(*ticket.Ticket) (pending, stands bool) { return false, false }
+
 // A rig is a fleet with no ledger, whose workers link over loopback and are not vetted.
 type rig struct {
 	*Fleet

@@ -3,6 +3,7 @@ package payments
 import (
 	"math/rand/v2"
 
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
@@ -10,12 +11,16 @@ import (
 // two tickets side by side would know that no job sent between them was checked.
 const maxLanes = 16
 
+// Each ticket and each lane can leave one void, and the ledger keeps only so many.
+const maxTickets = money.MaxVoids - maxLanes
+
 type book struct {
 	ticket.Book
 	fromReserve bool
 	// lanes holds the parts not yet issued, and left their sum.
-	lanes []ticket.Slice
-	left  ticket.Amount
+	lanes   []ticket.Slice
+	left    ticket.Amount
+	tickets int
 	// voided holds, by offset, how much of a ticket is void.
 	voided map[ticket.Amount]ticket.Amount
 }
@@ -41,12 +46,13 @@ func (b *book) cut(price ticket.Amount, random *rand.Rand) (ticket.Slice, bool) 
 			}
 		}
 	}
-	if chosen == nil {
+	if chosen == nil || b.tickets == maxTickets {
 		return ticket.Slice{}, false
 	}
 	slice := ticket.Slice{Offset: chosen.Offset, Size: price}
 	chosen.Offset += price
 	chosen.Size -= price
 	b.left -= price
+	b.tickets++
 	return slice, true
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"fmt"
+	"slices"
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -22,7 +23,7 @@ const (
 	// After a refusal, escrow may come back at any draw.
 	askAgainAfter = time.Second
 	// A book is used no later than this before its draw: 4 s until a trailer, 6 s until a cancel, 8 s for its answer,
-	// and a round to report the void. If a sender takes longer, the draw waits.
+	// and a round to report the void. If a sender takes longer, the draw or the payout waits.
 	voidTime = 20 * time.Second
 	// Before anything is known of an account's use, a book covers this many segments.
 	firstBookSegments = 20
@@ -196,10 +197,12 @@ func (p *Payer) buy(ctx context.Context) (err error) {
 	}
 	var bought *v1.BuyBooksResponse
 	if len(orders) > 0 {
+		p.ordering = ticket.Round(slices.MinFunc(orders, func(a, b *v1.BuyBooksRequest_Order) int { return cmp.Compare(a.Draw, b.Draw) }).Draw)
 		// The client repeats the same orders until it has an answer, so no book is bought and lost.
 		p.unlocked(func() {
 			bought, err = p.ledger.BuyBooks(ctx, &v1.BuyBooksRequest{Run: p.incarnation[:], Orders: orders})
 		})
+		p.ordering = 0
 	}
 	sales := append(bought.GetSales(), make([]*v1.BuyBooksResponse_Sale, len(orders))...)
 	for i, order := range orders {
@@ -222,7 +225,7 @@ func (p *Payer) wants(a *account, rerun bool) bool {
 		low = a.need.One
 	}
 	newest := k.books[len(k.books)-1]
-	return k.left() < max(low, newest.Prize/4) || newest.Draw <= p.round+p.margin()+p.lead()
+	return k.left() < max(low, newest.Prize/4) || newest.tickets > maxTickets*3/4 || newest.Draw <= p.round+p.margin()+p.lead()
 }
 
 func (p *Payer) order(name string, a *account, rerun bool) *v1.BuyBooksRequest_Order {
@@ -243,7 +246,7 @@ func (p *Payer) order(name string, a *account, rerun bool) *v1.BuyBooksRequest_O
 	if k.perSecond > 0 {
 		most = max(floor, ticket.Amount(0.8*perSecond*(time.Duration(usable)*roundTime).Seconds()))
 	}
-	most = max(least, min(most, ticket.Amount(p.rules.GetBookJobs())*a.need.All/ticket.Amount(a.need.Jobs)))
+	most = max(least, min(most, ticket.Amount(min(p.rules.GetBookJobs(), maxTickets))*a.need.All/ticket.Amount(a.need.Jobs)))
 	// What is void of a book comes back only at its draw, so a small one must not wait as long as the one that is asked for.
 	likely := min(most, cmp.Or(k.granted, most))
 	lasts := ticket.Round(2*float64(likely)/perSecond/roundTime.Seconds()) + 2*p.lead()
@@ -273,7 +276,7 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 		p.lowFunds(order.GetAccount(), true)
 	}
 	var bought ticket.Book
-	if canon.Unmarshal(sale.GetBook(), &bought) != nil || p.books[bought.ID] != nil || bought.Draw <= p.round {
+	if canon.Unmarshal(sale.GetBook(), &bought) != nil || p.books[bought.ID] != nil {
 		return
 	}
 	// The ledger grants less than was asked as an account's funds run low.

@@ -44,11 +44,17 @@ type Payer struct {
 	random   *rand.Rand
 	round    ticket.Round
 	accounts map[string]*account
-	// books holds every book that is not yet drawn. unsaid and tallies hold what the ledger has not been told of books and of workers.
+	// books holds every book that may yet have voids. unsaid and tallies hold what the ledger has not been told of books and of workers.
 	books   map[ticket.BookID]*book
 	unsaid  map[*book][]*v1.Slice
 	tallies map[proof.Key]*v1.Tally
 	reports uint64
+	// saying holds the voids of the last report, until the ledger has acknowledged it.
+	saying []*v1.ReportRequest_Voids
+	// standing holds the voids that it has lately not taken.
+	standing []lateVoids
+	// The ledger has been told that no more voids will come for draws before settled. ordering is the first draw of the books being bought, or 0.
+	settled, ordering ticket.Round
 	// unlodged holds the tickets that the ledger has not acknowledged, oldest first. lodged counts the others.
 	unlodged []stub
 	lodged   int
@@ -184,6 +190,7 @@ func (p *Payer) Advance(round ticket.Round, changed []*v1.Account) {
 		return
 	}
 	p.round = round
+	p.standing = slices.DeleteFunc(p.standing, func(l lateVoids) bool { return time.Since(l.at) > standingFor })
 	for name, a := range p.accounts {
 		idle := a.idle()
 		if p.closeBooks(a, idle); idle {
@@ -191,9 +198,8 @@ func (p *Payer) Advance(round ticket.Round, changed []*v1.Account) {
 		}
 	}
 	for id, b := range p.books {
-		if b.Draw <= round {
+		if b.Draw <= round && b.Draw < p.settled {
 			delete(p.books, id)
-			delete(p.unsaid, b)
 		}
 	}
 }

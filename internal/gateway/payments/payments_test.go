@@ -3,6 +3,7 @@ package payments
 import (
 	"cmp"
 	"context"
+	"io"
 	"math/rand/v2"
 	"slices"
 	"strconv"
@@ -35,6 +36,9 @@ type shop struct {
 	voids        map[ticket.BookID][]ticket.Slice
 	stubs        map[ticket.Ticket]bool
 	largest      int
+	// cutOff fails reports, and paidOut makes their voids too late. unsettled is from the last that it took.
+	cutOff, paidOut bool
+	unsettled       uint64
 	// meanwhile, if set, runs while a lodging is on its way.
 	meanwhile func()
 }
@@ -75,14 +79,21 @@ func (s ledger) Lodge(_ context.Context, r *v1.LodgeRequest) (*v1.LodgeResponse,
 }
 
 func (s ledger) Report(_ context.Context, r *v1.ReportRequest) (*v1.ReportResponse, error) {
-	s.largest = max(s.largest, proto.Size(r))
+	if s.cutOff {
+		return nil, io.EOF
+	}
+	s.largest, s.unsettled = max(s.largest, proto.Size(r)), r.GetUnsettled()
+	reply := new(v1.ReportResponse)
 	for _, voids := range r.GetVoids() {
 		id := ticket.BookID(voids.GetBook())
+		if s.paidOut {
+			reply.TooLate = append(reply.TooLate, id[:])
+		}
 		for _, v := range voids.GetSlices() {
 			s.voids[id] = append(s.voids[id], ticket.Slice{Offset: ticket.Amount(v.GetOffset()), Size: ticket.Amount(v.GetSize())})
 		}
 	}
-	return nil, nil
+	return reply, nil
 }
 
 func (s *shop) run(errand func(context.Context) error) {

@@ -1,10 +1,14 @@
 package payments
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
+	"math"
 	"slices"
+	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
@@ -18,9 +22,16 @@ const (
 	voidsPerReport = 50_000
 	// tallyEvery is in reports. A gateway that dies takes at most that many rounds' tallies with it.
 	tallyEvery = 5
+	// standingFor is longer than a late result waits for its new ticket.
+	standingFor = 2 * time.Hour
 )
 
-// Void voids all of a ticket but the price that stands, which takes no room in a book. It is too late once the book is drawn.
+type lateVoids struct {
+	*v1.ReportRequest_Voids
+	at time.Time
+}
+
+// Void voids all of a ticket but the price that stands, which takes no room in a book. It is too late once a report has called its draw settled, and that has been.
 func (p *Payer) Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
@@ -34,6 +45,18 @@ func (p *Payer) Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause) 
 		b.voided[t.Offset], p.voided = t.Size-stands, p.voided+value
 		money.AddTally(p.tallyOf(t.Worker), &v1.Tally{Voids: []*v1.Tally_Void{{Cause: cause, Tickets: 1, Value: uint64(value)}}})
 	}
+}
+
+// Voided implements scheduler.Payer.
+func (p *Payer) Voided(t *ticket.Ticket) (pending, stands bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	whole := func(s *v1.Slice) bool { return ticket.Amount(s.Offset) == t.Offset }
+	has := func(v *v1.ReportRequest_Voids) bool {
+		return ticket.BookID(v.Book) == t.Book && slices.ContainsFunc(v.Slices, whole)
+	}
+	return slices.ContainsFunc(p.unsaid[p.books[t.Book]], whole) || slices.ContainsFunc(p.saying, has),
+		slices.ContainsFunc(p.standing, func(l lateVoids) bool { return has(l.ReportRequest_Voids) })
 }
 
 // The ledger keeps no losing ticket, so only gateways can tell an operator what it should have expected.
@@ -73,6 +96,7 @@ func (p *Payer) Report(ctx context.Context, begin func() *v1.ReportRequest) erro
 	for more := true; more; {
 		p.mu.Lock()
 		open := p.round + p.margin() + 1 // This covers the tickets that are issued after begin.
+		open = min(open, cmp.Or(p.ordering, open))
 		p.mu.Unlock()
 		request := begin()
 		more = p.fill(request, open)
@@ -80,8 +104,9 @@ func (p *Payer) Report(ctx context.Context, begin func() *v1.ReportRequest) erro
 		if err != nil {
 			return err
 		}
+		p.acknowledged(request, slices.Concat(reply.GetTooLate(), reply.GetRefused()))
 		if late := len(reply.GetTooLate()); late > 0 {
-			slog.Warn("voids reached the ledger after the draw, so their tickets stand", "books", late)
+			slog.Warn("voids reached the ledger after their books were paid out, so their tickets stand", "books", late)
 		}
 		if refused := len(reply.GetRefused()); refused > 0 {
 			slog.Warn("the ledger refused voids, so their tickets stand", "books", refused)
@@ -94,7 +119,11 @@ func (p *Payer) Report(ctx context.Context, begin func() *v1.ReportRequest) erro
 func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	// The last report may have failed, or still be on its way as the gateway stops.
 	taken := 0
+	for _, voids := range p.saying {
+		request.Voids, taken = append(request.Voids, voids), taken+len(voids.Slices)
+	}
 	for b, voids := range p.unsaid {
 		if more = taken >= voidsPerReport; more {
 			open = min(open, b.Draw)
@@ -109,11 +138,24 @@ func (p *Payer) fill(request *v1.ReportRequest, open ticket.Round) (more bool) {
 		}
 		clear(p.tallies)
 	}
-	if p.stopping {
+	if p.saying = request.Voids; p.stopping && !more {
 		open = 0 // The books are closed for good.
 	}
 	request.Run, request.Sequence, request.Unsettled = p.incarnation[:], p.reports, min(request.Unsettled, uint64(open))
 	return more
+}
+
+func (p *Payer) acknowledged(request *v1.ReportRequest, untaken [][]byte) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for _, voids := range request.Voids {
+		if slices.ContainsFunc(untaken, func(book []byte) bool { return bytes.Equal(book, voids.Book) }) {
+			p.standing = append(p.standing, lateVoids{voids, time.Now()})
+		}
+	}
+	if request.Sequence == p.reports {
+		p.saying, p.settled = nil, ticket.Round(cmp.Or(request.Unsettled, math.MaxUint64))
+	}
 }
 
 // Close gives back what a stopping gateway has not spent. Without the ledger that cannot be done, and does not hold up the stop.

@@ -31,10 +31,12 @@ func (*instantWorker) CaughtUp(time.Time) bool                       { return tr
 func (*instantWorker) Arrived() uint64                               { return 0 }
 func (*instantWorker) Kbps() uint32                                  { return 0 }
 func (*instantWorker) Void(*work.Pay, ticket.Amount, v1.Tally_Cause) {}
-func (*instantWorker) Abort()                                        {}
-func (*instantWorker) OnDone()                                       {}
-func (*instantWorker) OnDispute()                                    {}
-func (w *instantWorker) Queue(send Send)                             { *w.sends = append(*w.sends, instantSend{w, send}) }
+
+func (*instantWorker) Voided(*ticket.Ticket) (pending, stands bool) { return false, false }
+func (*instantWorker) Abort()                                       {}
+func (*instantWorker) OnDone()                                      {}
+func (*instantWorker) OnDispute()                                   {}
+func (w *instantWorker) Queue(send Send)                            { *w.sends = append(*w.sends, instantSend{w, send}) }
 func (*instantWorker) Issue(_ string, _ bool, price ticket.Amount, _ proof.Key, _ proof.Hash) *work.Pay {
 	return &work.Pay{Ticket: ticket.Ticket{Slice: ticket.Slice{Size: price}}}
 }

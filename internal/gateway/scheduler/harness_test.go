@@ -36,10 +36,11 @@ type world struct {
 	// expiry is that of the last attempt sent.
 	expiry time.Time
 
-	noReruns, noBooks bool
-	tickets           []*work.Pay
-	rerun, void       map[*work.Pay]bool
-	trimmed           map[*work.Pay]ticket.Amount
+	voidsPending, voidsLate bool
+	noReruns, noBooks       bool
+	tickets                 []*work.Pay
+	rerun, void             map[*work.Pay]bool
+	trimmed                 map[*work.Pay]ticket.Amount
 }
 
 // An outcome is a segment, and what became of it.
@@ -111,6 +112,8 @@ func (w *world) Void(pay *work.Pay, stands ticket.Amount, _ v1.Tally_Cause) {
 		w.trimmed[pay] = stands
 	}
 }
+
+func (w *world) Voided(*ticket.Ticket) (pending, stands bool) { return w.voidsPending, w.voidsLate }
 
 func (o *outcome) OnDone()  { o.world.finished = append(o.world.finished, o) }
 func (*outcome) OnDispute() {}

@@ -99,7 +99,7 @@ func (s *Scheduler) Unsettled() bool { return s.firstUnsettled() != math.MaxUint
 
 // VoidUnsettled is for a gateway that stops, and will hear no more answers.
 func (s *Scheduler) VoidUnsettled() {
-	s.payDebts()
+	s.payDebts(true)
 	for t := range s.unsettled {
 		s.void(t, v1.Tally_CAUSE_UNANSWERED)
 	}

@@ -1,6 +1,7 @@
 package scheduler
 
 import (
+	"cmp"
 	"slices"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
@@ -21,15 +22,21 @@ type Recalled struct {
 	Ticket  ticket.Ticket
 }
 
+// held names the task's first ticket, if it has one that can be made void.
+func (t *task) held() *Recalled {
+	if t.pay == nil || t.owed {
+		return nil
+	}
+	first := &t.pay.Ticket // Its link's writer may be signing it.
+	return &Recalled{t.job.profile, ticket.Ticket{Book: first.Book, Slice: first.Slice, Worker: first.Worker, Job: first.Job}}
+}
+
 // leaveUnanswered takes a cancelled task whose link has ended. A worker that has ignored its recall is not asked again.
 func (s *Scheduler) leaveUnanswered(t *task) {
 	if t.recalled != nil && s.now.After(t.answerBy) {
 		return
 	}
-	if t.pay != nil && !t.owed {
-		held := &t.pay.Ticket // Its link's writer may be signing it.
-		t.recalled = &Recalled{t.job.profile, ticket.Ticket{Book: held.Book, Slice: held.Slice, Worker: held.Worker, Job: held.Job}}
-	}
+	t.recalled = cmp.Or(t.recalled, t.held())
 	if s.void(t, v1.Tally_CAUSE_UNANSWERED); t.recalled != nil {
 		s.unanswered = append(s.unanswered, t)
 		t.job.stranded++

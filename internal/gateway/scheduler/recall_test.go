@@ -84,3 +84,41 @@ func TestResultIsHandedInOnALaterLink(t *testing.T) {
 		})
 	}
 }
+
+func TestResultThatIsHandedInGetsANewTicketOnlyIfItsFirstIsVoid(t *testing.T) {
+	for _, tooLate := range []bool{false, true} {
+		w := warm(t, 20)
+		_, holder, task := w.silenced()
+		w.Disconnect(holder.Worker)
+		w.run(2 * time.Second)
+		from := len(w.tickets)
+		holder.running, holder.onTime, w.voidsPending = nil, onTimePerLate, true
+		w.Connect(holder.Member, false, holder)
+		w.act()
+		holder.deliver(task)
+		holder.frozen = false
+		w.run(5 * time.Second)
+		require.Zero(t, w.standing(from))
+
+		w.voidsPending, w.voidsLate = false, tooLate
+		w.run(2 * time.Second)
+		require.Equal(t, tooLate, w.standing(from) == 0)
+		require.Empty(t, w.debts)
+	}
+}
+
+// Its workers have earned their pay, and only the broadcaster has money. See journal/paid-for-and-not-listed.md.
+func TestSegmentThatBecomesAGapByTheNetworksFaultCostsNothing(t *testing.T) {
+	const symptom = "a gap was paid for"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	w := warm(t, 20)
+	w.unlisted = true // The ledger pauses.
+	from := len(w.tickets)
+	o := w.stream(0)
+	w.run(segmentTime + gapAfter)
+	w.Unlisted(o.Segment)
+	w.run(time.Minute)
+	require.Zero(t, w.standing(from), symptom)
+}

@@ -51,6 +51,8 @@ type Payer interface {
 	Issue(account string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay
 	// Void voids what a ticket has beyond the price that stands.
 	Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause)
+	// Voided says what has become of the void of a whole ticket: the ledger has yet to answer, or it came too late.
+	Voided(t *ticket.Ticket) (pending, stands bool)
 }
 
 // A Send is one message to a worker. If it has an Expiry it must not leave later, though the process be paused meanwhile.
@@ -198,7 +200,7 @@ func (s *Scheduler) overdue(w *Worker, due time.Time) bool {
 func (s *Scheduler) sweep() {
 	s.forgetUnanswered()
 	s.recall()
-	s.payDebts()
+	s.payDebts(false)
 	s.findUsualCapacity()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })

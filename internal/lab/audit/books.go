@@ -11,6 +11,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,6 +29,8 @@ type book struct {
 	unpaid record.Time
 	// voids are the last that were seen; the draw drops them.
 	voids []*tombolav1.Slice
+	// awaitedUntil is the round after the last in which it was seen waiting for its gateway's voids.
+	awaitedUntil ticket.Round
 }
 
 // issued is a ticket as its worker got it.
@@ -92,12 +95,18 @@ func (b *book) noteState(state *tombolav1.Book, index int) {
 		if old.State == tombolav1.Book_STATE_RETURNED && b.breaks(paidOnce, state.State != old.State) {
 			b.report(paidOnce, "%s went back to its account, but at %s it is %s", b, at(now.received), state.State)
 		}
-		if drawn := b.ledger.views[b.lastView].round >= ticket.Round(old.Draw); drawn && b.breaks(paidInFull, state.VoidTotal > old.VoidTotal) {
+		if drawn := b.ledger.views[b.lastView].round >= ticket.Round(old.Draw); drawn && !old.AwaitsVoids && b.breaks(paidInFull, state.VoidTotal > old.VoidTotal) {
 			b.report(paidInFull, "%s had %d void when it was drawn, and %d at %s", b, old.VoidTotal, state.VoidTotal, at(now.received))
 		}
 	}
 	if state.State != tombolav1.Book_STATE_PAID {
 		b.unpaid = now.sent
+	}
+	if state.AwaitsVoids {
+		b.awaitedUntil = now.round + 1
+		if b.breaks(paidInFull, uint64(now.round) >= state.Draw+money.VoidRounds(b.ledger.rules)) {
+			b.report(paidInFull, "%s was drawn in round %d, and still waits for its voids in round %d", b, state.Draw, now.round)
+		}
 	}
 	if len(state.Voids) > 0 {
 		b.voids = state.Voids

@@ -6,6 +6,7 @@ import (
 
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/lab/record"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
@@ -150,7 +151,7 @@ func (b *book) checkVoids() {
 // of the voids, or else the ticket to have won.
 func (b *book) checkUnearned() {
 	point, drawn := b.point()
-	if !drawn {
+	if !drawn || b.last.AwaitsVoids {
 		return
 	}
 	var caught uint64
@@ -189,11 +190,19 @@ func (b *book) checkUnread() {
 }
 
 // whyNotVoid explains a ticket that was issued after one time, and that its gateway knew to have no result by another.
+// A gateway that lives is excused only if it was out for nearly all of the time that the book waits for it.
 func (b *book) whyNotVoid(from, known record.Time, gateways ...string) allowance {
 	draw := b.seeds[ticket.Round(b.last.Draw)].At
 	until := min(draw, known+recovery)
-	if b.ledgerShaky(from, until) || slices.ContainsFunc(gateways, func(gateway string) bool {
-		return b.faulted(gateway, from, until) || b.cutFromLedger(gateway, from, until)
+	end := draw + time.Duration(money.VoidRounds(b.ledger.rules))*time.Duration(b.ledger.rules.GetRoundMs())*time.Millisecond
+	if last := b.seeds[ticket.Round(b.last.Draw+money.VoidRounds(b.ledger.rules))]; last != nil {
+		end = last.At
+	}
+	out := func(gateway string, from, until record.Time) bool {
+		return b.ledgerShaky(from, until) || b.faulted(gateway, from, until) || b.cutFromLedger(gateway, from, until)
+	}
+	if slices.ContainsFunc(gateways, func(gateway string) bool {
+		return out(gateway, from, until) && (b.faulted(gateway, from, end, deaths...) || out(gateway, end-taskLife, end))
 	}) {
 		return voidNotFiled
 	}
@@ -222,7 +231,7 @@ func (b *book) whyUnpaid(t *issued) allowance {
 		return winLate
 	case b.last.State != tombolav1.Book_STATE_ESCROWED:
 		return none
-	case last.round < t.Book.Draw+redeemRounds:
+	case last.round < max(t.Book.Draw, b.awaitedUntil)+redeemRounds:
 		return winPending
 	}
 	return none

@@ -148,7 +148,7 @@ func (s *state) settle(b *book, outcome pb.Book_State) *account {
 	a := s.accounts[b.Account]
 	a.Escrow -= b.Prize
 	b.edit()
-	b.State, b.Voids, b.winner = outcome, nil, nil
+	b.State, b.Voids, b.AwaitsVoids, b.winner = outcome, nil, false, nil
 	s.refile(b, max(s.round, b.Draw)+s.rules.ReceiptRounds)
 	return a
 }

@@ -120,7 +120,9 @@ func (s *state) report(name string, r *pb.ReportRequest) *pb.ReportResponse {
 		s.announce(g, incarnation.Start)
 	}
 	if r.Sequence > incarnation.Sequence {
-		incarnation.Sequence = r.Sequence
+		if incarnation.Sequence = r.Sequence; s.since(version5) {
+			incarnation.Unsettled = r.Unsettled
+		}
 		s.tally(r.Tallies)
 		for _, passed := range r.Passed {
 			if w, err := s.worker(passed.Worker); err == nil && w.Probation > 0 {

@@ -46,6 +46,7 @@ func (s *state) holdWin(b *book, w *worker, offset uint64) {
 	}
 	b.edit()
 	b.Seed, b.Voids, b.winner = slices.Clone(seedOf(b.Book, s.seeds, s.round)), nil, &pb.Stub{Book: b.Id, Offset: offset, Worker: w.Key}
+	b.AwaitsVoids = false
 	s.refile(b, w.HeldUntil)
 	w.HeldWins += b.Prize
 	s.today(s.operators[w.Operator]).Held += b.Prize

@@ -70,7 +70,7 @@ func (s *state) lodge(l *moneyv1.Lodging) *pb.LodgeResponse {
 		s.seal(b.Draw, l.Entropy)
 		switch {
 		case s.loses(b, stub):
-		case b.Draw <= s.round && !s.paused():
+		case b.Draw <= s.round && !s.paused() && !b.AwaitsVoids:
 			s.payLodged(b, stub)
 		case b.winner == nil:
 			b.winner = stub

@@ -46,6 +46,8 @@ func (s *state) checkClaim(c *moneyv1.Claim) error {
 		return Refuse(Early, "book %x is drawn in round %d, and this is round %d", b.Id, b.Draw, s.round)
 	case !slice.Covers(s.point(b)):
 		return Refuse(Unmet, "the ticket did not win book %x", b.Id)
+	case b.AwaitsVoids:
+		return Refuse(Early, "book %x is paid once its gateway has reported its voids, and by round %d at the latest", b.Id, b.Draw+VoidRounds(s.rules))
 	case b.State == pb.Book_STATE_RETURNED:
 		return Refuse(Unmet, "the prize of book %x went back: its ticket was void, was a banned worker's, or was not claimed in time", b.Id)
 	case b.Payment != nil && (!bytes.Equal(b.Payment.Worker, c.Worker) || b.Payment.Offset != c.Slice.Offset):

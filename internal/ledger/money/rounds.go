@@ -24,7 +24,7 @@ func (s *state) found(rules *pb.Rules) (*pb.Rules, error) {
 	return s.rules, nil
 }
 
-// advance draws the next round, which makes its seed public and ends the voiding of its books.
+// advance draws the next round, which makes its seed public.
 func (s *state) advance(draw *pb.Draw) error {
 	if draw.Round != s.round+1 || len(draw.Seed) != seedBytes {
 		return Refuse(Unmet, "round %d does not follow round %d", draw.Round, s.round)
@@ -53,9 +53,12 @@ func (s *state) advance(draw *pb.Draw) error {
 // settleDue ends the holds and visits the books of this round, and of all that passed while the ledger was paused.
 func (s *state) settleDue() {
 	s.forfeitDue()
+	unsettled := s.unsettledRuns()
 	for round := cmp.Or(s.lineage.DeferredFrom, s.round); round <= s.round; round++ {
 		for books := s.due[round]; len(books) > 0; books = s.due[round] {
-			s.visit(books[len(books)-1])
+			if b := books[len(books)-1]; !s.awaitVoids(b, unsettled) {
+				s.visit(b)
+			}
 		}
 	}
 	if s.lineage.DeferredFrom > 0 {
@@ -82,14 +85,14 @@ func (s *state) visit(b *book) {
 	switch {
 	case b.State != pb.Book_STATE_ESCROWED:
 		s.forget(b)
-	case b.isHeld() || b.Draw < b.dueRound && b.winner == nil || b.isVoid(s.point(b)):
+	case b.isHeld() || b.Draw < b.dueRound && b.winner == nil && !b.AwaitsVoids || b.isVoid(s.point(b)):
 		s.giveBack(b)
 	case b.winner != nil:
 		s.payLodged(b, b.winner)
 	default:
 		// A worker may hold a ticket that its gateway did not live to lodge.
 		b.edit()
-		b.Voids = nil
+		b.Voids, b.AwaitsVoids = nil, false
 		s.refile(b, b.Draw+s.rules.ClaimRounds+1)
 	}
 }

@@ -9,8 +9,8 @@ import (
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
-// maxVoids bounds the separate void slices of one book.
-const maxVoids = 4096
+// MaxVoids bounds the separate void slices of one book.
+const MaxVoids = 4096
 
 // A span is a pb.Slice or a pb.Stub.
 type span interface {
@@ -26,7 +26,7 @@ func (s *state) void(incarnation []byte, reports []*pb.ReportRequest_Voids) *pb.
 	reply := &pb.ReportResponse{}
 	for _, report := range reports {
 		switch b := s.book(report.Book); {
-		case b == nil || b.Draw <= s.round || b.isHeld(): // One that a redo holds was drawn in another life.
+		case b == nil || b.Draw <= s.round && !b.AwaitsVoids || b.isHeld(): // One that a redo holds was drawn in another life.
 			reply.TooLate = append(reply.TooLate, report.Book)
 		case !bytes.Equal(b.Run, incarnation):
 			reply.Refused = append(reply.Refused, report.Book)
@@ -60,7 +60,7 @@ func (b *book) addVoids(more []*pb.Slice) bool {
 		merged = append(merged, &pb.Slice{Offset: start, Size: end - start})
 		total += end - start
 	}
-	if len(merged) > maxVoids {
+	if len(merged) > MaxVoids {
 		return false
 	}
 	b.edit()

@@ -1812,7 +1812,9 @@ type Runs_Run struct {
 	// Of its newest report.
 	Sequence uint64 `protobuf:"varint,2,opt,name=sequence,proto3" json:"sequence,omitempty"`
 	// The round in which it last started or reported.
-	Heard         uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
+	Heard uint64 `protobuf:"varint,3,opt,name=heard,proto3" json:"heard,omitempty"`
+	// From its newest report: the first draw for which it may have more voids, or 0.
+	Unsettled     uint64 `protobuf:"varint,4,opt,name=unsettled,proto3" json:"unsettled,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1864,6 +1866,13 @@ func (x *Runs_Run) GetSequence() uint64 {
 func (x *Runs_Run) GetHeard() uint64 {
 	if x != nil {
 		return x.Heard
+	}
+	return 0
+}
+
+func (x *Runs_Run) GetUnsettled() uint64 {
+	if x != nil {
+		return x.Unsettled
 	}
 	return 0
 }
@@ -1986,14 +1995,15 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\rOperatorState\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12'\n" +
 	"\x0fsuspected_until\x18\x02 \x01(\x04R\x0esuspectedUntil\x12#\n" +
-	"\x04days\x18\x03 \x03(\v2\x0f.tombola.v1.DayR\x04days\"\xbc\x01\n" +
+	"\x04days\x18\x03 \x03(\v2\x0f.tombola.v1.DayR\x04days\"\xdb\x01\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
-	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1aj\n" +
+	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\x88\x01\n" +
 	"\x03Run\x121\n" +
 	"\x05start\x18\x01 \x01(\v2\x1b.tombola.v1.StartRunRequestR\x05start\x12\x1a\n" +
 	"\bsequence\x18\x02 \x01(\x04R\bsequence\x12\x14\n" +
-	"\x05heard\x18\x03 \x01(\x04R\x05heard\"H\n" +
+	"\x05heard\x18\x03 \x01(\x04R\x05heard\x12\x1c\n" +
+	"\tunsettled\x18\x04 \x01(\x04R\tunsettled\"H\n" +
 	"\bDueBooks\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12&\n" +
 	"\x05books\x18\x02 \x03(\v2\x10.tombola.v1.BookR\x05books\"\x94\x01\n" +
