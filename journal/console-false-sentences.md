@@ -13,7 +13,7 @@
 | An old link locked a page that was signed in | The refused token stayed in the address | It is dropped |
 | "Lasts" was half of the truth for a small account | The escrow was left out | It counts |
 
-**Tests.** `TestConsoleFollowsLinksToTheRightRowsAndDoesNotGuess`, in Chromium, `TestEachTroubleHasOneAlert`, `TestAChannelsPageBlamesWhoeverFailed` and `TestDepositLastsByLiveChannelsAndAffordableWorkers`.
+**Tests.** `TestConsoleFollowsLinksToTheRightRowsAndDoesNotGuess`, in Chromium, `TestAGapIsPutDownToWhatTookItsTime`, `TestEachTroubleHasOneAlert`, `TestAChannelsPageBlamesWhoeverFailed` and `TestDepositLastsByLiveChannelsAndAffordableWorkers`.
 `TestConsoleWorksBehindAnHTTPSProxy` covers a set-up that had no test, and found nothing.
 
 **Cost.** "Lasts" is too long by the tickets that have been issued and not yet drawn.
