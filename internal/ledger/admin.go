@@ -53,8 +53,11 @@ func (s *service) RemoveMember(ctx context.Context, r *pb.RemoveMemberRequest) (
 	return s.members(), nil
 }
 
-func (s *service) Backup(ctx context.Context, _ *pb.BackupRequest) (*pb.BackupResponse, error) {
-	backup, err := current(ctx, s, s.node.Backup)
+func (s *service) Backup(ctx context.Context, r *pb.BackupRequest) (*pb.BackupResponse, error) {
+	if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Backup{Backup: r}}); err != nil {
+		return nil, err
+	}
+	backup, err := s.node.Backup()
 	return &pb.BackupResponse{Backup: backup}, err
 }
 

@@ -3418,6 +3418,7 @@ type Change struct {
 	//	*Change_Convict_
 	//	*Change_MoreEvidence
 	//	*Change_Follows
+	//	*Change_VoidTickets
 	Change        isChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3693,6 +3694,15 @@ func (x *Change) GetFollows() *Change_Lives {
 	return nil
 }
 
+func (x *Change) GetVoidTickets() *ReportRequest_Voids {
+	if x != nil {
+		if x, ok := x.Change.(*Change_VoidTickets); ok {
+			return x.VoidTickets
+		}
+	}
+	return nil
+}
+
 type isChange_Change interface {
 	isChange_Change()
 }
@@ -3793,6 +3803,11 @@ type Change_Follows struct {
 	Follows *Change_Lives `protobuf:"bytes,27,opt,name=follows,proto3,oneof"`
 }
 
+type Change_VoidTickets struct {
+	// Tickets of a book that may be open in a backup.
+	VoidTickets *ReportRequest_Voids `protobuf:"bytes,28,opt,name=void_tickets,json=voidTickets,proto3,oneof"`
+}
+
 func (*Change_CreateAccount) isChange_Change() {}
 
 func (*Change_CreateOperator) isChange_Change() {}
@@ -3836,6 +3851,8 @@ func (*Change_Convict_) isChange_Change() {}
 func (*Change_MoreEvidence) isChange_Change() {}
 
 func (*Change_Follows) isChange_Change() {}
+
+func (*Change_VoidTickets) isChange_Change() {}
 
 // A Life lasts from a founding, an upgrade or a restore until the next. This is what a ledger has of its changes.
 type Life struct {
@@ -5548,7 +5565,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0f\n" +
 	"\rBackupRequest\"(\n" +
 	"\x0eBackupResponse\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"\xc5\x12\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"\x8b\x13\n" +
 	"\x06Change\x12(\n" +
 	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12 \n" +
 	"\flife_unix_ms\x18\x0f \x01(\x03R\n" +
@@ -5582,7 +5599,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\fforfeit_bond\x18\x18 \x01(\fH\x00R\vforfeitBond\x126\n" +
 	"\aconvict\x18\x19 \x01(\v2\x1a.tombola.v1.Change.ConvictH\x00R\aconvict\x12=\n" +
 	"\rmore_evidence\x18\x1a \x01(\v2\x16.tombola.v1.ConvictionH\x00R\fmoreEvidence\x124\n" +
-	"\afollows\x18\x1b \x01(\v2\x18.tombola.v1.Change.LivesH\x00R\afollows\x1aV\n" +
+	"\afollows\x18\x1b \x01(\v2\x18.tombola.v1.Change.LivesH\x00R\afollows\x12D\n" +
+	"\fvoid_tickets\x18\x1c \x01(\v2\x1f.tombola.v1.ReportRequest.VoidsH\x00R\vvoidTickets\x1aV\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
@@ -5881,106 +5899,107 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	69,  // 65: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
 	85,  // 66: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
 	70,  // 67: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
-	72,  // 68: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	51,  // 69: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	51,  // 70: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	73,  // 71: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	52,  // 72: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	74,  // 73: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	75,  // 74: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	88,  // 75: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	90,  // 76: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	91,  // 77: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	77,  // 78: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	79,  // 79: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	83,  // 80: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	89,  // 81: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	36,  // 82: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	85,  // 83: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	71,  // 84: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	52,  // 85: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	45,  // 86: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 87: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 88: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 89: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 90: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 91: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 92: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 93: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,   // 94: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 95: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 96: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 97: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 98: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 99: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 100: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 101: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 102: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 103: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 104: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 105: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 106: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 107: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 108: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 109: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 110: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 111: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 112: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 113: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 114: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 115: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 116: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	88,  // 117: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 118: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 119: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 120: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 121: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 122: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53,  // 123: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	55,  // 124: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	77,  // 125: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	77,  // 126: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	77,  // 127: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	77,  // 128: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	77,  // 129: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	77,  // 130: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 131: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	79,  // 132: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	79,  // 133: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 134: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	81,  // 135: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	81,  // 136: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 137: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	81,  // 138: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	82,  // 139: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	82,  // 140: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 141: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	92,  // 142: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	85,  // 143: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	85,  // 144: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 145: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 146: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 147: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 148: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 149: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 150: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 151: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 152: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	83,  // 153: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	83,  // 154: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	88,  // 155: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 156: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 157: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 158: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 159: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 160: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	54,  // 161: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	56,  // 162: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	125, // [125:163] is the sub-list for method output_type
-	87,  // [87:125] is the sub-list for method input_type
-	87,  // [87:87] is the sub-list for extension type_name
-	87,  // [87:87] is the sub-list for extension extendee
-	0,   // [0:87] is the sub-list for field type_name
+	62,  // 68: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
+	72,  // 69: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	51,  // 70: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	51,  // 71: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	73,  // 72: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	52,  // 73: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	74,  // 74: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	75,  // 75: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	88,  // 76: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	90,  // 77: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	91,  // 78: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	77,  // 79: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	79,  // 80: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	83,  // 81: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	89,  // 82: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	36,  // 83: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	85,  // 84: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	71,  // 85: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	52,  // 86: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	45,  // 87: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 88: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 89: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 90: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 91: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 92: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 93: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 94: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,   // 95: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 96: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 97: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 98: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 99: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 100: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 101: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 102: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 103: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 104: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 105: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 106: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 107: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 108: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 109: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 110: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 111: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 112: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 113: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 114: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 115: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 116: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 117: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	88,  // 118: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 119: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 120: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 121: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 122: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 123: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53,  // 124: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	55,  // 125: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	77,  // 126: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	77,  // 127: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	77,  // 128: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	77,  // 129: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	77,  // 130: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	77,  // 131: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 132: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	79,  // 133: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	79,  // 134: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 135: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	81,  // 136: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	81,  // 137: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 138: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	81,  // 139: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	82,  // 140: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	82,  // 141: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 142: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	92,  // 143: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	85,  // 144: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	85,  // 145: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 146: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 147: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 148: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 149: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 150: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 151: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 152: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 153: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	83,  // 154: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	83,  // 155: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	88,  // 156: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 157: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 158: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 159: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 160: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 161: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	54,  // 162: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	56,  // 163: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	126, // [126:164] is the sub-list for method output_type
+	88,  // [88:126] is the sub-list for method input_type
+	88,  // [88:88] is the sub-list for extension type_name
+	88,  // [88:88] is the sub-list for extension extendee
+	0,   // [0:88] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6014,6 +6033,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_Convict_)(nil),
 		(*Change_MoreEvidence)(nil),
 		(*Change_Follows)(nil),
+		(*Change_VoidTickets)(nil),
 	}
 	file_tombola_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),

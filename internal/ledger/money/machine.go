@@ -205,6 +205,9 @@ func (s *state) apply(cmd *moneyv1.Command) (proto.Message, error) {
 		return nil, nil
 	case *moneyv1.Command_Redo:
 		return s.redo(c.Redo)
+	case *moneyv1.Command_Backup:
+		s.noteBackup()
+		return nil, nil
 	case *moneyv1.Command_ReleaseWithdrawals:
 		return s.release(), nil
 	case *moneyv1.Command_StartRun:

@@ -118,6 +118,8 @@ func (s *state) redoChange(c *pb.Change) (err error) {
 		return s.redoHeldPrize(c, change.HeldPrize)
 	case *pb.Change_ReturnBook:
 		s.redoReturnBook(change.ReturnBook)
+	case *pb.Change_VoidTickets:
+		return s.redoVoids(change.VoidTickets)
 	case *pb.Change_JoinWorker:
 		return s.redoJoin(c, change.JoinWorker)
 	case *pb.Change_ForfeitBond:

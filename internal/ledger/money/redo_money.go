@@ -167,6 +167,13 @@ func (s *state) redoReturnBook(id []byte) {
 	}
 }
 
+func (s *state) redoVoids(v *pb.ReportRequest_Voids) error {
+	if b := s.book(v.Book); b.isIn(pb.Book_STATE_ESCROWED) && !b.isHeld() && !b.addVoids(v.Slices) {
+		return Refuse(Invalid, "book %x cannot take these voids", v.Book)
+	}
+	return nil
+}
+
 func (s *state) redoHeldPrize(c *pb.Change, h *pb.Change_HeldPrize) error {
 	w, err := s.worker(h.Winner.GetWorker())
 	if err = cmp.Or(err, s.checkBook(h.Book), checkKey("run", h.Book.GetRun())); err != nil {

@@ -12,6 +12,7 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (s *saga) withdrawEarnings() {
@@ -227,7 +228,8 @@ func TestEveryCommandIsRedoneOrExempt(t *testing.T) {
 		"start_run":           "a gateway starts a new run",
 		"buy_books":           "a book is logged when it is settled or held",
 		"lodge":               "it would tell the winners in advance",
-		"report":              "a void shows in its book's settlement, and tallies move no money",
+		"report":              "voids are logged if a backup may have their book, and tallies move no money",
+		"backup":              "it is in the backup that follows it",
 		"restore":             "it begins a life",
 		"redo":                "its changes are in their own life's log",
 		"release_withdrawals": "it ends a restore",
@@ -372,4 +374,51 @@ func TestCapsFromBeforeAnUpgradeBindAnAccountsNewChannels(t *testing.T) {
 		require.Equal(t, []any{c.kbps, uint32(30), int32(-2)}, []any{got.GetMaxKbps(), got.GetMaxFrameRate(), got.GetPriority()}, name)
 		require.Nil(t, s.account("beta").Limits)
 	}
+}
+
+func TestATicketThatWasVoidedAfterABackupDoesNotWin(t *testing.T) {
+	s := newSaga(t)
+	book := s.buy("g0", s.order("acme", 1<<20, 1<<20))
+	s.must(nil, &pb.BackupRequest{})
+	backup := s.m.Snapshot()
+	s.must(gateway("g0"), voids(book, 1, uint64(book.Prize)-1))
+	s.recover(backup)
+	s.do(nil, claim(book, "w0", 1, book.Prize-1))
+	require.Zero(t, s.worker("w0").Won)
+
+	s.advance(2 * s.rules.BookRounds)
+	backup = s.m.Snapshot()
+	s.must(gateway("g0"), voids(s.buy("g0", s.order("acme", 900, 900)), 0, 1))
+	s.restore(backup)
+	require.Empty(t, s.plan(s.files...).Changes, "no backup has that book")
+}
+
+func TestAVerdictWaitsForItsWorkerToBeRedone(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.must(as("op"), s.join("op", "w2", 0))
+	s.restore(backup)
+	s.refused(money.Early, nil, &pb.Conviction{Id: key("evidence"), Worker: key("w2")})
+	require.Empty(t, s.redo(s.files...))
+	s.convict("w2")
+}
+
+func TestAStatementKeepsItsWorkThroughARestore(t *testing.T) {
+	if knownbug.Fails(t, "the work since the backup is gone") {
+		return
+	}
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 1, Tallies: []*pb.ReportRequest_WorkerTally{{Worker: key("w0"), Tally: &pb.Tally{Tickets: 3, Value: 420}}}})
+	issued := func() (value uint64) {
+		o, err := s.m.Operator(admin, "op")
+		require.NoError(t, err)
+		for _, day := range o.Days {
+			value += day.Tally.GetValue()
+		}
+		return value
+	}
+	require.EqualValues(t, 420, issued())
+	s.recover(backup)
+	require.EqualValues(t, 420, issued(), "the work since the backup is gone")
 }

@@ -342,6 +342,7 @@ func TestRestoresAndRedosLoseNothingAndPayNothingTwice(t *testing.T) {
 			for range 400 {
 				switch n := c.dice.IntN(100); {
 				case n < 3:
+					c.must(nil, &pb.BackupRequest{})
 					c.backups = append(c.backups, c.m.Snapshot())
 				case n < 5:
 					c.disaster(seed%2 == 1)

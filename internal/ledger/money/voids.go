@@ -32,13 +32,29 @@ func (s *state) void(incarnation []byte, reports []*pb.ReportRequest_Voids) *pb.
 			reply.Refused = append(reply.Refused, report.Book)
 		case b.State != pb.Book_STATE_ESCROWED:
 			// It is all void already.
-		case !b.addVoids(report.Slices):
+		case !s.addVoids(b, report.Slices):
 			reply.Refused = append(reply.Refused, report.Book)
 		case b.VoidTotal == b.Prize:
 			s.giveBack(b)
 		}
 	}
 	return reply
+}
+
+// noteBackup allows for books that are bought while the backup is read.
+func (s *state) noteBackup() { s.lineage.BackedUpDraws = s.round + 2*s.rules.BookRounds }
+
+// addVoids logs only those that a restore could undo. A book that no backup has is lost whole, and all voids would be most of the log.
+func (s *state) addVoids(b *book, more []*pb.Slice) bool {
+	const perLine = 256
+	before := b.VoidTotal
+	taken := b.addVoids(more)
+	if b.VoidTotal > before && b.Draw <= s.lineage.BackedUpDraws {
+		for some := range slices.Chunk(more, perLine) {
+			s.log(&pb.Change{Change: &pb.Change_VoidTickets{VoidTickets: &pb.ReportRequest_Voids{Book: b.Id, Slices: some}}})
+		}
+	}
+	return taken
 }
 
 // addVoids takes all of the slices or none.

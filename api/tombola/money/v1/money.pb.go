@@ -60,6 +60,7 @@ type Command struct {
 	//	*Command_Restore
 	//	*Command_Redo
 	//	*Command_ReleaseWithdrawals
+	//	*Command_Backup
 	Change        isCommand_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -366,6 +367,15 @@ func (x *Command) GetReleaseWithdrawals() *v1.ReleaseWithdrawalsRequest {
 	return nil
 }
 
+func (x *Command) GetBackup() *v1.BackupRequest {
+	if x != nil {
+		if x, ok := x.Change.(*Command_Backup); ok {
+			return x.Backup
+		}
+	}
+	return nil
+}
+
 type isCommand_Change interface {
 	isCommand_Change()
 }
@@ -484,6 +494,11 @@ type Command_ReleaseWithdrawals struct {
 	ReleaseWithdrawals *v1.ReleaseWithdrawalsRequest `protobuf:"bytes,28,opt,name=release_withdrawals,json=releaseWithdrawals,proto3,oneof"`
 }
 
+type Command_Backup struct {
+	// Since version 5. It comes just before the backup is read.
+	Backup *v1.BackupRequest `protobuf:"bytes,29,opt,name=backup,proto3,oneof"`
+}
+
 func (*Command_Found) isCommand_Change() {}
 
 func (*Command_Draw) isCommand_Change() {}
@@ -537,6 +552,8 @@ func (*Command_Restore) isCommand_Change() {}
 func (*Command_Redo) isCommand_Change() {}
 
 func (*Command_ReleaseWithdrawals) isCommand_Change() {}
+
+func (*Command_Backup) isCommand_Change() {}
 
 type Caller struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
@@ -1048,7 +1065,9 @@ type Lineage struct {
 	// The first round whose books still wait for the release, or 0.
 	DeferredFrom uint64 `protobuf:"varint,7,opt,name=deferred_from,json=deferredFrom,proto3" json:"deferred_from,omitempty"`
 	// Payouts that were redone without their withdrawals, which a fuller log may yet bring.
-	PaidEarly     []*Unlock `protobuf:"bytes,8,rep,name=paid_early,json=paidEarly,proto3" json:"paid_early,omitempty"`
+	PaidEarly []*Unlock `protobuf:"bytes,8,rep,name=paid_early,json=paidEarly,proto3" json:"paid_early,omitempty"`
+	// A book that is drawn by this round may be open in a backup, so its voids are logged.
+	BackedUpDraws uint64 `protobuf:"varint,9,opt,name=backed_up_draws,json=backedUpDraws,proto3" json:"backed_up_draws,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1137,6 +1156,13 @@ func (x *Lineage) GetPaidEarly() []*Unlock {
 		return x.PaidEarly
 	}
 	return nil
+}
+
+func (x *Lineage) GetBackedUpDraws() uint64 {
+	if x != nil {
+		return x.BackedUpDraws
+	}
+	return 0
 }
 
 // A Convict is a worker whose bond is held, or whose conviction was overturned.
@@ -1881,7 +1907,7 @@ var File_tombola_money_v1_money_proto protoreflect.FileDescriptor
 
 const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\n" +
-	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xad\x0e\n" +
+	"\x1ctombola/money/v1/money.proto\x12\x10tombola.money.v1\x1a\x17tombola/v1/ledger.proto\x1a\x18tombola/v1/records.proto\"\xe2\x0e\n" +
 	"\aCommand\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\rR\aversion\x120\n" +
 	"\x06caller\x18\x02 \x01(\v2\x18.tombola.money.v1.CallerR\x06caller\x12\x17\n" +
@@ -1915,7 +1941,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x0eupdate_account\x18\x19 \x01(\v2 .tombola.v1.UpdateAccountRequestH\x00R\rupdateAccount\x125\n" +
 	"\arestore\x18\x1a \x01(\v2\x19.tombola.money.v1.RestoreH\x00R\arestore\x12-\n" +
 	"\x04redo\x18\x1b \x01(\v2\x17.tombola.v1.RedoRequestH\x00R\x04redo\x12X\n" +
-	"\x13release_withdrawals\x18\x1c \x01(\v2%.tombola.v1.ReleaseWithdrawalsRequestH\x00R\x12releaseWithdrawalsB\b\n" +
+	"\x13release_withdrawals\x18\x1c \x01(\v2%.tombola.v1.ReleaseWithdrawalsRequestH\x00R\x12releaseWithdrawals\x123\n" +
+	"\x06backup\x18\x1d \x01(\v2\x19.tombola.v1.BackupRequestH\x00R\x06backupB\b\n" +
 	"\x06change\"\x84\x01\n" +
 	"\x06Caller\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\fR\x03key\x12\x14\n" +
@@ -1957,7 +1984,7 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\bupgraded\x18\x11 \x01(\bR\bupgraded\x128\n" +
 	"\ttransfers\x18\x12 \x03(\v2\x1a.tombola.money.v1.RequestsR\ttransfers\x12\"\n" +
 	"\rround_unix_ms\x18\x13 \x01(\x03R\vroundUnixMs\x123\n" +
-	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\"\x97\x04\n" +
+	"\alineage\x18\x14 \x01(\v2\x19.tombola.money.v1.LineageR\alineage\"\xbf\x04\n" +
 	"\aLineage\x12*\n" +
 	"\apresent\x18\x01 \x01(\v2\x10.tombola.v1.LifeR\apresent\x12*\n" +
 	"\aearlier\x18\x02 \x03(\v2\x10.tombola.v1.LifeR\aearlier\x12\x1a\n" +
@@ -1967,7 +1994,8 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\x06stamps\x18\x06 \x03(\v2%.tombola.money.v1.Lineage.StampsEntryR\x06stamps\x12#\n" +
 	"\rdeferred_from\x18\a \x01(\x04R\fdeferredFrom\x127\n" +
 	"\n" +
-	"paid_early\x18\b \x03(\v2\x18.tombola.money.v1.UnlockR\tpaidEarly\x1aA\n" +
+	"paid_early\x18\b \x03(\v2\x18.tombola.money.v1.UnlockR\tpaidEarly\x12&\n" +
+	"\x0fbacked_up_draws\x18\t \x01(\x04R\rbackedUpDraws\x1aA\n" +
 	"\x05Stamp\x12 \n" +
 	"\flife_unix_ms\x18\x01 \x01(\x03R\n" +
 	"lifeUnixMs\x12\x16\n" +
@@ -2074,19 +2102,20 @@ var file_tombola_money_v1_money_proto_goTypes = []any{
 	(*v1.UpdateAccountRequest)(nil),      // 39: tombola.v1.UpdateAccountRequest
 	(*v1.RedoRequest)(nil),               // 40: tombola.v1.RedoRequest
 	(*v1.ReleaseWithdrawalsRequest)(nil), // 41: tombola.v1.ReleaseWithdrawalsRequest
-	(*v1.JoinWorkerRequest)(nil),         // 42: tombola.v1.JoinWorkerRequest
-	(*v1.Slice)(nil),                     // 43: tombola.v1.Slice
-	(*v1.LodgeRequest)(nil),              // 44: tombola.v1.LodgeRequest
-	(*v1.Stub)(nil),                      // 45: tombola.v1.Stub
-	(*v1.Life)(nil),                      // 46: tombola.v1.Life
-	(v1.Worker_Standing)(0),              // 47: tombola.v1.Worker.Standing
-	(*v1.Account)(nil),                   // 48: tombola.v1.Account
-	(*v1.Worker)(nil),                    // 49: tombola.v1.Worker
-	(*v1.Gateway)(nil),                   // 50: tombola.v1.Gateway
-	(*v1.Engine)(nil),                    // 51: tombola.v1.Engine
-	(*v1.Operator)(nil),                  // 52: tombola.v1.Operator
-	(*v1.Day)(nil),                       // 53: tombola.v1.Day
-	(*v1.Book)(nil),                      // 54: tombola.v1.Book
+	(*v1.BackupRequest)(nil),             // 42: tombola.v1.BackupRequest
+	(*v1.JoinWorkerRequest)(nil),         // 43: tombola.v1.JoinWorkerRequest
+	(*v1.Slice)(nil),                     // 44: tombola.v1.Slice
+	(*v1.LodgeRequest)(nil),              // 45: tombola.v1.LodgeRequest
+	(*v1.Stub)(nil),                      // 46: tombola.v1.Stub
+	(*v1.Life)(nil),                      // 47: tombola.v1.Life
+	(v1.Worker_Standing)(0),              // 48: tombola.v1.Worker.Standing
+	(*v1.Account)(nil),                   // 49: tombola.v1.Account
+	(*v1.Worker)(nil),                    // 50: tombola.v1.Worker
+	(*v1.Gateway)(nil),                   // 51: tombola.v1.Gateway
+	(*v1.Engine)(nil),                    // 52: tombola.v1.Engine
+	(*v1.Operator)(nil),                  // 53: tombola.v1.Operator
+	(*v1.Day)(nil),                       // 54: tombola.v1.Day
+	(*v1.Book)(nil),                      // 55: tombola.v1.Book
 }
 var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	1,  // 0: tombola.money.v1.Command.caller:type_name -> tombola.money.v1.Caller
@@ -2117,45 +2146,46 @@ var file_tombola_money_v1_money_proto_depIdxs = []int32{
 	2,  // 25: tombola.money.v1.Command.restore:type_name -> tombola.money.v1.Restore
 	40, // 26: tombola.money.v1.Command.redo:type_name -> tombola.v1.RedoRequest
 	41, // 27: tombola.money.v1.Command.release_withdrawals:type_name -> tombola.v1.ReleaseWithdrawalsRequest
-	42, // 28: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
-	43, // 29: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
-	44, // 30: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
-	19, // 31: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
-	9,  // 32: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
-	10, // 33: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
-	11, // 34: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
-	12, // 35: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
-	13, // 36: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
-	31, // 37: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
-	14, // 38: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
-	20, // 39: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
-	45, // 40: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
-	8,  // 41: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
-	14, // 42: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
-	7,  // 43: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
-	46, // 44: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
-	46, // 45: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
-	16, // 46: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
-	13, // 47: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
-	17, // 48: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
-	47, // 49: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
-	48, // 50: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
-	25, // 51: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
-	49, // 52: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
-	50, // 53: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
-	51, // 54: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
-	35, // 55: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
-	52, // 56: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
-	53, // 57: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
-	18, // 58: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
-	54, // 59: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
-	15, // 60: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
-	32, // 61: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
-	62, // [62:62] is the sub-list for method output_type
-	62, // [62:62] is the sub-list for method input_type
-	62, // [62:62] is the sub-list for extension type_name
-	62, // [62:62] is the sub-list for extension extendee
-	0,  // [0:62] is the sub-list for field type_name
+	42, // 28: tombola.money.v1.Command.backup:type_name -> tombola.v1.BackupRequest
+	43, // 29: tombola.money.v1.Join.request:type_name -> tombola.v1.JoinWorkerRequest
+	44, // 30: tombola.money.v1.Claim.slice:type_name -> tombola.v1.Slice
+	45, // 31: tombola.money.v1.Lodging.request:type_name -> tombola.v1.LodgeRequest
+	19, // 32: tombola.money.v1.Snapshot.rules:type_name -> tombola.v1.Rules
+	9,  // 33: tombola.money.v1.Snapshot.records:type_name -> tombola.money.v1.Record
+	10, // 34: tombola.money.v1.Snapshot.operators:type_name -> tombola.money.v1.OperatorState
+	11, // 35: tombola.money.v1.Snapshot.runs:type_name -> tombola.money.v1.Runs
+	12, // 36: tombola.money.v1.Snapshot.books:type_name -> tombola.money.v1.DueBooks
+	13, // 37: tombola.money.v1.Snapshot.unlocks:type_name -> tombola.money.v1.Unlock
+	31, // 38: tombola.money.v1.Snapshot.convictions:type_name -> tombola.v1.Conviction
+	14, // 39: tombola.money.v1.Snapshot.requests:type_name -> tombola.money.v1.Requests
+	20, // 40: tombola.money.v1.Snapshot.sealed:type_name -> tombola.v1.Draw
+	46, // 41: tombola.money.v1.Snapshot.winners:type_name -> tombola.v1.Stub
+	8,  // 42: tombola.money.v1.Snapshot.convicts:type_name -> tombola.money.v1.Convict
+	14, // 43: tombola.money.v1.Snapshot.transfers:type_name -> tombola.money.v1.Requests
+	7,  // 44: tombola.money.v1.Snapshot.lineage:type_name -> tombola.money.v1.Lineage
+	47, // 45: tombola.money.v1.Lineage.present:type_name -> tombola.v1.Life
+	47, // 46: tombola.money.v1.Lineage.earlier:type_name -> tombola.v1.Life
+	16, // 47: tombola.money.v1.Lineage.stamps:type_name -> tombola.money.v1.Lineage.StampsEntry
+	13, // 48: tombola.money.v1.Lineage.paid_early:type_name -> tombola.money.v1.Unlock
+	17, // 49: tombola.money.v1.Convict.refunds:type_name -> tombola.money.v1.Convict.Refund
+	48, // 50: tombola.money.v1.Convict.standing:type_name -> tombola.v1.Worker.Standing
+	49, // 51: tombola.money.v1.Record.account:type_name -> tombola.v1.Account
+	25, // 52: tombola.money.v1.Record.channel:type_name -> tombola.v1.Channel
+	50, // 53: tombola.money.v1.Record.worker:type_name -> tombola.v1.Worker
+	51, // 54: tombola.money.v1.Record.gateway:type_name -> tombola.v1.Gateway
+	52, // 55: tombola.money.v1.Record.engine:type_name -> tombola.v1.Engine
+	35, // 56: tombola.money.v1.Record.revoked:type_name -> tombola.v1.Holder
+	53, // 57: tombola.money.v1.OperatorState.operator:type_name -> tombola.v1.Operator
+	54, // 58: tombola.money.v1.OperatorState.days:type_name -> tombola.v1.Day
+	18, // 59: tombola.money.v1.Runs.runs:type_name -> tombola.money.v1.Runs.Run
+	55, // 60: tombola.money.v1.DueBooks.books:type_name -> tombola.v1.Book
+	15, // 61: tombola.money.v1.Lineage.StampsEntry.value:type_name -> tombola.money.v1.Lineage.Stamp
+	32, // 62: tombola.money.v1.Runs.Run.start:type_name -> tombola.v1.StartRunRequest
+	63, // [63:63] is the sub-list for method output_type
+	63, // [63:63] is the sub-list for method input_type
+	63, // [63:63] is the sub-list for extension type_name
+	63, // [63:63] is the sub-list for extension extendee
+	0,  // [0:63] is the sub-list for field type_name
 }
 
 func init() { file_tombola_money_v1_money_proto_init() }
@@ -2191,6 +2221,7 @@ func file_tombola_money_v1_money_proto_init() {
 		(*Command_Restore)(nil),
 		(*Command_Redo)(nil),
 		(*Command_ReleaseWithdrawals)(nil),
+		(*Command_Backup)(nil),
 	}
 	file_tombola_money_v1_money_proto_msgTypes[1].OneofWrappers = []any{}
 	file_tombola_money_v1_money_proto_msgTypes[9].OneofWrappers = []any{
