@@ -1,0 +1,18 @@
+# Listed segments got 503 while starved gateways restarted
+
+Found by the lab's audit, in one model-run test of a rolling restart. 250 of 734,696 fetches failed, and no allowance covered them.
+
+## Repeating it
+
+Four gateways restart 6 s apart, with 300 channels and 3,000 viewers, and everything on three cores. That gave 6 such fetches on `21d8135`, and 7 and 23 on later code. All were 503s, after 0.5 to 1.9 s, and nearly all of four channels.
+Some came before the first restart, or long after the last. With 5,000 viewers the lab itself ran 3.6 s late, and its two findings were timeouts.
+
+## The cause
+
+I expected a copy that the restart had lost, or a read of the playlist group that timed out. So I printed every refusal of a segment or proof in the handler, for one run. There was no 503 among them.
+That leaves the one other source, in `readers/door.go`: a new connection for a channel whose viewers already wait 250 ms for CPU is turned away. The restart only makes viewers dial again. No bytes were lost.
+
+## Why it is not changed
+
+A gateway that has less CPU than its viewers ask for must refuse some or delay all. [Delaying all](readers.md) made every viewer time out, on other channels too. The viewer is told to try another gateway, and the manual says to put a large audience behind a cache.
+So P9 cannot hold at a gateway that is out of CPU. The audit still reports these, since it should not excuse them in a run that is meant to have enough.
