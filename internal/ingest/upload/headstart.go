@@ -32,9 +32,9 @@ type incoming struct {
 	uploadID
 	uploaded time.Time
 	unread   time.Duration
-	// sender is its name without its number, and followed the program that was read from it.
+	// sender is its name without its number, and followed the program and audio that were read from it.
 	sender, host string
-	followed     uint16
+	followed     mpegts.Selection
 	counters     mpegts.Counters
 	// whole asks for its renditions in the reply.
 	whole bool

@@ -186,14 +186,14 @@ func (in *incoming) read(body io.Reader, held, unfinished *budget.Hold) (proof.H
 	defer unfinished.Release()
 	in.upload.Grow = held.Grow
 	hash := sha256.New()
-	reader := &streamer{ingest.Demuxer{Reader: mpegts.Reader{OnFrame: in.upload.Add, Prefer: uint16(in.program.Load())}, Held: unfinished}, in}
+	reader := &streamer{ingest.Demuxer{Reader: mpegts.Reader{OnFrame: in.upload.Add, Prefer: mpegts.Selection(in.program.Load())}, Held: unfinished}, in}
 	err := ingest.Parse(func() error {
 		if _, err := io.Copy(reader, io.TeeReader(body, hash)); err != nil {
 			return err
 		}
 		return reader.Flush()
 	})
-	if in.followed, in.counters = reader.Program(), reader.Counters(); err == nil && in.upload.Len() == 0 {
+	if in.followed, in.counters = reader.Selected(), reader.Counters(); err == nil && in.upload.Len() == 0 {
 		err = errors.New("the upload has no video or audio")
 	}
 	if err != nil {

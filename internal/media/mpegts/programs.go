@@ -34,8 +34,15 @@ type choice struct {
 	refusal error
 }
 
-// Program returns the number of the program that is followed, or 0.
-func (r *Reader) Program() uint16 { return r.program.number }
+// A Selection is the number of a program, and above that the PID of its audio. Either is 0 if there is none.
+type Selection uint32
+
+func (s Selection) audio() uint16 { return uint16(s >> 16) }
+
+// Selected returns what is followed.
+func (r *Reader) Selected() Selection {
+	return Selection(r.spare.heard)<<16 | Selection(r.program.number)
+}
 
 // Lists reports which tracks the program has, whether or not a frame of them has come.
 func (r *Reader) Lists() (video, audio bool) { return r.video.codec != 0, r.audio.codec != 0 }
@@ -58,7 +65,7 @@ func (r *Reader) readPAT(section []byte) error {
 		r.choice.rounds++
 	}
 	// The program stays for as long as it is listed, wherever that is.
-	kept := cmp.Or(r.program.number, r.Prefer)
+	kept := cmp.Or(r.program.number, uint16(r.Prefer))
 	switch i := slices.IndexFunc(r.programs, func(p program) bool { return p.number == kept }); {
 	case i >= 0:
 		r.follow(r.programs[i])
@@ -172,11 +179,20 @@ func (r *Reader) readPMT(section []byte) error {
 }
 
 func (r *Reader) takeTracks(s *scanner) error {
-	if r.spare.listed, r.data = s.otherAudio, s.data; slices.Contains(s.otherAudio, r.audio.pid) {
-		s.Audio.pid = r.audio.pid // It took the place of a silent one.
+	spare, listed := &r.spare, s.otherAudio
+	if s.Audio.Codec != 0 {
+		listed = slices.Insert(listed, 0, s.Audio.pid)
 	}
-	if r.audio.unlisted && s.Audio.Codec == 0 && s.Video.pid != r.audio.pid {
-		s.Audio = Track{Codec: AAC, pid: r.audio.pid}
+	if !r.mapped() && uint16(r.Prefer) == r.program.number && slices.Contains(listed, r.Prefer.audio()) {
+		spare.heard = r.Prefer.audio()
+	}
+	if r.data, r.listed = s.data, s.listed; !slices.Equal(listed, spare.listed) || slices.Contains(spare.tracks, s.Video.pid) {
+		spare.tracks, spare.listed, spare.packets = listed, listed, nil
+	}
+	if slices.Contains(spare.tracks, spare.heard) {
+		s.Audio = Track{Codec: AAC, pid: spare.heard}
+	} else {
+		spare.heard = 0
 	}
 	return errors.Join(r.assign(&r.video, &s.Video), r.assign(&r.audio, &s.Audio))
 }

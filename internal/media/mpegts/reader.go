@@ -22,8 +22,8 @@ const (
 type Reader struct {
 	// OnFrame gets the program's first video track and first audio track that can be used. It must copy the data to keep it.
 	OnFrame func(Codec, Frame) error
-	// Prefer is the number of the program to follow if it is listed, or 0.
-	Prefer uint16
+	// Prefer is what was followed in the stream's last file, or 0. It is followed again if it is listed.
+	Prefer Selection
 
 	rest     []byte // the start of a packet
 	noise    int
@@ -36,8 +36,10 @@ type Reader struct {
 	choice       choice
 	video, audio assembly
 	spare        spare
-	// data has the program's streams of no known codec.
-	data []uint16
+	// listed has the program's streams, and data those of no known codec.
+	listed, data []uint16
+	// omitted counts the frames of video that the PMT omits, while that which it lists has had none.
+	omitted int
 	// alone says that only audio has come since the run that began at aloneSince.
 	alone      bool
 	aloneSince Time
@@ -57,8 +59,6 @@ type assembly struct {
 	filling bool
 	// padded says that the last packet had room to spare, and so ended its PES packet.
 	padded bool
-	// unlisted says that the PMT omits the track.
-	unlisted bool
 	// scrambled rises with each packet that is marked so, and falls with each other.
 	scrambled int
 }
@@ -141,6 +141,9 @@ func (r *Reader) Flush() error {
 	if r.unmapped+r.noise > 0 && !r.mapped() {
 		return r.whyUnmapped()
 	}
+	if !r.video.begun && r.omitted >= maxOmitted/6 {
+		return errVideoOmitted
+	}
 	err := r.takeSpare()
 	r.video.last, r.audio.last = nil, nil
 	return errors.Join(err, r.deliver(&r.video), r.deliver(&r.audio))
@@ -212,10 +215,13 @@ func (r *Reader) route(p packet) error {
 		r.alone = false
 		return r.assemble(&r.video, p)
 	case pid == r.audio.pid:
+		if p.starts() {
+			r.spare.heard, r.spare.packets = pid, nil
+		}
 		return r.assemble(&r.audio, p)
 	case slices.Contains(r.data, pid) && p.starts():
 		return r.unnamed(p.payload())
-	case p.starts() && len(r.programs) == 1 && (r.video.codec == 0 || r.audio.codec == 0) && !slices.Contains(r.spare.listed, pid):
+	case p.starts() && len(r.programs) == 1 && (!r.video.begun || r.spare.heard == 0) && !slices.Contains(r.listed, pid) && !slices.Contains(r.spare.tracks, pid):
 		return r.unlisted(p)
 	}
 	return r.keepSpare(p)

@@ -118,8 +118,8 @@ type scanner struct {
 	Info
 	pmtPID uint16
 	mapped bool
-	// otherAudio has the AAC tracks after the first, and data the streams of no known codec.
-	otherAudio, data []uint16
+	// otherAudio has the AAC tracks after the first, data the streams of no known codec, and listed all streams.
+	otherAudio, data, listed []uint16
 }
 
 func (s *scanner) packet(p packet, at int) error {

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"slices"
 )
 
 // This file names what cannot be read. A track is passed over if the program has another of its kind that can be used.
@@ -68,22 +69,34 @@ func (r *Reader) unnamed(pes []byte) error {
 	return nil
 }
 
-// unlisted takes AAC that the only program's PMT omits, and refuses other audio or video of which the program has none.
+// maxOmitted is how many frames of video that the PMT omits may come before any of that which it lists. A sixth as many make a file.
+const maxOmitted = 150
+
+var errVideoOmitted = errors.New("the program map omits the stream's video, or lists it under another id; check its multiplexer")
+
+// unlisted takes AAC that the only program's PMT omits or lists under another id, and refuses other audio or video of which the program has none.
 func (r *Reader) unlisted(p packet) error {
 	pes := p.payload()
 	if len(pes) < 9 || !bytes.HasPrefix(pes, []byte{0, 0, 1}) {
 		return nil
 	}
 	switch id, data := pes[3], pes[min(len(pes), pesHeaderBytes(pes)):]; {
-	case id&0xf0 == videoIDs && r.video.codec == 0:
-		return errors.New("the program map omits the stream's video; check its multiplexer")
-	case id&0xe0 != audioIDs || r.audio.codec != 0 || len(data) < 2 || data[0] != 0xff:
+	case id&0xf0 == videoIDs && !r.video.begun:
+		if r.omitted++; r.video.codec == 0 || r.omitted > maxOmitted {
+			return errVideoOmitted
+		}
+		return nil
+	case id&0xe0 != audioIDs || r.spare.heard != 0 || len(data) < 2 || data[0] != 0xff:
+		return nil
+	case data[1]&0xf6 != 0xf0 && r.audio.codec != 0:
 		return nil
 	case data[1]&0xf6 != 0xf0:
 		return errors.New("the program map omits the stream's audio, which is not AAC; send AAC")
 	}
-	r.audio = assembly{codec: AAC, pid: p.pid(), unlisted: true}
-	return r.assemble(&r.audio, p)
+	if r.spare.tracks = append(slices.Clip(r.spare.tracks), p.pid()); r.audio.codec == 0 || p.pid() == r.Prefer.audio() {
+		return r.takeAudio(p.pid(), p)
+	}
+	return r.keepSpare(p)
 }
 
 // RecognizeBytes is how much of a stream Recognize needs, unless it has ended.
