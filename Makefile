@@ -9,9 +9,9 @@ LINT  := go tool -modfile=tools/lint/go.mod golangci-lint
 CORES := $(shell nproc 2>/dev/null || sysctl -n hw.ncpu)
 
 # The tests of these packages are long, and no real clock can fail them. So they take only the CPU that other tests leave.
-PATIENT := $(addprefix ./internal/,ingest/segmenter ledger/money raft/storage gateway/admission ledger/playlist lab/audit lab/report lab/scenario)
+PATIENT := $(addprefix ./internal/,ledger/money raft/storage gateway/admission ledger/playlist lab/audit lab/report lab/scenario)
 # So do these, which are simulated on one goroutine, where the race detector would only slow them.
-SIMULATED := ./internal/raft/sim ./internal/gateway/scheduler
+SIMULATED := ./internal/ingest/segmenter ./internal/raft/sim ./internal/gateway/scheduler
 # These run many goroutines on a simulated clock. On several threads, two of its timers can fire at once and crash Go's race detector. It finds races on one too.
 ONE_THREAD := $(addprefix ./internal/,ledger/playlink raft gateway/segmentstore gateway/webhook lab/audience)
 # The longest of the rest start first.

@@ -36,7 +36,7 @@ var ErrDamage = errors.New("part of the video arrived damaged or not at all, and
 // lateTrack is the damage of a track that came after its time had been listed.
 func lateTrack(audio bool) error {
 	if audio {
-		return Reword(ErrDamage, "the audio came seconds behind the video, and silence was listed in its place; send the tracks interleaved")
+		return Reword(ErrDamage, "the audio came seconds behind the video, or its timestamps went back, and silence or earlier sound was listed in its place; send the tracks interleaved, on one clock")
 	}
 	return Reword(ErrDamage, "the video came seconds behind the audio, and the last picture was listed in its place; send the tracks interleaved, and a source that pauses with no lookahead (for x264, -tune zerolatency)")
 }

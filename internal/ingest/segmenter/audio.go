@@ -28,21 +28,22 @@ type audioFrame struct {
 	pts, duration ticks
 	format        audioFormat
 	data          []byte
+	// offset is what has been added to the sender's timestamp, and jumped says that it changes here.
+	offset ticks
+	jumped bool
 }
 
 type audioTrack struct {
 	frames []audioFrame
 	begun  bool
-	// next is when the next frame is due. offset is added to a clock that has strayed from the video's.
-	next, offset ticks
+	// next is when the next frame is due.
+	next ticks
 	// alone is how much audio has come since the last video frame, and run how much in the latest message.
 	alone, run ticks
-	// strays have jumped, and wait to see whether the video will follow.
-	strays []audioFrame
 	// rest is the start of a frame that goes on in the next PES packet.
 	rest []byte
-	// due is when the next frame starts by the sender's clock, for a PES packet without a timestamp.
-	due ticks
+	// due is when the next frame starts by the sender's clock, for a PES packet without a timestamp. stamped is the same for the latest message.
+	due, stamped ticks
 	// unplaced counts the frames in a row that do not say which speaker each channel is for.
 	unplaced int
 	// hurried counts the messages in a row that are stamped far after the end of the one before.
@@ -108,8 +109,8 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 			a.due -= f.duration
 		}
 	}
-	s.strays.audio.pass(a.due.stamp())
-	if step := s.strays.audio.step; step < tooFast*a.run || a.run == 0 {
+	step := min(a.due-a.stamped, length)
+	if a.stamped = a.due; step < tooFast*a.run || a.run == 0 {
 		a.hurried = 0
 	} else if a.hurried++; a.hurried > maxHurried {
 		return fmt.Errorf("the timestamps run %d times faster than the audio that they stamp; check the encoder's time base", (step+a.run/2)/a.run)
@@ -121,7 +122,7 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 		}
 	}
 	s.framer.silence += a.run
-	for searching := false; len(data) >= adtsHeaderBytes; {
+	for searching, follows := false, pes.Untimed; len(data) >= adtsHeaderBytes; {
 		f, size := readADTS(data)
 		// After a loss the PES packet may start inside a frame, where one header may be chance.
 		if searching = size == 0 || searching && !framed(data); searching {
@@ -141,9 +142,10 @@ func (s *Segmenter) addAudio(pes mpegts.Frame) error {
 		}
 		// A copy, or one frame would keep the whole PES packet in memory.
 		f.pts, f.data, data, a.due = a.due, bytes.Clone(data[:size]), data[size:], a.due+f.duration
-		if err := s.queueAudio(f); err != nil {
+		if err := s.clockAudio(f, follows); err != nil {
 			return err
 		}
+		follows = true
 	}
 	a.rest = bytes.Clone(data)
 	return nil
@@ -169,10 +171,10 @@ func (a *audioTrack) before(end ticks) (n int) {
 	return n
 }
 
-// source returns the frames in [from, to).
-func (a *audioTrack) source(from, to int) (source []mpegts.Frame) {
+// source returns the frames in [from, to), with an offset taken off their times.
+func (a *audioTrack) source(from, to int, offset ticks) (source []mpegts.Frame) {
 	for _, f := range a.frames[min(from, to):to] {
-		source = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.pts.stamp(), Data: f.data})
+		source = append(source, mpegts.Frame{PTS: (f.pts - offset).stamp(), DTS: (f.pts - offset).stamp(), Data: f.data})
 	}
 	return source
 }

@@ -41,18 +41,23 @@ func (v *videoTrack) preRollKnown() bool {
 	return i < len(v.frames)-1 || !v.frames[i].key || v.frames[i].pts <= v.last+1
 }
 
-// steadyEnd returns where the unshown frames end, if they are evenly spaced and so have no room for another between them.
-func (v *videoTrack) steadyEnd() (end ticks, steady bool) {
-	var room [128]ticks
-	times := room[:0]
+// unshownTimes appends when the unshown frames are shown, in order.
+func (v *videoTrack) unshownTimes(times []ticks) []ticks {
 	for i := range v.frames {
 		if pts := v.frames[i].pts; pts > v.shown {
 			times = append(times, pts)
 		}
 	}
 	slices.Sort(times)
+	return times
+}
+
+// steadyEnd returns where the unshown frames end, if they are evenly spaced and so have no room for another between them.
+func (v *videoTrack) steadyEnd() (end ticks, steady bool) {
+	var room [128]ticks
+	times := v.unshownTimes(room[:0])
 	step := v.step()
-	if v.unsteady || len(times) < 2 || times[0]-v.shown >= step*3/2 {
+	if v.unsteady || v.awaits() > 0 || len(times) < 2 || times[0]-v.shown >= step*3/2 {
 		return 0, false
 	}
 	for i, t := range times[1:] {

@@ -80,13 +80,15 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 	if s.open != nil {
 		limit = max(limit, s.open.floor)
 	}
-	s.holdPicture(min(limit, s.target))
+	if v.awaits() == 0 {
+		s.holdPicture(min(limit, s.target))
+	}
 	p := v.plan(limit)
 	if s.open == nil {
 		if v.anyShown() && s.expectsAudio() && p.first-s.start > validate.LongestStill {
 			return nil // It will need the last picture, if audio comes.
 		}
-		if p.kept == 0 || !v.preRollKnown() || !v.rateKnown() || !s.tracksKnown() {
+		if p.kept == 0 || !v.preRollKnown() || !v.rateKnown() || !s.tracksKnown() || s.rateInDoubt() {
 			return nil
 		}
 		s.openSegment(p.preRoll, true, s.expectsAudio(), s.target)
@@ -147,7 +149,7 @@ func (s *Segmenter) openSegment(preRoll uint32, hasVideo, hasAudio bool, nominal
 	now, audio := tracks{audio: s.tracks.audio}, mpegts.Codec(0)
 	if hasVideo {
 		s.video.outruns(s.video.rate()) // After a pause, or the segment would end at its first frame.
-		now, header.FrameRate = s.video.in(now), s.video.rate()
+		now, header.FrameRate = s.video.in(now), s.video.declaredRate()
 		header.KeyframeShare = s.video.share.Percent()
 	}
 	if hasAudio {
@@ -165,7 +167,7 @@ func (s *Segmenter) discontinuous(now tracks) bool {
 // send emits what has not been sent of a plan and of so many audio frames, if there is any or the chunk is the last.
 func (s *Segmenter) send(p plan, audioFrames int, c Chunk) error {
 	o := s.open
-	video, audio := s.video.source(p, o.videoSent), s.audio.source(o.audioSent, audioFrames)
+	video, audio := s.video.source(p, o.videoSent, s.offset), s.audio.source(o.audioSent, audioFrames, s.offset)
 	if len(video)+len(audio) == 0 && !c.Last {
 		return nil
 	}

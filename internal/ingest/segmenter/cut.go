@@ -23,7 +23,9 @@ const (
 func (s *Segmenter) cutBefore(f *videoFrame) error {
 	v := &s.video
 	here, next := min(v.end(), f.pts), f.pts+v.step()
-	if f.pts-here < v.step()/2 {
+	if even := (f.pts - v.top) / ticks(f.awaits+1); f.awaits > 0 && even < v.step()*7/8 {
+		here = v.top + min(even, second/usualTop) // The rate has risen, and the next B-frame may be shown at any moment.
+	} else if f.pts-here < v.step()/2 {
 		here = f.pts
 	}
 	if s.spansPause(f, here) {
@@ -41,9 +43,10 @@ func (s *Segmenter) cutBefore(f *videoFrame) error {
 		return nil
 	case v.unshown() == 0, here < s.start+ms:
 		return nil
+	case s.surges(f, here):
 	case s.endsSoon(f.pts, v.step()):
 		return nil
-	case here >= s.target, !fits && here-s.start >= minLocked, !leads && s.surges(here):
+	case here >= s.target, !fits && here-s.start >= minLocked:
 	case !fits, leads, s.target-here > next-s.target, s.open != nil && !f.key && next-s.target <= overshoot:
 		return nil
 	}
@@ -59,7 +62,7 @@ func (s *Segmenter) endsSoon(now, frame ticks) bool {
 	if s.horizon == nil {
 		return false
 	}
-	last := now.near(*s.horizon)
+	last := now.near(s.horizon.Add(int64(s.clock.offset())))
 	return last >= now && last+frame-s.start <= maxLength
 }
 

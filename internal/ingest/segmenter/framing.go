@@ -27,6 +27,22 @@ type picture struct {
 	// untimed says that the timestamps belong to an earlier picture of that message.
 	untimed bool
 	damaged bool
+	// offset is what has been added to the sender's timestamps.
+	offset ticks
+	// afterHole says that frames may be missing just before it, and shaken that its timestamps may not fit theirs.
+	afterHole, shaken bool
+	// awaits counts the B-frames that its order count, or an earlier frame's, has left room for and that have yet to come.
+	awaits int
+	// advanced says that its decoding time has been moved earlier, to make room for B-frames.
+	advanced bool
+}
+
+// orderStep is by how much the order rises from one frame to the next. H.264 counts fields.
+func (p *picture) orderStep() int64 {
+	if p.codec == mpegts.H264 {
+		return 2
+	}
+	return 1
 }
 
 type framer struct {
@@ -125,11 +141,12 @@ func onlyZeros(data []byte) bool {
 // That is in time at the start of a broadcast. If the frame has been sent, a decoder conceals the loss.
 func (s *Segmenter) mend(codec mpegts.Codec, data []byte) (rest []byte) {
 	end := h26x.EndOfPicture(h26x.Codec(codec), data)
-	switch v, m := &s.video, &s.interleaver; {
+	switch v, c, m := &s.video, &s.clock, &s.interleaver; {
 	case s.framer.field != nil:
 		s.framer.field.Data = append(s.framer.field.Data, data[:end]...)
-	case s.strays.picture != nil:
-		s.strays.picture.Data = append(s.strays.picture.Data, data[:end]...)
+	case len(c.video.held) > 0:
+		last := c.video.held[len(c.video.held)-1].picture
+		last.Data, c.bytes = append(last.Data, data[:end]...), c.bytes+end
 	case len(s.retimer.waiting) > 0:
 		last := &s.retimer.waiting[len(s.retimer.waiting)-1]
 		last.Data = append(last.Data, data[:end]...)
@@ -193,7 +210,7 @@ func (s *Segmenter) addFrame(p picture) error {
 		f.timed, f.since = p.dts, 0
 	}
 	f.since++
-	return s.paceVideo(p)
+	return s.clockVideo(p)
 }
 
 // releaseFrames passes on all that waits for more video.
@@ -211,7 +228,7 @@ func (s *Segmenter) releaseFrames() error {
 			return err
 		}
 	}
-	if err := s.releasePicture(); err != nil {
+	if err := s.judge(&s.clock.video, true); err != nil {
 		return err
 	}
 	return s.retimer.release(0, s.queueVideo)

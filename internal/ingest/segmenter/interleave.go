@@ -3,6 +3,7 @@ package segmenter
 import (
 	"slices"
 
+	"github.com/tombola-live/tombola/internal/media/h26x"
 	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
@@ -22,8 +23,6 @@ const (
 	maxVideoLag = 4 * second
 	// A lag is forgotten by one part in lagMemory of the time that passes.
 	lagMemory = 64
-	// After a clock has gone back, the other has graceTime to follow.
-	graceTime = 3 * second
 )
 
 // A queued frame is a picture or a block of sound, with its decoding time on the interleaver's clock.
@@ -50,16 +49,16 @@ type lane struct {
 	// lag is how far it has lately come behind the other. absent says that it is no longer waited for beyond that.
 	lag    ticks
 	absent bool
-	// waited is how much of it has come since its queue was empty.
-	waited ticks
+	// waited is how much of it has come since its queue was empty, and skipped how far its timestamps have leapt meanwhile.
+	waited, skipped ticks
 }
 
 type interleaver struct {
 	video, audio lane
-	// now is the time of the last frame, age how much of the stream has come, and grace what is left of graceTime.
-	now, age, grace ticks
-	bytes           int
-	mute            mute
+	// now is the time of the last frame, and age how much of the stream has come.
+	now, age ticks
+	bytes    int
+	mute     mute
 }
 
 // Expect says which tracks the stream has declared. Its first segment waits for them.
@@ -74,7 +73,7 @@ func (s *Segmenter) queueVideo(p picture) error {
 	// Players that start without video never add it, so a first picture that is late is shown from the start.
 	if early := m.audio.queue; !m.video.begun && !s.running && p.Key && len(early) > 0 && at-early[0].at > validate.LongestStill && at-early[0].at <= skew {
 		still, by := p, int64(early[0].at-at)
-		still.pts, still.dts, still.Data = p.pts.Add(by), p.dts.Add(by), slices.Clone(p.Data)
+		still.pts, still.dts, still.Data = p.pts.Add(by), p.dts.Add(by), slices.Clone(h26x.WithoutCaptions(h26x.Codec(p.codec), p.Data))
 		m.push(&m.video, queued{at: early[0].at, picture: &still})
 	}
 	return s.interleave(&m.video, &m.audio, queued{at: at, picture: &p})
@@ -99,24 +98,17 @@ func (s *Segmenter) interleave(own, other *lane, q queued) error {
 	if !own.begun {
 		step = 0
 	}
-	if step < -jitter {
-		m.grace = graceTime
-	}
-	// Timestamps on different clocks give no order.
-	unordered := m.grace > 0 || len(own.queue) >= maxFrames || other.begun && !other.absent && apart(q.at, other.newest) > skew
-	if unordered {
-		if err := s.releaseQueues(); err != nil {
-			return err
-		}
-	} else if other.begun {
+	if other.begun && other.newest-q.at <= skew {
 		own.learn(q.at, step, other.newest)
 		m.video.lag = min(m.video.lag, maxVideoLag)
 	}
 	if len(own.queue) == 0 {
-		own.waited = 0
+		own.waited, own.skipped = 0, 0
 	}
-	if step > 0 && !isJump(step, own.step) {
-		own.waited, m.grace = own.waited+step, max(m.grace-step, 0)
+	if outpaces(step, own.step) {
+		own.skipped += step
+	} else if step > 0 {
+		own.waited += step
 		if own == &m.video || !m.video.begun || m.video.absent {
 			m.age += step
 		}
@@ -125,14 +117,11 @@ func (s *Segmenter) interleave(own, other *lane, q queued) error {
 	if !other.begun {
 		own.otherWas = q.at
 	}
-	if m.push(own, q); unordered {
+	if m.push(own, q); len(own.queue) > maxFrames {
 		return s.releaseQueues()
 	}
 	return s.releaseReady()
 }
-
-// isJump reports whether a step between two timestamps is too long to be the stream's own pace.
-func isJump(step, before ticks) bool { return max(step, -step) > pause+2*max(before, 0) }
 
 // learn notes how late a frame has come. One that trickles in, with the other track running on, teaches nothing.
 func (l *lane) learn(at, step, other ticks) {
@@ -148,9 +137,12 @@ func (l *lane) learn(at, step, other ticks) {
 func (s *Segmenter) releaseReady() error {
 	m := &s.interleaver
 	for l := m.earlier(); l != nil; l = m.earlier() {
-		other, lead, patience := &m.audio, videoLead, basePatience
+		other, pacer, lead, patience := &m.audio, &s.clock.audio, videoLead, basePatience
 		if l == other {
-			other, lead, patience = &m.video, audioLead, min(patience, s.target-s.video.last+viewerSlack)
+			other, pacer, lead, patience = &m.video, &s.clock.video, audioLead, min(patience, s.target-s.video.last+viewerSlack)
+		}
+		if len(pacer.held) > 0 {
+			patience = forever // It has not paused: its frames are in doubt.
 		}
 		if len(other.queue) == 0 && m.waits(l, other, lead, patience) {
 			return nil
@@ -168,7 +160,7 @@ func (m *interleaver) waits(l, other *lane, lead, patience ticks) bool {
 	if !other.expected || other.begun && at <= other.newest+lead {
 		return false
 	}
-	far := !other.begun || l.newest-other.newest > max(patience, other.lag+second)
+	far := !other.begun || l.newest-l.skipped-other.newest > max(patience, other.lag+second)
 	other.absent = other.absent || far && l.waited > leastWait && max(m.age, l.waited) > opening
 	return !other.absent || at > l.newest-other.lag
 }
@@ -196,7 +188,7 @@ func (s *Segmenter) releaseQueues() error {
 
 // releaseAll waits no longer, since the stream or a file of it has ended.
 func (s *Segmenter) releaseAll() error {
-	if err := s.releaseStrays(); err != nil {
+	if err := s.judgeAll(); err != nil {
 		return err
 	}
 	// Audio that is only behind will be in the next file.
@@ -218,7 +210,13 @@ func (s *Segmenter) release(l *lane) error {
 	} else {
 		l.queue[0], l.queue = queued{}, l.queue[1:]
 	}
-	if m.bytes -= q.bytes(); q.picture == nil {
+	if m.bytes -= q.bytes(); s.clock.leaps(&q, &s.video) {
+		m.mute.first, m.mute.last, m.mute.filling = q.at, q.at, false
+		if err := s.skipTo(q.at); err != nil {
+			return err
+		}
+	}
+	if q.picture == nil {
 		return s.passAudio(q)
 	}
 	return s.passVideo(q)

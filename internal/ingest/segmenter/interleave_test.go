@@ -11,6 +11,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // requireBothTracks demands that each segment has sound near its first picture, and that none breaks the timeline.
@@ -112,4 +113,33 @@ func TestATrackThatComesTooLateIsNamedAndAPauseIsNot(t *testing.T) {
 			require.Equal(t, []bool{track == mpegts.AAC}, named)
 		}
 	})
+}
+
+// lateFrom returns a stream in which a track sends nothing for a time, and then all that it has kept.
+func lateFrom(e encoder, track mpegts.Codec, from, length int64) []input {
+	inputs := e.inputs()
+	for i, in := range inputs {
+		if in.codec == track && in.sent >= from && in.sent < from+length {
+			inputs[i].sent = from + length
+		}
+	}
+	return inSendingOrder(inputs)
+}
+
+func TestAfterVideoThatCameTooLateTheSoundIsInSync(t *testing.T) {
+	for _, length := range []int64{4 * second, 7 * second, 12 * second} {
+		const frames = 3600
+		v := cutDeclared(t, lateFrom(encoder{step: 750, frames: frames, gop: 120, audio: true}, mpegts.H264, 6*second, length), always)
+		pictures, sounds := v.played()
+		require.Len(t, sounds, 30*second/audioStep+1)
+		require.Zero(t, sounds[1350][0].at.Sub(pictures[3456][0].at), "at 28.8 s, after video was %d s late", length/second)
+	}
+}
+
+func TestATracksFirstLongLatenessLosesNoFrame(t *testing.T) {
+	if knownbug.Fails(t, "sound was lost") {
+		return
+	}
+	inputs := lateFrom(encoder{step: 3000, frames: 540, gop: 60, audio: true}, mpegts.AAC, 7*second, 4*second)
+	require.Equal(t, sounds(inputs), len(cutDeclared(t, inputs, always).sounds), "sound was lost")
 }

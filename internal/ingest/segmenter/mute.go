@@ -13,23 +13,17 @@ type mute struct {
 	// filling says that the last frame was silence. dropped counts the real ones since then that came too late.
 	filling bool
 	dropped int
-	// The video that has passed runs from its last jump to last, and step is its last interval.
-	from, last, step ticks
-	begun            bool
+	// The video that has passed runs from first, which ended the last pause of all tracks, to last.
+	first, last ticks
+	begun       bool
 }
 
 func (s *Segmenter) passVideo(q queued) error {
 	m, u := &s.interleaver, &s.interleaver.mute
-	step := q.at - u.last
-	if !u.begun || isJump(step, u.step) || step < -jitter {
-		if u.from, step = q.at, min(step, length); u.filling {
-			u.next = q.at
-		}
-	}
 	if !u.begun {
-		step = 0
+		u.first = q.at
 	}
-	u.last, u.step, u.begun = q.at, step, true
+	u.last, u.begun = q.at, true
 	var err error
 	if len(m.audio.queue) > 0 {
 		err = s.fill(min(q.at, m.audio.queue[0].at))
@@ -44,7 +38,7 @@ func (s *Segmenter) passVideo(q queued) error {
 
 func (s *Segmenter) passAudio(q queued) error {
 	u := &s.interleaver.mute
-	if late := u.next - q.at; u.filling && late > q.length/2 && (late <= skew || u.dropped < maxKept) {
+	if late := u.next - q.at; u.filling && late > q.length/2 {
 		if u.dropped++; u.dropped == maxKept+1 && s.OnLate != nil {
 			s.OnLate(true)
 		}
@@ -63,7 +57,7 @@ func (s *Segmenter) passAudio(q queued) error {
 // fill adds silence up to a time. Players get over a short hole by themselves.
 func (s *Segmenter) fill(until ticks) error {
 	u := &s.interleaver.mute
-	from := max(u.next, u.from)
+	from := max(u.next, u.first)
 	if u.like.data == nil || !u.filling && (until-from <= slack || until-from > 2*skew) || until-from < u.like.duration/2 {
 		return nil
 	}

@@ -1,6 +1,9 @@
 package segmenter
 
-import "github.com/tombola-live/tombola/internal/media/validate"
+import (
+	"github.com/tombola-live/tombola/internal/media/h26x"
+	"github.com/tombola-live/tombola/internal/media/validate"
+)
 
 // This file keeps the last picture on screen while the video pauses or thins out and the audio goes on,
 // as when a shared screen is still. Players stall on a segment that lacks a track which they began with.
@@ -29,7 +32,7 @@ func (s *Segmenter) stillUntil(now ticks) ticks {
 }
 
 // holdPicture begins the segment with the last picture again, if its audio would otherwise begin long before its video.
-// The frames from which that is decoded become its pre-roll.
+// The frames from which that is decoded become its pre-roll. Its captions have been shown, and are taken out.
 func (s *Segmenter) holdPicture(end ticks) {
 	v := &s.video
 	if s.open != nil || !v.anyShown() || s.start <= v.shown || s.audio.before(end) == 0 {
@@ -41,6 +44,10 @@ func (s *Segmenter) holdPicture(end ticks) {
 	by, all := s.start-v.shown, v.unshown() == 0
 	for i := range v.frames {
 		f := &v.frames[i]
+		if f.pts == v.shown {
+			data := h26x.WithoutCaptions(h26x.Codec(v.codec), f.data)
+			v.bytes, f.data = v.bytes+len(data)-len(f.data), append(f.data[:0], data...)
+		}
 		if f.pts <= v.shown {
 			f.pts += by
 		}
@@ -48,22 +55,20 @@ func (s *Segmenter) holdPicture(end ticks) {
 			f.dts += by
 		}
 	}
-	v.shown, v.top, v.lateLeft = s.start-1, max(v.top, s.start), maxLate
+	v.shown, v.top, v.late = s.start-1, max(v.top, s.start), new(0)
 }
 
-// admitLate moves a frame from before a pause to the present, and reports whether it is one. It is no jump of the clock.
-func (s *Segmenter) admitLate(f *videoFrame) bool {
+// admitLate moves a frame from before a pause to the present.
+func (s *Segmenter) admitLate(f *videoFrame) {
 	v := &s.video
-	follows := f.dts >= v.sent-jitter
-	if v.sent = f.dts; v.lateLeft == 0 || !follows || f.pts > s.start && f.dts >= s.now()-skew {
-		v.lateLeft = 0
-		return false
+	if v.late == nil || f.pts > s.start && f.dts >= s.now()-skew {
+		v.late = nil
+		return
 	}
-	if v.lateLeft--; v.lateLeft == maxLate-maxKept-1 && s.OnLate != nil {
+	if *v.late++; *v.late == maxKept+1 && s.OnLate != nil {
 		s.OnLate(false)
 	}
 	f.pts = max(f.pts, s.start)
-	return true
 }
 
 // spansPause reports whether a segment that ended here would run far ahead of its audio. That is so for

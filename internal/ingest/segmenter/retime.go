@@ -29,6 +29,8 @@ type retimer struct {
 	// left has the places that correspond to the last frames to leave, and lastDTS is the decoding time of the very last.
 	left    []mpegts.Time
 	lastDTS mpegts.Time
+
+	advancer advancer
 }
 
 type waitingPicture struct {
@@ -36,12 +38,8 @@ type waitingPicture struct {
 	placed bool
 }
 
-const (
-	// retimeJump is a step in the timestamps across which no frames are reordered.
-	retimeJump = int64(3 * second)
-	// maxWaiting is more than the longest run of B-frames, and those that follow it.
-	maxWaiting = 3 * h26x.MaxReorder
-)
+// maxWaiting is more than the longest run of B-frames, and those that follow it.
+const maxWaiting = 3 * h26x.MaxReorder
 
 func (r *retimer) bytes() (total int) {
 	for i := range r.waiting {
@@ -51,8 +49,7 @@ func (r *retimer) bytes() (total int) {
 }
 
 func (r *retimer) add(p picture, emit func(picture) error) error {
-	step := p.dts.Sub(r.last.dts)
-	jumped := max(step, -step) > retimeJump || p.codec != r.last.codec
+	jumped := p.offset != r.last.offset || p.codec != r.last.codec
 	if jumped || p.Key && r.active && !r.faulted || len(r.waiting) >= maxWaiting {
 		if err := r.release(0, emit); err != nil {
 			return err
@@ -64,9 +61,10 @@ func (r *retimer) add(p picture, emit func(picture) error) error {
 			r.offset = p.pts.Sub(p.dts)
 		}
 	}
-	if jumped {
-		r.lastDTS = p.dts.Add(-1)
-	} else if r.judge(&p) && !r.active {
+	if p.codec != r.last.codec {
+		r.lastDTS = p.dts.Add(min(r.offset, 0) - 1)
+	}
+	if !jumped && r.judge(&p) && !r.active {
 		r.active, r.depth = true, max(p.Coding.Reorder, 2)
 	}
 	if !p.Ordered {
@@ -74,7 +72,8 @@ func (r *retimer) add(p picture, emit func(picture) error) error {
 	}
 	r.last, r.top = p, max(r.top, p.Order)
 	r.last.Data = nil
-	if !r.active {
+	if r.advancer.note(&p, r.offset); !r.active {
+		r.advancer.advance(&p, r.lastDTS)
 		r.lastDTS = p.dts
 		return emit(p)
 	}
@@ -102,11 +101,7 @@ func (r *retimer) judge(p *picture) bool {
 		return true
 	}
 	// By the time that its B-frames prove a frame's timestamp wrong, it would have been sent. The room for them shows earlier.
-	next := r.top + 1
-	if p.codec == mpegts.H264 {
-		next++ // It counts fields.
-	}
-	if p.Order > next && !r.varied && !r.doubted {
+	if p.Order > r.top+p.orderStep() && !r.varied && !r.doubted {
 		r.doubted = true
 		return true
 	}
@@ -131,7 +126,7 @@ func (r *retimer) release(unplaced int, emit func(picture) error) error {
 		if p.dts = r.lastDTS.Add(1); len(r.left) > r.depth {
 			p.dts, r.left = r.left[0], r.left[1:]
 		}
-		r.lastDTS = p.dts
+		r.lastDTS, p.advanced = p.dts, true
 		if err := emit(p); err != nil {
 			return err
 		}

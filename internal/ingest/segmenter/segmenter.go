@@ -11,7 +11,7 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// ticks count at 90 kHz. They are the sender's timestamps, without the wrap.
+// ticks count at 90 kHz. Unlike timestamps, they do not wrap.
 type ticks int64
 
 const (
@@ -36,7 +36,7 @@ type Segmenter struct {
 	Charge func(bytes int) error
 	// OnDamage, if set, is called for each video frame of which a part is known to be missing.
 	OnDamage func()
-	// OnLate, if set, is called for a track that came after its time had been filled, and so lost frames.
+	// OnLate, if set, is called for a track that came after its time had been filled or taken, and so lost frames.
 	OnLate func(audio bool)
 	// Room, if set, returns an empty buffer for a chunk that is not its segment's first. The chunk is written there if it fits.
 	Room func() []byte
@@ -44,7 +44,7 @@ type Segmenter struct {
 	emit func(Chunk) error
 	// A frame passes these in turn, on its way to its track.
 	framer      framer
-	strays      strays
+	clock       clock
 	outage      outage
 	retimer     retimer
 	interleaver interleaver
@@ -54,6 +54,8 @@ type Segmenter struct {
 	// The segment in the making begins at start and should end near target.
 	running       bool
 	start, target ticks
+	// offset is taken off its frames' times, which gives them the sender's timestamps again.
+	offset ticks
 	// open is nil until its header has been made.
 	open *openSegment
 	// cutEarly says that the last segment ended at its own last frame, and that no video has come since.
@@ -76,7 +78,7 @@ type tracks struct {
 
 // New returns a segmenter that calls emit with each chunk.
 func New(emit func(Chunk) error) *Segmenter {
-	return &Segmenter{emit: emit, video: videoTrack{sequence: h26x.Sequence{Buffer: segment.NewBuffer}}}
+	return &Segmenter{emit: emit, clock: clock{audio: pacer{audio: true}}, video: videoTrack{sequence: h26x.Sequence{Buffer: segment.NewBuffer}}}
 }
 
 // Add takes video in Annex B, usually one frame, or any number of AAC frames in ADTS. It does not keep the data.
@@ -85,7 +87,7 @@ func (s *Segmenter) Add(codec mpegts.Codec, frame mpegts.Frame) error {
 		return err
 	}
 	if codec == mpegts.AAC {
-		return s.paceAudio(frame)
+		return s.addAudio(frame)
 	}
 	return s.addMessage(codec, frame)
 }
@@ -115,10 +117,11 @@ func (s *Segmenter) Flush() error {
 }
 
 func (s *Segmenter) flushTimeline() error {
-	if err := s.placeStrays(); err != nil {
-		return err
+	// A moment of audio is left for the segment after an early cut. If that one's first picture
+	// breaks off, it gets no segment of its own, which would tell players that the video has gone.
+	if a := &s.audio; s.cutEarly && a.next <= s.start+slack {
+		a.frames = nil
 	}
-	s.takeTail()
 	return s.drain()
 }
 
@@ -146,15 +149,6 @@ func (s *Segmenter) Interrupt() error {
 		return err
 	}
 	return s.cut(end, end)
-}
-
-// takeTail removes the moment of audio that was left for the segment after an early cut. If that one's first picture
-// breaks off, or is on another clock, it gets no segment of its own, which would tell players that the video has gone.
-func (s *Segmenter) takeTail() (tail []audioFrame) {
-	if a := &s.audio; s.cutEarly && a.next <= s.start+slack {
-		tail, a.frames = a.frames, nil
-	}
-	return tail
 }
 
 // drain emits every frame that has a place on the timeline.

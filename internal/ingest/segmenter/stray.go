@@ -1,118 +1,207 @@
 package segmenter
 
 import (
-	"bytes"
+	"slices"
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
-// This file mends a timestamp that strays alone. Only the next one can tell it from a jump of the clock.
+// This file finds the frames that leave their track's pace, and mends those that only stray. Nothing but the frames after them can tell.
+
+const (
+	// audioWobble is how far sound may be from its pace without doubt. For a picture, that is one frame.
+	audioWobble = 30 * ms
+	// Frames that are bunched closer than this were stamped as they left a backlog.
+	bunched = 4 * ms
+	// A track has moved for good once it has gone on this long from its new time.
+	// Sound takes longer, so that a jump of both tracks is usually judged by the video.
+	videoProof, audioProof = jitter, 750 * ms
+)
 
 // A pacer follows one track's timestamps.
 type pacer struct {
-	begun bool
-	last  mpegts.Time
-	step  ticks
+	audio, begun bool
+	// offset takes the sender's timestamps to the timeline, where last is the time of the last frame that has passed.
+	offset, last ticks
+	// ahead is how long after that the last of the pictures that have passed is shown.
+	ahead ticks
+	// steps has the latest intervals between pictures, or the length of the last sound.
+	steps []ticks
+	// held are the frames that are in doubt, and those behind them.
+	held []arrival
+	// idle is how much of the other track has come since this one's last frame, which had the timestamp sent.
+	idle ticks
+	sent mpegts.Time
+	// moved is its last move of more than jitter, and movedAt is when that was.
+	moved, movedAt ticks
+	// far counts the frames in a row that were far behind the other track, and farSince is where that was when they became too many.
+	far      int
+	farSince ticks
+	// guessed says that the last frame was taken for a stray, for want of a next one.
+	guessed bool
 }
 
-// doubts reports whether a timestamp jumps. One that ends a pause has the other track to vouch for it.
-func (p *pacer) doubts(at mpegts.Time, other *pacer) bool {
-	return p.begun && isJump(ticks(at.Sub(p.last)), p.step) && (!other.begun || isJump(ticks(at.Sub(other.last)), 0))
+// An arrival is a picture or a block of sound, at the sender's decoding time.
+type arrival struct {
+	queued
+	// idle is its track's when it came. follows says that it has no timestamp of its own.
+	idle    ticks
+	follows bool
+	// shuffle is how many frames out of place a picture may rightly be stamped.
+	shuffle ticks
+	// guessed is as for a pacer, and jumped says that its track's offset changes here.
+	guessed, jumped bool
 }
 
-// returns reports whether next goes on from the last timestamp, and not from the doubtful one between them.
-func (p *pacer) returns(doubtful, next mpegts.Time) bool {
-	return next.Sub(p.last) > 0 && !isJump(ticks(next.Sub(p.last))/2, p.step) && isJump(ticks(next.Sub(doubtful)), p.step)
-}
-
-func (p *pacer) pass(at mpegts.Time) {
-	if step := ticks(at.Sub(p.last)); p.begun && step != 0 {
-		p.step = min(step, length)
+// pace is how long a frame lasts. One odd interval does not change it.
+func (p *pacer) pace() ticks {
+	if len(p.steps) == 0 {
+		return second / 30
 	}
-	p.begun, p.last = true, at
+	var room [3]ticks
+	steps := append(room[:0], p.steps...)
+	slices.Sort(steps)
+	return steps[(len(steps)-1)/2]
 }
 
-// strays has each track's pace, and its frame that has jumped, if any.
-type strays struct {
-	video, audio pacer
-	picture      *picture
-	sound        *mpegts.Frame
-}
+// adopt moves the track, with what has passed of it, to another offset.
+func (p *pacer) adopt(offset ticks) { p.offset, p.last = offset, p.last+offset-p.offset }
 
-func (t *strays) bytes() (total int) {
-	if t.picture != nil {
-		total += len(t.picture.Data)
+// due is when the next frame is expected.
+func (p *pacer) due() ticks { return p.last + p.pace() }
+
+// resumes is when the first held frame may come, if it is on another clock. The pictures that have passed keep their place,
+// though they have announced a pause, or a keyframe of another feed has cut their B-frames off.
+func (p *pacer) resumes() ticks {
+	top := p.last + p.ahead
+	if p.ahead > max(maxDelay*p.pace(), pause) {
+		return top
 	}
-	if t.sound != nil {
-		total += len(t.sound.Data)
+	if i := slices.IndexFunc(p.held, func(a arrival) bool { return !p.audio && a.picture.Key }); i >= 0 {
+		key := p.held[i].picture
+		shown := min(max(ticks(key.pts.Sub(p.held[0].picture.dts)), 0), skew)
+		return max(p.due(), top+p.pace()-shown)
 	}
-	return total
+	return p.due()
 }
 
-func (s *Segmenter) paceVideo(p picture) error {
-	t := &s.strays
-	if held := t.picture; held != nil && t.video.returns(held.dts, p.dts) {
-		dts := t.video.last.Add(p.dts.Sub(t.video.last) / 2)
-		if apart(ticks(held.pts.Sub(held.dts)), 0) <= maxReorder {
-			held.pts = held.pts.Add(dts.Sub(held.dts))
+// reached is how far the track has come, with the frames that are held.
+func (p *pacer) reached() ticks { return p.last + ticks(len(p.held))*p.pace() }
+
+// at returns the time of a held frame on the timeline.
+func (p *pacer) at(i int) ticks { return p.last.near((p.held[i].at + p.offset).stamp()) }
+
+// strayed returns how far the first held frame is from the track's pace, or 0 if that raises no doubt.
+func (p *pacer) strayed() ticks {
+	if len(p.held) == 0 {
+		return 0
+	}
+	step, pace := p.at(0)-p.last, p.pace()
+	var usual bool
+	switch shuffle := p.held[0].shuffle; {
+	case p.audio:
+		usual = apart(step, pace) <= audioWobble
+	case len(p.steps) == 0 && step >= 0:
+		usual = step <= maxLength
+	case shuffle > 0:
+		usual = apart(step, 0) <= pause+(2+shuffle)*pace
+	default:
+		usual = step >= 0 && step <= 2*pace+ms
+	}
+	if usual {
+		return 0
+	}
+	return step - pace
+}
+
+// mend restamps the first held frames if a later one has come at least half of the way back. Otherwise it returns for how
+// long they have gone on from their new time. A rate that merely changes has no frames that overlap, and is left alone.
+func (p *pacer) mend(strayed ticks) (mended bool, lasted ticks) {
+	pace, faulty, stamped := p.pace(), strayed < 0, p.at(0)
+	for n := 1; n < len(p.held); n++ {
+		at := p.at(n)
+		if step := at - p.at(n-1); step < bunched {
+			faulty = true
 		}
-		held.dts = dts
-	}
-	if err := s.releasePicture(); err != nil {
-		return err
-	}
-	if t.picture = &p; t.video.doubts(p.dts, &t.audio) {
-		return nil
-	}
-	return s.releasePicture()
-}
-
-func (s *Segmenter) releasePicture() error {
-	p := s.strays.picture
-	if s.strays.picture = nil; p == nil {
-		return nil
-	}
-	pace := &s.strays.video
-	// Timestamps that have never differed from the decoding times may be in the wrong order for a different reason.
-	trusted := !s.retimer.active && (s.retimer.varied || p.Coding.Reorder == 0)
-	afterHole := trusted && pace.begun && ticks(p.dts.Sub(pace.last)) > pace.step*3/2
-	if pace.pass(p.dts); s.outage.cutsOff(p, afterHole) {
-		if s.outage.lost > maxFrames {
-			return errNoKeyframe
-		} else if s.outage.lost == 1 && s.OnDamage != nil {
-			s.OnDamage()
+		if p.held[n].follows {
+			continue
 		}
-		return nil
+		if faulty && apart(at, p.last+ticks(n+1)*pace) <= apart(strayed, 0)/2 {
+			if !p.audio && at > p.last {
+				pace = min(pace, (at-p.last)/ticks(n+1))
+			}
+			p.restamp(n, pace)
+			return true, 0
+		}
+		if at-stamped >= bunched {
+			lasted += at - stamped
+		}
+		stamped = at
 	}
-	return s.retimer.add(*p, s.queueVideo)
+	return false, lasted
 }
 
-func (s *Segmenter) paceAudio(pes mpegts.Frame) error {
-	t := &s.strays
-	if held := t.sound; held != nil && !pes.Untimed && t.audio.returns(held.PTS, pes.PTS) {
-		held.Untimed = true
+// mendFirst restamps a track's first message if the next two go on from another time. It reports whether enough has come to tell.
+func (p *pacer) mendFirst() bool {
+	var next []int
+	for n := 1; n < len(p.held) && len(next) < 2; n++ {
+		if !p.held[n].follows {
+			next = append(next, n)
+		}
 	}
-	if err := s.releaseSound(); err != nil {
-		return err
+	pace := func(from, to int) (pace ticks, usual bool) {
+		step := p.at(from).near(p.at(to).stamp()) - p.at(from)
+		return step / ticks(to-from), step >= 0 && step <= maxLength || p.held[to].shuffle > 0
 	}
-	if !pes.Untimed && t.audio.doubts(pes.PTS, &t.video) {
-		t.sound = &mpegts.Frame{PTS: pes.PTS, Data: bytes.Clone(pes.Data)}
-		return nil
+	if len(next) == 0 {
+		return false
 	}
-	return s.addAudio(pes)
+	if _, usual := pace(0, next[0]); usual || len(next) == 1 {
+		return usual
+	}
+	if step, usual := pace(next[0], next[1]); usual {
+		p.last = p.at(next[0]) - ticks(next[0]+1)*step
+		p.restamp(next[0], step)
+	}
+	return true
 }
 
-func (s *Segmenter) releaseSound() error {
-	pes := s.strays.sound
-	if s.strays.sound = nil; pes == nil {
-		return nil
+// restamp spaces so many of the held frames evenly after the last.
+func (p *pacer) restamp(frames int, step ticks) {
+	for i := range frames {
+		by := p.last + ticks(i+1)*step - p.at(i)
+		if p.held[i].at += by; p.audio {
+			continue
+		}
+		pic := p.held[i].picture
+		pic.dts, pic.shaken = pic.dts.Add(int64(by)), true
+		// Its display time has strayed too, unless only the true decoding time is near it.
+		if delay := ticks(pic.pts.Sub(pic.dts)); apart(delay+by, 0) <= max(apart(delay, 0), maxDelay*step) {
+			pic.pts = pic.pts.Add(int64(by))
+		}
 	}
-	return s.addAudio(*pes)
 }
 
-func (s *Segmenter) releaseStrays() error {
-	if err := s.releasePicture(); err != nil {
-		return err
+// maxDelay is how many frames after its decoding a picture is usually shown, at most.
+const maxDelay = 10
+
+// A shuffler recognises video whose B-frames are stamped only with their display times, which go back and forth.
+type shuffler struct {
+	begun        bool
+	order, delay int64
+	// varied says that the delay from decoding to display has changed, and reordered that a frame was shown before an earlier one.
+	varied, reordered bool
+}
+
+// shuffle returns how many frames out of place a picture's decoding time may be.
+func (h *shuffler) shuffle(p *picture) ticks {
+	const most = 32
+	step, delay := p.Order-h.order, p.pts.Sub(p.dts)
+	if h.begun {
+		h.varied, h.reordered = h.varied || apart(ticks(delay), ticks(h.delay)) > 2*ms, h.reordered || p.Ordered && step < 0
 	}
-	return s.releaseSound()
+	if h.begun, h.order, h.delay = true, p.Order, delay; h.varied || !p.Ordered || p.Coding.Reorder == 0 || !h.reordered && (p.Key || step <= p.orderStep()) {
+		return 0
+	}
+	return min(apart(ticks(step), 0), most)
 }

@@ -1,10 +1,14 @@
 package segmenter_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -28,5 +32,80 @@ func TestARateThatRisesBeginsASegmentThatSaysSo(t *testing.T) {
 		if require.Contains(t, []uint32{15_000, 60_000}, seg.FrameRate); seg.FrameRate == 15_000 {
 			require.Len(t, e.Frames(capped), int(seg.Frames))
 		}
+	}
+}
+
+// atTimes returns the film with each picture shown at its time. An encoder decodes at the times of the frames that it was given before.
+func (f film) atTimes(times []int64) (inputs []input) {
+	delay := int(f.frames[0].PTS.Sub(f.frames[0].DTS) / f.step)
+	for i, in := range f.frames {
+		if in.sent = times[max(i-delay, 0)] + int64(min(i-delay, 0))*f.step; i > 0 && in.Key && i > len(times)-200 {
+			break
+		}
+		in.PTS, in.DTS = mpegts.Time(times[numberOf(in.Frame)]), mpegts.Time(in.sent)
+		inputs = append(inputs, in)
+	}
+	return inputs
+}
+
+func TestNoFrameIsLostOrMisplacedAsTheRateChanges(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	rapid.Check(t, func(t *rapid.T) {
+		film := rapid.SampledFrom(all).Draw(t, "film")
+		times := []int64{filmStart}
+		for len(times) < len(film.frames) {
+			step := second / rapid.SampledFrom([]int64{5, 10, 15, 24, 30, 40, 50, 60}).Draw(t, "rate")
+			for range rapid.IntRange(1, 150).Draw(t, "frames") {
+				times = append(times, times[len(times)-1]+step)
+			}
+		}
+		inputs := film.atTimes(times[:len(film.frames)])
+		frames := len(inputs)
+		if end := inputs[frames-1].sent; rapid.Bool().Draw(t, "audio") {
+			for n := 0; filmStart+int64(n)*audioStep < end; n++ {
+				inputs = append(inputs, sound(n, 2, filmStart+int64(n)*audioStep))
+			}
+		}
+		v := cutLive(t, inSendingOrder(inputs), drawPace(t))
+		pictures, _ := v.played()
+		require.Len(t, pictures, frames)
+		for n, showings := range pictures {
+			require.Equal(t, []showing{{0, mpegts.Time(times[n])}}, showings, "picture %d", n)
+		}
+		for _, seg := range v.segments {
+			if !strings.HasSuffix(film.name, "bframes=7") { // The next test has those.
+				seg.requireWholeUnderCap(t)
+			}
+		}
+	})
+}
+
+func TestALongRunOfBFramesThatIsFastInPartLosesNoneToTheCap(t *testing.T) {
+	if knownbug.Fails(t, "the cap dropped a frame") {
+		return
+	}
+	film := shoot(t, 24, x264+"keyint=170:bframes=7")
+	times := []int64{filmStart}
+	for n := 1; n < len(film.frames); n++ {
+		step := film.step
+		if n == 65 {
+			step = 8*film.step - 7*second/100
+		} else if n > 65 && n <= 72 {
+			step = second / 100
+		}
+		times = append(times, times[n-1]+step)
+	}
+	for _, seg := range cutLive(t, film.atTimes(times), always).segments {
+		seg.requireWholeUnderCap(t)
+	}
+}
+
+// requireWholeUnderCap demands that a segment whose header is within the default cap loses no frame to it.
+func (seg segment) requireWholeUnderCap(t require.TestingT) {
+	capped := proof.DefaultLadder()[2]
+	e, err := engine.Expect(engine.FFmpeg, &proof.Source{DurationMs: seg.DurationMs, LeadIn: seg.LeadIn, Frames: seg.Frames, FrameRate: seg.FrameRate}, seg.Data)
+	if require.NoError(t, err); capped.FrameStep(seg.FrameRate) == 1 {
+		require.Len(t, e.Frames(capped), int(seg.Frames), "the cap dropped a frame, at %d in 1,000 s", seg.FrameRate)
 	}
 }

@@ -6,19 +6,11 @@ import (
 	"github.com/tombola-live/tombola/internal/media/validate"
 )
 
-// This file puts frames on one timeline. The video's clock rules it, and the audio's does without video.
+// This file adds frames to the segment in the making, and ends it where the video changes shape or the sender's clock has jumped.
 
 const (
-	// A track that slips back by less than jitter is nudged forward. More is a jump.
-	jitter = 200 * ms
-	// A pause of all tracks is a jump once it exceeds pause by two frames.
-	pause = second
-	// Tracks that are further apart than skew are not on one clock.
-	skew = 8 * second
 	// Video has stopped once this much audio has come without it.
 	videoTimeout = 2 * second
-	// strayTimeout is how much audio waits for the video to jump with it.
-	strayTimeout = second
 	// parametersTimeout is how long keyframes may come without parameter sets, which some encoders repeat only now and then.
 	parametersTimeout = 10 * second
 	// keyframeTimeout is how long video may come that cannot be decoded. It names the cause before the connection counts as idle.
@@ -42,10 +34,8 @@ func apart(a, b ticks) ticks { return max(a-b, b-a) }
 
 func (s *Segmenter) addVideo(in picture) (err error) {
 	v := &s.video
-	f := videoFrame{dts: s.now().near(in.dts), key: in.Key, data: in.Data}
-	if f.pts = f.dts.near(in.pts); apart(f.pts, f.dts) > maxReorder {
-		f.pts = f.dts
-	}
+	f := videoFrame{dts: s.now().near(in.dts), key: in.Key, awaits: in.awaits, data: in.Data}
+	f.pts = f.dts.near(in.pts)
 	// A few encoders show frames before they decode them, which only the decoding time can put right.
 	f.dts = min(f.dts, f.pts)
 
@@ -60,12 +50,18 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 			return err
 		}
 	}
-	jumped := !s.admitLate(&f) && s.videoJumped(&f)
+	s.admitLate(&f)
+	// B-frames that are shown before an earlier frame stay with it, on the old clock.
+	jumped := in.offset != v.offset && in.offset != s.offset && (in.Key || f.pts > v.top) || !v.begun() && in.offset != s.offset
+	if jumped || in.offset == s.offset {
+		v.offset = in.offset
+	}
 	switch {
-	case jumped:
-		err = s.followVideo(&f)
-	case changed:
+	case changed, (jumped || v.skippedTo && v.unshown() == 0) && in.Key:
 		err = s.joinVideo(&f)
+	case jumped, s.outgrown(&in, &f):
+		v.order(&f)
+		err = s.endVideo(&f)
 	case s.open == nil && f.pts < v.frames[0].pts && v.shown < v.frames[0].pts:
 		return nil // It leads the first keyframe, and needs a GOP that never came.
 	default:
@@ -86,17 +82,62 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 	if err != nil {
 		return err
 	}
+	if v.begun() {
+		v.order(&f) // A cut may have held a picture.
+	}
+	if jumped {
+		s.offset, s.broken = in.offset, s.broken || s.tracks != tracks{}
+	}
 	if in.Key {
 		v.codec, v.picture, v.coding = in.codec, in.Picture, in.Coding
 	}
 	s.audio.alone, s.cutEarly = 0, false
-	if s.retimer.active && s.open == nil && v.begun() && v.frames[0].dts == v.frames[0].pts {
-		v.frames[0].dts-- // It passed before the fault showed. A transcoder tells by it whether frames are reordered.
+	if in.advanced && !v.advanced {
+		v.advanceKeys()
 	}
-	if err := v.append(f); err != nil || !jumped {
-		return err
+	v.advanced, v.skippedTo = in.advanced, false
+	return v.append(f)
+}
+
+// outgrown reports whether the segment in the making cannot take f. Late frames may have filled it, or it may have told a transcoder that no frames are reordered.
+func (s *Segmenter) outgrown(in *picture, f *videoFrame) bool {
+	v := &s.video
+	if v.late != nil && *v.late%(validate.MaxFrames/2) == 0 && *v.late > 0 {
+		return true
 	}
-	return s.placeStrays()
+	return in.advanced && !v.advanced && s.open != nil && v.coding.Unstated && v.frames[0].dts == v.frames[0].pts && f.pts > v.top
+}
+
+// skipTo ends a segment with the frames from before a pause of all tracks, and begins the next where that ends.
+func (s *Segmenter) skipTo(t ticks) error {
+	v, a := &s.video, &s.audio
+	// Frames that announced the pause may have ended the segment already.
+	if !s.running || t < s.start || s.broken && len(a.frames) == 0 && v.plan(t-pause).kept == 0 {
+		return nil
+	}
+	// B-frames may have been decoded before the pause, to be shown after it.
+	end, p := s.start, v.plan(t)
+	if p.kept > 0 {
+		end = max(end, p.shown+v.step())
+	}
+	// The moment of audio that an early cut has left goes with the next picture.
+	if len(a.frames) > 0 && (a.next > end+slack || p.kept == 0 && !s.cutEarly) {
+		end = a.next
+	}
+	if end = min(end, t); end > s.start || p.kept > 0 || s.open != nil {
+		if err := s.cutUpTo(end); err != nil {
+			return err
+		}
+		if err := s.cut(max(end, s.start+ms), t); err != nil {
+			return err
+		}
+	}
+	for i := range a.frames {
+		a.frames[i].pts += max(t-a.next, 0)
+	}
+	s.begin(t)
+	v.skippedTo = true
+	return nil
 }
 
 // skipVideo drops a frame that cannot be decoded. Before the first segment, its audio goes too:
@@ -105,7 +146,7 @@ func (s *Segmenter) skipVideo(at ticks) error {
 	v := &s.video
 	if v.skipped++; v.skipped == 1 {
 		v.skippedFor = 0
-	} else if step := at - v.skippedAt; step > 0 && step <= pause { // A jump of the clock is no wait.
+	} else if step := at - v.skippedAt; step > 0 && step <= pause {
 		v.skippedFor += step
 	}
 	v.skippedAt = at
@@ -129,49 +170,15 @@ func (s *Segmenter) skipVideo(at ticks) error {
 	return nil
 }
 
-func (s *Segmenter) videoJumped(f *videoFrame) bool {
-	v := &s.video
-	switch {
-	case !s.running:
-		return false
-	case !v.begun():
-		return apart(f.dts, s.now()) > skew
-	case f.dts < v.last-jitter, f.dts < s.now()-skew:
-		return true
-	case v.steps[1] == 0:
-		return f.dts-s.now() > maxLength
-	}
-	return f.dts-s.now() > pause+2*v.step()
-}
-
-// followVideo ends the timeline and starts another at f. Audio that is still on the old clock moves with it.
-func (s *Segmenter) followVideo(f *videoFrame) error {
-	v, a := &s.video, &s.audio
-	from := s.now()
-	if s.videoFlows() {
-		from = v.last + v.step()
-	}
-	tail := s.takeTail()
-	if err := s.drain(); err != nil {
-		return err
-	}
-	for i := range tail {
-		tail[i].pts += f.dts - from
-	}
-	a.frames = tail
-	a.next, a.offset = a.next+f.dts-from, a.offset+f.dts-from
-	if f.key {
-		v.restart(f)
-	} else {
-		v.shift(f.dts - v.last - v.step())
-		v.order(f)
-	}
-	s.begin(f.pts)
-	return nil
-}
-
 // joinVideo starts the video at the keyframe f, after ending what it had of another shape.
 func (s *Segmenter) joinVideo(f *videoFrame) error {
+	err := s.endVideo(f)
+	s.video.restart(f)
+	return err
+}
+
+// endVideo ends a segment with the video in hand, so that f begins the next.
+func (s *Segmenter) endVideo(f *videoFrame) error {
 	if f.pts-s.start > validate.LongestStill {
 		s.holdPicture(min(f.pts, s.target))
 	}
@@ -191,7 +198,6 @@ func (s *Segmenter) joinVideo(f *videoFrame) error {
 		}
 		s.target = s.start + length
 	}
-	s.video.restart(f)
 	return nil
 }
 
@@ -213,60 +219,16 @@ func (s *Segmenter) resumeVideo(f *videoFrame) error {
 	return nil
 }
 
-// placeAudio takes a frame with the sender's timestamp.
 func (s *Segmenter) placeAudio(f audioFrame) error {
 	a := &s.audio
-	if !s.running {
-		s.begin(f.pts)
-		a.next, a.begun = f.pts, true
-	}
-	switch late := f.pts + a.offset - a.next; {
-	case len(a.strays) > 0:
-	case a.begun && late >= -jitter && late <= pause:
-		return s.appendAudio(f)
-	case s.videoFlows() && apart(f.pts, s.video.last) <= skew && (!a.begun || a.offset != 0 || f.pts > a.next && f.pts <= s.video.last+pause):
-		// It has started, resumed, or followed the video's jump.
-		a.offset = 0
-		return s.appendAudio(f)
-	case !s.videoFlows():
+	// Segments follow the audio's clock only while there is no video.
+	if !s.running || f.jumped && f.offset != s.offset && !s.videoFlows() {
 		if err := s.drain(); err != nil {
 			return err
 		}
-		s.video.shift(f.pts - a.next)
 		s.begin(f.pts)
-		a.next, a.offset = f.pts, 0
-		return s.appendAudio(f)
-	case !a.begun || a.next < s.video.last-skew:
-		a.next = s.video.last
+		s.offset = f.offset
 	}
-	if a.strays = append(a.strays, f); ticks(len(a.strays))*f.duration < strayTimeout {
-		return nil
-	}
-	return s.placeStrays()
-}
-
-// placeStrays puts audio that jumped on the timeline: as it is if it fits the video, or else moved.
-func (s *Segmenter) placeStrays() error {
-	a := &s.audio
-	strays := a.strays
-	a.strays = nil
-	for i, f := range strays {
-		switch {
-		case i == 0 && apart(f.pts, s.video.last) <= skew && (s.fresh || f.pts > a.next):
-			a.offset = 0
-		case apart(f.pts+a.offset, a.next) > jitter:
-			a.offset = a.next - f.pts
-		}
-		if err := s.appendAudio(f); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (s *Segmenter) appendAudio(f audioFrame) error {
-	a := &s.audio
-	f.pts += a.offset
 	n := len(a.frames)
 	if n > 0 {
 		f.pts = max(f.pts, a.frames[n-1].pts+1)

@@ -19,7 +19,9 @@ const (
 type videoFrame struct {
 	pts, dts ticks
 	key      bool
-	data     []byte
+	// awaits is as for a picture.
+	awaits int
+	data   []byte
 }
 
 type videoTrack struct {
@@ -40,9 +42,13 @@ type videoTrack struct {
 	share     segment.ShareMeter
 	// unsteady says that a frame came between others that looked complete, so that only the next can show where they end.
 	unsteady bool
-	// sent is the sender's own time for the last frame. lateLeft is how many more may come from before a pause.
-	sent     ticks
-	lateLeft int
+	// offset and advanced are the last frame's.
+	offset   ticks
+	advanced bool
+	// skippedTo says that all tracks have paused since then.
+	skippedTo bool
+	// late, if set, says that a picture has been held, and counts the frames since then whose time it had taken.
+	late *int
 	// skipped counts the frames that came while there was no keyframe to decode them from.
 	skipped int
 	// skippedFor is how long those lasted, and skippedAt is the time of the last.
@@ -52,6 +58,14 @@ type videoTrack struct {
 }
 
 func (v *videoTrack) begun() bool { return len(v.frames) > 0 }
+
+// awaits counts the B-frames that are known to be yet to come, and are shown before a frame in hand.
+func (v *videoTrack) awaits() int {
+	if !v.begun() {
+		return 0
+	}
+	return v.frames[len(v.frames)-1].awaits
+}
 
 // in returns the tracks with this one's description.
 func (v *videoTrack) in(t tracks) tracks {
@@ -85,17 +99,18 @@ func (v *videoTrack) unshown() ticks { return v.top - v.shown }
 
 // restart forgets the frames in hand, since f is a keyframe that needs none of them.
 func (v *videoTrack) restart(f *videoFrame) {
-	v.frames, v.bytes, v.keys, v.intervals, v.skipped, v.lateLeft = nil, 0, nil, nil, 0, 0
+	v.frames, v.bytes, v.keys, v.intervals, v.skipped, v.late = nil, 0, nil, nil, 0, nil
 	v.shown, v.top, v.last = f.pts-1, f.pts-1, f.dts-v.step()
 }
 
-// shift moves frames that have all been shown onto a new timeline, where they may serve as pre-roll.
-func (v *videoTrack) shift(by ticks) {
+// advanceKeys gives a delay to the keyframes that passed before B-frames showed. Where a track does not say
+// how far frames are reordered, a transcoder tells by its source's first frame whether they are.
+func (v *videoTrack) advanceKeys() {
 	for i := range v.frames {
-		v.frames[i].pts += by
-		v.frames[i].dts += by
+		if f := &v.frames[i]; f.key && f.dts == f.pts && (i == 0 || v.frames[i-1].dts < f.dts-1) {
+			f.dts--
+		}
 	}
-	v.shown, v.top, v.last, v.keys = v.shown+by, v.top+by, v.last+by, nil
 }
 
 // order nudges timestamps that repeat or slip back, since a frame without a time of its own is lost.
@@ -181,12 +196,12 @@ func (v *videoTrack) plan(end ticks) plan {
 	return p
 }
 
-// source returns a plan's frames, without those before an index.
-func (v *videoTrack) source(p plan, from int) (source []mpegts.Frame) {
+// source returns a plan's frames, without those before an index, and with an offset taken off their times.
+func (v *videoTrack) source(p plan, from int, offset ticks) (source []mpegts.Frame) {
 	for _, f := range v.frames[min(max(from, p.from), p.to):p.to] {
 		// One that leads the keyframe needs the GOP before.
 		if f.pts >= v.frames[p.from].pts {
-			source = append(source, mpegts.Frame{PTS: f.pts.stamp(), DTS: f.dts.stamp(), Key: f.key, Data: f.data})
+			source = append(source, mpegts.Frame{PTS: (f.pts - offset).stamp(), DTS: (f.dts - offset).stamp(), Key: f.key, Data: f.data})
 		}
 	}
 	return source

@@ -98,12 +98,44 @@ const (
 	maxCaptionBytes = 250
 )
 
+func isCaption(kind int, payload []byte) bool {
+	return kind == seiRegistered && bytes.HasPrefix(payload, []byte(captionPrefix))
+}
+
+// WithoutCaptions returns an access unit with all its other messages. If it has no captions, that is the frame itself.
+func WithoutCaptions(codec Codec, frame []byte) []byte {
+	if !bytes.Contains(frame, []byte(captionPrefix)) {
+		return frame
+	}
+	number := func(to []byte, n int) []byte {
+		return append(append(to, bytes.Repeat([]byte{0xff}, n/0xff)...), byte(n%0xff))
+	}
+	var out []byte
+	for unit := range nals(frame) {
+		var others []byte
+		captioned := false
+		for kind, payload := range unit.messages(codec) {
+			if isCaption(kind, payload) {
+				captioned = true
+			} else {
+				others = append(number(number(others, kind), len(payload)), payload...)
+			}
+		}
+		if !captioned {
+			out = append(append(out, startCode...), unit...)
+		} else if header := map[Codec]int{H264: 1, HEVC: 2}[codec]; others != nil {
+			out = appendEscaped(out, slices.Concat(unit[:header], others, []byte{0x80}))
+		}
+	}
+	return out
+}
+
 // Captions returns an access unit's captions as an H.264 NAL unit with its start code, or nil if it has none.
 func Captions(codec Codec, frame []byte) []byte {
 	var messages []byte
 	for unit := range nals(frame) {
 		for kind, payload := range unit.messages(codec) {
-			if kind == seiRegistered && bytes.HasPrefix(payload, []byte(captionPrefix)) && len(messages)+len(payload) <= maxCaptionBytes {
+			if isCaption(kind, payload) && len(messages)+len(payload) <= maxCaptionBytes {
 				messages = append(append(messages, seiRegistered, byte(len(payload))), payload...)
 			}
 		}

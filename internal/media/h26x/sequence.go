@@ -24,12 +24,17 @@ type Sequence struct {
 	// active is the one that the last picture used, or a newer that has taken its place.
 	active *sps
 	held   []byte
+	// changed has the keys of the picture parameter sets that are new since the last keyframe. Every picture
+	// until the next is given them, so that none depends on a picture that may be dropped.
+	changed []int
 	// sawKey says that a keyframe has come, with or without the parameter sets to decode it.
 	sawKey bool
 	// turn holds since the last keyframe, and stated will from the next.
 	turn, stated Orientation
 	// statements counts the pictures that have given one.
 	statements int
+	// statedAtKey says that the last keyframe was among them, and statedSince that a later picture was.
+	statedAtKey, statedSince bool
 	// anchor is the order of the picture from which the next is counted.
 	anchor int64
 	// losses is as of the last picture, and lossesBefore as of the one before.
@@ -140,8 +145,12 @@ func (s *Sequence) keep(unit nal, role nalRole) error {
 	if total > 2*maxHeldBytes {
 		return fmt.Errorf("the %s parameter sets have more than %d KiB", s.codec, maxHeldBytes>>10)
 	}
-	// A set that changes between keyframes must reach the decoder with the next picture.
-	s.held = append(append(s.held, startCode...), unit...)
+	// Only a keyframe can take up another sequence, but the decoder must have it before the sets that rest on it.
+	if role != roleParameters {
+		s.held = append(append(s.held, startCode...), unit...)
+	} else if !slices.Contains(s.changed, key) {
+		s.changed = append(s.changed, key)
+	}
 	return nil
 }
 
@@ -161,14 +170,21 @@ func (s *Sequence) picture(first nal) (u Unit) {
 	s.lossesBefore = s.losses
 	u.Key = first.role(s.codec) == roleRefresh
 	// By the standard a message lapses here, but some tools write only one, and mean it to stay.
-	if header.restarts && s.statements > 1 {
+	// ffmpeg may write it behind each keyframe, where it belongs to the picture after.
+	if header.restarts && s.statements > 1 && (s.statedAtKey || !s.statedSince) {
 		s.stated = Orientation{}
 	}
+	before := s.statements
 	for unit := range nals(s.held) {
 		u.Key = u.Key || header.intra && recoveryPoint(unit)
 		if turn, ok := unit.orientation(s.codec); ok {
 			s.stated, s.statements = turn, s.statements+1
 		}
+	}
+	if states := s.statements > before; u.Key {
+		s.statedAtKey, s.statedSince = states, false
+	} else if states {
+		s.statedSince = true
 	}
 	if s.sawKey = s.sawKey || u.Key; s.active == nil {
 		u.Key = false
@@ -212,12 +228,18 @@ func (s *Sequence) assemble(picture []byte, key bool) []byte {
 	if s.codec == HEVC {
 		head = append(head[:4], 35<<1, 1, 0x50)
 	}
+	sets := s.changed
 	if key {
-		for _, k := range slices.Sorted(maps.Keys(s.sets)) {
-			head = append(append(head, startCode...), s.sets[k]...)
+		sets, s.changed = slices.Sorted(maps.Keys(s.sets)), nil
+	} else {
+		head = appendNALs(head, s.codec, s.held, nalRole.isSet)
+	}
+	for _, k := range sets {
+		if set, ok := s.sets[k]; ok {
+			head = append(append(head, startCode...), set...)
 		}
 	}
-	head = appendNALs(head, s.codec, s.held, func(r nalRole) bool { return !key || !r.isSet() })
+	head = appendNALs(head, s.codec, s.held, func(r nalRole) bool { return !r.isSet() })
 	if key && s.turn != (Orientation{}) {
 		head = appendOrientation(head, s.codec, s.turn)
 	}

@@ -20,6 +20,10 @@ type Decimator struct {
 	Interval int64
 }
 
+// Burst returns how long before its turn a frame may come, in a source that is nominally within a cap of that period.
+// One that is within it on average so loses no frame, though they come four at a time.
+func Burst(period int64) int64 { return period * 13 / 4 }
+
 // Decimator returns the rule for a source with video, whose nominal rate is that many frames in 1,000 s.
 // Frames that are copied depend on each other, so all are kept.
 func (f Form) Decimator(info *mpegts.Info, frameRate uint32, profile proof.Profile) Decimator {
@@ -28,8 +32,7 @@ func (f Form) Decimator(info *mpegts.Info, frameRate uint32, profile proof.Profi
 		return Decimator{}
 	}
 	d := Decimator{Period: second / int64(profile.MaxFrameRate)}
-	// A source that is within the cap on average loses no frame, though they come four at a time.
-	d.Burst = d.Period * 13 / 4
+	d.Burst = Burst(d.Period)
 	interval := max(1000*second/int64(max(frameRate, 1)), MinInterval)
 	if step := int64(profile.FrameStep(frameRate)); step > 1 {
 		d.Gap, d.Burst = min(step*interval-interval/2, d.Period*proof.CapTolerance/100), d.Period*3/4

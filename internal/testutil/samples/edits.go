@@ -140,6 +140,15 @@ func withoutOffsets(_ mpegts.Codec, video []mpegts.Frame) []mpegts.Frame {
 	return video
 }
 
+// withNegativeOffsets decodes every frame later, so that a keyframe is shown at once, and B-frames before they are decoded.
+func withNegativeOffsets(_ mpegts.Codec, video []mpegts.Frame) []mpegts.Frame {
+	delay := video[0].PTS.Sub(video[0].DTS)
+	for i := range video {
+		video[i].DTS = video[i].DTS.Add(delay)
+	}
+	return video
+}
+
 func without(index int) frameEdit {
 	return func(_ mpegts.Codec, video []mpegts.Frame) []mpegts.Frame { return slices.Delete(video, index, index+1) }
 }
@@ -290,6 +299,13 @@ func withWrongSum(section []byte) []byte { return append(section, "sum?"...) }
 func withoutAudioListed(section []byte) []byte {
 	section, _, _ = bytes.Cut(section, []byte("\x0f\xe1\x01"))
 	return summed(section)
+}
+
+// listedUnderAnotherID changes the PID in a track's entry of the PMT, which starts with these bytes.
+func listedUnderAnotherID(entry string) func([]byte) []byte {
+	return func(section []byte) []byte {
+		return summed(bytes.Replace(section, []byte(entry), []byte(entry[:2]+"\x55"), 1))
+	}
 }
 
 func withAbsentProgram(section []byte) []byte {

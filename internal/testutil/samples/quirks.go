@@ -74,6 +74,9 @@ var Quirks = []Quirk{
 	// Timestamps that disagree with the bitstream.
 	quirk("b-frames-no-offset.flv", avc, editTags(func(t *tag) { t.setOffset(0) })),
 	quirk("stamped-in-display-time.flv", avc, editTags(func(t *tag) { t.ms += t.offset(); t.setOffset(0) })),
+	quirk("negative-offsets.ts", avc, editFrames(withNegativeOffsets)),
+	quirk("depth-unstated-negative-offsets.ts", avc, editFrames(withNegativeOffsets, cutSPS(4))),
+	quirk("hevc-negative-offsets.ts", hevc, editFrames(withNegativeOffsets)),
 	quirk("hevc-no-offset.ts", hevc, editFrames(withoutOffsets)),
 	quirk("depth-unstated-no-offset.ts", avc, editFrames(withoutOffsets, cutSPS(4))),
 
@@ -152,12 +155,15 @@ var Quirks = []Quirk{
 
 	// Tables that mislead.
 	quirk("audio-not-in-pmt.ts", avc, editTables(withoutAudioListed)),
+	quirk("audio-under-another-id.ts", avc, editTables(listedUnderAnotherID("\x0f\xe1\x01"))),
+	quirk("video-under-another-id.ts", avc, editTables(listedUnderAnotherID("\x1b\xe1\x00"))).refused("lists it under another id"),
 	quirk("first-program-absent.ts", avc, editTables(withAbsentProgram)),
 	quirk("wrong-table-sums.ts", avc, editTables(withWrongSum)),
 
 	// Pictures that must be turned.
 	quirk("turned-left.flv", avc+" -vf transpose=clock"+turnedLeft+"rotate=90", nil),
 	quirk("upside-down.ts", avc+" -vf hflip,vflip"+turnedLeft+"rotate=180", nil),
+	quirk("turned-behind-each-keyframe.ts", avc+" -g 45 -vf transpose=clock"+turnedLeft+"rotate=90", editFrames(astride)),
 	quirk("mirrored.ts", avc+" -vf hflip"+turnedLeft+"flip=horizontal", nil),
 	quirk("turned-right-hevc.ts", hevc+" -vf transpose=cclock", editFrames(turnedRight)),
 }

@@ -1,0 +1,21 @@
+# A track's first long lateness loses its frames
+
+Known from the design of [the interleaver](interleaving.md), and still open.
+
+## How it shows
+
+A track that has been punctual stops for longer than 1.3 to 2.5 s while the other goes on, and then sends what it has kept. Silence or the last picture has been listed for that time. The frames are dropped, and the channel's status names the track.
+
+## Why no fix is possible
+
+Until the late frames come, the stream is byte for byte one whose track has paused. A pause must be listed while it lasts, since it may last for ever, and what is listed is final.
+So for any wait there is a lateness that outlasts it. Its frames can then be dropped, or be listed at another time, out of sync or beside repeated speech. No choice shows every frame once and in sync.
+A longer wait only moves the limit, and stalls viewers at every real pause.
+
+## What was fixed
+
+After 64 late pictures, the next was taken for a jump of the clock, and the sound [stayed out of sync](sound-stays-out-of-sync.md). Now the loss ends with the lateness.
+
+## Tests
+
+`TestATracksFirstLongLatenessLosesNoFrame`, marked as failing, and `TestAfterVideoThatCameTooLateTheSoundIsInSync`, in `internal/ingest/segmenter`.
