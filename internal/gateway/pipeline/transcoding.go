@@ -84,7 +84,7 @@ func milliseconds(ms uint32) time.Duration { return time.Duration(ms) * time.Mil
 func (t *transcoding) sole() bool { return t.in.Sole != nil && t.in.Sole() }
 
 // exposed reports whether another gateway may have had the trailer, so that outputs may have failed a check there.
-func (t *transcoding) exposed() bool { return t.reopened && !t.sole() }
+func (t *transcoding) exposed() bool { return t.reopened && !t.claim.Sole() }
 
 // mayBuy lets a closed source be checked though its position is given up.
 func (t *transcoding) mayBuy() bool { return t.closed.Load() || t.claim.Sure() }

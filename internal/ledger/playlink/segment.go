@@ -54,6 +54,9 @@ type Claim struct {
 	confirming, deciding bool
 	// mustOpen says that an Open is owed.
 	mustOpen bool
+	// alone says that the position was leased before any other gateway could pass a trailer on, and has been held since.
+	// sole is the publisher's word that no other was sent one.
+	alone, sole bool
 }
 
 // Claim makes no request. Call Close when the position is decided or given up. Until then no other gateway gets it while this one is alive, unless
@@ -103,7 +106,7 @@ func (g *remote) letsGo(at place, release func()) {
 		if cl.asked.After(cl.doubted) {
 			slog.Info("left a segment to another gateway", "channel", at.channel, "position", at.position, "cause", cause)
 		}
-		cl.doubted = time.Now()
+		cl.doubted, cl.alone = time.Now(), false
 		cl.mu.Unlock()
 	}
 }
@@ -126,7 +129,7 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	cmd := cl.client.aboutNominal(playlist.OpLease, cl.header, cl.nominalEnd)
 	cmd.Upload = cl.Upload
 	if cl.mustOpen = false; cl.whole != nil {
-		cmd = *cl.whole
+		cmd = cl.open()
 	}
 	cl.mu.Unlock()
 	if !cmd.Valid() {
@@ -136,6 +139,11 @@ func (cl *Claim) Take(ctx context.Context) (Opened, error) {
 	if err == nil && result.Entry == nil {
 		cl.mu.Lock()
 		defer cl.mu.Unlock()
+		if cl.asked.IsZero() {
+			cl.alone = result.DueIn > playlist.Deadline+earlyLimit
+		} else {
+			cl.alone = cl.held()
+		}
 		cl.asked = asked
 	}
 	return Opened{result.Entry, result.Reopened}, err
@@ -147,13 +155,16 @@ func (cl *Claim) End(trailer *segment.Trailer, sole bool) {
 	src, ingested := &trailer.Source, trailer.Ingested
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
-	cl.ended, cl.whole = ingested, &playlist.Command{
+	cl.ended, cl.sole, cl.whole = ingested, sole, &playlist.Command{
 		Op: playlist.OpOpen, Channel: src.Channel, Broadcast: src.Broadcast, Position: src.Position,
 		Source: proof.Digest(cl.client.network.Key, src), DurationMs: src.DurationMs, Discontinuity: src.Discontinuity,
-		Ingested: cl.client.reading(ingested), Sole: sole, Upload: playlist.Upload(trailer.Upload),
+		Ingested: cl.client.reading(ingested), Upload: playlist.Upload(trailer.Upload),
 	}
 	if cl.asked.IsZero() {
 		return
+	}
+	if time.Until(cl.nominalEnd) > earlyLimit {
+		cl.doubted = time.Now() // The group must hear of an early end before any worker does, or the next gateway would think itself alone.
 	}
 	wait := time.Until(ingested.Add(openAfter))
 	if late := ingested.Sub(cl.nominalEnd); late < 0 || late > lateLimit {
@@ -230,7 +241,7 @@ func (cl *Claim) setDeciding(deciding bool) (open playlist.Command) {
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
 	cl.deciding = deciding
-	return *cl.whole
+	return cl.open()
 }
 
 // Uploads are the files of an HTTP broadcast that a segment has a part of: the last, and how many before it.

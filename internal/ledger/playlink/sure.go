@@ -3,6 +3,8 @@ package playlink
 import (
 	"context"
 	"time"
+
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 )
 
 // sureEvery is how often a claim that is in doubt is looked at. That is rare, and a segment waits for it.
@@ -37,4 +39,20 @@ func (cl *Claim) Lapsed() bool {
 	cl.mu.Lock()
 	defer cl.mu.Unlock()
 	return !cl.group.heardSince(cl.asked, time.Now())
+}
+
+// Sole reports whether outputs of this segment cannot have failed a check at another gateway. Its publisher's word is not enough for that.
+func (cl *Claim) Sole() bool {
+	cl.mu.Lock()
+	defer cl.mu.Unlock()
+	return cl.sole && cl.held()
+}
+
+// held needs cl.mu, as does open.
+func (cl *Claim) held() bool { return cl.alone && cl.group.heardSince(cl.asked, time.Now()) }
+
+func (cl *Claim) open() playlist.Command {
+	cmd := *cl.whole
+	cmd.Sole = cl.sole && cl.held()
+	return cmd
 }

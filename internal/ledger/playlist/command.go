@@ -341,7 +341,7 @@ type Result struct {
 	Reopened bool
 	// Behind is the clock of the gateway that a Lease or an Open must wait for, or 0. It is for the leader, which keeps such an answer back.
 	Behind uint64
-	// DueIn, beside Behind, is the time left until the position becomes a gap, or 0 if that is unknown.
+	// DueIn, beside Behind or a Lease that is granted, is the time left until the position becomes a gap, or 0 if that is unknown.
 	DueIn time.Duration
 	// Notices answers Collect. Dropped counts those that were given up since the last answer to one.
 	Notices []Notice
@@ -355,6 +355,7 @@ func (r *Result) Fields(c *canon.Codec) {
 	canon.Optional(c, &r.Listed)
 	canon.Optional(c, &r.Entry)
 	c.Bool(&r.Reopened)
+	canon.U64(c, &r.DueIn)
 	canon.List(c, &r.Notices, MaxCollected)
 	canon.U64(c, &r.Dropped)
 }

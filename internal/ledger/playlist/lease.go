@@ -146,7 +146,7 @@ func (ch *channel) lease(now Time, cmd *Command) Result {
 		s.lease.expires = min(s.lease.expires, deadlineAt(now, s.nominal(), int64(cmd.AgeMs)))
 	}
 	if s.expires() > now {
-		return Result{Reopened: s.opened() || s.contested}
+		return Result{Reopened: s.opened() || s.contested, DueIn: s.dueIn(now)}
 	}
 	ch.gap(now, i)
 	return Result{Entry: new(s.entry)}
