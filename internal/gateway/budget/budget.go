@@ -24,6 +24,8 @@ type Budget struct {
 
 	mu     sync.Mutex
 	owners map[string]*account
+	// paying counts each owner's holds that are paid for.
+	paying map[string]int
 	// committed sums the larger of each owner's use and its reservation, and exceeds limit only by an overdraft.
 	committed, used, reserved int
 	swept                     time.Time
@@ -38,7 +40,7 @@ type account struct {
 
 // New returns a budget of that many bytes.
 func New(limit int) *Budget {
-	return &Budget{limit: limit, owners: map[string]*account{}, swept: time.Now()}
+	return &Budget{limit: limit, owners: map[string]*account{}, paying: map[string]int{}, swept: time.Now()}
 }
 
 // Limit returns the budget's size.
@@ -102,7 +104,7 @@ func (b *Budget) set(owner string, a *account, used, reserved int) {
 func (h *Hold) refusal(a *account, more int) error {
 	b, shared := h.budget, a.used+more-a.reserved
 	free := b.limit - b.committed + max(a.used-a.reserved, 0) - shared
-	if h.paidFor.Load() {
+	if h.paidFor.Load() || h.size > 0 && b.paying[h.owner] > 0 {
 		free += b.limit / 4
 	}
 	if more <= 0 || shared <= 0 || shared <= free {
@@ -126,7 +128,23 @@ type Hold struct {
 func (b *Budget) Hold(owner string) *Hold { return &Hold{budget: b, owner: owner} }
 
 // PaidFor says that a refusal would now waste work, so the hold may share an overdraft of a quarter of the budget. Any goroutine may call it.
-func (h *Hold) PaidFor() { h.paidFor.Store(true) }
+// So may its owner's other holds that have begun, since the rest of the segment passes through them.
+func (h *Hold) PaidFor() { h.setPaidFor(true) }
+
+func (h *Hold) setPaidFor(paid bool) {
+	if h.paidFor.Swap(paid) == paid {
+		return
+	}
+	b, change := h.budget, -1
+	if paid {
+		change = 1
+	}
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if b.paying[h.owner] += change; b.paying[h.owner] == 0 {
+		delete(b.paying, h.owner)
+	}
+}
 
 // Grow adds bytes to the hold, or is refused.
 func (h *Hold) Grow(bytes int) error { return h.Resize(h.size + bytes) }
@@ -155,7 +173,7 @@ func (h *Hold) Share() { h.sharers.Add(1) }
 func (h *Hold) Release() {
 	if h.sharers.Add(-1) < 0 {
 		h.sharers.Store(0)
-		h.paidFor.Store(false)
+		h.setPaidFor(false)
 		_ = h.Resize(0)
 	}
 }

@@ -33,6 +33,22 @@ func TestAHoldThatIsPaidForGrowsOnAFullBudgetButNotWithoutEnd(t *testing.T) {
 	require.ErrorIs(t, b.Hold("new").Grow(1), budget.ErrFull, "nothing starts until the overdraft is repaid")
 }
 
+// An encoder's frames are held by its connection and its segmenter before they are a part of the segment.
+func TestBuffersThatFeedASegmentThatIsPaidForGrowOnAFullBudget(t *testing.T) {
+	b := budget.New(1000)
+	frames, paid := b.Hold("encoder"), b.Hold("encoder")
+	require.NoError(t, frames.Grow(10))
+	require.NoError(t, paid.Grow(10))
+	for i := range 10 {
+		grab(b, fmt.Sprint("greedy-", i))
+	}
+	require.ErrorIs(t, frames.Grow(50), budget.ErrFull)
+	paid.PaidFor()
+	require.NoError(t, frames.Grow(50))
+	paid.Release()
+	require.ErrorIs(t, frames.Grow(50), budget.ErrFull)
+}
+
 func TestAnOwnerLeavesAsMuchAsItTakes(t *testing.T) {
 	b := budget.New(1000)
 	first, got := grab(b, "first")
