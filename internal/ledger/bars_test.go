@@ -1,6 +1,7 @@
 package ledger_test
 
 import (
+	"errors"
 	"testing"
 	"time"
 
@@ -22,9 +23,15 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 	go func() { _ = gateway.Run(n.ctx) }()
 	n.until(gateway.Ready)
 	var nonce [16]byte
-	start := func() (playlist.Broadcast, error) {
+	// A busy machine causes elections, and a call that meets one has no answer.
+	answered := func(call func() error) { n.until(func() bool { return !errors.Is(call(), playlink.ErrUnavailable) }) }
+	start := func() (b playlist.Broadcast, err error) {
 		nonce[0]++
-		return gateway.Start(n.ctx, "news", playlink.Start{Nonce: nonce, Ladder: proof.DefaultLadder()})
+		answered(func() error {
+			b, err = gateway.Start(n.ctx, "news", playlink.Start{Nonce: nonce, Ladder: proof.DefaultLadder()})
+			return err
+		})
+		return b, err
 	}
 	lists := func(b playlist.Broadcast, position proof.Position) bool {
 		source := &proof.Source{Channel: "news", Broadcast: b.Number, Position: position, DurationMs: 2000}
@@ -32,7 +39,12 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 		claim := gateway.Claim(n.ctx, new(source.Header()), time.Now(), nil)
 		defer claim.Close()
 		claim.End(&segment.Trailer{Source: *source, Ingested: time.Now()}, true)
-		entry, err := claim.Decide(n.ctx, playlink.Offer{Listing: listing, Until: gateway.Clock("news").Add(time.Minute), Checked: true})
+		var entry playlist.Entry
+		var err error
+		answered(func() error {
+			entry, err = claim.Decide(n.ctx, playlink.Offer{Listing: listing, Until: gateway.Clock("news").Add(time.Minute), Checked: true})
+			return err
+		})
 		return err == nil && !entry.Gap()
 	}
 	for _, suspend := range []func(bool){
@@ -47,7 +59,11 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 		require.True(t, lists(b, b.Next))
 		suspend(true)
 		require.False(t, lists(b, b.Next+1))
-		require.True(t, must(gateway.Read(n.ctx, "news", nil)).Ended)
+		answered(func() error {
+			view, err := gateway.Read(n.ctx, "news", nil)
+			require.True(t, errors.Is(err, playlink.ErrUnavailable) || err == nil && view.Ended, err)
+			return err
+		})
 		require.Error(t, second(start()))
 		suspend(false)
 	}
