@@ -14,6 +14,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
@@ -81,4 +82,28 @@ func TestADisputeThatCanNeverBeHeardIsClosed(t *testing.T) {
 
 	require.NoError(t, n.Referees[0].Start())
 	eventually(t, "its end", func() bool { return n.metric(n.Gateways[0], "open_disputes") == 0 })
+}
+
+func TestAnAccusedWorkerThatRetiresLeavesItsBondUntilTheRuling(t *testing.T) {
+	t.Parallel()
+	rules := checkingAll()
+	rules.RoundMs, rules.UnlockRounds = 250, rules.BookRounds+1
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Workers: 2, Rules: rules})
+	referee, cheat := n.Referees[0], n.Workers[0]
+	honest, err := engine.New(n.Network)
+	require.NoError(t, err)
+	n.impersonate(cheat, func(cfg *worker.Config) { cfg.Engine = wrongEngine{honest, new(atomic.Int64)} })
+	referee.Kill()
+	b := n.broadcaster("news", n.Gateways[0])
+	eventually(t, "a dispute", func() bool {
+		b.push(b.next())
+		return n.metric(n.Gateways[1], "open_disputes") > 0
+	})
+	n.tombola("worker", "retire", cheat.Key.String(), "--operator", "operator-1", "--key", n.OperatorKey("operator-1")).ok()
+	unlocked := n.inspect().Round + rules.UnlockRounds
+	eventually(t, "the unlock period to pass", func() bool { return n.inspect().Round > unlocked })
+
+	require.NoError(t, referee.Start())
+	eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
+	require.Equal(t, money.Bond(rules, 100), n.inspect().Convictions[0].Held)
 }

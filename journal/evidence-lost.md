@@ -21,6 +21,7 @@ A node that missed a ruling cannot reopen it, and a dispute that is heard twice 
 **What is left.** A gateway has no disk. If it is killed before any ledger node or referee has had the dispute, nothing that knew of it remains.
 A disk would shorten that time from an outage's length to a sync's, but not to nothing: the gateway can die between reading a receipt and any write. To everybody else that is a gateway that died just before the receipt came, and no referee has found anything.
 The segment's next gateway checks every job, so one cheat still gets nothing listed. `TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody` shows the loss, and is marked as expected to fail.
+Nodes also do not copy disputes from each other, so one is lost if every node is replaced before a referee has ruled. That was not attempted, for lack of time. `TestAnOpenDisputeOutlastsTheReplacementOfEveryNode` is marked for it.
 
 ## Tests
 

@@ -6,11 +6,11 @@
 
 **Cause.** A dispute that was kept without its evidence could never be ruled on, and stayed open for its day. So did one that every node had refused, at its own gateway.
 
-**Fix.** A referee closes a dispute that is 40 s old once every node has said that it has no evidence for it. A gateway closes one that no node took, after a minute. The bytes stay barred in both cases.
+**Fix.** A referee closes a dispute that is 40 s old once it has heard that there is no evidence for it: from every node, or from a majority that have the dispute. A gateway closes one that no node took, after a minute. The bytes stay barred in both cases.
 That alone would let one cheat fill the room so that another goes free. So a full node now drops the newest evidence against the worker of whom it has most, to keep some against each.
 
-A majority's word was considered, since one dead node now keeps such disputes open. But the missing node may be the only one that a dying gateway reached.
+The word of any majority would not do: the missing node may be the only one that a dying gateway reached.
 
-**Tests.** `TestADisputeThatCanNeverBeHeardIsClosed` in `e2e`. `TestOneWorkersEvidenceDoesNotCrowdOutAnothers`, `TestEvidenceIsLostOnlyIfEveryNodeSaysSo` and `TestADisputeThatEveryNodeRefusesAccusesNobodyForLong` in `internal/ledger/docket`.
+**Tests.** `TestADisputeThatCanNeverBeHeardIsClosed` in `e2e`. `TestOneWorkersEvidenceDoesNotCrowdOutAnothers`, `TestEvidenceIsLostOnlyIfEveryNodeSaysSo`, `TestEvidenceThatAMajorityDidNotKeepIsLostThoughANodeIsDown` and `TestADisputeThatEveryNodeRefusesAccusesNobodyForLong` in `internal/ledger/docket`.
 
 **Cost.** An honest output whose dispute was closed unheard is made by a referee if it comes again in that channel within the day.

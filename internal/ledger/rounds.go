@@ -60,6 +60,7 @@ func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
 			return
 		}
 	}
+	draw.Accused = s.machine.Retiring(s.docket.Accused())
 	if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Draw{Draw: draw}}); err != nil {
 		slog.Debug("round not drawn", "round", draw.Round, "error", err)
 	}

@@ -1637,9 +1637,11 @@ func (x *Payment) GetOffset() uint64 {
 }
 
 type Draw struct {
-	state         protoimpl.MessageState `protogen:"open.v1"`
-	Round         uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
-	Seed          []byte                 `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	state protoimpl.MessageState `protogen:"open.v1"`
+	Round uint64                 `protobuf:"varint,1,opt,name=round,proto3" json:"round,omitempty"`
+	Seed  []byte                 `protobuf:"bytes,2,opt,name=seed,proto3" json:"seed,omitempty"`
+	// Only in the ledger's own log: retired workers with an open dispute, whose bonds this round does not unlock.
+	Accused       [][]byte `protobuf:"bytes,3,rep,name=accused,proto3" json:"accused,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
 }
@@ -1684,6 +1686,13 @@ func (x *Draw) GetRound() uint64 {
 func (x *Draw) GetSeed() []byte {
 	if x != nil {
 		return x.Seed
+	}
+	return nil
+}
+
+func (x *Draw) GetAccused() [][]byte {
+	if x != nil {
+		return x.Accused
 	}
 	return nil
 }
@@ -2245,10 +2254,11 @@ const file_tombola_v1_records_proto_rawDesc = "" +
 	"\x06worker\x18\x02 \x01(\fR\x06worker\x12\x16\n" +
 	"\x06amount\x18\x03 \x01(\x04R\x06amount\x12\x14\n" +
 	"\x05round\x18\x04 \x01(\x04R\x05round\x12\x16\n" +
-	"\x06offset\x18\x05 \x01(\x04R\x06offset\"0\n" +
+	"\x06offset\x18\x05 \x01(\x04R\x06offset\"J\n" +
 	"\x04Draw\x12\x14\n" +
 	"\x05round\x18\x01 \x01(\x04R\x05round\x12\x12\n" +
-	"\x04seed\x18\x02 \x01(\fR\x04seed\"\xd2\x02\n" +
+	"\x04seed\x18\x02 \x01(\fR\x04seed\x12\x18\n" +
+	"\aaccused\x18\x03 \x03(\fR\aaccused\"\xd2\x02\n" +
 	"\n" +
 	"Conviction\x12\x16\n" +
 	"\x06worker\x18\x01 \x01(\fR\x06worker\x12\x1a\n" +

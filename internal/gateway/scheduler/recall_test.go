@@ -122,3 +122,23 @@ func TestSegmentThatBecomesAGapByTheNetworksFaultCostsNothing(t *testing.T) {
 	w.run(time.Minute)
 	require.Zero(t, w.standing(from), symptom)
 }
+
+// Its first ticket was made void when its link ended. See journal/silent-worker-loses-pay.md.
+func TestResultThatIsHandedInIsPaidThoughItsAccountHasRunDry(t *testing.T) {
+	const symptom = "an honest result went unpaid"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	w := warm(t, 20)
+	_, holder, task := w.silenced()
+	w.Disconnect(holder.Worker)
+	w.run(2 * time.Second)
+	from := len(w.tickets)
+	holder.running, holder.onTime, w.noBooks = nil, onTimePerLate, true
+	w.Connect(holder.Member, false, holder)
+	w.act()
+	holder.deliver(task)
+	holder.frozen = false
+	w.run(time.Minute)
+	require.Equal(t, task.Pay.Ticket.Size, w.stands(task.Pay)+w.standing(from), symptom)
+}

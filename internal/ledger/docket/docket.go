@@ -284,7 +284,7 @@ func (d *Docket) Flush(ctx context.Context) error {
 	}
 }
 
-// ErrNoEvidence says that every node has answered, and none has a claim's evidence.
+// ErrNoEvidence says that no node that answered has a claim's evidence. They were all of them, or a majority that have the claim.
 var ErrNoEvidence = errors.New("no ledger node has kept its evidence")
 
 // Evidence returns a claim's source and output, and the other renditions that were made with it, from the first node that has them.
@@ -292,12 +292,16 @@ func (d *Docket) Evidence(ctx context.Context, receipt *proof.Receipt) (*pb.Evid
 	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 	defer cancel()
 	request, answers := &pb.GetDisputeRequest{Receipt: canon.Marshal(receipt)}, make(chan *pb.Dispute, len(d.nodes))
-	var lacking atomic.Int64
+	var lacking, refused atomic.Int64
 	for _, n := range d.nodes {
 		go func() {
 			dispute, err := n.GetDispute(ctx, request) // Any one will do.
 			if connect.CodeOf(err) == connect.CodeNotFound {
-				lacking.Add(1)
+				d.mu.Lock()
+				if lacking.Add(1); n.listed[proof.Sum(request.Receipt)].receipt != nil {
+					refused.Add(1)
+				}
+				d.mu.Unlock()
 			}
 			answers <- dispute
 		}()
@@ -316,7 +320,7 @@ func (d *Docket) Evidence(ctx context.Context, receipt *proof.Receipt) (*pb.Evid
 			return dispute.Evidence, beside, nil
 		}
 	}
-	if int(lacking.Load()) == len(d.nodes) {
+	if int(lacking.Load()) == len(d.nodes) || 2*int(refused.Load()) > len(d.nodes) {
 		return nil, nil, ErrNoEvidence
 	}
 	return nil, nil, errors.New("no ledger node that answered has its evidence")

@@ -227,3 +227,42 @@ func TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody(t *testing.T) 
 		require.True(t, restarted.View().Accused[receipt.Worker], symptom)
 	})
 }
+
+func TestEvidenceThatAMajorityDidNotKeepIsLostThoughANodeIsDown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
+		hosts[0].start(t)
+		hosts[1].start(t)
+		referee, _ := follow(t, hosts)
+		receipt, _ := signed("right")
+		referee.Accuse(receipt, nil, nil)
+		time.Sleep(time.Second)
+		_, _, err := referee.Evidence(t.Context(), receipt)
+		require.ErrorIs(t, err, ErrNoEvidence)
+	})
+}
+
+// Nodes do not copy disputes from each other. See journal/evidence-lost.md.
+func TestAnOpenDisputeOutlastsTheReplacementOfEveryNode(t *testing.T) {
+	const symptom = "the dispute was lost"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
+		for _, h := range hosts {
+			h.start(t)
+		}
+		gateway, _ := follow(t, hosts)
+		receipt, evidence := signed("wrong")
+		gateway.Accuse(receipt, nil, evidence)
+		for _, h := range hosts {
+			time.Sleep(time.Minute)
+			h.dir = t.TempDir()
+			h.start(t)
+		}
+		referee, _ := follow(t, hosts)
+		time.Sleep(time.Minute)
+		require.True(t, referee.View().Accused[receipt.Worker], symptom)
+	})
+}

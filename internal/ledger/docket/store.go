@@ -263,6 +263,19 @@ func (s *Store) sweep(now time.Time) {
 	s.era += 2
 }
 
+// Accused returns the workers against whom this node has an open dispute.
+func (s *Store) Accused() map[proof.Key]bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	accused := map[proof.Key]bool{}
+	for _, r := range s.records {
+		if r.ruling == Open {
+			accused[signer(r.receipt)] = true
+		}
+	}
+	return accused
+}
+
 // ListDisputes implements the DocketService.
 func (s *Store) ListDisputes(_ context.Context, request *pb.ListDisputesRequest) (*pb.ListDisputesResponse, error) {
 	s.mu.Lock()

@@ -43,7 +43,7 @@ func (s *state) advance(draw *pb.Draw) error {
 		s.lineage.DeferredFrom = cmp.Or(s.lineage.DeferredFrom, s.round)
 	} else {
 		s.settleDue()
-		s.unlockDue()
+		s.unlockDue(draw.Accused)
 	}
 	s.markAbsentees()
 	s.countActive()

@@ -37,9 +37,26 @@ func (s *state) enqueue(u *moneyv1.Unlock) {
 	}
 }
 
-func (s *state) unlockDue() {
+// Retiring returns those of these workers whose bonds are being unlocked.
+func (m *Machine) Retiring(workers map[proof.Key]bool) (keys [][]byte) {
+	m.mu.RLock()
+	defer m.mu.RUnlock()
+	for key := range workers {
+		if w := m.workers[key]; w != nil && w.Standing == pb.Worker_STANDING_RETIRED && w.Bond > 0 {
+			keys = append(keys, w.Key)
+		}
+	}
+	return keys
+}
+
+// unlockDue starts the period again for a bond that a referee may yet find forfeit.
+func (s *state) unlockDue(accused [][]byte) {
 	for !s.lineage.WithdrawalsHeld && len(s.unlocks) > 0 && s.unlocks[0].Round <= s.round {
-		s.unlock(s.unlocks[0])
+		if u := s.unlocks[0]; slices.ContainsFunc(accused, func(key []byte) bool { return bytes.Equal(key, u.GetWorker()) }) {
+			s.lock(&moneyv1.Unlock{Holder: u.Holder})
+		} else {
+			s.unlock(u)
+		}
 		s.unlocks = s.unlocks[1:]
 	}
 }
