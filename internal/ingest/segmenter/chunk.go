@@ -168,6 +168,9 @@ func (s *Segmenter) discontinuous(now tracks) bool {
 func (s *Segmenter) send(p plan, audioFrames int, c Chunk) error {
 	o := s.open
 	video, audio := s.video.source(p, o.videoSent, s.offset), s.audio.source(o.audioSent, audioFrames, s.offset)
+	if c.Last && audioFrames > 0 && s.audio.frames[audioFrames-1].pts > s.start+ticks(c.Ms)*ms {
+		video = append(video, s.stopper(p, audioFrames)...)
+	}
 	if len(video)+len(audio) == 0 && !c.Last {
 		return nil
 	}

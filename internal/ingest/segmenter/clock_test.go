@@ -107,7 +107,12 @@ func (v *viewer) played() (pictures, sounds map[int][]showing) {
 		}
 		info, _ := mpegts.Scan(seg.Data)
 		decoded, times := info.Video.Frames(), validate.DisplayOrder(info.Video.Units)
-		slices.SortFunc(decoded, func(a, b mpegts.Frame) int { return numberOf(a) - numberOf(b) })
+		// A keyframe that ends a source is shown last, though it may be a copy of an earlier one.
+		reordered := decoded
+		if last := len(decoded) - 1; last > 0 && decoded[last].Key {
+			reordered = decoded[:last]
+		}
+		slices.SortFunc(reordered, func(a, b mpegts.Frame) int { return numberOf(a) - numberOf(b) })
 		for i := seg.LeadIn; i < seg.LeadIn+seg.Frames; i++ {
 			n, at := numberOf(decoded[i]), info.Video.Units[times[i]].PTS
 			if held := i == seg.LeadIn && n == last && (seg.Frames == 1 || info.Video.Units[times[i+1]].PTS.Sub(at) > validate.LongestStill); !held {

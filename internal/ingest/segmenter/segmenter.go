@@ -166,13 +166,13 @@ func (s *Segmenter) drain() error {
 	return nil
 }
 
-// end returns where the frames in hand end. A little audio past the video does not count.
+// end returns where the frames in hand end. Audio a little past the video does not count, nor does audio that is only ahead.
 func (s *Segmenter) end() ticks {
 	end := s.start
 	if s.video.unshown() > 0 {
 		end = max(end, s.video.end())
 	}
-	if len(s.audio.frames) > 0 && (s.video.unshown() == 0 || s.audio.next > end+slack) {
+	if len(s.audio.frames) > 0 && (s.video.unshown() == 0 || s.audio.next > end+slack && !s.soundLeads()) {
 		end = max(end, s.audio.next)
 	}
 	return end

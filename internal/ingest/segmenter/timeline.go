@@ -34,7 +34,7 @@ func apart(a, b ticks) ticks { return max(a-b, b-a) }
 
 func (s *Segmenter) addVideo(in picture) (err error) {
 	v := &s.video
-	f := videoFrame{dts: s.now().near(in.dts), key: in.Key, awaits: in.awaits, data: in.Data}
+	f := videoFrame{dts: s.now().near(in.dts), key: in.Key, idr: in.Key && in.IDR, awaits: in.awaits, data: in.Data}
 	f.pts = f.dts.near(in.pts)
 	// A few encoders show frames before they decode them, which only the decoding time can put right.
 	f.dts = min(f.dts, f.pts)

@@ -18,7 +18,7 @@ const (
 
 type videoFrame struct {
 	pts, dts ticks
-	key      bool
+	key, idr bool
 	// awaits is as for a picture.
 	awaits int
 	data   []byte
@@ -33,6 +33,8 @@ type videoTrack struct {
 	// frames are in decoding order, from the keyframe that the next source needs.
 	frames []videoFrame
 	bytes  int
+	// oldIDR is the last IDR picture, if it has left those for the keyframe of an open GOP.
+	oldIDR []byte
 	// Frames up to shown have been in a segment. top is the latest display time, and last the latest decoding time.
 	shown, top, last ticks
 	steps            [2]ticks
@@ -100,7 +102,7 @@ func (v *videoTrack) unshown() ticks { return v.top - v.shown }
 // restart forgets the frames in hand, since f is a keyframe that needs none of them.
 func (v *videoTrack) restart(f *videoFrame) {
 	v.frames, v.bytes, v.keys, v.intervals, v.skipped, v.late = nil, 0, nil, nil, 0, nil
-	v.shown, v.top, v.last = f.pts-1, f.pts-1, f.dts-v.step()
+	v.shown, v.top, v.last, v.oldIDR = f.pts-1, f.pts-1, f.dts-v.step(), nil
 }
 
 // advanceKeys gives a delay to the keyframes that passed before B-frames showed. Where a track does not say
@@ -229,7 +231,13 @@ func (v *videoTrack) keyFor(t ticks) (index int) {
 }
 
 func (v *videoTrack) dropBefore(index int) {
+	if index > 0 && v.frames[index].idr {
+		v.oldIDR = nil
+	}
 	for _, f := range v.frames[:index] {
+		if f.idr && !v.frames[index].idr {
+			v.oldIDR = slices.Clone(f.data)
+		}
 		v.bytes -= len(f.data)
 		segment.FreeBuffer(f.data)
 	}

@@ -45,6 +45,8 @@ type Sequence struct {
 type Unit struct {
 	Data []byte
 	Key  bool
+	// IDR says that nothing before it is needed, or shown after it.
+	IDR bool
 	Description
 	// Order rises with the time at which pictures are shown. It is known only if Ordered is set.
 	Order   int64
@@ -168,7 +170,7 @@ func (s *Sequence) forgetPicturesOf(sequence int) {
 func (s *Sequence) picture(first nal) (u Unit) {
 	header := readSlice(s.codec, first)
 	s.lossesBefore = s.losses
-	u.Key = first.role(s.codec) == roleRefresh
+	u.Key, u.IDR = first.role(s.codec) == roleRefresh, header.restarts
 	// By the standard a message lapses here, but some tools write only one, and mean it to stay.
 	// ffmpeg may write it behind each keyframe, where it belongs to the picture after.
 	if header.restarts && s.statements > 1 && (s.statedAtKey || !s.statedSince) {

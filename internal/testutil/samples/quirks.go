@@ -168,6 +168,13 @@ var Quirks = []Quirk{
 	quirk("turned-right-hevc.ts", hevc+" -vf transpose=cclock", editFrames(turnedRight)),
 }
 
+// InShortGOPs has streams with nothing odd, and a keyframe every 2 s.
+var InShortGOPs = []Quirk{
+	quirk("closed.ts", avc+" -g 60", nil),
+	quirk("open.ts", avc+":open-gop=1 -g 60", nil),
+	quirk("open-hevc.ts", hevc+":keyint=60:open-gop=1", nil),
+}
+
 // QuirkNamed returns one of Quirks.
 func QuirkNamed(name string) Quirk {
 	return Quirks[slices.IndexFunc(Quirks, func(q Quirk) bool { return q.Name == name })]
