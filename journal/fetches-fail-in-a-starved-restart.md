@@ -14,5 +14,5 @@ That leaves the one other source, in `readers/door.go`: a new connection for a c
 
 ## Why it is not changed
 
-A gateway that has less CPU than its viewers ask for must refuse some or delay all. [Delaying all](readers.md) made every viewer time out, on other channels too. The viewer is told to try another gateway, and the manual says to put a large audience behind a cache.
+A gateway that has less CPU than its viewers ask for must refuse some or delay all. [Delaying all](readers.md) made viewers of other channels time out too. The viewer is told to try another gateway, and the manual says to put a large audience behind a cache.
 So P9 cannot hold at a gateway that is out of CPU. The audit still reports these, since it should not excuse them in a run that is meant to have enough.
