@@ -19,6 +19,7 @@ A deadline that the worker enforces had been called the only cure. It is none: t
 
 **What no gateway can do.** A task that has reached a paused worker's machine, or a proxy of its own, is read whenever that worker likes. A gateway that is itself paused cannot reset a link, and only TCP's timeout then holds.
 Such a task gains its worker nothing: it is cancelled once the ban is known, its result is dropped, and a convict's wins are held. The audit sees only when a task is read, so it keeps its two allowances for these.
+`TestAWorkerThatIsPausedOverItsBanReadsNoTaskAfterwards` shows the first, and is marked as expected to fail.
 
 ## Tests
 

@@ -9,6 +9,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 // The rig sets no timeout for acknowledgements, so a worker that reads nothing stands for a line that trickles.
@@ -43,5 +44,29 @@ func TestWhatIsOnItsWayToAWorkerThatMayBeBannedArrivesInTimeOrNever(t *testing.T
 			case <-time.After(100 * time.Millisecond):
 			}
 		})
+	}
+}
+
+// Its machine has acknowledged the task, which no gateway can then take back. See journal/task-arrives-after-ban.md.
+func TestAWorkerThatIsPausedOverItsBanReadsNoTaskAfterwards(t *testing.T) {
+	t.Parallel()
+	const symptom = "it read a task after the last moment for one to arrive"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	r := newRig(t)
+	paused, l := r.dial(t, identity.New())
+	require.NoError(t, l.Send(work.KindAssign, nil))
+	var last time.Time
+	r.ask(func() {
+		r.links[l.key] = l
+		r.scheduler.Fresh(time.Now())
+		r.update(scheduler.Member{Key: l.key, Banned: true})
+		last = r.scheduler.LastDeparture().Add(work.AckTimeout)
+	})
+	time.Sleep(time.Until(last) + 100*time.Millisecond)
+	l.Close()
+	for frame, err := paused.Next(); err == nil; frame, err = paused.Next() {
+		require.NotEqual(t, work.KindAssign, frame.Kind, symptom)
 	}
 }

@@ -10,6 +10,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/validate"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -180,4 +181,14 @@ func TestASearchThatRunsOutOfTimeFindsNoDamage(t *testing.T) {
 	err := Doubt(t.Context(), engine, expect(t, FFmpeg, mpegts.Write(mpegts.H264, video, nil), 0, uint32(len(video))))
 	require.Error(t, err)
 	require.NotErrorIs(t, err, ErrDamaged)
+}
+
+// A referee convicts nobody on a source that is in doubt. See journal/sound-sources-convict-nobody.md.
+func TestASoundSourceWithPixelsOfZeroIsNotInDoubt(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "part of a picture is never decoded") {
+		return
+	}
+	track := scan(t, command(t, nil, "-f lavfi -i testsrc2=s=192x188:r=30,lutyuv=y=0:u=0:v=0 -frames 10 -threads 1 -pix_fmt yuv420p -c:v libx264 -f mpegts -")).Video
+	require.NoError(t, doubtOf(t, track.Codec, track.Frames()))
 }
