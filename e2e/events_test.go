@@ -80,7 +80,10 @@ func TestEventsGetNewIDsAfterARestore(t *testing.T) {
 	require.NotZero(t, s.Ledgers[0].DiskFreeBytes)
 	n.tombola("ledger", "release").ok()
 	require.Equal(t, http.StatusOK, n.pushClip(key))
-	require.Equal(t, before["broadcast"], h.await("broadcast.started/news/1@")["broadcast"])
+	// A publisher may still hold the first number.
+	var c struct{ Broadcast uint64 }
+	n.tombola("channel", "show", "news", "--json").into(&c)
+	require.Greater(t, h.await(fmt.Sprintf("broadcast.started/news/%d@", c.Broadcast))["broadcast"], before["broadcast"])
 }
 
 func TestGapsThatNoGatewayDecidedMakeEvents(t *testing.T) {

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"errors"
+	"fmt"
 	"sync"
 	"time"
 
@@ -14,34 +16,49 @@ const (
 	editInterval                                       = time.Second / editsPerSecond
 )
 
+// staffTurn is how long others leave a record alone after staff have been told its version. An owner
+// who kept changing it would otherwise keep staff from ever naming the present one.
+const staffTurn = 2 * time.Second
+
 // editPace is the leader's count of the edits of each account and operator.
 type editPace struct {
 	mu sync.Mutex
-	// paidUntil is when the edits so far will have been earned.
+	// paidUntil is when an owner's edits so far will have been earned.
 	paidUntil map[string]time.Time
+	// staffUntil holds the end of staff's turn at each record.
+	staffUntil sync.Map
 }
 
-// take passes any edit that has no scope.
-func (p *editPace) take(scope string, records int) error {
-	if scope == "" {
+// take says whether an edit may go to the log now.
+func (p *editPace) take(e money.Edit) error {
+	if e.Record == "" || e.ByStaff {
 		return nil
+	}
+	if until, held := p.staffUntil.Load(e.Record); held && time.Now().Before(until.(time.Time)) {
+		return fmt.Errorf("staff are changing %s", e.Record)
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	now, burst := time.Now(), leastEditBurst+editBurstPerRecord*records
-	owed := max(p.paidUntil[scope].Sub(now), 0) + editInterval
+	now, burst := time.Now(), leastEditBurst+editBurstPerRecord*e.Owned
+	owed := max(p.paidUntil[e.Owner].Sub(now), 0) + editInterval
 	if owed > time.Duration(burst)*editInterval {
-		return money.Refuse(money.Full, "%s may change settings %d times a second, after a burst of %d; wait, and call again", scope, editsPerSecond, burst)
+		return money.Refuse(money.Full, "%s may change settings %d times a second, after a burst of %d; wait, and call again", e.Owner, editsPerSecond, burst)
 	}
-	p.paidUntil[scope] = now.Add(owed)
+	p.paidUntil[e.Owner] = now.Add(owed)
 	return nil
 }
 
-// giveBack undoes the take of an edit that was refused.
-func (p *editPace) giveBack(scope string) {
-	p.mu.Lock()
-	defer p.mu.Unlock()
-	if until, taken := p.paidUntil[scope]; taken {
-		p.paidUntil[scope] = until.Add(-editInterval)
+// ended takes the outcome of an edit. If its caller had not seen the record's version, it will send the edit again.
+func (p *editPace) ended(e money.Edit, taken bool, err error) {
+	again := errors.As(err, new(*money.Unseen))
+	switch {
+	case e.ByStaff && again:
+		p.staffUntil.Store(e.Record, time.Now().Add(staffTurn))
+	case e.ByStaff:
+		p.staffUntil.Delete(e.Record)
+	case e.Record != "" && taken && again:
+		p.mu.Lock()
+		defer p.mu.Unlock()
+		p.paidUntil[e.Owner] = p.paidUntil[e.Owner].Add(-editInterval)
 	}
 }

@@ -2,15 +2,20 @@ package ledger_test
 
 import (
 	"bytes"
+	"cmp"
 	"context"
+	"errors"
 	"io"
 	"net"
+	"net/http"
 	"sync/atomic"
 	"testing"
 
+	"connectrpc.com/connect"
 	"github.com/stretchr/testify/require"
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/ledger/client"
 	"github.com/tombola-live/tombola/proof"
 )
@@ -82,4 +87,35 @@ func TestACallThatWasGivenUpDoesNotUndoLaterChanges(t *testing.T) {
 	must(path.node.Write(sent))
 	rounds(10)
 	require.Equal(t, bytesOf(proof.Sum([]byte("shown"))), must(n.admin.Inspect(n.ctx, &pb.InspectRequest{Channels: true})).Channels[0].StreamKeyHash)
+}
+
+func TestAnOwnerCannotKeepStaffFromNamingARecordsVersion(t *testing.T) {
+	t.Parallel()
+	n := newNetwork(t)
+	must(n.owner.CreateChannel(n.ctx, &pb.CreateChannelRequest{Name: "news", Account: "acme", StreamKeyHash: make([]byte, 32)}))
+	// Staff are far away, so the owner gets a call in between any two of theirs.
+	between := connect.UnaryInterceptorFunc(func(next connect.UnaryFunc) connect.UnaryFunc {
+		seen := "0"
+		return func(ctx context.Context, request connect.AnyRequest) (connect.AnyResponse, error) {
+			request.Header().Set(client.VersionHeader, seen)
+			response, err := next(ctx, request)
+			if refusal, ok := errors.AsType[*connect.Error](err); ok {
+				seen = cmp.Or(refusal.Meta().Get(client.VersionHeader), seen)
+				_, _ = n.owner.Node(n.leader().Address).UpdateChannel(ctx, &pb.UpdateChannelRequest{Name: "news", End: true})
+			}
+			return response, err
+		}
+	})
+	transport := &http.Transport{TLSClientConfig: n.admin.ClientTLS(n.public.Key, proof.RoleLedger, "h2"), ForceAttemptHTTP2: true}
+	defer transport.CloseIdleConnections()
+	staff := func() error {
+		far := tombolav1connect.NewLedgerServiceClient(&http.Client{Transport: transport}, "https://"+n.leader().Address, connect.WithInterceptors(between))
+		suspend := &pb.UpdateChannelRequest{RequestId: "far", Name: "news", Suspended: new(true)}
+		_, _ = far.UpdateChannel(n.ctx, suspend) // It learns the version.
+		return second(far.UpdateChannel(n.ctx, suspend))
+	}
+	for tries := 1; staff() != nil; tries++ { // An election or a stall can cost a try.
+		require.Less(t, tries, 20)
+	}
+	must(n.owner.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: "news", End: true}))
 }

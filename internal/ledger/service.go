@@ -2,7 +2,6 @@ package ledger
 
 import (
 	"context"
-	"errors"
 	"sync/atomic"
 	"time"
 
@@ -113,17 +112,17 @@ func (s *service) permit(ctx context.Context, cmd *moneyv1.Command) error {
 
 // change commits a command for the caller, and returns the machine's reply.
 func change[Reply proto.Message](ctx context.Context, s *service, cmd *moneyv1.Command) (reply Reply, err error) {
-	if err := s.permit(ctx, cmd); err != nil {
-		return reply, err
+	err = s.permit(ctx, cmd)
+	edit := s.machine.EditOf(cmd)
+	if err == nil {
+		err = s.edits.take(edit)
 	}
-	editor, records := s.machine.Editor(cmd)
-	if err := s.edits.take(editor, records); err != nil {
+	if err != nil {
+		s.edits.ended(edit, false, err)
 		return reply, err
 	}
 	message, err := s.propose(ctx, cmd)
-	if errors.As(err, new(*money.Unseen)) { // Another change came first, and the caller will send this one again.
-		s.edits.giveBack(editor)
-	}
+	s.edits.ended(edit, true, err)
 	// Nobody is told of a change that a restore could lose. A gateway is told of none, and must not wait for a second disk.
 	if err == nil && cmd.Caller.Gateway == "" {
 		err = s.changes.Await(ctx)

@@ -192,3 +192,38 @@ func TestADiskFromBeforeTheLedgerGrewIsGivenUp(t *testing.T) {
 		c.requireLines("alone", "together")
 	})
 }
+
+func TestAnEmptyNodeDoesNotReviveTheHistoryOfMachinesThatWereLost(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 3, 2).start()
+		backup, kept, lost, oldFile := c.backup("kept"), c.hosts[0], slices.Clone(c.hosts[1:]), c.network
+		c.stop()
+		added := []*host{c.newHost(), c.newHost()}
+		c.hosts = append([]*host{kept}, added...)
+		newFile := &identity.Network{Key: oldFile.Key, Ledgers: []string{kept.Address, added[0].Address, added[1].Address}}
+		c.network = newFile
+		c.restore(backup, c.hosts...)
+		c.commit(0, "new")
+		for _, h := range c.hosts {
+			h.awaitLine(0, "new")
+		}
+
+		// The lost machines are the first that the empty node hears.
+		c.stop()
+		c.network = oldFile
+		for _, h := range lost {
+			h.start()
+		}
+		c.network = newFile
+		kept.empty()
+		kept.start()
+		time.Sleep(10 * time.Second)
+		for _, h := range lost {
+			require.False(t, h.Status(0).Serving, "%s serves the history from before the restore", h.Name)
+		}
+		for _, h := range added {
+			h.start()
+		}
+		c.requireLines("kept", "restored", "new")
+	})
+}

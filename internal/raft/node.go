@@ -249,7 +249,7 @@ func (n *Node) contact(ctx context.Context) {
 			return
 		}
 		var names []string
-		for _, address := range n.cfg.Network.Ledgers {
+		for _, address := range n.cfg.Network.Nodes() {
 			if addresses[address] = true; !slices.Contains(c.Members(), Member{Name: n.name, Address: address}) {
 				names = append(names, n.links.nameAt(address))
 			}

@@ -19,7 +19,7 @@ type Channel struct {
 	Name          string   `json:"name"`
 	Account       string   `json:"account"`
 	State         string   `json:"state" enum:"idle,live,suspended"`
-	Broadcast     uint64   `json:"broadcast" doc:"How many broadcasts it has begun."`
+	Broadcast     uint64   `json:"broadcast" doc:"The number of its newest broadcast, or 0. It counts them, but leaps after a restore."`
 	Ladder        []string `json:"ladder"`
 	PublisherOnly bool     `json:"publisher_only"`
 	StreamKey     string   `json:"stream_key,omitempty"`

@@ -59,26 +59,30 @@ func (s *state) setBy(cmd *moneyv1.Command) proto.Message {
 	return s.engines[engine]
 }
 
-// Editor names the account or operator whose owner or customer changes a setting by a permitted command, and counts its
-// channels or workers. It names none for staff, and none for a new record, of which there can be only so many.
-func (m *Machine) Editor(cmd *moneyv1.Command) (scope string, records int) {
+// An Edit is a change to the settings of a record that exists. There can be only so many new ones.
+type Edit struct {
+	// Record names it. Owner names its account or operator, which has so many channels or workers.
+	Record, Owner string
+	Owned         int
+	ByStaff       bool
+}
+
+// EditOf returns the zero Edit for any other command.
+func (m *Machine) EditOf(cmd *moneyv1.Command) Edit {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	var a *account
 	switch record := m.setBy(cmd).(type) {
 	case *pb.Account:
-		a = m.accounts[record.Name]
+		a := m.accounts[record.Name]
+		return Edit{a.scope(), a.scope(), len(a.channels), isStaff(cmd.Caller)}
 	case *pb.Channel:
-		if create := cmd.GetCreateChannel(); create == nil || create.Account == record.Account {
-			a = m.accounts[record.Account]
+		if a, create := m.accounts[record.Account], cmd.GetCreateChannel(); create == nil || create.Account == a.Name {
+			return Edit{"channel " + record.Name, a.scope(), len(a.channels), isStaff(cmd.Caller)}
 		}
 	case *pb.Worker:
-		if join := cmd.GetJoinWorker(); join == nil || join.Request.GetOperator() == record.Operator {
-			return m.operators[record.Operator].scope(), len(m.operators[record.Operator].workers)
+		if o, join := m.operators[record.Operator], cmd.GetJoinWorker(); join == nil || join.Request.GetOperator() == o.Name {
+			return Edit{standingOf(record.Key), o.scope(), len(o.workers), isStaff(cmd.Caller)}
 		}
 	}
-	if a == nil || isStaff(cmd.Caller) {
-		return "", 0
-	}
-	return a.scope(), len(a.channels)
+	return Edit{}
 }

@@ -33,6 +33,8 @@ const (
 type Client struct {
 	// Announce asks for notices of the start, the end and the gaps of each broadcast that Start begins. Set it before any call.
 	Announce playlist.Announcement
+	// LeastBroadcast is the lowest number that Start gives. Set it before any call.
+	LeastBroadcast uint64
 	// Awake times the nodes' silences, and Lag says how long messages lie unread here. Set them before Run, or else this process is taken never to be late.
 	Awake func() time.Duration
 	Lag   func(now time.Time) time.Duration
@@ -153,7 +155,7 @@ type Start struct {
 // sender is on air, playlist.ErrStale if the first segment is too old to show that this one is there, and that of Recall for an upload that has a place.
 func (c *Client) Start(ctx context.Context, channel string, s Start) (playlist.Broadcast, error) {
 	result, err := c.call(ctx, playlist.Command{
-		Op: playlist.OpStart, Channel: channel, Nonce: s.Nonce, Session: s.Session, Ladder: s.Ladder, Announce: c.Announce,
+		Op: playlist.OpStart, Channel: channel, Nonce: s.Nonce, Session: s.Session, Ladder: s.Ladder, Announce: c.Announce, LeastNumber: c.LeastBroadcast,
 		Sender: s.Sender, Ingested: c.reading(cmp.Or(s.Connected, time.Now())), Upload: s.Upload, UploadHash: s.UploadHash,
 	})
 	if result.Listed != nil {

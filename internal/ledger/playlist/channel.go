@@ -132,7 +132,7 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 			ch.gap(now, i) // Nobody can open it any more, so the new broadcast need not wait.
 		}
 	}
-	ch.broadcast = Broadcast{Number: ch.broadcast.Number + 1, Next: ch.next()}
+	ch.broadcast = Broadcast{Number: max(ch.broadcast.Number+1, cmd.LeastNumber), Next: ch.next()}
 	ch.ladder, ch.phase, ch.heard, ch.beganUnderBar = cmd.Ladder, onAir, now, !cmd.released
 	if ch.shown.firstUpload = cmd.Upload; cmd.Upload.Sum != 0 && !cmd.beforeV5 {
 		ch.fateOf(cmd.Upload, ch.broadcast.Number).hash = cmd.UploadHash

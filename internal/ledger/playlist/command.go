@@ -100,6 +100,8 @@ type Command struct {
 	// Announce asks for a Notice when the broadcast starts and ends, and for each of its gaps.
 	Announce Announcement
 	Sender   Sender
+	// LeastNumber is the lowest that the broadcast may have.
+	LeastNumber uint64
 
 	// End only. Stopped says that the broadcaster did not ask for it.
 	Stopped bool
@@ -162,6 +164,7 @@ func (cmd *Command) Fields(c *canon.Codec) {
 		cmd.Ingested.Fields(c)
 		canon.U32(c, &cmd.AgeMs)
 		cmd.Sender.Fields(c)
+		canon.U64(c, &cmd.LeastNumber)
 		canon.U64(c, &cmd.UploadHash)
 	case OpLease, OpNote, OpFinish:
 		cmd.Upload.Fields(c)

@@ -109,7 +109,25 @@ func (c *Core) mayAdopt(h History, hello *Hello) bool {
 			lead--
 		}
 	}
-	return lead > 0
+	return lead > 0 && c.vouchedFor(h)
+}
+
+// vouchedFor reports whether the other nodes of the network file, if it has any, hold this history more than another.
+// After a restore on new machines, the old ones are still most of their own history's members, and still dial this node.
+func (c *Core) vouchedFor(h History) bool {
+	others, lead := 0, 0
+	for _, name := range c.expected {
+		if name == c.name {
+			continue
+		}
+		others++
+		if p := c.peers[idOf(name)]; p != nil && p.history.is(h) {
+			lead++
+		} else if p != nil && p.history.Named && !p.blank {
+			lead--
+		}
+	}
+	return c.told && (lead > 0 || others == 0)
 }
 
 func (c *Core) adopt(h History) {
