@@ -40,6 +40,8 @@ type sign struct {
 	kind signKind
 	// next is how soon the gateway has promised another, or 0.
 	next time.Duration
+	// received is how many bytes it has of a body that is still arriving, or 0.
+	received int
 }
 
 type signKind uint8
@@ -129,14 +131,15 @@ func (s *Sender) exchange(ctx context.Context, g *gateway, r *request, report fu
 			}
 		},
 		Got1xxResponse: func(_ int, header textproto.MIMEHeader) error {
+			received, _ := strconv.Atoi(header.Get(push.HeaderReceived))
 			switch s.observeClock(g, http.Header(header)); header.Get(push.HeaderProgress) {
 			case push.Answered:
 				endBody()
 				report(sign{kind: heartbeat})
 			case push.Opened:
-				report(sign{opened, milliseconds(header.Get(push.HeaderNextSign))})
+				report(sign{opened, milliseconds(header.Get(push.HeaderNextSign)), received})
 			default:
-				report(sign{kind: heartbeat})
+				report(sign{kind: heartbeat, received: received})
 			}
 			return nil
 		},

@@ -67,6 +67,8 @@ type race struct {
 	left                    int
 	misjudged, askedAnother bool
 	failure                 error
+	// slow is 1 + the gateway whose path has been found too slow.
+	slow int
 }
 
 // A lane is a race's dealings with one gateway.
@@ -82,6 +84,7 @@ type lane struct {
 	restUntil time.Time
 	// refused says that the gateway itself turned the last attempt down. Unlike a dead one, it has to read each repeat.
 	refused bool
+	path    pathWatch
 }
 
 // call makes a request, at as many gateways as it takes to get an answer.
@@ -124,6 +127,7 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 		case e == nil:
 		case e.sign.kind != ended:
 			r.hear(e.gateway, e.sign)
+			r.watchPath(ctx, e.gateway, e.sign.received)
 		case e.err != nil:
 			err = r.fail(ctx, e.gateway, e.err)
 		default:
@@ -133,6 +137,7 @@ func (s *Sender) call(ctx context.Context, req *request) (reply, error) {
 			} else if e.gateway != first {
 				s.settle(e.gateway)
 			}
+			r.endTrial(e.gateway)
 			if s.answeredBy(e.gateway, req.path); e.reply.elsewhere != "" {
 				s.move(e.gateway, e.reply.elsewhere)
 			}
@@ -224,6 +229,10 @@ func (r *race) fail(ctx context.Context, i int, err error) error {
 	switch {
 	case dropped:
 		return nil
+	case errors.Is(err, errNoTrial) && r.running > 0:
+		r.latest, r.slow = r.slow-1, 0
+		r.putOffTrial()
+		return nil
 	case errors.Is(err, ingest.ErrOverloaded) && r.askAnother(ctx, i, err):
 		return nil
 	case errors.Is(err, ingest.ErrOverloaded) && r.running > 0:
@@ -271,8 +280,12 @@ func (r *race) timeOut(ctx context.Context) {
 		r.wait(ownStall)
 		return
 	}
-	r.leave(r.latest)
 	silent := r.lanes[r.latest].cancel != nil
+	if silent && r.queued() {
+		r.wait(retryPause)
+		return
+	}
+	r.leave(r.latest)
 	if silent {
 		r.left = cmp.Or(r.left, r.latest+1)
 		if r.cfg.OnSilence != nil {
@@ -288,7 +301,9 @@ func (r *race) timeOut(ctx context.Context) {
 func (r *race) launch(ctx context.Context, i int) {
 	attempting, cancel := context.WithCancel(ctx)
 	r.latest, r.lanes[i] = i, lane{cancel: cancel, began: time.Now()}
-	r.running, r.owedSince = r.running+1, time.Now()
+	if r.running, r.owedSince = r.running+1, time.Now(); r.arriving == nil {
+		r.lanes[i].path.since = time.Now()
+	}
 	r.wait(r.quiet)
 	post := func(e event) {
 		select {
@@ -296,8 +311,13 @@ func (r *race) launch(ctx context.Context, i int) {
 		case <-ctx.Done():
 		}
 	}
+	trial := r.slow != 0 && r.lanes[r.slow-1].cancel != nil && r.slow != i+1
 	go func() {
 		defer cancel()
+		if trial && !r.uplinkIsFree(attempting, &r.gateways[i]) {
+			post(event{i, sign{kind: ended}, reply{}, errNoTrial})
+			return
+		}
 		got, err := r.attempt(attempting, &r.gateways[i], r.request, func(s sign) { post(event{gateway: i, sign: s}) })
 		post(event{i, sign{kind: ended}, got, err})
 	}()

@@ -64,6 +64,8 @@ type Sender struct {
 	unanswered ingest.Unanswered
 	// lastBytes is the size of the last segment.
 	lastBytes atomic.Uint32
+	// sending counts the segments in flight.
+	sending atomic.Int32
 	// overload is set while the network has no room for the channel.
 	overload atomic.Pointer[overload]
 
@@ -72,6 +74,7 @@ type Sender struct {
 	home    home
 	// repeated is when a gateway that had refused was last tried again, and taken when one last took a request.
 	repeated, taken time.Time
+	uplink          uplink
 	// quiet is the silence that is put up with, where that is more than push.Quiet.
 	quiet time.Duration
 }
@@ -151,6 +154,8 @@ func (s *Sender) Stream(ctx context.Context, header proof.Header, stream *segmen
 }
 
 func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segment.Stream, opened func()) (reply, error) {
+	s.sending.Add(1)
+	defer s.sending.Add(-1)
 	out, began := s.newOutgoing(header, stream, opened), time.Now()
 	got, err := s.callIfRoom(ctx, &request{path: push.PathSegment, segment: out})
 	if err == nil {

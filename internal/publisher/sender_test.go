@@ -51,6 +51,30 @@ type behaviour struct {
 	perRead, extraWork, grace time.Duration
 	refusal, noRoom           error
 	result                    ingest.Result
+	uplink                    *uplink
+}
+
+// An uplink is a queue that several gateways' connections share. It takes perRead for 16 KiB.
+type uplink struct {
+	mu      sync.Mutex
+	perRead time.Duration
+	free    time.Time
+}
+
+func (u *uplink) set(perRead time.Duration) {
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.perRead = perRead
+}
+
+func (u *uplink) wait(bytes int) time.Duration {
+	if u == nil {
+		return 0
+	}
+	u.mu.Lock()
+	defer u.mu.Unlock()
+	u.free = time.Now().Add(max(time.Until(u.free), 0) + u.perRead*time.Duration(bytes)>>14)
+	return time.Until(u.free)
 }
 
 func (g *gateway) set(b behaviour) {
@@ -88,7 +112,7 @@ func (c *faultyConn) Read(p []byte) (int, error) {
 		c.Close()
 		return 0, net.ErrClosed
 	} else if n > 0 {
-		time.Sleep(max(time.Until(b.pausedUntil), b.perRead))
+		time.Sleep(max(time.Until(b.pausedUntil), b.perRead, b.uplink.wait(n)))
 	}
 	return n, err
 }

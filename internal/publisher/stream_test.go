@@ -8,6 +8,7 @@ import (
 	"net/http/httptest"
 	"net/http/httputil"
 	"net/url"
+	"sync"
 	"testing"
 	"time"
 
@@ -144,6 +145,43 @@ func TestASlowStreamIsNotAFailure(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestASegmentThatASlowPathWouldLoseGoesToAnotherGateway(t *testing.T) {
+	for _, perRead := range []time.Duration{80 * time.Millisecond, 250 * time.Millisecond} {
+		withFleet(t, 2, func(f *fleet) {
+			s := f.sender("show.secret")
+			f.streamed(s, 75<<10, f.gateways[0])
+			time.AfterFunc(50*time.Millisecond, func() { f.gateways[0].set(behaviour{perRead: perRead}) })
+			assert.Less(f.t, f.streamed(s, 75<<10, f.gateways[1]), 2*time.Second)
+			assert.Less(f.t, f.streamed(s, 75<<10, f.gateways[1]), work, "later segments go there too")
+		})
+	}
+}
+
+func TestCopiesDoNotKeepAnUplinkFull(t *testing.T) {
+	withFleet(t, 3, func(f *fleet) {
+		// The stream has 94 pieces of 16 KiB in 2 s, and the uplink carries 1.3 times that, but for a dip to a tenth.
+		const usual = 16 * time.Millisecond
+		link := &uplink{perRead: usual}
+		for _, g := range f.gateways {
+			g.set(behaviour{uplink: link})
+		}
+		time.AfterFunc(5*time.Second, func() { link.set(10 * usual) })
+		time.AfterFunc(8*time.Second, func() { link.set(usual) })
+		s := f.sender("show.secret")
+		var segments sync.WaitGroup
+		for range 15 {
+			stream, _, end := film(75 << 10)
+			segments.Go(func() {
+				_, err := s.Stream(f.t.Context(), header, stream, nil)
+				assert.NoError(f.t, err)
+				assert.Less(f.t, time.Since(end), 6*time.Second)
+			})
+			time.Sleep(2 * time.Second)
+		}
+		segments.Wait()
+	})
 }
 
 func TestAStreamThatBreaksOffIsTakenFromItsGateway(t *testing.T) {

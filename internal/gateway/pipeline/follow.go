@@ -178,14 +178,15 @@ func (p *Pipeline) closeEarly(t *transcoding) {
 
 // yields answers for a position that another gateway waits for. One that is only slow keeps it: the other would buy the segment again.
 func (p *Pipeline) yields(t *transcoding, a *arrival) func() error {
-	seenBytes, seenAt := -1, time.Duration(0)
+	seenBytes, seenAt, end := -1, time.Duration(0), t.end
 	return func() error {
 		in := a.request()
 		now := in.Stream.Snapshot()
 		if len(now.Data) != seenBytes {
 			seenBytes, seenAt = len(now.Data), p.Awake()
 		}
-		if now.Err != nil || now.Trailer == nil && p.Awake()-seenAt > senderGone+p.Grace() {
+		// Bytes that still trickle in, long after the segment's end, are on a path that the sender has found too slow.
+		if now.Err != nil || now.Trailer == nil && max(p.Awake()-seenAt, time.Since(end)) > senderGone+p.Grace() {
 			t.left.Store(true)
 			return errors.New("its sender has turned to that gateway")
 		}

@@ -21,6 +21,8 @@ type progress struct {
 	body   io.Reader
 	// arrived says that bytes have come since the last heartbeat, and endless that the publisher has not said where they end.
 	arrived, endless atomic.Bool
+	// received counts the body's bytes, and is negative once it has ended.
+	received atomic.Int64
 
 	mu    sync.Mutex
 	w     http.ResponseWriter // nil once stopped
@@ -41,10 +43,13 @@ func (s *server) startProgress(w http.ResponseWriter, r *http.Request) *progress
 	return p
 }
 
-// Read reads the request's body.
+// Read reads the request's body, a little at a time, because net/http fills all of a buffer from a chunk before it returns.
 func (p *progress) Read(data []byte) (int, error) {
-	n, err := p.body.Read(data)
+	const step = 16 << 10
+	n, err := p.body.Read(data[:min(len(data), step)])
+	p.received.Add(int64(n))
 	if p.arrived.Store(true); err != nil {
+		p.received.Store(-1)
 		p.endless.Store(false)
 	}
 	return n, err
@@ -101,7 +106,7 @@ func (p *progress) tick() {
 		p.sendOpened()
 		return
 	case p.channel == "" && p.arrived.Swap(false):
-		p.w.WriteHeader(http.StatusProcessing)
+		p.sign()
 	case p.channel != "" && p.server.late != nil && p.server.late.InTouch(p.channel):
 		// The publisher must not take a wait for silence. It goes on feeding any gateway that has the position.
 		p.w.WriteHeader(http.StatusProcessing)
@@ -112,8 +117,16 @@ func (p *progress) tick() {
 func (p *progress) send(state string) {
 	p.server.showClock(p.w)
 	p.w.Header()[push.HeaderProgress] = []string{state}
-	p.w.WriteHeader(http.StatusProcessing)
+	p.sign()
 	delete(p.w.Header(), push.HeaderProgress)
+}
+
+func (p *progress) sign() {
+	if bytes := p.received.Load(); bytes > 0 {
+		p.w.Header()[push.HeaderReceived] = []string{strconv.FormatInt(bytes, 10)}
+		defer delete(p.w.Header(), push.HeaderReceived)
+	}
+	p.w.WriteHeader(http.StatusProcessing)
 }
 
 // stop hands the reply back to the handler. Over HTTP/1.1, net/http and most proxies hold a final

@@ -19,6 +19,9 @@ import (
 // Nothing is bought for it until its trailer tells its age.
 const staleAfter = time.Second
 
+// clockError covers how far a publisher's reading of this gateway's clock is behind on an idle link.
+const clockError = 50 * time.Millisecond
+
 func (s *server) pushSegment(w http.ResponseWriter, r *http.Request) {
 	progress := s.startProgress(w, r)
 	defer progress.stop()
@@ -135,7 +138,12 @@ func (b *body) submit(ctx context.Context, progress *progress, seg ingest.Segmen
 		b.readEnd()
 		return b.Pipeline.Submit(ctx, seg)
 	}
-	progress.submitted(b.header.Channel, time.Duration(max(min(b.header.NominalMs, proof.MaxDurationMs), b.last.Ms+1)-b.last.Ms)*time.Millisecond)
+	nominalMs := min(b.header.NominalMs, proof.MaxDurationMs)
+	toCome := time.Duration(max(nominalMs, b.last.Ms+1)-b.last.Ms) * time.Millisecond
+	if !seg.Began.IsZero() { // Its publisher expects a sign at its own end of the segment, however long the header was held up.
+		toCome = max(min(toCome, time.Until(seg.Began.Add(time.Duration(nominalMs)*time.Millisecond))+clockError), time.Millisecond)
+	}
+	progress.submitted(b.header.Channel, toCome)
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	read := make(chan struct{})

@@ -25,6 +25,8 @@ const (
 	HeaderProgress = "Tombola-Progress"
 	// HeaderNextSign may come with Opened. It promises another sign in so many ms, though the trailer is not due yet.
 	HeaderNextSign = "Tombola-Next-Sign"
+	// HeaderReceived comes with a 102 Processing while a request's body is arriving. It counts the bytes so far.
+	HeaderReceived = "Tombola-Received"
 	// HeaderGrace may come with a reply's HeaderClock. The gateway has been running late, and asks for so many ms more of every silence.
 	HeaderGrace = "Tombola-Grace"
 	// HeaderOutcome is an Outcome.
