@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/budget"
 	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/media/mpegts"
 )
 
 // A bareCaller writes its own SRT packets, so it can send what no library would.
@@ -23,6 +25,8 @@ type bareCaller struct {
 	net.Conn
 	// answer is the listener's last handshake.
 	answer packet.CIFHandshake
+	// asked is the body of its own last.
+	asked []byte
 }
 
 // callBare shakes hands in a version of SRT. With a passphrase, it asks for encryption.
@@ -61,6 +65,7 @@ func callBare(t *testing.T, address string, version uint32, id, passphrase strin
 }
 
 func (c *bareCaller) shake(t *testing.T, body []byte) {
+	c.asked = body
 	_, err := c.Write(append([]byte{0x80, 15: 0}, body...))
 	require.NoError(t, err)
 	require.NoError(t, c.SetReadDeadline(time.Now().Add(time.Minute)))
@@ -76,7 +81,7 @@ func (c *bareCaller) send(first, second, timestamp uint32, body []byte) {
 	_, _ = c.Write(append(head, body...))
 }
 
-const controlBit, userControl = 1 << 31, 0x7fff << 16
+const controlBit, ackControl, shutdownControl, userControl = 1 << 31, 2 << 16, 5 << 16, 0x7fff << 16
 
 // On such a connection, gosrt would panic at a packet that only a listener should send, on a goroutine of its own.
 func TestAnSRTCallerWithTheOldHandshakeIsRejected(t *testing.T) {
@@ -84,6 +89,46 @@ func TestAnSRTCallerWithTheOldHandshakeIsRejected(t *testing.T) {
 	w := newWorld(t, &pipeline{})
 	c := callBare(t, w.srt, 4, key, "")
 	require.Equal(t, packet.HandshakeType(gosrt.REJ_VERSION), c.answer.HandshakeType)
+}
+
+func TestAnSRTCallerThatAsksAgainGetsTheSameReply(t *testing.T) {
+	t.Parallel()
+	c := callBare(t, newWorld(t, &pipeline{}).srt, 5, key, "")
+	lost := c.answer
+	for reply := make([]byte, 1500); ; {
+		_, err := c.Write(append([]byte{0x80, 15: 0}, c.asked...))
+		require.NoError(t, err)
+		require.NoError(t, c.SetReadDeadline(time.Now().Add(250*time.Millisecond)))
+		if n, err := c.Read(reply); err == nil && binary.BigEndian.Uint32(reply) != controlBit|ackControl {
+			require.EqualValues(t, controlBit, binary.BigEndian.Uint32(reply), "it is no handshake")
+			require.NoError(t, c.answer.Unmarshal(reply[16:n]))
+			break
+		}
+	}
+	require.Equal(t, lost, c.answer)
+}
+
+// A caller that has heard nothing for too long sends the same packet as one that has finished.
+func TestAnSRTCallerThatTimesOutLeavesItsPlaylistOpen(t *testing.T) {
+	t.Parallel()
+	w := newWorld(t, &pipeline{})
+	c, number := callBare(t, w.srt, 5, key, ""), uint32(1)
+	send := func(data []byte) {
+		c.send(number, 0xc0000000|number, 0, data)
+		number++
+	}
+	for data := range slices.Chunk(piece(0, 3000), 7*mpegts.PacketBytes) {
+		send(data)
+	}
+	await(t, "a segment", func() bool { return w.frames() > 0 })
+	for range 25 {
+		time.Sleep(100 * time.Millisecond)
+		send(append([]byte{0x47, 0x1f, 0xff, 0x10}, make([]byte, mpegts.PacketBytes-4)...))
+	}
+	c.send(controlBit|shutdownControl, 0, 0, make([]byte, 4))
+	await(t, "the broadcast to be over", func() bool { return w.ended() || len(w.server.Troubles.Of("show")) > 0 })
+	require.False(t, w.ended())
+	require.Contains(t, w.server.Troubles.Of("show")[0].Cause, "timed out")
 }
 
 // A panic in gosrt would end this process, as it would a gateway.

@@ -177,11 +177,15 @@ func (h handshake) checkSize() error {
 // A rejected is a handshake that gosrt has turned down, and shown only to its logger.
 type rejected struct{ streamID, cause string }
 
-// overhear takes gosrt's log of handshakes, all of which comes from the goroutine that accepts.
+// overhear takes gosrt's log of handshakes. Those that it receives all come from the goroutine that accepts.
 func (g *eavesdropper) overhear(topic string, message func() string) {
 	switch topic {
 	case "handshake:recv:cif":
 		g.handshake = message
+	case "handshake:recv:dump":
+		g.replies.repeat(message)
+	case "handshake:send:dump":
+		g.replies.keep(message)
 	case "handshake:recv:error":
 		text := message()
 		for start, cause := range libraryCauses {

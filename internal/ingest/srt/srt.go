@@ -26,6 +26,8 @@ const (
 	queueBytes = 512 << 10
 	// Linux gives at most net.core.rmem_max of socketBytes.
 	socketBytes = 4 << 20
+	// unheardAfter is longer than any round trip, and shorter than the 5 s after which libsrt gives up.
+	unheardAfter = 2 * time.Second
 )
 
 var (
@@ -44,7 +46,11 @@ type Listener struct {
 func Listen(address string) (*Listener, error) {
 	g := &eavesdropper{Logger: gosrt.NewLogger(nil), rejections: make(chan rejected, 16)}
 	config := gosrt.DefaultConfig()
-	config.Logger, config.ListenerControl = g, widenSocket
+	config.Logger = g
+	config.ListenerControl = func(_, _ string, socket syscall.RawConn) error {
+		g.replies.socket = socket
+		return widenSocket(socket)
+	}
 	listener, err := gosrt.Listen("srt", address, config)
 	if err != nil {
 		return nil, fmt.Errorf("SRT on %s: %w", address, err)
@@ -54,7 +60,7 @@ func Listen(address string) (*Listener, error) {
 
 // widenSocket asks for room that gosrt does not. All channels share the socket, and Linux's default
 // holds under 100 packets. SRT repairs a loss only when a later packet shows it, so never the last.
-func widenSocket(_, _ string, socket syscall.RawConn) error {
+func widenSocket(socket syscall.RawConn) error {
 	var refusal error
 	err := socket.Control(func(fd uintptr) {
 		refusal = syscall.SetsockoptInt(int(fd), syscall.SOL_SOCKET, syscall.SO_RCVBUF, socketBytes)
@@ -149,11 +155,14 @@ func serve(ctx context.Context, s *ingest.Server, listener *Listener, request go
 // read accepts a caller, and returns its broadcast once that has stopped. It fails if none began.
 func read(ctx context.Context, s *ingest.Server, listener *Listener, request gosrt.ConnRequest, r ingest.Request) (*ingest.Broadcast, error) {
 	var conn gosrt.Conn
+	answer, forget := listener.log.replies.expect(request)
+	defer forget()
 	if err := ingest.Parse(func() (err error) { conn, err = request.Accept(); return err }); err != nil {
 		return nil, err
 	}
 	defer conn.Close()
-	peer := listener.log.watch(conn)
+	answer.from.Store(conn.LocalAddr())
+	peer := listener.log.watch(conn, s)
 	defer listener.log.peers.Delete(conn.SocketId())
 	pieces := make(chan []byte, backlog)
 	var end error
@@ -168,6 +177,7 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 	if err != nil {
 		return nil, err
 	}
+	forget()
 	b, err := s.Begin(ctx, r)
 	if err != nil {
 		return nil, err
@@ -177,8 +187,18 @@ func read(ctx context.Context, s *ingest.Server, listener *Listener, request gos
 }
 
 type caller struct {
-	conn gosrt.Conn
-	left atomic.Bool
+	conn   gosrt.Conn
+	server *ingest.Server
+	// left says that it has sent its shutdown packet, and finished that it did so by choice.
+	left, finished atomic.Bool
+	// unanswered is when the first ACK was sent to which it has not replied, if any.
+	unanswered atomic.Pointer[time.Time]
+}
+
+// heardUs reports whether the caller has had no cause to time out. If it has, it sends the same packet as when it has finished.
+func (p *caller) heardUs() bool {
+	since := p.unanswered.Load()
+	return time.Since(p.server.Arrival().At) < unheardAfter && (since == nil || time.Since(*since) < unheardAfter)
 }
 
 // count charges for the packets that wait, in the library and in pieces, until ctx ends or memory is refused.
@@ -202,7 +222,7 @@ func (p *caller) pump(pieces chan<- []byte) error {
 	for buf := make([]byte, 2048); ; {
 		n, err := p.conn.Read(buf)
 		switch {
-		case err != nil && p.left.Load():
+		case err != nil && p.finished.Load():
 			return ingest.ErrFinished
 		case err != nil:
 			return errLost
@@ -223,22 +243,32 @@ type eavesdropper struct {
 	// handshake describes the latest.
 	handshake  func() string
 	rejections chan rejected
+	replies    replies
 }
 
-func (g *eavesdropper) watch(conn gosrt.Conn) *caller {
-	peer := &caller{conn: conn}
+func (g *eavesdropper) watch(conn gosrt.Conn, s *ingest.Server) *caller {
+	peer := &caller{conn: conn, server: s}
 	g.peers.Store(conn.SocketId(), peer)
 	return peer
 }
 
-// Print runs on the connection's own goroutine, just before that closes it. Waiting here lets the buffer play out.
+// Print hears of a shutdown on the connection's own goroutine, just before that closes it. Waiting here lets the buffer play out.
 func (g *eavesdropper) Print(topic string, socket uint32, _ int, message func() string) {
-	if topic != "control:recv:shutdown:dump" {
+	const ack, ackAck, shutdown = "control:send:ACK:cif", "control:recv:ACKACK:dump", "control:recv:shutdown:dump"
+	if topic != ack && topic != ackAck && topic != shutdown {
 		g.overhear(topic, message)
 		return
 	}
-	if found, ok := g.peers.Load(socket); ok && !found.(*caller).left.Swap(true) {
-		found.(*caller).playOut()
+	found, _ := g.peers.Load(socket)
+	switch peer, ok := found.(*caller); {
+	case !ok:
+	case topic == ack:
+		peer.unanswered.CompareAndSwap(nil, new(time.Now()))
+	case topic == ackAck:
+		peer.unanswered.Store(nil)
+	case !peer.left.Swap(true):
+		peer.finished.Store(peer.heardUs())
+		peer.playOut()
 	}
 }
 
