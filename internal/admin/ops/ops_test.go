@@ -28,10 +28,12 @@ func TestReadinessFollowsTheNode(t *testing.T) {
 	expect("/readyz", 200, "ok")
 	trouble = errors.New("cut off")
 	expect("/readyz", 503, "cut off")
+	expect("/readyz?stopping=404", 503, "cut off")
 	trouble = nil
 	expect("/readyz", 200, "ok")
 	stop()
 	expect("/readyz", 503, "stopping")
+	expect("/readyz?stopping=404", 404, "stopping")
 	expect("/healthz", 200, "ok")
 	expect("/metrics", 200, "go_goroutines")
 }

@@ -12,7 +12,7 @@ import (
 
 const (
 	// A removed segment must stay for the length of the playlist plus its own (RFC 8216, 6.2.2).
-	// The first holder keeps it for another window and this much more.
+	// The first holder keeps it for another window and this much more. The second does so as a spare, in case the first dies.
 	lingerMargin = 2500 * time.Millisecond
 	// secondGrace covers a viewer who read the playlist just before the segment left it.
 	secondGrace = 2 * time.Second
@@ -39,7 +39,7 @@ type custody struct {
 	partner incarnation
 	// first is set on the holder that keeps the bytes until lingerUntil.
 	first, copying bool
-	// held says that it goes only when it expires. Otherwise it is spare: it was fetched, or viewers still download it.
+	// held says that it goes only when it expires. Otherwise it is spare: it was fetched, has left the playlist, or viewers still download it.
 	held, spare bool
 	// viewers has a function for each download, which cuts it off.
 	viewers map[*func()]struct{}
@@ -48,7 +48,7 @@ type custody struct {
 func (seg *segment) listable(now playlist.Time) bool { return now <= seg.until.Add(secondGrace) }
 
 func (seg *segment) expired(now playlist.Time) bool {
-	return !seg.listable(now) && (!seg.first || now > seg.lingerUntil)
+	return !seg.listable(now) && (seg.held && !seg.first || now > seg.lingerUntil)
 }
 
 func (seg *segment) cost() (bytes int64) {
@@ -231,7 +231,9 @@ func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (or
 	}
 	for _, seg := range expired {
 		if seg.held || seg.spare { // A trim may have taken it.
-			c.drop(seg)
+			if c.drop(seg); !seg.spare && clock(seg.channel) <= seg.lingerUntil {
+				c.addSpare(seg)
+			}
 		}
 	}
 	return orphans

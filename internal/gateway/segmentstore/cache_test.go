@@ -34,8 +34,10 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 		first, second bool
 	}{{12_000, true, true}, {14_000, true, true}, {14_001, true, false}, {28_000, true, false}, {28_001, false, false}} {
 		require.Empty(t, c.sweep(at(step.now), []incarnation{5}))
-		require.Equal(t, []bool{step.first, step.first, step.second, step.second},
+		require.Equal(t, []bool{step.first, step.first, step.first, step.second},
 			[]bool{has(c, first), has(c, shared), has(c, second), has(c, cached)}, "at %d", step.now)
+		kept := c.find("news", second.Hash, "")
+		require.Equal(t, step.second, kept != nil && kept.held, "the second holder's copy then takes only spare room")
 	}
 	c.sweep(at(28_001), nil)
 	require.Zero(t, c.heldBytes.Load()+c.spareBytes.Load())
