@@ -3,10 +3,12 @@ package e2e
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"net/http"
 	"net/url"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -197,4 +199,31 @@ func TestAnEndReachesAnEncoderThatIsNotYetOnAir(t *testing.T) {
 	e.send(segments[1][:10]...)
 	eventually(t, "the encoder to be refused", func() bool { return strings.Contains(g.LogTail(20), "was ended by the channel's owner") })
 	assert.NotContains(t, g.LogTail(100), "broadcast started")
+}
+
+func TestAListedUploadThatIsStreamedAgainToItsSendersLastGatewayGetsItsAnswer(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 1})
+	key, first := n.addAccount("news", plenty).StreamKey("news"), n.Gateways[0]
+	require.Equal(t, http.StatusOK, uploadTo(first, key, 1, 0))
+	require.Equal(t, http.StatusOK, uploadTo(n.Gateways[1], key, 1, 1))
+
+	piece, _ := filler.Source(1, 1, 20<<10, 2000)
+	body, feed := io.Pipe()
+	go func() {
+		defer feed.Close()
+		for part := range slices.Chunk(piece, len(piece)/20) {
+			_, _ = feed.Write(part)
+			time.Sleep(100 * time.Millisecond)
+		}
+	}()
+	response, err := http.Post(first.URL()+"/live/"+key+"/1.ts", "video/mp2t", body)
+	require.NoError(t, err)
+	response.Body.Close()
+	assert.Equal(t, http.StatusOK, response.StatusCode)
+	assert.Equal(t, http.StatusOK, uploadTo(first, key, 1, 2))
+	assert.Equal(t, http.StatusOK, uploadTo(first, key, 1, 1))
+	entries, err := n.viewer("news").read(first, "720p")
+	require.NoError(t, err)
+	require.Len(t, entries, 3)
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/process/crash"
+	"github.com/tombola-live/tombola/proof"
 )
 
 const (
@@ -97,6 +98,8 @@ type Broadcast struct {
 	current playlist.Broadcast
 	// placed is the number of the last segment that was given a position in current.
 	placed int
+	// kept has the positions that a restart has kept for segments in flight, by their numbers.
+	kept map[int]proof.Position
 	// broken says that a segment with a discontinuity was lost, or that its position is used again.
 	broken  bool
 	refused bool

@@ -58,14 +58,17 @@ func closed(c <-chan struct{}) bool {
 func (b *Broadcast) place(f *Flight) bool {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	if f.number < b.placed {
-		return false
+	position, kept := b.kept[f.number]
+	if delete(b.kept, f.number); !kept {
+		if f.number < b.placed {
+			return false
+		}
+		b.placed, position = f.number, b.current.Next
+		f.header.Discontinuity = f.header.Discontinuity || b.broken
+		b.current.Next++
+		b.broken = false
 	}
-	b.placed = f.number
-	f.header.Broadcast, f.header.Position = b.current.Number, b.current.Next
-	f.header.Discontinuity = f.header.Discontinuity || b.broken
-	b.current.Next++
-	b.broken = false
+	f.header.Broadcast, f.header.Position = b.current.Number, position
 	if !f.ingested.IsZero() {
 		b.unanswered.Sent(f.name(), f.ingested)
 	}
@@ -80,9 +83,12 @@ func (f *Flight) name() *proof.Source {
 // fly takes a segment from its first frame to its decision. Only its goroutine moves the segment once it is placed.
 func (b *Broadcast) fly(ctx context.Context, f *Flight) {
 	f.Result, f.Err = b.offer(ctx, f)
-	if errors.Is(f.Err, playlist.ErrTooFarAhead) || errors.Is(f.Err, playlist.ErrUnknownChannel) {
-		f.Err = b.restart(ctx, f.header.Broadcast, f.Err)
-	} else if errors.Is(f.Err, playlist.ErrConflict) || errors.Is(f.Err, playlist.ErrTooLate) {
+	switch {
+	case errors.Is(f.Err, playlist.ErrTooFarAhead), errors.Is(f.Err, playlist.ErrUnknownChannel):
+		f.Err = b.restart(ctx, f)
+	case errors.Is(f.Err, playlist.ErrFenced) && !f.accepted.Load() && b.leftBehind(f):
+		f.Err = errMoved
+	case errors.Is(f.Err, playlist.ErrConflict), errors.Is(f.Err, playlist.ErrTooLate):
 		f.Err = errMoved // The position was used again, but a gateway had opened it after all.
 	}
 	if errors.Is(f.Err, errMoved) && b.place(f) {
@@ -162,21 +168,33 @@ func fatal(err error) bool {
 var errMoved = errors.New("the position is not free")
 
 // restart starts a new broadcast for one that an outage left too far behind its encoder, or that a restore has made the ledger forget.
-func (b *Broadcast) restart(ctx context.Context, number uint64, cause error) error {
+// It keeps a position for this segment and each that has left since, because they learn of it in any order.
+func (b *Broadcast) restart(ctx context.Context, f *Flight) error {
 	b.restarting.Lock()
 	defer b.restarting.Unlock()
-	if b.Number() == number {
+	if number := f.header.Broadcast; b.Number() == number {
 		request := b.request
 		request.Follows = number
 		started, err := b.start(ctx, Start{Request: request})
 		if err != nil {
-			return errors.Join(cause, err)
+			return errors.Join(f.Err, err)
 		}
 		b.mu.Lock()
 		defer b.mu.Unlock()
-		b.current, b.placed = started, 0
+		b.current, b.kept = started, map[int]proof.Position{}
+		for n := f.number; n <= b.placed; n++ {
+			b.kept[n] = b.current.Next
+			b.current.Next++
+		}
 	}
 	return errMoved
+}
+
+// leftBehind reports whether a segment was fenced by its own broadcast's restart.
+func (b *Broadcast) leftBehind(f *Flight) bool {
+	b.restarting.Lock()
+	defer b.restarting.Unlock()
+	return f.header.Broadcast != b.Number()
 }
 
 // settle acts on a segment's end. A broadcast outlives every refusal that time can cure, and settle reports whether this is one.

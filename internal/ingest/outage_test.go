@@ -90,3 +90,22 @@ func TestSegmentsThatMoveToANewBroadcastKeepTheirOrder(t *testing.T) {
 		assert.True(t, slices.IsSortedFunc(p.listed(), func(a, b submitted) int { return a.Ingested.Compare(b.Ingested) }))
 	})
 }
+
+func TestARestartSkipsNoSegmentThatWasInFlight(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		p := &pipeline{submit: func(s submitted) error {
+			if s.Source.Broadcast > 1 {
+				return nil
+			}
+			// The answers come after three segments have left, and the second's is the last.
+			time.Sleep(time.Until(began.Add([]time.Duration{7000, 9000, 7100}[min(s.Source.Position, 2)] * time.Millisecond)))
+			if s.Source.Position == 0 {
+				return playlist.ErrTooFarAhead
+			}
+			return playlist.ErrFenced
+		}}
+		require.NoError(t, play(t, p, 6, 2*time.Second))
+		assert.Equal(t, []int{0, 1, 2, 3, 4, 5}, (&uploads{pipeline: p, t: t}).order())
+	})
+}

@@ -2,14 +2,21 @@ package ingest_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"net/http"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"github.com/stretchr/testify/assert"
+
+	"github.com/tombola-live/tombola/internal/ingest"
+	"github.com/tombola-live/tombola/internal/ingest/upload"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/media/segment"
 )
 
 func TestARefusedUploadersClosingPlaylistEndsNothing(t *testing.T) {
@@ -60,5 +67,38 @@ func TestFilesBehindARestartedEncodersFirstAreNoRetries(t *testing.T) {
 		}
 		again.Wait()
 		assert.Equal(u.t, []int{0, 1, 2, 3, 4}, u.order()[13:])
+	})
+}
+
+// A recording pipeline's playlist group has every upload listed, once it is told so.
+type recording struct {
+	*pipeline
+	listed *playlist.ListedUpload
+}
+
+func (*recording) RecordUpload(context.Context, string, uint64, segment.Upload, uint64, int) error {
+	return nil
+}
+
+func (*recording) EndUploads(context.Context, string, int64) error { return nil }
+
+func (r *recording) RecallUpload(context.Context, string, segment.Upload, uint64) error {
+	if r.listed != nil {
+		return r.listed
+	}
+	return nil
+}
+
+func TestAnUploadThatFailedHereAndWasListedElsewhereIsAnsweredAsListed(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r := &recording{pipeline: &pipeline{refusal: ingest.ErrUnavailable}}
+		u := &uploads{pipeline: r.pipeline, t: t, server: upload.New(ingest.NewServer(r))}
+		u.refused(5, http.StatusServiceUnavailable)
+		u.refusal = nil
+		u.send(6, 6)
+		r.listed = new(playlist.ListedUpload)
+		u.send(5, 5)
+		assert.Equal(t, []int{6}, u.order())
+		assert.NoError(t, u.server.Drain(t.Context()))
 	})
 }

@@ -30,7 +30,7 @@ type bareCaller struct {
 }
 
 // callBare shakes hands in a version of SRT. With a passphrase, it asks for encryption.
-func callBare(t *testing.T, address string, version uint32, id, passphrase string) *bareCaller {
+func callBare(t *testing.T, address string, version uint32, passphrase string) *bareCaller {
 	conn, err := net.Dial("udp", address)
 	require.NoError(t, err)
 	t.Cleanup(func() { conn.Close() })
@@ -45,7 +45,7 @@ func callBare(t *testing.T, address string, version uint32, id, passphrase strin
 	c.shake(t, body.Bytes())
 
 	hello.Version, hello.HandshakeType, hello.SynCookie = 5, packet.HSTYPE_CONCLUSION, c.answer.SynCookie
-	hello.HasSID, hello.StreamId, hello.HasHS = true, id, true
+	hello.HasSID, hello.StreamId, hello.HasHS = true, key, true
 	hello.SRTHS = &packet.CIFHandshakeExtension{SRTVersion: 0x010500, SRTFlags: packet.CIFHandshakeExtensionFlags{
 		TSBPDSND: true, TSBPDRCV: true, CRYPT: true, TLPKTDROP: true, PERIODICNAK: true, REXMITFLG: true,
 	}}
@@ -87,13 +87,13 @@ const controlBit, ackControl, shutdownControl, userControl = 1 << 31, 2 << 16, 5
 func TestAnSRTCallerWithTheOldHandshakeIsRejected(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{})
-	c := callBare(t, w.srt, 4, key, "")
+	c := callBare(t, w.srt, 4, "")
 	require.Equal(t, packet.HandshakeType(gosrt.REJ_VERSION), c.answer.HandshakeType)
 }
 
 func TestAnSRTCallerThatAsksAgainGetsTheSameReply(t *testing.T) {
 	t.Parallel()
-	c := callBare(t, newWorld(t, &pipeline{}).srt, 5, key, "")
+	c := callBare(t, newWorld(t, &pipeline{}).srt, 5, "")
 	lost := c.answer
 	for reply := make([]byte, 1500); ; {
 		_, err := c.Write(append([]byte{0x80, 15: 0}, c.asked...))
@@ -112,7 +112,7 @@ func TestAnSRTCallerThatAsksAgainGetsTheSameReply(t *testing.T) {
 func TestAnSRTCallerThatTimesOutLeavesItsPlaylistOpen(t *testing.T) {
 	t.Parallel()
 	w := newWorld(t, &pipeline{})
-	c, number := callBare(t, w.srt, 5, key, ""), uint32(1)
+	c, number := callBare(t, w.srt, 5, ""), uint32(1)
 	send := func(data []byte) {
 		c.send(number, 0xc0000000|number, 0, data)
 		number++
@@ -145,7 +145,7 @@ func TestOddSRTPacketsCostOnlyTheirOwnConnection(t *testing.T) {
 	}
 	for seed := range uint64(8) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		c := callBare(t, address, 5, key, []string{"", passphrase}[seed%2])
+		c := callBare(t, address, 5, []string{"", passphrase}[seed%2])
 		require.Equal(t, packet.HSTYPE_CONCLUSION, c.answer.HandshakeType)
 		word := func() uint32 { return random.Uint32() >> random.IntN(33) }
 		for i := range 2000 {
@@ -182,7 +182,7 @@ func TestOddSRTPacketsCostOnlyTheirOwnConnection(t *testing.T) {
 func TestSRTPacketsThatDoNotDecryptCountAsMemory(t *testing.T) {
 	t.Parallel()
 	memory := budget.New(1 << 30)
-	c := callBare(t, serveSRTAt(t, ingest.NewServerWithin(keyHolder{&pipeline{}}, memory)), 5, key, passphrase)
+	c := callBare(t, serveSRTAt(t, ingest.NewServerWithin(keyHolder{&pipeline{}}, memory)), 5, passphrase)
 	const whole, hour = 0xc0000001, 3600_000_000
 	c.send(1, whole, 0, nil)
 	next := uint32(2)

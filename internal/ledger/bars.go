@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 )
 
@@ -16,33 +17,37 @@ const barPoll = 20 * time.Millisecond
 // Every node does so from its own copy of both, so neither a crash nor an election between the two commits loses one.
 type bars struct {
 	// bar is playlink.Server.Bar.
-	bar func(channel string, ends uint64, suspended bool) (applied bool)
+	bar func(channel string, bar playlist.Bar) (applied bool)
 
 	mu      sync.Mutex
-	pending map[string]order
+	pending map[string]playlist.Bar
+	// next is the channel whose next order is fresh, if any.
+	next string
 }
 
-type order struct {
-	ends      uint32
-	suspended bool
+func (b *bars) ending(channel string) {
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	b.next = channel
 }
 
 func (b *bars) add(channel string, ends uint32, suspended bool) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
-	b.pending[channel] = order{ends, suspended}
+	b.pending[channel] = playlist.Bar{Ends: uint64(ends), Suspended: suspended, Fresh: b.pending[channel].Fresh || b.next == channel}
+	b.next = ""
 }
 
-func (b *bars) waiting() map[string]order {
+func (b *bars) waiting() map[string]playlist.Bar {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	return maps.Clone(b.pending)
 }
 
 // push passes orders on, and takes out those that have been applied.
-func (b *bars) push(orders map[string]order) {
+func (b *bars) push(orders map[string]playlist.Bar) {
 	for channel, o := range orders {
-		if b.bar(channel, uint64(o.ends), o.suspended) {
+		if b.bar(channel, o) {
 			delete(orders, channel)
 			b.mu.Lock()
 			if b.pending[channel] == o {
@@ -62,7 +67,7 @@ func (b *bars) run(ctx context.Context) {
 // await returns once the playlist group enforces all that this node has applied of a channel, or with none of every channel.
 func (b *bars) await(ctx context.Context, channel string) error {
 	orders := b.waiting()
-	maps.DeleteFunc(orders, func(name string, _ order) bool { return channel != "" && name != channel })
+	maps.DeleteFunc(orders, func(name string, _ playlist.Bar) bool { return channel != "" && name != channel })
 	for b.push(orders); len(orders) > 0; b.push(orders) {
 		if !pace.Sleep(ctx, barPoll) {
 			return fmt.Errorf("the change is made, but its playlist group has not taken it up yet: %w", ctx.Err())

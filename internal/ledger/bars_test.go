@@ -69,3 +69,15 @@ func TestNothingIsListedOnceASuspensionIsAnswered(t *testing.T) {
 	}
 	must(start())
 }
+
+func TestAnEndReachesABroadcastThatBeganBeforeAnUpgrade(t *testing.T) {
+	t.Parallel()
+	n := released(t, "586289e")
+	n.start(n.members...)
+	gateway := playlink.NewClient(n.public, n.gateway.Identity)
+	go func() { _ = gateway.Run(n.ctx) }()
+	n.until(gateway.Ready)
+	require.False(t, must(gateway.Read(n.ctx, "log-news", nil)).Ended)
+	must(n.admin.UpdateChannel(n.ctx, &pb.UpdateChannelRequest{Name: "log-news", End: true}))
+	require.True(t, must(gateway.Read(n.ctx, "log-news", nil)).Ended)
+}

@@ -22,6 +22,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -75,8 +76,8 @@ func run(ctx context.Context, cfg Config) error {
 	}
 	defer changes.Close()
 	machine, playlists := money.New(), playlink.NewServer(network)
-	bars := &bars{bar: playlists.Bar, pending: map[string]order{}}
-	machine.Hook(money.Hooks{Log: changes.Append, Redone: changes.Keep, Order: bars.add})
+	bars := &bars{bar: playlists.Bar, pending: map[string]playlist.Bar{}}
+	machine.Hook(money.Hooks{Log: changes.Append, Redone: changes.Keep, Order: bars.add, Ending: bars.ending})
 	var s *service
 	disputes, err := docket.OpenStore(filepath.Join(cfg.Dir, "disputes"), network.Key, func(bytes uint64) bool { return s.spares(bytes) })
 	if err != nil {

@@ -38,6 +38,8 @@ func (in *incoming) leaveStale() (replaced bool) {
 		in.broadcast.Stop(playlist.ErrFenced)
 		in.dropHead()
 		_ = in.close()
+	} else if replaced {
+		in.dropHead()
 	}
 	return replaced
 }
@@ -79,6 +81,18 @@ func (in *incoming) recall(stepAside func()) error {
 		err = ingest.Persist(context.Background(), ask)
 	}
 	return err
+}
+
+// listedElsewhere returns the playlist group's record of an upload that has failed here, if all of it is listed even so.
+func (in *incoming) listedElsewhere(stepAside func()) *playlist.ListedUpload {
+	in.mu.Lock()
+	how, earlier := in.classify(in.uploadID)
+	in.mu.Unlock()
+	if how != repeated || !earlier.failed() {
+		return nil
+	}
+	listed, _ := errors.AsType[*playlist.ListedUpload](in.recall(stepAside))
+	return listed
 }
 
 // settled reports whether an error of a recall or a start is the playlist group's word on an upload.

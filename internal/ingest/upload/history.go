@@ -68,7 +68,7 @@ func (h *history) classify(id uploadID, idle bool) (arrival, *answer) {
 		return repeated, p.answer
 	}
 	// Encoders count from 0 or 1, and their first few uploads may overtake each other.
-	fromStart := id.seq <= 1 && h.first-id.seq >= replayUploads/2
+	fromStart := id.seq <= 1 && (h.first-id.seq >= replayUploads/2 || id.seq < h.first && len(h.taken) > replayUploads)
 	if idle || fromStart || h.ended && id.seq < h.first || id.seq <= last-rememberedUploads {
 		return renumbered, nil
 	}

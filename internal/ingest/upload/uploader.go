@@ -115,8 +115,12 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		if err := in.recall(turn.stepAside); settled(err) || err != nil && how == late {
 			return in.answerBy(err)
 		}
-		turn.rejoin()
+	} else if how == repeated {
+		if listed := in.listedElsewhere(turn.stepAside); listed != nil {
+			return in.answerBy(listed)
+		}
 	}
+	turn.rejoin()
 	if wait := u.senders.contest(file, how); wait != nil {
 		turn.stepAside() // The other sender's next upload must not wait for this one.
 		done := make(chan struct{})

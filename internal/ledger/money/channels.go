@@ -129,7 +129,9 @@ func (s *state) updateChannel(caller *moneyv1.Caller, r *pb.UpdateChannelRequest
 			changed.Suspended = *r.Suspended
 		}
 		if r.End || r.Delete || r.GetSuspended() {
-			changed.Ends++
+			if changed.Ends++; s.since(version5) && s.hooks.Ending != nil {
+				s.hooks.Ending(c.Name)
+			}
 		}
 		s.replaceChannel(c, changed)
 		if len(r.StreamKeyHash) > 0 || r.Suspended != nil || r.Delete {

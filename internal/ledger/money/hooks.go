@@ -15,6 +15,8 @@ type Hooks struct {
 	Redone func(*pb.Change)
 	// Order is given how often a channel's broadcast has had to end, and whether it may begin another.
 	Order func(channel string, ends uint32, suspended bool)
+	// Ending comes just before an Order that raises that count now, and not in a released build's log or a snapshot.
+	Ending func(channel string)
 }
 
 // Hook must come before the first command.

@@ -180,7 +180,7 @@ func TestABarEndsABroadcastWhoseGatewayIsGone(t *testing.T) {
 		c.until("every node has the bar", func() (all bool) {
 			all = true
 			for _, h := range c.hosts {
-				all = h.run.Load().server.Bar("c", 1, true) && all
+				all = h.run.Load().server.Bar("c", playlist.Bar{Ends: 1, Suspended: true}) && all
 			}
 			return all
 		})

@@ -77,8 +77,8 @@ func (s *Server) Attach(node Node) { s.node = node }
 
 // Bar reports whether this node's replica has applied the money group's word on a channel, or a later one.
 // If not, and the node leads the channel's group, it proposes that. It does not block, so call it until it is true.
-func (s *Server) Bar(channel string, ends uint64, suspended bool) (applied bool) {
-	g, bar := s.groups[groupOf(channel, len(s.groups))], playlist.Bar{Ends: ends, Suspended: suspended}
+func (s *Server) Bar(channel string, bar playlist.Bar) (applied bool) {
+	g := s.groups[groupOf(channel, len(s.groups))]
 	g.mu.Lock()
 	applied = g.machine.Barred(channel, bar)
 	g.mu.Unlock()

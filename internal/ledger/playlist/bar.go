@@ -7,6 +7,8 @@ type Bar struct {
 	// Ends rises whenever the broadcast on air must end, as it does at each suspension.
 	Ends      uint64
 	Suspended bool
+	// Fresh, which only a command has, says that the order is not from before there were bars. So it also ends a broadcast that is.
+	Fresh bool
 }
 
 // Fields implements canon.Value.
@@ -32,7 +34,7 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 	if !bar.follows(ch.bar) {
 		return Result{}
 	}
-	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended) {
+	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended || bar.Fresh) {
 		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
 		if bar.Ends > ch.senders.ends {
 			m.end(ch, &Command{Broadcast: ch.broadcast.Number, Stopped: true})
@@ -42,6 +44,6 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 			ch.gap(m.now, i) // Or it would be listed later, or hide until then what is decided behind it.
 		}
 	}
-	ch.bar = bar
+	ch.bar = Bar{Ends: bar.Ends, Suspended: bar.Suspended}
 	return Result{}
 }

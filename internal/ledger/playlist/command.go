@@ -172,6 +172,8 @@ func (cmd *Command) Fields(c *canon.Codec) {
 		cmd.Upload.Fields(c)
 		canon.U64(c, &cmd.UploadHash)
 		canon.U32(c, &cmd.Segments)
+	case OpBar:
+		c.Bool(&cmd.Bar.Fresh)
 	case OpCollect:
 		canon.Optional(c, &cmd.Round)
 	case OpReport:

@@ -180,7 +180,7 @@ func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *oust
 		case used >= 0 && &run[used] != again:
 		case u.Number >= next:
 			ours = (&ousted{from: next, next: next}).distance(u.Number)
-		case u.Number < oldest && !slices.ContainsFunc(run, func(f fate) bool { return f.first }): // Only a run's first few can overtake one from before it.
+		case u.Number < oldest && (len(run) == rememberedUploads || u.Number <= 1 && len(run) > ReplayUploads): // So many have not overtaken it.
 		case u.Number < oldest && (u.Number+ReplayUploads/2 <= oldest || ch.phase != onAir || now >= ch.heard.Add(uploaderIdle)):
 		case slices.ContainsFunc(run, func(f fate) bool { return f.Number > u.Number && f.placed(ch.pending[:ch.freeable(u)]) }):
 			return overtaken, nil

@@ -21,3 +21,13 @@ func TestAnUploaderMayRestartAfterAnyNumberOfFiles(t *testing.T) {
 		require.Equal(t, "ok", play("recall upload=5"), "the same film's next files are no retries")
 	}
 }
+
+func TestAnUploaderMayRestartJustBelowWhereTheLastBegan(t *testing.T) {
+	l := newLeader()
+	play := func(format string, a ...any) string { return l.play(t, strings.Fields(fmt.Sprintf(format, a...))) }
+	play("start n1 upload=3")
+	for i := range ReplayUploads + 1 {
+		require.Equal(t, "listed gw1", play("list 1 %d a%[1]d upload=%d", i, i+3))
+	}
+	require.Equal(t, "#2 at 9", play("start n2 upload=0"))
+}
