@@ -1,0 +1,13 @@
+# A segment that had left the playlist died with one gateway
+
+**Found by** a model-run test of the clients. Only the name of its script was kept, so the cause is from reading.
+
+**How it showed.** Such a segment can be fetched for one more window. It could not if the gateway that had listed it died meanwhile.
+
+**Cause.** The second holder dropped its copy 2 s after the segment left.
+
+**Fix.** It keeps it as long as the first does, in the room for spare bytes.
+
+**Test.** `TestBytesGoOnlyAfterTheirGrace`.
+
+**Cost.** Such copies share that room with what viewers have fetched. A gateway that is short of it still drops them early, since holding them would take a third more memory.
