@@ -10,4 +10,6 @@
 
 **Test.** `TestBytesGoOnlyAfterTheirGrace`.
 
-**Cost.** Such copies share that room with what viewers have fetched. A gateway that is short of it still drops them early, since holding them would take a third more memory.
+**Cost.** Such copies share that room with what viewers have fetched.
+
+**Still open.** A gateway that is short of that room drops them early. Holding them would take a third more memory. `TestASecondHolderThatIsShortOfMemoryKeepsARemovedSegment` is marked as failing.

@@ -12,4 +12,6 @@
 
 **Test.** The transcript `catching-up.txt`.
 
-**Cost.** None. One that stalls, and returns just as its successor reaches its number, still cannot be told from that one moving.
+**Cost.** None.
+
+**Still open.** One that stalls, and returns just as its successor reaches its number, is taken for that one moving to its gateway. Only the files' continuity counters could tell, and not every muxer carries those on. `TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut` is marked as failing.

@@ -59,6 +59,7 @@ type uplink struct {
 	mu      sync.Mutex
 	perRead time.Duration
 	free    time.Time
+	carried int
 }
 
 func (u *uplink) set(perRead time.Duration) {
@@ -73,6 +74,7 @@ func (u *uplink) wait(bytes int) time.Duration {
 	}
 	u.mu.Lock()
 	defer u.mu.Unlock()
+	u.carried += bytes
 	u.free = time.Now().Add(max(time.Until(u.free), 0) + u.perRead*time.Duration(bytes)>>14)
 	return time.Until(u.free)
 }

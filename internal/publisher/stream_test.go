@@ -161,14 +161,14 @@ func TestASegmentThatASlowPathWouldLoseGoesToAnotherGateway(t *testing.T) {
 
 func TestCopiesDoNotKeepAnUplinkFull(t *testing.T) {
 	withFleet(t, 3, func(f *fleet) {
-		// The stream has 94 pieces of 16 KiB in 2 s, and the uplink carries 1.3 times that, but for a dip to a tenth.
+		// The stream has 94 pieces of 16 KiB in 2 s, and the uplink carries 1.3 times that, but for a dip of 2 s.
 		const usual = 16 * time.Millisecond
 		link := &uplink{perRead: usual}
 		for _, g := range f.gateways {
 			g.set(behaviour{uplink: link})
 		}
-		time.AfterFunc(5*time.Second, func() { link.set(10 * usual) })
-		time.AfterFunc(8*time.Second, func() { link.set(usual) })
+		time.AfterFunc(5*time.Second, func() { link.set(40 * usual) })
+		time.AfterFunc(7*time.Second, func() { link.set(usual) })
 		s := f.sender("show.secret")
 		var segments sync.WaitGroup
 		for range 15 {
@@ -181,6 +181,9 @@ func TestCopiesDoNotKeepAnUplinkFull(t *testing.T) {
 			time.Sleep(2 * time.Second)
 		}
 		segments.Wait()
+		link.mu.Lock()
+		defer link.mu.Unlock()
+		assert.InDelta(f.t, 15, float64(link.carried)/(frames*75<<10), 0.25, "the uplink carried copies")
 	})
 }
 

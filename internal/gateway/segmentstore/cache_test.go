@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func at(now playlist.Time) func(string) playlist.Time {
@@ -42,6 +43,18 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 	c.sweep(at(28_001), nil)
 	require.Zero(t, c.heldBytes.Load()+c.spareBytes.Load())
 	require.Empty(t, c.shelves)
+}
+
+func TestASecondHolderThatIsShortOfMemoryKeepsARemovedSegment(t *testing.T) {
+	if knownbug.Fails(t, "the removed segment was dropped") {
+		return
+	}
+	c, blobs := newCache(100_000), randomBlobs(30_000, 30_000, 30_000)
+	for i, b := range blobs {
+		c.hold(&segment{id: segmentID{1, uint64(i)}, channel: "news", blobs: []Blob{b}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
+	}
+	c.sweep(at(15_000), []incarnation{5})
+	require.True(t, has(c, blobs[0]), "the removed segment was dropped")
 }
 
 func TestASurvivorLingersInPlaceOfTheFirstHolder(t *testing.T) {

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestAnUploaderMayRestartAfterAnyNumberOfFiles(t *testing.T) {
@@ -30,4 +32,19 @@ func TestAnUploaderMayRestartJustBelowWhereTheLastBegan(t *testing.T) {
 		require.Equal(t, "listed gw1", play("list 1 %d a%[1]d upload=%d", i, i+3))
 	}
 	require.Equal(t, "#2 at 9", play("start n2 upload=0"))
+}
+
+func TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut(t *testing.T) {
+	if knownbug.Fails(t, "the replaced uploader took the channel") {
+		return
+	}
+	l := newLeader()
+	play := func(step string) string { return l.play(t, strings.Fields(step)) }
+	for _, step := range []string{
+		"start n1 upload=0", "list 1 0 a upload=0", "list 1 1 b upload=1", "wait 3000",
+		"start n2 upload=0 sum=2", "list 2 2 c upload=0 sum=2", "wait 2000", "list 2 3 d upload=1 sum=2",
+	} {
+		play(step)
+	}
+	require.Equal(t, "FENCED", play("start n3 upload=2 after=1 follows=1"), "the replaced uploader took the channel")
 }
