@@ -199,3 +199,17 @@ func TestAWorkerThatIsAccusedAtAnotherGatewayIsCheckedUntilTheRuling(t *testing.
 	w.Suspect(nil)
 	require.Zero(t, runsAgain())
 }
+
+func TestAMereDoubtIsHeardThoughItsSegmentBecomesAGap(t *testing.T) {
+	w := alone(t)
+	w.unlisted = true
+	cheat := w.fleet[0]
+	cheat.answer = lie
+	o := w.whole(0)
+	w.until(t, func() bool { return o.jobs[3].accepted != nil })
+	w.doubt(o.jobs[3].accepted)
+	w.run(gapAfter)
+	w.Unlisted(o.Segment)
+	w.run(3 * time.Second)
+	require.True(t, cheat.Banned)
+}
