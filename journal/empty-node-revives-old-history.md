@@ -12,11 +12,11 @@ An empty node took any history that most of that history's own members held. Bot
 
 ## The fix
 
-It also asks that the other nodes of its own network file hold that history more than another. A node that is recovering now follows edits of that file too.
+It also asks that the other nodes of its own network file hold that history more than another. A node that is recovering now follows edits of that file too, which the same test had found it did not.
 
 ## Test
 
-`TestAnEmptyNodeDoesNotReviveTheHistoryOfMachinesThatWereLost`, in `internal/raft`.
+`TestAnEmptyNodeDoesNotReviveTheHistoryOfMachinesThatWereLost` and `TestALoneNodeThatWaitsFollowsItsNetworkFile`, in `internal/raft`.
 
 ## Cost
 

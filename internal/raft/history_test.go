@@ -227,3 +227,19 @@ func TestAnEmptyNodeDoesNotReviveTheHistoryOfMachinesThatWereLost(t *testing.T) 
 		c.requireLines("kept", "restored", "new")
 	})
 }
+
+func TestALoneNodeThatWaitsFollowsItsNetworkFile(t *testing.T) {
+	simnet.Test(t, func(t *testing.T) {
+		c := newCluster(t, 1, 1)
+		h, path := c.hosts[0], filepath.Join(t.TempDir(), "network.json")
+		require.NoError(t, identity.Network{Key: c.network.Key, Ledgers: []string{h.Address, c.newHost().Address}}.Save(path))
+		var err error
+		c.network, err = identity.LoadNetwork(path)
+		require.NoError(t, err)
+		h.start()
+		time.Sleep(10 * time.Second)
+		require.False(t, h.Status(0).Serving)
+		require.NoError(t, identity.Network{Key: c.network.Key, Ledgers: []string{h.Address}}.Save(path))
+		h.awaitServing()
+	})
+}
