@@ -108,7 +108,8 @@ func (s *Segmenter) advanceVideo(pictureBegun bool) error {
 // there is a next: the audio of a segment's last moments comes after its last picture, and goes in the segment after.
 func (s *Segmenter) earlyEnd(pictureBegun bool) (end ticks, ok bool) {
 	v := &s.video
-	if v.top+2*v.step() < s.target || !pictureBegun && s.expectsAudio() {
+	// A slow rate says little of when the next frame is shown, and that frame has begun to come.
+	if v.top+2*v.step() < s.target || s.expectsAudio() && (!pictureBegun || v.step() > jitter) {
 		return 0, false
 	}
 	end, ok = v.steadyEnd()

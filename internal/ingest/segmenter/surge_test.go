@@ -109,3 +109,24 @@ func (seg segment) requireWholeUnderCap(t require.TestingT) {
 		require.Len(t, e.Frames(capped), int(seg.Frames), "the cap dropped a frame, at %d in 1,000 s", seg.FrameRate)
 	}
 }
+
+func TestMotionAfterASlideShowKeepsItsTimes(t *testing.T) {
+	t.Parallel()
+	film := shoot(t, 30, x264+"keyint=45:bframes=0")
+	for slides := 4; slides < 12; slides++ {
+		times := []int64{filmStart}
+		for n := 1; n < len(film.frames); n++ {
+			if times = append(times, times[n-1]+film.step); n < slides {
+				times[n] += 2 * second / 3
+			}
+		}
+		inputs := film.atTimes(times)
+		for n, end := 0, inputs[len(inputs)-1].sent; filmStart+int64(n)*audioStep < end; n++ {
+			inputs = append(inputs, sound(n, 2, filmStart+int64(n)*audioStep))
+		}
+		pictures, _ := cutDeclared(t, inSendingOrder(inputs), always).played()
+		for n := slides; n < 300; n++ {
+			require.Equal(t, []showing{{0, mpegts.Time(times[n])}}, pictures[n], "picture %d, after %d slides", n, slides)
+		}
+	}
+}
