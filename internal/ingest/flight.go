@@ -37,6 +37,8 @@ type Flight struct {
 	timeOut context.CancelCauseFunc
 	// accepted says that the position has been opened, and refused that the latest try was turned down.
 	accepted, refused atomic.Bool
+	// noted says that a try may have started its position's deadline.
+	noted bool
 
 	// The broadcast's lock guards these. The last three are set with the trailer.
 	header        proof.Header
@@ -117,6 +119,7 @@ func (b *Broadcast) offer(ctx context.Context, f *Flight) (Result, error) {
 		arriving := !closed(f.ended)
 		overdue := !arriving && time.Since(f.ingested) >= playlist.Deadline
 		result, err := b.submit(ctx, f)
+		f.noted = f.noted || MayBeNoted(err)
 		pause := retryPause
 		switch {
 		case err != nil && ctx.Err() != nil:
@@ -157,6 +160,19 @@ func (b *Broadcast) submit(ctx context.Context, f *Flight) (Result, error) {
 // Curable reports whether a refusal may be lifted before the segment has ended.
 func Curable(err error) bool {
 	return errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded) || errors.Is(err, ErrNoWorkers)
+}
+
+// A notedError is a refusal that followed one for which the playlist group is told of the position.
+type notedError struct{ error }
+
+func (e notedError) Unwrap() error { return e.error }
+
+// AfterNote marks the refusal of a segment that some gateway had been unavailable for. Its words stay the same.
+func AfterNote(refusal error) error { return notedError{refusal} }
+
+// MayBeNoted reports whether a refused segment's position may become a gap by itself, so that no later segment can take it.
+func MayBeNoted(err error) bool {
+	return errors.Is(err, ErrUnavailable) || errors.As(err, new(notedError))
 }
 
 // fatal reports whether a refusal ends the broadcast.
@@ -217,7 +233,7 @@ func (b *Broadcast) settle(f *Flight, err error) (goesOn bool) {
 		b.stop(err)
 		return false
 	case f.Opened:
-	case src.Position+1 == b.current.Next && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded)):
+	case !f.noted && src.Position+1 == b.current.Next && (errors.Is(err, ErrNoFunds) || errors.Is(err, ErrOverloaded)):
 		// Players get over one discontinuity far better than over a run of gaps.
 		b.current.Next, b.broken, f.GaveBack = src.Position, true, true
 	default:

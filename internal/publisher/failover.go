@@ -224,6 +224,9 @@ func (r *race) hear(i int, s sign) {
 // fail goes on to another gateway, or returns a refusal that stands.
 func (r *race) fail(ctx context.Context, i int, err error) error {
 	dropped, hadOpened, broke := r.lanes[i].dropped, r.lanes[i].openedIn > 0, errors.As(err, new(*url.Error))
+	if o := r.request.segment; o != nil && errors.Is(err, ingest.ErrUnavailable) && (!broke || r.lanes[i].spoke) {
+		o.noted.Store(true)
+	}
 	r.running--
 	r.lanes[i] = lane{restUntil: time.Now().Add(retryPause), refused: !broke}
 	switch {

@@ -160,6 +160,8 @@ func (s *Sender) stream(ctx context.Context, header proof.Header, stream *segmen
 	got, err := s.callIfRoom(ctx, &request{path: push.PathSegment, segment: out})
 	if err == nil {
 		s.unanswered.Answered(&out.name, began)
+	} else if out.noted.Load() {
+		err = ingest.AfterNote(err)
 	}
 	return got, err
 }

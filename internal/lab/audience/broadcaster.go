@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/identity"
+	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/lab/record"
 	"github.com/tombola-live/tombola/internal/lab/scenario"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -123,7 +124,7 @@ func (b *broadcaster) offer(ctx context.Context, due record.Time, refusal error)
 		if errors.Is(err, playlist.ErrTooFarAhead) || errors.Is(err, playlist.ErrFenced) {
 			b.lost.Store(e.Source.Broadcast)
 		}
-		if b.finish(e, outcome, err); !t.opened && (e.Outcome == record.NoFunds || e.Outcome == record.Overloaded) {
+		if b.finish(e, outcome, err); !t.opened && !ingest.MayBeNoted(err) && (e.Outcome == record.NoFunds || e.Outcome == record.Overloaded) {
 			b.refused.Store(&e.Source)
 		}
 		resend(t)

@@ -36,7 +36,7 @@ type take struct {
 	steps uint32
 	// fault is Stopped, Vanished, Missigned or zero.
 	fault record.MishapKind
-	// opened says that some gateway has taken its position.
+	// opened says that some gateway has taken its position, or may have started its deadline.
 	opened bool
 }
 
@@ -123,7 +123,7 @@ func (t *take) publish(ctx context.Context, header proof.Header, stream *segment
 	for {
 		arriving := stream.Snapshot().Trailer == nil
 		outcome, err := t.sender.Stream(ctx, header, stream, func() { t.opened = true })
-		if !arriving || !ingest.Curable(err) {
+		if t.opened = t.opened || ingest.MayBeNoted(err); !arriving || !ingest.Curable(err) {
 			return outcome, err
 		}
 		select {
