@@ -11,9 +11,9 @@
 | A gateway that had restarted was blamed for another's channel | Gaps that the ledger decided alone looked like a move to a lost gateway | A gateway that still reports its trouble has it |
 | A click on an operator named `active` found every active worker | Links searched all columns | A link names its column |
 | An old link locked a page that was signed in | The refused token stayed in the address | It is dropped |
-| "Lasts" was half of the truth for a small account | The escrow was left out | It counts |
+| "Lasts" was half of the truth for a small account | The escrow was left out | Its [unspent part](lasts-counts-spent-escrow.md) counts |
 
 **Tests.** `TestConsoleFollowsLinksToTheRightRowsAndDoesNotGuess`, in Chromium, `TestAGapIsPutDownToWhatTookItsTime`, `TestEachTroubleHasOneAlert`, `TestAChannelsPageBlamesWhoeverFailed` and `TestDepositLastsByLiveChannelsAndAffordableWorkers`.
 `TestConsoleWorksBehindAnHTTPSProxy` covers a set-up that had no test, and found nothing.
 
-**Cost.** "Lasts" is too long by the tickets that have been issued and not yet drawn.
+**Cost.** None.

@@ -2,7 +2,7 @@
 
 **Found by** reading, after a model-run test of clients saw 4 of 61 broadcasts without an event. That run was not kept, so this may not be its cause.
 
-**How it showed.** On the state machine alone. A broadcast was replaced, or ended and was followed, while its first segment was still with the workers. The segment was listed, and the service never heard of the broadcast. One that had replaced another and ended so left `replaced` as the channel's last word.
+**How it showed.** On the state machine alone. A broadcast was replaced, or ended and was followed, while its first segment was still with the workers. The segment was listed, and the service never heard of the broadcast.
 
 **Cause.** A channel remembered what was still to be announced only of its newest broadcast.
 

@@ -13,7 +13,7 @@ Gaps do not share the broadcasts' lane, or a service that refuses a type which i
 
 Any gateway now takes notices, where one had them all for 5 s. On paper that let a gateway which cannot reach the service win every retry, since a pause ends just as its next poll comes. So the others may have a refused notice after half of the pause.
 
-A 410 still stops a gateway's events, as Standard Webhooks has it. They wait in the ledger.
+A 410 or a `Retry-After` still stopped a whole gateway, which was [the same fault](retry-after-holds-all.md).
 
 **Tests.** `TestEventsThatAreNeverTakenHoldUpNoOthers` refuses 1,200 lanes by 404, by 500 and by silence. `TestEachChannelsEventsArriveOnceAndInOrderThoughSomeFail` has three gateways, of which one reaches nothing. Both run on the real state machine.
 

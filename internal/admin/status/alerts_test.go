@@ -63,6 +63,10 @@ func (a *answers) trouble(kind string, ageMs int64) {
 	a.reports["g0"].Troubles = map[string]vitals.Trouble{"news": {Kind: kind, AgeMs: ageMs}}
 }
 
+func (a *answers) silentFor(ms int64) {
+	a.playlist.OnAir, a.reports["g0"].Feeds = false, map[string]vitals.Pulse{"news": {Next: 1, AgeMs: ms}}
+}
+
 func (a *answers) pause(resumed bool) {
 	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 1, PausedMs: 12_000, Resumed: resumed}}
 }
@@ -133,6 +137,14 @@ func TestTheAccountThatSpendsFastestRunsDryFirst(t *testing.T) {
 	require.Equal(t, s.Accounts, later.Accounts)
 }
 
+func TestOnlyTheUnspentPartOfTheEscrowLasts(t *testing.T) {
+	a := healthy()
+	a.state.Accounts[1].Deposit, a.state.Accounts[1].Escrow = 1080, 50_000
+	a.reports["g0"].Feeds = map[string]vitals.Pulse{"news": {Next: 5, Price: 1000, Ms: 10_000}}
+	a.reports["g0"].Unspent, a.reports["g1"].Unspent = map[string]uint64{"z": 1090}, map[string]uint64{"z": 1090}
+	require.EqualValues(t, 30, *a.summary().Accounts[0].LastsSeconds)
+}
+
 func TestEachTroubleHasOneAlert(t *testing.T) {
 	for _, c := range []struct {
 		cause           func(*answers)
@@ -161,6 +173,8 @@ func TestEachTroubleHasOneAlert(t *testing.T) {
 			a.state.Accounts[1].Deposit, a.playlist.Live = 15_000, false
 			a.trouble("no-funds", 20_000)
 		}, Healthy, "", ""},
+		{func(a *answers) { a.silentFor(40_000); a.trouble("unavailable", 39_000) }, Degraded, "The channel news is losing video.", notServed},
+		{func(a *answers) { a.silentFor(20_000); a.trouble("unavailable", 39_000) }, Healthy, "", noVideo},
 		{func(a *answers) { a.loseLedgerNodes(5) }, Degraded, "The ledger is coming out of an outage", ""},
 		{func(a *answers) { a.playlist.Next, a.playlist.Gaps = 30, 3; a.trouble("unavailable", 20_000) }, Healthy, "", hadGaps},
 		{func(a *answers) { a.playlist.OnAir = false; a.pause(false) }, Degraded, "g0 was paused", paused},

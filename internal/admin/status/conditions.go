@@ -79,10 +79,20 @@ func (s *Summary) lowestRate() (lowest uint32) {
 	return lowest
 }
 
+// troubled reports whether its trouble goes on. A gateway cannot repeat one for an encoder that it has turned away,
+// so a refusal that came with the last segment, or later, stands for as long as the silence.
+func (c *Channel) troubled() bool {
+	t := c.Trouble
+	if t == nil || t.AgeMs < currentMs {
+		return t != nil
+	}
+	return c.Silent && t.AgeMs < c.pulse.AgeMs+silentMs && !slices.Contains([]string{"gap", "damage", "broke-off", "no-funds"}, t.Kind)
+}
+
 // condition names the cause where it is known, and otherwise the symptom.
 func (c *Channel) condition(a *Account, gatewayFailed bool) string {
 	kind := ""
-	if c.Trouble != nil && c.Trouble.AgeMs < currentMs {
+	if c.troubled() {
 		kind = c.Trouble.Kind
 	}
 	switch {
@@ -154,7 +164,7 @@ func (s *Summary) Explain(c Channel, feed *vitals.Feed) []Alert {
 		add(fmt.Sprintf("The gateway that had its encoder has failed: %s not answering, or just restarted.", are(s.failedGateways(), "is", "are")),
 			"Viewers are waiting.", "The encoder must connect again, to a gateway that serves.")
 	}
-	if len(alerts) == 0 && c.Trouble != nil && c.Trouble.AgeMs < currentMs && c.Trouble.Kind != "broke-off" {
+	if len(alerts) == 0 && c.troubled() && c.Trouble.Kind != "broke-off" {
 		add(sentence(c.Trouble.Cause), "Viewers see a stutter, a lower quality or nothing.", "")
 	}
 	if len(alerts) == 0 && quiet && (feed != nil || c.Silent || c.Condition == brokeOff) {

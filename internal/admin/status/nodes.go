@@ -86,6 +86,9 @@ func (s *Summary) addReports(reports map[string]*vitals.Report) {
 		g.LastMinute = vitals.Combine(r.Recent)
 		recent = append(recent, r.Recent)
 		s.addFeeds(g.Name, r)
+		for i := range s.Accounts {
+			s.Accounts[i].unspent += r.Unspent[s.Accounts[i].Name]
+		}
 		for _, key := range r.Linked {
 			links[key], running[key] = links[key]+1, r.Engines[key]
 		}
@@ -144,7 +147,8 @@ func (s *Summary) addFeeds(gateway string, r *vitals.Report) {
 			c.pausedAt, c.pulse.PausedMs = gateway, p.PausedMs
 		}
 		if p.Next > c.pulse.Next {
-			c.pulse.Next, c.pulse.Resumed = p.Next, p.Resumed || p.PausedMs == 0 // It may have moved to a gateway that was not paused.
+			c.pulse.Next, c.pulse.AgeMs = p.Next, p.AgeMs
+			c.pulse.Resumed = p.Resumed || p.PausedMs == 0 // It may have moved to a gateway that was not paused.
 		}
 		c.pulse.Price, c.pulse.Ms = c.pulse.Price+p.Price, c.pulse.Ms+p.Ms
 		if t, ok := r.Troubles[c.Name]; ok && (c.Trouble == nil || t.AgeMs < c.Trouble.AgeMs) {

@@ -86,7 +86,7 @@ type Account struct {
 	// It leaves out the Unmeasured ones, which are not known to have listed anything.
 	PerHour    uint64 `json:"cost_per_hour"`
 	Unmeasured int    `json:"unmeasured_channels"`
-	// LastsSeconds is how long the deposit and the escrow cover that. It is nil if that is 0.
+	// LastsSeconds is how long the deposit and the unspent part of the escrow cover that. It is nil if that is 0.
 	LastsSeconds *uint64 `json:"lasts_seconds"`
 	// Dry says that it has channels and cannot pay for them, whether or not they are live.
 	Dry     bool   `json:"dry"`
@@ -96,6 +96,8 @@ type Account struct {
 
 	// perSecond is PerHour's. needs adds a guess for each unmeasured channel, or for one if none is live. It is 0 with no channel.
 	perSecond, needs float64
+	// unspent is the part of the escrow that the gateways which answered have not issued as tickets.
+	unspent uint64
 	// rate is the mean of the workers that it can afford.
 	rate ticket.Rate
 	// refused says that a gateway has lately refused a segment of its for lack of funds.

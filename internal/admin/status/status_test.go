@@ -22,7 +22,7 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 		Accounts: []*tombolav1.Account{
 			{Name: "idle", RateCap: 200, Deposit: 16_000},
 			{Name: "rich", RateCap: 200, Deposit: 1e9},
-			{Name: "short", RateCap: 200, Deposit: 10_000, Escrow: 6300, Reserve: 1e6},
+			{Name: "short", RateCap: 200, Deposit: 10_000, Escrow: 9000, Reserve: 1e6},
 		},
 		Channels: []*tombolav1.Channel{
 			{Name: "a", Account: "idle"},
@@ -48,6 +48,7 @@ func TestDepositLastsByLiveChannelsAndAffordableWorkers(t *testing.T) {
 	require.Nil(t, s.Accounts[2].LastsSeconds, "a guess is not shown")
 	pulse := vitals.Pulse{Price: uint64(segment), Ms: 2000}
 	s.addFeeds("g", &vitals.Report{Feeds: map[string]vitals.Pulse{"b": pulse, "c": pulse}})
+	s.Accounts[2].unspent = 6300
 	s.assess()
 	require.Equal(t, "short", s.Accounts[0].Name)
 	require.InDelta(t, perSecond*3600, s.Accounts[0].PerHour, 1)

@@ -117,8 +117,8 @@ func (s *Summary) addSpending(accounts map[string]*Account) {
 	}
 }
 
-// funds counts the escrow, since the books that it backs are either being spent or will give it back.
-func (a *Account) funds() float64 { return float64(a.Deposit) + float64(a.Escrow) }
+// funds is what it has left to spend. The gateways' word is newer than the ledger's, so the escrow bounds it.
+func (a *Account) funds() float64 { return float64(a.Deposit) + float64(min(a.unspent, a.Escrow)) }
 
 // recallCosts gives a live channel that has listed nothing lately the cost that it last had.
 func (s *Summary) recallCosts() {

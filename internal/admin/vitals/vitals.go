@@ -38,6 +38,8 @@ type Report struct {
 	Troubles map[string]Trouble `json:"troubles,omitempty"`
 	// Feeds has the channels that had a segment decided here in the last minute.
 	Feeds map[string]Pulse `json:"feeds,omitempty"`
+	// Unspent has the part of each account's escrow that is in this gateway's books, and in no ticket.
+	Unspent map[string]uint64 `json:"unspent,omitempty"`
 }
 
 // A Pulse is as much of a Feed as a summary of every channel needs.
@@ -45,6 +47,8 @@ type Pulse struct {
 	// Next is the position after the newest that was decided here.
 	Next    proof.Position `json:"next"`
 	StallMs int64          `json:"stall_ms,omitempty"`
+	// AgeMs is since that one's last byte came.
+	AgeMs int64 `json:"age_ms"`
 	// Price is that of what was listed, and Ms its length.
 	Price uint64 `json:"price"`
 	Ms    uint64 `json:"ms"`

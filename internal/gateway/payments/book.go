@@ -16,11 +16,14 @@ const maxTickets = money.MaxVoids - maxLanes
 
 type book struct {
 	ticket.Book
+	account     string
 	fromReserve bool
 	// lanes holds the parts not yet issued, and left their sum.
 	lanes   []ticket.Slice
 	left    ticket.Amount
 	tickets int
+	// issued is the sum of its tickets, void ones too.
+	issued ticket.Amount
 	// voided holds, by offset, how much of a ticket is void.
 	voided map[ticket.Amount]ticket.Amount
 }
@@ -52,7 +55,7 @@ func (b *book) cut(price ticket.Amount, random *rand.Rand) (ticket.Slice, bool) 
 	slice := ticket.Slice{Offset: chosen.Offset, Size: price}
 	chosen.Offset += price
 	chosen.Size -= price
-	b.left -= price
+	b.left, b.issued = b.left-price, b.issued+price
 	b.tickets++
 	return slice, true
 }

@@ -292,7 +292,7 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 		lanes = min(max(bought.Prize/(2*a.need.One), 1), maxLanes)
 	}
 	b := newBook(bought, lanes)
-	b.fromReserve = sale.GetFromReserve()
+	b.account, b.fromReserve = order.GetAccount(), sale.GetFromReserve()
 	p.books[b.ID], k.books = b, append(k.books, b)
 	p.closeBooks(a, p.stopping)
 }

@@ -45,7 +45,10 @@ func (c *Channels) describeAll(report *vitals.Report, now time.Time) {
 		recent, _ := c.of(name, now)
 		var p vitals.Pulse
 		for _, s := range recent {
-			if p.Next = max(p.Next, s.position+1); !s.Result.Gap {
+			if s.position >= p.Next {
+				p.Next, p.AgeMs = s.position+1, now.Sub(s.ingested).Milliseconds()
+			}
+			if !s.Result.Gap {
 				p.Price, p.Ms = p.Price+s.Price, p.Ms+uint64(s.duration.Milliseconds())
 			}
 		}

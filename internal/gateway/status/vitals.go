@@ -36,7 +36,7 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		channels.describeAll(&report, time.Now())
 		workers, referees := workforce.Linked()
 		report.Linked, report.Workers, report.Referees = slices.Concat(workers, referees), len(workers), len(referees)
-		report.Engines = workforce.Engines()
+		report.Engines, report.Unspent = workforce.Engines(), workforce.Unspent()
 		return report
 	}
 	return vitals.WithChannels(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), func(name string) vitals.Channel {

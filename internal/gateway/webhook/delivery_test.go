@@ -118,16 +118,25 @@ func TestAnEventAfterARestoreHasAnotherID(t *testing.T) {
 	})
 }
 
-func TestAServiceThatIsGoneGetsNothingMore(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		g, s := newGroup(t), serve(t, inTurn(410))
-		events, _ := g.gateway(s.url)
-		g.broadcast("news", "l")
-		require.Len(t, s.within(time.Second), 1)
-		g.broadcast("news", "g")
-		events.LowFunds("acme", true)
-		require.Empty(t, s.within(time.Minute))
-	})
+func TestAnEventThatIsToWaitHoldsUpNoOtherAndIsTriedByNoGateway(t *testing.T) {
+	for status, wait := range map[int]time.Duration{429: 2 * time.Second, 410: time.Minute} {
+		synctest.Test(t, func(t *testing.T) {
+			g, s := newGroup(t), serve(t, func(e webhook.Event) int { return map[bool]int{true: status, false: 200}[e.Channel == "bad"] })
+			for range 3 {
+				g.gateway(s.url)
+			}
+			g.broadcast("bad", "l")
+			tries := s.within(time.Second)
+			require.Len(t, tries, 1)
+			g.broadcast("news", "l")
+			require.Equal(t, []string{"broadcast.started/news/1", "broadcast.ended/news/1"}, taken(s.within(time.Second)))
+			tries = append(tries, s.within(3*time.Minute)...)
+			require.Greater(t, len(tries), 2)
+			for i, r := range tries[1:] {
+				require.GreaterOrEqual(t, r.at.Sub(tries[i].at), wait)
+			}
+		})
+	}
 }
 
 // A receiver may drop repeats by the header alone.

@@ -58,10 +58,6 @@ type Events struct {
 	// told has when each account's funds were last reported.
 	told     sync.Map
 	logLimit *rate.Limiter
-
-	mu sync.Mutex
-	// quietUntil is the time for which the service has asked to be left alone. All of the gateway's senders obey it.
-	quietUntil time.Time
 }
 
 type report struct {
@@ -124,23 +120,4 @@ func (e *Events) Run(ctx context.Context, ledger Ledger) {
 			}
 		}
 	}
-}
-
-// quiet returns how much longer the service is to be left alone, which is at least so long.
-func (e *Events) quiet(least time.Duration) time.Duration {
-	e.mu.Lock()
-	defer e.mu.Unlock()
-	left := max(time.Until(e.quietUntil), least)
-	e.quietUntil = time.Now().Add(left)
-	return left
-}
-
-// await reports whether the service may be called, as it may not if ctx ended first.
-func (e *Events) await(ctx context.Context) bool {
-	for left := e.quiet(0); left > 0; left = e.quiet(0) {
-		if !pace.Sleep(ctx, left) {
-			return false
-		}
-	}
-	return true
 }

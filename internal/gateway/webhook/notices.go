@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
-	"slices"
 	"sync"
 	"time"
 
@@ -24,18 +23,18 @@ type Group interface {
 // Relay takes a group's notices to the webhook until ctx ends.
 func (e *Events) Relay(ctx context.Context, group Group) {
 	var answers []playlist.Answer
-	// While the service is to be left alone, a gateway only gives its answers, so that another may have the rest.
-	for pause := collectEvery; pace.Sleep(ctx, pause) && (len(answers) > 0 || e.await(ctx)); {
-		notices, lost, err := group.Collect(ctx, playlist.Round{Answers: answers, Resting: e.quiet(0) > 0})
+	for pause := collectEvery; pace.Sleep(ctx, pause); {
+		notices, lost, err := group.Collect(ctx, playlist.Round{Answers: answers})
 		if pause = collectEvery; err != nil {
 			continue
 		}
 		dropped.Add(float64(lost))
 		answers = e.deliver(ctx, group, notices)
-		// Refusals alone are no reason to hurry.
-		if slices.ContainsFunc(answers, func(a playlist.Answer) bool { return a.Taken }) ||
-			slices.ContainsFunc(notices, func(n playlist.Notice) bool { return n.Refusals == 0 }) {
-			pause = 0
+		// Retries that fail are no reason to hurry, and nor is a service that asks for time.
+		for i, a := range answers {
+			if a.Taken || notices[i].Refusals == 0 && a.WaitMs == 0 {
+				pause = 0
+			}
 		}
 	}
 }
@@ -54,18 +53,15 @@ func (e *Events) deliver(ctx context.Context, group Group, notices []playlist.No
 	posting.Wait()
 	var worst answer
 	for i, a := range replies {
-		if answers = append(answers, playlist.Answer{Number: notices[i].Number, Taken: a.err == nil}); a.err != nil && a.wait >= worst.wait {
+		// The wait holds this event alone, since it may be one channel's that the service does not want.
+		answers = append(answers, playlist.Answer{Number: notices[i].Number, Taken: a.err == nil, WaitMs: uint32(a.wait.Milliseconds())})
+		if a.err != nil && a.wait >= worst.wait {
 			worst = a
 		}
 	}
 	if worst.err == nil {
 		failing.Set(0)
-		return answers
-	}
-	failing.Set(1)
-	if e.quiet(worst.wait); worst.wait == never {
-		slog.Error("the event webhook says that it is gone, so it gets nothing more; correct gateway.event_webhook, and restart")
-	} else if ctx.Err() == nil && e.logLimit.Allow() {
+	} else if failing.Set(1); ctx.Err() == nil && e.logLimit.Allow() {
 		slog.Warn("the event webhook did not take events, which are kept", "error", worst.err, "retry_after", worst.wait)
 	}
 	return answers

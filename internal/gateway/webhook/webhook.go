@@ -78,11 +78,12 @@ func (e Endpoint) Approve(ctx context.Context, b Broadcast) (bool, error) {
 type answer struct {
 	status int
 	err    error
-	// wait is how long the service asks to be left alone: up to an hour, or never to be called again.
+	// wait is how long the service asks not to be sent this again, up to an hour.
 	wait time.Duration
 }
 
-const never = 100 * 365 * 24 * time.Hour
+// goneFor is the wait after a 410, which may be about the URL or about one channel.
+const goneFor = time.Minute
 
 func (e Endpoint) post(ctx context.Context, id string, v any) answer {
 	id, now := "msg_"+id, time.Now()
@@ -113,7 +114,7 @@ func (e Endpoint) post(ctx context.Context, id string, v any) answer {
 // retryAfter reads seconds or a date. It returns 0 for anything else.
 func retryAfter(response *http.Response) time.Duration {
 	if response.StatusCode == http.StatusGone {
-		return never
+		return goneFor
 	}
 	header := response.Header.Get("Retry-After")
 	date, _ := http.ParseTime(header)

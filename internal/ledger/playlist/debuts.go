@@ -1,6 +1,7 @@
 package playlist
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/tombola-live/tombola/proof"
@@ -9,37 +10,38 @@ import (
 
 // A debut is a broadcast that is over and has shown nothing yet, though it has pending positions. If one of them is listed, it is announced then.
 type debut struct {
-	broadcast   uint64
-	from, to    proof.Position
-	first, last Turn
+	broadcast uint64
+	from, to  proof.Position
+	end       Turn
 }
 
 func (d *debut) Fields(c *canon.Codec) {
 	canon.U64(c, &d.broadcast)
 	canon.U64(c, &d.from)
 	canon.U64(c, &d.to)
-	canon.U8(c, &d.first)
-	canon.U8(c, &d.last)
+	canon.U8(c, &d.end)
+}
+
+// end returns how an unlisted broadcast has ended, or 0.
+func (a announced) end() Turn {
+	switch a {
+	case unlistedFinished:
+		return Finished
+	case unlistedStopped:
+		return Stopped
+	default:
+		return 0
+	}
 }
 
 // putOff keeps the notices of a broadcast that was so announced, and whose positions end before to.
-func (m *Machine) putOff(ch *channel, b Broadcast, was announced, to proof.Position, last Turn) {
+func (m *Machine) putOff(ch *channel, b Broadcast, was announced, to proof.Position) {
 	if m.batch.beforeV5 {
 		return
 	}
-	d := debut{b.Number, b.Next, to, Started, last}
-	switch was {
-	case unlistedSuccessor:
-		d.first = Resumed
-	case unlistedFinished:
-		d.last = Finished
-	case unlistedStopped:
-		d.last = Stopped
-	case unlisted:
-	default:
-		d.from = to
+	if was >= unlisted {
+		ch.debuts = append(ch.debuts, debut{b.Number, b.Next, to, cmp.Or(was.end(), Replaced)})
 	}
-	ch.debuts = append(ch.debuts, d)
 	for i := range ch.debuts {
 		ch.debuts[i].to = min(ch.debuts[i].to, to) // A start may take positions back.
 	}
@@ -54,17 +56,20 @@ func (m *Machine) announceShown(ch *channel, e *Entry) {
 	if len(ch.debuts) == 0 || e.Position < ch.debuts[0].from || e.Gap() && e.Position+1 < ch.debuts[0].to {
 		return
 	}
-	d := ch.debuts[0]
-	if ch.debuts = ch.debuts[1:]; e.Gap() {
+	if e.Gap() {
+		ch.debuts = ch.debuts[1:]
 		return
 	}
-	m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: d.first})
-	m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: d.last})
-	switch {
-	case d.last != Replaced:
-	case len(ch.debuts) > 0:
-		ch.debuts[0].first = Resumed
-	case ch.announced == unlisted:
-		ch.announced = unlistedSuccessor
+	// Each that was replaced brings its successor with it.
+	for turn := Started; len(ch.debuts) > 0; turn = Resumed {
+		d := ch.debuts[0]
+		m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: turn})
+		m.post(Notice{Subject: ch.name, Broadcast: d.broadcast, Turn: d.end})
+		if ch.debuts = ch.debuts[1:]; d.end != Replaced {
+			return
+		}
+	}
+	if ch.announced >= unlisted {
+		m.announceNewest(ch, Resumed)
 	}
 }

@@ -128,7 +128,7 @@ func (m *Machine) start(ch *channel, cmd *Command) Result {
 	if ch.announced == announcedOnAir {
 		m.announce(ch, last.Number, Replaced)
 	}
-	m.putOff(ch, last, ch.announced, ch.broadcast.Next, Replaced)
+	m.putOff(ch, last, ch.announced, ch.broadcast.Next)
 	ch.announcesGaps = cmd.Announce != AnnounceNothing && !cmd.beforeV5
 	switch ch.resumes = 0; {
 	case cmd.Announce == AnnounceNothing:
@@ -159,7 +159,6 @@ func (m *Machine) end(ch *channel, cmd *Command) Result {
 	case unlisted:
 		ch.announced = later // Its only segment may still be on its way.
 	case announcedOver, announcedLost, unlistedSuccessor:
-		m.putOff(ch, ch.broadcast, ch.announced, ch.next(), turn)
 		ch.announced = announcedOver
 	case unlistedFinished, unlistedStopped:
 	}
@@ -174,21 +173,24 @@ func (ch *channel) hasListed() bool {
 }
 
 func (m *Machine) noteFirstListing(ch *channel) {
-	if ch.announced < unlisted || !ch.hasListed() {
+	// Whoever has heard of a replacement waits for the end of its successor, so that is announced whether or not it lists anything.
+	if atOnce := ch.announced == unlistedSuccessor && !m.batch.beforeV5; !atOnce && (ch.announced < unlisted || !ch.hasListed()) {
 		return
 	}
-	was, turn := ch.announced, Started
-	if was == unlistedSuccessor {
+	turn := Started
+	if ch.announced == unlistedSuccessor {
 		turn = Resumed
 	}
+	m.announceNewest(ch, turn)
+}
+
+// announceNewest tells of a broadcast that has been unlisted, and of its end if it has had one.
+func (m *Machine) announceNewest(ch *channel, turn Turn) {
+	end := ch.announced.end()
 	m.announce(ch, ch.broadcast.Number, turn)
-	switch ch.announced = announcedOver; was {
-	case unlistedFinished:
-		m.announce(ch, ch.broadcast.Number, Finished)
-	case unlistedStopped:
-		m.announce(ch, ch.broadcast.Number, Stopped)
-	default:
-		ch.announced = announcedOnAir
+	if ch.announced = announcedOnAir; end != 0 {
+		m.announce(ch, ch.broadcast.Number, end)
+		ch.announced = announcedOver
 	}
 }
 

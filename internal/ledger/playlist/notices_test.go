@@ -91,19 +91,23 @@ func TestABroadcastIsAnnouncedOnceItHasListedASegment(t *testing.T) {
 		turns = append(turns, fmt.Sprint(n.Broadcast, n.Turn))
 	}
 	require.Equal(t, []string{
-		fmt.Sprint(2, Started), fmt.Sprint(2, Finished), fmt.Sprint(3, Started), fmt.Sprint(3, Replaced), fmt.Sprint(5, Resumed), fmt.Sprint(5, Lost), fmt.Sprint(6, Started),
+		fmt.Sprint(2, Started), fmt.Sprint(2, Finished), fmt.Sprint(3, Started), fmt.Sprint(3, Replaced),
+		fmt.Sprint(4, Resumed), fmt.Sprint(4, Replaced), fmt.Sprint(5, Resumed), fmt.Sprint(5, Lost), fmt.Sprint(6, Started),
 	}, turns)
 }
 
 func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testing.T) {
-	// A broadcast is a number, its segment is opened by o and listed by l, and e ends it.
+	// A broadcast is a number, its segment is opened by o and listed by l or given up by g, and e ends it. w waits.
 	for steps, want := range map[string]string{
 		"1 o1 e1 2 l1 o2 l2":      "1 Started, 1 Finished, 2 Started",
 		"1 o1 2 o2 l2 l1":         "1 Started, 1 Replaced, 2 Resumed",
 		"1 o1 l1 2 o2 e2 l2":      "1 Started, 1 Replaced, 2 Resumed, 2 Finished",
 		"1 o1 2 o2 3 o3 l1 l2 l3": "1 Started, 1 Replaced, 2 Resumed, 2 Replaced, 3 Resumed",
 		"1 o1 2 o2 e2 3 l2 g1":    "2 Started, 2 Finished",
-		"1 o1 l1 2 o2 e2 g2 3 o3": "1 Started, 1 Replaced",
+		"1 o1 l1 2 o2 e2 g2 3 o3": "1 Started, 1 Replaced, 2 Resumed, 2 Finished",
+		"1 o1 l1 2 o2 g2 w0":      "1 Started, 1 Replaced, 2 Resumed, 2 Lost",
+		"1 o1 2 o2 e2 g2 l1":      "1 Started, 1 Replaced, 2 Resumed, 2 Finished",
+		"1 o1 2 o2 e2 3 l1 g2":    "1 Started, 1 Replaced, 2 Resumed, 2 Finished",
 	} {
 		l := newLeader()
 		for step := range strings.FieldsSeq(steps) {
@@ -111,6 +115,9 @@ func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testi
 			cmd := l.openOf("news", broadcast, proof.Position(broadcast-1), fmt.Sprint(broadcast), 1, 0)
 			switch step[0] {
 			case 'o':
+			case 'w':
+				l.wait(OffAir.Milliseconds())
+				continue
 			case 'l':
 				cmd.Op, cmd.Listing, cmd.Until = OpDecide, listingBy("gateway-1"), l.machine.Now()+30_000
 			case 'g':
@@ -126,7 +133,7 @@ func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testi
 		}
 		var got []string
 		for _, n := range l.deliver(broadcastQueue) {
-			got = append(got, fmt.Sprint(n.Broadcast, " ", map[Turn]string{Started: "Started", Resumed: "Resumed", Finished: "Finished", Replaced: "Replaced"}[n.Turn]))
+			got = append(got, fmt.Sprint(n.Broadcast, " ", map[Turn]string{Started: "Started", Resumed: "Resumed", Finished: "Finished", Replaced: "Replaced", Lost: "Lost"}[n.Turn]))
 		}
 		assert.Equal(t, want, strings.Join(got, ", "), steps)
 		assert.Empty(t, l.machine.channels["news"].debuts, steps)

@@ -52,25 +52,25 @@ func (t Turn) queue() int {
 type Answer struct {
 	Number uint64
 	Taken  bool
+	// WaitMs is how long the service asked not to be sent it again.
+	WaitMs uint32
 }
 
 // Fields implements canon.Value.
 func (a *Answer) Fields(c *canon.Codec) {
 	canon.U64(c, &a.Number)
 	c.Bool(&a.Taken)
+	canon.U32(c, &a.WaitMs)
 }
 
 // A Round is a gateway's word on the notices that it was last given.
 type Round struct {
 	Answers []Answer
-	// Resting says that it wants no more for now.
-	Resting bool
 }
 
 // Fields implements canon.Value.
 func (r *Round) Fields(c *canon.Codec) {
 	canon.List(c, &r.Answers, MaxCollected)
-	c.Bool(&r.Resting)
 }
 
 // A letter is a notice, and where its delivery stands.
@@ -96,9 +96,9 @@ func (l *letter) ready(now Time, gateway uint64) bool {
 }
 
 // refuse lets other gateways try first, since this one may be alone in not reaching the service.
-func (l *letter) refuse(now Time) {
+func (l *letter) refuse(now Time, wait time.Duration) {
 	pause := min(firstPause<<min(l.Refusals, 8), lastPause)
-	l.Refusals, l.again, l.free = min(l.Refusals, 254)+1, now.Add(pause), now.Add(pause/2)
+	l.Refusals, l.again, l.free = min(l.Refusals, 254)+1, now.Add(max(pause, wait)), now.Add(max(pause/2, wait))
 }
 
 // A mention is a report that has been made, and is no news until the given time.
@@ -176,9 +176,6 @@ func (o *outbox) collect(now Time, gateway uint64, round *Round) (r Result) {
 		o.settle(now, gateway, answer)
 	}
 	r.Dropped, o.dropped = o.dropped, 0
-	if round.Resting {
-		return r
-	}
 	for _, l := range o.choose(now, gateway) {
 		l.carrier, l.free = gateway, now.Add(collectorTerm)
 		l.again = now // The answer may be lost, and the command repeated.
@@ -197,7 +194,7 @@ func (o *outbox) settle(now Time, gateway uint64, answer Answer) {
 		case (q == fundsQueue || q == gapQueue) && queue[i].At.Add(patience) <= now:
 			o.letters[q], o.dropped = slices.Delete(queue, i, i+1), o.dropped+1
 		case queue[i].carrier == gateway:
-			queue[i].refuse(now)
+			queue[i].refuse(now, time.Duration(answer.WaitMs)*time.Millisecond)
 		}
 	}
 }

@@ -18,7 +18,7 @@ func (l *leader) deliver(queue int) (all []Notice) {
 	for notices := l.collect(1).Notices; len(notices) > 0; {
 		var answers []Answer
 		for _, n := range notices {
-			if answers = append(answers, Answer{n.Number, true}); n.Turn.queue() == queue {
+			if answers = append(answers, Answer{Number: n.Number, Taken: true}); n.Turn.queue() == queue {
 				all = append(all, n)
 			}
 		}
@@ -38,11 +38,11 @@ func TestNoticesOutliveTheGatewayThatCollectedThem(t *testing.T) {
 	l.wait(1)
 	require.Len(t, l.collect(2).Notices, 1)
 
-	require.Empty(t, l.collect(2, Answer{0, false}).Notices)
+	require.Empty(t, l.collect(2, Answer{}).Notices)
 	l.wait(firstPause.Milliseconds() / 2)
 	require.Empty(t, l.collect(2).Notices, "one that has failed gives way to the others")
 	require.Len(t, l.collect(3).Notices, 1)
-	require.Empty(t, l.collect(3, Answer{0, true}).Notices)
+	require.Empty(t, l.collect(3, Answer{Taken: true}).Notices)
 	l.wait(collectorTerm.Milliseconds())
 	require.Empty(t, l.collect(1).Notices)
 }

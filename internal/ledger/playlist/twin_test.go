@@ -73,7 +73,7 @@ func (l *leader) anyCommand(t *rapid.T) Command {
 	}
 	if cmd.Op == OpCollect {
 		answer := rapid.Custom(func(t *rapid.T) Answer {
-			return Answer{rapid.Uint64Range(0, l.machine.outbox.next).Draw(t, "number"), rapid.Bool().Draw(t, "taken")}
+			return Answer{rapid.Uint64Range(0, l.machine.outbox.next).Draw(t, "number"), rapid.Bool().Draw(t, "taken"), rapid.Uint32Range(0, 3000).Draw(t, "wait")}
 		})
 		cmd.Channel, cmd.Round = "", &Round{Answers: rapid.SliceOfN(answer, 0, 3).Draw(t, "answers")}
 	}
