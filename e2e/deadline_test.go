@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -77,7 +78,7 @@ type straggler struct {
 }
 
 // startStragglers calls started for each in turn. Workers that hold outputs back for long get no more work, so on
-// a slow machine a later one waits for the first ones' ends, or gets no worker at all.
+// a slow machine a later one waits for the first ones' ends, or gets no worker at all. The first always has one.
 func startStragglers(n *network, g *heldEngine, count int, gateway *cluster.Node, started ...func(int, *straggler)) []*straggler {
 	all := make([]*straggler, count)
 	for i := range all {
@@ -105,18 +106,18 @@ func startStragglers(n *network, g *heldEngine, count int, gateway *cluster.Node
 func TestResultIsListedJustBeforeSixSecondsAndNeverJustAfter(t *testing.T) {
 	t.Parallel()
 	n, g := startWithHeldEngine(t)
-	stragglers := startStragglers(n, g, 14, n.Gateways[0], func(i int, s *straggler) {
-		// All but the first two may go either way, so long as everyone is told the same.
-		at := s.earliest.Add(deadline - time.Duration((i-2)*(i-2))*time.Millisecond/2)
-		switch i {
-		case 0:
-			at = s.earliest.Add(deadline - 500*time.Millisecond)
-		case 1:
-			at = s.latest.Add(deadline + 10*time.Millisecond)
-		}
-		time.AfterFunc(time.Until(at), s.open)
+	// The early one and the late one are each the first at a gateway. The rest may go either way, so long as everyone is told the same.
+	halves := together([]int{0, 1}, func(half int) []*straggler {
+		return startStragglers(n, g, 7, n.Gateways[half], func(i int, s *straggler) {
+			near := 2*(i-1) + half
+			at := s.earliest.Add(deadline - time.Duration(near*near)*time.Millisecond/2)
+			if i == 0 {
+				at = []time.Time{s.earliest.Add(deadline - 500*time.Millisecond), s.latest.Add(deadline + 10*time.Millisecond)}[half]
+			}
+			time.AfterFunc(time.Until(at), s.open)
+		})
 	})
-	early, late := stragglers[0], stragglers[1]
+	stragglers, early, late := slices.Concat(halves...), halves[0][0], halves[1][0]
 	viewers := make([]*viewer, len(stragglers))
 	for i, s := range stragglers {
 		viewers[i] = n.viewer(s.channel)

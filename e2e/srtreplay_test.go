@@ -86,4 +86,5 @@ func TestARecordedSRTConnectionIsRefusedAtAnotherGateway(t *testing.T) {
 		}
 	}
 	awaitLog(t, n.Gateways[1], 1, "a copy of an earlier one")
+	require.Zero(t, n.attempts(n.Gateways[1], "first"))
 }

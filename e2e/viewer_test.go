@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"context"
 	"errors"
 	"fmt"
 	"io"
@@ -154,13 +155,18 @@ func (v *viewer) alternate(gateways []*cluster.Node, also func(entry)) (stop fun
 	})
 }
 
-// play fetches a segment as a player does, which tries each gateway twice before it gives up.
+// play fetches a segment from the first gateway that is up. One that stays up must give it at the first request.
 func (v *viewer) play(e entry) {
 	var failures error
-	for _, g := range slices.Repeat(v.n.Gateways, 2) {
+	for _, g := range v.n.Gateways {
+		process := g.Process()
+		isUp := func() bool { return g.Ready(context.Background()) == nil && g.Process() == process }
+		wasUp := isUp()
 		_, err := v.fetch(g, e)
 		if err == nil {
 			return
+		} else if wasUp && isUp() {
+			v.n.t.Errorf("%s/%s is listed, and a gateway that is up did not give it: %v", v.channel, e.uri, err)
 		}
 		failures = errors.Join(failures, err)
 	}

@@ -60,7 +60,12 @@ func TestWithdrawalsWaitAndSpareEscrowThroughCrashes(t *testing.T) {
 		look()
 		amount, tries = account.Deposit, tries+1
 		withdrawal = []string{"account", "withdraw", "leaver", "--deposit", fmt.Sprint(amount), "--id", fmt.Sprint("leaving ", tries), "--timeout", "1m"}
-		return n.tombola(withdrawal...).code == 0
+		answer := n.tombola(withdrawal...)
+		if answer.code != 0 {
+			require.Contains(t, answer.stderr, "in escrow cannot be withdrawn")
+			require.NotContains(t, answer.stderr, fmt.Sprintf("a deposit of %d ", amount), "it was all there")
+		}
+		return answer.code == 0
 	})
 	require.Positive(t, account.Escrow)
 	withdrawAll := func() {

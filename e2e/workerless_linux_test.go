@@ -3,7 +3,6 @@ package e2e
 import (
 	"crypto/tls"
 	"testing"
-	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -22,7 +21,11 @@ func TestASegmentThatIsNotBoughtLeavesAGatewayThatHasLostItsWorkers(t *testing.T
 	}})
 	b := n.broadcaster("stranded", n.Gateways...)
 	r.cut.Store(true)
-	time.Sleep(time.Second) // It has found its workers silent, but does not yet refuse segments. If that is not so, the test only proves less.
+	// It does not yet refuse segments then.
+	eventually(t, "it to find its workers silent", func() bool {
+		return n.metric(n.Gateways[0], "workers")+n.metric(n.Gateways[0], "referees") == 0
+	})
 	s := b.push(b.next())
-	require.True(t, s.outcome == push.Listed || n.attempts(n.Gateways[0], "first") > 0, "%s", s)
+	require.Equal(t, push.Listed, s.outcome, "%s", s)
+	require.Zero(t, n.attempts(n.Gateways[0], "first"))
 }

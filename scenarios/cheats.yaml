@@ -46,6 +46,7 @@ targets:
   excused.P7: {max: 0}
   excused.P9: {max: 0}
   allowances.check_late.share: {max: 0.02}
+  allowances.check_elsewhere.cases: {max: 0}
   allowances.check_interrupted.share: {max: 0.01}
   allowances.result_lost.cases: {max: 0}
   allowances.result_late.share: {max: 0.001}

@@ -174,9 +174,8 @@ func TestReplacingANode(t *testing.T) {
 	add := &pb.Member{Name: fresh.Name, Address: fresh.Address}
 	require.Equal(t, connect.CodeFailedPrecondition, code(n.admin.AddMember(n.ctx, add)), "it is not running yet")
 	ready := n.launch(fresh)
-	// It answers calls a moment before the leader has heard from it, and is refused until then.
-	n.until(func() bool { return code(n.admin.AddMember(n.ctx, add)) != connect.CodeFailedPrecondition })
-	require.Len(t, must(n.admin.ListMembers(n.ctx, &pb.ListMembersRequest{})).Members, 4)
+	n.until(func() bool { return code(n.admin.Node(fresh.Address).GetNode(n.ctx, &pb.GetNodeRequest{})) == 0 })
+	require.Len(t, must(n.admin.AddMember(n.ctx, add)).Members, 4)
 	n.await(ready)
 
 	old := n.members[0].Name

@@ -21,6 +21,7 @@ targets:
   allowances.gap_without_leader.cases: {max: 0}
   allowances.gap_unopened.share: {max: 0}
   allowances.check_late.cases: {max: 2}
+  allowances.check_elsewhere.cases: {max: 0}
   allowances.check_interrupted.share: {max: 0.05}
   allowances.result_lost.share: {max: 0}
   allowances.result_late.share: {max: 0.01}

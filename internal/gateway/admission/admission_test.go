@@ -272,19 +272,23 @@ func TestANewChannelThatIsTooMuchWorkIsRefusedBeforeItsFirstJob(t *testing.T) {
 }
 
 func TestAStarvedGatewayShedsThoughItsDelayComesAndGoes(t *testing.T) {
-	w := newWorld(admission.CPU, 600)
-	w.settled(400, 0)
-	starve := func(seconds int) {
-		for range seconds {
-			for _, w.hiccup = range []time.Duration{3200 * time.Millisecond, 1200 * time.Millisecond, 240 * time.Millisecond, 4000 * time.Millisecond} {
-				w.run(admission.ObserveEvery)
+	// A cut is as deep as the waits are long, and those that make no gap cost nobody.
+	for waits, kept := range map[[4]time.Duration]int{{400, 150, 30, 500}: 400, {900, 900, 30, 900}: 320, {3200, 1200, 240, 4000}: 200} {
+		w := newWorld(admission.CPU, 600)
+		w.settled(400, 0)
+		starve := func(seconds int) {
+			for range seconds {
+				for _, ms := range waits {
+					w.hiccup = ms * time.Millisecond
+					w.run(admission.ObserveEvery)
+				}
 			}
 		}
+		starve(5)
+		assert.Equal(t, 400, levels(w.channels)[admission.Whole], "a takeover takes this long")
+		starve(5)
+		assert.InDelta(t, kept, levels(w.channels)[admission.Whole], 10, waits)
 	}
-	starve(5)
-	assert.Equal(t, 400, levels(w.channels)[admission.Whole], "a takeover takes this long")
-	starve(5)
-	assert.InDelta(t, 200, levels(w.channels)[admission.Whole], 10, "waits of seconds need the deepest cut")
 }
 
 func TestTheBacklogOfAnOutageSendsNobodyAway(t *testing.T) {

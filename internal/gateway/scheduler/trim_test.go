@@ -11,34 +11,57 @@ import (
 
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func longestWait(all []*outcome) time.Duration {
 	return slices.MaxFunc(all, func(a, b *outcome) int { return int(a.wait - b.wait) }).wait
 }
 
+// loseFleet freezes all but so many of 30 workers, and requires that every segment keeps its lowest rendition.
+// It returns the longest wait, and the longest from 6 s after the loss.
+func loseFleet(t *testing.T, left int) (worst, settled time.Duration) {
+	w := warm(t, 30)
+	w.everyWorker(func(f *fakeWorker) { f.finite = true })
+	w.offer(220, 6*time.Second, w.stream)
+	for _, f := range w.fleet[left:30] {
+		f.frozen = true
+	}
+	all := w.offer(220, 6*time.Second, w.stream)
+	later := w.offer(220, 20*time.Second, w.stream)
+	require.Less(t, w.Fleet().Free, w.Fleet().Capacity/4, "more is cut than need be")
+	w.everyWorker(func(f *fakeWorker) { f.frozen = false })
+	all = slices.Concat(all, later, w.offer(220, 2*time.Second, w.stream))
+	requireComplete(t, w.load(220, 4*time.Second)...)
+	for _, o := range all {
+		require.NotEmpty(t, o.Outputs)
+		require.Equal(t, o.Ladder[len(o.Ladder)-1], o.Outputs[len(o.Outputs)-1].Receipt.Job.Profile)
+	}
+	return longestWait(all), longestWait(later)
+}
+
+func requireQuickRecovery(t *testing.T, left int) {
+	worst, settled := loseFleet(t, left)
+	require.Less(t, worst, 3*time.Second, "segments waited too long")
+	require.Less(t, settled, 500*time.Millisecond, "segments waited too long")
+}
+
+// The lowest renditions alone take 55% of 10 workers, 61% of 9, 69% of 8 and 79% of 7.
 func TestLossOfMostOfTheFleetCostsTopRenditionsAndNoSegment(t *testing.T) {
 	t.Parallel()
-	for _, left := range []int{10, 9} {
-		w := warm(t, 30)
-		w.everyWorker(func(f *fakeWorker) { f.finite = true })
-		w.offer(220, 6*time.Second, w.stream)
-		for _, f := range w.fleet[left:30] {
-			f.frozen = true
-		}
-		all := w.offer(220, 6*time.Second, w.stream)
-		settled := w.offer(220, 20*time.Second, w.stream)
-		require.Less(t, w.Fleet().Free, w.Fleet().Capacity/4, "more is cut than need be")
-		w.everyWorker(func(f *fakeWorker) { f.frozen = false })
-		all = slices.Concat(all, settled, w.offer(220, 2*time.Second, w.stream))
-		requireComplete(t, w.load(220, 4*time.Second)...)
-		for _, o := range all {
-			require.NotEmpty(t, o.Outputs)
-			require.Equal(t, o.Ladder[len(o.Ladder)-1], o.Outputs[len(o.Outputs)-1].Receipt.Job.Profile)
-		}
-		require.Less(t, longestWait(all), 3*time.Second)
-		require.Less(t, longestWait(settled), 500*time.Millisecond)
+	requireQuickRecovery(t, 10)
+	requireQuickRecovery(t, 9)
+	loseFleet(t, 8)
+	loseFleet(t, 7)
+}
+
+// They take 92% of 6.
+func TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "segments waited too long") {
+		return
 	}
+	requireQuickRecovery(t, 6)
 }
 
 func TestNewcomersAreTrimmedFirstAndThenEachPriority(t *testing.T) {

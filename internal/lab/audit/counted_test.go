@@ -42,6 +42,7 @@ func forgiven(t *testing.T) map[allowance]func(w *world) {
 		},
 		unsampled:        func(w *world) { w.falsify() },
 		checkLate:        func(w *world) { w.falsify(); w.hedge(); w.sever(other, 460*ms) },
+		checkElsewhere:   func(w *world) { w.falsify(); task, _ := w.hedge(); task.Gateway = 1 },
 		checkMayBeRerun:  func(w *world) { w.abandon(other, 5*ms, 6*ms); w.disconnect(other, 7*ms) },
 		banNoLedger:      func(w *world) { banned(w, 21*sec); w.stopLedger(sec, 17*sec) },
 		banRefereeAway:   func(w *world) { w.catch(); w.fault("kill", "referee", sec, 3*sec) },

@@ -12,6 +12,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
+	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -161,13 +162,24 @@ func (g *gateway) list(src *proof.Source, ingested time.Time) bool {
 	g.cluster.t.Helper()
 	var entry playlist.Entry
 	var err error
-	// Split votes can make an election outlast the client's timeout. A gateway then tries again, too.
+	// Split votes can make an election outlast the client's timeout. Nothing else excuses a second try.
 	g.cluster.until("the group answers", func() bool {
+		before := g.cluster.term(src.Channel)
 		entry, err = g.decide(g.ctx(), src, ingested)
-		return !errors.Is(err, ErrUnavailable)
+		return !errors.Is(err, ErrUnavailable) || g.cluster.term(src.Channel) < before+2
 	})
 	require.NoError(g.cluster.t, err)
 	return !entry.Gap()
+}
+
+// term returns the latest term of a channel's group.
+func (c *cluster) term(channel string) (latest uint64) {
+	for _, h := range c.hosts {
+		if run := h.run.Load(); run != nil {
+			latest = max(latest, run.node.Status(raft.GroupID(groupOf(channel, c.network.PlaylistGroups)+1)).Term)
+		}
+	}
+	return latest
 }
 
 // playlist reads channel c as words such as "0 1g /2 END": g marks a gap, and / a discontinuity.

@@ -1,0 +1,38 @@
+# Tests that had been eased after they failed
+
+**Found by** a model's reading of this journal and of the tests' history. Each old form was tried on today's code.
+
+| Test | Had been eased by | Now |
+|---|---|---|
+| The scenario `gateway-cut` | Second purchases from 5% of results to 48 cases, or 8% | Put back. The system was at fault, and [is fixed](bought-twice-after-a-pause.md): 12 runs had 6 to 8 cases, where they had 46 to 48 |
+| `TestReplacingANode` | Retrying the addition of a node | Put back. It passed 150 times with the race detector on a crowded machine. Its one failure was never traced, and did not come again |
+| The allowance `check_elsewhere` | Being merged into two others, which lost its bound of 0 | Put back, with the bound in all three scenarios. It forgives nothing that those two did not |
+| The viewer of the fault tests | Trying every gateway twice | A gateway that is ready before and after, in one process, must answer the first request |
+| A gateway that has lost its workers | A sleep, and passing with no listing if a job had started | It waits until the gateway has found its workers silent, and requires the listing, with nothing bought there |
+| A result just after 6 s | Its segment could get no worker, and then proved nothing | It is the first at a gateway of its own, where it must get one |
+| The playlist link's helper | Retrying whenever the group did not answer | Only if two elections began meanwhile. Split votes are drawn inside the Raft library, and no promise bounds them |
+| A withdrawal of a whole deposit | Retrying after any failure | Only if the ledger names another deposit than the one that was read, as gateways spend it |
+| The SRT replay | Looking only for a line in the log | It also requires that nothing was bought |
+
+## Where the old form was wrong
+
+**A lost fleet.** It had left 10 and 6 workers of 30, and then 10 and 9. Between the two, the stated cost of a lone 240p rose from 0.106 of a core to 0.19, by a fit to real video.
+So the lowest renditions took 51% of those 6, and take 61% of these 9: the later test is the harder. It now also requires that 8 and 7 lose no segment.
+With 6 they take 92% before checks. Waits then grow to 5 s in half a minute, and admission, which this test lacks, would have to send channels away. No scheduler could clear the backlog of the loss in the test's 6 s with 3% to spare.
+`TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly` has that case with its old limits, and is marked as failing.
+
+**A starved gateway** had to keep 320 of 400 channels, and then 200, under delays eight times as long. A reading had changed from one lag to a segment's eight, so the starvation is the same, and the gateway now sheds more on purpose: the shallow cut had left gaps.
+The bound is two-sided, so neither is looser. The test now has three depths, among them a cut to 320, and the old figures, which shed nobody.
+
+**The console's tests** ignore only the alert of a nearly full disk, which is the test machine's own and has its own test. **The test of an outage** reads each picture's number back from the output, and so needs the bits; it asserts order and timing, with its old tolerance.
+**The shaper's tests** try until a link is at its best, and test the lab and not the product. These three stay.
+
+## Not put back
+
+| | Why |
+|---|---|
+| The small `narrow-gateways` allows 7 gaps of 28 | It never allowed fewer. Four channels are admitted before anything shows that only three fit |
+| The audit gives a task 15 s, and not 11, to be voided | It is the product's 6 s and 8 s, and a second. The 8 s is what keeps a starved worker's pay |
+| A lossy line adds three of TCP's timeouts to a message | The record has when a result was sent, and not when it arrived |
+
+**Cost.** The scheduler's tests take about 2 s longer.
