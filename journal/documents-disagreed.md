@@ -26,12 +26,12 @@
 
 | | Why no design avoids it |
 |---|---|
-| P2 | A group can make no gap of a position that it has not heard of, nor know that a segment ended early |
+| P2 | A group can make no gap of a position that it has not heard of, nor know that a segment ended early, nor how long it was down if its clock is wrong |
 | P3 | A gateway that reaches nobody can tell nobody. The next checks every job, so it takes two colluders, who pass any check |
 | P7 | The same, for a referee. [A paused worker](task-arrives-after-ban.md) reads when it likes |
 | P8 | [A late result cannot be told from a copy](silent-worker-loses-pay.md) |
 | P10 | [Nobody can tell whether a silent gateway will wake](bought-twice-after-a-pause.md), and P8 has its workers paid either way |
 
-Two of the limits are not shown to be unavoidable. A gap can still be 2 s late after its group restarts. And a result is lost if its worker or its gateway dies before it is handed in, though a disk could keep it.
+One limit is not shown to be unavoidable: a result is lost if its worker or its gateway dies before it is handed in, though a disk could keep it.
 
 **Tests.** None is new, since the product's faults have their own. **Cost.** None.

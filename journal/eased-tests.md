@@ -8,7 +8,7 @@
 | `TestReplacingANode` | Retrying the addition of a node | Put back. It passed 150 times with the race detector on a crowded machine. Its one failure was never traced, and did not come again |
 | The allowance `check_elsewhere` | Being merged into two others, which lost its bound of 0 | Put back, with the bound in all three scenarios. It forgives nothing that those two did not |
 | The viewer of the fault tests | Trying every gateway twice | A gateway that is ready before and after, in one process, must answer the first request |
-| A gateway that has lost its workers | A sleep, and passing with no listing if a job had started | It waits until the gateway has found its workers silent, and requires the listing, with nothing bought there |
+| A gateway that has lost its workers | A sleep, and passing with no listing if a job had started | A second test has no sleep, and requires the listing. It did not catch a build that never lets go of a segment, which the first does, so both stay. Where a job had started, the first now requires that no other gateway bought it |
 | A result just after 6 s | Its segment could get no worker, and then proved nothing | It is the first at a gateway of its own, where it must get one |
 | The playlist link's helper | Retrying whenever the group did not answer | Only if two elections began meanwhile. Split votes are drawn inside the Raft library, and no promise bounds them |
 | A withdrawal of a whole deposit | Retrying after any failure | Only if the ledger names another deposit than the one that was read, as gateways spend it |
