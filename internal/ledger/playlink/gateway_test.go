@@ -163,8 +163,8 @@ func (g *gateway) list(src *proof.Source, ingested time.Time) bool {
 	var entry playlist.Entry
 	var err error
 	// Split votes can make an election outlast the client's timeout. Nothing else excuses a second try.
+	before := g.cluster.term(src.Channel)
 	g.cluster.until("the group answers", func() bool {
-		before := g.cluster.term(src.Channel)
 		entry, err = g.decide(g.ctx(), src, ingested)
 		return !errors.Is(err, ErrUnavailable) || g.cluster.term(src.Channel) < before+2
 	})
