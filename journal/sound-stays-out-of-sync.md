@@ -19,6 +19,7 @@ A clock stands before every other stage, and `jump.go` is the only place that ju
 | The timestamps | The verdict |
 |---|---|
 | Leave their pace, overlap, and come at least half of the way back | Strays. They are restamped. A relay's backlog is mended so, in halves |
+| Have a display time alone that contradicts the order counts | A stray too. It gets a time between its neighbours |
 | Step forward, by less than the other track could catch up with | A hole. No offset changes. If both tracks have it for over a second, it is a discontinuity |
 | Step back 0.2 s, or further forward | A jump. The second track to jump takes the first one's offset, and does not work out its own |
 
@@ -42,7 +43,7 @@ Sound that claims a time 1 to 5 s ahead for over 0.75 s is believed, so it is wr
 ## Tests
 
 In `internal/ingest/segmenter`, on real x264 and x265 streams: `TestFromTheKeyframeAfterAnyFaultOfTheClockAllPlaysOnceAndInSync`, `TestAStrayOrAStallCostsNothingAndAJumpOneDiscontinuity`,
-`TestASwitchBetweenKeyframesToAFeedOnAnotherClockEndsInSync`, `TestAStepBackOfOneTrackAloneIsBelievedUnlessItLeavesTheOthersClock`, `TestATrackThatGoesOnFarBehindIsMovedToTheOther` and `TestAfterVideoThatCameTooLateTheSoundIsInSync`.
+`TestAPictureWithOneOfItsTwoTimesAstrayCostsNoneAndNoDiscontinuity`, `TestASwitchBetweenKeyframesToAFeedOnAnotherClockEndsInSync`, `TestAStepBackOfOneTrackAloneIsBelievedUnlessItLeavesTheOthersClock`, `TestATrackThatGoesOnFarBehindIsMovedToTheOther` and `TestAfterVideoThatCameTooLateTheSoundIsInSync`.
 
 ## Cost
 

@@ -338,3 +338,23 @@ func TestATrackThatGoesOnFarBehindIsMovedToTheOther(t *testing.T) {
 		r.play(t, always, [2]int64{filmStart + 3*second, filmStart + 18*second})
 	}
 }
+
+func TestAPictureWithOneOfItsTwoTimesAstrayCostsNoneAndNoDiscontinuity(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	rapid.Check(t, func(t *rapid.T) {
+		r, by := drawTrial(t, all), rapid.SampledFrom([]int64{-3600_000, -3000, -500, 500, 3000, 3600_000}).Draw(t, "ms")*milli
+		n := rapid.IntRange(30, 300).Draw(t, "picture")
+		in := &r.inputs[slices.IndexFunc(r.inputs, func(in input) bool { return in.codec != mpegts.AAC && numberOf(in.Frame) == n })]
+		if rapid.Bool().Draw(t, "display") {
+			in.PTS = in.PTS.Add(by)
+		} else {
+			in.DTS = in.DTS.Add(by)
+		}
+		at := filmStart + int64(n)*r.step
+		v := r.play(t, drawPace(t), [2]int64{at - second/2, at + second/2})
+		pictures, _ := v.played()
+		require.Len(t, pictures, len(r.frames))
+		require.Zero(t, v.discontinuities)
+	})
+}

@@ -18,6 +18,9 @@ func (c *clock) place(own *pacer, final bool) bool {
 	}
 	strayed := own.strayed()
 	if strayed == 0 {
+		if !own.audio && !own.mendDisplay() && !final {
+			return false
+		}
 		c.keepUp(own, other)
 		return true
 	}

@@ -25,6 +25,8 @@ type pacer struct {
 	offset, last ticks
 	// ahead is how long after that the last of the pictures that have passed is shown.
 	ahead ticks
+	// least and most bound the delays from decoding to display that pictures have lately had.
+	least, most ticks
 	// steps has the latest intervals between pictures, or the length of the last sound.
 	steps []ticks
 	// held are the frames that are in doubt, and those behind them.
@@ -180,6 +182,46 @@ func (p *pacer) restamp(frames int, step ticks) {
 			pic.pts = pic.pts.Add(int64(by))
 		}
 	}
+}
+
+// mendDisplay mends the first held picture if its display time alone is too late: a later picture is then shown before it.
+// It may also be the first after a pause, so it reports whether enough has come to tell.
+func (p *pacer) mendDisplay() bool {
+	first := p.held[0].picture
+	if ticks(first.pts.Sub(first.dts)) <= p.most+max(jitter, usualReorder*p.pace()) || len(p.steps) == 0 || !first.Ordered && first.Coding.Reorder > 0 {
+		return true
+	}
+	for _, a := range p.held[1:] {
+		frames := int64(1)
+		if later := a.picture; first.Ordered && later.Order <= first.Order {
+			continue
+		} else if first.Ordered && !later.IDR {
+			frames = (later.Order - first.Order) / first.orderStep()
+		}
+		// A later picture whose decoding time has gone back as well is on another clock.
+		if a.picture.pts.Sub(first.pts) < 0 && a.picture.dts.Sub(first.dts) > 0 {
+			first.pts, first.shaken = a.picture.pts.Add(-min(frames, maxWaiting)*int64(p.pace())), true
+		}
+		return true
+	}
+	return false
+}
+
+// delay returns how long after its decoding a picture is shown, a step after the last. If that is far too soon, only its order can place it.
+func (p *pacer) delay(pic *picture, step ticks, known bool) ticks {
+	// An unusual delay is forgotten by one part in memory of the time that passes.
+	const memory = 16
+	delay, usual := ticks(pic.pts.Sub(pic.dts)), p.least
+	if apart(delay, 0) > maxReorder {
+		delay, pic.shaken = 0, true
+	}
+	p.least, p.most = min(p.least+step/memory, delay), max(p.most-step/memory, min(delay, 2*maxDelay*p.pace()))
+	if known && delay < usual-jitter {
+		if pic.shaken = true; pic.Coding.Reorder == 0 {
+			return usual
+		}
+	}
+	return delay
 }
 
 // maxDelay is how many frames after its decoding a picture is usually shown, at most.
