@@ -32,6 +32,6 @@
 | P8 | [A late result cannot be told from a copy](silent-worker-loses-pay.md) |
 | P10 | [Nobody can tell whether a silent gateway will wake](bought-twice-after-a-pause.md), and P8 has its workers paid either way |
 
-One limit is not shown to be unavoidable: a result is lost if its worker or its gateway dies before it is handed in, though a disk could keep it.
+Not all that is left is shown to be unavoidable. A disk could keep a result or a dispute through the death of its process, and a gateway that is cut off from the ledger could report its positions through its peers.
 
 **Tests.** None is new, since the product's faults have their own. **Cost.** None.

@@ -30,6 +30,7 @@ The bound is two-sided, so neither is looser. The test now has three depths, amo
 
 **The console's tests** ignore only the alert of a nearly full disk, which is the test machine's own and has its own test. **The test of an outage** reads each picture's number back from the output, and so needs the bits; it asserts order and timing, with its old tolerance.
 **The shaper's tests** try until a link is at its best, and test the lab and not the product. These three stay.
+**A real gateway that is short of CPU** had lost its test for a while, and has one in `TestAGatewayThatIsShortOfCPURefusesStartsAndSaysSo`.
 
 ## Not put back
 
@@ -37,6 +38,8 @@ The bound is two-sided, so neither is looser. The test now has three depths, amo
 |---|---|
 | The small `narrow-gateways` allows 7 gaps of 28 | It never allowed fewer. Four channels are admitted before anything shows that only three fit |
 | The audit gives a task 15 s, and not 11, to be voided | It is the product's 6 s and 8 s, and a second. The 8 s is what keeps a starved worker's pay |
+| The audit's page says that a starved worker can cause findings of P8 or P10 | It still can: [late results go unpaid](silent-worker-loses-pay.md) |
+| A read may come 500 ms after a gap is due | The scenario `strangers` still used it, once in 15 scenarios |
 | A lossy line adds three of TCP's timeouts to a message | The record has when a result was sent, and not when it arrived |
 
 **Cost.** The scheduler's tests take about 2 s longer.
