@@ -15,6 +15,8 @@
 | A wrong key "certifies the broadcaster" | The note was set before any proof | It is set by the first segment that plays |
 | "Late", for `/watch/demo%2Fx` | Any other 404 was taken for lateness | Only a gateway's own words for that are |
 
+One of the new tests once waited in vain for "has ended", and the page said "late". By reading, that happens when an ended playlist's last entry is a gap, so an ended playlist is now never called late. It did not come again in 24 runs.
+
 **Tests.** `TestPlayerDoesNotGuessWhyNothingPlays`, `TestPlayerKeepsToAPauseThatIsTheViewersOwn` and `TestPlayerSaysThatARunOfGapsIsLostVideo`, in Chromium.
 
 **Cost.** A viewer who is behind loses their place by choosing a quality.

@@ -71,7 +71,7 @@ func Run(ctx context.Context, config Config) error {
 		core.Go(func() error { return loop(life) })
 	}
 	for number := 0; config.EventWebhook != "" && number < g.Playlists.Groups(); number++ {
-		core.Go(func() error { g.Events.Relay(life, g.Playlists.Outbox(number)); return nil })
+		core.Go(func() error { g.Events.Relay(life, g.Playlists.Outbox(number), g.Registry.Confirm); return nil })
 	}
 	core.Go(func() error { return g.Registry.Follow(life, g.apply) })
 	core.Go(func() error {

@@ -2,8 +2,8 @@
 /** @import { Attempt, Gateways } from "./gateways.js" */
 import { download, HttpError } from "./gateways.js";
 import { playlistIn } from "./loader.js";
-import { playableFrom, renditionsIn } from "./playlist.js";
-import { audioRendition, broadcastOf } from "./proof.js";
+import { endOf, playableFrom, renditionsIn } from "./playlist.js";
+import { audioRendition, claimOf } from "./proof.js";
 
 /** @param {string} rendition */
 export const pathOf = (rendition) => `${encodeURIComponent(rendition)}.m3u8`;
@@ -52,12 +52,24 @@ export class Listings {
   }
 
   /**
-   * Returns the broadcast that a position's proof claims, or undefined if it has none, as a gap in every rendition has not.
+   * Returns what a position's proof claims, or undefined if it has none, as a gap in every rendition has not.
    * @param {number} position
    */
-  broadcastAt(position) {
-    const read = async (/** @type {Attempt} */ at) => broadcastOf(await download(at, `${position}.proof`));
+  claimAt(position) {
+    const read = async (/** @type {Attempt} */ at) => claimOf(await download(at, `${position}.proof`));
     return this.#gateways.withFailover(this.#signal, read).catch(() => undefined);
+  }
+
+  /**
+   * Reports whether a playlist ends before a position, with video that is later than a time. Only a restore of the ledger does that.
+   * @param {string} rendition
+   * @param {number} position
+   * @param {number} time
+   */
+  async wentBack(rendition, position, time) {
+    const end = endOf((await this.playlists([rendition]))[0]);
+    const newest = end > 0 && end < position ? await this.claimAt(end - 1) : undefined;
+    return newest !== undefined && (newest.time === 0 || newest.time > time);
   }
 
   /**

@@ -126,8 +126,11 @@ function parse(data, network) {
   return proof;
 }
 
-/** Returns the number of the broadcast that a proof claims. It checks nothing. @param {Uint8Array} proof */
-export const broadcastOf = (proof) => Number(parse(proof, "").source.broadcast);
+/** Returns the broadcast and the time that a proof claims. It checks nothing. @param {Uint8Array} proof */
+export function claimOf(proof) {
+  const { broadcast, time } = parse(proof, "").source;
+  return { broadcast: Number(broadcast), time: Number(time) };
+}
 
 /**
  * @param {unknown} ok

@@ -47,6 +47,9 @@ const tracksChanged = [ErrorDetails.BUFFER_ADD_CODEC_ERROR, ErrorDetails.BUFFER_
 /** @param {Fragment} fragment */
 const tracksOf = ({ elementaryStreams: { audio, video } }) => `${audio !== null} ${video !== null}`;
 
+/** The signed time of the last segment that any session has verified. */
+let newestTime = 0;
+
 export class Session {
   #hls;
   #listings;
@@ -102,6 +105,7 @@ export class Session {
       onVerified: (fragment, verdict) => {
         this.#verdicts.set(fragment, verdict);
         this.#trouble = undefined;
+        newestTime = verdict.time;
         view.showVerified(verdict);
       },
       onFailed: (error) => {
@@ -195,12 +199,13 @@ export class Session {
     else if (chosen) this.#hls.startLevel = this.#hls.loadLevel = this.#trims.want(renditions.indexOf(chosen));
   }
 
-  #look() {
-    const rendition = this.#renditions()[Math.max(this.#hls.loadLevel, 0)];
-    // A cache that goes on giving an old playlist fails no request.
-    if (rendition && performance.now() - this.#movedAt > stuckAfterMs)
-      this.#listings.lookElsewhere(rendition, this.#lacks());
+  async #look() {
     this.#watchLadder();
+    const rendition = this.#renditions()[Math.max(this.#hls.loadLevel, 0)];
+    if (!rendition || performance.now() - this.#movedAt <= stuckAfterMs) return;
+    // A cache that goes on giving an old playlist fails no request.
+    await this.#listings.lookElsewhere(rendition, this.#lacks());
+    if (await this.#listings.wentBack(rendition, this.#lacks(), newestTime)) this.#end({ from: 0 });
   }
 
   /** Offers the renditions that have appeared since the session began. A viewer at the live edge moves to a session that has them. */
@@ -220,8 +225,8 @@ export class Session {
     this.#hls.stopLoad();
     if (this.#next !== undefined) return;
     this.#next = position;
-    const broadcast = await this.#listings.broadcastAt(position);
-    this.#nextIsNew = broadcast !== undefined && broadcast !== this.#onScreen?.verdict.broadcast;
+    const claim = await this.#listings.claimAt(position);
+    this.#nextIsNew = claim !== undefined && claim.broadcast !== this.#onScreen?.verdict.broadcast;
   }
 
   #choose() {
@@ -276,7 +281,7 @@ export class Session {
   /** @param {number} position that the rendition lacks */
   async #missed(position) {
     // A segment that has a proof was listed, so if the audio rendition lacks it, it has no sound.
-    const silent = this.#start.soundOnly && (await this.#listings.broadcastAt(position)) !== undefined;
+    const silent = this.#start.soundOnly && (await this.#listings.claimAt(position)) !== undefined;
     this.#trouble = silent ? states.silent : states.gaps;
     if (!silent) view.showGap(position);
   }
@@ -409,8 +414,7 @@ export class Session {
       const slow = performance.now() - frag.stats.loading.start > 1000 * frag.duration;
       return this.#trouble ?? (slow ? states.slow : states.buffering);
     }
-    return (
-      this.#trouble ?? (playlist?.live === false && this.#newest?.sn === playlist.endSN ? states.ended : states.late)
-    );
+    // A browser does not end a video whose last segment is a gap.
+    return this.#trouble ?? (playlist?.live === false ? states.ended : states.late);
   }
 }

@@ -118,6 +118,19 @@ func TestAnEventAfterARestoreHasAnotherID(t *testing.T) {
 	})
 }
 
+func TestAGatewayThatHasNotHeardOfARestoreSendsNothingUnderOldIDs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newGroup(t), serve(t, inTurn())
+		events, _ := g.gateway(s.url)
+		g.restored.Store(true)
+		g.broadcast("news", "g")
+		require.Empty(t, s.within(time.Minute))
+		events.Restored(1234)
+		g.restored.Store(false)
+		require.Equal(t, []string{"segment.gap/news/0@1234"}, taken(s.within(time.Second)))
+	})
+}
+
 func TestAnEventThatIsToWaitHoldsUpNoOtherAndIsTriedByNoGateway(t *testing.T) {
 	for status, wait := range map[int]time.Duration{429: 2 * time.Second, 410: time.Minute} {
 		synctest.Test(t, func(t *testing.T) {

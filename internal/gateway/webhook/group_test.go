@@ -3,6 +3,7 @@ package webhook_test
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -21,6 +22,8 @@ type group struct {
 	born     time.Time
 	nonces   byte
 	gateways uint64
+	// restored is set from a restore until the gateways have started afresh.
+	restored atomic.Bool
 }
 
 func newGroup(t *testing.T) *group {
@@ -77,7 +80,7 @@ func (g *group) gateway(url string) (events *webhook.Events, kill func()) {
 	ctx, cancel := context.WithCancel(g.t.Context())
 	var running sync.WaitGroup
 	running.Go(func() { events.Run(ctx, l) })
-	running.Go(func() { events.Relay(ctx, l) })
+	running.Go(func() { events.Relay(ctx, l, func(context.Context) bool { return !g.restored.Load() }) })
 	g.t.Cleanup(running.Wait)
 	return events, func() {
 		cancel()

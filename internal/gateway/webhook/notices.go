@@ -20,15 +20,17 @@ type Group interface {
 	Clock(subject string) playlist.Time
 }
 
-// Relay takes a group's notices to the webhook until ctx ends.
-func (e *Events) Relay(ctx context.Context, group Group) {
+// Relay takes a group's notices to the webhook until ctx ends. unrestored reports whether the ledger is
+// known not to have been restored since the gateway started, as its notices' numbers and ids would then mean others.
+func (e *Events) Relay(ctx context.Context, group Group, unrestored func(context.Context) bool) {
 	var answers []playlist.Answer
 	for pause := collectEvery; pace.Sleep(ctx, pause); {
 		notices, lost, err := group.Collect(ctx, playlist.Round{Answers: answers})
-		if pause = collectEvery; err != nil {
+		dropped.Add(float64(lost))
+		// Answers are not kept through an outage, which may end in a restore.
+		if pause, answers = collectEvery, nil; err != nil || len(notices) == 0 || !unrestored(ctx) {
 			continue
 		}
-		dropped.Add(float64(lost))
 		answers = e.deliver(ctx, group, notices)
 		// Retries that fail are no reason to hurry, and nor is a service that asks for time.
 		for i, a := range answers {
@@ -41,9 +43,6 @@ func (e *Events) Relay(ctx context.Context, group Group) {
 
 // deliver makes one attempt at each notice. Each has a request of its own, so that its Webhook-Id does not depend on the others.
 func (e *Events) deliver(ctx context.Context, group Group, notices []playlist.Notice) (answers []playlist.Answer) {
-	if len(notices) == 0 {
-		return nil
-	}
 	replies := make([]answer, len(notices))
 	var posting sync.WaitGroup
 	for i, n := range notices {
