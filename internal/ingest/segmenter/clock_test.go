@@ -242,8 +242,10 @@ func TestFromTheKeyframeAfterAnyFaultOfTheClockAllPlaysOnceAndInSync(t *testing.
 		for _, ms := range slices.Sorted(slices.Values(rapid.SliceOfN(rapid.Int64Range(0, 18_000), 1, 3).Draw(t, "times"))) {
 			f := drawFault(t, filmStart+ms*milli, "jump", "stray", "detour", "stall", "mute")
 			until := f.strike(r.inputs, r.clean)
-			if f.kind == "detour" && f.audio && f.by > 0 && f.by <= 5*second {
-				until += f.by // Sound that has claimed a later time for long enough is given it.
+			if f.kind == "detour" && f.audio && f.by > 0 && f.by <= 6*second {
+				until += f.by // Sound that has claimed a time up to 5 s ahead of the video, which it may lag, is given it.
+			} else if f.kind == "detour" && !f.audio {
+				until += 600 * milli // Sound that leads has passed by the time that the video's return is certain.
 			}
 			// A fault in a track's first frames, or inside another fault, can look like a step of one track alone.
 			// The other track is then given time to follow, and sound that has run ahead must be caught up with.

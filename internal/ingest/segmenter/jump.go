@@ -92,7 +92,8 @@ func (c *clock) outruns(own, other *pacer, idle ticks) bool {
 	// B-frames are decoded before a pause that they are shown after, so their display times announce it.
 	from, reach := max(own.due()+idle, own.last+own.ahead), skew
 	if other.begun {
-		if from = max(from, other.last); own.audio && idle == 0 {
+		// The other has gone on for as long as this one has been held.
+		if from = max(from, other.last-(own.reached()-own.due())); own.audio && idle == 0 {
 			reach = maxVideoLag + second
 		}
 	}
