@@ -206,3 +206,202 @@ Where a later entry replaced a design or its figures, in whole or in part, the l
 | [second-reading](second-reading.md) | A checker written from the promises alone, and a reading of each changed test | |
 | [words](words.md) | Using the field's own words | |
 | [manual](manual.md) | What the manual leaves out | |
+
+## Bugs since `21d8135`
+
+Each says who found it, how it showed, its cause, its fix, its test and its cost. [The README](../README.md#known-issues) lists those that are open.
+
+| Entry | Subject |
+|---|---|
+| [accused-siblings-listed](accused-siblings-listed.md) | An accused worker's other renditions were listed unchecked |
+| [accused-takes-bond-back](accused-takes-bond-back.md) | An accused cheat could take its bond back while no referee ran |
+| [api-call-lands-after-its-repeat](api-call-lands-after-its-repeat.md) | A call that had timed out was made after its repeat |
+| [api-odd-input](api-odd-input.md) | Four odd inputs got the wrong answer from the API |
+| [audio-under-another-id](audio-under-another-id.md) | Audio that the PMT listed under another id was silent |
+| [balancer-cuts-draining-encoder](balancer-cuts-draining-encoder.md) | The manual's balancer cut the encoders of a draining gateway |
+| [boasting-pair-captures-checks](boasting-pair-captures-checks.md) | Two workers that overstated their speed got a channel's jobs and all their checks |
+| [bond-paid-twice](bond-paid-twice.md) | A bond was paid out twice |
+| [books-drawn-without-voids](books-drawn-without-voids.md) | Books were paid out without their voids |
+| [bought-twice-after-a-hiccup](bought-twice-after-a-hiccup.md) | A publisher that was silent for 2.2 s had its segment bought twice |
+| [bought-twice-after-a-pause](bought-twice-after-a-pause.md) | A gateway that paused for half a second had a segment bought twice |
+| [bought-twice-after-a-reset](bought-twice-after-a-reset.md) | A segment that was sent again to the same gateway was paid for nearly twice |
+| [broadcast-numbers-after-restore](broadcast-numbers-after-restore.md) | A restore gave a publisher's broadcast number to another encoder |
+| [burst-takes-channel](burst-takes-channel.md) | A stream over its cap took the channel, or escaped the cap |
+| [cache-503-without-cors](cache-503-without-cors.md) | A cached 503 lost its headers |
+| [cache-key-poisoning](cache-key-poisoning.md) | One client's odd URL was served to every viewer |
+| [channels-are-kept-for-ever](channels-are-kept-for-ever.md) | Open: deleted channels count for ever, and idle ones lie outside `memory_mb` |
+| [chunk-time-blames-workers](chunk-time-blames-workers.md) | A sender's word on its chunks could have workers blamed |
+| [console-false-sentences](console-false-sentences.md) | The console's false sentences |
+| [console-prices-by-a-guess](console-prices-by-a-guess.md) | The console named the wrong account as running dry |
+| [copy-of-listed-output-is-paid](copy-of-listed-output-is-paid.md) | A worker was paid for copies of outputs that were already listed |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What the fixes since `21d8135` cost |
+| [customer-fills-change-log](customer-fills-change-log.md) | A customer with no money filled every node's change log |
+| [customer-holds-off-suspension](customer-holds-off-suspension.md) | A customer that kept changing its channel kept staff from suspending it |
+| [dead-connection-takes-channel](dead-connection-takes-channel.md) | A dead connection took the channel from the live one |
+| [dear-worker-hides-shortage](dear-worker-hides-shortage.md) | Workers above the rate cap hid a shortage |
+| [deleted-channel-comes-back](deleted-channel-comes-back.md) | A deleted channel came back with its key |
+| [dev-overwrites-admin-key](dev-overwrites-admin-key.md) | `tombola dev` overwrote a real network's admin key |
+| [dispute-starves](dispute-starves.md) | A large dispute never reached a referee |
+| [documents-disagreed](documents-disagreed.md) | The documents disagreed in thirteen places |
+| [dropped-encoder-blamed](dropped-encoder-blamed.md) | A gateway hung up on encoders, and the console then blamed them |
+| [dry-account-gets-gap](dry-account-gets-gap.md) | An account's last segment was taken, worked on unpaid, and became a gap |
+| [eased-tests](eased-tests.md) | Tests that had been eased after they failed |
+| [empty-config-sections-start](empty-config-sections-start.md) | A config file with an empty section started a node on its defaults |
+| [empty-http-listens-everywhere](empty-http-listens-everywhere.md) | An empty `gateway.http` listened on every interface |
+| [empty-node-revives-old-history](empty-node-revives-old-history.md) | An empty node brought the ledger from before a restore back to life |
+| [end-misses-a-broadcast](end-misses-a-broadcast.md) | `end` missed some senders, and stopped others |
+| [events-through-restore](events-through-restore.md) | Events through a restore |
+| [evidence-lost](evidence-lost.md) | A dispute was lost with its gateway, or after 30 s |
+| [evidence-not-copied](evidence-not-copied.md) | A ledger node that was replaced got no evidence |
+| [failed-accept-ends-a-port](failed-accept-ends-a-port.md) | One failed accept left a port open and dumb |
+| [failed-bytes-at-another-gateway](failed-bytes-at-another-gateway.md) | Bytes that failed at one gateway were listed by another, after a ledger outage |
+| [failed-bytes-listed-on-retry](failed-bytes-listed-on-retry.md) | A gateway listed the bytes that it had seen fail, when they were sent again |
+| [failed-write-stack-trace](failed-write-stack-trace.md) | Some failed writes ended a ledger node with a stack trace |
+| [fast-clock-not-told](fast-clock-not-told.md) | "An RTMP encoder is not told that its clock is too fast" did not repeat |
+| [fetches-fail-in-a-starved-restart](fetches-fail-in-a-starved-restart.md) | Listed segments got 503 while starved gateways restarted |
+| [finding-lost-in-restart](finding-lost-in-restart.md) | A referee's finding was lost if the nodes restarted during a ledger outage |
+| [first-refusal-has-no-metric](first-refusal-has-no-metric.md) | A fresh gateway had no metric for refusals |
+| [follower-with-hung-disk](follower-with-hung-disk.md) | A follower whose disk had hung said that it served |
+| [frozen-peer-keeps-room](frozen-peer-keeps-room.md) | A gateway that froze in the middle of a copy kept room at its peer |
+| [full-disk-drops-change-lines](full-disk-drops-change-lines.md) | A full disk dropped lines of the change log |
+| [funds-event-twice](funds-event-twice.md) | `funds.empty` came twice within seconds |
+| [gap-listed-later](gap-listed-later.md) | An upload that became a gap was listed behind it |
+| [gap-without-event](gap-without-event.md) | Gaps made no event, and other events died with a gateway |
+| [gateway-pause-blamed-on-encoders](gateway-pause-blamed-on-encoders.md) | A gateway's pause was put down to its encoders |
+| [gateway-pause-ejects-workers](gateway-pause-ejects-workers.md) | A gateway that was paused for 4 s ejected its workers |
+| [hang-up-test-failed-once](hang-up-test-failed-once.md) | The test of a publisher that hangs up failed once |
+| [held-picture-repeats-captions](held-picture-repeats-captions.md) | A held picture repeated its captions |
+| [honest-accused-for-a-day](honest-accused-for-a-day.md) | Disputes without evidence had honest work bought twice for a day |
+| [https-port-memory](https-port-memory.md) | Unfinished handshakes took a gateway past its memory |
+| [https-upload-sent-to-http](https-upload-sent-to-http.md) | An upload by HTTPS was redirected to plain HTTP |
+| [idle-fleet-refuses-for-good](idle-fleet-refuses-for-good.md) | One grainy source made an idle fleet refuse plain ones for good |
+| [idle-worker-closes-admission](idle-worker-closes-admission.md) | Idle workers that overstated their capacity closed admission |
+| [killed-search-frees-cheat](killed-search-frees-cheat.md) | A referee's killed ffmpeg counted as damage, and freed the cheat |
+| [large-command-causes-elections](large-command-causes-elections.md) | A large command caused elections for ever on a slow link |
+| [lasts-counts-spent-escrow](lasts-counts-spent-escrow.md) | "Lasts" counted money that was spent |
+| [late-gaps](late-gaps.md) | Gaps came after their 6 s |
+| [late-track-loses-frames](late-track-loses-frames.md) | A track's first long lateness loses its frames |
+| [leads-in-checks](leads-in-checks.md) | Four leads in checks, from reading |
+| [leap-among-b-frames](leap-among-b-frames.md) | A leap at a B-frame lost the rest of its GOP |
+| [ledger-wait-booked-as-compute](ledger-wait-booked-as-compute.md) | A pause of the ledger was put down to workers |
+| [link-port-memory](link-port-memory.md) | Strangers on a gateway's link port took 1 GiB |
+| [listing-commits-after-finding](listing-commits-after-finding.md) | A listing committed after its own check had failed |
+| [live-gateway-taken-for-gone](live-gateway-taken-for-gone.md) | A gateway with two links to a leader was taken for gone |
+| [lone-gateway-lists-one-copy](lone-gateway-lists-one-copy.md) | A gateway whose peers were absent listed with one copy |
+| [lost-disk-while-adding-third-node](lost-disk-while-adding-third-node.md) | One crash and one lost disk lost fundings while a third node was added |
+| [low-cap-closes-admission](low-cap-closes-admission.md) | An account with a low rate cap had other accounts refused |
+| [lower-rate-declines-jobs](lower-rate-declines-jobs.md) | An operator that lowered its rate had its own worker decline jobs |
+| [member-order-ignored](member-order-ignored.md) | The order of `--member` was ignored |
+| [negative-offsets](negative-offsets.md) | Negative composition offsets lost and bunched pictures |
+| [old-disk-of-grown-ledger](old-disk-of-grown-ledger.md) | A ledger that was grown from one node split on an old disk |
+| [old-key-fences-new-encoder](old-key-fences-new-encoder.md) | An encoder with a rotated key threw the new one off |
+| [old-name-escapes-limits](old-name-escapes-limits.md) | A deleted name escaped staff's limits |
+| [one-customer-stalls-api](one-customer-stalls-api.md) | One customer's lists stalled the API for staff |
+| [orientation-lapses](orientation-lapses.md) | A picture turned back after its third keyframe |
+| [paid-for-and-not-listed](paid-for-and-not-listed.md) | Work that is paid for can become a gap |
+| [paid-segment-refused-for-memory](paid-segment-refused-for-memory.md) | An encoder's segment could be refused for memory after it was mostly paid for |
+| [parameter-set-lost-with-its-frame](parameter-set-lost-with-its-frame.md) | A parameter set was lost with the frame that brought it |
+| [pause-drops-encoders](pause-drops-encoders.md) | A gateway that woke from a pause dropped its encoders as idle |
+| [player-after-restore](player-after-restore.md) | After a restore, an open player waited for positions to catch up |
+| [player-false-sentences](player-false-sentences.md) | The player's false sentences |
+| [player-only-steps-down](player-only-steps-down.md) | The player froze while a higher rendition was listed |
+| [player-sound-only-misses-a-broadcast](player-sound-only-misses-a-broadcast.md) | On "Sound only", the player missed a broadcast without sound |
+| [player-stops-at-a-4xx](player-stops-at-a-4xx.md) | The player stopped at a proxy's refusal, though other gateways had the video |
+| [publisher-floods-own-uplink](publisher-floods-own-uplink.md) | After one dip, a publisher flooded its own uplink for good |
+| [publisher-hides-why-start-failed](publisher-hides-why-start-failed.md) | A publisher did not say why it could not start |
+| [publisher-https-dead-connection](publisher-https-dead-connection.md) | Over HTTPS, a publisher never replaced a silent connection |
+| [publisher-only-taken-by-stream-key](publisher-only-taken-by-stream-key.md) | The stream key alone took a publisher's channel off air |
+| [publisher-slow-path](publisher-slow-path.md) | A publisher let a segment die on a slow path |
+| [publisher-through-restore](publisher-through-restore.md) | A publisher stayed off air after a restore |
+| [publishers-word-waives-check](publishers-word-waives-check.md) | A publisher's word could waive a check |
+| [rate-raised-in-mid-job](rate-raised-in-mid-job.md) | A worker raised its rate in mid-job, and was paid twenty times the cap |
+| [recalled-result-paid-twice](recalled-result-paid-twice.md) | A result that was handed in late could be paid twice |
+| [redo-forgets](redo-forgets.md) | A redo that forgets nothing |
+| [redo-funds-a-namesake](redo-funds-a-namesake.md) | A redo gave one customer's money to another of the same name |
+| [redo-hides-short](redo-hides-short.md) | A second redo hid a short withdrawal |
+| [redo-late-file-out-of-order](redo-late-file-out-of-order.md) | A change log that was found late undid later changes |
+| [redo-repeat-deletes-channel](redo-repeat-deletes-channel.md) | A repeated redo deleted a new channel |
+| [redone-changes-not-logged](redone-changes-not-logged.md) | What a redo had made was in no new change log |
+| [referee-unit-lacks-path](referee-unit-lacks-path.md) | The referee's unit did not find the recommended ffmpeg |
+| [referees-cut-caught-nobody](referees-cut-caught-nobody.md) | A test of bans sometimes had nobody to ban |
+| [refused-encoder-fences](refused-encoder-fences.md) | A sender that was refused still took the channel off air |
+| [refused-position-became-a-gap](refused-position-became-a-gap.md) | The first segment after funds returned became a gap |
+| [refused-uploader-ends-broadcast](refused-uploader-ends-broadcast.md) | A refused uploader closed the first one's playlist |
+| [refused-with-third-unspent](refused-with-third-unspent.md) | An account with uneven frames was refused with 40% of its deposit unspent |
+| [relative-change-log](relative-change-log.md) | The change log was not where staff would look for it |
+| [removed-segment-lost-with-gateway](removed-segment-lost-with-gateway.md) | A segment that had left the playlist died with one gateway |
+| [replace-all-ledger-nodes](replace-all-ledger-nodes.md) | Moving every ledger node took the network down |
+| [replaced-is-last-word](replaced-is-last-word.md) | A channel went off air with `replaced` as its last event |
+| [replicas-number-notices-differently](replicas-number-notices-differently.md) | Replicas numbered one moment's notices differently |
+| [reserve-pays-for-segments](reserve-pays-for-segments.md) | The reserve paid for new segments |
+| [restart-skips-segments](restart-skips-segments.md) | A broadcast that started again skipped segments |
+| [restore-forfeits-overturned-bond](restore-forfeits-overturned-bond.md) | A restored ledger forfeited a bond that staff had given back |
+| [restore-forgets-bans](restore-forgets-bans.md) | A restore let a convicted cheat back in |
+| [restore-reverts-engines-and-caps](restore-reverts-engines-and-caps.md) | A restore put back engines, caps and settings in silence |
+| [restore-splits-ledger](restore-splits-ledger.md) | A node that missed a restore joined it, and the ledger split |
+| [result-not-handed-in](result-not-handed-in.md) | Two kinds of result were never handed in on the next link |
+| [retired-keys-starve-gateways](retired-keys-starve-gateways.md) | Retired and banned keys made a small fleet look large |
+| [retry-after-holds-all](retry-after-holds-all.md) | One channel's `Retry-After` or 410 silenced every gateway |
+| [revoked-admin-key-goes-on-serving](revoked-admin-key-goes-on-serving.md) | A console and an API outlived their admin key |
+| [rising-rate-loses-frames](rising-rate-loses-frames.md) | Frames were lost or misplaced when their rate rose |
+| [rollback-silences-change-log](rollback-silences-change-log.md) | After an upgrade was tried twice, no change was logged |
+| [rollback-then-restore](rollback-then-restore.md) | A redo made the changes of an upgrade that staff had gone back from |
+| [rolling-restart-loses-moved-encoder](rolling-restart-loses-moved-encoder.md) | A rolling restart lost the frames of an encoder that had just moved |
+| [running-through-a-restore](running-through-a-restore.md) | Gateways, workers and consoles kept what a restored ledger had forgotten |
+| [second-audio-track-replaces-first](second-audio-track-replaces-first.md) | A second audio track replaced the first |
+| [second-disk-stops-network](second-disk-stops-network.md) | A hung change log on the leader stopped the network |
+| [second-restore-replays-old-changes](second-restore-replays-old-changes.md) | A second restore brought back changes from before the first |
+| [segments-dated-by-their-reading](segments-dated-by-their-reading.md) | A starved gateway listed segments 18 s late |
+| [senders](senders.md) | Who may take a channel |
+| [short-broadcast-without-events](short-broadcast-without-events.md) | A broadcast could list video and make no event |
+| [sick-referee-makes-gaps](sick-referee-makes-gaps.md) | A referee whose engine failed turned good segments into gaps |
+| [silent-encoder-resumes](silent-encoder-resumes.md) | A silent encoder came back on air by itself |
+| [silent-worker-loses-pay](silent-worker-loses-pay.md) | An honest worker that was silent for over 8 s lost the pay for results that it had made |
+| [sound-sources-convict-nobody](sound-sources-convict-nobody.md) | Some sound sources convict nobody |
+| [sound-stays-out-of-sync](sound-stays-out-of-sync.md) | Sound stayed 0.5 to 3 s out of sync |
+| [srt-channel-named-m](srt-channel-named-m.md) | A channel named `m` could not take encrypted SRT |
+| [srt-lost-handshake-reply](srt-lost-handshake-reply.md) | One lost packet failed an SRT handshake |
+| [srt-packet-kills-gateway](srt-packet-kills-gateway.md) | Three SRT packets killed a gateway |
+| [srt-timeout-taken-for-finish](srt-timeout-taken-for-finish.md) | An SRT caller that timed out closed its playlist |
+| [stale-rtmp](stale-rtmp.md) | A woken gateway started a broadcast from a closed RTMP connection |
+| [stale-srt](stale-srt.md) | A woken gateway started a broadcast from a dead SRT connection |
+| [stale-uploads-reopen](stale-uploads-reopen.md) | A woken gateway listed uploads a second time |
+| [stale-uploads](stale-uploads.md) | A woken gateway listed old uploads after new ones |
+| [statement-after-redo](statement-after-redo.md) | After a redo, an operator's statement calls its prizes luck |
+| [status-says-earned-0](status-says-earned-0.md) | Without the ledger, `worker status` said that it had earned 0 |
+| [stop-leaves-tickets](stop-leaves-tickets.md) | A gateway that stopped cleanly left a vanished worker's tickets standing |
+| [stream-key-in-health](stream-key-in-health.md) | A mistyped upload URL showed the stream key in health and logs |
+| [task-arrives-after-ban](task-arrives-after-ban.md) | A task could reach a worker over 10 s after its ban |
+| [tls-crowd](tls-crowd.md) | A crowd over HTTPS shut every newcomer out |
+| [unknown-fields-bloat](unknown-fields-bloat.md) | An owner grew every node with fields that no build knows |
+| [unread-lists-fill-ledger](unread-lists-fill-ledger.md) | An owner that read no answers filled the leader's memory |
+| [unused-channel-hangs-ledger](unused-channel-hangs-ledger.md) | A channel that never broadcast hung every ledger node |
+| [upgrade-drops-caps](upgrade-drops-caps.md) | An upgrade did not carry a channel's caps over to its account |
+| [upgrade-splits-revisions](upgrade-splits-revisions.md) | After an upgrade, replicas counted a playlist's revisions differently |
+| [upload-bought-twice-after-a-pause](upload-bought-twice-after-a-pause.md) | An upload is bought twice when its gateway pauses |
+| [upload-drain-false-200](upload-drain-false-200.md) | A drain cut an upload short, and its retry got 200 |
+| [upload-endlist-ignored](upload-endlist-ignored.md) | An uploaded `EXT-X-ENDLIST` got 200 and ended nothing |
+| [upload-fates](upload-fates.md) | What became of an upload |
+| [upload-fenced-takes-back](upload-fenced-takes-back.md) | A replaced uploader took the channel back |
+| [upload-remainder-lost](upload-remainder-lost.md) | Frames of an upload that got 200 were never listed |
+| [upload-replaced-comes-back](upload-replaced-comes-back.md) | A replaced uploader took the channel back |
+| [upload-restart-loses-files](upload-restart-loses-files.md) | A restarted uploader's files got 200 or 410, and were not listed |
+| [upload-restart-taken-for-retry](upload-restart-taken-for-retry.md) | A restarted uploader's files got 200 and were not shown |
+| [upload-retry-false-200](upload-retry-false-200.md) | The retry of a half-listed upload got 200 |
+| [upload-retry-forgotten](upload-retry-forgotten.md) | A retry after 35 s was listed and billed twice |
+| [upload-retry-outcome](upload-retry-outcome.md) | A retry said `listed` of an upload that was `partial` |
+| [upload-retry-stale-refusal](upload-retry-stale-refusal.md) | A refused upload was refused again after its cause had gone |
+| [upload-sound-ahead](upload-sound-ahead.md) | Uploads whose sound was sent ahead lost pictures |
+| [upload-stale-takes-channel](upload-stale-takes-channel.md) | A dead encoder's uploads took the channel from the live one |
+| [upload-stalled-blocks-rest](upload-stalled-blocks-rest.md) | One stalled upload turned the next twelve into gaps |
+| [upload-streamed-retry-refused](upload-streamed-retry-refused.md) | The retry of a listed upload was refused where it had failed |
+| [usage-under-the-wrong-hour](usage-under-the-wrong-hour.md) | A leader with a wrong clock filed usage under the wrong hour |
+| [verdict-dropped-in-restore](verdict-dropped-in-restore.md) | A restore dropped a verdict on a worker that had joined since the backup |
+| [verify-https-pause](verify-https-pause.md) | Over HTTPS, `verify` failed a sound channel when its gateway paused |
+| [verify-passes-unsigned-media](verify-passes-unsigned-media.md) | `tombola verify` passed a channel that played forged media |
+| [void-ticket-wins-after-restore](void-ticket-wins-after-restore.md) | A ticket that had been voided could win after a restore |
+| [way-back-forgets](way-back-forgets.md) | After a way back, a redo made nothing and found no problem |
+| [webhook-https-dead-connection](webhook-https-dead-connection.md) | One silent connection to the auth webhook refused every broadcast |
+| [webhook-one-event-blocks-all](webhook-one-event-blocks-all.md) | One refused event held up a quarter of all channels' events |
+| [win-paid-twice](win-paid-twice.md) | A win was paid out twice |
+| [workers-decline-after-outage](workers-decline-after-outage.md) | After a ledger outage, workers declined good tickets |
