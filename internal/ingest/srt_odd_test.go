@@ -69,10 +69,15 @@ func (c *bareCaller) shake(t *testing.T, body []byte) {
 	_, err := c.Write(append([]byte{0x80, 15: 0}, body...))
 	require.NoError(t, err)
 	require.NoError(t, c.SetReadDeadline(time.Now().Add(time.Minute)))
-	answer := make([]byte, 1500)
-	n, err := c.Read(answer)
-	require.NoError(t, err)
-	require.NoError(t, c.answer.Unmarshal(answer[16:n]))
+	for answer := make([]byte, 1500); ; {
+		n, err := c.Read(answer)
+		require.NoError(t, err)
+		// gosrt starts a connection before it replies, so its first acknowledgement can come first.
+		if binary.BigEndian.Uint32(answer) != controlBit|ackControl {
+			require.NoError(t, c.answer.Unmarshal(answer[16:n]))
+			return
+		}
+	}
 }
 
 // send writes a packet from the first three words of its header.
