@@ -240,6 +240,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [dead-connection-takes-channel](dead-connection-takes-channel.md) | A dead connection took the channel from the live one |
 | [dear-worker-hides-shortage](dear-worker-hides-shortage.md) | Workers above the rate cap hid a shortage |
 | [deleted-channel-comes-back](deleted-channel-comes-back.md) | A deleted channel came back with its key |
+| [dev-kills-its-ledger](dev-kills-its-ledger.md) | On a busy machine, `tombola dev` killed a ledger node as it stopped |
 | [dev-overwrites-admin-key](dev-overwrites-admin-key.md) | `tombola dev` overwrote a real network's admin key |
 | [dispute-starves](dispute-starves.md) | A large dispute never reached a referee |
 | [documents-disagreed](documents-disagreed.md) | The documents disagreed in thirteen places |

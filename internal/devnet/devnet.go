@@ -22,10 +22,7 @@ import (
 	"github.com/tombola-live/tombola/internal/worker/engine"
 )
 
-const (
-	startTimeout = 2 * time.Minute
-	stopTimeout  = 8 * time.Second
-)
+const startTimeout = 2 * time.Minute
 
 // Options say where and how a dev network runs.
 type Options struct {
@@ -60,9 +57,7 @@ func Run(ctx context.Context, o Options) error {
 	if ctx.Err() != nil {
 		err = nil
 	}
-	stopping, cancel := context.WithTimeout(context.WithoutCancel(ctx), stopTimeout)
-	defer cancel()
-	if trouble := c.Stop(stopping); trouble != nil && err == nil {
+	if trouble := c.Stop(context.WithoutCancel(ctx)); trouble != nil && err == nil {
 		o.Tell(notice("While stopping: %v", trouble))
 	}
 	return err
