@@ -349,6 +349,7 @@ Each says who found it, how it showed, its cause, its fix, its test and its cost
 | [rollback-then-restore](rollback-then-restore.md) | A redo made the changes of an upgrade that staff had gone back from |
 | [rolling-restart-loses-moved-encoder](rolling-restart-loses-moved-encoder.md) | A rolling restart lost the frames of an encoder that had just moved |
 | [running-through-a-restore](running-through-a-restore.md) | Gateways, workers and consoles kept what a restored ledger had forgotten |
+| [sample-rate-taken-for-a-stray](sample-rate-taken-for-a-stray.md) | Sound at a new sample rate was restamped at the old one |
 | [second-audio-track-replaces-first](second-audio-track-replaces-first.md) | A second audio track replaced the first |
 | [second-disk-stops-network](second-disk-stops-network.md) | A hung change log on the leader stopped the network |
 | [second-restore-replays-old-changes](second-restore-replays-old-changes.md) | A second restore brought back changes from before the first |

@@ -55,6 +55,14 @@ type arrival struct {
 	guessed, jumped bool
 }
 
+// lasts is the pace for a picture. Sound has a length of its own, which changes with its sample rate.
+func (a arrival) lasts(pace ticks) ticks {
+	if a.picture != nil {
+		return pace
+	}
+	return a.length
+}
+
 // pace is how long a frame lasts. One odd interval does not change it.
 func (p *pacer) pace() ticks {
 	if len(p.steps) == 0 {
@@ -120,15 +128,16 @@ func (p *pacer) strayed() ticks {
 // long they have gone on from their new time. A rate that merely changes has no frames that overlap, and is left alone.
 func (p *pacer) mend(strayed ticks) (mended bool, lasted ticks) {
 	pace, faulty, stamped := p.pace(), strayed < 0, p.at(0)
-	for n := 1; n < len(p.held); n++ {
+	for n, due := 1, p.due(); n < len(p.held); n++ {
 		at := p.at(n)
+		due += p.held[n-1].lasts(pace)
 		if step := at - p.at(n-1); step < bunched {
 			faulty = true
 		}
 		if p.held[n].follows {
 			continue
 		}
-		if faulty && apart(at, p.last+ticks(n+1)*pace) <= apart(strayed, 0)/2 {
+		if faulty && apart(at, due) <= apart(strayed, 0)/2 {
 			if !p.audio && at > p.last {
 				pace = min(pace, (at-p.last)/ticks(n+1))
 			}
@@ -170,8 +179,10 @@ func (p *pacer) mendFirst() bool {
 
 // restamp spaces so many of the held frames evenly after the last.
 func (p *pacer) restamp(frames int, step ticks) {
+	due := p.last + step
 	for i := range frames {
-		by := p.last + ticks(i+1)*step - p.at(i)
+		by := due - p.at(i)
+		due += p.held[i].lasts(step)
 		if p.held[i].at += by; p.audio {
 			continue
 		}
