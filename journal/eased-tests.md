@@ -43,3 +43,8 @@ The bound is two-sided, so neither is looser. The test now has three depths, amo
 | A lossy line adds three of TCP's timeouts to a message | The record has when a result was sent, and not when it arrived |
 
 **Cost.** The scheduler's tests take about 2 s longer.
+
+## Two tests that failed by chance in a full run
+
+- The broken build that ignores the structural check once listed no garbage at all. An accused worker's other outputs are now held back, so five lucky samples hid all five cheats. That build now takes no sample either, and listed 100 to 120 malformed outputs in each of six runs. Its scenario and assertion are unchanged.
+- The bare SRT caller once took gosrt's first acknowledgement for the reply to its handshake. It now passes over it, as a real caller does.

@@ -69,7 +69,11 @@ var brokenBuilds = []brokenBuild{{
 }, {
 	"P3 the structural check is ignored", "garbage",
 	[]string{"P3, a listed output is well-formed, and signed for its source"},
-	[]mutant.Edit{{File: "internal/gateway/fleet/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"}},
+	[]mutant.Edit{
+		{File: "internal/gateway/fleet/results.go", Old: "false, flaw != nil", New: "false, flaw != nil && false"},
+		// Or a lucky sample has every cheat accused, and all of its work checked, before any is listed.
+		{File: "internal/gateway/scheduler/attempt.go", Old: "s.sample(t)", New: "t.unsampled = true"},
+	},
 }, {
 	"P4 tickets overlap, and a book pays again", "base",
 	[]string{"P4, no two tickets overlap", "P4, a book pays once"},
