@@ -10,7 +10,7 @@
 | The viewer of the fault tests | Trying every gateway twice | A gateway that is ready before and after, in one process, must answer the first request |
 | A gateway that has lost its workers | A sleep, and passing with no listing if a job had started | A second test has no sleep, and requires the listing. It did not catch a build that never lets go of a segment, which the first does, so both stay. Where a job had started, the first now requires that no other gateway bought it |
 | A result just after 6 s | Its segment could get no worker, and then proved nothing | It is the first at a gateway of its own, where it must get one |
-| The playlist link's helper | Retrying whenever the group did not answer | Only if two elections have begun since the first try. See below |
+| The playlist link's helper | Retrying whenever the group did not answer | It never retries. See below |
 | A withdrawal of a whole deposit | Retrying after any failure | Only if the ledger names another deposit than the one that was read, as gateways spend it |
 | The SRT replay | Looking only for a line in the log | It also requires that nothing was bought |
 
@@ -23,7 +23,7 @@ With 6 they take 92% before checks. Waits then grow to 5 s in half a minute, and
 
 **Split votes.** In 900 runs of the test of a deposed leader, every call that took over 1.5 s had four or five elections, and three calls timed out at 2.5 s. Candidates draw one of four ticks, and simulated nodes tick together, so votes split often.
 No promise bounds an election, and a gateway tries again too. The first stricter helper wanted two elections in each try, and failed once in 40 runs: a client that has timed out refuses at once until it hears a leader.
-The four ticks are 100 ms, so votes may split as often between distant sites. That was not measured.
+All that was wrong: it was [a fault of the elections](votes-split-again.md), which a full run then showed in a call that the helper does not make.
 
 **A starved gateway** had to keep 320 of 400 channels, and then 200, under delays eight times as long. A reading had changed from one lag to a segment's eight, so the starvation is the same, and the gateway now sheds more on purpose: the shallow cut had left gaps.
 The bound is two-sided, so neither is looser. The test now has three depths, among them a cut to 320, and the old figures, which shed nobody.

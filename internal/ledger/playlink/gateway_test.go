@@ -2,7 +2,6 @@ package playlink
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"net"
 	"sync/atomic"
@@ -12,7 +11,6 @@ import (
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/media/segment"
-	"github.com/tombola-live/tombola/internal/raft"
 	"github.com/tombola-live/tombola/internal/testutil/simnet"
 	"github.com/tombola-live/tombola/internal/transport"
 	"github.com/tombola-live/tombola/proof"
@@ -160,26 +158,9 @@ func (g *gateway) open(src *proof.Source, ingested time.Time) {
 // list reports whether the position ended up listed.
 func (g *gateway) list(src *proof.Source, ingested time.Time) bool {
 	g.cluster.t.Helper()
-	var entry playlist.Entry
-	var err error
-	// Split votes can make an election outlast the client's timeout. Nothing else excuses a second try.
-	before := g.cluster.term(src.Channel)
-	g.cluster.until("the group answers", func() bool {
-		entry, err = g.decide(g.ctx(), src, ingested)
-		return !errors.Is(err, ErrUnavailable) || g.cluster.term(src.Channel) < before+2
-	})
+	entry, err := g.decide(g.ctx(), src, ingested)
 	require.NoError(g.cluster.t, err)
 	return !entry.Gap()
-}
-
-// term returns the latest term of a channel's group.
-func (c *cluster) term(channel string) (latest uint64) {
-	for _, h := range c.hosts {
-		if run := h.run.Load(); run != nil {
-			latest = max(latest, run.node.Status(raft.GroupID(groupOf(channel, c.network.PlaylistGroups)+1)).Term)
-		}
-	}
-	return latest
 }
 
 // playlist reads channel c as words such as "0 1g /2 END": g marks a gap, and / a discontinuity.

@@ -17,13 +17,12 @@ const TickInterval = 25 * time.Millisecond
 const (
 	heartbeatTicks = 2
 	// A follower backs its leader for leaseTicks of silence. The heir stands for election after
-	// electionTicks, and the others heirTicks to electionSpreadTicks later.
-	leaseTicks          = 14
-	electionTicks       = 16
-	heirTicks           = 3
-	electionSpreadTicks = 7
-	askTicks            = 2
-	helloTicks          = 10
+	// electionTicks, and the others after it, turnTicks apart.
+	leaseTicks    = 14
+	electionTicks = 16
+	turnTicks     = 3
+	askTicks      = 2
+	helloTicks    = 10
 	// A peer counts as up for aliveTicks after its last hello.
 	aliveTicks = 3 * helloTicks
 	// A leader whose write takes stallTicks hands its groups on.

@@ -101,7 +101,8 @@ func (g *group) mayStand() bool { return g.recovery == nil && g.core.willing() }
 
 func (g *group) wait() {
 	if g.quiet, g.timeout = 0, electionTicks; g.leader == 0 || !g.isHeir() {
-		g.timeout += heirTicks + g.core.rand.IntN(electionSpreadTicks-heirTicks)
+		// Chance parts two nodes that know different memberships, and so take the same turn.
+		g.timeout += (1+g.turn())*turnTicks + g.core.rand.IntN(turnTicks-1)
 	}
 }
 

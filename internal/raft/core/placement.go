@@ -61,3 +61,14 @@ func (g *group) isHeir() bool {
 	}
 	return false
 }
+
+// turn returns how many members stand for election before this one. No two share a turn, so a vote that has split does not split again.
+// The order moves on with each term, or a member whose disk is too slow to win would stand first for ever.
+func (g *group) turn() int {
+	members := g.ranked()
+	place := slices.IndexFunc(members, func(m Member) bool { return m.Name == g.core.name })
+	if place < 0 {
+		return 0
+	}
+	return int((uint64(place) + g.state.Term) % uint64(len(members)))
+}

@@ -45,6 +45,42 @@ func TestScriptAStallDoesNotSlowTheNextElection(t *testing.T) {
 	})
 }
 
+func TestScriptAVoteThatHasSplitDoesNotSplitAgain(t *testing.T) {
+	script(t, 3, func(w *world, hosts []*host) {
+		splits := 0
+		for range 12 {
+			// Each follower takes the other for dead, and so itself for the heir. Their clocks tick together.
+			w.connect(set(hosts[0], hosts[1]), set(hosts[0], hosts[2]))
+			w.stopClocks(true)
+			tick := func() {
+				for _, h := range hosts {
+					h.do((*core.Core).Tick)
+				}
+				w.runFor(core.TickInterval)
+			}
+			for range 40 {
+				tick()
+			}
+			term := hosts[0].status[1].Term
+			hosts[0].crash()
+			w.connect(hosts)
+			for range 80 {
+				tick()
+			}
+			rounds := hosts[1].status[1].Term - term
+			require(hosts[1].status[1].Leading || hosts[2].status[1].Leading, "there is no leader")
+			require(rounds <= 3, "the election, and a handover to the second member, took %d terms", rounds)
+			if rounds > 1 {
+				splits++
+			}
+			w.stopClocks(false)
+			hosts[0].start()
+			w.await("the groups' return", hosts[0].leadsAll)
+		}
+		require(splits > 0, "no vote split")
+	})
+}
+
 func TestScriptOnlyABusyGroupHasItsOwnLeader(t *testing.T) {
 	script(t, 3, func(w *world, hosts []*host) {
 		write := func(bytesPerSecond int, d time.Duration) {
