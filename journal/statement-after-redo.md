@@ -1,6 +1,6 @@
 # After a redo, an operator's statement calls its prizes luck
 
-Found by a model-run test of the operator's tools. It is still open.
+Found by a model-run test of the operator's tools.
 
 ## How it showed
 
@@ -8,16 +8,23 @@ A statement had every prize since the backup, and none of the work: 420 issued a
 
 ## The cause
 
-Gateways' tallies move no money, and are not logged.
+Gateways' tallies move no money, and were not logged.
 
 ## The fix
 
-None yet. To log each report would add several lines a second for each gateway. A line for each operator and hour would do, but needs a rule for adding the parts of one day from several lives.
+Once a minute, the ledger logs the day's sum for each operator whose tally has grown. A redo keeps the larger of that and its own.
+
+| Option | Verdict |
+|---|---|
+| Log each report | Several lines a second for each gateway |
+| Log what each minute gained | A backup from inside that minute has part of it, which would count twice |
+| Put the tally in each prize's line | No new state, but a small operator loses all since its last win, which is just the unlucky part |
 
 ## Test
 
-`TestAStatementKeepsItsWorkThroughARestore`, in `internal/ledger/money`, is marked as failing.
+`TestAStatementKeepsItsWorkThroughARestore` restores each of five backups, over two days and many lives. Its first form, which was marked as failing, restored at the moment of the report. It now lets a minute pass.
 
 ## Cost
 
-None.
+By the size of a line, about 0.5 MB of log a day for each busy operator. The last minute's work is still lost, like the tickets for it, whose books had not been drawn.
+If staff release a ledger with lines missing, and later restore an older backup, that day shows the larger of the two lives' work and not their sum.

@@ -3419,6 +3419,7 @@ type Change struct {
 	//	*Change_MoreEvidence
 	//	*Change_Follows
 	//	*Change_VoidTickets
+	//	*Change_Work_
 	Change        isChange_Change `protobuf_oneof:"change"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -3703,6 +3704,15 @@ func (x *Change) GetVoidTickets() *ReportRequest_Voids {
 	return nil
 }
 
+func (x *Change) GetWork() *Change_Work {
+	if x != nil {
+		if x, ok := x.Change.(*Change_Work_); ok {
+			return x.Work
+		}
+	}
+	return nil
+}
+
 type isChange_Change interface {
 	isChange_Change()
 }
@@ -3808,6 +3818,10 @@ type Change_VoidTickets struct {
 	VoidTickets *ReportRequest_Voids `protobuf:"bytes,28,opt,name=void_tickets,json=voidTickets,proto3,oneof"`
 }
 
+type Change_Work_ struct {
+	Work *Change_Work `protobuf:"bytes,29,opt,name=work,proto3,oneof"`
+}
+
 func (*Change_CreateAccount) isChange_Change() {}
 
 func (*Change_CreateOperator) isChange_Change() {}
@@ -3853,6 +3867,8 @@ func (*Change_MoreEvidence) isChange_Change() {}
 func (*Change_Follows) isChange_Change() {}
 
 func (*Change_VoidTickets) isChange_Change() {}
+
+func (*Change_Work_) isChange_Change() {}
 
 // A Life lasts from a founding, an upgrade or a restore until the next. This is what a ledger has of its changes.
 type Life struct {
@@ -5032,6 +5048,68 @@ func (x *Change_Convict) GetRefunds() map[string]uint64 {
 	return nil
 }
 
+// Work is all that an operator was issued in one day, so far.
+type Change_Work struct {
+	state    protoimpl.MessageState `protogen:"open.v1"`
+	Operator string                 `protobuf:"bytes,1,opt,name=operator,proto3" json:"operator,omitempty"`
+	// As in Day.
+	Day           uint32 `protobuf:"varint,2,opt,name=day,proto3" json:"day,omitempty"`
+	Tally         *Tally `protobuf:"bytes,3,opt,name=tally,proto3" json:"tally,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
+}
+
+func (x *Change_Work) Reset() {
+	*x = Change_Work{}
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+	ms.StoreMessageInfo(mi)
+}
+
+func (x *Change_Work) String() string {
+	return protoimpl.X.MessageStringOf(x)
+}
+
+func (*Change_Work) ProtoMessage() {}
+
+func (x *Change_Work) ProtoReflect() protoreflect.Message {
+	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	if x != nil {
+		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
+		if ms.LoadMessageInfo() == nil {
+			ms.StoreMessageInfo(mi)
+		}
+		return ms
+	}
+	return mi.MessageOf(x)
+}
+
+// Deprecated: Use Change_Work.ProtoReflect.Descriptor instead.
+func (*Change_Work) Descriptor() ([]byte, []int) {
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 5}
+}
+
+func (x *Change_Work) GetOperator() string {
+	if x != nil {
+		return x.Operator
+	}
+	return ""
+}
+
+func (x *Change_Work) GetDay() uint32 {
+	if x != nil {
+		return x.Day
+	}
+	return 0
+}
+
+func (x *Change_Work) GetTally() *Tally {
+	if x != nil {
+		return x.Tally
+	}
+	return nil
+}
+
 type Change_Lives struct {
 	state protoimpl.MessageState `protogen:"open.v1"`
 	Lives []*Life                `protobuf:"bytes,1,rep,name=lives,proto3" json:"lives,omitempty"`
@@ -5043,7 +5121,7 @@ type Change_Lives struct {
 
 func (x *Change_Lives) Reset() {
 	*x = Change_Lives{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5055,7 +5133,7 @@ func (x *Change_Lives) String() string {
 func (*Change_Lives) ProtoMessage() {}
 
 func (x *Change_Lives) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[70]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[71]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5068,7 +5146,7 @@ func (x *Change_Lives) ProtoReflect() protoreflect.Message {
 
 // Deprecated: Use Change_Lives.ProtoReflect.Descriptor instead.
 func (*Change_Lives) Descriptor() ([]byte, []int) {
-	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 5}
+	return file_tombola_v1_ledger_proto_rawDescGZIP(), []int{51, 6}
 }
 
 func (x *Change_Lives) GetLives() []*Life {
@@ -5096,7 +5174,7 @@ type Life_Gap struct {
 
 func (x *Life_Gap) Reset() {
 	*x = Life_Gap{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5108,7 +5186,7 @@ func (x *Life_Gap) String() string {
 func (*Life_Gap) ProtoMessage() {}
 
 func (x *Life_Gap) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[72]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5149,7 +5227,7 @@ type RedoResponse_Refusal struct {
 
 func (x *RedoResponse_Refusal) Reset() {
 	*x = RedoResponse_Refusal{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5161,7 +5239,7 @@ func (x *RedoResponse_Refusal) String() string {
 func (*RedoResponse_Refusal) ProtoMessage() {}
 
 func (x *RedoResponse_Refusal) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[73]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[74]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5206,7 +5284,7 @@ type GetNodeResponse_Group struct {
 
 func (x *GetNodeResponse_Group) Reset() {
 	*x = GetNodeResponse_Group{}
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 	ms.StoreMessageInfo(mi)
 }
@@ -5218,7 +5296,7 @@ func (x *GetNodeResponse_Group) String() string {
 func (*GetNodeResponse_Group) ProtoMessage() {}
 
 func (x *GetNodeResponse_Group) ProtoReflect() protoreflect.Message {
-	mi := &file_tombola_v1_ledger_proto_msgTypes[75]
+	mi := &file_tombola_v1_ledger_proto_msgTypes[76]
 	if x != nil {
 		ms := protoimpl.X.MessageStateOf(protoimpl.Pointer(x))
 		if ms.LoadMessageInfo() == nil {
@@ -5565,7 +5643,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x04name\x18\x01 \x01(\tR\x04name\"\x0f\n" +
 	"\rBackupRequest\"(\n" +
 	"\x0eBackupResponse\x12\x16\n" +
-	"\x06backup\x18\x01 \x01(\fR\x06backup\"\x8b\x13\n" +
+	"\x06backup\x18\x01 \x01(\fR\x06backup\"\x99\x14\n" +
 	"\x06Change\x12(\n" +
 	"\x10restored_unix_ms\x18\x01 \x01(\x03R\x0erestoredUnixMs\x12 \n" +
 	"\flife_unix_ms\x18\x0f \x01(\x03R\n" +
@@ -5600,7 +5678,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\aconvict\x18\x19 \x01(\v2\x1a.tombola.v1.Change.ConvictH\x00R\aconvict\x12=\n" +
 	"\rmore_evidence\x18\x1a \x01(\v2\x16.tombola.v1.ConvictionH\x00R\fmoreEvidence\x124\n" +
 	"\afollows\x18\x1b \x01(\v2\x18.tombola.v1.Change.LivesH\x00R\afollows\x12D\n" +
-	"\fvoid_tickets\x18\x1c \x01(\v2\x1f.tombola.v1.ReportRequest.VoidsH\x00R\vvoidTickets\x1aV\n" +
+	"\fvoid_tickets\x18\x1c \x01(\v2\x1f.tombola.v1.ReportRequest.VoidsH\x00R\vvoidTickets\x12-\n" +
+	"\x04work\x18\x1d \x01(\v2\x17.tombola.v1.Change.WorkH\x00R\x04work\x1aV\n" +
 	"\x06Payout\x12\x18\n" +
 	"\aaccount\x18\x01 \x01(\tR\aaccount\x12\x1a\n" +
 	"\boperator\x18\x02 \x01(\tR\boperator\x12\x16\n" +
@@ -5634,7 +5713,11 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\arefunds\x18\x02 \x03(\v2'.tombola.v1.Change.Convict.RefundsEntryR\arefunds\x1a:\n" +
 	"\fRefundsEntry\x12\x10\n" +
 	"\x03key\x18\x01 \x01(\tR\x03key\x12\x14\n" +
-	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1aI\n" +
+	"\x05value\x18\x02 \x01(\x04R\x05value:\x028\x01\x1a]\n" +
+	"\x04Work\x12\x1a\n" +
+	"\boperator\x18\x01 \x01(\tR\boperator\x12\x10\n" +
+	"\x03day\x18\x02 \x01(\rR\x03day\x12'\n" +
+	"\x05tally\x18\x03 \x01(\v2\x11.tombola.v1.TallyR\x05tally\x1aI\n" +
 	"\x05Lives\x12&\n" +
 	"\x05lives\x18\x01 \x03(\v2\x10.tombola.v1.LifeR\x05lives\x12\x18\n" +
 	"\aupgrade\x18\x02 \x01(\bR\aupgradeB\b\n" +
@@ -5734,7 +5817,7 @@ func file_tombola_v1_ledger_proto_rawDescGZIP() []byte {
 	return file_tombola_v1_ledger_proto_rawDescData
 }
 
-var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 76)
+var file_tombola_v1_ledger_proto_msgTypes = make([]protoimpl.MessageInfo, 77)
 var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*CreateAccountRequest)(nil),       // 0: tombola.v1.CreateAccountRequest
 	(*FundAccountRequest)(nil),         // 1: tombola.v1.FundAccountRequest
@@ -5806,80 +5889,81 @@ var file_tombola_v1_ledger_proto_goTypes = []any{
 	(*Change_Prize)(nil),               // 67: tombola.v1.Change.Prize
 	(*Change_HeldPrize)(nil),           // 68: tombola.v1.Change.HeldPrize
 	(*Change_Convict)(nil),             // 69: tombola.v1.Change.Convict
-	(*Change_Lives)(nil),               // 70: tombola.v1.Change.Lives
-	nil,                                // 71: tombola.v1.Change.Convict.RefundsEntry
-	(*Life_Gap)(nil),                   // 72: tombola.v1.Life.Gap
-	(*RedoResponse_Refusal)(nil),       // 73: tombola.v1.RedoResponse.Refusal
-	nil,                                // 74: tombola.v1.RedoResponse.DebtsEntry
-	(*GetNodeResponse_Group)(nil),      // 75: tombola.v1.GetNodeResponse.Group
-	(*ChannelSettings)(nil),            // 76: tombola.v1.ChannelSettings
-	(*Account)(nil),                    // 77: tombola.v1.Account
-	(*Profile)(nil),                    // 78: tombola.v1.Profile
-	(*Channel)(nil),                    // 79: tombola.v1.Channel
-	(*Gateway)(nil),                    // 80: tombola.v1.Gateway
-	(*Operator)(nil),                   // 81: tombola.v1.Operator
-	(*Worker)(nil),                     // 82: tombola.v1.Worker
-	(*Engine)(nil),                     // 83: tombola.v1.Engine
-	(*Rules)(nil),                      // 84: tombola.v1.Rules
-	(*Conviction)(nil),                 // 85: tombola.v1.Conviction
-	(*Day)(nil),                        // 86: tombola.v1.Day
-	(*Draw)(nil),                       // 87: tombola.v1.Draw
-	(*Holder)(nil),                     // 88: tombola.v1.Holder
-	(*Book)(nil),                       // 89: tombola.v1.Book
-	(*Slice)(nil),                      // 90: tombola.v1.Slice
-	(*Tally)(nil),                      // 91: tombola.v1.Tally
-	(*Payment)(nil),                    // 92: tombola.v1.Payment
+	(*Change_Work)(nil),                // 70: tombola.v1.Change.Work
+	(*Change_Lives)(nil),               // 71: tombola.v1.Change.Lives
+	nil,                                // 72: tombola.v1.Change.Convict.RefundsEntry
+	(*Life_Gap)(nil),                   // 73: tombola.v1.Life.Gap
+	(*RedoResponse_Refusal)(nil),       // 74: tombola.v1.RedoResponse.Refusal
+	nil,                                // 75: tombola.v1.RedoResponse.DebtsEntry
+	(*GetNodeResponse_Group)(nil),      // 76: tombola.v1.GetNodeResponse.Group
+	(*ChannelSettings)(nil),            // 77: tombola.v1.ChannelSettings
+	(*Account)(nil),                    // 78: tombola.v1.Account
+	(*Profile)(nil),                    // 79: tombola.v1.Profile
+	(*Channel)(nil),                    // 80: tombola.v1.Channel
+	(*Gateway)(nil),                    // 81: tombola.v1.Gateway
+	(*Operator)(nil),                   // 82: tombola.v1.Operator
+	(*Worker)(nil),                     // 83: tombola.v1.Worker
+	(*Engine)(nil),                     // 84: tombola.v1.Engine
+	(*Rules)(nil),                      // 85: tombola.v1.Rules
+	(*Conviction)(nil),                 // 86: tombola.v1.Conviction
+	(*Day)(nil),                        // 87: tombola.v1.Day
+	(*Draw)(nil),                       // 88: tombola.v1.Draw
+	(*Holder)(nil),                     // 89: tombola.v1.Holder
+	(*Book)(nil),                       // 90: tombola.v1.Book
+	(*Slice)(nil),                      // 91: tombola.v1.Slice
+	(*Tally)(nil),                      // 92: tombola.v1.Tally
+	(*Payment)(nil),                    // 93: tombola.v1.Payment
 }
 var file_tombola_v1_ledger_proto_depIdxs = []int32{
-	76,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
-	77,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
-	78,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	76,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	78,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
-	76,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
-	79,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
-	80,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
+	77,  // 0: tombola.v1.UpdateAccountRequest.limits:type_name -> tombola.v1.ChannelSettings
+	78,  // 1: tombola.v1.ListAccountsResponse.accounts:type_name -> tombola.v1.Account
+	79,  // 2: tombola.v1.CreateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	77,  // 3: tombola.v1.CreateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	79,  // 4: tombola.v1.UpdateChannelRequest.ladder:type_name -> tombola.v1.Profile
+	77,  // 5: tombola.v1.UpdateChannelRequest.settings:type_name -> tombola.v1.ChannelSettings
+	80,  // 6: tombola.v1.ListChannelsResponse.channels:type_name -> tombola.v1.Channel
+	81,  // 7: tombola.v1.ListChannelsResponse.gateways:type_name -> tombola.v1.Gateway
 	12,  // 8: tombola.v1.ListChannelsResponse.activities:type_name -> tombola.v1.Activity
 	59,  // 9: tombola.v1.Activity.usage:type_name -> tombola.v1.Activity.Usage
 	59,  // 10: tombola.v1.Activity.latest:type_name -> tombola.v1.Activity.Usage
-	81,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
-	82,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
-	83,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
-	84,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
-	85,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
-	86,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
+	82,  // 11: tombola.v1.GetOperatorResponse.operator:type_name -> tombola.v1.Operator
+	83,  // 12: tombola.v1.GetOperatorResponse.workers:type_name -> tombola.v1.Worker
+	84,  // 13: tombola.v1.GetOperatorResponse.engines:type_name -> tombola.v1.Engine
+	85,  // 14: tombola.v1.GetOperatorResponse.rules:type_name -> tombola.v1.Rules
+	86,  // 15: tombola.v1.GetOperatorResponse.convictions:type_name -> tombola.v1.Conviction
+	87,  // 16: tombola.v1.GetOperatorResponse.days:type_name -> tombola.v1.Day
 	17,  // 17: tombola.v1.GetOperatorResponse.unlocking:type_name -> tombola.v1.Unlocking
 	18,  // 18: tombola.v1.GetOperatorResponse.rates:type_name -> tombola.v1.RateCount
-	84,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
-	87,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
-	82,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
-	80,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
-	83,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
-	84,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
-	87,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
-	77,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
-	79,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
-	82,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
-	80,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
-	83,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
-	88,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
+	85,  // 19: tombola.v1.PollResponse.rules:type_name -> tombola.v1.Rules
+	88,  // 20: tombola.v1.PollResponse.draws:type_name -> tombola.v1.Draw
+	83,  // 21: tombola.v1.PollResponse.worker:type_name -> tombola.v1.Worker
+	81,  // 22: tombola.v1.PollResponse.gateways:type_name -> tombola.v1.Gateway
+	84,  // 23: tombola.v1.PollResponse.engines:type_name -> tombola.v1.Engine
+	85,  // 24: tombola.v1.SyncResponse.rules:type_name -> tombola.v1.Rules
+	88,  // 25: tombola.v1.SyncResponse.draws:type_name -> tombola.v1.Draw
+	78,  // 26: tombola.v1.SyncResponse.accounts:type_name -> tombola.v1.Account
+	80,  // 27: tombola.v1.SyncResponse.channels:type_name -> tombola.v1.Channel
+	83,  // 28: tombola.v1.SyncResponse.workers:type_name -> tombola.v1.Worker
+	81,  // 29: tombola.v1.SyncResponse.gateways:type_name -> tombola.v1.Gateway
+	84,  // 30: tombola.v1.SyncResponse.engines:type_name -> tombola.v1.Engine
+	89,  // 31: tombola.v1.SyncResponse.revoked:type_name -> tombola.v1.Holder
 	60,  // 32: tombola.v1.BuyBooksRequest.orders:type_name -> tombola.v1.BuyBooksRequest.Order
 	61,  // 33: tombola.v1.BuyBooksResponse.sales:type_name -> tombola.v1.BuyBooksResponse.Sale
 	36,  // 34: tombola.v1.LodgeRequest.stubs:type_name -> tombola.v1.Stub
 	62,  // 35: tombola.v1.ReportRequest.voids:type_name -> tombola.v1.ReportRequest.Voids
 	63,  // 36: tombola.v1.ReportRequest.passed:type_name -> tombola.v1.ReportRequest.Passed
 	64,  // 37: tombola.v1.ReportRequest.tallies:type_name -> tombola.v1.ReportRequest.WorkerTally
-	84,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
-	77,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
-	81,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
-	82,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
-	80,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
-	85,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
-	79,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
-	89,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
-	87,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
-	83,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
-	88,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
+	85,  // 38: tombola.v1.InspectResponse.rules:type_name -> tombola.v1.Rules
+	78,  // 39: tombola.v1.InspectResponse.accounts:type_name -> tombola.v1.Account
+	82,  // 40: tombola.v1.InspectResponse.operators:type_name -> tombola.v1.Operator
+	83,  // 41: tombola.v1.InspectResponse.workers:type_name -> tombola.v1.Worker
+	81,  // 42: tombola.v1.InspectResponse.gateways:type_name -> tombola.v1.Gateway
+	86,  // 43: tombola.v1.InspectResponse.convictions:type_name -> tombola.v1.Conviction
+	80,  // 44: tombola.v1.InspectResponse.channels:type_name -> tombola.v1.Channel
+	90,  // 45: tombola.v1.InspectResponse.books:type_name -> tombola.v1.Book
+	88,  // 46: tombola.v1.InspectResponse.draws:type_name -> tombola.v1.Draw
+	84,  // 47: tombola.v1.InspectResponse.engines:type_name -> tombola.v1.Engine
+	89,  // 48: tombola.v1.InspectResponse.revoked:type_name -> tombola.v1.Holder
 	45,  // 49: tombola.v1.Members.members:type_name -> tombola.v1.Member
 	0,   // 50: tombola.v1.Change.create_account:type_name -> tombola.v1.CreateAccountRequest
 	13,  // 51: tombola.v1.Change.create_operator:type_name -> tombola.v1.CreateOperatorRequest
@@ -5888,118 +5972,120 @@ var file_tombola_v1_ledger_proto_depIdxs = []int32{
 	4,   // 54: tombola.v1.Change.withdraw_funds:type_name -> tombola.v1.WithdrawFundsRequest
 	19,  // 55: tombola.v1.Change.withdraw_earnings:type_name -> tombola.v1.WithdrawEarningsRequest
 	65,  // 56: tombola.v1.Change.payout:type_name -> tombola.v1.Change.Payout
-	88,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
+	89,  // 57: tombola.v1.Change.revoke:type_name -> tombola.v1.Holder
 	26,  // 58: tombola.v1.Change.overturn:type_name -> tombola.v1.OverturnRequest
 	5,   // 59: tombola.v1.Change.update_account:type_name -> tombola.v1.UpdateAccountRequest
 	9,   // 60: tombola.v1.Change.update_channel:type_name -> tombola.v1.UpdateChannelRequest
 	66,  // 61: tombola.v1.Change.edit:type_name -> tombola.v1.Change.Edit
 	67,  // 62: tombola.v1.Change.prize:type_name -> tombola.v1.Change.Prize
 	68,  // 63: tombola.v1.Change.held_prize:type_name -> tombola.v1.Change.HeldPrize
-	82,  // 64: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
+	83,  // 64: tombola.v1.Change.join_worker:type_name -> tombola.v1.Worker
 	69,  // 65: tombola.v1.Change.convict:type_name -> tombola.v1.Change.Convict
-	85,  // 66: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
-	70,  // 67: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
+	86,  // 66: tombola.v1.Change.more_evidence:type_name -> tombola.v1.Conviction
+	71,  // 67: tombola.v1.Change.follows:type_name -> tombola.v1.Change.Lives
 	62,  // 68: tombola.v1.Change.void_tickets:type_name -> tombola.v1.ReportRequest.Voids
-	72,  // 69: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
-	51,  // 70: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
-	51,  // 71: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
-	73,  // 72: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
-	52,  // 73: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
-	74,  // 74: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
-	75,  // 75: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
-	88,  // 76: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
-	90,  // 77: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
-	91,  // 78: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
-	77,  // 79: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
-	79,  // 80: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
-	83,  // 81: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
-	89,  // 82: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
-	36,  // 83: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
-	85,  // 84: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
-	71,  // 85: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
-	52,  // 86: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
-	45,  // 87: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
-	0,   // 88: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
-	1,   // 89: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
-	2,   // 90: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
-	3,   // 91: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
-	4,   // 92: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
-	5,   // 93: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
-	6,   // 94: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
-	8,   // 95: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
-	9,   // 96: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
-	10,  // 97: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
-	13,  // 98: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
-	14,  // 99: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
-	15,  // 100: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
-	19,  // 101: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
-	20,  // 102: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
-	21,  // 103: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
-	22,  // 104: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
-	24,  // 105: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
-	25,  // 106: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
-	26,  // 107: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
-	27,  // 108: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
-	29,  // 109: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
-	30,  // 110: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
-	32,  // 111: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
-	34,  // 112: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
-	37,  // 113: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
-	39,  // 114: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
-	41,  // 115: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
-	43,  // 116: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
-	44,  // 117: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
-	88,  // 118: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
-	57,  // 119: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
-	47,  // 120: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
-	45,  // 121: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
-	48,  // 122: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
-	49,  // 123: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
-	53,  // 124: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
-	55,  // 125: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
-	77,  // 126: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
-	77,  // 127: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
-	77,  // 128: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
-	77,  // 129: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
-	77,  // 130: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
-	77,  // 131: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
-	7,   // 132: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
-	79,  // 133: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
-	79,  // 134: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
-	11,  // 135: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
-	81,  // 136: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
-	81,  // 137: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
-	16,  // 138: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
-	81,  // 139: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
-	82,  // 140: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
-	82,  // 141: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
-	23,  // 142: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
-	92,  // 143: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
-	85,  // 144: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
-	85,  // 145: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
-	28,  // 146: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
-	27,  // 147: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
-	31,  // 148: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
-	33,  // 149: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
-	35,  // 150: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
-	38,  // 151: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
-	40,  // 152: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
-	42,  // 153: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
-	83,  // 154: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
-	83,  // 155: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
-	88,  // 156: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
-	58,  // 157: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
-	46,  // 158: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
-	46,  // 159: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
-	46,  // 160: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
-	50,  // 161: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
-	54,  // 162: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
-	56,  // 163: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
-	126, // [126:164] is the sub-list for method output_type
-	88,  // [88:126] is the sub-list for method input_type
-	88,  // [88:88] is the sub-list for extension type_name
-	88,  // [88:88] is the sub-list for extension extendee
-	0,   // [0:88] is the sub-list for field type_name
+	70,  // 69: tombola.v1.Change.work:type_name -> tombola.v1.Change.Work
+	73,  // 70: tombola.v1.Life.gaps:type_name -> tombola.v1.Life.Gap
+	51,  // 71: tombola.v1.RedoRequest.change:type_name -> tombola.v1.Change
+	51,  // 72: tombola.v1.RedoRequest.changes:type_name -> tombola.v1.Change
+	74,  // 73: tombola.v1.RedoResponse.refusals:type_name -> tombola.v1.RedoResponse.Refusal
+	52,  // 74: tombola.v1.RedoResponse.lives:type_name -> tombola.v1.Life
+	75,  // 75: tombola.v1.RedoResponse.debts:type_name -> tombola.v1.RedoResponse.DebtsEntry
+	76,  // 76: tombola.v1.GetNodeResponse.groups:type_name -> tombola.v1.GetNodeResponse.Group
+	89,  // 77: tombola.v1.GetNodeResponse.seen:type_name -> tombola.v1.Holder
+	91,  // 78: tombola.v1.ReportRequest.Voids.slices:type_name -> tombola.v1.Slice
+	92,  // 79: tombola.v1.ReportRequest.WorkerTally.tally:type_name -> tombola.v1.Tally
+	78,  // 80: tombola.v1.Change.Edit.account:type_name -> tombola.v1.Account
+	80,  // 81: tombola.v1.Change.Edit.channel:type_name -> tombola.v1.Channel
+	84,  // 82: tombola.v1.Change.Edit.engine:type_name -> tombola.v1.Engine
+	90,  // 83: tombola.v1.Change.HeldPrize.book:type_name -> tombola.v1.Book
+	36,  // 84: tombola.v1.Change.HeldPrize.winner:type_name -> tombola.v1.Stub
+	86,  // 85: tombola.v1.Change.Convict.conviction:type_name -> tombola.v1.Conviction
+	72,  // 86: tombola.v1.Change.Convict.refunds:type_name -> tombola.v1.Change.Convict.RefundsEntry
+	92,  // 87: tombola.v1.Change.Work.tally:type_name -> tombola.v1.Tally
+	52,  // 88: tombola.v1.Change.Lives.lives:type_name -> tombola.v1.Life
+	45,  // 89: tombola.v1.GetNodeResponse.Group.leader:type_name -> tombola.v1.Member
+	0,   // 90: tombola.v1.LedgerService.CreateAccount:input_type -> tombola.v1.CreateAccountRequest
+	1,   // 91: tombola.v1.LedgerService.FundAccount:input_type -> tombola.v1.FundAccountRequest
+	2,   // 92: tombola.v1.LedgerService.SetRateCap:input_type -> tombola.v1.SetRateCapRequest
+	3,   // 93: tombola.v1.LedgerService.GetAccount:input_type -> tombola.v1.GetAccountRequest
+	4,   // 94: tombola.v1.LedgerService.WithdrawFunds:input_type -> tombola.v1.WithdrawFundsRequest
+	5,   // 95: tombola.v1.LedgerService.UpdateAccount:input_type -> tombola.v1.UpdateAccountRequest
+	6,   // 96: tombola.v1.LedgerService.ListAccounts:input_type -> tombola.v1.ListAccountsRequest
+	8,   // 97: tombola.v1.LedgerService.CreateChannel:input_type -> tombola.v1.CreateChannelRequest
+	9,   // 98: tombola.v1.LedgerService.UpdateChannel:input_type -> tombola.v1.UpdateChannelRequest
+	10,  // 99: tombola.v1.LedgerService.ListChannels:input_type -> tombola.v1.ListChannelsRequest
+	13,  // 100: tombola.v1.LedgerService.CreateOperator:input_type -> tombola.v1.CreateOperatorRequest
+	14,  // 101: tombola.v1.LedgerService.FundOperator:input_type -> tombola.v1.FundOperatorRequest
+	15,  // 102: tombola.v1.LedgerService.GetOperator:input_type -> tombola.v1.GetOperatorRequest
+	19,  // 103: tombola.v1.LedgerService.WithdrawEarnings:input_type -> tombola.v1.WithdrawEarningsRequest
+	20,  // 104: tombola.v1.LedgerService.JoinWorker:input_type -> tombola.v1.JoinWorkerRequest
+	21,  // 105: tombola.v1.LedgerService.RetireWorker:input_type -> tombola.v1.RetireWorkerRequest
+	22,  // 106: tombola.v1.LedgerService.Poll:input_type -> tombola.v1.PollRequest
+	24,  // 107: tombola.v1.LedgerService.Redeem:input_type -> tombola.v1.RedeemRequest
+	25,  // 108: tombola.v1.LedgerService.Convict:input_type -> tombola.v1.ConvictRequest
+	26,  // 109: tombola.v1.LedgerService.Overturn:input_type -> tombola.v1.OverturnRequest
+	27,  // 110: tombola.v1.LedgerService.KeepEvidence:input_type -> tombola.v1.Evidence
+	29,  // 111: tombola.v1.LedgerService.GetEvidence:input_type -> tombola.v1.GetEvidenceRequest
+	30,  // 112: tombola.v1.LedgerService.StartRun:input_type -> tombola.v1.StartRunRequest
+	32,  // 113: tombola.v1.LedgerService.Sync:input_type -> tombola.v1.SyncRequest
+	34,  // 114: tombola.v1.LedgerService.BuyBooks:input_type -> tombola.v1.BuyBooksRequest
+	37,  // 115: tombola.v1.LedgerService.Lodge:input_type -> tombola.v1.LodgeRequest
+	39,  // 116: tombola.v1.LedgerService.Report:input_type -> tombola.v1.ReportRequest
+	41,  // 117: tombola.v1.LedgerService.Inspect:input_type -> tombola.v1.InspectRequest
+	43,  // 118: tombola.v1.LedgerService.ApproveEngine:input_type -> tombola.v1.ApproveEngineRequest
+	44,  // 119: tombola.v1.LedgerService.RetireEngine:input_type -> tombola.v1.RetireEngineRequest
+	89,  // 120: tombola.v1.LedgerService.Revoke:input_type -> tombola.v1.Holder
+	57,  // 121: tombola.v1.LedgerService.GetNode:input_type -> tombola.v1.GetNodeRequest
+	47,  // 122: tombola.v1.LedgerService.ListMembers:input_type -> tombola.v1.ListMembersRequest
+	45,  // 123: tombola.v1.LedgerService.AddMember:input_type -> tombola.v1.Member
+	48,  // 124: tombola.v1.LedgerService.RemoveMember:input_type -> tombola.v1.RemoveMemberRequest
+	49,  // 125: tombola.v1.LedgerService.Backup:input_type -> tombola.v1.BackupRequest
+	53,  // 126: tombola.v1.LedgerService.Redo:input_type -> tombola.v1.RedoRequest
+	55,  // 127: tombola.v1.LedgerService.ReleaseWithdrawals:input_type -> tombola.v1.ReleaseWithdrawalsRequest
+	78,  // 128: tombola.v1.LedgerService.CreateAccount:output_type -> tombola.v1.Account
+	78,  // 129: tombola.v1.LedgerService.FundAccount:output_type -> tombola.v1.Account
+	78,  // 130: tombola.v1.LedgerService.SetRateCap:output_type -> tombola.v1.Account
+	78,  // 131: tombola.v1.LedgerService.GetAccount:output_type -> tombola.v1.Account
+	78,  // 132: tombola.v1.LedgerService.WithdrawFunds:output_type -> tombola.v1.Account
+	78,  // 133: tombola.v1.LedgerService.UpdateAccount:output_type -> tombola.v1.Account
+	7,   // 134: tombola.v1.LedgerService.ListAccounts:output_type -> tombola.v1.ListAccountsResponse
+	80,  // 135: tombola.v1.LedgerService.CreateChannel:output_type -> tombola.v1.Channel
+	80,  // 136: tombola.v1.LedgerService.UpdateChannel:output_type -> tombola.v1.Channel
+	11,  // 137: tombola.v1.LedgerService.ListChannels:output_type -> tombola.v1.ListChannelsResponse
+	82,  // 138: tombola.v1.LedgerService.CreateOperator:output_type -> tombola.v1.Operator
+	82,  // 139: tombola.v1.LedgerService.FundOperator:output_type -> tombola.v1.Operator
+	16,  // 140: tombola.v1.LedgerService.GetOperator:output_type -> tombola.v1.GetOperatorResponse
+	82,  // 141: tombola.v1.LedgerService.WithdrawEarnings:output_type -> tombola.v1.Operator
+	83,  // 142: tombola.v1.LedgerService.JoinWorker:output_type -> tombola.v1.Worker
+	83,  // 143: tombola.v1.LedgerService.RetireWorker:output_type -> tombola.v1.Worker
+	23,  // 144: tombola.v1.LedgerService.Poll:output_type -> tombola.v1.PollResponse
+	93,  // 145: tombola.v1.LedgerService.Redeem:output_type -> tombola.v1.Payment
+	86,  // 146: tombola.v1.LedgerService.Convict:output_type -> tombola.v1.Conviction
+	86,  // 147: tombola.v1.LedgerService.Overturn:output_type -> tombola.v1.Conviction
+	28,  // 148: tombola.v1.LedgerService.KeepEvidence:output_type -> tombola.v1.KeepEvidenceResponse
+	27,  // 149: tombola.v1.LedgerService.GetEvidence:output_type -> tombola.v1.Evidence
+	31,  // 150: tombola.v1.LedgerService.StartRun:output_type -> tombola.v1.StartRunResponse
+	33,  // 151: tombola.v1.LedgerService.Sync:output_type -> tombola.v1.SyncResponse
+	35,  // 152: tombola.v1.LedgerService.BuyBooks:output_type -> tombola.v1.BuyBooksResponse
+	38,  // 153: tombola.v1.LedgerService.Lodge:output_type -> tombola.v1.LodgeResponse
+	40,  // 154: tombola.v1.LedgerService.Report:output_type -> tombola.v1.ReportResponse
+	42,  // 155: tombola.v1.LedgerService.Inspect:output_type -> tombola.v1.InspectResponse
+	84,  // 156: tombola.v1.LedgerService.ApproveEngine:output_type -> tombola.v1.Engine
+	84,  // 157: tombola.v1.LedgerService.RetireEngine:output_type -> tombola.v1.Engine
+	89,  // 158: tombola.v1.LedgerService.Revoke:output_type -> tombola.v1.Holder
+	58,  // 159: tombola.v1.LedgerService.GetNode:output_type -> tombola.v1.GetNodeResponse
+	46,  // 160: tombola.v1.LedgerService.ListMembers:output_type -> tombola.v1.Members
+	46,  // 161: tombola.v1.LedgerService.AddMember:output_type -> tombola.v1.Members
+	46,  // 162: tombola.v1.LedgerService.RemoveMember:output_type -> tombola.v1.Members
+	50,  // 163: tombola.v1.LedgerService.Backup:output_type -> tombola.v1.BackupResponse
+	54,  // 164: tombola.v1.LedgerService.Redo:output_type -> tombola.v1.RedoResponse
+	56,  // 165: tombola.v1.LedgerService.ReleaseWithdrawals:output_type -> tombola.v1.ReleaseWithdrawalsResponse
+	128, // [128:166] is the sub-list for method output_type
+	90,  // [90:128] is the sub-list for method input_type
+	90,  // [90:90] is the sub-list for extension type_name
+	90,  // [90:90] is the sub-list for extension extendee
+	0,   // [0:90] is the sub-list for field type_name
 }
 
 func init() { file_tombola_v1_ledger_proto_init() }
@@ -6034,6 +6120,7 @@ func file_tombola_v1_ledger_proto_init() {
 		(*Change_MoreEvidence)(nil),
 		(*Change_Follows)(nil),
 		(*Change_VoidTickets)(nil),
+		(*Change_Work_)(nil),
 	}
 	file_tombola_v1_ledger_proto_msgTypes[66].OneofWrappers = []any{
 		(*Change_Edit_Account)(nil),
@@ -6046,7 +6133,7 @@ func file_tombola_v1_ledger_proto_init() {
 			GoPackagePath: reflect.TypeOf(x{}).PkgPath(),
 			RawDescriptor: unsafe.Slice(unsafe.StringData(file_tombola_v1_ledger_proto_rawDesc), len(file_tombola_v1_ledger_proto_rawDesc)),
 			NumEnums:      0,
-			NumMessages:   76,
+			NumMessages:   77,
 			NumExtensions: 0,
 			NumServices:   1,
 		},

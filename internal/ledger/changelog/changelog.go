@@ -90,7 +90,7 @@ func (l *Log) Keep(c *pb.Change) {
 		return
 	}
 	line := Line(c)
-	if c.GetPrize() == nil && c.GetReturnBook() == nil && c.GetVoidTickets() == nil {
+	if c.GetPrize() == nil && c.GetReturnBook() == nil && c.GetVoidTickets() == nil && c.GetWork() == nil {
 		slog.Info("ledger change", "change", line)
 	}
 	if c.GetFollows() != nil && c.Serial == 1 {

@@ -20,6 +20,8 @@ type operator struct {
 	workers     []*worker
 	withdrawals int
 	days        []*pb.Day
+	// unlogged has the days whose tallies have grown since the change log last had them.
+	unlogged []uint32
 }
 
 func (o *operator) scope() string { return operatorScope + o.Name }

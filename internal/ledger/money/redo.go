@@ -120,6 +120,8 @@ func (s *state) redoChange(c *pb.Change) (err error) {
 		s.redoReturnBook(change.ReturnBook)
 	case *pb.Change_VoidTickets:
 		return s.redoVoids(change.VoidTickets)
+	case *pb.Change_Work_:
+		return s.redoWork(change.Work)
 	case *pb.Change_JoinWorker:
 		return s.redoJoin(c, change.JoinWorker)
 	case *pb.Change_ForfeitBond:

@@ -2,8 +2,10 @@ package money_test
 
 import (
 	"bytes"
+	"fmt"
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 	"google.golang.org/protobuf/proto"
@@ -12,7 +14,6 @@ import (
 	moneyv1 "github.com/tombola-live/tombola/api/tombola/money/v1"
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (s *saga) withdrawEarnings() {
@@ -228,7 +229,7 @@ func TestEveryCommandIsRedoneOrExempt(t *testing.T) {
 		"start_run":           "a gateway starts a new run",
 		"buy_books":           "a book is logged when it is settled or held",
 		"lodge":               "it would tell the winners in advance",
-		"report":              "voids are logged if a backup may have their book, and tallies move no money",
+		"report":              "voids are logged if a backup may have their book, and tallies once a minute",
 		"backup":              "it is in the backup that follows it",
 		"restore":             "it begins a life",
 		"redo":                "its changes are in their own life's log",
@@ -404,21 +405,32 @@ func TestAVerdictWaitsForItsWorkerToBeRedone(t *testing.T) {
 }
 
 func TestAStatementKeepsItsWorkThroughARestore(t *testing.T) {
-	if knownbug.Fails(t, "the work since the backup is gone") {
-		return
-	}
 	s := newSaga(t)
-	backup := s.m.Snapshot()
-	s.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: 1, Tallies: []*pb.ReportRequest_WorkerTally{{Worker: key("w0"), Tally: &pb.Tally{Tickets: 3, Value: 420}}}})
-	issued := func() (value uint64) {
+	var sequence uint64
+	work := func(tally *pb.Tally) {
+		sequence++
+		s.must(gateway("g0"), &pb.ReportRequest{Run: key("g0"), Sequence: sequence, Tallies: []*pb.ReportRequest_WorkerTally{{Worker: key("w0"), Tally: tally}}})
+	}
+	statement := func() (days []string) {
 		o, err := s.m.Operator(admin, "op")
 		require.NoError(t, err)
 		for _, day := range o.Days {
-			value += day.Tally.GetValue()
+			days = append(days, fmt.Sprint(day.Day, day.Tally))
 		}
-		return value
+		return days
 	}
-	require.EqualValues(t, 420, issued())
-	s.recover(backup)
-	require.EqualValues(t, 420, issued(), "the work since the backup is gone")
+	backups := [][]byte{s.m.Snapshot()}
+	for _, wait := range []time.Duration{time.Minute, time.Minute, 24 * time.Hour, time.Minute} {
+		work(&pb.Tally{Tickets: 3, Value: 420})
+		backups = append(backups, s.m.Snapshot()) // It has work that no line has yet.
+		s.unixMs += wait.Milliseconds()
+		work(&pb.Tally{Voids: []*pb.Tally_Void{{Cause: pb.Tally_CAUSE_LATE, Tickets: 1, Value: 140}}})
+		s.advance(1)
+		want := statement()
+		require.Contains(t, want[len(want)-1], "CAUSE_LATE")
+		for _, backup := range slices.Backward(backups) {
+			s.recover(backup)
+			require.Equal(t, want, statement(), "the work since the backup is gone, or counts twice")
+		}
+	}
 }

@@ -29,9 +29,13 @@ func (s *state) advance(draw *pb.Draw) error {
 	if draw.Round != s.round+1 || len(draw.Seed) != seedBytes {
 		return Refuse(Unmet, "round %d does not follow round %d", draw.Round, s.round)
 	}
+	last := s.roundUnixMs
 	s.round, s.roundUnixMs = s.round+1, s.now
 	if s.lineage.Resuming {
 		s.resume(draw.Seed)
+	}
+	if last/logWorkMs != s.now/logWorkMs {
+		s.logWork()
 	}
 	seed, sealed := s.sealed[s.round]
 	if !sealed {

@@ -45,7 +45,7 @@ func (m *Machine) Freeze() func(io.Writer) error {
 	}
 	for _, name := range keys(m.operators) {
 		o := m.operators[name]
-		live.Operators = append(live.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil, Days: o.days})
+		live.Operators = append(live.Operators, &moneyv1.OperatorState{Operator: o.Operator, SuspectedUntil: o.suspectedUntil, Days: o.days, UnloggedDays: o.unlogged})
 	}
 	for _, name := range keys(m.gateways) {
 		live.Runs = append(live.Runs, &moneyv1.Runs{Gateway: name, Runs: m.gateways[name].incarnations})
@@ -146,7 +146,7 @@ func (m *Machine) Restore(snapshot []byte) error {
 		s.convicts[string(c.Worker)] = c
 	}
 	for _, o := range snap.Operators {
-		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days}
+		s.operators[o.Operator.Name] = &operator{Operator: o.Operator, suspectedUntil: o.SuspectedUntil, days: o.Days, unlogged: o.UnloggedDays}
 	}
 	s.restoreRecords(snap.Records)
 	s.findDebtors()

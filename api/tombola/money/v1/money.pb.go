@@ -1398,8 +1398,10 @@ type OperatorState struct {
 	// Before this round, a conviction adds no probation to the operator's other workers.
 	SuspectedUntil uint64    `protobuf:"varint,2,opt,name=suspected_until,json=suspectedUntil,proto3" json:"suspected_until,omitempty"`
 	Days           []*v1.Day `protobuf:"bytes,3,rep,name=days,proto3" json:"days,omitempty"`
-	unknownFields  protoimpl.UnknownFields
-	sizeCache      protoimpl.SizeCache
+	// The days whose tallies have grown since the change log last had them.
+	UnloggedDays  []uint32 `protobuf:"varint,4,rep,packed,name=unlogged_days,json=unloggedDays,proto3" json:"unlogged_days,omitempty"`
+	unknownFields protoimpl.UnknownFields
+	sizeCache     protoimpl.SizeCache
 }
 
 func (x *OperatorState) Reset() {
@@ -1449,6 +1451,13 @@ func (x *OperatorState) GetSuspectedUntil() uint64 {
 func (x *OperatorState) GetDays() []*v1.Day {
 	if x != nil {
 		return x.Days
+	}
+	return nil
+}
+
+func (x *OperatorState) GetUnloggedDays() []uint32 {
+	if x != nil {
+		return x.UnloggedDays
 	}
 	return nil
 }
@@ -2019,11 +2028,12 @@ const file_tombola_money_v1_money_proto_rawDesc = "" +
 	"\agateway\x18\x05 \x01(\v2\x13.tombola.v1.GatewayH\x00R\agateway\x12,\n" +
 	"\x06engine\x18\x06 \x01(\v2\x12.tombola.v1.EngineH\x00R\x06engine\x12.\n" +
 	"\arevoked\x18( \x01(\v2\x12.tombola.v1.HolderH\x00R\arevokedB\b\n" +
-	"\x06record\"\x8f\x01\n" +
+	"\x06record\"\xb4\x01\n" +
 	"\rOperatorState\x120\n" +
 	"\boperator\x18\x01 \x01(\v2\x14.tombola.v1.OperatorR\boperator\x12'\n" +
 	"\x0fsuspected_until\x18\x02 \x01(\x04R\x0esuspectedUntil\x12#\n" +
-	"\x04days\x18\x03 \x03(\v2\x0f.tombola.v1.DayR\x04days\"\xdb\x01\n" +
+	"\x04days\x18\x03 \x03(\v2\x0f.tombola.v1.DayR\x04days\x12#\n" +
+	"\runlogged_days\x18\x04 \x03(\rR\funloggedDays\"\xdb\x01\n" +
 	"\x04Runs\x12\x18\n" +
 	"\agateway\x18\x01 \x01(\tR\agateway\x12.\n" +
 	"\x04runs\x18\x02 \x03(\v2\x1a.tombola.money.v1.Runs.RunR\x04runs\x1a\x88\x01\n" +
