@@ -6,10 +6,11 @@
 
 **Cause.** The second holder dropped its copy 2 s after the segment left.
 
-**Fix.** It keeps it as long as the first does, in the room for spare bytes.
+**What failed.** The first fix kept that copy in the room for spare bytes, which admission does not count. A gateway that was nearly full still dropped it.
 
-**Test.** `TestBytesGoOnlyAfterTheirGrace`.
+**Fix.** Both holders keep a segment equally long, as held bytes, and admission counts that. There is no first and second holder any more. A gateway that stops hands on its listed segments before its removed ones.
 
-**Cost.** Such copies share that room with what viewers have fetched.
+**Tests.** `TestARemovedSegmentOutlivesEitherHolderThoughBothAreNearlyFull`, `TestASecondHolderThatIsShortOfMemoryKeepsARemovedSegment` and `TestBytesGoOnlyAfterTheirGrace`.
 
-**Still open.** A gateway that is short of that room drops them early. Holding them would take a third more memory. `TestASecondHolderThatIsShortOfMemoryKeepsARemovedSegment` is marked as failing.
+**Cost.** At the default window the two copies are held for 59 s in all, where it was 45. So a channel needs 31% more of the store, and a gateway that memory limits admits 24% fewer.
+A removed segment is not copied again after a holder's death, since that would take the link and the room from listed ones. A second death within that window loses it.

@@ -89,11 +89,11 @@ func preferring(links []*link, n int, good func(*link) bool) []*link {
 	return links[:min(n, len(links))]
 }
 
-// copyTo gives seg to one of links, and tells it who has the other copy and whether it is now the first holder.
-func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation, first bool) (answer, error) {
+// copyTo gives seg to one of links, and tells it who has the other copy.
+func copyTo(ctx context.Context, links []*link, seg *segment, partner incarnation) (answer, error) {
 	head := &copyRequest{
 		id: seg.id, channel: seg.channel, until: seg.until, lingerUntil: seg.lingerUntil,
-		partner: partner, first: first, blobs: make([]blobHead, len(seg.blobs)),
+		partner: partner, blobs: make([]blobHead, len(seg.blobs)),
 	}
 	payload := make([][]byte, len(seg.blobs))
 	for i, b := range seg.blobs {

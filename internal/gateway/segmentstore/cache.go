@@ -12,10 +12,10 @@ import (
 
 const (
 	// A removed segment must stay for the length of the playlist plus its own (RFC 8216, 6.2.2).
-	// The first holder keeps it for another window and this much more. The second does so as a spare, in case the first dies.
+	// Both holders keep it for another window and this much more, since either may die.
 	lingerMargin = 2500 * time.Millisecond
-	// secondGrace covers a viewer who read the playlist just before the segment left it.
-	secondGrace = 2 * time.Second
+	// fetchedGrace covers a viewer who read the playlist just before the segment left it.
+	fetchedGrace = 2 * time.Second
 	// blobOverhead is what the bookkeeping costs for a blob, so that tiny blobs are bounded too.
 	blobOverhead = 192
 )
@@ -37,19 +37,14 @@ type segment struct {
 type custody struct {
 	// partner has the other copy, or is zero.
 	partner incarnation
-	// first is set on the holder that keeps the bytes until lingerUntil.
-	first, copying bool
-	// held says that it goes only when it expires. Otherwise it is spare: it was fetched, has left the playlist, or viewers still download it.
+	copying bool
+	// held says that it goes only when it expires. Otherwise it is spare: it was fetched, or viewers still download it.
 	held, spare bool
 	// viewers has a function for each download, which cuts it off.
 	viewers map[*func()]struct{}
 }
 
-func (seg *segment) listable(now playlist.Time) bool { return now <= seg.until.Add(secondGrace) }
-
-func (seg *segment) expired(now playlist.Time) bool {
-	return !seg.listable(now) && (seg.held && !seg.first || now > seg.lingerUntil)
-}
+func (seg *segment) expired(now playlist.Time) bool { return now > seg.lingerUntil }
 
 func (seg *segment) cost() (bytes int64) {
 	for _, b := range seg.blobs {
@@ -115,9 +110,8 @@ func (c *cache) hold(seg *segment) bool {
 	defer c.mu.Unlock()
 	sh := c.shelf(seg.channel)
 	if i := slices.IndexFunc(sh.segments, func(have *segment) bool { return have.id == seg.id && have.held }); i >= 0 {
-		have := sh.segments[i]
-		if have.first = have.first || seg.first; seg.partner != 0 {
-			have.partner = seg.partner
+		if seg.partner != 0 {
+			sh.segments[i].partner = seg.partner
 		}
 		return true
 	}
@@ -207,7 +201,7 @@ func without(list []*segment, seg *segment) []*segment {
 
 // sweep drops what the playlists no longer need. While a group's clock stands still, its bytes stay.
 // It returns the segments that may still be listed and whose partner is lost.
-// This cache becomes their first holder, and the caller must call copied for each.
+// The caller must call copied for each.
 func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (orphans []*segment) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
@@ -222,18 +216,14 @@ func (c *cache) sweep(clock func(string) playlist.Time, alive []incarnation) (or
 			case seg.copying, seg.spare && len(seg.viewers) > 0:
 			case seg.expired(now):
 				expired = append(expired, seg)
-			case seg.held && seg.listable(now) && !slices.Contains(alive, seg.partner):
-				if seg.first, seg.copying = true, now < seg.until; seg.copying {
-					orphans = append(orphans, seg)
-				}
+			case seg.held && now < seg.until && !slices.Contains(alive, seg.partner):
+				seg.copying, orphans = true, append(orphans, seg)
 			}
 		}
 	}
 	for _, seg := range expired {
 		if seg.held || seg.spare { // A trim may have taken it.
-			if c.drop(seg); !seg.spare && clock(seg.channel) <= seg.lingerUntil {
-				c.addSpare(seg)
-			}
+			c.drop(seg)
 		}
 	}
 	return orphans

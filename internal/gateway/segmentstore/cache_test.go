@@ -7,7 +7,6 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func at(now playlist.Time) func(string) playlist.Time {
@@ -20,25 +19,25 @@ func has(c *cache, b Blob) bool { return c.find("news", b.Hash, "") != nil }
 
 // fetched adds a blob as a fetch does, with a viewer.
 func fetched(c *cache, b Blob, cut func()) (done func()) {
-	return c.lend(&segment{channel: "news", blobs: []Blob{b}, until: 12_000}, cut)
+	return c.lend(&segment{channel: "news", blobs: []Blob{b}, lingerUntil: playlist.Time(12_000).Add(fetchedGrace)}, cut)
 }
 
 func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 	c, blobs := newCache(1<<20), randomBlobs(10, 20, 30, 40)
 	first, second, shared, cached := blobs[0], blobs[1], blobs[2], blobs[3]
-	c.hold(&segment{id: segmentID{1, 1}, channel: "news", blobs: []Blob{first, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5, first: true}})
+	c.hold(&segment{id: segmentID{1, 1}, channel: "news", blobs: []Blob{first, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
 	c.hold(&segment{id: segmentID{2, 1}, channel: "news", blobs: []Blob{second, shared}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})
 	fetched(c, cached, nil)()
 
 	for _, step := range []struct {
 		now           playlist.Time
-		first, second bool
+		held, fetched bool
 	}{{12_000, true, true}, {14_000, true, true}, {14_001, true, false}, {28_000, true, false}, {28_001, false, false}} {
 		require.Empty(t, c.sweep(at(step.now), []incarnation{5}))
-		require.Equal(t, []bool{step.first, step.first, step.first, step.second},
+		require.Equal(t, []bool{step.held, step.held, step.held, step.fetched},
 			[]bool{has(c, first), has(c, shared), has(c, second), has(c, cached)}, "at %d", step.now)
 		kept := c.find("news", second.Hash, "")
-		require.Equal(t, step.second, kept != nil && kept.held, "the second holder's copy then takes only spare room")
+		require.Equal(t, step.held, kept != nil && kept.held, "no copy depends on spare room")
 	}
 	c.sweep(at(28_001), nil)
 	require.Zero(t, c.heldBytes.Load()+c.spareBytes.Load())
@@ -46,9 +45,6 @@ func TestBytesGoOnlyAfterTheirGrace(t *testing.T) {
 }
 
 func TestASecondHolderThatIsShortOfMemoryKeepsARemovedSegment(t *testing.T) {
-	if knownbug.Fails(t, "the removed segment was dropped") {
-		return
-	}
 	c, blobs := newCache(100_000), randomBlobs(30_000, 30_000, 30_000)
 	for i, b := range blobs {
 		c.hold(&segment{id: segmentID{1, uint64(i)}, channel: "news", blobs: []Blob{b}, until: 12_000, lingerUntil: 28_000, custody: custody{partner: 5}})

@@ -85,4 +85,4 @@ func (s *Store) Room() (size, spare int64) {
 }
 
 // Keeps returns how long a segment's bytes stay in memory, summed over its two holders.
-func (s *Store) Keeps() time.Duration { return 3*s.cfg.Window + lingerMargin + secondGrace }
+func (s *Store) Keeps() time.Duration { return 2 * (2*s.cfg.Window + lingerMargin) }

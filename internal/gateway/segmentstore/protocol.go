@@ -55,7 +55,6 @@ type copyRequest struct {
 	channel            string
 	until, lingerUntil playlist.Time
 	partner            incarnation
-	first              bool
 	blobs              []blobHead
 }
 
@@ -66,7 +65,7 @@ func (m *copyRequest) Fields(c *canon.Codec) {
 	canon.U64(c, &m.until)
 	canon.U64(c, &m.lingerUntil)
 	canon.U64(c, &m.partner)
-	c.Bool(&m.first)
+	c.Bool(new(true)) // Without it, a gateway of the last release drops its copy when the segment leaves the playlist.
 	canon.List(c, &m.blobs, maxBlobs)
 }
 

@@ -31,7 +31,7 @@ func (s *Store) sweep() {
 	cachedBytes.Set(float64(s.cache.spareBytes.Load()))
 	s.tasks.Go(func() {
 		failed := s.inBulk(orphans, func(seg *segment) bool {
-			taker, err := copyTo(s.life, s.repairTakers(seg), seg, s.incarnation, false)
+			taker, err := copyTo(s.life, s.repairTakers(seg), seg, s.incarnation)
 			s.cache.copied(seg, taker.from.incarnation)
 			return err == nil
 		})
@@ -54,13 +54,22 @@ func (s *Store) Drain(ctx context.Context) error {
 	for start := time.Now(); !s.InTouch() && time.Since(start) < drainLinkWait && ctx.Err() == nil; {
 		pace.Sleep(ctx, linkPoll)
 	}
-	failed := s.inBulk(s.cache.inventory(), func(seg *segment) bool {
+	// The others may not have room for all, so what has left the playlists goes last.
+	var listed, removed []*segment
+	for _, seg := range s.cache.inventory() {
+		if s.cfg.Clock(seg.channel) < seg.until {
+			listed = append(listed, seg)
+		} else {
+			removed = append(removed, seg)
+		}
+	}
+	failed := s.inBulk(append(listed, removed...), func(seg *segment) bool {
 		if seg.expired(s.cfg.Clock(seg.channel)) {
 			return true
 		}
-		// The partner is the last resort: with no third gateway, it at least learns that it is the first holder.
+		// The partner is the last resort: with no third gateway, it at least has the bytes.
 		takers := preferring(s.ranked(seg.channel), searchDepth, func(l *link) bool { return l.incarnation != seg.partner && seg.fitsAt(l) })
-		_, err := copyTo(ctx, takers, seg, seg.partner, seg.first)
+		_, err := copyTo(ctx, takers, seg, seg.partner)
 		return err == nil
 	})
 	if failed > 0 {

@@ -101,7 +101,7 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 	until = s.cfg.Clock(channel).Add(s.cfg.Window)
 	seg := &segment{
 		id: segmentID{s.incarnation, s.serial.Add(1)}, channel: channel, blobs: make([]Blob, 0, len(blobs)),
-		until: until, lingerUntil: until.Add(s.cfg.Window + lingerMargin), custody: custody{first: true, copying: true},
+		until: until, lingerUntil: until.Add(s.cfg.Window + lingerMargin), custody: custody{copying: true},
 	}
 	for _, b := range blobs {
 		if seg.blob(b.Hash) < 0 { // The renditions of a stream without video are all the same bytes.
@@ -113,7 +113,7 @@ func (s *Store) Hold(ctx context.Context, channel string, blobs []Blob) (holders
 	}
 	var second answer
 	if !s.alone() {
-		second, err = awaitingLinks(ctx, func() (answer, error) { return copyTo(ctx, s.takers(seg), seg, s.incarnation, false) })
+		second, err = awaitingLinks(ctx, func() (answer, error) { return copyTo(ctx, s.takers(seg), seg, s.incarnation) })
 		if err != nil {
 			s.cache.forget(seg)
 			copyFailures.Inc()
@@ -156,7 +156,7 @@ func (s *Store) fetchSegment(channel string, entry *playlist.Entry, hash proof.H
 		return nil, fmt.Errorf("%w (%w)", ErrUnreachable, err)
 	}
 	fetchedBytes.Add(float64(len(found.data)))
-	seg := &segment{channel: channel, blobs: []Blob{{hash, found.data}}, until: entry.Until}
+	seg := &segment{channel: channel, blobs: []Blob{{hash, found.data}}, lingerUntil: entry.Until.Add(fetchedGrace)}
 	s.cache.lend(seg, func() {})()
 	return seg, nil
 }

@@ -302,7 +302,7 @@ func TestAFetchGoesAroundALinkThatIsBackedUp(t *testing.T) {
 		slow := f.favourite(reader, channel)
 		f.nodes["g0"].readDelay.Store(int64(10 * time.Millisecond))
 		big := &segment{channel: channel, blobs: randomBlobs(16 << 20)}
-		go copyTo(t.Context(), []*link{slow}, big, 0, false) //nolint:errcheck // It only fills the link.
+		go copyTo(t.Context(), []*link{slow}, big, 0) //nolint:errcheck // It only fills the link.
 		f.eventually("the copy is sent", func() bool { return owed(slow) == 1 })
 		for i, limit := range []time.Duration{fetchPatience + 200*time.Millisecond, 100 * time.Millisecond} {
 			start := time.Now()
@@ -326,4 +326,19 @@ func TestAGatewaysOwnPauseMakesNoPeerLookSilent(t *testing.T) {
 		require.ElementsMatch(t, h.holders[:], f.holdersOf(h))
 		resume()
 	})
+}
+
+func TestARemovedSegmentOutlivesEitherHolderThoughBothAreNearlyFull(t *testing.T) {
+	for dies := range 2 {
+		simnet.Run(t, fmt.Sprint("holder ", dies), func(t *testing.T) {
+			f := sizedFleet(t, 100_000, 100_000)
+			all := []held{f.hold("g0", "news", 30_000), f.hold("g0", "news", 30_000), f.hold("g0", "news", 30_000)}
+			f.clock.Store(24_000)
+			time.Sleep(2 * sweepInterval)
+			f.kill(all[0].holders[dies])
+			for _, h := range all {
+				f.requireGets(h.holders[1-dies], h)
+			}
+		})
+	}
 }

@@ -88,7 +88,7 @@ func (s *Store) takeCopy(conn *transport.Conn, frame transport.Frame) (taken boo
 	}
 	seg := &segment{
 		id: m.id, channel: m.channel, until: m.until, lingerUntil: m.lingerUntil,
-		blobs: make([]Blob, len(m.blobs)), custody: custody{partner: m.partner, first: m.first},
+		blobs: make([]Blob, len(m.blobs)), custody: custody{partner: m.partner},
 	}
 	if seg.partner == s.incarnation {
 		seg.partner = 0
