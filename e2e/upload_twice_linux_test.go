@@ -3,38 +3,65 @@ package e2e
 import (
 	"bytes"
 	"net/http"
+	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
-// The first gateway's workers have the whole upload, and so earn their pay. See journal/upload-bought-twice-after-a-pause.md.
-func TestUploadIsBoughtOnceThoughItsGatewayPausesAndItIsSentAgain(t *testing.T) {
+// startHeldUpload gives the first gateway's workers all of an upload, and so they earn their pay. send sends it again, and returns the status.
+func startHeldUpload(t *testing.T) (n *network, held *hold, send func(*cluster.Node) int) {
+	n, engine := startWithHeldEngine(t)
+	path := "/live/" + n.addAccount("retried", plenty).StreamKey("retried") + "/0.ts"
+	piece, _ := filler.Source(1, 0, 20<<10, 2000)
+	held, send = engine.hold("retried"), func(g *cluster.Node) int {
+		response, err := http.Post(g.URL()+path, "video/mp2t", bytes.NewReader(piece))
+		if err != nil {
+			return 0
+		}
+		defer response.Body.Close()
+		return response.StatusCode
+	}
+	go send(n.Gateways[0])
+	<-held.reached
+	return n, held, send
+}
+
+func TestUploadIsBoughtOnceThoughItIsSentAgainWhileItsGatewayWorksOnIt(t *testing.T) {
+	t.Parallel()
+	n, held, send := startHeldUpload(t)
+	second, answer := n.Gateways[1], make(chan int, 1)
+	go func() { answer <- send(second) }()
+	waiting := regexp.MustCompile(`\ntombola_playlist_opens_held_total [1-9]`)
+	eventually(t, "the retry to wait, or to go on", func() bool {
+		return len(answer) > 0 || n.attempts(second, "first") > 0 || slices.ContainsFunc(n.Ledgers, func(l *cluster.Node) bool {
+			_, metrics := httpGet(t, l.OpsURL()+"/metrics")
+			return waiting.Match(metrics)
+		})
+	})
+	held.open()
+	status := <-answer
+	require.Zero(t, n.attempts(second, "first"), "the retry was bought too")
+	require.Equal(t, send(n.Gateways[0]), status)
+}
+
+// See journal/upload-bought-twice-after-a-pause.md.
+func TestUploadIsBoughtOnceThoughItsGatewayStaysPausedAndItIsSentAgain(t *testing.T) {
 	t.Parallel()
 	const symptom = "the retry was bought too"
 	if knownbug.Fails(t, symptom) {
 		return
 	}
-	n, engine := startWithHeldEngine(t)
+	n, held, send := startHeldUpload(t)
 	first, second := n.Gateways[0], n.Gateways[1]
-	path, held := "/live/"+n.addAccount("retried", plenty).StreamKey("retried")+"/0.ts", engine.hold("retried")
-	piece, _ := filler.Source(1, 0, 20<<10, 2000)
-	send := func(url string) (final bool) {
-		response, err := http.Post(url+path, "video/mp2t", bytes.NewReader(piece))
-		if err != nil {
-			return false
-		}
-		defer response.Body.Close()
-		return response.StatusCode == http.StatusOK || response.StatusCode == http.StatusGone
-	}
-	go send(first.URL())
-	<-held.reached
 	first.Pause()
 	defer first.Resume()
 	held.open()
-	eventually(t, "the retry to be answered", func() bool { return send(second.URL()) })
+	eventually(t, "the retry to be answered", func() bool { status := send(second); return status == http.StatusOK || status == http.StatusGone })
 	require.Zero(t, n.attempts(second, "first"), symptom)
 }

@@ -1,12 +1,22 @@
-# An upload is bought twice when its gateway pauses
+# An upload was bought twice when its gateway paused
 
 **Found by** a model-run check of clients' histories, once, after a pause of 4.5 s. It showed again in one of two more runs, and was traced from that record.
 
-**How it shows.** An encoder gave up on a paused gateway after 2.5 s, and sent the upload to another. The first woke 0.24 s later, read the request that had lain in its socket, opened the position and bought it.
+**How it showed.** An encoder gave up on a paused gateway after 2.5 s, and sent the upload to another. The first woke 0.24 s later, read the request that had lain in its socket, opened the position and bought it.
 A tenth of a second after that the second started a new broadcast, took the position for the retry, and bought it too.
 
-**Cause.** A publisher's resend is for the same position of the same broadcast, so it [waits for a gateway that may have paid](bought-twice-after-a-pause.md). An upload's retry starts a new broadcast, which takes the position without that wait.
+**Cause.** A publisher's resend is for the same position of the same broadcast, so it [waits for a gateway that may have paid](bought-twice-after-a-pause.md). An upload's retry starts a new broadcast, and a start freed the upload's positions whoever held them.
+No pause was needed: a retry took them from a healthy gateway whose workers were half way through.
 
-**Not fixed**, for lack of time. The start of a retry could wait as a resend does, until 2.5 s are left, and a gateway could skip an upload whose sender has hung up. A longer pause would still buy twice, as it does for a publisher. The loss is the uploads then in flight.
+**Fix.** A start that would free a position which another gateway holds now waits at the leader, in the same queue and by the same rules as a resend. If the holder lists the upload, the retry gets that answer.
+If it lets go or dies, or is silent until 2.5 s are left, the retry takes the position. Starts in earlier logs lack the field that asks for this, and replay as they ran.
 
-**Test.** `TestUploadIsBoughtOnceThoughItsGatewayPausesAndItIsSentAgain`, in `e2e`, is marked as expected to fail. It keeps the first gateway paused until the retry is answered, so that it does not depend on timing. A form that allowed the retry 3 s failed too, in 11 runs of 11.
+A gateway could also have skipped an upload whose sender has hung up. But ffmpeg hangs up after every upload.
+
+**Tests.** `TestUploadIsBoughtOnceThoughItIsSentAgainWhileItsGatewayWorksOnIt` in `e2e`, `TestTheRetryOfAnUploadWaitsForAGatewayThatMayHavePaidForIt` in `playlink`, and the transcript `retries.txt`.
+
+**Cost.** A retry whose first gateway froze with the upload in hand is listed about 4 s after the upload first came, instead of at once. One whose first gateway is alive shares that one's outcome, even a gap.
+
+**What is left.** A gateway that stays silent for 3.5 s after its workers were given the upload still has it bought again, as for a publisher. Those workers have earned their pay, and their outputs lie in the frozen gateway's sockets.
+So one price is lost whatever the others do: they can buy the upload again, or leave a gap that was paid for. They buy it, since viewers then lose nothing.
+`TestUploadIsBoughtOnceThoughItsGatewayStaysPausedAndItIsSentAgain`, in `e2e`, shows it, and is marked as expected to fail.

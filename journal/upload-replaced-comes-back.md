@@ -14,4 +14,20 @@
 
 **Cost.** None.
 
-**Still open.** One that stalls, and returns just as its successor reaches its number, is taken for that one moving to its gateway. Only the files' continuity counters could tell, and not every muxer carries those on. `TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut` is marked as failing.
+## After a stall, at its successor's number
+
+**Found by** a model's reading of that fix. One that stalled, and returned just as its successor reached its number, was taken for that one moving to its gateway.
+
+**Cause.** The two requests can be the same in every way. Continuity counters were the first idea, but not every muxer carries them on.
+
+**Fix.** What differs is what happens next: a successor that has not moved sends its own file of that number. So the start waits until that file is 1.5 s overdue, and is refused if it comes.
+The test that was marked as failing asked for `fenced` at once. That would have locked a successor that did move out for 12 s, so it now asks that the start is not taken, and is `fenced` once the successor's file has come.
+
+**The same mistake at one gateway.** A gateway forgot a sender once another had taken its place there. The first then came back with *any* higher number, if it had the same address, or with the next number under its own name, and its files went into its successor's broadcast.
+A gateway now keeps the replaced sender's last file, and treats one that follows on from it as a second sender's. A first form of this refused a restarted encoder's file that had overtaken the one before it, so such a file now waits its turn first.
+
+**Tests.** `TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut` in the playlist package. `TestAReplacedSenderThatReturnsFromAStallStaysOut` and `TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers` in `ingest`.
+
+**Cost.** One upload is listed 1.5 s late when a successor moves to its forerunner's gateway, or moves at just its number. When a restarted encoder reaches its old numbers, one upload is not transcoded while it arrives, and waits 1 s or half its length if nothing shows whose it is.
+
+**What cannot be told.** If the successor is overdue too, whichever sends first has the channel. A gateway knows only the senders that it has seen, so one that returns at its successor's gateway, having never used it, is judged by its address and timestamps alone.

@@ -103,3 +103,67 @@ func TestASenderThatRestartsWithTheSameNumbersLosesNothing(t *testing.T) {
 		assert.Equal(u.t, []int{2000, -2000, 2000, 2000, 2000}, u.shape())
 	})
 }
+
+func TestAReplacedSenderThatReturnsFromAStallStaysOut(t *testing.T) {
+	for name, c := range map[string]struct {
+		// The first sent so many files, and returns with this number just before its successor's third.
+		files, returns int
+		prefix, host   string
+	}{
+		"at its successor's number, from another host": {files: 2, returns: 2, host: "192.0.2.7"},
+		"at its successor's number, by another name":   {files: 2, returns: 2, prefix: "old"},
+		"at a higher number":                           {files: 5, returns: 5},
+		"with some files dropped":                      {files: 2, returns: 6},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withUploads(t, func(u *uploads) {
+				first := func(seq int) int {
+					return u.request(http.MethodPut, fmt.Sprintf("/live/%s/%s%d.ts", key, c.prefix, seq), bytes.NewReader(piece(seq, 2000)), "X-Forwarded-For", c.host).Code
+				}
+				for seq := range c.files {
+					assert.Equal(u.t, http.StatusOK, first(seq))
+					time.Sleep(2 * time.Second)
+				}
+				time.Sleep(3 * time.Second)
+				var requests sync.WaitGroup
+				for seq := range 6 {
+					requests.Go(func() { u.ok(seq, rival(seq)) })
+					if time.Sleep(1500 * time.Millisecond); seq >= 1 && seq < 5 {
+						requests.Go(func() { assert.Equal(u.t, http.StatusConflict, first(c.returns+seq-1)) })
+					}
+					time.Sleep(500 * time.Millisecond)
+				}
+				requests.Wait()
+				assert.Equal(u.t, append(slices.Repeat([]int{2000}, c.files), -2000, 2000, 2000, 2000, 2000, 2000), u.shape())
+			})
+		})
+	}
+}
+
+func TestASenderThatRestartsLosesNothingWhenItReachesItsOldNumbers(t *testing.T) {
+	for name, again := range map[string]func(int) []byte{"other pictures": rival, "the same": func(seq int) []byte { return piece(seq, 2000) }} {
+		t.Run(name, func(t *testing.T) {
+			withUploads(t, func(u *uploads) {
+				var requests sync.WaitGroup
+				send := func(files int, data func(int) []byte) {
+					for seq := range files {
+						requests.Go(func() { u.ok(seq, data(seq)) })
+						time.Sleep(2 * time.Second)
+					}
+				}
+				send(10, func(seq int) []byte { return piece(seq, 2000) })
+				time.Sleep(3 * time.Second)
+				send(9, again)
+				requests.Go(func() { u.ok(10, again(10)) }) // It overtakes the one before.
+				time.Sleep(100 * time.Millisecond)
+				u.ok(9, again(9))
+				for seq := 11; seq < 14; seq++ {
+					time.Sleep(2 * time.Second)
+					u.ok(seq, again(seq))
+				}
+				requests.Wait()
+				assert.Equal(u.t, slices.Concat(slices.Repeat([]int{2000}, 10), []int{-2000}, slices.Repeat([]int{2000}, 13)), u.shape())
+			})
+		})
+	}
+}

@@ -52,7 +52,7 @@ func (in *incoming) stream(pictureBegun bool) {
 		return
 	}
 	defer in.mu.Unlock()
-	if in.given == nil && in.head == nil && in.broadcast != nil && in.history.expects(in.seq) && !in.senders.isRival(in.sender) && in.server.uploading.Err() == nil {
+	if in.given == nil && in.head == nil && in.broadcast != nil && in.history.expects(in.seq) && !in.senders.isRival(in.sender, in.seq) && in.server.uploading.Err() == nil {
 		a := newAnswer(in.channel(), in.whole, in.server.Memory.Hold(in.channel()))
 		in.given = &headStart{seq: in.seq, broadcast: in.broadcast, answer: a}
 		in.head = in.given

@@ -27,6 +27,8 @@ type senders struct {
 	// broken has the ways in which its own files have failed to follow on, and which so say nothing of it.
 	broken ties
 	twin   *twin
+	// former is the newest file of a sender that it has replaced, or that was refused beside it.
+	former *file
 	// terms counts the senders.
 	terms int
 	// rivals have uploaded beside it. For those that are true, it has gone on all the same.
@@ -35,13 +37,13 @@ type senders struct {
 
 func shortened(sender string) string { return sender[max(0, len(sender)-maxSenderBytes):] }
 
-// isRival reports whether files of this name may be another sender's.
-func (s *senders) isRival(sender string) bool {
+// isRival reports whether a file of this name may be another sender's.
+func (s *senders) isRival(sender string, seq int64) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, rival := s.rivals[shortened(sender)]
 	twinned := s.twin != nil && time.Now().Before(s.twin.due)
-	return (rival || twinned) && time.Now().Before(s.due)
+	return (rival || twinned || s.mayBeFormer(shortened(sender), seq)) && time.Now().Before(s.due)
 }
 
 // follows reports whether a file has the next name of the current sender.
@@ -91,6 +93,7 @@ func (s *senders) contest(f *file, how arrival) (wait func() error) {
 		if _, known := s.rivals[f.sender]; known {
 			s.rivals[f.sender] = true
 		}
+		s.former = f
 		return s.refusal(f.sender)
 	}
 }
@@ -102,11 +105,25 @@ func (s *senders) take(f *file) {
 		close(s.heard)
 	}
 	if !time.Now().Before(s.due) {
-		s.rivals, s.terms, s.broken, s.twin = map[string]bool{}, s.terms+1, 0, nil
+		s.beginTerm(f)
 	} else if kept := f.after(&s.last); kept&byNumber != 0 {
 		s.broken |= ^kept
 	}
 	s.last, s.due, s.heard = *f, nextDue(f), make(chan struct{})
+}
+
+// beginTerm is for a file that came when the current sender's was overdue. If it is another sender's, that one may only have stalled.
+func (s *senders) beginTerm(f *file) {
+	s.rivals, s.terms, s.broken, s.twin = map[string]bool{}, s.terms+1, 0, nil
+	switch goesOn := f.sender == s.last.sender && f.seq > s.last.seq; {
+	case s.due.IsZero():
+		s.former = nil
+	case !goesOn:
+		s.former = new(s.last)
+	}
+	if s.former != nil && s.former.sender != f.sender {
+		s.rivals[s.former.sender] = false
+	}
 }
 
 func nextDue(f *file) time.Time {
@@ -124,7 +141,7 @@ func (s *senders) refusal(sender string) error {
 // awaitEnd reports whether a closing playlist, whose last file has this name, may be the current sender's. If that is not
 // its newest file, only its next one can tell: it has finished if none comes.
 func (s *senders) awaitEnd(sender string, seq int64) bool {
-	if s.isRival(sender) {
+	if s.isRival(sender, -1) {
 		return false
 	}
 	s.mu.Lock()

@@ -65,10 +65,24 @@ type twin struct {
 	doubtful, alike bool
 }
 
+// mayBeFormer reports whether a file's number is the former sender's next, or fits neither sender and is past that one's.
+// Two that have sent the same bytes so far are as good as one.
+func (s *senders) mayBeFormer(sender string, seq int64) bool {
+	old := s.former
+	return old != nil && old.sender == sender && old.hash != s.last.hash && (seq == old.seq+1 || seq > old.seq && seq > s.last.seq+1)
+}
+
 // owns reports whether a file that has the current sender's name is that sender's. Otherwise it becomes the twin's newest.
 func (s *senders) owns(f *file, how arrival) bool {
 	t, ours := s.twin, f.after(&s.last)&^s.broken
-	if t == nil || !time.Now().Before(t.due) && !t.alike {
+	if t != nil && !time.Now().Before(t.due) && !t.alike {
+		t = nil
+	}
+	if t == nil && s.mayBeFormer(f.sender, f.seq) {
+		t = &twin{last: *s.former, due: s.due}
+		s.twin = t
+	}
+	if t == nil {
 		// A sender may move, or its clock may jump. Both at once is another sender.
 		if how == inOrder && (ours|s.broken)&(byHost|byTimestamps) != 0 {
 			return true

@@ -120,7 +120,9 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 			return in.answerBy(listed)
 		}
 	}
-	turn.rejoin()
+	if turn.rejoin(); u.senders.isRival(file.sender, file.seq) {
+		turn.wait() // One that has only overtaken its own sender's must not be taken for the rival's.
+	}
 	if wait := u.senders.contest(file, how); wait != nil {
 		turn.stepAside() // The other sender's next upload must not wait for this one.
 		done := make(chan struct{})
@@ -217,6 +219,7 @@ func (u *uploader) add(request ingest.Request, in *incoming, how arrival) (*answ
 	// Another numbering is another sender, and only the playlist group can say whether it may have the channel.
 	if !u.running() || how == renumbered {
 		request.Upload, request.UploadHash, request.Follows = in.name(), in.shortHash(), u.lastBroadcast
+		request.LengthMs = uint32(min(max(in.upload.Span(), time.Millisecond), playlist.OffAir).Milliseconds())
 		// The next number on another clock is an encoder that has restarted elsewhere.
 		if file := in.file(); how == inOrder && file.after(u.lastFile)&(byNumber|byTimestamps) != byNumber {
 			request.After, request.Prompt = u.lastName, file.seq == u.lastFile.seq+1 && time.Since(u.lastTaken) < file.length+dueSlack

@@ -16,7 +16,7 @@ const (
 	maxWaiting    = 16
 )
 
-// leases lets one gateway at a time pay for a position. The group records who holds it, and a Lease or an Open of any other
+// leases lets one gateway at a time pay for a position. The group records who holds it, and any other's command to take it
 // waits here. It goes on when the position is decided, when the holder is gone, or when the holder says that it has let go.
 // There is no term, since a gateway that is only slow may have bought the segment. See journal/slow-or-gone.md.
 type leases struct {
@@ -47,6 +47,9 @@ func (ls *leases) note(now time.Time, c caller, cmd *playlist.Command, r *playli
 	ls.mu.Lock()
 	defer ls.mu.Unlock()
 	at := place{cmd.Channel, cmd.Position}
+	if cmd.Op == playlist.OpStart {
+		at.position = r.At
+	}
 	switch {
 	case r.Entry != nil:
 		for _, w := range ls.waiting[at] {

@@ -108,7 +108,7 @@ func (ch *channel) start(now Time, cmd *Command) Result {
 		if refusal, taken := ch.takeUpload(now, cmd.Upload); !taken {
 			return refusal
 		}
-	} else if r := ch.admit(now, cmd); r.Refusal != 0 || r.Listed != nil {
+	} else if r := ch.admit(now, cmd); r.Refusal != 0 || r.Listed != nil || r.Behind != 0 {
 		return r
 	}
 	if cmd.Session != 0 {

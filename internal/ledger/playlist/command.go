@@ -132,7 +132,7 @@ type Command struct {
 	Ingested      Reading
 	// AgeMs is the leader's upper bound on the time from Ingested to the making of the Batch.
 	AgeMs uint32
-	// Displaces is the leader's word that the gateway with this clock is gone, or has let the position go. Behind any other holder, a Lease or an Open waits.
+	// Displaces is the leader's word that the gateway with this clock is gone, or has let the position go. Behind any other holder, a Lease, an Open or the Start of a retry waits.
 	Displaces uint64
 	// Sole is a publisher's word, in an Open or a Decide, that no other gateway had been sent the trailer.
 	// No worker signs for an output before the trailer, so nothing of this segment can have failed a check elsewhere.
@@ -163,7 +163,9 @@ func (cmd *Command) Fields(c *canon.Codec) {
 	case OpStart:
 		cmd.Ingested.Fields(c)
 		canon.U32(c, &cmd.AgeMs)
-		cmd.Sender.Fields(c)
+		if cmd.Sender.Fields(c); cmd.Sender.LengthMs != 0 {
+			canon.U64(c, &cmd.Displaces)
+		}
 		canon.U64(c, &cmd.LeastNumber)
 		canon.U64(c, &cmd.UploadHash)
 	case OpLease, OpNote, OpFinish:
@@ -344,8 +346,10 @@ type Result struct {
 	Entry *Entry
 	// Reopened answers a Lease or an Open of a position that was opened before, or that another gateway has held.
 	Reopened bool
-	// Behind is the clock of the gateway that a Lease or an Open must wait for, or 0. It is for the leader, which keeps such an answer back.
+	// Behind is the clock of the gateway that the command must wait for, or 0, and At, for a Start, the position which that holds.
+	// They are for the leader, which keeps such an answer back.
 	Behind uint64
+	At     proof.Position
 	// DueIn, beside Behind or a Lease that is granted, is the time left until the position becomes a gap, or 0 if that is unknown.
 	DueIn time.Duration
 	// Notices answers Collect. Dropped counts those that were given up since the last answer to one.

@@ -17,7 +17,9 @@ const (
 	sameMoment = 500 * time.Millisecond
 	// For uploaderIdle after a segment, a number just below an uploader's first is its own, overtaken. Later it is an encoder that has restarted.
 	uploaderIdle = 20 * time.Second
-	maxOusted    = 4
+	// An uploader that has not moved sends its next file within dueSlack of when that is due.
+	dueSlack  = 1500 * time.Millisecond
+	maxOusted = 4
 )
 
 // A Sender is what a gateway knows of whoever asks for a broadcast. The Start's Ingested is when it connected.
@@ -34,7 +36,15 @@ type Sender struct {
 	Yields, Gone bool
 	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
 	Ends uint64
+	// LengthMs is that of its upload. It is 0 for a stream, and in the first logs of version 5, whose starts waited for nothing.
+	LengthMs uint32
 }
+
+// The bits of a Sender's flags.
+const (
+	flagGone = 1 << iota
+	flagLength
+)
 
 // Fields implements canon.Value.
 func (s *Sender) Fields(c *canon.Codec) {
@@ -43,7 +53,20 @@ func (s *Sender) Fields(c *canon.Codec) {
 	s.After.Fields(c)
 	c.Bool(&s.Prompt)
 	c.Bool(&s.Yields)
-	c.Bool(&s.Gone)
+	var flags uint8
+	if s.Gone {
+		flags |= flagGone
+	}
+	if s.LengthMs != 0 {
+		flags |= flagLength
+	}
+	if canon.U8(c, &flags); flags&flagLength != 0 {
+		canon.U32(c, &s.LengthMs)
+	}
+	if c.Decoding() {
+		s.Gone = flags&flagGone != 0
+		c.Require(flags <= flagGone|flagLength && (flags&flagLength == 0 || s.LengthMs != 0))
+	}
 	canon.U64(c, &s.Ends)
 }
 
@@ -114,9 +137,11 @@ const (
 	// overtaken is the same uploader, with a file that later ones have passed.
 	overtaken
 	replaced
+	// either is the same uploader at another gateway, or one that was replaced and has come back at its number.
+	either
 )
 
-// admit refuses a Start, or makes its sender the newest. The result is then zero.
+// admit refuses a Start, or has it wait, or makes its sender the newest. The result is then zero.
 func (ch *channel) admit(now Time, cmd *Command) Result {
 	s, u := &ch.senders, cmd.Upload
 	if r := ch.recall(cmd); r.Refusal != 0 || r.Listed != nil {
@@ -124,6 +149,13 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 	}
 	own := cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended
 	is, known := ch.standingOf(now, cmd, own)
+	if is == either {
+		// If the one on air has not moved, its own file of that number will show it.
+		if length := Time(cmd.Sender.LengthMs); length != 0 && ch.sending(now) && now < (ch.heard+length).Add(dueSlack) {
+			return Result{Refusal: ErrOnItsWay}
+		}
+		is = same
+	}
 	since, unread := now-min(now, Time(cmd.AgeMs)), time.Duration(cmd.Sender.UnreadMs)*time.Millisecond
 	recent := ch.hasBroadcast() && now < ch.heard.Add(OffAir)
 	_, replay := ch.repeated(cmd)
@@ -144,6 +176,11 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 		return Result{Refusal: ErrFenced}
 	case is != same && ch.sending(now) && cmd.Sender.Yields && !replay:
 		return Result{Refusal: ErrYields}
+	}
+	if is == same {
+		if r := ch.awaitHolder(now, cmd); r.Behind != 0 {
+			return r
+		}
 	}
 	s.ends = cmd.Sender.Ends
 	ch.doubtRetries(u)
@@ -189,7 +226,7 @@ func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *oust
 		}
 	}
 	// Encoders count from 0 or 1, so those are a new one's unless the gateway knows better.
-	elsewhere := cmd.Sender.After.Sum != 0 && after < 0
+	elsewhere, is := cmd.Sender.After.Sum != 0 && after < 0, same
 	for i := range s.ousted {
 		o := &s.ousted[i]
 		theirs := o.distance(u.Number)
@@ -198,7 +235,10 @@ func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *oust
 			continue
 		case theirs == 0 && ours > 1, elsewhere && !own && (theirs < ours || cmd.Sender.Prompt): // It goes on where it left off, however long it has stalled.
 			return replaced, o
-		case now >= o.heard.Add(Silence):
+		case !own && again == nil && (theirs == 0 || elsewhere):
+			is = either
+		}
+		if now >= o.heard.Add(Silence) {
 			continue
 		}
 		// An encoder that has restarted catches up with its old numbers. Had the old one been alive, it would have been heard meanwhile.
@@ -210,7 +250,7 @@ func (ch *channel) standingOf(now Time, cmd *Command, own bool) (standing, *oust
 	if ours == unrelated || ch.phase == ended {
 		return newcomer, nil
 	}
-	return same, nil
+	return is, nil
 }
 
 // changeSender makes an earlier sender of the newest.

@@ -6,8 +6,6 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func TestAnUploaderMayRestartAfterAnyNumberOfFiles(t *testing.T) {
@@ -35,16 +33,28 @@ func TestAnUploaderMayRestartJustBelowWhereTheLastBegan(t *testing.T) {
 }
 
 func TestAStalledUploaderThatReturnsAtItsSuccessorsNextNumberStaysOut(t *testing.T) {
-	if knownbug.Fails(t, "the replaced uploader took the channel") {
-		return
-	}
-	l := newLeader()
-	play := func(step string) string { return l.play(t, strings.Fields(step)) }
-	for _, step := range []string{
-		"start n1 upload=0", "list 1 0 a upload=0", "list 1 1 b upload=1", "wait 3000",
-		"start n2 upload=0 sum=2", "list 2 2 c upload=0 sum=2", "wait 2000", "list 2 3 d upload=1 sum=2",
+	for name, test := range map[string]struct {
+		next    int
+		returns string
+	}{
+		"at its gateway":          {2, "start n3 upload=2 after=1 follows=1"},
+		"at another":              {2, "start n3 upload=2 via=3"},
+		"with some files dropped": {5, "start n3 upload=5 after=1 follows=1"},
 	} {
-		play(step)
+		t.Run(name, func(t *testing.T) {
+			l := newLeader()
+			play := func(format string, a ...any) string { return l.play(t, strings.Fields(fmt.Sprintf(format, a...))) }
+			for _, step := range []string{"start n1 upload=0", "list 1 0 a upload=0", "list 1 1 b upload=1", "wait 3000", "start n2 upload=0 sum=2"} {
+				play("%s", step)
+			}
+			for i := range test.next + 1 {
+				if i == test.next {
+					require.Equal(t, "ON-ITS-WAY", play("%s", test.returns), "the replaced uploader took the channel")
+				}
+				play("wait 2000")
+				require.Equal(t, "listed gw2", play("list 2 %d c%d upload=%[2]d sum=2 via=2", i+2, i))
+			}
+			require.Equal(t, "FENCED", play("%s", test.returns))
+		})
 	}
-	require.Equal(t, "FENCED", play("start n3 upload=2 after=1 follows=1"), "the replaced uploader took the channel")
 }

@@ -87,6 +87,9 @@ func (l *leader) play(t require.TestingT, words []string) string {
 		cmd.Sender = Sender{UnreadMs: uint32(option["unread"]), Follows: uint64(option["follows"]), Ends: uint64(option["ends"])}
 		cmd.Sender.Yields, cmd.Sender.Gone, cmd.Sender.Prompt = option["yields"] == 1, option["gone"] == 1, option["prompt"] == 1
 		cmd.released, cmd.beforeV5 = option["released"] == 1, option["released"] == 1
+		if _, ok := option["upload"]; ok && !cmd.released {
+			cmd.Sender.LengthMs = uint32(option["ms"])
+		}
 		if number, ok := option["after"]; ok {
 			cmd.Sender.After = Upload{uint64(number), uint32(option["sum"])}
 		}
@@ -118,15 +121,20 @@ func (l *leader) play(t require.TestingT, words []string) string {
 	if number, ok := option["upload"]; ok {
 		cmd.Upload, cmd.UploadHash = Upload{uint64(number), uint32(option["sum"])}, uint64(option["hash"])
 	}
-	switch r := l.apply(cmd).Results[0]; {
+	r := l.apply(cmd).Results[0]
+	if cmd.Op == OpStart && r.Behind != 0 && option["waits"] == 0 {
+		cmd.Displaces = r.Behind
+		r = l.apply(cmd).Results[0]
+	}
+	switch {
 	case r.Refusal != 0:
 		return []string{"", "FENCED", "CONFLICT", "TOO-LATE", "UNKNOWN", "TOO-FAR", "EXPIRED", "INVALID", "TAKEN-OVER", "DISPUTED", "SUSPENDED", "STALE", "REPLAYED", "GAP", "ON-ITS-WAY", "YIELDS"}[r.Refusal]
 	case r.Listed != nil:
 		return map[bool]string{false: "was listed", true: "was partial"}[r.Listed.Partial]
-	case cmd.Op == OpStart:
-		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
 	case r.Behind != 0:
 		return fmt.Sprint("behind ", r.Behind)
+	case cmd.Op == OpStart:
+		return fmt.Sprintf("#%d at %d", r.Broadcast.Number, r.Broadcast.Next)
 	case r.Reopened:
 		return "reopened"
 	case r.Entry == nil:

@@ -155,6 +155,16 @@ func (ch *channel) freeable(u Upload) int {
 	return from
 }
 
+// awaitHolder has the Start of a retry wait, as a Lease does, for another gateway that works on the positions which it would free.
+func (ch *channel) awaitHolder(now Time, cmd *Command) Result {
+	freed := ch.pending[ch.freeable(cmd.Upload):]
+	i := slices.IndexFunc(freed, func(s slot) bool { return s.holder != 0 && s.holder != cmd.Ingested.Clock })
+	if cmd.Sender.LengthMs == 0 || i < 0 || freed[i].holder == cmd.Displaces {
+		return Result{}
+	}
+	return Result{Behind: freed[i].holder, At: freed[i].entry.Position, DueIn: freed[i].dueIn(now)}
+}
+
 // placed reports whether some of an upload is shown, or has a position among these.
 func (f *fate) placed(pending []slot) bool {
 	return f.listed > 0 || f.gap || f.waitsIn(pending)
