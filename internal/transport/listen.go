@@ -68,6 +68,7 @@ func (s *Server) Serve(ctx context.Context, listener net.Listener, config *tls.C
 		// A connection keeps a buffer for its largest frame, and an answer that is cut off is let go only once its connection moves or ends.
 		HTTP2: &http.HTTP2Config{MaxReadFrameSize: 16 << 10, WriteByteTimeout: 10 * time.Second},
 	}
+	connlimit.BoundHeads(server)
 	server.Protocols.SetHTTP1(true)
 	server.Protocols.SetHTTP2(true)
 	config = config.Clone()
@@ -175,9 +176,13 @@ func (l *tlsListener) greet(raw *socket, origin string, slot *connlimit.Slot) {
 		_ = raw.Close()
 		return
 	}
-	l.server.enter(conn, origin)
-	if !l.announce(arrival{conn: conn}) {
+	served := net.Conn(conn)
+	if protocol := conn.ConnectionState().NegotiatedProtocol; protocol == "" || protocol == "http/1.1" {
+		served = connlimit.CountHeads(conn)
+	}
+	l.server.enter(served, &peerConn{socket: raw, peer: identity.PeerOf(conn.ConnectionState()), origin: origin})
+	if !l.announce(arrival{conn: served}) {
 		_ = raw.Close()
-		l.server.leave(conn)
+		l.server.leave(served)
 	}
 }

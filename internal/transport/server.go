@@ -2,7 +2,6 @@ package transport
 
 import (
 	"context"
-	"crypto/tls"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -112,8 +111,7 @@ func (s *Server) Seen() []identity.Peer {
 	return slices.Collect(maps.Keys(s.seen))
 }
 
-func (s *Server) enter(conn *tls.Conn, origin string) {
-	v := &peerConn{socket: conn.NetConn(), peer: identity.PeerOf(conn.ConnectionState()), origin: origin}
+func (s *Server) enter(conn net.Conn, v *peerConn) {
 	trust := s.classify(v.peer)
 	s.mu.Lock()
 	defer s.mu.Unlock()

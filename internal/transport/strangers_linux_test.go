@@ -1,6 +1,7 @@
 package transport_test
 
 import (
+	"bufio"
 	"crypto/tls"
 	"io"
 	"net"
@@ -68,5 +69,33 @@ func TestAPortWithinABudgetHoldsFewStrangersAndNoneOfTheirRequests(t *testing.T)
 		if require.Equal(t, served, err == nil, err); served {
 			require.NoError(t, response.Body.Close())
 		}
+	}
+}
+
+func TestAHeadOverHTTP1MayHaveAHundredLines(t *testing.T) {
+	s := limited(t, new(sync.Map), func(w http.ResponseWriter, r *http.Request) {
+		if _, err := io.Copy(io.Discard, r.Body); err != nil || r.TLS == nil {
+			w.WriteHeader(http.StatusInternalServerError)
+		}
+	})
+	for _, protocols := range [][]string{nil, {"http/1.1"}} {
+		config := identity.New().ClientTLS(s.network.Key(), proof.RoleGateway, "")
+		config.NextProtos = protocols
+		conn, err := tls.Dial("tcp", s.address, config)
+		require.NoError(t, err)
+		defer conn.Close()
+		answers := bufio.NewReader(conn)
+		served := func(lines int) bool {
+			_, _ = io.WriteString(conn, "POST / HTTP/1.1\r\nHost: h\r\nContent-Length: 2000\r\n"+strings.Repeat("a:\r\n", lines)+"\r\n"+strings.Repeat("x\n", 1000))
+			response, err := http.ReadResponse(answers, nil)
+			if err != nil {
+				return false
+			}
+			defer response.Body.Close()
+			return response.StatusCode == http.StatusOK
+		}
+		require.True(t, served(90))
+		require.True(t, served(90))
+		require.False(t, served(2000))
 	}
 }

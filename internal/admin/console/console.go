@@ -43,6 +43,8 @@ type Config struct {
 	URL string
 }
 
+const maxConnections = 1024
+
 // A Console is a port, and what is shown on it.
 type Console struct {
 	config   Config
@@ -106,7 +108,8 @@ func (c *Console) Run(ctx context.Context) {
 	reader := status.NewReader(c.config.Network, c.config.Admin)
 	defer reader.Close()
 	defer c.gateways.Close()
-	go server.Serve(connlimit.Retrying(c.listener)) //nolint:errcheck // It returns only when it is closed.
+	connlimit.BoundRequests(server)
+	go server.Serve(connlimit.New("console", maxConnections).Listener(c.listener, nil)) //nolint:errcheck // It returns only when it is closed.
 
 	for ticks := time.Tick(period); ; {
 		began := time.Now()

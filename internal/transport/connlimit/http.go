@@ -1,19 +1,11 @@
 package connlimit
 
 import (
-	"bytes"
 	"context"
-	"fmt"
 	"net"
 	"net/http"
-	"sync/atomic"
 	"time"
 )
-
-// maxHeadLines bounds a request's head as its bytes do not: net/http keeps 100 bytes for a line of 5.
-const maxHeadLines = 100
-
-var errLongHead = fmt.Errorf("a request's head has more than %d lines", maxHeadLines)
 
 type (
 	connKey   struct{}
@@ -31,15 +23,9 @@ func BoundRequests(server *http.Server) {
 			ctx = connContext(ctx, conn)
 		}
 		c := conn.(*limitedConn)
-		c.head.begin()
 		ctx, cancel := context.WithCancel(context.WithValue(ctx, connKey{}, c))
 		c.cancel.Store(&cancel)
 		return ctx
-	}
-	server.ConnState = func(conn net.Conn, state http.ConnState) {
-		if c, ok := conn.(*limitedConn); ok && state == http.StateIdle && c.head.more.Swap(false) {
-			c.head.begin()
-		}
 	}
 	next := server.Handler
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -49,13 +35,9 @@ func BoundRequests(server *http.Server) {
 			c.serveStream(next, w, r)
 			return
 		}
-		// A pipelined head was read before it was looked for.
-		c.head.reading.Store(false)
-		c.head.more.Store(true)
 		next.ServeHTTP(w, r)
 	})
-	// The server's own answer to "OPTIONS *" would leave the next head uncounted.
-	server.DisableGeneralOptionsHandler = true
+	BoundHeads(server)
 }
 
 func (c *limitedConn) serveStream(next http.Handler, w http.ResponseWriter, r *http.Request) {
@@ -96,32 +78,4 @@ func Trust(ctx context.Context, name string) {
 	if slot, ok := ctx.Value(streamKey{}).(*Slot); ok {
 		slot.trust(name)
 	}
-}
-
-// A headCounter counts the lines of the request head that is being read, if one is.
-type headCounter struct {
-	// more says that the connection has had a request over HTTP/1, so that another head will follow.
-	reading, more    atomic.Bool
-	lines, lineBytes int
-}
-
-func (h *headCounter) begin() {
-	h.lines, h.lineBytes = 0, 0
-	h.reading.Store(true)
-}
-
-func (h *headCounter) count(data []byte) error {
-	for h.reading.Load() {
-		line, rest, whole := bytes.Cut(data, []byte("\n"))
-		if h.lineBytes += len(bytes.TrimSuffix(line, []byte("\r"))); !whole {
-			break
-		}
-		if h.lines > 0 && h.lineBytes == 0 {
-			h.reading.Store(false)
-		} else if h.lines++; h.lines > maxHeadLines {
-			return errLongHead
-		}
-		h.lineBytes, data = 0, rest
-	}
-	return nil
 }

@@ -76,7 +76,7 @@ type limitedConn struct {
 	origin string
 	slot   *Slot
 	// These are used only under BoundRequests.
-	head   headCounter
+	headCounter
 	cancel atomic.Pointer[context.CancelFunc]
 }
 
@@ -106,7 +106,7 @@ func (c *limitedConn) Read(p []byte) (int, error) {
 	} else if plain, ok := errors.AsType[tls.RecordHeaderError](err); ok && plain.Conn != nil {
 		_, _ = plain.Conn.Write([]byte("HTTP/1.0 400 Bad Request\r\n\r\nthis port speaks HTTPS; use an https:// URL\n"))
 	}
-	if err := c.head.count(p[:n]); err != nil {
+	if err := c.count(p[:n]); err != nil {
 		return 0, err
 	}
 	return n, err
