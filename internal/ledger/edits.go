@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/raft"
 )
 
 // Each change of a setting is a line in every node's change log, for good, and costs its caller nothing.
@@ -49,14 +50,16 @@ func (p *editPace) take(e money.Edit) error {
 }
 
 // ended takes the outcome of an edit. If its caller had not seen the record's version, it will send the edit again.
+// That costs nothing, and nor does an edit that this node did not put in the log.
 func (p *editPace) ended(e money.Edit, taken bool, err error) {
 	again := errors.As(err, new(*money.Unseen))
+	unlogged := errors.As(err, new(*raft.NotLeaderError)) || errors.Is(err, raft.ErrOverloaded)
 	switch {
 	case e.ByStaff && again:
 		p.staffUntil.Store(e.Record, time.Now().Add(staffTurn))
 	case e.ByStaff:
 		p.staffUntil.Delete(e.Record)
-	case e.Record != "" && taken && again:
+	case e.Record != "" && taken && (again || unlogged):
 		p.mu.Lock()
 		defer p.mu.Unlock()
 		p.paidUntil[e.Owner] = p.paidUntil[e.Owner].Add(-editInterval)
