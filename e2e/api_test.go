@@ -158,6 +158,7 @@ func TestAPlatformRunsOnTheAPI(t *testing.T) {
 			"DELETE /v1/accounts/acme":                                                         409,
 			"GET /v1/channels?limit=1001":                                                      422,
 			"GET /v1/usage?chanel=answered":                                                    422,
+			"GET /v1/usage?to=0001-01-01T00:00:00Z":                                            422,
 			"GET /v1/usage?channel=":                                                           422,
 			"GET /v1/usage?from=2027-01-05T09:30:00Z":                                          422,
 			"GET /v1/nothing":  404,

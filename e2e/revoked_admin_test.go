@@ -60,3 +60,11 @@ func TestAnAPIRefusesEveryCallOnceItsKeyIsRevoked(t *testing.T) {
 	n.tombola("account", "show", "shop", "--json", "--key", key).into(&account)
 	require.Equal(t, 100, account.Deposit)
 }
+
+func TestAnAPIWhoseKeyIsRevokedRefusesAScrapeBeforeAnyOtherCall(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Gateways: 1, Workers: -1})
+	staff := n.serveAPI()
+	n.revokeAdmin()
+	require.Contains(t, staff.call(403, "GET /metrics")["detail"], `"admin" is revoked`)
+}

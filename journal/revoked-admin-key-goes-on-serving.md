@@ -14,3 +14,8 @@ Tokens can still be managed while the ledger is out, by an API that has met no r
 **Tests.** `TestAConsoleLocksOnceItsKeyIsRevoked`, in Chromium, and `TestAnAPIRefusesEveryCallOnceItsKeyIsRevoked`.
 
 **Cost.** One more read of the ledger for a withdrawal, a new channel or a call on tokens. In an outage, a call on tokens takes 2 s.
+
+## `/metrics` was missed
+
+A model-run test of the fix found that it still answered, until some other call had met the revocation. It asks the ledger nothing, so it now checks the key as the calls on tokens do.
+`TestAnAPIWhoseKeyIsRevokedRefusesAScrapeBeforeAnyOtherCall` shows it. While the ledger is out, a scrape takes 2 s longer.

@@ -40,9 +40,9 @@ func (c channelHealth) Run(ctx context.Context, w io.Writer) error {
 }
 
 type channelUsage struct {
-	Name name      `arg:"" optional:"" help:"The channel. Without it, all of the account's."`
-	From time.Time `help:"The first hour, such as 2027-01-05T09:00:00Z." placeholder:"TIME"`
-	To   time.Time `help:"The hour after the last." placeholder:"TIME"`
+	Name name       `arg:"" optional:"" help:"The channel. Without it, all of the account's."`
+	From time.Time  `help:"The first hour, such as 2027-01-05T09:00:00Z." placeholder:"TIME"`
+	To   *time.Time `help:"The hour after the last." placeholder:"TIME"`
 	Paged
 	Owned
 }

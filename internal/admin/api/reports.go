@@ -4,6 +4,8 @@ import (
 	"context"
 	"time"
 
+	"github.com/danielgtaylor/huma/v2"
+
 	"github.com/tombola-live/tombola/internal/admin/manage"
 	"github.com/tombola-live/tombola/internal/ledger/money"
 )
@@ -14,6 +16,16 @@ type usageQuery struct {
 	From    time.Time `query:"from" doc:"The first hour."`
 	To      time.Time `query:"to" doc:"The hour after the last."`
 	Paged
+
+	to *time.Time
+}
+
+// Resolve tells the year 1 from no time at all.
+func (q *usageQuery) Resolve(ctx huma.Context) []error {
+	if ctx.Query("to") != "" {
+		q.to = &q.To
+	}
+	return nil
 }
 
 func (s *Server) routeReports() {
@@ -33,7 +45,7 @@ func (s *Server) routeReports() {
 			if err != nil {
 				return manage.Usage{}, err
 			}
-			return s.admin.Usage(ctx, manage.UsageQuery{Account: account, Channel: in.Channel, From: in.From, To: in.To, Page: manage.Page(in.Paged)})
+			return s.admin.Usage(ctx, manage.UsageQuery{Account: account, Channel: in.Channel, From: in.From, To: in.to, Page: manage.Page(in.Paged)})
 		})
 	route(s, call{"getStatement", "GET /v1/operators/{name}/statement", ScopeRead, "Account for all of an operator's money", 0},
 		func(ctx context.Context, token Token, in *Named) (manage.Statement, error) {

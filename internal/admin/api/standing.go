@@ -29,9 +29,10 @@ func (s *Server) revocation() error {
 	return nil
 }
 
-// admit refuses a call under a revoked key. Tokens can be managed while the ledger is out, since one may have leaked.
+// admit refuses a call under a revoked key. Tokens can be managed while the ledger is out, since one may have leaked,
+// and metrics can be read. Neither asks the ledger by itself.
 func (s *Server) admit(ctx context.Context, c call) error {
-	if c.scope == ScopeTokens {
+	if c.scope == ScopeTokens || c.id == "getMetrics" {
 		ctx, cancel := context.WithTimeout(ctx, readyTimeout)
 		defer cancel()
 		_ = s.checkKey(ctx) // Only a revocation counts.

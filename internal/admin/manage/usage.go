@@ -12,7 +12,8 @@ import (
 // A UsageQuery selects channels, and the hours from From up to but not including To. Whatever is empty selects all.
 type UsageQuery struct {
 	Account, Channel string
-	From, To         time.Time
+	From             time.Time
+	To               *time.Time
 	Page
 }
 
@@ -43,7 +44,7 @@ type HourUsage struct {
 
 // Usage reports what was listed.
 func (c Client) Usage(ctx context.Context, q UsageQuery) (Usage, error) {
-	if !q.From.Equal(q.From.Truncate(time.Hour)) || !q.To.Equal(q.To.Truncate(time.Hour)) || !q.To.IsZero() && !q.To.After(q.From) {
+	if !q.From.Equal(q.From.Truncate(time.Hour)) || q.To != nil && (!q.To.Equal(q.To.Truncate(time.Hour)) || !q.To.After(q.From)) {
 		return Usage{}, refuse(connect.CodeInvalidArgument, "from and to must be whole hours of UTC, such as 2027-01-05T09:00:00Z, and from must be the earlier")
 	}
 	listed, err := c.ListChannels(ctx, &pb.ListChannelsRequest{Account: q.Account, Name: q.Channel, After: q.After, Limit: q.Limit, Usage: true})
@@ -63,11 +64,11 @@ func (q UsageQuery) sum(hours []*pb.Activity_Usage) (sum ChannelUsage, ms uint64
 		if u.Hour == 0 {
 			// All that is known of this sum is that it comes before the next hour.
 			end := hourOf(hours[i+1])
-			if !q.From.IsZero() || !q.To.IsZero() && q.To.Before(end) {
+			if !q.From.IsZero() || q.To != nil && q.To.Before(end) {
 				sum.Incomplete = q.From.Before(end)
 				continue
 			}
-		} else if hour := hourOf(u); hour.Before(q.From) || !q.To.IsZero() && !hour.Before(q.To) {
+		} else if hour := hourOf(u); hour.Before(q.From) || q.To != nil && !hour.Before(*q.To) {
 			continue
 		} else {
 			sum.Hours = append(sum.Hours, HourUsage{hour, seconds(u.Ms), u.Price})

@@ -25,7 +25,11 @@ func TestAPeriodIsExactOrSaysThatItIsNot(t *testing.T) {
 		{0, 0, 321, false}, {0, 12, 21, false}, {0, 10, 1, false}, {10, 13, 320, false}, {11, 12, 0, false},
 		{9, 0, 320, true}, {0, 9, 0, true},
 	} {
-		got, _ := UsageQuery{From: at(c.from), To: at(c.to)}.sum(hours)
+		query := UsageQuery{From: at(c.from)}
+		if c.to != 0 {
+			query.To = new(at(c.to))
+		}
+		got, _ := query.sum(hours)
 		require.Equal(t, []any{c.want, float64(c.want), c.incomplete}, []any{got.Price, got.Seconds, got.Incomplete}, "%+v", c)
 	}
 }
