@@ -186,7 +186,7 @@ func (p *Payer) awaitBooks(ctx context.Context, name string, enough func() (firs
 
 // buy looks at every account, since a trailer may need new tickets and the next book cannot wait for the next segment.
 func (p *Payer) buy(ctx context.Context) (err error) {
-	var orders []*v1.BuyBooksRequest_Order
+	covers, orders := p.orderCovers()
 	for name, a := range p.accounts {
 		// Re-runs come first, or an account's last coins could all go to jobs that cannot be checked.
 		for _, rerun := range []bool{true, false} {
@@ -206,7 +206,11 @@ func (p *Payer) buy(ctx context.Context) (err error) {
 	}
 	sales := append(bought.GetSales(), make([]*v1.BuyBooksResponse_Sale, len(orders))...)
 	for i, order := range orders {
-		p.take(order, sales[i])
+		if i < len(covers) {
+			p.takeCover(covers[i], sales[i])
+		} else {
+			p.take(order, sales[i])
+		}
 	}
 	return err
 }
@@ -225,8 +229,11 @@ func (p *Payer) wants(a *account, rerun bool) bool {
 		low = a.need.One
 	}
 	newest := k.books[len(k.books)-1]
-	return k.left() < max(low, newest.Prize/4) || newest.tickets > maxTickets*3/4 || newest.Draw <= p.round+p.margin()+p.lead()
+	return k.left() < max(low, newest.Prize/4) || newest.tickets > maxTickets*3/4 || p.ending(newest)
 }
+
+// ending reports whether it is time to buy the book that follows one.
+func (p *Payer) ending(b *book) bool { return b.Draw <= p.round+p.margin()+p.lead() }
 
 func (p *Payer) order(name string, a *account, rerun bool) *v1.BuyBooksRequest_Order {
 	k, now := a.pool(rerun), time.Now()
@@ -251,11 +258,14 @@ func (p *Payer) order(name string, a *account, rerun bool) *v1.BuyBooksRequest_O
 	likely := min(most, cmp.Or(k.granted, most))
 	lasts := ticket.Round(2*float64(likely)/perSecond/roundTime.Seconds()) + 2*p.lead()
 
-	id := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.random.Uint64()), p.random.Uint64())
 	return &v1.BuyBooksRequest_Order{
-		Id: id, Account: name, Rerun: rerun, Least: uint64(least), Most: uint64(most),
+		Id: p.newID(), Account: name, Rerun: rerun, Least: uint64(least), Most: uint64(most),
 		Draw: uint64(p.round + min(lasts, usable) + p.margin()),
 	}
+}
+
+func (p *Payer) newID() []byte {
+	return binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, p.random.Uint64()), p.random.Uint64())
 }
 
 // margin is how many rounds before its draw a book is closed.
@@ -275,8 +285,8 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 		k.refusedAt = time.Now()
 		p.lowFunds(order.GetAccount(), true)
 	}
-	var bought ticket.Book
-	if canon.Unmarshal(sale.GetBook(), &bought) != nil || p.books[bought.ID] != nil {
+	bought, ok := p.bought(sale)
+	if !ok {
 		return
 	}
 	// The ledger grants less than was asked as an account's funds run low.
@@ -291,8 +301,18 @@ func (p *Payer) take(order *v1.BuyBooksRequest_Order, sale *v1.BuyBooksResponse_
 	if order.GetRerun() {
 		lanes = min(max(bought.Prize/(2*a.need.One), 1), maxLanes)
 	}
-	b := newBook(bought, lanes)
-	b.account, b.fromReserve = order.GetAccount(), sale.GetFromReserve()
-	p.books[b.ID], k.books = b, append(k.books, b)
+	k.books = append(k.books, p.open(bought, lanes, order.GetAccount(), sale))
 	p.closeBooks(a, p.stopping)
+}
+
+// bought returns a sale's book, if it has a new one.
+func (p *Payer) bought(sale *v1.BuyBooksResponse_Sale) (b ticket.Book, ok bool) {
+	ok = canon.Unmarshal(sale.GetBook(), &b) == nil && p.books[b.ID] == nil
+	return b, ok
+}
+
+func (p *Payer) open(bought ticket.Book, lanes ticket.Amount, account string, sale *v1.BuyBooksResponse_Sale) *book {
+	b := newBook(bought, lanes)
+	b.account, b.fromReserve, p.books[b.ID] = account, sale.GetFromReserve(), b
+	return b
 }

@@ -44,6 +44,7 @@ type Payer struct {
 	random   *rand.Rand
 	round    ticket.Round
 	accounts map[string]*account
+	covers   map[work.Debt]*cover
 	// books holds every book that may yet have voids. unsaid and tallies hold what the ledger has not been told of books and of workers.
 	books   map[ticket.BookID]*book
 	unsaid  map[*book][]*v1.Slice
@@ -131,6 +132,10 @@ func (p *Payer) unlocked(wait func()) {
 func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	return p.issue(name, rerun, price, worker, job)
+}
+
+func (p *Payer) issue(name string, rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
 	a := p.accounts[name]
 	if a == nil {
 		p.expect(name, Need{All: price, One: price, Jobs: 1}) // A result can be handed in after its account has gone idle.
@@ -145,9 +150,13 @@ func (p *Payer) Issue(name string, rerun bool, price ticket.Amount, worker proof
 	if b == nil {
 		return nil
 	}
+	return p.ticket(b, slice, worker, job)
+}
+
+func (p *Payer) ticket(b *book, slice ticket.Slice, worker proof.Key, job proof.Hash) *work.Pay {
 	pay, tally := &work.Pay{Book: b.Book, Ticket: ticket.Ticket{Book: b.ID, Slice: slice, Worker: worker, Job: job}}, p.tallyOf(worker)
-	p.issued, p.unlodged = p.issued+price, append(p.unlodged, stub{Ticket: &pay.Ticket})
-	tally.Tickets, tally.Value = tally.Tickets+1, tally.Value+uint64(price)
+	p.issued, p.unlodged = p.issued+slice.Size, append(p.unlodged, stub{Ticket: &pay.Ticket})
+	tally.Tickets, tally.Value = tally.Tickets+1, tally.Value+uint64(slice.Size)
 	return pay
 }
 
@@ -186,11 +195,12 @@ func (p *Payer) Advance(round ticket.Round, changed []*v1.Account) {
 			a.first.refusedAt, a.rerun.refusedAt = time.Time{}, time.Time{}
 		}
 	}
-	if round == p.round {
+	if p.retryCovers(changed); round == p.round {
 		return
 	}
 	p.round = round
 	p.standing = slices.DeleteFunc(p.standing, func(l lateVoids) bool { return time.Since(l.at) > standingFor })
+	p.closeCovers(false)
 	for name, a := range p.accounts {
 		idle := a.idle()
 		if p.closeBooks(a, idle); idle {

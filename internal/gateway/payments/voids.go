@@ -80,14 +80,17 @@ func (p *Payer) close(b *book) {
 
 // closeBooks closes all of an account's books, or those that are near their draw.
 func (p *Payer) closeBooks(a *account, all bool) {
-	for _, pool := range []*pool{&a.first, &a.rerun} {
-		pool.books = slices.DeleteFunc(pool.books, func(b *book) bool {
-			if all || b.Draw <= p.round+p.margin() {
-				p.close(b)
-			}
-			return b.lanes == nil
-		})
-	}
+	p.closePool(&a.first, all)
+	p.closePool(&a.rerun, all)
+}
+
+func (p *Payer) closePool(k *pool, all bool) {
+	k.books = slices.DeleteFunc(k.books, func(b *book) bool {
+		if all || b.Draw <= p.round+p.margin() {
+			p.close(b)
+		}
+		return b.lanes == nil
+	})
 }
 
 // Report tells the ledger of void tickets. Each request begins as the one that begin returns, whose Unsettled is the
@@ -165,6 +168,7 @@ func (p *Payer) Close(ctx context.Context, begin func() *v1.ReportRequest) error
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.stopping = true
+	p.closeCovers(true)
 	for _, a := range p.accounts {
 		p.closeBooks(a, true)
 	}

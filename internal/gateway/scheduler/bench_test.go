@@ -33,6 +33,9 @@ func (*instantWorker) Kbps() uint32                                  { return 0 
 func (*instantWorker) Void(*work.Pay, ticket.Amount, v1.Tally_Cause) {}
 
 func (*instantWorker) Voided(*ticket.Ticket) (pending, stands bool) { return false, false }
+func (*instantWorker) SetAside([]work.Debt)                         {}
+func (*instantWorker) MayVoid(work.Debt, ticket.Round) bool         { return true }
+func (*instantWorker) Repay(work.Debt) *work.Pay                    { return nil }
 func (*instantWorker) Abort()                                       {}
 func (*instantWorker) OnDone()                                      {}
 func (*instantWorker) OnDispute()                                   {}

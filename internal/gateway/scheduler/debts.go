@@ -6,7 +6,6 @@ import (
 	"time"
 
 	v1 "github.com/tombola-live/tombola/api/tombola/v1"
-	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -16,21 +15,43 @@ const maxDebts, debtFor = 256, time.Hour
 // A debt is a late result whose own tickets are void. It gets a new one once the ledger has taken that void,
 // its account has a book, and its worker has given as many results in time as it needs.
 type debt struct {
-	worker  *Worker
-	task    work.TaskID
-	account string
-	rerun   bool
-	first   ticket.Ticket
-	price   ticket.Amount
-	needs   int
-	since   time.Time
+	work.Debt
+	worker *Worker
+	task   work.TaskID
+	needs  int
+	since  time.Time
+}
+
+func (t *task) debt(first *Recalled) work.Debt {
+	return work.Debt{First: first.Ticket, Account: t.seg.Account, Rerun: t.purpose != purposeFirst, Price: t.seg.final().Price(t.rate, t.job.profile)}
 }
 
 func (s *Scheduler) owe(t *task, needs int) {
 	first := cmp.Or(t.recalled, t.held())
 	if s.void(t, v1.Tally_CAUSE_LATE); first != nil && t.worker.debts < maxDebts {
 		t.worker.debts++
-		s.debts = append(s.debts, debt{t.worker, t.id, t.seg.Account, t.purpose != purposeFirst, first.Ticket, t.seg.final().Price(t.rate, t.job.profile), needs, s.now})
+		s.debts = append(s.debts, debt{t.debt(first), t.worker, t.id, needs, s.now})
+	}
+}
+
+// coverDebts has money set aside for each result that is earned or may yet be handed in, since its account could run dry meanwhile.
+// A ticket whose link has ended is made void only then.
+func (s *Scheduler) coverDebts() {
+	var debts []work.Debt
+	for _, d := range s.debts {
+		if d.needs == 0 {
+			debts = append(debts, d.Debt)
+		}
+	}
+	tasks := s.recallable()
+	for _, t := range tasks {
+		debts = append(debts, t.debt(t.recalled))
+	}
+	s.payer.SetAside(debts)
+	for _, t := range tasks {
+		if t.pay != nil && s.payer.MayVoid(t.debt(t.recalled), t.firstDraw()) {
+			s.void(t, v1.Tally_CAUSE_UNANSWERED)
+		}
 	}
 }
 
@@ -50,10 +71,10 @@ func (s *Scheduler) payDebt(d debt, stopping bool) bool {
 	w := d.worker
 	if w.onTime < d.needs || w.Banned {
 		return false
-	} else if pending, stands := s.payer.Voided(&d.first); stands || pending && !stopping {
+	} else if pending, stands := s.payer.Voided(&d.First); stands || pending && !stopping {
 		return stands
 	}
-	pay := s.payer.Issue(d.account, d.rerun, d.price, w.Key, d.first.Job)
+	pay := s.payer.Repay(d.Debt)
 	if pay == nil {
 		return false
 	}

@@ -41,6 +41,9 @@ type world struct {
 	tickets                 []*work.Pay
 	rerun, void             map[*work.Pay]bool
 	trimmed                 map[*work.Pay]ticket.Amount
+	// covers holds the debts that are set aside, and whether there was money for each. drawsNear says that no ticket can wait for that.
+	covers    map[work.Debt]bool
+	drawsNear bool
 }
 
 // An outcome is a segment, and what became of it.
@@ -99,6 +102,27 @@ func (w *world) Issue(_ string, rerun bool, price ticket.Amount, worker proof.Ke
 	if w.noBooks || rerun && w.noReruns {
 		return nil
 	}
+	return w.ticket(rerun, price, worker, job)
+}
+
+func (w *world) SetAside(debts []work.Debt) {
+	covers := map[work.Debt]bool{}
+	for _, d := range debts {
+		covers[d] = w.covers[d] || !w.noBooks
+	}
+	w.covers = covers
+}
+
+func (w *world) MayVoid(d work.Debt, _ ticket.Round) bool { return w.covers[d] || w.drawsNear }
+
+func (w *world) Repay(d work.Debt) *work.Pay {
+	if w.noBooks && !w.covers[d] {
+		return nil
+	}
+	return w.ticket(d.Rerun, d.Price, d.First.Worker, d.First.Job)
+}
+
+func (w *world) ticket(rerun bool, price ticket.Amount, worker proof.Key, job proof.Hash) *work.Pay {
 	pay := &work.Pay{Ticket: ticket.Ticket{Slice: ticket.Slice{Offset: ticket.Amount(len(w.tickets)), Size: price}, Worker: worker, Job: job}}
 	w.tickets, w.rerun[pay] = append(w.tickets, pay), rerun
 	return pay

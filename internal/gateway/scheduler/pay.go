@@ -114,6 +114,11 @@ func (s *Scheduler) unsettled(yield func(*task) bool) {
 			}
 		}
 	}
+	for _, t := range s.unanswered {
+		if !yield(t) {
+			return
+		}
+	}
 	for _, seg := range s.segments {
 		for _, t := range seg.failed {
 			if !yield(t) {
@@ -126,9 +131,16 @@ func (s *Scheduler) unsettled(yield func(*task) bool) {
 func (s *Scheduler) firstUnsettled() uint64 {
 	draw := uint64(math.MaxUint64)
 	for t := range s.unsettled {
-		for _, pay := range t.tickets() {
-			draw = min(draw, uint64(pay.Book.Draw))
-		}
+		draw = min(draw, uint64(t.firstDraw()))
+	}
+	return draw
+}
+
+// firstDraw is the earliest of its tickets', or the last that there can be.
+func (t *task) firstDraw() ticket.Round {
+	draw := ticket.Round(math.MaxUint64)
+	for _, pay := range t.tickets() {
+		draw = min(draw, pay.Book.Draw)
 	}
 	return draw
 }

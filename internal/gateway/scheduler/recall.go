@@ -10,8 +10,8 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-// A result can be on its way when its link ends. Its tickets are made void then, since most such workers are dead. But the
-// worker's next link is asked for it, and it is paid with a new ticket if it is earned. See journal/silent-worker-loses-pay.md.
+// A result can be on its way when its link ends. Its tickets are made void once their price is set aside, since most such workers are dead.
+// But the worker's next link is asked for it, and it is paid with a new ticket if it is earned. See journal/silent-worker-loses-pay.md.
 
 // Checking a result takes its source, so tasks are remembered only so long, and only so much of them.
 const recallFor, recallBytes = work.RecallFor, 128 << 20
@@ -33,14 +33,26 @@ func (t *task) held() *Recalled {
 
 // leaveUnanswered takes a cancelled task whose link has ended. A worker that has ignored its recall is not asked again.
 func (s *Scheduler) leaveUnanswered(t *task) {
-	if t.recalled != nil && s.now.After(t.answerBy) {
+	ignored := t.recalled != nil && s.now.After(t.answerBy)
+	if t.recalled = cmp.Or(t.recalled, t.held()); ignored || t.recalled == nil {
+		s.void(t, v1.Tally_CAUSE_UNANSWERED)
 		return
 	}
-	t.recalled = cmp.Or(t.recalled, t.held())
-	if s.void(t, v1.Tally_CAUSE_UNANSWERED); t.recalled != nil {
-		s.unanswered = append(s.unanswered, t)
-		t.job.stranded++
+	s.unanswered = append(s.unanswered, t)
+	t.job.stranded++
+}
+
+// recallable returns the tasks of ended links that may yet be answered, whether or not a new link has been asked.
+func (s *Scheduler) recallable() []*task {
+	tasks := slices.Clone(s.unanswered)
+	for _, w := range s.workers {
+		for _, t := range w.cancelled {
+			if t.recalled != nil {
+				tasks = append(tasks, t)
+			}
+		}
 	}
+	return tasks
 }
 
 // mayCommit reports whether a listing of the job is with the ledger. A result that came now would be a check that is too late to stop it.
@@ -63,6 +75,8 @@ func (s *Scheduler) recall() {
 			}
 			t.recalledAt, t.answerBy, w.tasks[t.id], w.cancelled = s.now, s.now.Add(cancelTimeout), t, append(w.cancelled, t)
 			w.link.Queue(Send{Kind: work.KindRecall, Head: &work.Cancel{ID: t.id}, Owner: t.seg.Owner, Recalled: t.recalled})
+		} else {
+			s.void(t, v1.Tally_CAUSE_UNANSWERED)
 		}
 		return true
 	})
@@ -76,6 +90,7 @@ func (s *Scheduler) forgetUnanswered() {
 			bytes, counted[t.seg] = bytes+len(t.seg.input.Data), true
 		}
 		if bytes > recallBytes || t.seg.age(s.now) > recallFor {
+			s.void(t, v1.Tally_CAUSE_UNANSWERED)
 			s.unanswered = slices.Delete(s.unanswered, i, i+1)
 		}
 	}

@@ -123,18 +123,71 @@ func TestSegmentThatBecomesAGapByTheNetworksFaultCostsNothing(t *testing.T) {
 	require.Zero(t, w.standing(from), symptom)
 }
 
-// Its first ticket was made void when its link ended. See journal/silent-worker-loses-pay.md.
 func TestResultThatIsHandedInIsPaidThoughItsAccountHasRunDry(t *testing.T) {
+	for name, dryAlready := range map[string]bool{"while its worker was away": false, "before its link ended": true} {
+		w := warm(t, 20)
+		_, holder, task := w.silenced()
+		w.noBooks = dryAlready
+		w.Disconnect(holder.Worker)
+		w.run(2 * time.Second)
+		from := len(w.tickets)
+		holder.running, holder.onTime, w.noBooks = nil, onTimePerLate, true
+		w.Connect(holder.Member, false, holder)
+		w.act()
+		holder.deliver(task)
+		holder.frozen = false
+		w.run(time.Minute)
+		require.Equal(t, task.Pay.Ticket.Size, w.stands(task.Pay)+w.standing(from), name)
+		require.Empty(t, w.covers, name)
+		require.False(t, w.Unsettled(), name)
+	}
+}
+
+func TestTicketThatADryAccountCannotCoverIsVoidOnceNoResultCanCome(t *testing.T) {
+	for name, end := range map[string]func(*world, *fakeWorker){
+		"its draw is near":  func(w *world, _ *fakeWorker) { w.drawsNear = true },
+		"it is forgotten":   func(w *world, _ *fakeWorker) { w.run(recallFor) },
+		"its gateway stops": func(w *world, _ *fakeWorker) { w.VoidUnsettled() },
+		"its worker had none": func(w *world, f *fakeWorker) {
+			f.frozen = false
+			w.Connect(f.Member, false, f)
+		},
+		"its worker has another engine": func(w *world, f *fakeWorker) {
+			m := f.Member
+			m.Engine = "another"
+			w.Connect(m, false, f)
+		},
+		"its worker ignores the recall": func(w *world, f *fakeWorker) {
+			w.Connect(f.Member, false, f)
+			w.run(cancelTimeout + time.Second)
+		},
+	} {
+		w := warm(t, 20)
+		_, holder, task := w.silenced()
+		holder.running, w.noBooks = nil, true
+		w.Disconnect(holder.Worker)
+		w.run(2 * time.Second)
+		require.False(t, w.void[task.Pay], name)
+		require.True(t, w.Unsettled(), name)
+		end(w, holder)
+		w.run(2 * time.Second)
+		require.True(t, w.void[task.Pay], name)
+		require.False(t, w.Unsettled(), name)
+	}
+}
+
+// Only its first ticket has money behind it, and that cannot stand through its draw. See journal/handed-in-result-finds-account-dry.md.
+func TestResultThatIsHandedInAfterItsDrawIsPaidThoughItsAccountWasDryAllAlong(t *testing.T) {
 	const symptom = "an honest result went unpaid"
 	if knownbug.Fails(t, symptom) {
 		return
 	}
 	w := warm(t, 20)
 	_, holder, task := w.silenced()
-	w.Disconnect(holder.Worker)
-	w.run(2 * time.Second)
 	from := len(w.tickets)
-	holder.running, holder.onTime, w.noBooks = nil, onTimePerLate, true
+	holder.running, holder.onTime, w.noBooks, w.drawsNear = nil, onTimePerLate, true, true
+	w.Disconnect(holder.Worker)
+	w.run(time.Minute)
 	w.Connect(holder.Member, false, holder)
 	w.act()
 	holder.deliver(task)

@@ -104,7 +104,7 @@ func (s *Scheduler) takeLate(t *task) {
 		s.owe(t, onTimePerLate)
 		return
 	}
-	if t.recalled != nil {
+	if t.recalled != nil && t.pay == nil {
 		s.owe(t, 0)
 	}
 	if t.rescued && t.pay != nil {

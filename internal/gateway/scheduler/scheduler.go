@@ -53,6 +53,12 @@ type Payer interface {
 	Void(pay *work.Pay, stands ticket.Amount, cause v1.Tally_Cause)
 	// Voided says what has become of the void of a whole ticket: the ledger has yet to answer, or it came too late.
 	Voided(t *ticket.Ticket) (pending, stands bool)
+	// SetAside keeps the price of these debts, and of no others, from being spent.
+	SetAside(debts []work.Debt)
+	// MayVoid reports whether that has been done for a debt, or a ticket with that draw can wait no longer.
+	MayVoid(d work.Debt, draw ticket.Round) bool
+	// Repay is Issue for a debt.
+	Repay(d work.Debt) *work.Pay
 }
 
 // A Send is one message to a worker. If it has an Expiry it must not leave later, though the process be paused meanwhile.
@@ -201,6 +207,7 @@ func (s *Scheduler) sweep() {
 	s.forgetUnanswered()
 	s.recall()
 	s.payDebts(false)
+	s.coverDebts()
 	s.findUsualCapacity()
 	if len(s.workers) > 0 {
 		slices.SortFunc(s.workers, func(a, b *Worker) int { return cmp.Compare(a.speed(), b.speed()) })

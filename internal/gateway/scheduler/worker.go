@@ -134,6 +134,7 @@ func (s *Scheduler) Disconnect(w *Worker) {
 	}
 	w.link, w.cancelled, w.congested = nil, nil, false
 	clear(w.tasks)
+	s.coverDebts()
 }
 
 // Update applies a change on the ledger, or a referee's verdict. Only a new link changes a worker's engine.

@@ -1,0 +1,101 @@
+package payments
+
+import (
+	"slices"
+	"time"
+
+	v1 "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/internal/protocol/work"
+)
+
+// voidRounds is how long before its draw a ticket must be made void, so that a report tells the ledger in time.
+const voidRounds = ticket.WorkerMargin + 1
+
+// A cover keeps a debt's price in escrow, as a book of its own. Nothing else can spend that, and all of it goes back if the debt lapses.
+// A slice of a shared book would not do, since a void comes back only by the luck of the draw.
+type cover struct {
+	work.Debt
+	pool
+}
+
+// SetAside covers these debts, and no others.
+func (p *Payer) SetAside(debts []work.Debt) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	lapsed := p.covers
+	p.covers = make(map[work.Debt]*cover, len(debts))
+	for _, d := range debts {
+		if p.covers[d] = lapsed[d]; lapsed[d] == nil {
+			p.covers[d] = &cover{Debt: d}
+		}
+	}
+	for d, c := range lapsed {
+		if p.covers[d] == nil {
+			p.closePool(&c.pool, true)
+		}
+	}
+}
+
+// MayVoid reports whether a debt is covered, or the ticket that stands for it meanwhile can wait no longer for its draw.
+func (p *Payer) MayVoid(d work.Debt, draw ticket.Round) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.covers[d]
+	return c != nil && len(c.books) > 0 || draw <= p.round+voidRounds
+}
+
+// Repay is Issue for a debt. It uses the debt's cover, if that has its book.
+func (p *Payer) Repay(d work.Debt) *work.Pay {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	c := p.covers[d]
+	if c == nil || len(c.books) == 0 {
+		return p.issue(d.Account, d.Rerun, d.Price, d.First.Worker, d.First.Job)
+	}
+	delete(p.covers, d)
+	slice, _ := c.books[0].cut(d.Price, p.random) // It is the whole book.
+	return p.ticket(c.books[0], slice, d.First.Worker, d.First.Job)
+}
+
+// orderCovers leaves half of a request to the books of segments.
+func (p *Payer) orderCovers() (covers []*cover, orders []*v1.BuyBooksRequest_Order) {
+	for _, c := range p.covers {
+		if len(orders) == maxOrders/2 || p.stopping {
+			break
+		} else if c.dry() || len(c.books) > 0 && !p.ending(c.books[0]) {
+			continue
+		}
+		covers, orders = append(covers, c), append(orders, &v1.BuyBooksRequest_Order{
+			Id: p.newID(), Account: c.Account, Rerun: c.Rerun, Least: uint64(c.Price), Most: uint64(c.Price), Draw: uint64(p.round) + p.rules.GetBookRounds(),
+		})
+	}
+	return covers, orders
+}
+
+// takeCover ends a cover's order. The new book takes the place of one that is near its draw.
+func (p *Payer) takeCover(c *cover, sale *v1.BuyBooksResponse_Sale) {
+	bought, ok := p.bought(sale)
+	if !ok {
+		c.refusedAt = time.Now()
+		return
+	}
+	p.closePool(&c.pool, true)
+	c.books = append(c.books, p.open(bought, 1, c.Account, sale))
+	p.closePool(&c.pool, p.stopping || p.covers[c.Debt] != c)
+}
+
+// retryCovers lets the covers of accounts that have changed ask again, so that they come before any new segment.
+func (p *Payer) retryCovers(changed []*v1.Account) {
+	for _, c := range p.covers {
+		if c.dry() && slices.ContainsFunc(changed, func(a *v1.Account) bool { return a.GetName() == c.Account }) {
+			c.refusedAt = time.Time{}
+		}
+	}
+}
+
+func (p *Payer) closeCovers(all bool) {
+	for _, c := range p.covers {
+		p.closePool(&c.pool, all)
+	}
+}
