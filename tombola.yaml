@@ -34,6 +34,8 @@ gateway:
   network: network.json
   # This gateway's key, from `tombola network issue gateway NAME`.
   key: gateway.key
+  # Keeps disputes until the ledger has them. "" means gateway-data for gateway.key, beside it or in systemd's StateDirectory.
+  dir: ""
   # For viewers, publishers and HTTP uploads, over HTTP/1.1 or HTTP/2.
   http: 127.0.0.1:8080
   # The same over TLS. "" turns it off.

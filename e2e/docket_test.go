@@ -4,6 +4,8 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -60,6 +62,50 @@ func TestAFailedCheckOutlastsItsGatewayAndBindsTheSameBytesInAnotherBroadcast(t 
 		files, _ := filepath.Glob(filepath.Join(n.Ledgers[0].DataDir(), "evidence", "*"))
 		return len(files) == 3
 	})
+}
+
+// One output fails its check while neither a referee nor a ledger node runs. Each disk that has had the dispute is then lost in turn.
+func TestADisputeOutlastsTheDeathOfItsGatewayInAnOutageAndThenEveryDisk(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 3, Gateways: 2, Workers: 2, Rules: checkingAll()})
+	referee, cheat, gateway := n.Referees[0], n.Workers[0], n.Gateways[0]
+	honest, err := engine.New(n.Network)
+	require.NoError(t, err)
+	held := &heldEngine{Engine: wrongEngine{honest, new(atomic.Int64)}}
+	hold := held.hold("news")
+	n.impersonate(cheat, func(cfg *worker.Config) { cfg.Engine = held })
+	referee.Kill()
+	b := n.broadcaster("news", gateway)
+	eventually(t, "both workers", func() bool { return n.metric(gateway, "workers") == 2 })
+	var flight sync.WaitGroup
+	defer flight.Wait()
+	flight.Go(func() { b.push(b.next()) })
+	<-hold.reached
+	for _, ledger := range n.Ledgers {
+		ledger.Kill()
+	}
+	close(hold.opened)
+	unfiled := func() int {
+		files, _ := filepath.Glob(filepath.Join(gateway.DataDir(), "disputes", "*.evidence.v1"))
+		return len(files)
+	}
+	eventually(t, "both parties' evidence on the gateway's disk", func() bool {
+		open := n.metric(gateway, "open_disputes")
+		return open >= 2 && unfiled() == open
+	})
+	gateway.Kill()
+	require.NoError(t, cluster.Start(bounded(t), append(slices.Clone(n.Ledgers), gateway)...))
+	eventually(t, "the ledger to take it", func() bool { return unfiled() == 0 })
+	gateway.Kill()
+	for _, ledger := range n.Ledgers {
+		ledger.Kill()
+		require.NoError(t, os.RemoveAll(ledger.DataDir()))
+		require.NoError(t, cluster.Start(bounded(t), ledger))
+	}
+
+	require.NoError(t, referee.Start())
+	eventually(t, "a conviction", func() bool { return len(n.inspect().Convictions) > 0 })
+	require.Equal(t, cheat.Key[:], n.inspect().Convictions[0].Worker)
 }
 
 // The nodes had no room for its evidence. While it is open, all of its worker's jobs are bought twice.

@@ -18,16 +18,20 @@ Every gateway checks all the work of a worker with an open dispute. A referee ta
 It is outside the replicated log, for three reasons. A source would hold up the tickets that listings wait for. A dispute can be filed with no quorum, which is when the worst cases arose. And rulings only rise, so copies merge without an order.
 A node that missed a ruling cannot reopen it, and a dispute that is heard twice does no harm.
 
-**What is left.** A gateway has no disk. If it is killed before any ledger node or referee has had the dispute, nothing that knew of it remains.
-A disk would shorten that time from an outage's length to a sync's, but not to nothing: the gateway can die between reading a receipt and any write. To everybody else that is a gateway that died just before the receipt came, and no referee has found anything.
-The segment's next gateway checks every job, so one cheat still gets nothing listed. `TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody` shows the loss, and is marked as expected to fail.
-Nodes also do not copy disputes from each other, so one is lost if every node is replaced before a referee has ruled. That was not attempted, for lack of time. `TestAnOpenDisputeOutlastsTheReplacementOfEveryNode` is marked for it.
+That left a dispute in memory alone while no node could be reached, and a gateway that was killed then lost it. A disk had been put off, because it cannot close the window, only shorten it from an outage to a sync.
+Now a gateway writes each dispute to `gateway.dir`, in the nodes' own format, while it sends it. It removes the files once a majority has it, and reads what is left before it serves. No node waits for that disk.
+A config that names no folder gets one beside its key, or in systemd's state folder, so the shipped unit needs no change. Only if that cannot be written either does the gateway run without, and say so: refusing to start would stop a read-only deployment that worked before.
+
+**What no gateway can do.** It can die between reading a receipt and the end of the first write or send. To everybody else that is a gateway that died just before the receipt came, and no referee has found anything.
+A gateway that reaches nobody and then loses its disk is the same case. The segment's next gateway checks every job, so one cheat still gets nothing listed.
 
 ## Tests
 
 `TestAFailedCheckOutlastsItsGatewayAndBindsTheSameBytesInAnotherBroadcast` in `e2e`, `TestAWorkerThatIsAccusedAtAnotherGatewayIsCheckedUntilTheRuling` in `internal/gateway/scheduler`, and the tests of `internal/ledger/docket`.
+For the disk: `TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody` there, `TestAGatewayFindsAFolderForItsDisputes` in `internal/gateway`, and `TestADisputeOutlastsTheDeathOfItsGatewayInAnOutageAndThenEveryDisk` in `e2e`.
+On real processes, with the ledger and the referee down and the gateway killed 0.5 s after the check, the cheat went free without the disk, and is convicted with it.
 
 ## Cost
 
-A new service, `DocketService`, and a folder `disputes/` with files of version 1. Each gateway and referee holds one more connection to each ledger node, and makes four small calls a second on it. A dispute costs each node up to three synced files for each party.
+A new service, `DocketService`, and a folder `disputes/` with files of version 1. Each gateway and referee holds one more connection to each ledger node, and makes four small calls a second on it. A dispute costs each node up to three synced files for each party, and its gateway as many.
 With no referee, both parties' work runs twice for up to a day. A gateway that stops waits up to 10 s more if the ledger's nodes have not taken its disputes.

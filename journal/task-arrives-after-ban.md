@@ -17,9 +17,22 @@ A link that has delivered everything is left alone, so an outage of the ledger c
 
 A deadline that the worker enforces had been called the only cure. It is none: the worker in question is a cheat.
 
-**What no gateway can do.** A task that has reached a paused worker's machine, or a proxy of its own, is read whenever that worker likes. A gateway that is itself paused cannot reset a link, and only TCP's timeout then holds.
-Such a task gains its worker nothing: it is cancelled once the ban is known, its result is dropped, and a convict's wins are held. The audit sees only when a task is read, so it keeps its two allowances for these.
-`TestAWorkerThatIsPausedOverItsBanReadsNoTaskAfterwards` shows the first, and is marked as expected to fail.
+## A paused worker: no fix is possible
+
+A task that has reached a paused worker's machine, or a proxy of its own, is read whenever that worker likes.
+
+Take any protocol, and a run in which a worker gets a segment. Some message is the last that it needs for that. In a second run, all is the same until its machine has received that message. The worker then sleeps, is caught for an earlier output, and wakes a minute later.
+The gateway cannot tell the two runs apart until that message has left, so it sends it in both. After that the segment depends only on bytes that the cheat's machine holds. So only a gateway that gives nobody any work prevents the late read.
+
+| Idea | Why it fails |
+|---|---|
+| Reset the link at the ban | Tried on Linux: the reader gets the bytes that had come, and only then the reset |
+| Seal the source, and send its key when the worker asks | The key is then the last message, and waits in the same buffer |
+| A deadline in the task, or a worker that asks for its own standing first | Only the worker could enforce it, and it has read the task by then |
+
+The segment was given, and had arrived, before the 10 s were over. It gains its worker nothing: it is cancelled once the ban is known, its result is dropped, and a convict's wins are held.
+A gateway that is itself paused cannot reset a link, and only TCP's timeout then holds. The audit sees only when a task is read, so it keeps its two allowances for these.
+`TestAWorkerThatIsPausedOverItsBanReadsNoTaskAfterwards` shows the late read, and stays marked as expected to fail.
 
 ## Tests
 

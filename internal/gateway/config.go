@@ -17,6 +17,8 @@ type Config struct {
 	Network string `yaml:"network"`
 	// Key is the path of the gateway's key file.
 	Key string `yaml:"key"`
+	// Dir is the folder for disputes that the ledger does not have yet. Empty means one that is named after Key.
+	Dir string `yaml:"dir"`
 	// HTTP is the address for viewers, publishers and HTTP uploads.
 	HTTP string `yaml:"http"`
 	// HTTPS is an address that serves the same over TLS. Empty turns it off.

@@ -1,5 +1,5 @@
 // Package gateway is the process that takes segments in, has workers transcode them, and
-// serves the playlists. It keeps nothing on disk. This package only wires its parts together.
+// serves the playlists. It keeps only unfiled disputes on disk. This package only wires its parts together.
 package gateway
 
 import (
@@ -21,6 +21,7 @@ import (
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/internal/transport"
@@ -34,6 +35,7 @@ type gateway struct {
 	config  Config
 	id      *identity.Identity
 	ledger  *client.Client
+	docket  *docket.Docket
 	readers *readers.Queue
 	cores   cores.Governor
 	memory  *budget.Budget
@@ -73,7 +75,8 @@ func open(config Config) (*gateway, error) {
 		Receiving: g.Link.Receiving,
 	})
 	g.Admission = admission.New(g.Store.Keeps())
-	return g, nil
+	g.docket, err = openDocket(config, network.Key, g.ledger, g.memory)
+	return g, err
 }
 
 // join has the ledger certify this incarnation's key, and waits for the ledger if it is down.
@@ -100,7 +103,7 @@ func (g *gateway) join(ctx context.Context) error {
 	g.Playlists.LeastBroadcast = uint64(max(first.GetRestoredUnixMs(), 0))
 	g.Fleet = fleet.New(fleet.Config{
 		Network: g.Network.Key, Name: g.id.Certificate.Name, Incarnation: g.Incarnation, Rules: first.GetRules(),
-		Registry: g.Registry, Ledger: g.ledger, Events: g.Events,
+		Registry: g.Registry, Ledger: g.ledger, Events: g.Events, Docket: g.docket,
 	})
 	g.Peers = peers.New(peers.Config{
 		Network: g.Network.Key, Identity: g.id, URL: g.config.URL, Registry: g.Registry, Playlists: g.Playlists, Store: g.Store,

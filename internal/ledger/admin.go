@@ -25,7 +25,7 @@ func (s *service) GetNode(context.Context, *pb.GetNodeRequest) (*pb.GetNodeRespo
 	for g := range raft.GroupID(1 + s.network.PlaylistGroups) {
 		status := s.node.Status(g)
 		reply.Groups = append(reply.Groups, &pb.GetNodeResponse_Group{
-			Id: uint32(g), Leading: status.Leading, Serving: status.Serving, Term: status.Term,
+			Id: uint32(g), Leading: status.Leading, Serving: status.Serving && (g != moneyGroup || s.hasDisputes()), Term: status.Term,
 			Leader: &pb.Member{Name: status.Leader.Name, Address: status.Leader.Address},
 		})
 	}

@@ -79,8 +79,8 @@ var callers = map[string][]proof.Role{
 	api.LedgerServiceReleaseWithdrawalsProcedure: admin,
 
 	api.DocketServiceFileDisputeProcedure:  {proof.RoleReferee, proof.RoleGateway},
-	api.DocketServiceListDisputesProcedure: {proof.RoleReferee, proof.RoleGateway},
-	api.DocketServiceGetDisputeProcedure:   {proof.RoleReferee},
+	api.DocketServiceListDisputesProcedure: {proof.RoleReferee, proof.RoleGateway, proof.RoleLedger},
+	api.DocketServiceGetDisputeProcedure:   {proof.RoleReferee, proof.RoleLedger},
 }
 
 type (

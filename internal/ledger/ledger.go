@@ -114,7 +114,9 @@ func run(ctx context.Context, cfg Config) error {
 	tasks.Go(func() error { return changes.Run(ctx) })
 	go s.watchDisk(ctx, cfg.Dir, filepath.Dir(changeLog))
 	go s.watchEvidence(ctx)
-	go s.copyEvidence(ctx, client.New(network, id))
+	peers := client.New(network, id)
+	go s.copyEvidence(ctx, peers)
+	go disputes.Copy(ctx, docket.Nodes{Addresses: s.peers, Client: peers.Dockets()})
 	go disputes.Run(ctx)
 	tasks.Go(func() error {
 		return s.port.Serve(port, listener, id.ServerTLS(network.Key), s.handler(),
@@ -188,5 +190,27 @@ func (s *service) serving() error {
 	if s.machine.Stats().RoundMs == 0 {
 		return errors.New("the ledger has no rules yet")
 	}
+	if !s.hasDisputes() {
+		return errors.New("this node is copying the disputes of the others")
+	}
 	return nil
+}
+
+// hasDisputes reports whether this node has caught up with the others' dockets, so that the next can be replaced.
+// It is for a node whose groups serve, since only that knows its peers.
+func (s *service) hasDisputes() bool {
+	if !s.copiedDisputes.Load() && s.docket.HasCopied(s.peers()) {
+		s.copiedDisputes.Store(true)
+	}
+	return s.copiedDisputes.Load()
+}
+
+// peers returns the addresses of the other members.
+func (s *service) peers() (addresses []string) {
+	for _, m := range s.node.Members() {
+		if m.Name != s.name {
+			addresses = append(addresses, m.Address)
+		}
+	}
+	return addresses
 }

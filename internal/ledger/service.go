@@ -36,7 +36,8 @@ type service struct {
 	voids     voidWait
 	edits     editPace
 	// disk is the folder's, and fullest is that or the change log's.
-	disk, fullest atomic.Pointer[vfs.DiskUsage]
+	disk, fullest  atomic.Pointer[vfs.DiskUsage]
+	copiedDisputes atomic.Bool
 }
 
 func callerOf(ctx context.Context) *moneyv1.Caller {

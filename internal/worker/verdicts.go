@@ -29,8 +29,7 @@ const (
 
 // checkVerdictFolder makes a referee's folder, and fails if that cannot be written.
 func checkVerdictFolder(dir string) error {
-	probe := filepath.Join(dir, "probe")
-	if err := errors.Join(os.MkdirAll(dir, 0o700), durable.WriteFile(probe, nil, 0o600), os.RemoveAll(probe)); err != nil {
+	if err := durable.MakeFolder(dir); err != nil {
 		return fmt.Errorf("worker.dir: a referee keeps its verdicts in %s; name a folder that it can write, such as /var/lib/tombola/referee: %w", dir, err)
 	}
 	return nil

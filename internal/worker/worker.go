@@ -121,7 +121,7 @@ func Run(ctx context.Context, cfg Config) (err error) {
 		w.ledger = cfg.WrapLedger(ledger)
 	}
 	if w.wallet == nil {
-		w.docket = docket.New(w.network.Key, ledger.Dockets())
+		w.docket = docket.New(docket.Config{Network: w.network.Key, Nodes: docket.Nodes{Addresses: ledger.Nodes, Client: ledger.Dockets()}})
 	}
 	return w.serve(ctx)
 }

@@ -94,7 +94,7 @@ func (n *Node) ConfigFile() string { return filepath.Join(n.Dir(), "tombola.yaml
 // KeyFile is the path of the node's key.
 func (n *Node) KeyFile() string { return filepath.Join(n.Dir(), "node.key") }
 
-// DataDir is the disk of a ledger node or a worker.
+// DataDir is the node's disk.
 func (n *Node) DataDir() string { return filepath.Join(n.Dir(), "data") }
 
 // LogFile collects the output of all the node's runs.
@@ -157,7 +157,7 @@ func (n *Node) WriteConfig() error {
 		maps.Copy(section, Settings{"network_key": "../../network.key", "dir": "data", "listen": n.listen(linkPort)})
 	case Gateway:
 		maps.Copy(section, Settings{
-			"link": n.listen(linkPort), "advertise_link": n.Link(),
+			"dir": "data", "link": n.listen(linkPort), "advertise_link": n.Link(),
 			"http": n.listen(httpPort), "url": n.URL(),
 			"rtmp": n.listen(rtmpPort), "srt": n.listen(srtPort),
 		})

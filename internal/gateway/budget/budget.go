@@ -166,6 +166,16 @@ func (h *Hold) Resize(size int) error {
 	return nil
 }
 
+// Count sets the hold's size to bytes that are in memory already, so it is never refused.
+func (h *Hold) Count(size int) {
+	b := h.budget
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	a := b.account(h.owner)
+	b.set(h.owner, a, a.used+size-h.size, a.reserved)
+	h.size = size
+}
+
 // Share lets another goroutine keep the bytes: it then takes one more Release to free them. Only one of those who keep them may change the size.
 func (h *Hold) Share() { h.sharers.Add(1) }
 

@@ -42,6 +42,7 @@ type Config struct {
 	Registry    *registry.Registry
 	Ledger      *client.Client
 	Events      *webhook.Events
+	Docket      *docket.Docket
 }
 
 // A Fleet is safe for concurrent use.
@@ -78,12 +79,11 @@ type Load struct {
 // New returns a fleet with no links. It takes posts at once, and acts on them while Run runs.
 func New(config Config) *Fleet {
 	f := &Fleet{
-		config: config, mailbox: make(chan func(), mailboxEvents), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
+		config: config, docket: config.Docket, mailbox: make(chan func(), mailboxEvents), wake: make(chan struct{}, 1), stopped: make(chan struct{}),
 		Payer: payments.New(config.Ledger, config.Incarnation.Key(), config.Rules, secretRandom(), config.Events.LowFunds),
 		links: map[proof.Key]*link{}, verdicts: map[proof.Key]int{},
 	}
 	f.scheduler = scheduler.New(f.Payer, secretRandom())
-	f.docket = docket.New(config.Network, config.Ledger.Dockets())
 	f.publish()
 	return f
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
 	"github.com/tombola-live/tombola/internal/media/segment"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
@@ -43,7 +44,9 @@ type rig struct {
 
 func newRig(t testing.TB) *rig {
 	network := proof.NewSigner()
-	r := &rig{Fleet: New(Config{Network: network.Key(), Incarnation: identity.New(), Ledger: client.New(&identity.Network{Key: network.Key()}, identity.New())}), linked: make(chan *link)}
+	ledger := client.New(&identity.Network{Key: network.Key()}, identity.New())
+	disputes := docket.New(docket.Config{Network: network.Key(), Nodes: docket.Nodes{Addresses: ledger.Nodes}})
+	r := &rig{Fleet: New(Config{Network: network.Key(), Incarnation: identity.New(), Ledger: ledger, Docket: disputes}), linked: make(chan *link)}
 	r.scheduler = scheduler.New(freePayer{}, secretRandom())
 	r.scheduler.Fresh(time.Now().Add(time.Hour))
 	listener, err := transport.Listen("127.0.0.1:0")

@@ -5,6 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"slices"
+	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -17,7 +20,6 @@ import (
 	api "github.com/tombola-live/tombola/api/tombola/v1/tombolav1connect"
 	"github.com/tombola-live/tombola/internal/identity"
 	"github.com/tombola-live/tombola/internal/ledger/money"
-	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/proof"
 	"github.com/tombola-live/tombola/proof/canon"
 )
@@ -28,6 +30,8 @@ var network = proof.Key{1}
 type host struct {
 	dir   string
 	store atomic.Pointer[Store]
+	// fetches counts the calls for evidence.
+	fetches atomic.Int64
 }
 
 func call[Request, Reply any](ctx context.Context, h *host, method func(*Store, context.Context, Request) (Reply, error), request Request) (none Reply, _ error) {
@@ -50,6 +54,7 @@ func (h *host) ListDisputes(ctx context.Context, r *pb.ListDisputesRequest) (*pb
 }
 
 func (h *host) GetDispute(ctx context.Context, r *pb.GetDisputeRequest) (*pb.Dispute, error) {
+	h.fetches.Add(1)
 	return call(ctx, h, (*Store).GetDispute, r)
 }
 
@@ -60,11 +65,58 @@ func (h *host) start(t *testing.T) *Store {
 	return s
 }
 
-func follow(t *testing.T, hosts []*host) (*Docket, context.CancelFunc) {
-	d := New(network, []api.DocketServiceClient{hosts[0], hosts[1], hosts[2]})
+// join starts a node that copies from the others, until it is stopped.
+func (h *host) join(t *testing.T, hosts []*host) (stop func()) {
+	ctx, cancel := context.WithCancel(t.Context())
+	go h.start(t).Copy(ctx, nodesOf(func() []*host { return slices.DeleteFunc(slices.Clone(hosts), func(o *host) bool { return o == h }) }))
+	return func() {
+		cancel()
+		h.store.Store(nil)
+		synctest.Wait()
+	}
+}
+
+func (h *host) address() string { return fmt.Sprintf("%p", h) }
+
+func nodesOf(hosts func() []*host) Nodes {
+	var known sync.Map
+	return Nodes{
+		Addresses: func() (all []string) {
+			for _, h := range hosts() {
+				known.Store(h.address(), h)
+				all = append(all, h.address())
+			}
+			return all
+		},
+		Client: func(address string) api.DocketServiceClient {
+			h, _ := known.Load(address)
+			return h.(*host)
+		},
+	}
+}
+
+func follow(t *testing.T, hosts []*host, options ...func(*Config)) (*Docket, context.CancelFunc) {
+	config := Config{Network: network, Nodes: nodesOf(func() []*host { return hosts }), MaxBytes: 1 << 20}
+	for _, option := range options {
+		option(&config)
+	}
+	d := New(config)
 	ctx, stop := context.WithCancel(t.Context())
 	go d.Run(ctx, func(*View) {})
 	return d, stop
+}
+
+// withOutbox reads a gateway's folder anew at each start.
+func withOutbox(t *testing.T, disk *host) func(*Config) {
+	return func(c *Config) { c.Outbox = disk.start(t) }
+}
+
+func requireHeard(t *testing.T, referee *Docket, receipt *proof.Receipt, output string) {
+	t.Helper()
+	require.True(t, referee.View().Accused[receipt.Worker], "the dispute was lost")
+	got, _, err := referee.Evidence(t.Context(), receipt)
+	require.NoError(t, err)
+	require.Equal(t, []string{"source", output}, []string{string(got.Source), string(got.WorkerOutput)})
 }
 
 func signed(output string) (*proof.Receipt, *pb.Evidence) {
@@ -115,7 +167,8 @@ func TestADisputeOutlastsItsGatewayAndEveryNodesRestart(t *testing.T) {
 		require.Empty(t, view.Accused)
 		require.Equal(t, []bool{true, false, false}, []bool{view.Failed("news", wrong.Output), view.Failed("news", right.Output), view.Failed("sport", wrong.Output)})
 
-		s := hosts[1].start(t)
+		hosts[1].join(t, hosts)
+		s := hosts[1].store.Load()
 		time.Sleep(time.Second)
 		synctest.Wait()
 		require.Zero(t, s.evidenceBytes)
@@ -205,26 +258,85 @@ func TestADisputeThatEveryNodeRefusesAccusesNobodyForLong(t *testing.T) {
 	})
 }
 
-// A gateway has no disk. See journal/evidence-lost.md.
 func TestADisputeOutlastsAGatewayThatIsKilledWhileItReachesNobody(t *testing.T) {
-	const symptom = "the dispute was lost"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
-		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
-		gateway, kill := follow(t, hosts)
+		hosts, disk := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}, &host{dir: t.TempDir()}
+		gateway, kill := follow(t, hosts, withOutbox(t, disk))
 		receipt, evidence := signed("wrong")
+		right, others := signed("right")
 		gateway.Accuse(receipt, nil, evidence)
+		gateway.Accuse(right, nil, others)
+		gateway.Rule(right, Cleared)
 		time.Sleep(time.Second)
 		kill()
 		synctest.Wait()
+		restarted, _ := follow(t, hosts, withOutbox(t, disk))
+		require.True(t, restarted.View().Failed("news", receipt.Output), "it knows before it serves")
 		for _, h := range hosts {
 			h.start(t)
 		}
-		restarted, _ := follow(t, hosts)
+		referee, _ := follow(t, hosts)
 		time.Sleep(time.Minute)
-		require.True(t, restarted.View().Accused[receipt.Worker], symptom)
+		require.Equal(t, map[proof.Key]bool{receipt.Worker: true}, restarted.View().Accused)
+		requireHeard(t, referee, receipt, "wrong")
+		files, _ := os.ReadDir(disk.dir)
+		require.Empty(t, files)
+	})
+}
+
+func TestUnfiledEvidenceIsOnTheDiskOrCountedAndBounded(t *testing.T) {
+	for _, diskWorks := range []bool{true, false} {
+		synctest.Test(t, func(t *testing.T) {
+			hosts, disk := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}, &host{dir: t.TempDir()}
+			var held atomic.Int64
+			gateway, _ := follow(t, hosts, withOutbox(t, disk), func(c *Config) {
+				c.Holds, c.MaxBytes = func(bytes int) { held.Store(int64(bytes)) }, 2500
+			})
+			if !diskWorks {
+				require.NoError(t, os.Remove(disk.dir))
+			}
+			output := strings.Repeat("x", 1000)
+			var receipts []*proof.Receipt
+			for range 10 {
+				receipt, evidence := signed(output)
+				gateway.Accuse(receipt, nil, evidence)
+				receipts = append(receipts, receipt)
+				time.Sleep(time.Second)
+			}
+			if diskWorks {
+				require.Zero(t, held.Load())
+			} else {
+				require.EqualValues(t, len("source")+3*len(output), held.Load())
+				receipts = receipts[:3]
+			}
+			hosts[0].start(t)
+			hosts[1].start(t)
+			time.Sleep(time.Second)
+			require.Zero(t, held.Load(), "a node that is down holds nothing here")
+			require.Len(t, gateway.View().Open, 10)
+			for _, receipt := range receipts {
+				requireHeard(t, gateway, receipt, output)
+			}
+		})
+	}
+}
+
+func TestNodesThatAreAddedAreFiledWithAndHeard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		all := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
+		var named atomic.Int64
+		named.Store(1)
+		growing := func(c *Config) { c.Nodes = nodesOf(func() []*host { return all[:named.Load()] }) }
+		gateway, _ := follow(t, nil, growing)
+		referee, _ := follow(t, nil, growing)
+		time.Sleep(time.Second)
+		all[1].start(t)
+		all[2].start(t)
+		named.Store(3)
+		receipt, evidence := signed("wrong")
+		gateway.Accuse(receipt, nil, evidence)
+		time.Sleep(time.Second)
+		requireHeard(t, referee, receipt, "wrong")
 	})
 }
 
@@ -242,27 +354,59 @@ func TestEvidenceThatAMajorityDidNotKeepIsLostThoughANodeIsDown(t *testing.T) {
 	})
 }
 
-// Nodes do not copy disputes from each other. See journal/evidence-lost.md.
 func TestAnOpenDisputeOutlastsTheReplacementOfEveryNode(t *testing.T) {
-	const symptom = "the dispute was lost"
-	if knownbug.Fails(t, symptom) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
 		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
+		var stops []func()
 		for _, h := range hosts {
-			h.start(t)
+			stops = append(stops, h.join(t, hosts))
 		}
-		gateway, _ := follow(t, hosts)
+		gateway, kill := follow(t, hosts)
 		receipt, evidence := signed("wrong")
+		barred, _ := signed("barred")
 		gateway.Accuse(receipt, nil, evidence)
-		for _, h := range hosts {
+		gateway.Rule(barred, Rejected)
+		filed := time.Now()
+		require.NoError(t, gateway.Flush(t.Context()))
+		kill()
+		for i, h := range hosts {
 			time.Sleep(time.Minute)
+			stops[i]()
 			h.dir = t.TempDir()
-			h.start(t)
+			h.join(t, hosts)
 		}
 		referee, _ := follow(t, hosts)
 		time.Sleep(time.Minute)
-		require.True(t, referee.View().Accused[receipt.Worker], symptom)
+		requireHeard(t, referee, receipt, "wrong")
+		require.True(t, referee.View().Failed("news", barred.Output))
+		require.WithinDuration(t, filed, referee.View().Open[0].FiledAt, time.Second, "copies that were younger would keep it for ever")
+		require.WithinDuration(t, filed, (&host{dir: hosts[2].dir}).start(t).records[proof.Sum(canon.Marshal(receipt))].filedAt, time.Second)
+	})
+}
+
+func TestANodeHasCopiedOnlyOnceItMakesAMajorityWithItsSources(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}, {dir: t.TempDir()}}
+		hosts[0].join(t, hosts)
+		s, peers := hosts[0].store.Load(), []string{hosts[1].address(), hosts[2].address()}
+		time.Sleep(time.Minute)
+		require.False(t, s.HasCopied(peers))
+		hosts[1].start(t)
+		time.Sleep(time.Second)
+		require.True(t, s.HasCopied(peers))
+	})
+}
+
+func TestANodeWithNoRoomFetchesEvidenceOnce(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		roomy, full := &host{dir: t.TempDir()}, (&host{dir: t.TempDir()}).start(t)
+		full.fits = func(uint64) bool { return false }
+		receipt, evidence := signed("wrong")
+		require.NoError(t, roomy.start(t).file(&pb.Dispute{Receipt: canon.Marshal(receipt), Evidence: evidence}, time.Now()))
+		go roomy.store.Load().Run(t.Context())
+		go full.Copy(t.Context(), nodesOf(func() []*host { return []*host{roomy} }))
+		time.Sleep(10 * sweepEvery)
+		require.True(t, full.Accused()[receipt.Worker])
+		require.EqualValues(t, 1, roomy.fetches.Load())
 	})
 }

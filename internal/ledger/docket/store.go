@@ -1,6 +1,6 @@
 // Package docket keeps disputes on the ledger's nodes, so that one outlasts its gateway and the absence of referees.
 //
-// A Store is one node's share. A Docket is a gateway's or a referee's view of all of them.
+// A Store is one node's copy, or what a gateway has yet to file. A Docket is a gateway's or a referee's view of all of them.
 package docket
 
 import (
@@ -9,9 +9,11 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"maps"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -57,6 +59,8 @@ type Store struct {
 	records       map[proof.Hash]record
 	era, serial   uint64
 	evidenceBytes uint64
+	// copied holds the peers whose whole list this node has been through.
+	copied map[string]bool
 }
 
 type record struct {
@@ -65,11 +69,13 @@ type record struct {
 	filedAt       time.Time
 	serial        uint64
 	evidenceBytes uint64
+	// crowdedOut says that there was no room for its evidence, which is then not copied again.
+	crowdedOut bool
 }
 
 // OpenStore reads a node's folder, or makes it.
 func OpenStore(dir string, network proof.Key, fits func(bytes uint64) bool) (*Store, error) {
-	s := &Store{dir: dir, network: network, fits: fits, records: map[proof.Hash]record{}, era: rand.Uint64() | 1}
+	s := &Store{dir: dir, network: network, fits: fits, records: map[proof.Hash]record{}, copied: map[string]bool{}, era: rand.Uint64() | 1}
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
@@ -92,7 +98,7 @@ func (s *Store) load(file fs.DirEntry) {
 	d, err := read(filepath.Join(s.dir, file.Name()))
 	info, failure := file.Info()
 	if err = errors.Join(err, failure); err != nil {
-		slog.Warn("could not read a dispute; the other nodes have it", "file", file.Name(), "error", err)
+		slog.Warn("could not read a dispute", "file", file.Name(), "error", err)
 		return
 	}
 	id, r := proof.Sum(d.Receipt), record{receipt: d.Receipt, ruling: d.Ruling, filedAt: info.ModTime()}
@@ -142,21 +148,27 @@ func check(network proof.Key, d *pb.Dispute) error {
 
 // FileDispute implements the DocketService.
 func (s *Store) FileDispute(_ context.Context, d *pb.Dispute) (*pb.FileDisputeResponse, error) {
+	return &pb.FileDisputeResponse{}, s.file(d, time.Now())
+}
+
+// file keeps a dispute that was first filed at that time, here or elsewhere.
+func (s *Store) file(d *pb.Dispute, at time.Time) error {
 	if err := check(s.network, d); err != nil {
-		return nil, money.Refuse(money.Invalid, "%v", err)
+		return money.Refuse(money.Invalid, "%v", err)
 	}
 	s.writing.Lock()
 	defer s.writing.Unlock()
 	id := proof.Sum(d.Receipt)
 	r, known := s.records[id]
 	if !known && len(s.records) >= maxDisputes && !s.makeRoom() {
-		return nil, money.Refuse(money.Full, "this node has %d disputes that await a referee, which is its limit", maxDisputes)
+		return money.Refuse(money.Full, "this node has %d disputes that await a referee, which is its limit", maxDisputes)
 	}
 	if !known || d.Ruling > r.ruling {
-		r.receipt, r.ruling, r.filedAt = d.Receipt, d.Ruling, time.Now()
+		r.receipt, r.ruling, r.filedAt = d.Receipt, d.Ruling, at
 		if err := write(s.path(id, claimSuffix), &pb.Dispute{Receipt: d.Receipt, Ruling: d.Ruling}); err != nil {
-			return nil, err
+			return err
 		}
+		_ = os.Chtimes(s.path(id, claimSuffix), at, at) // Without that, a restart only makes it younger.
 		s.show(id, r)
 	}
 	var err error
@@ -164,16 +176,16 @@ func (s *Store) FileDispute(_ context.Context, d *pb.Dispute) (*pb.FileDisputeRe
 	case r.ruling != Open && r.evidenceBytes > 0:
 		err, r.evidenceBytes = os.RemoveAll(s.path(id, evidenceSuffix)), 0
 	case r.ruling != Open || r.evidenceBytes > 0 || len(d.Evidence.GetSource()) == 0:
-		return &pb.FileDisputeResponse{}, nil
+		return nil
 	case !s.makeRoomForEvidence(d.Receipt, size):
-		return nil, money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence")
+		err, r.crowdedOut = money.Refuse(money.Full, "this node keeps the dispute, but has no room for its evidence"), true
 	default:
 		if err = write(s.path(id, evidenceSuffix), d); err == nil {
 			r.evidenceBytes = size
 		}
 	}
 	s.show(id, r)
-	return &pb.FileDisputeResponse{}, err
+	return err
 }
 
 // makeRoomForEvidence drops the newest evidence against the worker that has the most, while that is more than this one would have.
@@ -199,7 +211,7 @@ func (s *Store) makeRoomForEvidence(receipt []byte, size uint64) bool {
 		if held[most]-r.evidenceBytes < held[signer(receipt)]+size || os.RemoveAll(s.path(id, evidenceSuffix)) != nil {
 			return false
 		}
-		r.evidenceBytes = 0
+		r.evidenceBytes, r.crowdedOut = 0, true
 		s.show(id, r)
 	}
 	return true
@@ -238,6 +250,25 @@ func (s *Store) remove(id proof.Hash) {
 	defer s.mu.Unlock()
 	s.evidenceBytes -= s.records[id].evidenceBytes
 	delete(s.records, id)
+}
+
+// others returns the disputes that are none of these.
+func (s *Store) others(filings []*filing) []proof.Hash {
+	s.mu.Lock()
+	rest := maps.Clone(s.records)
+	s.mu.Unlock()
+	for _, f := range filings {
+		delete(rest, f.id)
+	}
+	return slices.Collect(maps.Keys(rest))
+}
+
+func (s *Store) forget(ids []proof.Hash) {
+	s.writing.Lock()
+	defer s.writing.Unlock()
+	for _, id := range ids {
+		s.remove(id)
+	}
 }
 
 // Run removes old disputes until ctx ends.

@@ -34,6 +34,15 @@ func Create(path string, write func(draft string) error) error {
 	return inFolder(path, func() error { return os.Link(draft, path) })
 }
 
+// MakeFolder makes a private folder if it is missing, and fails if no file can be written there.
+func MakeFolder(dir string) error {
+	probe := filepath.Join(dir, "probe")
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return err
+	}
+	return errors.Join(WriteFile(probe, nil, 0o600), os.RemoveAll(probe))
+}
+
 // Remove deletes a file for good.
 func Remove(path string) error { return inFolder(path, func() error { return os.Remove(path) }) }
 

@@ -48,9 +48,9 @@ const (
 type DocketServiceClient interface {
 	// Gateway or referee. It answers once the dispute is on the disk. A ruling is never taken back.
 	FileDispute(context.Context, *v1.Dispute) (*v1.FileDisputeResponse, error)
-	// Gateway or referee. The disputes have no evidence.
+	// Gateway, referee or ledger node. The disputes have no evidence.
 	ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error)
-	// Referee. An open dispute with its evidence.
+	// Referee or ledger node. An open dispute with its evidence.
 	GetDispute(context.Context, *v1.GetDisputeRequest) (*v1.Dispute, error)
 }
 
@@ -124,9 +124,9 @@ func (c *docketServiceClient) GetDispute(ctx context.Context, req *v1.GetDispute
 type DocketServiceHandler interface {
 	// Gateway or referee. It answers once the dispute is on the disk. A ruling is never taken back.
 	FileDispute(context.Context, *v1.Dispute) (*v1.FileDisputeResponse, error)
-	// Gateway or referee. The disputes have no evidence.
+	// Gateway, referee or ledger node. The disputes have no evidence.
 	ListDisputes(context.Context, *v1.ListDisputesRequest) (*v1.ListDisputesResponse, error)
-	// Referee. An open dispute with its evidence.
+	// Referee or ledger node. An open dispute with its evidence.
 	GetDispute(context.Context, *v1.GetDisputeRequest) (*v1.Dispute, error)
 }
 

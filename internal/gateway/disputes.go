@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/tombola-live/tombola/internal/gateway/budget"
+	"github.com/tombola-live/tombola/internal/ledger/client"
+	"github.com/tombola-live/tombola/internal/ledger/docket"
+	"github.com/tombola-live/tombola/internal/process/durable"
+	"github.com/tombola-live/tombola/proof"
+)
+
+// defaultDir is named after the key file, since gateways may share a folder. A systemd unit may write only its state folder.
+func defaultDir(key string) string {
+	state, _, _ := strings.Cut(os.Getenv("STATE_DIRECTORY"), ":")
+	return filepath.Join(cmp.Or(state, filepath.Dir(key)), strings.TrimSuffix(filepath.Base(key), ".key")+"-data")
+}
+
+// openDocket takes up the disputes that an earlier run could not file.
+func openDocket(config Config, network proof.Key, ledger *client.Client, memory *budget.Budget) (*docket.Docket, error) {
+	dir := filepath.Join(cmp.Or(config.Dir, defaultDir(config.Key)), "disputes")
+	var outbox *docket.Store
+	err := durable.MakeFolder(dir)
+	if err == nil {
+		outbox, err = docket.OpenStore(dir, network, func(uint64) bool { return true })
+	}
+	if err != nil && config.Dir != "" {
+		return nil, fmt.Errorf("gateway.dir: name a folder that the gateway can write: %w", err)
+	} else if err != nil { // A config that names no folder may be on a machine that has none.
+		slog.Warn("this gateway has no folder, so a crash loses the disputes that the ledger does not have yet; set gateway.dir to one that it can write", "error", err)
+	}
+	return docket.New(docket.Config{
+		Network: network, Nodes: docket.Nodes{Addresses: ledger.Nodes, Client: ledger.Dockets()},
+		Outbox: outbox, Holds: memory.Hold("the docket").Count, MaxBytes: memory.Limit(),
+	}), nil
+}

@@ -1,0 +1,255 @@
+package docket
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"slices"
+	"time"
+
+	"connectrpc.com/connect"
+	"google.golang.org/protobuf/proto"
+
+	pb "github.com/tombola-live/tombola/api/tombola/v1"
+	"github.com/tombola-live/tombola/internal/process/pace"
+	"github.com/tombola-live/tombola/proof"
+	"github.com/tombola-live/tombola/proof/canon"
+)
+
+// refusedFor leaves a gateway the time to bring a dispute to a referee itself.
+const refusedFor = time.Minute
+
+// A filing is a dispute or a ruling on its way to a majority of the nodes. The others copy it from those.
+type filing struct {
+	id proof.Hash
+	// dispute is replaced by one without evidence once the outbox has it.
+	dispute *pb.Dispute
+	// written says that the outbox has been given it, and kept that it took it.
+	written, kept bool
+	// took has the nodes that have answered, and whether each kept it.
+	took map[string]bool
+}
+
+// Accuse files an output that has failed a check. It never waits.
+func (d *Docket) Accuse(receipt *proof.Receipt, beside []proof.Profile, evidence *pb.Evidence) {
+	dispute := &pb.Dispute{Receipt: canon.Marshal(receipt), Evidence: evidence}
+	for i := range beside {
+		dispute.Beside = append(dispute.Beside, canon.Marshal(&beside[i]))
+	}
+	d.file(dispute)
+}
+
+// Rule files a ruling. It never waits.
+func (d *Docket) Rule(receipt *proof.Receipt, ruling pb.Dispute_Ruling) {
+	d.file(&pb.Dispute{Receipt: canon.Marshal(receipt), Ruling: ruling})
+}
+
+func (d *Docket) file(dispute *pb.Dispute) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	id := proof.Sum(dispute.Receipt)
+	if r, known := d.own[id]; known && r.ruling >= dispute.Ruling {
+		return
+	}
+	if len(d.own) >= maxDisputes {
+		least, _ := leastNeeded(d.own)
+		delete(d.own, least)
+	}
+	if _, known := d.own[id]; known || len(d.own) < maxDisputes {
+		d.own[id] = record{receipt: dispute.Receipt, ruling: dispute.Ruling, filedAt: time.Now()}
+	}
+	if dispute.Evidence != nil && d.evidenceBytes() > d.config.MaxBytes {
+		slog.Warn("neither the ledger nor the disk takes disputes as fast as they come, so one is filed without its evidence")
+		dispute = &pb.Dispute{Receipt: dispute.Receipt}
+	}
+	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool { return f.id == id })
+	d.filings = slices.Delete(d.filings, 0, max(len(d.filings)+1-maxDisputes, 0))
+	d.filings = append(d.filings, &filing{id: id, dispute: dispute, took: map[string]bool{}})
+	d.stir()
+	signal(d.changed)
+}
+
+// resume takes up what an earlier run left in the outbox.
+func (d *Docket) resume() {
+	d.config.Outbox.sweep(time.Now())
+	for id, r := range d.config.Outbox.records {
+		d.own[id] = r
+		d.filings = append(d.filings, &filing{id: id, dispute: &pb.Dispute{Receipt: r.receipt, Ruling: r.ruling}, written: true, kept: true, took: map[string]bool{}})
+	}
+	slices.SortFunc(d.filings, func(a, b *filing) int { return d.own[a.id].filedAt.Compare(d.own[b.id].filedAt) })
+}
+
+// evidenceBytes is what the filings have in memory. The disputes of a segment share its source.
+func (d *Docket) evidenceBytes() (total int) {
+	counted := map[string]bool{}
+	for _, f := range d.filings {
+		if e := f.dispute.Evidence; e != nil {
+			if total += len(e.WorkerOutput); !counted[string(e.SourceStatement)] {
+				counted[string(e.SourceStatement)], total = true, total+len(e.Source)
+			}
+		}
+	}
+	return total
+}
+
+// stir follows each change to the filings, or to who can take them. It needs the lock.
+func (d *Docket) stir() {
+	close(d.stirred)
+	d.stirred = make(chan struct{})
+	if d.config.Holds != nil {
+		d.config.Holds(d.evidenceBytes() + d.sendingBytes)
+	}
+}
+
+// await returns once ready, which is called with the lock, reports true. It reports false if ctx has ended.
+func (d *Docket) await(ctx context.Context, ready func() bool) bool {
+	for ctx.Err() == nil {
+		d.mu.Lock()
+		done, stirred := ready(), d.stirred
+		d.mu.Unlock()
+		if done {
+			return true
+		}
+		select {
+		case <-stirred:
+		case <-ctx.Done():
+		}
+	}
+	return false
+}
+
+func (d *Docket) oldest(match func(*filing) bool) *filing {
+	if i := slices.IndexFunc(d.filings, match); i >= 0 {
+		return d.filings[i]
+	}
+	return nil
+}
+
+// keep makes the outbox hold what the filings do. No node waits for it, so a disk that hangs costs only memory.
+func (d *Docket) keep(ctx context.Context) {
+	outbox := d.config.Outbox
+	var next *filing
+	var finished []proof.Hash
+	for d.await(ctx, func() bool {
+		next, finished = d.oldest(func(f *filing) bool { return !f.written }), outbox.others(d.filings)
+		return next != nil || len(finished) > 0
+	}) {
+		if next == nil {
+			outbox.forget(finished)
+			continue
+		}
+		err := outbox.file(next.dispute, time.Now())
+		if err != nil {
+			slog.Error("could not write a dispute to gateway.dir, so only memory has it until the ledger does", "error", err)
+		}
+		d.mu.Lock()
+		if next.written, next.kept = true, err == nil; next.kept {
+			next.dispute = &pb.Dispute{Receipt: next.dispute.Receipt, Ruling: next.dispute.Ruling}
+		}
+		d.stir()
+		d.mu.Unlock()
+	}
+}
+
+// pass gives a node the filings, one at a time, while it answers lists.
+func (d *Docket) pass(ctx context.Context, address string) {
+	var next *filing
+	var seen filing
+	for d.await(ctx, func() bool {
+		if next = d.oldest(func(f *filing) bool { _, answered := f.took[address]; return !answered }); next != nil {
+			seen = *next
+		}
+		return next != nil && d.answering[address]
+	}) {
+		err := d.send(ctx, address, &seen)
+		seen = filing{}
+		switch connect.CodeOf(err) {
+		case connect.CodeInvalidArgument, connect.CodeResourceExhausted, connect.CodeFailedPrecondition:
+			slog.Warn("a ledger node did not keep a dispute", "error", err)
+		default:
+			if err != nil {
+				pace.Sleep(ctx, askEvery)
+				continue
+			}
+		}
+		d.mu.Lock()
+		next.took[address] = err == nil
+		d.finish()
+		d.mu.Unlock()
+	}
+}
+
+func (d *Docket) send(ctx context.Context, address string, f *filing) error {
+	dispute := f.dispute
+	if f.kept && dispute.Ruling == Open {
+		// Evidence that the disk has lost leaves the claim.
+		if whole, err := d.config.Outbox.GetDispute(ctx, &pb.GetDisputeRequest{Receipt: dispute.Receipt}); err == nil && check(d.config.Network, whole) == nil {
+			dispute = whole
+		}
+	}
+	count := func(bytes int) {
+		d.mu.Lock()
+		defer d.mu.Unlock()
+		d.sendingBytes += bytes
+		d.stir()
+	}
+	bytes := 2 * proto.Size(dispute) // It is there encoded too.
+	count(bytes)
+	defer count(-bytes)
+	ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
+	defer cancel()
+	_, err := d.config.Nodes.Client(address).FileDispute(ctx, dispute)
+	return err
+}
+
+// answers counts the nodes that have answered a filing, and those that kept it.
+func (f *filing) answers(nodes []string) (answered, kept int) {
+	for _, address := range nodes {
+		if took, ok := f.took[address]; took {
+			answered, kept = answered+1, kept+1
+		} else if ok {
+			answered++
+		}
+	}
+	return answered, kept
+}
+
+// finish drops the filings that a majority has, or all have answered. It needs the lock.
+func (d *Docket) finish() {
+	nodes := d.config.Nodes.Addresses()
+	d.filings = slices.DeleteFunc(d.filings, func(f *filing) bool {
+		answered, kept := f.answers(nodes)
+		if kept == 0 && answered == len(nodes) {
+			time.AfterFunc(refusedFor, func() { d.closeIfUnkept(f.id) })
+		}
+		return 2*kept > len(nodes) || answered == len(nodes)
+	})
+	d.stir()
+}
+
+// closeIfUnkept ends a dispute that every node has refused. No referee would ever hear of it.
+func (d *Docket) closeIfUnkept(id proof.Hash) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	for _, listed := range d.listed {
+		if listed[id].receipt != nil {
+			return
+		}
+	}
+	if r, known := d.own[id]; known && r.ruling == Open {
+		r.ruling = Rejected
+		d.own[id] = r
+		signal(d.changed)
+	}
+}
+
+// Flush returns once a majority of the nodes have answered all that was filed here.
+func (d *Docket) Flush(ctx context.Context) error {
+	if !d.await(ctx, func() bool {
+		nodes := d.config.Nodes.Addresses()
+		return d.oldest(func(f *filing) bool { answered, _ := f.answers(nodes); return 2*answered <= len(nodes) }) == nil
+	}) {
+		return errors.New("the ledger's nodes did not take its disputes")
+	}
+	return nil
+}
