@@ -19,6 +19,7 @@ import (
 	"github.com/tombola-live/tombola/internal/devnet/cluster"
 	"github.com/tombola-live/tombola/internal/protocol/push"
 	"github.com/tombola-live/tombola/internal/publisher"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 	"github.com/tombola-live/tombola/internal/worker"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
@@ -53,6 +54,46 @@ func TestGapsAreShownWhileOnlyTheMoneyGroupIsOut(t *testing.T) {
 	_, err := v.read(n.Gateways[0], "240p")
 	require.NoError(t, err, "the playlist group answers")
 	require.Greater(t, v.next, sent.Position, "a segment that was sent 6 s ago is neither listed nor a gap")
+}
+
+const unplaced = "the second upload has no place"
+
+// requireGapAfterAMove has the second of three uploads refused by a gateway that is cut off from its playlist group.
+func requireGapAfterAMove(t *testing.T, fromPeersToo bool) {
+	n, relay := startWithCuttableGateway(t, "tombola-playlist/")
+	cutOff, healthy := n.Gateways[0], n.Gateways[1]
+	c, v := n.createChannel("moves"), n.viewer("moves")
+	require.NoError(t, uploadClip(bounded(t), cutOff, c.StreamKey, 0))
+	if fromPeersToo {
+		healthy.Pause()
+	}
+	relay.cut.Store(true)
+	require.ErrorContains(t, uploadClip(bounded(t), cutOff, c.StreamKey, 1), "503")
+	if fromPeersToo {
+		cutOff.Kill()
+		healthy.Resume()
+		relay.cut.Store(false)
+		require.NoError(t, cluster.Start(bounded(t), cutOff)) // It keeps the second copy.
+	}
+	eventually(t, "the third upload to be listed", func() bool { return uploadClip(bounded(t), healthy, c.StreamKey, 2) == nil })
+	entries, err := v.read(healthy, "240p")
+	require.NoError(t, err)
+	require.Len(t, entries, 3, unplaced)
+	require.True(t, entries[1].gap)
+}
+
+func TestASegmentThatReachedACutOffGatewayIsAGapThoughItsEncoderMoves(t *testing.T) {
+	t.Parallel()
+	requireGapAfterAMove(t, false)
+}
+
+// See journal/positions-of-a-cut-off-gateway.md.
+func TestASegmentThatReachedAGatewayThatReachesNobodyIsAGapThoughItsEncoderMoves(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, unplaced) {
+		return
+	}
+	requireGapAfterAMove(t, true)
 }
 
 // To the two gateways that are left, this is a cut between their site and the one with most of the ledger.

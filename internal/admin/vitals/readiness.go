@@ -26,10 +26,13 @@ type Readiness struct {
 	Channels int `json:"channels"`
 }
 
+// Reaches reports whether the gateway is in touch with a playlist group.
+func (r *Readiness) Reaches(group int) bool { return group < len(r.Groups) && r.Groups[group] }
+
 // Lacks says what keeps the gateway from serving the channels of a playlist group. It is empty if nothing does.
 func (r *Readiness) Lacks(group int) string {
 	switch {
-	case group >= len(r.Groups) || !r.Groups[group]:
+	case !r.Reaches(group):
 		return "it cannot reach the channel's playlist group"
 	case !r.Money:
 		return "it cannot reach the ledger's money group"

@@ -105,7 +105,11 @@ func (c *Client) Ask(ctx context.Context, address string) (*Report, error) {
 }
 
 func get[T any](ctx context.Context, c *Client, address, path string) (*T, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, "https://"+address+path, nil)
+	return call[T](ctx, c, http.MethodGet, address, path, nil)
+}
+
+func call[T any](ctx context.Context, c *Client, method, address, path string, content io.Reader) (*T, error) {
+	request, err := http.NewRequestWithContext(ctx, method, "https://"+address+path, content)
 	if err != nil {
 		return nil, err
 	}

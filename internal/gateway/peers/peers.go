@@ -63,6 +63,8 @@ type Watch struct {
 	backlogs              []backlog
 	// passingOn says that publishers should take their segments to a gateway that has workers.
 	passingOn atomic.Bool
+	// positions has an *unreported for each channel that has one.
+	positions sync.Map
 }
 
 // New returns a watch, which asks nobody until it is run.
@@ -93,7 +95,7 @@ func (w *Watch) Run(ctx context.Context, sendAway func(cause func(channel string
 		if f.undecided(&own) || w.Draining() {
 			asked = askedPeers
 		}
-		answers := w.ask(ctx, client, others, asked)
+		answers := w.ask(ctx, client, &own, others, asked)
 		if w.survey.expire(time.Now()); w.Draining() {
 			return // Its encoders are given successors instead.
 		}
@@ -116,16 +118,22 @@ func (w *Watch) others() []*v1.Gateway {
 	return slices.DeleteFunc(slices.Clone(w.Registry.Gateways()), func(g *v1.Gateway) bool { return g.GetName() == w.Identity.Certificate.Name })
 }
 
-// ask returns the answers that a few gateways, picked at random, give in time.
-func (w *Watch) ask(ctx context.Context, client *vitals.Client, others []*v1.Gateway, asked int) []*vitals.Readiness {
+// ask returns the answers that a few gateways, picked at random, give in time. The first to reach a group that this one lacks is given its positions.
+func (w *Watch) ask(ctx context.Context, client *vitals.Client, own *vitals.Readiness, others []*v1.Gateway, asked int) []*vitals.Readiness {
 	ctx, cancel := context.WithTimeout(ctx, askTimeout)
 	defer cancel()
 	answers := make([]*vitals.Readiness, min(len(others), asked))
 	var asks sync.WaitGroup
+	var relaying sync.Mutex
 	for i, picked := range rand.Perm(len(others))[:len(answers)] {
 		asks.Go(func() {
-			answers[i], _ = client.AskReadiness(ctx, others[picked].GetLinkAddress()) // Nobody is sent to a gateway that does not answer.
-			w.survey.note(time.Now(), others[picked].GetUrl(), answers[i])
+			address := others[picked].GetLinkAddress()
+			answers[i], _ = client.AskReadiness(ctx, address) // Nobody is sent to a gateway that does not answer.
+			if w.survey.note(time.Now(), others[picked].GetUrl(), answers[i]); answers[i] != nil && slices.Contains(own.Groups, false) {
+				relaying.Lock()
+				defer relaying.Unlock()
+				w.relay(ctx, client, address, own, answers[i])
+			}
 		})
 	}
 	asks.Wait()

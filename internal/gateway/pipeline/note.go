@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/gateway/peers"
 	"github.com/tombola-live/tombola/internal/ingest"
 	"github.com/tombola-live/tombola/internal/ledger/playlink"
 	"github.com/tombola-live/tombola/internal/ledger/playlist"
@@ -15,6 +16,15 @@ type notedSegment struct {
 	broadcast uint64
 	position  proof.Position
 	whole     bool
+}
+
+// track has an encoder's position reported through another gateway, should this one be cut off. A publisher takes its own there.
+func (p *Pipeline) track(in *ingest.Segment) (forget func()) {
+	if !in.Delegated {
+		return func() {}
+	}
+	now := in.Stream.Snapshot()
+	return p.Peers.Track(peers.Position{Header: in.Header, Upload: in.Upload, End: expectedEnd(in, now), Whole: now.Trailer != nil})
 }
 
 // Note implements ingest.Noter. It tells the playlist group of a segment that this gateway does not take now, so that its gap is on time if no other does.

@@ -25,6 +25,7 @@ var errNoWorkers = fmt.Errorf("%w: it has no workers", ingest.ErrUnavailable)
 
 // run processes a segment, and once more at its end if it could not be followed. arriving ends the wait for that end.
 func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result, error) {
+	forget := p.track(a.request())
 	r, err := p.process(ctx, arriving, a)
 	in := a.request()
 	if errors.Is(err, errWantsWhole) {
@@ -37,6 +38,8 @@ func (p *Pipeline) run(ctx, arriving context.Context, a *arrival) (ingest.Result
 	}
 	if errors.Is(err, ingest.ErrUnavailable) {
 		p.Note(ctx, in)
+	} else {
+		forget()
 	}
 	if err != nil && in.Delegated && in.Stream.Snapshot().Err != nil && arriving.Err() == nil {
 		_ = p.Playlists.Abort(ctx, &in.Header) // If this fails, the lease runs out.

@@ -39,7 +39,8 @@ func Handler(ctx context.Context, incarnation proof.Key, watch *peers.Watch, wor
 		report.Engines, report.Unspent = workforce.Engines(), workforce.Unspent()
 		return report
 	}
-	return vitals.WithChannels(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), func(name string) vitals.Channel {
+	forPeers := vitals.WithNotes(vitals.WithReadiness(vitals.Handler(report), watch.Readiness), watch.PassNotes)
+	return vitals.WithChannels(forPeers, func(name string) vitals.Channel {
 		observe()
 		return channels.health(name, time.Now())
 	})
