@@ -18,12 +18,16 @@ import (
 
 // restoreAlone puts a backup on a network's one ledger node, redoes nothing, and leaves all other nodes running.
 func (n *network) restoreAlone(backup string) {
+	n.restorePaused(backup)
+	n.tombola("ledger", "release").ok()
+}
+
+func (n *network) restorePaused(backup string) {
 	node := n.Ledgers[0]
 	node.Kill()
 	require.NoError(n.t, os.RemoveAll(node.DataDir()))
 	tombola(n.t, "ledger", "create", "--from-backup", backup, "--member", node.Name+"="+node.Link(), "--config", node.ConfigFile()).ok()
 	require.NoError(n.t, cluster.Start(bounded(n.t), node))
-	n.tombola("ledger", "release").ok()
 }
 
 func (n *network) jobsDone() (jobs int) {

@@ -6,5 +6,22 @@
 Now a gateway sends what it has collected only after a later read of the money group, which a restored ledger refuses. It also drops its answers when a poll fails, since their numbers could name other notices after a restore.
 The test is `TestAGatewayThatHasNotHeardOfARestoreSendsNothingUnderOldIDs`. It costs one read for each round of events, no events while the money group is out, and repeats after an outage.
 
-**Still open.** A broadcast that began after the backup gets no end, and one that was on air at the backup and has since ended gets a second, `lost`. The change log has only the money group's changes, so a restored ledger knows of neither. Gateways could tell it, but only those that ran through the restore.
-The cure is to log starts and ends too, which was not tried. `TestABroadcastThatBeganAfterTheBackupGetsItsEnd` is marked as failing. After a restore, a service should ask for `channels?state=live`.
+## No end, or two
+
+**How it showed.** A broadcast that began after the backup got no end. One that was on air at the backup, and had since ended, got a second, `lost`.
+
+**Cause.** The restored ledger knew only what it had announced by the backup. The change log had only the money group's changes.
+
+**Fix.** Each node now writes a line to its change log for each start and end that the webhook has taken. `redo` gives each channel's last to its playlist group, which drops the notices up to that one, and ends a broadcast that it has forgotten.
+The lines need no serial, since a channel's notices have an order of their own: by broadcast, and then by how often it has resumed. A restored ledger finds its broadcasts lost 12 s after it starts, long before staff have run `redo`, so it hands out no notice until its release.
+
+| Considered | Why not |
+|---|---|
+| Gateways remember what they have sent | Only those that ran from the start of the broadcast through the restore would know |
+| Logging a notice when it is made | An end that was made and not yet delivered would then never be sent |
+| Passing the lines through the money group | It would keep state for the playlist groups, and a node would have to carry it on from there |
+
+**Tests.** `TestEveryBroadcastGetsOneEndThroughARestore` in `e2e`, and `TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard` in the playlist package. The first replaces the test that was marked as failing, which threw the change log away and ran no `redo`.
+
+**Cost.** About 120 bytes of change log for each start and end. No event of any kind is sent between a restore and its release. An admin's key may now open the playlist link, for that one command.
+An event that the service took in the last moment before the ledger was lost may be in no log, and so may count as not taken.

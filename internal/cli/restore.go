@@ -11,6 +11,7 @@ import (
 	tombolav1 "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/changelog"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlink"
 )
 
 type ledgerRedo struct {
@@ -68,6 +69,10 @@ func (c ledgerRedo) Run(ctx context.Context, w io.Writer) error {
 		}
 		if len(plan.Missing) > 0 && !c.SkipMissing {
 			return fmt.Errorf("the files lack %s; add another node's change log, or give --skip-missing if they are lost", plan.Missing[0])
+		}
+		// This comes first, since the changes may revoke the key.
+		if err := playlink.CatchUp(ctx, network, ledger.ID, maps.Values(plan.Told), c.Timeout); err != nil {
+			return fmt.Errorf("telling the playlist groups what the webhook has heard: %w; run this again, which is safe", err)
 		}
 		result := redoResult{PassedOver: plan.Closed, Problems: []string{}}
 		for _, missing := range plan.Missing {

@@ -78,6 +78,7 @@ func run(ctx context.Context, cfg Config) error {
 	machine, playlists := money.New(), playlink.NewServer(network)
 	bars := &bars{bar: playlists.Bar, pending: map[string]playlist.Bar{}}
 	machine.Hook(money.Hooks{Log: changes.Append, Redone: changes.Keep, Order: bars.add, Ending: bars.ending})
+	playlists.Told, playlists.Paused = changes.AppendTold, func() bool { return machine.Stats().Paused }
 	var s *service
 	disputes, err := docket.OpenStore(filepath.Join(cfg.Dir, "disputes"), network.Key, func(bytes uint64) bool { return s.spares(bytes) })
 	if err != nil {

@@ -15,6 +15,7 @@ import (
 
 	pb "github.com/tombola-live/tombola/api/tombola/v1"
 	"github.com/tombola-live/tombola/internal/ledger/money"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -26,6 +27,8 @@ type Plan struct {
 	Missing []string
 	// Closed counts those of lives that a release, or a way back from an upgrade, has put behind the ledger.
 	Closed int
+	// Told has the last start or end that the webhook has taken, by channel.
+	Told map[string]playlist.Told
 }
 
 // Read returns the plan for the files of any of a network's nodes, given what its ledger says to a redo of nothing.
@@ -34,10 +37,10 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 	for _, life := range ledger.Lives {
 		lives[money.Name(life)] = life
 	}
-	plan, wanted, closed := &Plan{}, map[id]*pb.Change{}, map[id]bool{}
+	plan, wanted, closed := &Plan{Told: map[string]playlist.Told{}}, map[id]*pb.Change{}, map[id]bool{}
 	var upgraded int64
 	for _, path := range paths {
-		err := scan(path, networkOf(network), func(c *pb.Change) error {
+		err := scan(path, networkOf(network), plan.hear, func(c *pb.Change) error {
 			if c.GetFollows().GetUpgrade() {
 				upgraded = max(upgraded, c.LifeUnixMs)
 			}
@@ -72,7 +75,7 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 }
 
 // scan passes over the lines of another network, as when a trial has left its log in the same place.
-func scan(path, network string, each func(*pb.Change) error) error {
+func scan(path, network string, told func(playlist.Told), each func(*pb.Change) error) error {
 	file, err := os.Open(path)
 	if err != nil {
 		return err
@@ -85,7 +88,10 @@ func scan(path, network string, each func(*pb.Change) error) error {
 		if line, err = lines.ReadBytes('\n'); len(line) > 0 && (err == nil || line[0] != '{') {
 			other++
 		}
-		if c := parse(line); c != nil && cmp.Or(c.Network, network) != network {
+		if t := parseTold(line, network); t != nil {
+			own++
+			told(*t)
+		} else if c := parse(line); c != nil && cmp.Or(c.Network, network) != network {
 			foreign++
 		} else if c != nil {
 			own, err = own+1, cmp.Or(each(c), err)

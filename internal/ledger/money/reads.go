@@ -20,13 +20,15 @@ type Stats struct {
 	Books   int
 	// Life is the Name of the present one.
 	Life int64
+	// Paused says that it has been restored, and not yet released.
+	Paused bool
 }
 
 // Stats is cheap.
 func (m *Machine) Stats() Stats {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	return Stats{m.rules.GetRoundMs(), m.round, len(m.books), Name(m.lineage.Present)}
+	return Stats{m.rules.GetRoundMs(), m.round, len(m.books), Name(m.lineage.Present), m.paused()}
 }
 
 // read copies a reply that points into the state, before the state can change.

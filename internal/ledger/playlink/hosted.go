@@ -79,6 +79,9 @@ func (g *hosted) Apply(entry []byte) any {
 	for _, channel := range outcome.Changed {
 		g.push(channel)
 	}
+	for _, told := range outcome.Told {
+		g.server.Told(told)
+	}
 	g.publish()
 	return &outcome
 }

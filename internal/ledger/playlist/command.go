@@ -72,6 +72,8 @@ const (
 	OpFinish
 	// OpReport asks for a notice about the account or the worker that stands in the channel's place.
 	OpReport
+	// OpTold says, after a restore, what the webhook's service has last heard of the channel. Only an admin sends it.
+	OpTold
 )
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -117,7 +119,7 @@ type Command struct {
 	Bar Bar
 	// Collect only.
 	Round *Round
-	// Report only.
+	// Report and Told.
 	Report *Report
 
 	// All but Start.
@@ -178,7 +180,7 @@ func (cmd *Command) Fields(c *canon.Codec) {
 		c.Bool(&cmd.Bar.Fresh)
 	case OpCollect:
 		canon.Optional(c, &cmd.Round)
-	case OpReport:
+	case OpReport, OpTold:
 		canon.Optional(c, &cmd.Report)
 	}
 }
@@ -274,6 +276,8 @@ func (cmd *Command) Valid() bool {
 		return len(cmd.Ladder) > 0
 	case OpReport:
 		return cmd.Report.valid()
+	case OpTold:
+		return cmd.Report != nil
 	case OpUploaded, OpRecall:
 		return cmd.Upload.Sum != 0
 	case OpDispute, OpYield, OpAbort:

@@ -33,6 +33,8 @@ type Outcome struct {
 	Results []Result
 	// Changed names each channel whose View changed, perhaps more than once.
 	Changed []string
+	// Told has the starts and ends that the webhook's service has now taken.
+	Told []Told
 }
 
 // Now returns the group's clock.
@@ -110,9 +112,12 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		m.outbox.collectV4(m.now, cmd)
 		return Result{}
 	case cmd.Op == OpCollect:
-		return m.outbox.collect(m.now, cmd.Ingested.Clock, cmd.Round)
+		return m.outbox.collect(m.now, cmd.Ingested.Clock, cmd.Round, out)
 	case cmd.Op == OpReport:
 		m.report(cmd.Channel, cmd.Report)
+		return Result{}
+	case cmd.Op == OpTold:
+		m.catchUp(cmd)
 		return Result{}
 	}
 	ch := m.channels[cmd.Channel]

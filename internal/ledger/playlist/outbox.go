@@ -171,9 +171,9 @@ func (m *Machine) report(subject string, r *Report) {
 	m.post(Notice{Subject: subject, Turn: r.Turn, Times: r.Times, Operator: r.Operator})
 }
 
-func (o *outbox) collect(now Time, gateway uint64, round *Round) (r Result) {
+func (o *outbox) collect(now Time, gateway uint64, round *Round, out *Outcome) (r Result) {
 	for _, answer := range round.Answers {
-		o.settle(now, gateway, answer)
+		o.settle(now, gateway, answer, out)
 	}
 	r.Dropped, o.dropped = o.dropped, 0
 	for _, l := range o.choose(now, gateway) {
@@ -184,12 +184,15 @@ func (o *outbox) collect(now Time, gateway uint64, round *Round) (r Result) {
 	return r
 }
 
-func (o *outbox) settle(now Time, gateway uint64, answer Answer) {
+func (o *outbox) settle(now Time, gateway uint64, answer Answer, out *Outcome) {
 	for q, queue := range o.letters {
 		i, found := slices.BinarySearchFunc(queue, answer.Number, func(l letter, number uint64) int { return cmp.Compare(l.Number, number) })
 		switch {
 		case !found:
 		case answer.Taken:
+			if q == broadcastQueue {
+				out.Told = append(out.Told, queue[i].told())
+			}
 			o.letters[q] = slices.Delete(queue, i, i+1)
 		case (q == fundsQueue || q == gapQueue) && queue[i].At.Add(patience) <= now:
 			o.letters[q], o.dropped = slices.Delete(queue, i, i+1), o.dropped+1

@@ -1,0 +1,69 @@
+package playlist
+
+import (
+	"cmp"
+	"slices"
+)
+
+// A restore takes a group back to its backup, but the webhook's service has heard what came after. So ledger nodes
+// keep what it has taken in their change logs, and the restored group is given each channel's last.
+
+// A Told is a notice of a broadcast's start or end that the service has taken.
+type Told struct {
+	Channel   string `json:"channel"`
+	Broadcast uint64 `json:"broadcast"`
+	Times     uint32 `json:"resumes"`
+	OnAir     bool   `json:"on_air"`
+}
+
+func (n *Notice) told() Told {
+	return Told{n.Subject, n.Broadcast, n.Times, n.Turn == Started || n.Turn == Resumed}
+}
+
+// Compare orders two of one channel as they were made.
+func (t Told) Compare(other Told) int {
+	ended := func(t Told) int {
+		if t.OnAir {
+			return 0
+		}
+		return 1
+	}
+	return cmp.Or(cmp.Compare(t.Broadcast, other.Broadcast), cmp.Compare(t.Times, other.Times), ended(t)-ended(other))
+}
+
+// Command returns the one that gives it to its group.
+func (t Told) Command() Command {
+	report := &Report{Turn: Lost, Times: t.Times}
+	if t.OnAir {
+		report.Turn = Started
+	}
+	return Command{Op: OpTold, Channel: t.Channel, Broadcast: t.Broadcast, Report: report}
+}
+
+// hasAnnounced reports whether a channel's notices have got as far as this one.
+func (ch *channel) hasAnnounced(t Told) bool {
+	if !ch.hasBroadcast() || ch.announced >= unlisted {
+		return ch.hasBroadcast() && ch.broadcast.Number > t.Broadcast
+	}
+	return Told{Broadcast: ch.broadcast.Number, Times: ch.resumes, OnAir: ch.announced == announcedOnAir}.Compare(t) >= 0
+}
+
+// catchUp runs Told. It drops the notices that the service has had, and ends a broadcast that the group has forgotten.
+func (m *Machine) catchUp(cmd *Command) {
+	t := (&Notice{Subject: cmd.Channel, Broadcast: cmd.Broadcast, Turn: cmd.Report.Turn, Times: cmd.Report.Times}).told()
+	queue := &m.outbox.letters[broadcastQueue]
+	*queue = slices.DeleteFunc(*queue, func(l letter) bool { return l.Subject == t.Channel && l.told().Compare(t) <= 0 })
+	ch := m.channels[t.Channel]
+	if ch.hasAnnounced(t) {
+		return
+	}
+	if ch != nil {
+		if ch.announced, ch.debuts = announcedOver, nil; ch.broadcast.Number == t.Broadcast && ch.phase != ended && !ch.sending(m.now) {
+			ch.announced, ch.resumes = announcedLost, t.Times // A publisher may go on with it.
+		}
+		m.timerHeap.schedule(ch)
+	}
+	if t.OnAir && !slices.ContainsFunc(*queue, func(l letter) bool { return l.Subject == t.Channel }) {
+		m.post(Notice{Subject: t.Channel, Broadcast: t.Broadcast, Turn: Lost, Times: t.Times})
+	}
+}

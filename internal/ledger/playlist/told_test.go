@@ -1,0 +1,63 @@
+package playlist
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestARestoredGroupSaysOnlyWhatTheWebhookHasNotHeard(t *testing.T) {
+	notice := func(broadcast uint64, turn Turn, times uint32) string { return fmt.Sprint(broadcast, turn, times) }
+	for name, test := range map[string]struct {
+		// By the backup, the first broadcast had got so far, and none of its notices had been taken.
+		steps int
+		told  Told
+		want  []string
+	}{
+		"a channel that is new":           {0, Told{"news", 1, 0, true}, []string{notice(1, Lost, 0)}},
+		"one that has come and gone":      {0, Told{"news", 1, 0, false}, nil},
+		"one that has since been listed":  {1, Told{"news", 1, 0, true}, []string{notice(1, Lost, 0)}},
+		"one that is still on air":        {2, Told{"news", 1, 0, true}, []string{notice(1, Lost, 0)}},
+		"one that has ended":              {2, Told{"news", 1, 0, false}, nil},
+		"one that was lost and came back": {2, Told{"news", 1, 1, true}, []string{notice(1, Lost, 1)}},
+		"one that has a successor":        {2, Told{"news", 5, 0, true}, []string{notice(5, Lost, 0)}},
+		"an end that was never taken":     {3, Told{"news", 1, 0, true}, []string{notice(1, Finished, 0)}},
+		"an end that was":                 {3, Told{"news", 1, 0, false}, nil},
+	} {
+		for _, pauseMs := range []int64{0, 2 * OffAir.Milliseconds()} {
+			t.Run(fmt.Sprint(name, " after ", pauseMs), func(t *testing.T) {
+				l, start := newLeader(), startOf("news", "nonce")
+				start.Announce = AnnounceAll
+				for _, step := range []func(){
+					func() { l.apply(start) },
+					func() { l.list("news", 30_000) },
+					func() { l.apply(Command{Op: OpEnd, Channel: "news", Broadcast: 1}) },
+				}[:test.steps] {
+					step()
+				}
+				l.wait(pauseMs)
+				l.apply(test.told.Command())
+				l.restart(t)
+				l.apply(test.told.Command())
+				l.wait(2 * Silence.Milliseconds())
+				var got []string
+				for _, n := range l.deliver(broadcastQueue) {
+					got = append(got, notice(n.Broadcast, n.Turn, n.Times))
+				}
+				require.Equal(t, test.want, got)
+			})
+		}
+	}
+}
+
+func TestABroadcastThatGoesOnAfterARestoreIsResumedUnderANewCount(t *testing.T) {
+	l := newLeader()
+	l.startAnnounced("first")
+	l.wait(OffAir.Milliseconds())
+	l.apply(Told{"news", 1, 2, false}.Command())
+	l.list("news", 30_000)
+	notices := l.deliver(broadcastQueue)
+	require.Len(t, notices, 1)
+	require.Equal(t, Told{"news", 1, 3, true}, notices[0].told())
+}
