@@ -67,10 +67,13 @@ func (s *state) retireEngine(caller *moneyv1.Caller, r *pb.RetireEngineRequest) 
 func (m *Machine) CheckApproved(engine string) error {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	if m.engines[engine] == nil {
-		return Refuse(Unmet, "engine %.80q was never approved, so its outputs convict nobody", engine)
+	switch {
+	case m.engines[engine] != nil:
+		return nil
+	case m.paused():
+		return errPaused // A redo may yet approve it, and a referee drops a verdict that is refused for good.
 	}
-	return nil
+	return Refuse(Unmet, "engine %.80q was never approved, so its outputs convict nobody", engine)
 }
 
 func (s *state) allEngines() (all []*pb.Engine) {

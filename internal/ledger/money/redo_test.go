@@ -404,6 +404,21 @@ func TestAVerdictWaitsForItsWorkerToBeRedone(t *testing.T) {
 	s.convict("w2")
 }
 
+func TestAVerdictWaitsForItsEngineToBeRedone(t *testing.T) {
+	s := newSaga(t)
+	backup := s.m.Snapshot()
+	s.must(admin, &pb.ApproveEngineRequest{RequestId: s.id(), Id: "new"})
+	s.restore(backup)
+	var refusal *money.Refusal
+	require.ErrorAs(t, s.m.CheckApproved("new"), &refusal)
+	require.Equal(t, money.Early, refusal.Reason)
+	require.Empty(t, s.redo(s.files...))
+	require.NoError(t, s.m.CheckApproved("new"))
+	s.release()
+	require.ErrorAs(t, s.m.CheckApproved("other"), &refusal)
+	require.Equal(t, money.Unmet, refusal.Reason)
+}
+
 func TestAStatementKeepsItsWorkThroughARestore(t *testing.T) {
 	s := newSaga(t)
 	var sequence uint64
