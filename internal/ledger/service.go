@@ -3,7 +3,6 @@ package ledger
 import (
 	"context"
 	"sync/atomic"
-	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"google.golang.org/protobuf/proto"
@@ -68,7 +67,7 @@ func (s *service) readIndex(ctx context.Context) error {
 }
 
 func (s *service) propose(ctx context.Context, cmd *moneyv1.Command) (proto.Message, error) {
-	cmd.UnixMs = time.Now().UnixMilli()
+	cmd.UnixMs = s.playlists.Date()
 	done := make(chan money.Result, 1)
 	s.node.Propose(moneyGroup, money.Encode(cmd), func(result any, err error) {
 		if err != nil {

@@ -6,7 +6,7 @@ import (
 	"time"
 )
 
-// This file tells the date, which labels usage and notices. One machine's wall clock may be wrong, so a gateway
+// This file tells the date, which labels usage, notices and money. One machine's wall clock may be wrong, so a gateway
 // takes the median of its own and the nodes', and a leader that of its own and the gateways' verdicts.
 
 const (
@@ -84,3 +84,6 @@ func (c *calendar) agreed() int64 {
 	slices.Sort(dates)
 	return dates[len(dates)/2]
 }
+
+// Date returns the date that this node and its gateways agree on, in Unix ms.
+func (s *Server) Date() int64 { return s.calendar.agreed() }

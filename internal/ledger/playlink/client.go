@@ -38,6 +38,8 @@ type Client struct {
 	// Awake times the nodes' silences, and Lag says how long messages lie unread here. Set them before Run, or else this process is taken never to be late.
 	Awake func() time.Duration
 	Lag   func(now time.Time) time.Duration
+	// Wall is this machine's clock. It may be replaced before Run.
+	Wall func() time.Time
 
 	network      *identity.Network
 	id           *identity.Identity
@@ -59,6 +61,7 @@ func NewClient(network *identity.Network, id *identity.Identity) *Client {
 		links: map[string]*link{},
 	}
 	c.Awake, c.Lag = func() time.Duration { return time.Since(c.born) }, func(time.Time) time.Duration { return 0 }
+	c.Wall, c.calendar.wall = time.Now, func() time.Time { return c.Wall() }
 	for i := range max(network.PlaylistGroups, 1) {
 		c.groups = append(c.groups, newRemote(i, c.writeBatcher))
 	}

@@ -1,0 +1,23 @@
+# A leader's wrong clock filed operators' pay under the wrong day
+
+Found by a model-run test that moved one unchanged process's wall clock.
+
+## How it showed
+
+One node of three led for 35 s with its clock 400 days ahead. An operator's statement then had a row of that date, which would never have left its 92.
+
+## The cause
+
+[Usage had been cured](usage-under-the-wrong-hour.md) of this. Money commands still took the leader's own clock, which also dated convictions and the change log.
+
+## The fix
+
+They take the date that the node and its gateways agree on.
+
+## Test
+
+`TestALeadersWrongClockFilesNoMoneyUnderTheWrongDay`, in `internal/ledger`.
+
+## Cost
+
+A sort of about ten numbers for each command. Nodes hear each other's clocks only through gateways, so with no gateway up, a funding still has the leader's date.
