@@ -133,7 +133,8 @@ func (s *state) unhold(b *book) {
 func holdOf(book []byte) string { return "book " + hex.EncodeToString(book) }
 
 func (s *state) redoPrize(c *pb.Change, p *pb.Change_Prize) error {
-	logged := &book{Book: &pb.Book{Id: p.Book, Account: p.Account, Prize: p.Amount, FromReserve: p.FromReserve}}
+	// Its run is nobody's key, so none of its tickets can be redeemed.
+	logged := &book{Book: &pb.Book{Id: p.Book, Account: p.Account, Prize: p.Amount, FromReserve: p.FromReserve, Run: new(proof.Key)[:], Draw: s.round}}
 	w, err := s.worker(p.Worker)
 	if err = cmp.Or(err, s.checkBook(logged.Book)); err != nil {
 		return err
@@ -150,12 +151,20 @@ func (s *state) redoPrize(c *pb.Change, p *pb.Change_Prize) error {
 		s.escrow(b)
 		s.award(b, w, p.Offset)
 	default:
-		// No ticket of a book that the ledger does not know can be redeemed, so it need not be remembered.
 		s.escrow(logged)
 		s.award(logged, w, p.Offset)
-		s.forget(logged)
+		s.keepForRefund(logged)
 	}
 	return nil
+}
+
+// keepForRefund remembers a redone prize for as long as it would have been, since a conviction refunds those that are remembered.
+func (s *state) keepForRefund(b *book) {
+	if age := uint64(max(s.roundUnixMs-s.now, 0)) / uint64(s.rules.RoundMs); age < s.rules.ReceiptRounds {
+		s.refile(b, s.round+s.rules.ReceiptRounds-age)
+	} else {
+		s.forget(b)
+	}
 }
 
 func (b *book) isIn(state pb.Book_State) bool { return b != nil && b.State == state }

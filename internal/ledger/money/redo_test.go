@@ -449,3 +449,24 @@ func TestAStatementKeepsItsWorkThroughARestore(t *testing.T) {
 		}
 	}
 }
+
+func TestAConvictionAfterARestoreRefundsThePrizesThatWereRedone(t *testing.T) {
+	s := newSaga(t)
+	pass := func(rounds uint64) {
+		s.unixMs += int64(rounds) * int64(s.rules.RoundMs)
+		s.advance(rounds)
+	}
+	backup := s.m.Snapshot()
+	s.pay("beta", "w0", 50)
+	pass(s.rules.ReceiptRounds + 1) // That prize is too old for a refund.
+	s.pay("acme", "w0", 700)
+	s.pay("acme", "w1", 30)
+	s.recover(backup)
+	s.m = twinOf(t, s.m)
+	s.convict("w0")
+	pass(s.rules.ReceiptRounds + 1)
+	s.convict("w1")
+	s.forfeit()
+	require.EqualValues(t, 700, s.account("acme").Refunded)
+	require.Zero(t, s.account("beta").Refunded)
+}
