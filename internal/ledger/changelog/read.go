@@ -38,20 +38,27 @@ func Read(network proof.Key, ledger *pb.RedoResponse, paths ...string) (*Plan, e
 		lives[money.Name(life)] = life
 	}
 	plan, wanted, closed := &Plan{Told: map[string]playlist.Told{}}, map[id]*pb.Change{}, map[id]bool{}
+	forks := newForks()
+	for _, path := range paths {
+		forks.nextFile()
+		if err := scan(path, networkOf(network), plan.hear, func(c *pb.Change) error { forks.read(c); return nil }); err != nil {
+			return nil, err
+		}
+	}
 	var upgraded int64
 	for _, path := range paths {
-		err := scan(path, networkOf(network), plan.hear, func(c *pb.Change) error {
+		err := scan(path, networkOf(network), func(playlist.Told) {}, func(c *pb.Change) error {
 			if c.GetFollows().GetUpgrade() {
 				upgraded = max(upgraded, c.LifeUnixMs)
 			}
 			switch id := idOf(c); {
-			case money.Has(lives[id.life], id.serial):
+			case money.Has(lives[id.life], id.serial), forks.hasAbandoned(c):
 			case id.life < ledger.ClosedBeforeUnixMs:
 				closed[id] = true
 			case wanted[id] == nil:
 				wanted[id] = c
 			case !proto.Equal(wanted[id], c):
-				return fmt.Errorf("the files differ in change %d, so they are not all of one network; %s has %s", c.Serial, path, Line(c))
+				return fmt.Errorf("the files differ in change %d, so leave out any that is another network's, or that a node wrote before the ledger lost its disks; %s has %s", c.Serial, path, Line(c))
 			}
 			return nil
 		})
