@@ -57,9 +57,9 @@ type Request struct {
 	// Upload is the file that an HTTP broadcast begins with, which is refused if it has a place already. After is the one that was taken before it here, if any.
 	Upload, After segment.Upload
 	UploadHash    uint64
-	// Prompt and LengthMs are as in playlist.Sender.
-	Prompt   bool
-	LengthMs uint32
+	// These are as in playlist.Sender.
+	Prompt, Afresh bool
+	LengthMs       uint32
 	// Session, if not 0, is a number that the handshake proves. It starts one broadcast, so a recording of the connection starts none.
 	Session uint64
 }

@@ -71,6 +71,11 @@ func (l link) Report(_ context.Context, subject string, report playlist.Report) 
 	return nil
 }
 
+func (l link) Announce(context.Context) error {
+	l.apply(playlist.Command{Op: playlist.OpAnnounce})
+	return nil
+}
+
 func (link) Clock(string) playlist.Time { return 0 }
 
 // gateway runs one until the test ends, or kill is called.

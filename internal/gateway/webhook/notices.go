@@ -12,11 +12,12 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
-const collectEvery = 500 * time.Millisecond
+const collectEvery, announceEvery = 500 * time.Millisecond, 2 * time.Second
 
 // A Group is a playlist group, which keeps its notices until they are delivered, and decides when each is tried.
 type Group interface {
 	Collect(context.Context, playlist.Round) (notices []playlist.Notice, dropped uint64, err error)
+	Announce(context.Context) error
 	Clock(subject string) playlist.Time
 }
 
@@ -24,9 +25,13 @@ type Group interface {
 // known not to have been restored since the gateway started, as its notices' numbers and ids would then mean others.
 func (e *Events) Relay(ctx context.Context, group Group, unrestored func(context.Context) bool) {
 	var answers []playlist.Answer
+	var announced time.Time
 	for pause := collectEvery; pace.Sleep(ctx, pause); {
 		notices, lost, err := group.Collect(ctx, playlist.Round{Answers: answers})
 		dropped.Add(float64(lost))
+		if err == nil && time.Since(announced) >= announceEvery {
+			err, announced = group.Announce(ctx), time.Now()
+		}
 		// Answers are not kept through an outage, which may end in a restore.
 		if pause, answers = collectEvery, nil; err != nil || len(notices) == 0 || !unrestored(ctx) {
 			continue

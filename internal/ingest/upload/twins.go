@@ -34,9 +34,15 @@ const (
 	byCounters
 )
 
+const near = 500 * mpegts.TicksPerMs
+
+// overlaps reports whether f has a higher number than an earlier file, and yet begins before that one's end.
+func (f *file) overlaps(earlier *file) bool {
+	return f.seq > earlier.seq && f.first.Sub(earlier.last) < -near
+}
+
 // after returns the ways in which f follows on from an earlier file.
 func (f *file) after(earlier *file) (t ties) {
-	const near = 500 * mpegts.TicksPerMs
 	step := f.first.Sub(earlier.last)
 	for way, holds := range []bool{f.seq == earlier.seq+1, f.host == earlier.host, max(step, -step) <= near, f.counters.First == earlier.counters.Next} {
 		if holds {

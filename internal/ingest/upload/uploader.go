@@ -49,7 +49,8 @@ type uploader struct {
 	expiry    *time.Timer
 	lastTaken time.Time
 	lastName  segment.Upload
-	lastFile  *file
+	// lastFile is the last that was taken, and lastOffered may have been refused since.
+	lastFile, lastOffered *file
 	// lastBroadcast is the number of the newest that it has had.
 	lastBroadcast uint64
 	// turnedAway says that the newest upload was refused as unplayable, or as another sender's.
@@ -154,7 +155,7 @@ func (u *uploader) take(request ingest.Request, in *incoming, body *uploadBody) 
 		return reply{}, tooLate(in.seq, "is not listed whole")
 	}
 	a, err := u.add(request, in, how)
-	if err != nil {
+	if u.lastOffered = file; err != nil {
 		return in.answerBy(err)
 	}
 	turn.pass()
@@ -219,7 +220,8 @@ func (u *uploader) add(request ingest.Request, in *incoming, how arrival) (*answ
 	// Another numbering is another sender, and only the playlist group can say whether it may have the channel.
 	if !u.running() || how == renumbered {
 		request.Upload, request.UploadHash, request.Follows = in.name(), in.shortHash(), u.lastBroadcast
-		request.LengthMs = uint32(min(max(in.upload.Span(), time.Millisecond), playlist.OffAir).Milliseconds())
+		request.LengthMs = uint32(min(max(in.upload.Span(), 0), playlist.OffAir).Milliseconds())
+		request.Afresh = u.lastOffered != nil && in.file().overlaps(u.lastOffered)
 		// The next number on another clock is an encoder that has restarted elsewhere.
 		if file := in.file(); how == inOrder && file.after(u.lastFile)&(byNumber|byTimestamps) != byNumber {
 			request.After, request.Prompt = u.lastName, file.seq == u.lastFile.seq+1 && time.Since(u.lastTaken) < file.length+dueSlack

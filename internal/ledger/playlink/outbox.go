@@ -30,6 +30,12 @@ func (o Outbox) Collect(ctx context.Context, round playlist.Round) (notices []pl
 	return result.Notices, result.Dropped, err
 }
 
+// Announce asks for the notices of the group's broadcasts that began at a gateway without a webhook.
+func (o Outbox) Announce(ctx context.Context) error {
+	_, err := o.group.call(ctx, &playlist.Command{Op: playlist.OpAnnounce})
+	return err
+}
+
 // Clock returns the group's.
 func (o Outbox) Clock(subject string) playlist.Time { return o.client.Clock(subject) }
 

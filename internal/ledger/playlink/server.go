@@ -244,7 +244,7 @@ func (s *Server) handle(l *gatewayLink, frame transport.Frame) error {
 		if (r.Command.Op == playlist.OpTold) != (conn.Peer().Role == proof.RoleAdmin) {
 			return errors.New("only an admin may say what the webhook was told, and only a gateway may give any other command")
 		}
-		if r.Command.Op != playlist.OpCollect && groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
+		if r.Command.Channel != "" && groupOf(r.Command.Channel, len(s.groups)) != int(r.Group) {
 			return fmt.Errorf("channel %q is not in playlist group %d; check the gateway's network file", r.Command.Channel, g.id)
 		}
 		if r.Command.Op == playlist.OpCollect && s.Paused() {

@@ -37,6 +37,9 @@ func (m *Machine) bar(ch *channel, bar Bar) Result {
 	if bar.Ends > ch.bar.Ends && ch.broadcast.Number > 0 && (ch.beganUnderBar || bar.Suspended || bar.Fresh) {
 		until := ch.broadcast.Next // An order may come after the broadcast that followed it.
 		if bar.Ends > ch.senders.ends {
+			if ch.sending(m.now) && !bar.Suspended { // After a suspension it may go on.
+				ch.senders.orderOff(m.now)
+			}
 			m.end(ch, &Command{Broadcast: ch.broadcast.Number, Stopped: true})
 			until = ch.next()
 		}

@@ -74,6 +74,8 @@ const (
 	OpReport
 	// OpTold says, after a restore, what the webhook's service has last heard of the channel. Only an admin sends it.
 	OpTold
+	// OpAnnounce asks for the notices of every broadcast on air that began without asking. It names no channel.
+	OpAnnounce
 )
 
 // A Reading is a moment on one gateway's monotonic clock.
@@ -165,7 +167,7 @@ func (cmd *Command) Fields(c *canon.Codec) {
 	case OpStart:
 		cmd.Ingested.Fields(c)
 		canon.U32(c, &cmd.AgeMs)
-		if cmd.Sender.Fields(c); cmd.Sender.LengthMs != 0 {
+		if cmd.Sender.Fields(c); !cmd.Sender.early {
 			canon.U64(c, &cmd.Displaces)
 		}
 		canon.U64(c, &cmd.LeastNumber)
@@ -257,8 +259,8 @@ func (cmd *Command) fieldsV2(c *canon.Codec) {
 
 // Valid reports whether the command is within the limits, whatever the state.
 func (cmd *Command) Valid() bool {
-	if cmd.Op == OpCollect {
-		return cmd.Channel == "" && (cmd.beforeV5 || cmd.Round != nil)
+	if cmd.Op == OpCollect || cmd.Op == OpAnnounce {
+		return cmd.Channel == "" && (cmd.Op == OpAnnounce || cmd.beforeV5 || cmd.Round != nil)
 	}
 	l := &cmd.Listing
 	longest := max(len(cmd.Channel), len(l.Holders[0]), len(l.Holders[1]))

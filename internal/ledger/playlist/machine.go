@@ -113,6 +113,9 @@ func (m *Machine) run(cmd *Command, hour uint32, out *Outcome) Result {
 		return Result{}
 	case cmd.Op == OpCollect:
 		return m.outbox.collect(m.now, cmd.Ingested.Clock, cmd.Round, out)
+	case cmd.Op == OpAnnounce:
+		m.announceAll(out)
+		return Result{}
 	case cmd.Op == OpReport:
 		m.report(cmd.Channel, cmd.Report)
 		return Result{}

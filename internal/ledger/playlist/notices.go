@@ -2,6 +2,7 @@ package playlist
 
 import (
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/tombola-live/tombola/proof"
@@ -141,6 +142,21 @@ func (m *Machine) start(ch *channel, cmd *Command) Result {
 		ch.announced = unlisted
 	}
 	return result
+}
+
+// announceAll runs Announce. A broadcast can outlast the gateway that started it, and its lack of a webhook.
+func (m *Machine) announceAll(out *Outcome) {
+	var unasked []*channel
+	for _, ch := range m.timerHeap {
+		if ch.announced == announcedOver && !ch.announcesGaps && ch.sending(m.now) {
+			unasked = append(unasked, ch)
+		}
+	}
+	slices.SortFunc(unasked, func(a, b *channel) int { return strings.Compare(a.name, b.name) }) // Each replica's heap has its own order.
+	for _, ch := range unasked {
+		ch.announced, ch.announcesGaps = unlisted, true
+		m.settle(ch, out)
+	}
 }
 
 func (m *Machine) end(ch *channel, cmd *Command) Result {

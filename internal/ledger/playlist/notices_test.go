@@ -139,3 +139,18 @@ func TestABroadcastThatIsOverBeforeItsFirstListingIsAnnouncedAllTheSame(t *testi
 		assert.Empty(t, l.machine.channels["news"].debuts, steps)
 	}
 }
+
+func TestABroadcastThatBeganWithoutAWebhookIsAnnouncedOnceAGatewayHasOne(t *testing.T) {
+	l, announce := newLeader(), Command{Op: OpAnnounce}
+	l.apply(startOf("over", "nonce"), Command{Op: OpEnd, Channel: "over", Broadcast: 1}, startOf("news", "nonce"))
+	l.list("news", 30_000)
+	l.apply(announce, announce, l.openOf("news", 1, 1, "lost", 1, 0))
+	l.wait(Deadline.Milliseconds())
+	l.apply(announce, Command{Op: OpEnd, Channel: "news", Broadcast: 1, Position: 2}, announce)
+	require.Len(t, l.twin(t).deliver(gapQueue), 1)
+	var turns []Turn
+	for _, n := range l.deliver(broadcastQueue) {
+		turns = append(turns, n.Turn)
+	}
+	require.Equal(t, []Turn{Started, Finished}, turns)
+}

@@ -18,8 +18,10 @@ const (
 	// For uploaderIdle after a segment, a number just below an uploader's first is its own, overtaken. Later it is an encoder that has restarted.
 	uploaderIdle = 20 * time.Second
 	// An uploader that has not moved sends its next file within dueSlack of when that is due.
-	dueSlack  = 1500 * time.Millisecond
-	maxOusted = 4
+	dueSlack = 1500 * time.Millisecond
+	// A stream that is still there ends a segment every streamPace, and the group has heard of that within settling.
+	streamPace, settling = 2400 * time.Millisecond, time.Second
+	maxOusted            = 4
 )
 
 // A Sender is what a gateway knows of whoever asks for a broadcast. The Start's Ingested is when it connected.
@@ -36,15 +38,13 @@ type Sender struct {
 	Yields, Gone bool
 	// Ends is that of the channel's Bar, as its gateway has just read it in the money group.
 	Ends uint64
-	// LengthMs is that of its upload. It is 0 for a stream, and in the first logs of version 5, whose starts waited for nothing.
+	// LengthMs is that of its upload, and Afresh says that this one's timestamps begin before the last that its gateway saw had ended.
 	LengthMs uint32
-}
+	Afresh   bool
 
-// The bits of a Sender's flags.
-const (
-	flagGone = 1 << iota
-	flagLength
-)
+	// early marks a Start from the first logs of version 5, which lacks those two, and must replay by the rules that it met.
+	early bool
+}
 
 // Fields implements canon.Value.
 func (s *Sender) Fields(c *canon.Codec) {
@@ -53,21 +53,30 @@ func (s *Sender) Fields(c *canon.Codec) {
 	s.After.Fields(c)
 	c.Bool(&s.Prompt)
 	c.Bool(&s.Yields)
-	var flags uint8
+	gone, late := uint8(0), !s.early
 	if s.Gone {
-		flags |= flagGone
+		gone = 1
 	}
-	if s.LengthMs != 0 {
-		flags |= flagLength
-	}
-	if canon.U8(c, &flags); flags&flagLength != 0 {
+	if flagged(c, &gone, &late); late {
 		canon.U32(c, &s.LengthMs)
+		c.Bool(&s.Afresh)
 	}
-	if c.Decoding() {
-		s.Gone = flags&flagGone != 0
-		c.Require(flags <= flagGone|flagLength && (flags&flagLength == 0 || s.LengthMs != 0))
+	if c.Require(gone <= 1); c.Decoding() {
+		s.Gone, s.early = gone == 1, !late
 	}
 	canon.U64(c, &s.Ends)
+}
+
+// flagged codes a number below 128 with a flag in its top bit, so that data from before the flag has it clear.
+func flagged(c *canon.Codec, number *uint8, flag *bool) {
+	const top = 1 << 7
+	both := *number
+	if *flag {
+		both |= top
+	}
+	if canon.U8(c, &both); c.Decoding() {
+		*number, *flag = both&^top, both&top != 0
+	}
 }
 
 // senders is what a channel knows of who is on air, and of who was.
@@ -105,13 +114,15 @@ type ousted struct {
 	// It was last heard then, when its successor had made so many uploads. That is 0 if it has not been heard since it was replaced.
 	heard   Time
 	uploads uint8
+	// ordered says that its broadcast was ended by an order, and so that it stays out with no successor too.
+	ordered bool
 }
 
 func (o *ousted) Fields(c *canon.Codec) {
 	canon.U64(c, &o.from)
 	canon.U64(c, &o.next)
 	canon.U64(c, &o.heard)
-	canon.U8(c, &o.uploads)
+	flagged(c, &o.uploads, &o.ordered)
 }
 
 const unrelated = math.MaxUint64
@@ -147,11 +158,14 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 	if r := ch.recall(cmd); r.Refusal != 0 || r.Listed != nil {
 		return r
 	}
+	if cmd.Sender.early {
+		s.ousted = slices.DeleteFunc(s.ousted, func(o ousted) bool { return o.ordered })
+	}
 	own := cmd.Sender.Follows != 0 && cmd.Sender.Follows == ch.broadcast.Number && ch.phase != ended
 	is, known := ch.standingOf(now, cmd, own)
 	if is == either {
 		// If the one on air has not moved, its own file of that number will show it.
-		if length := Time(cmd.Sender.LengthMs); length != 0 && ch.sending(now) && now < (ch.heard+length).Add(dueSlack) {
+		if !cmd.Sender.early && ch.sending(now) && now < (ch.heard+Time(cmd.Sender.LengthMs)).Add(dueSlack) {
 			return Result{Refusal: ErrOnItsWay}
 		}
 		is = same
@@ -163,6 +177,8 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 	case is == overtaken:
 		return Result{Refusal: ErrTooLate}
 	case is == same && own:
+	case is != same && s.holdsOff(now, cmd):
+		return Result{Refusal: ErrFenced}
 	case cmd.Sender.Gone && recent:
 		return Result{Refusal: ErrFenced}
 	case unread >= Deadline, unread > UnreadLimit && recent:
@@ -171,18 +187,19 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 		if known != nil {
 			known.next, known.heard, known.uploads = max(known.next, u.Number+1), now, uint8(len(s.run()))
 		} else if u.Sum != 0 {
-			s.oust(ousted{u.Number, u.Number + 1, now, uint8(len(s.run()))})
+			s.oust(ousted{from: u.Number, next: u.Number + 1, heard: now, uploads: uint8(len(s.run()))})
 		}
 		return Result{Refusal: ErrFenced}
 	case is != same && ch.sending(now) && cmd.Sender.Yields && !replay:
-		return Result{Refusal: ErrYields}
+		if refusal := ch.yield(now, since, cmd); refusal != 0 {
+			return Result{Refusal: refusal}
+		}
 	}
 	if is == same {
 		if r := ch.awaitHolder(now, cmd); r.Behind != 0 {
 			return r
 		}
 	}
-	s.ends = cmd.Sender.Ends
 	ch.doubtRetries(u)
 	if is != same {
 		ch.changeSender(now, cmd)
@@ -192,7 +209,48 @@ func (ch *channel) admit(now Time, cmd *Command) Result {
 		ch.pending = ch.pending[:ch.freeable(u)]
 		s.fates = s.fates[:int(s.earlier)+len(slices.DeleteFunc(s.run(), func(f fate) bool { return f.Number >= u.Number }))]
 	}
+	s.ends = cmd.Sender.Ends
 	return Result{}
+}
+
+// yield refuses a first segment that is no cause to replace a sender, if one is there. A stream that has not been heard
+// since the new one connected may be that very encoder, which has moved or reconnected. Its next segment shows that.
+func (ch *channel) yield(now, since Time, cmd *Command) Refusal {
+	streams := cmd.Upload.Sum == 0 && len(ch.senders.run()) == 0
+	switch {
+	case cmd.Sender.early:
+	case !ch.hasBroadcast():
+		return 0
+	case !streams || ch.heard > since.Add(settling) || now <= since.Add(settling):
+	case now < ch.heard.Add(streamPace+settling):
+		return ErrOnItsWay
+	default:
+		return 0
+	}
+	return ErrYields
+}
+
+// orderOff keeps the uploader on air from going on. It has no connection that the order could close.
+func (s *senders) orderOff(now Time) {
+	if run := s.run(); len(run) > 0 {
+		newest := run[len(run)-1].Number
+		s.oust(ousted{from: newest, next: newest + 1, heard: now, ordered: true})
+	}
+}
+
+// holdsOff reports whether an upload is from an uploader that has gone on without a pause since it was ordered off, and notes it if so.
+func (s *senders) holdsOff(now Time, cmd *Command) bool {
+	u := cmd.Upload
+	if u.Sum == 0 || cmd.Sender.Afresh || u.Number <= 1 && cmd.Sender.After.Sum == 0 {
+		return false
+	}
+	for i := range s.ousted {
+		if o := &s.ousted[i]; o.ordered && u.Number > o.from && o.distance(u.Number) != unrelated && now < (o.heard+Time(cmd.Sender.LengthMs)).Add(OffAir) {
+			o.next, o.heard = max(o.next, u.Number+1), now
+			return true
+		}
+	}
+	return false
 }
 
 // standingOf also returns the record of an uploader that was replaced, if it has one.
@@ -258,9 +316,10 @@ func (ch *channel) changeSender(now Time, cmd *Command) {
 	s, u := &ch.senders, cmd.Upload
 	s.ousted = slices.DeleteFunc(s.ousted, func(o ousted) bool { return u.Sum != 0 && o.distance(u.Number) != unrelated })
 	if run := s.run(); len(run) > 0 {
-		if run[0].over = !ch.sending(now); ch.phase != ended {
-			newest := run[len(run)-1].Number
-			s.oust(ousted{newest, newest + 1, ch.heard, 0})
+		// One whose broadcast was ended for it may well be alive.
+		newest, unfinished := run[len(run)-1].Number, ch.phase != ended || cmd.Sender.Ends > s.ends && !cmd.Sender.early
+		if run[0].over = !ch.sending(now); unfinished && !slices.ContainsFunc(s.ousted, func(o ousted) bool { return o.ordered && o.from == newest }) {
+			s.oust(ousted{from: newest, next: newest + 1, heard: ch.heard})
 		}
 	}
 	// A file that is sent again from its start brings the same uploads, which are no retries. A full list may have lost that start.

@@ -159,7 +159,7 @@ func (ch *channel) freeable(u Upload) int {
 func (ch *channel) awaitHolder(now Time, cmd *Command) Result {
 	freed := ch.pending[ch.freeable(cmd.Upload):]
 	i := slices.IndexFunc(freed, func(s slot) bool { return s.holder != 0 && s.holder != cmd.Ingested.Clock })
-	if cmd.Sender.LengthMs == 0 || i < 0 || freed[i].holder == cmd.Displaces {
+	if cmd.Sender.early || cmd.Upload.Sum == 0 || i < 0 || freed[i].holder == cmd.Displaces {
 		return Result{}
 	}
 	return Result{Behind: freed[i].holder, At: freed[i].entry.Position, DueIn: freed[i].dueIn(now)}
