@@ -40,5 +40,5 @@ Stalls under 0.2 s each do not count as sleep.
 
 ## Cost
 
-A start reads the registry once or twice more. On a channel with a cap on its bitrate, the first segment is transcoded only once it is whole. A publisher sends its first chunk twice.
+A start reads the registry once or twice more. On a channel with a cap on its bitrate, the first segment of a sender that replaces another is transcoded only once it is whole. A publisher sends its first chunk twice.
 A first upload or a start that comes within a second of the end of a pause may get 503. The playlist log is at version 5, its snapshot at 4, and its link at 5.

@@ -28,7 +28,7 @@ const (
 // These refuse a start for now.
 var (
 	// ErrNeedsWhole says that only all of the first segment shows whether that is within the channel's caps.
-	ErrNeedsWhole = errors.New("the channel has a cap on its bitrate; start again with all of the first segment as the preview")
+	ErrNeedsWhole = errors.New("another sender is on air, and the channel has a cap on its bitrate; start again with all of the first segment as the preview")
 	ErrNoKeyframe = errors.New("another sender is on air, and this one has sent no keyframe yet; it can take the channel with its first")
 	// ErrHeavyStart is for a stream that may be in a burst, or may be stopped a moment after it has thrown the other off.
 	ErrHeavyStart = errors.New("another sender is on air, and this one's bitrate is over the channel's cap; it can take the channel with a segment that is within it")
@@ -37,7 +37,7 @@ var (
 // A Previewer is a Pipeline that can judge a stream before it has a broadcast.
 type Previewer interface {
 	// Preview returns the refusal that a segment with this header and first chunk would get for what it holds, if any.
-	// If the chunk is all of it, end has its DurationMs and Frames. ErrHeavyStart counts only if another sender is on air.
+	// If the chunk is all of it, end has its DurationMs and Frames. ErrHeavyStart and ErrNeedsWhole count only if another sender is on air.
 	Preview(ctx context.Context, header *proof.Header, first []byte, end *proof.Source) error
 }
 
@@ -108,7 +108,7 @@ func (s *Server) Preview(ctx context.Context, r *Request, c segmenter.Chunk) err
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	err := previewer.Preview(ctx, &header, c.Data, end)
-	if errors.Is(err, ErrHeavyStart) {
+	if errors.Is(err, ErrHeavyStart) || errors.Is(err, ErrNeedsWhole) {
 		r.Flaw, err = cmp.Or(r.Flaw, err), nil
 	}
 	return err
