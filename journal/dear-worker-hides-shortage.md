@@ -19,12 +19,18 @@ A channel that can pay for dearer workers costs that part nothing, and is admitt
 
 A controller for each cap was considered. Owners choose their caps, so there could be thousands, each learning its limit from the same few workers.
 
-**What is left.** While a dearer part is 80% full too, only that is watched, and channels under a lower cap can have gaps before anything is trimmed. `TestAShortageOfCheapWorkersIsSeenThoughDearOnesAreNearlyFullToo` shows it, and is marked as expected to fail.
+One part at a time was not enough. While a dearer part was 80% full too, only that was watched, and channels under a lower cap had gaps before anything was trimmed: up to 54 of 600 in a simulation. There were two causes.
+
+- Whether a segment lacked room was judged by the watched workers, and not by those that it could pay. It is now judged by its own cap, so it counts as waiting, and takes what fits.
+- There was one plan. The fleet is now split wherever the channels under a cap nearly fill their workers, and fill them more than the next channels fill theirs. Each part has its own plan. Parts fall in fullness and each needs workers at a rate of its own, so there are few, however many caps there are.
+
+A channel that can pay for dearer workers turns to those of a full cheaper part only when its own have no room.
+Admission's gauge follows the first part, which is the fullest. The others are judged by their credit, each tier with the channels that can pay for no dearer one. They send channels away once segments have waited for 9 s in spite of trimming.
 
 ## Tests
 
-`TestWorkersAboveEveryCapOnAirHideNoShortage` and `TestAnAccountThatPaysDearWorkersHidesNoShortageOfCheapOnes` in `internal/gateway/scheduler`.
+`TestWorkersAboveEveryCapOnAirHideNoShortage` and the tests of `caps_test.go`, in `internal/gateway/scheduler` and `internal/gateway/admission`. Seven of the eight mixes of `TestChannelsUnderEveryCapAreTrimmedBeforeTheyHaveGaps` failed with one plan.
 
 ## Cost
 
-A pass over the channels on air four times a second. While a cheap part is watched, the gateway's figures for `fleet` are of that part.
+A pass over the channels on air four times a second. While a cheap part is watched, the gateway's figures for `fleet` are of that part. Generous accounts then pay dearer workers more often.

@@ -18,7 +18,7 @@
 
 **A lost fleet.** It had left 10 and 6 workers of 30, and then 10 and 9. Between the two, the stated cost of a lone 240p rose from 0.106 of a core to 0.19, by a fit to real video.
 So the lowest renditions took 51% of those 6, and take 61% of these 9: the later test is the harder. It now also requires that 8 and 7 lose no segment.
-With 6 they take 92% before checks. Waits then grow to 5 s in half a minute, and admission, which this test lacks, would have to send channels away. No scheduler could clear the backlog of the loss in the test's 6 s with 3% to spare.
+With 6 they take 92% before checks. Waits then grew to 5 s, which was [the system's fault](hedges-fed-a-backlog.md). They now stay under the test's 3 s, but take 18 s to settle, and not its 6 s.
 `TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly` has that case with its old limits, and is marked as failing.
 
 **Split votes.** In 900 runs of the test of a deposed leader, every call that took over 1.5 s had four or five elections, and three calls timed out at 2.5 s. Candidates draw one of four ticks, and simulated nodes tick together, so votes split often.

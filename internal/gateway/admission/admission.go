@@ -79,7 +79,7 @@ type Controller struct {
 	// The fleet's gauge is of the workers up to the watched rate. dear is what channels cost the dearer ones, and is no part of demand.
 	watched ticket.Rate
 	dearer  []scheduler.Tier
-	dear    float64
+	dear    map[ticket.Rate]dearCost
 	// typical is the mean cost of a channel, and stands in for one that is not known yet.
 	typical    Load
 	observedAt time.Time
@@ -88,7 +88,7 @@ type Controller struct {
 
 // New returns a controller for a gateway whose listed bytes stay in memory for so long, summed over their holders.
 func New(keep time.Duration) *Controller {
-	c := &Controller{keep: keep, seats: map[string]*seat{}, typical: Load{Link: usualChannel}, status: Status{Headroom: math.Inf(1)}}
+	c := &Controller{keep: keep, seats: map[string]*seat{}, dear: map[ticket.Rate]dearCost{}, typical: Load{Link: usualChannel}, status: Status{Headroom: math.Inf(1)}}
 	for r := range c.gauges {
 		c.gauges[r] = gauge{tuning: tunings[r], Reading: Reading{Estimate: math.Inf(1)}, pace: math.Inf(1), limit: math.Inf(1)}
 		c.status.Capacity[r] = math.Inf(1)
@@ -161,7 +161,7 @@ func (c *Controller) judge(s *seat) (short Resource, fits bool) {
 	whole, least := c.cost(s)
 	outranks := false
 	for r := range Resources {
-		if r == Fleet && c.fitsDear(s, whole[r]) {
+		if r == Fleet && c.tierOf(s.RateCap) >= 0 && !c.overfilled(s, dearCost{whole[r], least[r]}) {
 			continue
 		}
 		g := &c.gauges[r]
@@ -211,7 +211,7 @@ func (c *Controller) Weigh(now time.Time, name string, seg Segment) *Refusal {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	s := c.seats[name]
-	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= over*(s.whole[Fleet]+s.dear) {
+	if s == nil || s.refused || s.established() || s.Work > 0 || seg.Work <= over*(s.whole[Fleet]+s.dear.whole) {
 		return nil
 	}
 	s.Segment = seg

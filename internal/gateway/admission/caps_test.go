@@ -1,6 +1,7 @@
 package admission_test
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 
 	"github.com/tombola-live/tombola/internal/gateway/admission"
 	"github.com/tombola-live/tombola/internal/gateway/scheduler"
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 )
 
 func TestChannelsThatFillTheCheapWorkersKeepNobodyFromTheDearOnes(t *testing.T) {
@@ -33,4 +35,40 @@ func TestChannelsThatFillTheCheapWorkersKeepNobodyFromTheDearOnes(t *testing.T) 
 		_, refusal := w.Check(w.now, admission.Channel{Name: "a", RateCap: 200})
 		require.Nil(t, refusal, "it is sent away for a shortage of workers that it does not need")
 	}
+}
+
+// fullOfThrifty returns a world whose cheap workers are full, and a way to start channels under higher caps.
+func fullOfThrifty(tiers ...scheduler.Tier) (*world, func(count int, limit ticket.Rate) []*channel) {
+	w := newWorld(admission.Fleet, 10)
+	w.Cover(50, tiers)
+	w.settled(20, 0)
+	return w, func(count int, limit ticket.Rate) []*channel {
+		channels := w.add(count, time.Second, 0)
+		for i, c := range channels {
+			c.Name, c.RateCap, c.elsewhere = fmt.Sprint(limit, "-", i), limit, true
+		}
+		w.run(90 * time.Second)
+		return channels
+	}
+}
+
+func TestGenerousChannelsKeepNobodyFromWorkersThatTheyDoNotNeed(t *testing.T) {
+	_, start := fullOfThrifty(scheduler.Tier{Rate: 100, Credit: 3.5}, scheduler.Tier{Rate: 300, Credit: 50})
+	require.Zero(t, levels(start(20, 300))[admission.Refused])
+	require.Equal(t, 2, levels(start(5, 100))[admission.Refused])
+}
+
+func TestDearWorkersThatAreOverfullSendChannelsAwayWhileCheapOnesAreFullToo(t *testing.T) {
+	w, start := fullOfThrifty(scheduler.Tier{Rate: 100, Credit: 50})
+	rich := start(40, 100)
+	w.resize(1)
+	w.Cover(50, []scheduler.Tier{{Rate: 100, Credit: 3.3}})
+	w.run(10 * time.Second)
+	require.Zero(t, levels(rich)[admission.Refused], "other gateways may have the credit for a moment")
+
+	w.Cover(50, []scheduler.Tier{{Rate: 100, Credit: 3.3, Overfull: true}})
+	w.run(time.Second)
+	w.Cover(50, []scheduler.Tier{{Rate: 100, Credit: 3.3}})
+	w.run(20 * time.Second)
+	require.Equal(t, 20, levels(rich)[admission.Refused], "the lowest renditions of 20 fit")
 }

@@ -32,6 +32,7 @@ func (c *Controller) Observe(now time.Time, readings [Resources]Reading) (share 
 		// A link or a machine that is a little too full takes long to be late.
 		short = short || (g.late() || !g.exact() && g.Delay >= g.calm) && c.demand[r] > g.floor || r == Memory && c.demand[r] > over*g.Estimate
 	}
+	c.relieveDear(now)
 	for _, s := range c.order {
 		if !short && full && s.onTrial {
 			s.calm += min(span, pause) / probeFactor
@@ -78,7 +79,7 @@ func (c *Controller) review(now time.Time, span time.Duration) (stalled bool) {
 		case now.Sub(s.due) > forgetAfter:
 			delete(c.seats, name)
 		}
-		s.whole, s.least, s.dear = Load{}, Load{}, 0
+		s.whole, s.least, s.dear = Load{}, Load{}, dearCost{}
 	}
 	slices.SortFunc(c.order, func(a, b *seat) int {
 		sending := cmp.Compare(min(b.Duration, 1), min(a.Duration, 1)) // One that has sent nothing is only a guess, and loses least.
@@ -89,7 +90,8 @@ func (c *Controller) review(now time.Time, span time.Duration) (stalled bool) {
 			c.typical[r] = sum[r] / known[r]
 		}
 	}
-	c.demand, c.least, c.dear = Load{}, Load{}, 0
+	c.demand, c.least = Load{}, Load{}
+	clear(c.dear)
 	for _, s := range c.order {
 		c.count(s, true)
 	}
@@ -137,16 +139,23 @@ func (c *Controller) sendAway(now time.Time, r Resource, target float64, establi
 	}
 	for i := len(c.order) - 1; i >= 0 && len(c.order) > 1 && *demand > target; i-- {
 		if s := c.order[i]; s.whole[r] > 0 && (established || s.newTo(r, now)) {
-			if s.newTo(r, now) {
-				s.calm = 0
-			}
-			c.count(s, false)
-			s.refused, s.short, s.sentAwayAt, s.level, refused = true, r, now, Whole, true
-			c.order, c.gauges[r].wantedAt = slices.Delete(c.order, i, i+1), now
-			c.status.Steps[Refused]++
+			c.refuse(now, r, i)
+			refused = true
 		}
 	}
 	return refused
+}
+
+// refuse sends away the channel at that place in the order.
+func (c *Controller) refuse(now time.Time, r Resource, i int) {
+	s := c.order[i]
+	if s.newTo(r, now) {
+		s.calm = 0
+	}
+	c.count(s, false)
+	s.refused, s.short, s.sentAwayAt, s.level = true, r, now, Whole
+	c.order, c.gauges[r].wantedAt = slices.Delete(c.order, i, i+1), now
+	c.status.Steps[Refused]++
 }
 
 // affordable returns the share of the renditions' bytes that fits a capacity. The store's own bound stops a channel that is alone.

@@ -1,6 +1,10 @@
 package admission
 
-import "time"
+import (
+	"time"
+
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
+)
 
 const (
 	// A channel is established once it has been on air for this long with no shortage.
@@ -40,7 +44,8 @@ type seat struct {
 	sentAwayAt       time.Time
 	// These are its parts of the controller's sums.
 	whole, least Load
-	dear         float64
+	dear         dearCost
+	dearUnder    ticket.Rate
 }
 
 func (s *seat) established() bool { return s.calm >= establishedAfter }
@@ -83,14 +88,15 @@ func (c *Controller) cost(s *seat) (whole, least Load) {
 func (c *Controller) count(s *seat, onAir bool) {
 	c.demand.add(s.whole, -1)
 	c.least.add(s.least, -1)
-	c.dear -= s.dear
-	if s.whole, s.least, s.dear = (Load{}), (Load{}), 0; onAir {
+	c.addDear(s.dearUnder, s.dear, -1)
+	if s.whole, s.least, s.dear = (Load{}), (Load{}), (dearCost{}); onAir {
 		s.whole, s.least = c.cost(s)
 	}
-	if _, some := c.dearCredit(s); some {
-		s.dear, s.whole[Fleet], s.least[Fleet] = s.whole[Fleet], 0, 0
+	if c.tierOf(s.RateCap) >= 0 {
+		s.dear, s.dearUnder = dearCost{s.whole[Fleet], s.least[Fleet]}, s.RateCap
+		s.whole[Fleet], s.least[Fleet] = 0, 0
 	}
-	c.dear += s.dear
+	c.addDear(s.dearUnder, s.dear, 1)
 	c.demand.add(s.whole, 1)
 	c.least.add(s.least, 1)
 }

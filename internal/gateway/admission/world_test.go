@@ -47,8 +47,10 @@ type channel struct {
 	trim     admission.Level
 	listed   int
 	newcomer bool
-	admitted time.Time
-	due      time.Time
+	// elsewhere says that it uses other workers than those that are short.
+	elsewhere bool
+	admitted  time.Time
+	due       time.Time
 	// lacking counts the segments that were not whole, refused those that had nothing, and changes the changes of level.
 	lacking, refused, changes int
 }
@@ -101,7 +103,7 @@ func (w *world) run(span time.Duration) {
 			if !c.due.After(w.now) {
 				w.send(c)
 			}
-			if c.level != admission.Refused {
+			if c.level != admission.Refused && !c.elsewhere {
 				load += [...]float64{workAt[c.level], 1, (1 + 3*bytesAt[c.level]) / 4, 0}[w.short]
 			}
 		}
@@ -114,7 +116,7 @@ func (w *world) run(span time.Duration) {
 func (w *world) trim() {
 	var onAir []*channel
 	for _, c := range w.channels {
-		if c.trim = admission.Whole; c.level != admission.Refused {
+		if c.trim = admission.Whole; c.level != admission.Refused && !c.elsewhere {
 			onAir = append(onAir, c)
 		}
 	}

@@ -193,9 +193,11 @@ func (s *Scheduler) feed(a *attempt) {
 	a.sentBytes = len(seg.input.Data)
 	if seg.trailer == nil {
 		a.sent(s.now, seg.input, false)
+		s.noteQueue(a)
 		a.send(work.KindChunk, &work.Chunk{Attempt: a.id, Frames: seg.input.Frames, Ms: seg.input.Ms}, rest)
 	} else if repays := s.repay(a); len(a.tasks) > 0 {
 		a.sent(s.now, seg.input, true)
+		s.noteQueue(a)
 		a.send(work.KindTrailer, &work.Trailer{Attempt: a.id, Source: seg.trailer.Source, Repays: repays}, rest)
 		s.noteEnding(a)
 	}

@@ -33,12 +33,16 @@ type Fleet struct {
 	LowestRate, TopRate ticket.Rate
 }
 
-// Fleet reports on the workers, and on the queue for them.
-func (s *Scheduler) Fleet() (f Fleet) {
-	f.Cuts, f.Watched, f.Dearer = s.cuts, s.watched, s.dearer
-	f.Capacity, f.Credit, f.Free, _ = s.credit(0)
+// Fleet reports on the workers, and on the queue for them. Its sums are of the first part, which is the fullest.
+func (s *Scheduler) Fleet() Fleet { return s.fleetOf(s.parts[0]) }
+
+func (s *Scheduler) fleetOf(p *part) (f Fleet) {
+	if f.Cuts, f.Dearer = s.cuts, s.dearer; p.top != noTop {
+		f.Watched = p.top
+	}
+	f.Capacity, f.Credit, f.Free, _ = s.credit(func(w *Worker) bool { return s.partOfWorker(w) == p })
 	for i, w := range s.workers {
-		if offer := s.offer(w); s.watches(w) {
+		if offer := s.offer(w); s.partOfWorker(w) == p {
 			f.Slack += min(slackForReruns*cores(offer.Capacity), cores(offer.Credit))
 		}
 		f.Workers, f.Largest = i+1, max(f.Largest, w.load.Capacity, work.CPU(w.Cores)*work.Core)
@@ -46,17 +50,17 @@ func (s *Scheduler) Fleet() (f Fleet) {
 		f.Heard = f.Heard || s.silence(w, w.heardAt) < 2*pingAfter
 	}
 	for _, seg := range s.waiting {
-		if !seg.noRoomAt.Before(s.pumpedAt) && seg.stage < done {
+		if !seg.noRoomAt.Before(s.pumpedAt) && seg.stage < done && s.partOf(seg.RateCap) == p {
 			f.Waiting, f.Waited = f.Waiting+1, max(f.Waited, s.now.Sub(seg.waitingSince))
 		}
 	}
 	return f
 }
 
-// credit sums up the workers that are watched, or within a cap. What is unbooked is what is free, less what this gateway has overbooked.
-func (s *Scheduler) credit(limit ticket.Rate) (capacity, credit, free, unbooked float64) {
+// credit sums up some workers. What is unbooked is what is free, less what this gateway has overbooked.
+func (s *Scheduler) credit(counts func(*Worker) bool) (capacity, credit, free, unbooked float64) {
 	for _, w := range s.workers {
-		if !s.watches(w) && w.Rate > limit {
+		if !counts(w) {
 			continue
 		}
 		offer := s.offer(w)

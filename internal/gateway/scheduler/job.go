@@ -235,11 +235,11 @@ func (s *Scheduler) close(j *job) {
 	for _, t := range slices.Backward(j.tasks) {
 		// A worker that fell behind is at fault only if another did the same work sooner. Otherwise the source
 		// may be, or what its sender said of its chunks, or the whole fleet's links.
-		if t.outrun && j.accepted != nil && (!s.full() || t.withholds()) {
+		if t.outrun && j.accepted != nil && (!s.full(s.partOfWorker(t.worker)) || t.withholds()) {
 			s.blame(j.seg, t.worker)
 		}
 		if t.state == running && t.purpose != purposeDispute {
-			if t.rescued = t.lagged && !t.laggedEarly && (!s.full() || t.withholds()) && j.has(func(o *task) bool { return o.rescue && o.state == delivered }); t.rescued {
+			if t.rescued = t.lagged && !t.laggedEarly && (!s.full(s.partOfWorker(t.worker)) || t.withholds()) && j.has(func(o *task) bool { return o.rescue && o.state == delivered }); t.rescued {
 				s.hedges = min(s.hedges+rescueWorth, s.burst())
 			}
 			s.cancel(t)

@@ -110,6 +110,8 @@ type chunk struct {
 	fromFrame, toFrame uint32
 	sentAt             time.Time
 	last               bool
+	// queued is its worker's backlog when it was sent, if the fleet was full.
+	queued time.Duration
 }
 
 func (p *progress) sent(now time.Time, input segment.Prefix, last bool) {
@@ -176,8 +178,11 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 	}
 	w := a.worker
 	due := a.expected().Add(progressGrace + w.roundTrip)
-	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && (s.busy || w.booked()) {
+	if c, nominal := a.chunks[a.finished], a.seg.Header.NominalMs; !c.last && c.toMs < nominal && (s.partOfWorker(w).busy || w.booked()) {
 		due = due.Add(a.seg.pace.of(nominal-c.toMs) / recoverable)
+	}
+	if c := a.chunks[a.finished]; c.queued > 0 {
+		due = later(due, c.sentAt.Add(c.queued+progressGrace+w.roundTrip))
 	}
 	switch {
 	case !s.overdue(w, due):
@@ -186,6 +191,24 @@ func (s *Scheduler) lagOf(a *attempt) lag {
 		return stuck
 	}
 	return behind
+}
+
+// noteQueue follows each chunk. In a full fleet segments start late and in bunches, and a hedge of one that only waits its turn adds to the queue.
+func (s *Scheduler) noteQueue(a *attempt) {
+	if p := s.partOfWorker(a.worker); s.full(p) || p.trims && p.busy {
+		a.chunks[len(a.chunks)-1].queued = a.worker.backlog()
+	}
+}
+
+// backlog is how long a worker needs for the chunks that it has not finished. Credit is a rate, and does not show that.
+func (w *Worker) backlog() (total time.Duration) {
+	for _, a := range w.attempts {
+		if a.finished < len(a.chunks) {
+			unfinished := time.Duration(a.chunks[len(a.chunks)-1].toMs-a.chunks[a.finished].fromMs) * time.Millisecond
+			total += time.Duration(float64(unfinished) * float64(a.cost) / float64(max(w.load.Capacity, 1)))
+		}
+	}
+	return total
 }
 
 // learn takes the time of an attempt that has made the top rendition, unless the gateway's own lag is in it.

@@ -10,10 +10,14 @@ import (
 const lowestShare, wholeShare = 0.5, 1.75
 
 // short reports whether some first attempt found no room at the last tick, or since.
-func (s *Scheduler) short() bool { return !s.noRoomAt.IsZero() && !s.noRoomAt.Before(s.pumpedAt) }
+func (s *Scheduler) short() bool { return slices.ContainsFunc(s.parts, s.isShort) }
 
-// full reports whether the fleet has lately been too small for its load. Lag is then no worker's fault, and a hedge only adds to it.
-func (s *Scheduler) full() bool { return s.short() || s.now.Before(s.fullUntil) }
+func (s *Scheduler) isShort(p *part) bool {
+	return !p.noRoomAt.IsZero() && !p.noRoomAt.Before(s.pumpedAt)
+}
+
+// full reports whether a part has lately been too small for its load. Lag is then no worker's fault, and a hedge only adds to it.
+func (s *Scheduler) full(p *part) bool { return s.isShort(p) || s.now.Before(p.fullUntil) }
 
 func (s *Scheduler) enqueue(seg *Segment) {
 	if !seg.queued {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/tombola-live/tombola/internal/protocol/ticket"
 	"github.com/tombola-live/tombola/internal/protocol/work"
 )
 
@@ -95,7 +96,7 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 			s.drop(jobs[:cut])
 			return true
 		}
-		if why == purposeFirst && s.noRoomFor > 0 && cost(jobs[i:], why) >= s.noRoomFor {
+		if why == purposeFirst && s.lacksRoom(seg, cost(jobs[i:], why)) {
 			if s.noRoom(seg); !s.takesScraps(seg) {
 				return s.leaveStranded(jobs[:i], why)
 			} else if cut = i + 1; cut == len(jobs) && seg.hasMoreThan(jobs) {
@@ -114,7 +115,20 @@ func (s *Scheduler) place(jobs []*job, why purpose) bool {
 
 func (s *Scheduler) noRoom(seg *Segment) {
 	seg.waitingSince = cmp.Or(seg.waitingSince, s.now)
-	s.noRoomAt, seg.noRoomAt = s.now, s.now
+	s.partOf(seg.RateCap).noRoomAt, seg.noRoomAt = s.now, s.now
+}
+
+// lacksRoom reports whether it is known that no worker within the segment's cap has room for that cost.
+func (s *Scheduler) lacksRoom(seg *Segment, needed work.CPU) bool {
+	return s.noRoomFor > 0 && needed >= s.noRoomFor && s.reach(seg) == s.noRoomCap
+}
+
+// reach is the highest rate of the workers whose being full is a shortage for the segment. One that can pay for none waits for no room.
+func (s *Scheduler) reach(seg *Segment) ticket.Rate {
+	if first := s.parts[0]; seg.RateCap < first.from {
+		return first.top
+	}
+	return seg.RateCap
 }
 
 // awaitsReading reports whether a job would be bought again for lagging, though its result may lie unread.
@@ -137,7 +151,7 @@ func (s *Scheduler) burst() float64 {
 
 // mayHedge reports whether the fleet has room to spare, and the budget a hedge. A job that is stuck takes its turn for room like any other.
 func (s *Scheduler) mayHedge(j *job) bool {
-	return (!s.full() || s.canPayMore(j.seg.RateCap)) && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
+	return !s.full(s.partOf(j.seg.RateCap)) && s.hedges >= 1 || j.isStuck() && s.hedges > -s.burst()/2
 }
 
 // choose returns a worker for the first of the jobs, and those of them that it should take.
@@ -148,13 +162,15 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 		return s.chooseReferee(jobs, why)
 	}
 	all := cost(jobs, why)
-	if s.noRoomFor > 0 && all >= s.noRoomFor && !s.canPayMore(jobs[0].seg.RateCap) {
+	if s.lacksRoom(jobs[0].seg, all) {
 		return nil, nil
 	}
 	seg, pace := jobs[0].seg, jobs[0].seg.pace
+	p, reach := s.partOf(seg.RateCap), s.reach(seg)
+	inReach := func(w *Worker) bool { return w.Rate <= reach }
 	// A late rerun ends with its top rendition, so that gets a worker to itself. It costs one more copy and decode.
-	if len(jobs) > 1 && jobs[0] == seg.jobs[0] && jobs[0].started() && why <= purposeHedge && 3*seg.input.Ms >= 2*seg.Header.NominalMs && !s.full() && s.affordable >= 1 {
-		if capacity, _, free, _ := s.credit(seg.RateCap); free >= capacity/someShare {
+	if len(jobs) > 1 && jobs[0] == seg.jobs[0] && jobs[0].started() && why <= purposeHedge && 3*seg.input.Ms >= 2*seg.Header.NominalMs && !s.full(p) && s.affordable >= 1 {
+		if capacity, _, free, _ := s.credit(inReach); free >= capacity/someShare {
 			return s.choose(jobs[:1], why)
 		}
 	}
@@ -162,11 +178,11 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if w != nil && (pace.suits(w) || why == purposeCheck) {
 		return w, taken
 	}
-	capacity, _, free, spare := s.credit(seg.RateCap)
+	capacity, _, free, spare := s.credit(inReach)
 	if why == purposeCheck {
 		spare += capacity / slackShare
 	}
-	if spare >= cores(all) && (len(s.cuts) == 0 || s.canPayMore(seg.RateCap) || seg.channel.class >= established && s.spares) {
+	if spare >= cores(all) && (!p.trims || seg.channel.class >= established && p.spares) {
 		if o, taken := s.best(s.workers, jobs, why, all, (*Worker).squeezedRoom); o != nil && (w == nil || pace.suits(o)) {
 			return o, taken
 		}
@@ -177,8 +193,8 @@ func (s *Scheduler) choose(jobs []*job, why purpose) (*Worker, []*job) {
 	if free >= capacity/plentyShare {
 		return s.best(s.workers, jobs, why, cost(jobs[:1], why), (*Worker).room)
 	}
-	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && s.watches(w) && w.room() >= all }) {
-		s.noRoomFor = all
+	if !slices.ContainsFunc(s.workers, func(w *Worker) bool { return s.available(w) && inReach(w) && w.room() >= all }) {
+		s.noRoomFor, s.noRoomCap = all, reach
 	}
 	return nil, nil
 }
@@ -208,6 +224,8 @@ func (s *Scheduler) best(pool []*Worker, jobs []*job, why purpose, needed work.C
 			score += 2
 		case w.probation > 0 && why == purposeFirst && s.trials < 1:
 			score += trialHandicap * (0.5 + min(float64(w.probation)/40, 0.5)) // Those nearest the end finish first.
+		case why != purposeCheck && s.reservedFrom(seg, w):
+			score++
 		case used+added > 1: // Its score says so, and it uses up no choice.
 		case w.unmeasured == 0 && paceSlack*w.speed() < s.usualSpeed || !seg.pace.suits(w):
 			// Others' boasts can make a worker look slow.
@@ -241,13 +259,8 @@ func (s *Scheduler) score(w *Worker, seg *Segment, used, added float64) float64 
 		if w.unmeasured > 0 || a.catchingUp() && seg.halfIn() {
 			score += 0.5 // It may take far more than the credit that it holds.
 		}
-		// Credit is a rate, and does not show the work that has piled up.
-		if a.finished < len(a.chunks) {
-			unfinished := time.Duration(a.chunks[len(a.chunks)-1].toMs-a.chunks[a.finished].fromMs) * time.Millisecond
-			score += float64(unfinished) / float64(waitPerScore) * float64(a.cost) / float64(w.load.Capacity)
-		}
 	}
-	return score
+	return score + float64(w.backlog())/float64(waitPerScore)
 }
 
 // lineShares estimates the share of a worker's uplink that its tasks from all gateways take, and the share that these jobs would.

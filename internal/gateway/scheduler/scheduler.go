@@ -8,7 +8,6 @@ package scheduler
 
 import (
 	"cmp"
-	"math"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -117,7 +116,6 @@ type Scheduler struct {
 	usualSpeed float64
 	// usualCapacity is 0 until some worker has delivered.
 	usualCapacity work.CPU
-	noRoomAt      time.Time // when a first attempt last found no room
 	// hedges and trials are how many more jobs may run twice for lagging, and for their worker's probation.
 	hedges, trials float64
 	disputes       int
@@ -140,7 +138,7 @@ type Counts struct {
 // New returns a scheduler that starts nothing until Fresh is called.
 func New(payer Payer, dice rand.Source) *Scheduler {
 	return &Scheduler{
-		payer: payer, dice: rand.New(dice), hedges: leastBurst, trials: trialBurst, planner: planner{share: math.Inf(1), affordable: 1},
+		payer: payer, dice: rand.New(dice), hedges: leastBurst, trials: trialBurst, planner: planner{affordable: 1}, caps: wholeFleet(),
 		known: map[proof.Key]*Worker{}, operators: map[string]float64{}, engines: map[string]int{}, channels: map[string]*channel{},
 	}
 }

@@ -26,67 +26,48 @@ const (
 // A demand is what ladders take: nominal cores of the fleet, and kbit/s of the gateway's link and memory.
 type demand struct{ cores, kbps float64 }
 
-func (d demand) plus(o demand, times float64) demand {
-	return demand{d.cores + times*o.cores, d.kbps + times*o.kbps}
-}
-
-func (d demand) within(o demand) bool { return d.cores <= o.cores && d.kbps <= o.kbps }
-
 // A planner decides which channels lose which renditions. Estimates only size a cut. The sole proof that the fleet is short is that segments wait.
 type planner struct {
 	cuts map[string]int
-	// Ladders are trimmed to a share of the peak credit, and to the affordable share of their bytes.
-	share, peak, affordable float64
-	// capacity is the fleet's, at its peak too.
-	capacity float64
-	// busy says that little of the fleet was free at the last plan, and spares that it cut no established channel.
-	busy, spares                 bool
-	fullSince, fullUntil, wokeAt time.Time
+	// Ladders are trimmed to the affordable share of their bytes.
+	affordable float64
+	wokeAt     time.Time
+}
+
+// A partPlan is the planner's state for one part of the fleet.
+type partPlan struct {
+	// Ladders are trimmed to a share of the peak credit. capacity is at its peak too.
+	share, peak, capacity float64
+	// busy says that little was free at the last plan, trims that it cut some channel, and spares that it cut no established one.
+	busy, trims, spares bool
+	// noRoomAt is when a first attempt last found no room.
+	noRoomAt, fullSince, fullUntil time.Time
+}
+
+// overfull reports whether segments have kept waiting for longer than trimming takes to work.
+func (p *partPlan) overfull(now time.Time) bool {
+	return p.fullUntil.Sub(now) > fullFor-time.Second && now.Sub(p.fullSince) > gapAfter+fullFor
 }
 
 // Afford says what share of the bytes of all whole ladders the gateway's link and memory can take.
 func (p *planner) Afford(share float64) { p.affordable = share }
 
 func (s *Scheduler) plan() {
-	var sum demand
-	var floor, kept, spared float64 // what the lowest renditions take, what established channels do, and that with newcomers at their lowest
-	onAir := make([]*channel, 0, len(s.channels))
-	s.cuts = nil
+	var kbps float64
+	onAir, ofPart := make([]*channel, 0, len(s.channels)), map[*part][]*channel{}
 	for _, c := range s.channels {
 		if c.cut = 0; s.now.Before(c.onAirUntil) {
-			whole, least := s.demandOf(c, 0).cores, s.demandOf(c, len(c.demands)-1).cores
-			sum, onAir, floor = sum.plus(s.demandOf(c, 0), 1), append(onAir, c), floor+least
-			if c.class >= established {
-				kept, least = kept+whole, whole
-			}
-			spared += 1.001 * least
+			p := s.partOf(c.rateCap)
+			onAir, ofPart[p], kbps = append(onAir, c), append(ofPart[p], c), kbps+c.demands[0].kbps
 		}
 	}
-	f, step := s.Fleet(), planEvery.Seconds()
-	// Other gateways take the credit for a moment too, with a backlog or, in a small fleet, with one ladder. Workers that are lost take it for good.
-	if s.capacity = max(f.Capacity, s.capacity*(1-shareFall*step)); f.Capacity < s.capacity*(1-1.0/someShare) {
-		s.peak = 0
+	excessKbps, excess := (1-s.affordable)*kbps, map[*part]float64{}
+	short := excessKbps > 0
+	for _, p := range s.parts {
+		excess[p], p.trims = s.planPart(p, ofPart[p]), false
+		short = short || excess[p] > 0
 	}
-	s.peak = max(f.Credit, s.peak*(1-peakFall*step), 1e-9)
-	switch s.busy = f.Free < f.Capacity/someShare; {
-	case f.Capacity == 0: // An outage is no overload.
-		s.share = math.Inf(1)
-	case f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare:
-		if s.now.After(s.fullUntil.Add(time.Second - fullFor)) {
-			s.fullSince = s.now
-		}
-		// Room comes back only as segments end, and what waits may be only a backlog. So established channels that fit are spared for a while.
-		// After a pause it cannot be told whether they fit, since their publishers have sent them to other gateways too.
-		if kept <= s.peak && s.now.Sub(s.fullSince) < gapAfter || s.now.Sub(s.wokeAt) < gapAfter {
-			floor = spared
-		}
-		s.share, s.fullUntil = max(min(s.share, plannedShare)*(1-shareFall*step), floor/s.peak), s.now.Add(fullFor)
-	default:
-		// Other gateways take their part of what is free.
-		s.share += (shareRise + max(f.Free/f.Capacity-1.0/someShare, 0)/2) * step
-	}
-	most := demand{s.share * s.peak, s.affordable * sum.kbps}
-	if s.spares = most.cores >= spared/1.001; sum.within(most) {
+	if s.cuts = nil; !short {
 		return
 	}
 	// One channel loses all but its lowest rendition before the next loses any, so that as many as can be stay whole, and the same ones.
@@ -95,18 +76,50 @@ func (s *Scheduler) plan() {
 	})
 	s.cuts = map[string]int{}
 	for _, c := range onAir {
-		for ; c.cut+1 < len(c.demands) && (sum.kbps > most.kbps || sum.cores > most.cores && !s.canPayMore(c.rateCap)); c.cut++ {
-			sum, s.cuts[c.name] = sum.plus(s.demandOf(c, c.cut), -1).plus(s.demandOf(c, c.cut+1), 1), c.cut+1
+		for p := s.partOf(c.rateCap); c.cut+1 < len(c.demands) && (excessKbps > 0 || excess[p] > 0); c.cut++ {
+			was, is := c.demands[c.cut], c.demands[c.cut+1]
+			excessKbps, excess[p] = excessKbps-was.kbps+is.kbps, excess[p]-was.cores+is.cores
+			s.cuts[c.name], p.trims = c.cut+1, true
 		}
 	}
 }
 
-// demandOf is what a channel takes of the gateway, and of the workers that are watched, with so many renditions cut.
-func (s *Scheduler) demandOf(c *channel, cut int) demand {
-	if s.canPayMore(c.rateCap) {
-		return demand{kbps: c.demands[cut].kbps}
+// planPart sets the share of a part's credit that its channels may take, and returns how many cores more their whole ladders would.
+func (s *Scheduler) planPart(p *part, onAir []*channel) (excess float64) {
+	var sum, floor, kept, spared float64 // what whole ladders take, what the lowest renditions do, what established channels do, and that with newcomers at their lowest
+	for _, c := range onAir {
+		whole, least := c.demands[0].cores, c.demands[len(c.demands)-1].cores
+		sum, floor = sum+whole, floor+least
+		if c.class >= established {
+			kept, least = kept+whole, whole
+		}
+		spared += 1.001 * least
 	}
-	return c.demands[cut]
+	f, step := s.fleetOf(p), planEvery.Seconds()
+	// Other gateways take the credit for a moment too, with a backlog or, in a small fleet, with one ladder. Workers that are lost take it for good.
+	if p.capacity = max(f.Capacity, p.capacity*(1-shareFall*step)); f.Capacity < p.capacity*(1-1.0/someShare) {
+		p.peak = 0
+	}
+	p.peak = max(f.Credit, p.peak*(1-peakFall*step), 1e-9)
+	switch p.busy = f.Free < f.Capacity/someShare; {
+	case f.Capacity == 0: // An outage is no overload.
+		p.share = math.Inf(1)
+	case f.Waited >= shortAfter && f.Free < f.Capacity/plentyShare:
+		if s.now.After(p.fullUntil.Add(time.Second - fullFor)) {
+			p.fullSince = s.now
+		}
+		// Room comes back only as segments end, and what waits may be only a backlog. So established channels that fit are spared for a while.
+		// After a pause it cannot be told whether they fit, since their publishers have sent them to other gateways too.
+		if kept <= p.peak && s.now.Sub(p.fullSince) < gapAfter || s.now.Sub(s.wokeAt) < gapAfter {
+			floor = spared
+		}
+		p.share, p.fullUntil = max(min(p.share, plannedShare)*(1-shareFall*step), floor/p.peak), s.now.Add(fullFor)
+	default:
+		// Other gateways take their part of what is free.
+		p.share += (shareRise + max(f.Free/f.Capacity-1.0/someShare, 0)/2) * step
+	}
+	p.spares = p.share*p.peak >= spared/1.001
+	return sum - p.share*p.peak
 }
 
 // uncut returns the jobs that the plan leaves to their channel. A segment that is nearly a gap keeps only its lowest.

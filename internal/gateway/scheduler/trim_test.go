@@ -56,6 +56,27 @@ func TestLossOfMostOfTheFleetCostsTopRenditionsAndNoSegment(t *testing.T) {
 }
 
 // They take 92% of 6.
+func TestAFleetThatBarelyFitsTheLowestRenditionsLosesNoSegmentAndCatchesUp(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(3) {
+		w := seeded(seed, 30, 1)
+		w.everyWorker(func(f *fakeWorker) { f.finite = true })
+		w.offer(220, 10*time.Second, w.stream)
+		for _, f := range w.fleet[6:30] {
+			f.frozen = true
+		}
+		all := w.offer(220, 30*time.Second, w.stream)
+		later := w.offer(220, 20*time.Second, w.stream)
+		w.offer(220, segmentTime+gapAfter, w.stream)
+		require.Less(t, longestWait(all), 3*time.Second)
+		require.Less(t, longestWait(later), 500*time.Millisecond)
+		for _, o := range slices.Concat(all, later) {
+			require.NotEmpty(t, o.Outputs)
+		}
+	}
+}
+
+// The backlog of the loss takes longer than that to clear. See journal/hedges-fed-a-backlog.md.
 func TestAFleetThatBarelyFitsTheLowestRenditionsRecoversQuickly(t *testing.T) {
 	t.Parallel()
 	if knownbug.Fails(t, "segments waited too long") {
