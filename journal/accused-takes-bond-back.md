@@ -8,6 +8,9 @@
 
 **Fix.** With each round, the leader names the retired workers against whom its node has an open dispute. A bond of theirs that is due starts its period again.
 
+A model-run test of the core then showed that one node's docket was not enough. A leader with a new disk let a cheat's bond go, and one that had missed a ruling held an honest worker's for a day.
+Nodes now [copy disputes and rulings from each other](dispute-lost-with-every-node.md). A node that leads before it has copied takes everybody for accused, so a bond that is due in just that moment waits one more period.
+
 **Tests.** `TestAnAccusedWorkerThatRetiresLeavesItsBondUntilTheRuling` in `e2e`, and `TestABondIsUnlockedOnlyOnceItsWorkerIsNoLongerAccused` in `internal/ledger/money`.
 
-**Cost.** The honest party's bond waits too, for up to an hour after the ruling. A leader that missed the dispute does not hold the bond.
+**Cost.** The honest party's bond waits too, for up to an hour after the ruling.

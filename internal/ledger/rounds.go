@@ -11,6 +11,7 @@ import (
 	"github.com/tombola-live/tombola/internal/ledger/money"
 	"github.com/tombola-live/tombola/internal/process/pace"
 	"github.com/tombola-live/tombola/internal/protocol/ticket"
+	"github.com/tombola-live/tombola/proof"
 )
 
 // found returns once the ledger has rules, which this node proposes if it is the first to lead.
@@ -60,7 +61,10 @@ func (s *service) proposeRound(ctx context.Context, draw *pb.Draw) {
 			return
 		}
 	}
-	draw.Accused = s.machine.Retiring(s.docket.Accused())
+	// A node can lead before it has copied the disputes that it lost, and then anybody may be accused.
+	known := s.hasDisputes()
+	accused := s.docket.Accused()
+	draw.Accused = s.machine.Retiring(func(worker proof.Key) bool { return !known || accused[worker] })
 	if _, err := s.propose(ctx, &moneyv1.Command{Change: &moneyv1.Command_Draw{Draw: draw}}); err != nil {
 		slog.Debug("round not drawn", "round", draw.Round, "error", err)
 	}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"os"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -73,6 +74,32 @@ func TestAVerdictOutlastsItsRefereeWhileTheLedgerIsDown(t *testing.T) {
 	files, err := os.ReadDir(w.cfg.Dir)
 	require.NoError(t, err)
 	require.Empty(t, files)
+}
+
+func TestAVerdictIsAnnouncedThoughTheDiskStalls(t *testing.T) {
+	w := newWorld(t, proof.RoleReferee, engine.Builtin)
+	stalled := make(chan struct{})
+	resume := sync.OnceFunc(func() { close(stalled) })
+	defer resume()
+	w.cfg.DrainTimeout = time.Millisecond
+	disk := writeVerdict
+	defer func() { writeVerdict = disk }()
+	writeVerdict = func(path string, data []byte, mode os.FileMode) error {
+		<-stalled
+		return disk(path, data, mode)
+	}
+	g := w.gateway("gateway-1")
+	stop, wait := w.start()
+	s := g.welcome()
+	cheat := s.dispute()
+	s.expect(work.KindVerdict, nil)
+	require.Equal(t, canon.Marshal(&cheat), receive(t, w.ledger.convicted).Receipt)
+	resume()
+	stop()
+	require.NoError(t, wait())
+	files, err := os.ReadDir(w.cfg.Dir)
+	require.NoError(t, err)
+	require.Empty(t, files, "a file that comes after its conviction is removed too")
 }
 
 func TestARefereeNeedsAFolderThatItCanWrite(t *testing.T) {

@@ -23,9 +23,14 @@ import (
 
 const (
 	refileWait = 250 * time.Millisecond
+	// A verdict waits this long for the disk. Its ban must hold in 10 s, and its segment be listed in 6.
+	diskPatience = 500 * time.Millisecond
 	// A verdict's file is an encoded pb.KeptVerdict, named for the hash of its claim.
 	verdictSuffix = ".verdict.v1"
 )
+
+// writeVerdict is a variable so that a test can stall it.
+var writeVerdict = durable.WriteFile
 
 // checkVerdictFolder makes a referee's folder, and fails if that cannot be written.
 func checkVerdictFolder(dir string) error {
@@ -41,12 +46,22 @@ func (w *worker) verdictFile(verdict *work.Verdict) string {
 }
 
 // deliverVerdict puts a verdict on the disk before anybody hears of it, so that no restart frees a cheat that was caught.
+// A disk that stalls must not free it either, so the write then goes on behind the announcement.
 func (w *worker) deliverVerdict(verdict *work.Verdict, evidence *pb.Evidence) {
 	data, _ := proto.Marshal(&pb.KeptVerdict{Verdict: canon.Marshal(verdict), Evidence: evidence}) // Bytes always encode.
-	if err := durable.WriteFile(w.verdictFile(verdict), data, 0o600); err != nil {
-		slog.Error("could not keep a verdict on the disk; it is announced all the same", "worker", verdict.Claim.Worker, "error", err)
+	written := make(chan struct{})
+	go func() {
+		defer close(written)
+		if err := writeVerdict(w.verdictFile(verdict), data, 0o600); err != nil {
+			slog.Error("could not keep a verdict on the disk; it is announced all the same", "worker", verdict.Claim.Worker, "error", err)
+		}
+	}()
+	select {
+	case <-written:
+	case <-time.After(diskPatience):
+		slog.Warn("the disk is slow, so a verdict is announced before it is kept", "worker", verdict.Claim.Worker, "dir", w.cfg.Dir)
 	}
-	w.announce(verdict, evidence)
+	w.announce(verdict, evidence, func() { <-written })
 }
 
 // announceKept announces the verdicts that an earlier run could not file.
@@ -61,7 +76,7 @@ func (w *worker) announceKept() {
 		if failure = errors.Join(failure, proto.Unmarshal(data, kept), canon.Unmarshal(kept.Verdict, verdict)); failure != nil {
 			err = errors.Join(err, fmt.Errorf("%s: %w", file.Name(), failure))
 		} else if verdict.Finding.Worker == w.id.Key() && verdict.Finding.Worker.Signs(w.network.Key, &verdict.Finding) && kept.Evidence != nil {
-			w.announce(verdict, kept.Evidence)
+			w.announce(verdict, kept.Evidence, func() {})
 		}
 	}
 	if err != nil {
@@ -70,7 +85,8 @@ func (w *worker) announceKept() {
 }
 
 // announce tells every gateway of a verdict, and the ledger. Any of them that hears it is enough for a conviction.
-func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence) {
+// awaitFile returns once the verdict's file is no longer being written.
+func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence, awaitFile func()) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.unfiled[verdict] = struct{}{}
@@ -87,7 +103,7 @@ func (w *worker) announce(verdict *work.Verdict, evidence *pb.Evidence) {
 			evidence.Conviction = conviction.Id
 			w.ledger.Deposit(w.alive, evidence)
 		}
-		if conviction != nil || w.alive.Err() == nil {
+		if awaitFile(); conviction != nil || w.alive.Err() == nil {
 			if err := os.RemoveAll(w.verdictFile(verdict)); err != nil {
 				slog.Warn("could not remove a verdict that the ledger has", "error", err)
 			}

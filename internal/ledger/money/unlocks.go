@@ -37,13 +37,15 @@ func (s *state) enqueue(u *moneyv1.Unlock) {
 	}
 }
 
-// Retiring returns those of these workers whose bonds are being unlocked.
-func (m *Machine) Retiring(workers map[proof.Key]bool) (keys [][]byte) {
+// Retiring returns the accused workers whose bonds are due to be unlocked in the next round.
+func (m *Machine) Retiring(accused func(proof.Key) bool) (keys [][]byte) {
 	m.mu.RLock()
 	defer m.mu.RUnlock()
-	for key := range workers {
-		if w := m.workers[key]; w != nil && w.Standing == pb.Worker_STANDING_RETIRED && w.Bond > 0 {
-			keys = append(keys, w.Key)
+	for _, u := range m.unlocks {
+		if u.Round > m.round+1 {
+			break
+		} else if key := u.GetWorker(); key != nil && accused(proof.Key(key)) {
+			keys = append(keys, key)
 		}
 	}
 	return keys
