@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/tombola-live/tombola/internal/raft/core"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
 )
 
 func (h *host) stall(d time.Duration) {
@@ -78,6 +79,28 @@ func TestScriptAVoteThatHasSplitDoesNotSplitAgain(t *testing.T) {
 			w.await("the groups' return", hosts[0].leadsAll)
 		}
 		require(splits > 0, "no vote split")
+	})
+}
+
+func TestScriptALeaderWhoseLinkIsFullHandsOver(t *testing.T) {
+	const symptom = "the leader with the full link still leads"
+	if knownbug.Fails(t, symptom) {
+		return
+	}
+	script(t, 3, func(w *world, hosts []*host) {
+		// Its packets wait in a queue that grows to 3 s, and none is lost.
+		began := w.now
+		w.network.withhold = func(from, to *host, data []byte) bool {
+			if from == hosts[0] {
+				w.after(min((w.now-began)/2, 3*time.Second), func() { w.deliver(from, to, data) })
+			}
+			return from == hosts[0]
+		}
+		for range 300 {
+			hosts[0].try()
+		}
+		require(!hosts[0].status[1].Leading, symptom)
+		w.network.withhold = nil
 	})
 }
 
