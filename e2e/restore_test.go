@@ -96,3 +96,22 @@ func TestNodesThatRunThroughRestoresStartAfresh(t *testing.T) {
 		eventually(t, "a worker's job", func() bool { return n.jobsDone() > jobs })
 	}
 }
+
+func TestNoBroadcastBeginsBetweenARestoreAndItsRelease(t *testing.T) {
+	t.Parallel()
+	n := startNetwork(t, cluster.Spec{Ledgers: 1, Gateways: 2, Workers: 1})
+	news, backup := n.createChannel("news"), filepath.Join(t.TempDir(), "backup")
+	n.tombola("ledger", "backup", backup).ok()
+	for _, g := range n.Gateways {
+		g.Kill()
+	}
+	n.restorePaused(backup)
+	require.NoError(t, cluster.Start(bounded(t), n.Gateways...))
+	eventually(t, "a refusal that names the restore", func() bool {
+		require.Equal(t, http.StatusServiceUnavailable, n.pushClip(news.StreamKey))
+		require.NotContains(t, n.Gateways[0].LogTail(10_000), "broadcast admitted")
+		return strings.Contains(n.Gateways[0].LogTail(10_000), "tombola ledger release")
+	})
+	n.tombola("ledger", "release").ok()
+	eventually(t, "a listing", func() bool { return n.pushClip(news.StreamKey) == http.StatusOK })
+}

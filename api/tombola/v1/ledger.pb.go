@@ -2262,7 +2262,9 @@ type SyncResponse struct {
 	// When the ledger was last restored from a backup, in ms since 1970, or 0. It differs even between two restores of one backup.
 	RestoredUnixMs int64 `protobuf:"varint,10,opt,name=restored_unix_ms,json=restoredUnixMs,proto3" json:"restored_unix_ms,omitempty"`
 	// As in PollResponse.
-	LifeUnixMs    int64     `protobuf:"varint,11,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	LifeUnixMs int64 `protobuf:"varint,11,opt,name=life_unix_ms,json=lifeUnixMs,proto3" json:"life_unix_ms,omitempty"`
+	// The ledger has been restored, and not yet released.
+	Paused        bool      `protobuf:"varint,12,opt,name=paused,proto3" json:"paused,omitempty"`
 	Revoked       []*Holder `protobuf:"bytes,40,rep,name=revoked,proto3" json:"revoked,omitempty"`
 	unknownFields protoimpl.UnknownFields
 	sizeCache     protoimpl.SizeCache
@@ -2373,6 +2375,13 @@ func (x *SyncResponse) GetLifeUnixMs() int64 {
 		return x.LifeUnixMs
 	}
 	return 0
+}
+
+func (x *SyncResponse) GetPaused() bool {
+	if x != nil {
+		return x.Paused
+	}
+	return false
 }
 
 func (x *SyncResponse) GetRevoked() []*Holder {
@@ -5541,7 +5550,7 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\n" +
 	"draws_from\x18\x02 \x01(\x04R\tdrawsFrom\x12 \n" +
 	"\flife_unix_ms\x18\x03 \x01(\x03R\n" +
-	"lifeUnixMs\"\xf8\x03\n" +
+	"lifeUnixMs\"\x90\x04\n" +
 	"\fSyncResponse\x12\x18\n" +
 	"\aversion\x18\x01 \x01(\x04R\aversion\x12'\n" +
 	"\x05rules\x18\x02 \x01(\v2\x11.tombola.v1.RulesR\x05rules\x12\x14\n" +
@@ -5555,7 +5564,8 @@ const file_tombola_v1_ledger_proto_rawDesc = "" +
 	"\x10restored_unix_ms\x18\n" +
 	" \x01(\x03R\x0erestoredUnixMs\x12 \n" +
 	"\flife_unix_ms\x18\v \x01(\x03R\n" +
-	"lifeUnixMs\x12,\n" +
+	"lifeUnixMs\x12\x16\n" +
+	"\x06paused\x18\f \x01(\bR\x06paused\x12,\n" +
 	"\arevoked\x18( \x03(\v2\x12.tombola.v1.HolderR\arevoked\"\xe6\x01\n" +
 	"\x0fBuyBooksRequest\x12\x10\n" +
 	"\x03run\x18\x01 \x01(\fR\x03run\x129\n" +

@@ -80,6 +80,7 @@ type Registry struct {
 // A view is the ledger as one read found it. It never changes, and shares with the next each map that has no news.
 type view struct {
 	freshUntil time.Time
+	paused     bool
 	channels   map[string]*Channel
 	accounts   map[string]*v1.Account
 	workers    map[proof.Key]*v1.Worker
@@ -124,6 +125,7 @@ func (d *Registry) Sync(ctx context.Context) (Update, error) {
 	update.Ended, update.Rotated = old.compare(channels, changes.GetAccounts())
 	d.view.Store(&view{
 		freshUntil: update.FreshUntil,
+		paused:     changes.GetPaused(),
 		channels:   merged(old.channels, channels, func(c *Channel) string { return c.name }),
 		accounts:   merged(old.accounts, changes.GetAccounts(), (*v1.Account).GetName),
 		workers:    merged(old.workers, changes.GetWorkers(), func(w *v1.Worker) proof.Key { return proof.Key(w.GetKey()) }),
@@ -232,6 +234,9 @@ func (d *Registry) Refresh(ctx context.Context) {
 
 // Fresh reports whether the copy is provably under MaxAge old.
 func (d *Registry) Fresh() bool { return time.Now().Before(d.view.Load().freshUntil) }
+
+// Paused reports whether the ledger has been restored, and not yet released.
+func (d *Registry) Paused() bool { return d.view.Load().paused }
 
 // Channel returns nil for a name that the ledger does not have, or has deleted.
 func (d *Registry) Channel(name string) *Channel {

@@ -156,7 +156,7 @@ func (m *Machine) Sync(r *pb.SyncRequest) (*pb.SyncResponse, error) {
 		if r.Version > m.feed.version {
 			return nil, Refuse(Unmet, "version %d is ahead of the ledger's %d, so the ledger was restored from a backup; start again from 0", r.Version, m.feed.version)
 		}
-		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.draws(r.DrawsFrom)}
+		reply := &pb.SyncResponse{Version: m.feed.version, Rules: m.rules, Round: m.round, Draws: m.draws(r.DrawsFrom), Paused: m.paused()}
 		if reach := uint32(m.reach()); reach != m.rules.GatewaysPerWorker {
 			reply.Rules = proto.CloneOf(m.rules)
 			reply.Rules.GatewaysPerWorker = reach
