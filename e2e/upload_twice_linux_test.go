@@ -14,8 +14,8 @@ import (
 	"github.com/tombola-live/tombola/internal/worker/engine/filler"
 )
 
-// startHeldUpload gives the first gateway's workers all of an upload, and so they earn their pay. send sends it again, and returns the status.
-func startHeldUpload(t *testing.T) (n *network, held *hold, send func(*cluster.Node) int) {
+// startHeldUpload gives the first gateway's workers all of an upload, and so they earn their pay. send sends it again, and returns the status, as answer does for the first time.
+func startHeldUpload(t *testing.T) (n *network, held *hold, send func(*cluster.Node) int, answer chan int) {
 	n, engine := startWithHeldEngine(t)
 	path := "/live/" + n.addAccount("retried", plenty).StreamKey("retried") + "/0.ts"
 	piece, _ := filler.Source(1, 0, 20<<10, 2000)
@@ -27,14 +27,15 @@ func startHeldUpload(t *testing.T) (n *network, held *hold, send func(*cluster.N
 		defer response.Body.Close()
 		return response.StatusCode
 	}
-	go send(n.Gateways[0])
+	answer = make(chan int, 1)
+	go func() { answer <- send(n.Gateways[0]) }()
 	<-held.reached
-	return n, held, send
+	return n, held, send, answer
 }
 
 func TestUploadIsBoughtOnceThoughItIsSentAgainWhileItsGatewayWorksOnIt(t *testing.T) {
 	t.Parallel()
-	n, held, send := startHeldUpload(t)
+	n, held, send, _ := startHeldUpload(t)
 	second, answer := n.Gateways[1], make(chan int, 1)
 	go func() { answer <- send(second) }()
 	waiting := regexp.MustCompile(`\ntombola_playlist_opens_held_total [1-9]`)
@@ -57,11 +58,26 @@ func TestUploadIsBoughtOnceThoughItsGatewayStaysPausedAndItIsSentAgain(t *testin
 	if knownbug.Fails(t, symptom) {
 		return
 	}
-	n, held, send := startHeldUpload(t)
+	n, held, send, _ := startHeldUpload(t)
 	first, second := n.Gateways[0], n.Gateways[1]
 	first.Pause()
 	defer first.Resume()
 	held.open()
 	eventually(t, "the retry to be answered", func() bool { status := send(second); return status == http.StatusOK || status == http.StatusGone })
 	require.Zero(t, n.attempts(second, "first"), symptom)
+}
+
+func TestAnUploadThatItsOwnRetryHasOvertakenIsNotToldThatItWasReplaced(t *testing.T) {
+	t.Parallel()
+	n, held, send, answer := startHeldUpload(t)
+	first, second := n.Gateways[0], n.Gateways[1]
+	first.Pause()
+	held.open()
+	status := send(second)
+	first.Resume()
+	if again := <-answer; status == http.StatusOK {
+		require.Equal(t, status, again)
+	} else {
+		require.NotEqual(t, http.StatusConflict, again)
+	}
 }

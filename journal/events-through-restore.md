@@ -3,8 +3,8 @@
 **Found by** a model-run test of a restore with a webhook.
 
 **An id without its mark.** The restored ledger's first event lacked `@` and the restore's time, so it could have repeated an earlier id. A gateway that had run through the restore collected it before it had learnt of that.
-Now a gateway sends what it has collected only after a later read of the money group, which a restored ledger refuses. It also drops its answers when a poll fails, since their numbers could name other notices after a restore.
-The test is `TestAGatewayThatHasNotHeardOfARestoreSendsNothingUnderOldIDs`. It costs one read for each round of events, no events while the money group is out, and repeats after an outage.
+Now a gateway sends what it has collected only after a later read of the money group, which a restored ledger refuses. After a poll has failed, it holds its answers until such a read too, since their numbers could name other notices after a restore.
+The test is `TestAGatewayThatHasNotHeardOfARestoreSendsNothingUnderOldIDs`. It costs one read for each round of events, and no events while the money group is out.
 
 ## No end, or two
 

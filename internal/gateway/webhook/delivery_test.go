@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/tombola-live/tombola/internal/gateway/webhook"
+	"github.com/tombola-live/tombola/internal/ledger/playlist"
 	"github.com/tombola-live/tombola/proof"
 )
 
@@ -261,4 +262,32 @@ func TestFundsAreMentionedOnceInTenMinutesByAllGatewaysTogether(t *testing.T) {
 			require.GreaterOrEqual(t, r.event.Time.Sub(requests[i].event.Time), 10*time.Minute)
 		}
 	})
+}
+
+func TestAGatewayIsNoLongerFailingOnceAnotherHasDeliveredItsEvent(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		g, s := newGroup(t), serve(t, inTurn(500))
+		g.broadcast("news", "g")
+		g.gateway(s.url)
+		require.Len(t, s.within(700*time.Millisecond), 1)
+		require.EqualValues(t, 1, webhook.Failing())
+		_, err := link{g, 99}.Collect(t.Context(), playlist.Round{Answers: []playlist.Answer{{Taken: true}}})
+		require.NoError(t, err)
+		require.Empty(t, s.within(time.Second))
+		require.Zero(t, webhook.Failing())
+	})
+}
+
+func TestWhatTheServiceAnsweredOutlastsAnOutageOfTheGroup(t *testing.T) {
+	for _, status := range []int{http.StatusOK, http.StatusGone} {
+		synctest.Test(t, func(t *testing.T) {
+			g := newGroup(t)
+			s := serve(t, func(webhook.Event) int { g.down.Store(true); return status })
+			g.broadcast("news", "g")
+			g.gateway(s.url)
+			require.Len(t, s.within(3*time.Second), 1)
+			g.down.Store(false)
+			require.Empty(t, s.within(50*time.Second))
+		})
+	}
 }

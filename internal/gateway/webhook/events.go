@@ -28,7 +28,7 @@ var (
 		Name: "tombola_webhook_events_dropped_total", Help: "Events that were given up before the event webhook took them.",
 	})
 	failing = promauto.NewGauge(prometheus.GaugeOpts{
-		Name: "tombola_webhook_failing", Help: "1 if the event webhook did not take the last request.",
+		Name: "tombola_webhook_failing", Help: "1 from when the event webhook refuses this gateway an event, until no refused event waits.",
 	})
 )
 
@@ -58,6 +58,9 @@ type Events struct {
 	// told has when each account's funds were last reported.
 	told     sync.Map
 	logLimit *rate.Limiter
+
+	mu            sync.Mutex
+	refusedGroups int
 }
 
 type report struct {

@@ -7,6 +7,8 @@ import (
 	"net/http"
 	"net/http/httptest"
 	"sync"
+
+	dto "github.com/prometheus/client_model/go"
 )
 
 // services answers requests without a socket, so that tests can run on a simulated clock.
@@ -28,6 +30,13 @@ func (s *services) RoundTrip(r *http.Request) (*http.Response, error) {
 func init() {
 	client.Transport = new(services)
 	slog.SetDefault(slog.New(slog.DiscardHandler))
+}
+
+// Failing returns the gauge.
+func Failing() float64 {
+	var m dto.Metric
+	_ = failing.Write(&m)
+	return m.GetGauge().GetValue()
 }
 
 // Serve returns a URL at which the handler answers.

@@ -2,6 +2,7 @@ package webhook_test
 
 import (
 	"context"
+	"errors"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -23,7 +24,7 @@ type group struct {
 	nonces   byte
 	gateways uint64
 	// restored is set from a restore until the gateways have started afresh.
-	restored atomic.Bool
+	restored, down atomic.Bool
 }
 
 func newGroup(t *testing.T) *group {
@@ -61,9 +62,11 @@ type link struct {
 	clock uint64
 }
 
-func (l link) Collect(_ context.Context, round playlist.Round) ([]playlist.Notice, uint64, error) {
-	r := l.apply(playlist.Command{Op: playlist.OpCollect, Round: &round, Ingested: playlist.Reading{Clock: l.clock}})
-	return r.Notices, r.Dropped, nil
+func (l link) Collect(_ context.Context, round playlist.Round) (playlist.Result, error) {
+	if l.down.Load() {
+		return playlist.Result{}, errors.New("the group is down")
+	}
+	return l.apply(playlist.Command{Op: playlist.OpCollect, Round: &round, Ingested: playlist.Reading{Clock: l.clock}}), nil
 }
 
 func (l link) Report(_ context.Context, subject string, report playlist.Report) error {

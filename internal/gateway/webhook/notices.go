@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 	"time"
 
@@ -16,7 +17,7 @@ const collectEvery, announceEvery = 500 * time.Millisecond, 2 * time.Second
 
 // A Group is a playlist group, which keeps its notices until they are delivered, and decides when each is tried.
 type Group interface {
-	Collect(context.Context, playlist.Round) (notices []playlist.Notice, dropped uint64, err error)
+	Collect(context.Context, playlist.Round) (playlist.Result, error)
 	Announce(context.Context) error
 	Clock(subject string) playlist.Time
 }
@@ -26,17 +27,28 @@ type Group interface {
 func (e *Events) Relay(ctx context.Context, group Group, unrestored func(context.Context) bool) {
 	var answers []playlist.Answer
 	var announced time.Time
+	var outage, refused bool
+	defer func() { e.setRefused(&refused, false) }()
 	for pause := collectEvery; pace.Sleep(ctx, pause); {
-		notices, lost, err := group.Collect(ctx, playlist.Round{Answers: answers})
-		dropped.Add(float64(lost))
-		if err == nil && time.Since(announced) >= announceEvery {
-			err, announced = group.Announce(ctx), time.Now()
+		// An outage may have ended in a restore, after which the answers would name other notices.
+		if pause = collectEvery; outage && len(answers) > 0 && !unrestored(ctx) {
+			continue
 		}
-		// Answers are not kept through an outage, which may end in a restore.
-		if pause, answers = collectEvery, nil; err != nil || len(notices) == 0 || !unrestored(ctx) {
+		round, err := group.Collect(ctx, playlist.Round{Answers: answers})
+		if outage = err != nil; outage {
+			continue
+		}
+		dropped.Add(float64(round.Dropped))
+		e.setRefused(&refused, refused && round.Refused)
+		if time.Since(announced) >= announceEvery && group.Announce(ctx) == nil {
+			announced = time.Now()
+		}
+		notices := round.Notices
+		if answers = nil; len(notices) == 0 || !unrestored(ctx) {
 			continue
 		}
 		answers = e.deliver(ctx, group, notices)
+		e.setRefused(&refused, refused || slices.ContainsFunc(answers, func(a playlist.Answer) bool { return !a.Taken }))
 		// Retries that fail are no reason to hurry, and nor is a service that asks for time.
 		for i, a := range answers {
 			if a.Taken || notices[i].Refusals == 0 && a.WaitMs == 0 {
@@ -44,6 +56,19 @@ func (e *Events) Relay(ctx context.Context, group Group, unrestored func(context
 			}
 		}
 	}
+}
+
+// setRefused keeps count of the groups of which this gateway has had a notice refused, and in which a refused one still waits.
+func (e *Events) setRefused(was *bool, is bool) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	if is && !*was {
+		e.refusedGroups++
+	} else if *was && !is {
+		e.refusedGroups--
+	}
+	*was = is
+	failing.Set(float64(min(e.refusedGroups, 1)))
 }
 
 // deliver makes one attempt at each notice. Each has a request of its own, so that its Webhook-Id does not depend on the others.
@@ -63,9 +88,7 @@ func (e *Events) deliver(ctx context.Context, group Group, notices []playlist.No
 			worst = a
 		}
 	}
-	if worst.err == nil {
-		failing.Set(0)
-	} else if failing.Set(1); ctx.Err() == nil && e.logLimit.Allow() {
+	if worst.err != nil && ctx.Err() == nil && e.logLimit.Allow() {
 		slog.Warn("the event webhook did not take events, which are kept", "error", worst.err, "retry_after", worst.wait)
 	}
 	return answers

@@ -19,6 +19,8 @@ const nextCheck, otherCheck = 250 * time.Millisecond, 2500 * time.Millisecond
 
 var errUnread = fmt.Errorf("%w: it has only just woken from a pause, and cannot tell how old the request is; send it again", ingest.ErrUnavailable)
 
+var errOvertaken = fmt.Errorf("%w: another broadcast began while this upload waited; send it again, which is refused if that is another sender's", ingest.ErrUnavailable)
+
 // leaveStale closes a broadcast that has been ended or replaced elsewhere, and reports whether it was replaced. A Start then shows by whom.
 func (in *incoming) leaveStale() (replaced bool) {
 	if in.broadcast != nil {
@@ -93,6 +95,19 @@ func (in *incoming) listedElsewhere(stepAside func()) *playlist.ListedUpload {
 	}
 	listed, _ := errors.AsType[*playlist.ListedUpload](in.recall(stepAside))
 	return listed
+}
+
+// afterFence answers an upload whose broadcast gave way to another. That may be its own sender's, begun by a request that was held up at another gateway.
+func (in *incoming) afterFence(fenced error) (reply, error) {
+	if view := in.server.ReadPlaylist(context.Background(), in.channel(), otherCheck); view == nil || view.Ended {
+		return reply{}, fenced
+	}
+	if err := in.recall(func() {}); settled(err) {
+		return in.answerBy(err)
+	} else if time.Since(in.uploaded) >= playlist.Deadline {
+		return in.answerBy(playlist.ErrTooLate)
+	}
+	return reply{}, errOvertaken
 }
 
 // settled reports whether an error of a recall or a start is the playlist group's word on an upload.

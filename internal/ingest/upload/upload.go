@@ -167,6 +167,10 @@ func (u *uploader) serveSegment(w http.ResponseWriter, r *http.Request, request 
 		return nil
 	case err != nil:
 		return err
+	case errors.Is(failure, playlist.ErrFenced) && !reply.retry:
+		if reply, err = in.afterFence(failure); err != nil {
+			return err
+		}
 	case failure != nil && (reply.superseded || reply.retry && !errors.Is(failure, ingest.ErrGap)):
 		return ingest.Reword(playlist.ErrTooLate, fmt.Sprintf("upload %d failed before (%s), and its turn has passed; go on with the next", in.seq, failure))
 	case failure != nil:

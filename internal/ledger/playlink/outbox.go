@@ -24,10 +24,8 @@ type Outbox struct {
 func (c *Client) Outbox(group int) Outbox { return Outbox{c, c.groups[group]} }
 
 // Collect says what became of the last notices, and returns the next, which may be sent at once.
-// It also returns how many the group has dropped that no gateway has counted.
-func (o Outbox) Collect(ctx context.Context, round playlist.Round) (notices []playlist.Notice, dropped uint64, err error) {
-	result, err := o.group.call(ctx, &playlist.Command{Op: playlist.OpCollect, Round: &round, Ingested: playlist.Reading{Clock: o.client.clock}})
-	return result.Notices, result.Dropped, err
+func (o Outbox) Collect(ctx context.Context, round playlist.Round) (playlist.Result, error) {
+	return o.group.call(ctx, &playlist.Command{Op: playlist.OpCollect, Round: &round, Ingested: playlist.Reading{Clock: o.client.clock}})
 }
 
 // Announce asks for the notices of the group's broadcasts that began at a gateway without a webhook.

@@ -361,6 +361,8 @@ type Result struct {
 	// Notices answers Collect. Dropped counts those that were given up since the last answer to one.
 	Notices []Notice
 	Dropped uint64
+	// Refused says that some notice that has been refused still waits.
+	Refused bool
 }
 
 // Fields implements canon.Value.
@@ -373,4 +375,5 @@ func (r *Result) Fields(c *canon.Codec) {
 	canon.U64(c, &r.DueIn)
 	canon.List(c, &r.Notices, MaxCollected)
 	canon.U64(c, &r.Dropped)
+	c.Bool(&r.Refused)
 }

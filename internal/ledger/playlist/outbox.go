@@ -176,6 +176,9 @@ func (o *outbox) collect(now Time, gateway uint64, round *Round, out *Outcome) (
 		o.settle(now, gateway, answer, out)
 	}
 	r.Dropped, o.dropped = o.dropped, 0
+	for _, queue := range o.letters {
+		r.Refused = r.Refused || slices.ContainsFunc(queue, func(l letter) bool { return l.Refusals > 0 })
+	}
 	for _, l := range o.choose(now, gateway) {
 		l.carrier, l.free = gateway, now.Add(collectorTerm)
 		l.again = now // The answer may be lost, and the command repeated.
