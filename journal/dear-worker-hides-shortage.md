@@ -25,7 +25,8 @@ One part at a time was not enough. While a dearer part was 80% full too, only th
 - There was one plan. The fleet is now split wherever the channels under a cap nearly fill their workers, and fill them more than the next channels fill theirs. Each part has its own plan. Parts fall in fullness and each needs workers at a rate of its own, so there are few, however many caps there are.
 
 A channel that can pay for dearer workers turns to those of a full cheaper part only when its own have no room.
-Admission's gauge follows the first part, which is the fullest. The others are judged by their credit, each tier with the channels that can pay for no dearer one. They send channels away once segments have waited for 9 s in spite of trimming.
+Admission's gauge follows the first part, which is the fullest. The others are judged by their credit, each tier with the channels that can pay for no dearer one. They send newcomers away once they trim, and others once segments have waited for 9 s all the same.
+The first split made a part with no workers of the channels that could pay for nobody, and so took the gauge off the real fleet. A second reading found that.
 
 ## Tests
 

@@ -16,11 +16,12 @@ Each node lists its peers' disputes as a gateway does, and fetches the claims, r
 A node is not `serving` until it has copied from enough peers to make a majority, since that word is what staff wait for before they replace the next.
 
 A copy keeps its age, or nodes would hand a dispute back and forth for ever. Evidence for which a node had no room is not fetched again, or a full node would download it every minute.
+The first version stopped at evidence that it could not fetch, so one torn file on the only peer kept a node from serving. The claim is now kept regardless, and the evidence is tried three times, and then each minute.
 A gateway now lets go of a dispute once a majority has it, where it had kept it for every node that was down.
 
 ## Tests
 
-`TestAnOpenDisputeOutlastsTheReplacementOfEveryNode`, `TestANodeHasCopiedOnlyOnceItMakesAMajorityWithItsSources` and `TestANodeWithNoRoomFetchesEvidenceOnce` in `internal/ledger/docket`. `TestADisputeOutlastsTheDeathOfItsGatewayInAnOutageAndThenEveryDisk` in `e2e`.
+`TestAnOpenDisputeOutlastsTheReplacementOfEveryNode`, `TestANodeHasCopiedOnlyOnceItMakesAMajorityWithItsSources`, `TestEvidenceThatAPeerCannotGiveHoldsUpNothingElse` and `TestANodeWithNoRoomFetchesEvidenceOnce` in `internal/ledger/docket`. `TestADisputeOutlastsTheDeathOfItsGatewayInAnOutageAndThenEveryDisk` in `e2e`.
 
 ## Cost
 

@@ -61,9 +61,9 @@ func (c *Controller) overfilled(s *seat, more dearCost) bool {
 	return false
 }
 
-// relieveDear sends channels away from the dearer workers, where trimming has not been enough: the newcomers, and then the newest others.
+// relieveDear sends channels away from dearer workers that are short: the newcomers, and where trimming has not been enough, the newest others.
 func (c *Controller) relieveDear(now time.Time) {
-	if !slices.ContainsFunc(c.dearer, func(tier scheduler.Tier) bool { return tier.Overfull }) {
+	if !slices.ContainsFunc(c.dearer, func(tier scheduler.Tier) bool { return tier.Trimmed || tier.Overfull }) {
 		return
 	}
 	for _, established := range []bool{false, true} {

@@ -72,3 +72,17 @@ func TestDearWorkersThatAreOverfullSendChannelsAwayWhileCheapOnesAreFullToo(t *t
 	w.run(20 * time.Second)
 	require.Equal(t, 20, levels(rich)[admission.Refused], "the lowest renditions of 20 fit")
 }
+
+func TestNewcomersThatDearWorkersCannotCarryWholeAreSentAway(t *testing.T) {
+	w, _ := fullOfThrifty(scheduler.Tier{Rate: 100, Credit: 50})
+	rich := w.add(10, time.Second, 0)
+	for _, c := range rich {
+		c.RateCap, c.elsewhere = 100, true
+	}
+	w.run(2 * segmentTime)
+	require.Zero(t, levels(rich)[admission.Refused])
+	// Other gateways have promised the same room.
+	w.Cover(50, []scheduler.Tier{{Rate: 100, Credit: 6.6, Trimmed: true}})
+	w.run(2 * segmentTime)
+	require.Equal(t, 4, levels(rich)[admission.Refused])
+}

@@ -22,8 +22,8 @@ const tightAt, looseAt, fullerBy = 0.8, 0.6, 1.05
 type Tier struct {
 	Rate   ticket.Rate
 	Credit float64
-	// Overfull says that trimming has not kept the segments of its part from waiting.
-	Overfull bool
+	// Trimmed says that ladders are cut in its part, and Overfull that segments keep waiting all the same.
+	Trimmed, Overfull bool
 }
 
 // A part is some workers, and the channels that can pay for no dearer ones.
@@ -86,7 +86,7 @@ func (s *Scheduler) Survey(topCap ticket.Rate) {
 	}
 	s.market.TopCap = cmp.Or(s.market.TopCap, topCap)
 
-	demand[s.market.TopCap] += 0
+	demand[cmp.Or(s.market.TopCap, noTop)] += 0 // With nothing on air, the first part is what any account could pay for.
 	s.split(demand, credit)
 }
 
@@ -98,10 +98,10 @@ func (s *Scheduler) split(demand, credit map[ticket.Rate]float64) {
 	}
 	apart := func(b, next block) bool {
 		full, by := tightAt, fullerBy
-		if slices.ContainsFunc(s.parts, func(p *part) bool { return p.top == b.top }) {
+		if slices.ContainsFunc(s.parts, func(p *part) bool { return p.tight && p.top == b.top }) {
 			full, by = looseAt, 1
 		}
-		return b.wanted > full*b.offered && b.wanted*next.offered > by*next.wanted*b.offered
+		return b.offered > 0 && b.wanted > full*b.offered && b.wanted*next.offered > by*next.wanted*b.offered
 	}
 	var blocks []block
 	rates := slices.Sorted(maps.Keys(credit))
@@ -129,7 +129,8 @@ func (s *Scheduler) split(demand, credit map[ticket.Rate]float64) {
 	for _, rate := range slices.Sorted(maps.Keys(credit)) {
 		if rate > blocks[0].top {
 			offered += credit[rate]
-			next.dearer = append(next.dearer, Tier{rate, offered, next.partOf(rate).overfull(s.now)})
+			p := next.partOf(rate)
+			next.dearer = append(next.dearer, Tier{rate, offered, p.trims, p.overfull(s.now)})
 		}
 	}
 	s.caps = next

@@ -98,7 +98,24 @@ func TestAPartIsOverfullOnlyIfItsLowestRenditionsDoNotFit(t *testing.T) {
 	for rich, overfull := range map[int]bool{30: false, 60: true} {
 		w, _ := underCaps(t, 1, []ticket.Rate{1, 4}, map[ticket.Rate]int{1: 80, 4: rich})
 		require.Equal(t, overfull, w.Fleet().Dearer[0].Overfull, rich)
+		require.True(t, w.Fleet().Dearer[0].Trimmed)
 	}
+}
+
+func TestChannelsThatCanPayForNobodyAreNoShortage(t *testing.T) {
+	w, all := underCaps(t, 1, []ticket.Rate{4, 4}, map[ticket.Rate]int{1: 10, 4: 10})
+	fleet := w.Fleet()
+	require.InDelta(t, 2*cores(w.fleet[1].capacity), fleet.Credit, 0.001)
+	require.Zero(t, fleet.Waiting)
+	w.run(segmentTime + gapAfter)
+	requireComplete(t, all[4]...)
+}
+
+func TestANetworkWithNoAccountShowsItsWholeFleet(t *testing.T) {
+	w := newWorld(2, 0)
+	w.run(time.Second)
+	w.Survey(0)
+	require.InDelta(t, 2*cores(w.fleet[0].capacity), w.Fleet().Credit, 0.001)
 }
 
 func TestAnAccountThatPaysDearWorkersHidesNoShortageOfCheapOnes(t *testing.T) {

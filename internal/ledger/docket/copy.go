@@ -1,6 +1,7 @@
 package docket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"log/slog"
@@ -14,32 +15,37 @@ import (
 	"github.com/tombola-live/tombola/proof"
 )
 
+// copyTries is how often a peer that lists its disputes is asked for evidence that does not come. It is asked again in its next era.
+const copyTries = 3
+
 // Copy fetches from the other nodes the disputes, rulings and evidence that this one missed or lost, until ctx ends.
 func (s *Store) Copy(ctx context.Context, peers Nodes) {
 	peers.each(ctx, func(ctx context.Context, address string) {
-		peer := peers.Client(address)
+		peer, tries := peers.Client(address), 0
 		peers.follow(ctx, address, func(disputes []*pb.Dispute, _ bool, err error) bool {
-			if code := connect.CodeOf(err); code == connect.CodeUnimplemented || code == connect.CodePermissionDenied {
-				err = nil // An older build has nothing to give.
+			// An older build has nothing to give.
+			if code := connect.CodeOf(err); err != nil && code != connect.CodeUnimplemented && code != connect.CodePermissionDenied {
+				return false
 			}
-			reached := err == nil
+			var failure error
 			for _, listed := range disputes {
-				if reached {
-					reached = s.copyOne(ctx, peer, listed)
-				}
+				failure = cmp.Or(s.copyOne(ctx, peer, listed), failure)
 			}
-			if reached {
-				s.mu.Lock()
-				defer s.mu.Unlock()
-				s.copied[address] = true
+			if tries++; failure != nil && tries < copyTries {
+				return false
+			} else if failure != nil && ctx.Err() == nil {
+				slog.Warn("could not fetch a dispute's evidence from another node", "node", address, "error", failure)
 			}
-			return reached
+			s.mu.Lock()
+			defer s.mu.Unlock()
+			s.copied[address], tries = true, 0
+			return true
 		})
 	})
 }
 
-// copyOne reports false if the peer must be asked again. What this node cannot keep is tried again in the peer's next era.
-func (s *Store) copyOne(ctx context.Context, peer api.DocketServiceClient, listed *pb.Dispute) bool {
+// copyOne keeps the claim even if it returns why its evidence did not come. What this node cannot keep is tried again in the peer's next era.
+func (s *Store) copyOne(ctx context.Context, peer api.DocketServiceClient, listed *pb.Dispute) (failure error) {
 	s.mu.Lock()
 	r, known := s.records[proof.Sum(listed.Receipt)]
 	full := len(s.records) >= maxDisputes
@@ -47,21 +53,25 @@ func (s *Store) copyOne(ctx context.Context, peer api.DocketServiceClient, liste
 	at, wantsEvidence := filedAt(listed), max(r.ruling, listed.Ruling) == Open && r.evidenceBytes == 0 && !r.crowdedOut
 	// Full nodes would take turns at pushing out each other's rulings.
 	if time.Since(at) >= keptFor || !known && full && listed.Ruling != Open || known && r.ruling >= listed.Ruling && !wantsEvidence {
-		return true
+		return nil
 	}
 	if wantsEvidence {
 		ctx, cancel := context.WithTimeout(ctx, evidenceTimeout)
 		defer cancel()
-		if whole, err := peer.GetDispute(ctx, &pb.GetDisputeRequest{Receipt: listed.Receipt}); err == nil {
+		whole, err := peer.GetDispute(ctx, &pb.GetDisputeRequest{Receipt: listed.Receipt})
+		if err == nil {
+			err = check(s.network, whole)
+		}
+		if err == nil {
 			listed = whole
 		} else if connect.CodeOf(err) != connect.CodeNotFound {
-			return false
+			failure = err
 		}
 	}
 	if err := s.file(listed, at); err != nil && !errors.As(err, new(*money.Refusal)) {
 		slog.Warn("could not keep a copy of another node's dispute", "error", err)
 	}
-	return true
+	return failure
 }
 
 // HasCopied reports whether this node, since it started, has copied from enough of its peers to make a majority with them.

@@ -1,6 +1,7 @@
 package docket
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -395,6 +396,39 @@ func TestANodeHasCopiedOnlyOnceItMakesAMajorityWithItsSources(t *testing.T) {
 		time.Sleep(time.Second)
 		require.True(t, s.HasCopied(peers))
 	})
+}
+
+func TestEvidenceThatAPeerCannotGiveHoldsUpNothingElse(t *testing.T) {
+	for name, spoil := range map[string]func(path string) error{
+		"unreadable": func(path string) error { return errors.Join(os.Remove(path), os.Mkdir(path, 0o700)) },
+		"torn":       func(path string) error { return os.Truncate(path, 100) },
+		"rotten": func(path string) error {
+			data, err := os.ReadFile(path)
+			return errors.Join(err, os.WriteFile(path, bytes.Replace(data, []byte("spoiled"), []byte("SPOILED"), 1), 0o600))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				hosts := []*host{{dir: t.TempDir()}, {dir: t.TempDir()}}
+				peer := hosts[0].start(t)
+				var receipts []*proof.Receipt
+				for _, output := range []string{"spoiled", "wrong", "wrong", "wrong"} {
+					receipt, evidence := signed(output)
+					require.NoError(t, peer.file(&pb.Dispute{Receipt: canon.Marshal(receipt), Evidence: evidence}, time.Now()))
+					receipts = append(receipts, receipt)
+				}
+				require.NoError(t, spoil(peer.path(proof.Sum(canon.Marshal(receipts[0])), evidenceSuffix)))
+				hosts[1].join(t, hosts)
+				referee, _ := follow(t, hosts[1:])
+				time.Sleep(5 * time.Second)
+				require.True(t, hosts[1].store.Load().HasCopied([]string{hosts[0].address()}))
+				require.Len(t, referee.View().Open, len(receipts))
+				for _, receipt := range receipts[1:] {
+					requireHeard(t, referee, receipt, "wrong")
+				}
+			})
+		})
+	}
 }
 
 func TestANodeWithNoRoomFetchesEvidenceOnce(t *testing.T) {
