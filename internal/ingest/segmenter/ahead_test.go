@@ -1,15 +1,95 @@
 package segmenter_test
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
 
 	"github.com/tombola-live/tombola/internal/ingest/segmenter"
 	"github.com/tombola-live/tombola/internal/media/mpegts"
 	"github.com/tombola-live/tombola/internal/worker/engine"
 	"github.com/tombola-live/tombola/proof"
 )
+
+// files cuts a stream before each keyframe, and returns where each piece ends.
+func files(inputs []input) (ends []int) {
+	for i, in := range inputs {
+		if in.Key && numberOf(in.Frame) > 0 {
+			ends = append(ends, i)
+		}
+	}
+	return append(ends, len(inputs))
+}
+
+// upload adds a stream in files.
+func upload(t require.TestingT, inputs []input) *viewer {
+	v, from := &viewer{t: t}, 0
+	s := segmenter.New(joined(t, v.take))
+	s.Expect(true, true)
+	for _, end := range files(inputs) {
+		var u segmenter.Upload
+		for _, in := range inputs[from:end] {
+			require.NoError(t, u.Add(in.codec, in.Frame))
+		}
+		require.NoError(t, s.AddUpload(&u, 0))
+		from = end
+	}
+	return v
+}
+
+// inFiles returns the first six files of a film.
+func (f film) inFiles(bundle int, lead int64) []input {
+	inputs := f.withSound(bundle, -lead*milli)
+	return inputs[:files(inputs)[5]]
+}
+
+func requireAllOnce(t require.TestingT, v *viewer, inputs []input, name string) {
+	pictures, sounds := v.played()
+	for _, in := range inputs {
+		if in.codec == mpegts.AAC {
+			require.Len(t, sounds[numberOf(in.Frame)], 1, "sound %d, with %s", numberOf(in.Frame), name)
+		} else {
+			require.Len(t, pictures[numberOf(in.Frame)], 1, "picture %d, with %s", numberOf(in.Frame), name)
+		}
+	}
+}
+
+func TestAStrayAtTheEndOfAnUploadCostsNothing(t *testing.T) {
+	t.Parallel()
+	all := closedFilms(t)
+	rapid.Check(t, func(t *rapid.T) {
+		inputs := rapid.SampledFrom(all).Draw(t, "film").inFiles(rapid.SampledFrom([]int{1, 4, 16}).Draw(t, "sounds in a message"), rapid.Int64Range(0, 400).Draw(t, "lead"))
+		by := rapid.SampledFrom([]int64{-3600_000, -3000, -500, 1000, 3000, 7000, 3600_000}).Draw(t, "ms") * milli
+		what, at := rapid.SampledFrom([]string{"sound", "picture", "display time"}).Draw(t, "stray"), files(inputs)[2]
+		for left := rapid.IntRange(1, 4).Draw(t, "from the end"); left > 0; {
+			if at--; (inputs[at].codec == mpegts.AAC) == (what == "sound") {
+				left--
+			}
+		}
+		if inputs[at].move(by); what == "display time" {
+			inputs[at].DTS = inputs[at].DTS.Add(-by)
+		}
+		v := upload(t, inputs)
+		requireAllOnce(t, v, inputs, what)
+		require.Zero(t, v.discontinuities)
+	})
+}
+
+func TestAJumpNearTheEndOfAnUploadLosesNothing(t *testing.T) {
+	t.Parallel()
+	all := closedFilms(t)
+	rapid.Check(t, func(t *rapid.T) {
+		inputs := rapid.SampledFrom(all).Draw(t, "film").inFiles(rapid.SampledFrom([]int{1, 4, 16}).Draw(t, "sounds in a message"), rapid.Int64Range(0, 700).Draw(t, "lead"))
+		by := rapid.SampledFrom([]int64{-3600_000, -3000, -500, 700, 1500, 3000, 7000, 3600_000}).Draw(t, "ms") * milli
+		from := int64(inputs[files(inputs)[2]].DTS) + rapid.Int64Range(-900, 700).Draw(t, "ms after the end")*milli
+		fault{kind: "jump", from: from, by: by}.strike(inputs, slices.Clone(inputs))
+		v := upload(t, inputs)
+		requireAllOnce(t, v, inputs, "a jump")
+		require.LessOrEqual(t, v.discontinuities, 1)
+	})
+}
 
 func TestUploadsWhoseSoundIsSentAheadAreEachListedWhole(t *testing.T) {
 	t.Parallel()

@@ -21,13 +21,16 @@ const (
 type clock struct {
 	video, audio pacer
 	shuffler     shuffler
-	// jumpedAt is when a track last jumped, and heard is where the sound that has passed ends.
+	// jumper is the last track to have jumped, at jumpedAt. heard is where the sound that has passed ends.
+	jumper          *pacer
 	jumpedAt, heard ticks
 	// overlap, if set, says that the audio has taken the video's offset, and counts its frames since then that came before heard.
 	overlap *int
 	// reached, once set, is where the frames that have been put in order end.
 	reached *ticks
-	bytes   int
+	// fileEnds says that the frames in doubt must be listed now, though more may follow.
+	fileEnds bool
+	bytes    int
 }
 
 // outpaces reports whether a step between two timestamps is too long to be the stream's own pace.

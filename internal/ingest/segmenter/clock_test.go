@@ -64,6 +64,10 @@ func films(t *testing.T) []film {
 	}
 }
 
+func closedFilms(t *testing.T) []film {
+	return slices.DeleteFunc(films(t), func(f film) bool { return strings.HasSuffix(f.name, "open-gop=1") })
+}
+
 func drawTrial(t *rapid.T, films []film) *trial {
 	film, bundle := rapid.SampledFrom(films).Draw(t, "film"), rapid.SampledFrom([]int{1, 1, 4, 16}).Draw(t, "sounds in a message")
 	return film.trial(bundle, rapid.Int64Range(-300, 500).Draw(t, "audio lag")*milli)
@@ -73,14 +77,19 @@ func drawTrial(t *rapid.T, films []film) *trial {
 func (f film) withSound(bundle int, lag int64) []input {
 	inputs := slices.Clone(f.frames)
 	for n := 0; int64(n+bundle)*audioStep <= filmLength; n += bundle {
-		in := sound(n, 2, filmStart+int64(n)*audioStep)
-		for i := 1; i < bundle; i++ {
-			in.Data = append(in.Data, sound(n+i, 2, 0).Data...)
-		}
-		in.DTS, in.sent = in.PTS, in.sent+int64(bundle-1)*audioStep+lag
-		inputs = append(inputs, in)
+		inputs = append(inputs, message(n, bundle, lag))
 	}
 	return inSendingOrder(inputs)
+}
+
+// message returns so many frames of a film's sound, from the nth.
+func message(n, bundle int, lag int64) input {
+	in := sound(n, 2, filmStart+int64(n)*audioStep)
+	for i := 1; i < bundle; i++ {
+		in.Data = append(in.Data, sound(n+i, 2, 0).Data...)
+	}
+	in.DTS, in.sent = in.PTS, in.sent+int64(bundle-1)*audioStep+lag
+	return in
 }
 
 func inSendingOrder(inputs []input) []input {
@@ -238,7 +247,7 @@ func TestFromTheKeyframeAfterAnyFaultOfTheClockAllPlaysOnceAndInSync(t *testing.
 	rapid.Check(t, func(t *rapid.T) {
 		r := drawTrial(t, all)
 		var spoilt [][2]int64
-		settled, owed := int64(filmStart+second), int64(0)
+		settled, owed, alone := int64(filmStart+3*second/2), int64(0), true
 		for _, ms := range slices.Sorted(slices.Values(rapid.SliceOfN(rapid.Int64Range(0, 18_000), 1, 3).Draw(t, "times"))) {
 			f := drawFault(t, filmStart+ms*milli, "jump", "stray", "detour", "stall", "mute")
 			until := f.strike(r.inputs, r.clean)
@@ -247,15 +256,17 @@ func TestFromTheKeyframeAfterAnyFaultOfTheClockAllPlaysOnceAndInSync(t *testing.
 			} else if f.kind == "detour" && !f.audio {
 				until += 600 * milli // Sound that leads has passed by the time that the video's return is certain.
 			}
-			// A fault in a track's first frames, or inside another fault, can look like a step of one track alone.
+			// A fault in a track's first frames, or one that meets a detour or a stall, can look like a step of one track alone.
 			// The other track is then given time to follow, and sound that has run ahead must be caught up with.
-			if size := min(max(f.by, -f.by, f.to-f.from), 8*second); f.from < settled {
-				owed += size
-				until = max(until, settled) + 2*owed + second
-			} else {
-				owed = size
+			if f.from >= settled {
+				owed, alone = 0, false
 			}
-			settled = until + 2*second
+			meets := owed > 0 || alone
+			owed, alone = owed+min(max(f.by, -f.by, f.to-f.from), 8*second), alone || f.kind == "detour" || f.kind == "stall"
+			if meets && alone {
+				until = max(until, settled) + 2*owed + second
+			}
+			settled = max(settled, until+2*second)
 			spoilt = append(spoilt, [2]int64{f.from - second, r.keyAfter(until)})
 		}
 		r.play(t, drawPace(t), spoilt...)
@@ -265,7 +276,7 @@ func TestFromTheKeyframeAfterAnyFaultOfTheClockAllPlaysOnceAndInSync(t *testing.
 // One fault in mid-stream needs no keyframe to recover from.
 func TestAStrayOrAStallCostsNothingAndAJumpOneDiscontinuity(t *testing.T) {
 	t.Parallel()
-	all := slices.DeleteFunc(films(t), func(f film) bool { return strings.HasSuffix(f.name, "open-gop=1") })
+	all := closedFilms(t)
 	rapid.Check(t, func(t *rapid.T) {
 		r := drawTrial(t, all)
 		f := drawFault(t, filmStart+rapid.Int64Range(2000, 18_000).Draw(t, "time")*milli, "jump", "stray", "stall")

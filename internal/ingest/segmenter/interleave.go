@@ -126,8 +126,10 @@ func (s *Segmenter) interleave(own, other *lane, q queued) error {
 // learn notes how late a frame has come. One that trickles in, with the other track running on, teaches nothing.
 func (l *lane) learn(at, step, other ticks) {
 	switch behind := max(other-at, 0); {
-	case !l.begun, step > validate.LongestStill:
-		l.lag, l.absent = behind, false
+	case !l.begun, step > validate.LongestStill && l.otherWas-l.newest >= step*3/4:
+		l.lag, l.absent = behind, false // The frames before the hole had been kept through it.
+	case step > validate.LongestStill:
+		l.lag, l.absent = max(l.lag, behind), false
 	case other-l.otherWas <= step+jitter:
 		l.lag, l.absent = max(l.lag-step/lagMemory, behind), false
 	}
@@ -142,7 +144,7 @@ func (s *Segmenter) releaseReady() error {
 			other, pacer, lead, patience = &m.video, &s.clock.video, audioLead, min(patience, s.target-s.video.last+viewerSlack)
 		}
 		if len(pacer.held) > 0 {
-			patience = forever // It has not paused: its frames are in doubt.
+			patience, other.absent = forever, false // It has not paused: its frames are in doubt.
 		}
 		if len(other.queue) == 0 && m.waits(l, other, lead, patience) {
 			return nil

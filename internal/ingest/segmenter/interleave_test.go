@@ -136,6 +136,20 @@ func TestAfterVideoThatCameTooLateTheSoundIsInSync(t *testing.T) {
 	}
 }
 
+// The sound has had the time of the first pictures, which are shown after it.
+func TestAKeyframeThatComesLateInANewSizeKeepsTheFramesAfterIt(t *testing.T) {
+	for _, live := range []bool{false, true} {
+		inputs := lateFrom(encoder{step: 3000, frames: 480, gop: 180, bFrames: 3, audio: true}, mpegts.H264, 6*second-3000, 5*second)
+		for i, in := range inputs {
+			if n := numberOf(in.Frame); in.codec != mpegts.AAC && n > 0 && n%180 == 0 {
+				inputs[i].Data = picture(n, narrow, 0, 0).Data
+			}
+		}
+		v := cutDeclared(t, inputs, func(int) bool { return live })
+		require.Equal(t, upTo(480), slices.Sorted(slices.Values(v.pictures)))
+	}
+}
+
 func TestATracksFirstLongLatenessLosesNoFrame(t *testing.T) {
 	if knownbug.Fails(t, "sound was lost") {
 		return

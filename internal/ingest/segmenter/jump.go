@@ -5,6 +5,15 @@ package segmenter
 //   - Frames that leave their track's pace and soon come back are strays, and are restamped.
 //   - A step forward that the other track could catch up with is a hole. It changes no offset, so it cannot put the tracks out of sync.
 //   - A step back, or further forward, is a jump. The track gets the other's offset if that has jumped first, and otherwise a new one.
+//   - A track that has paused cannot tell a jump from the length of its pause, so the other track measures it.
+
+// A step is a track's first held frame, where that has left its pace.
+type step struct {
+	// by is how far it has strayed, and idle for how long its track had paused, or 0.
+	by, idle ticks
+	// jumps says that it is no hole.
+	jumps bool
+}
 
 // place settles the time of a track's first held frame, or reports that it must wait.
 func (c *clock) place(own *pacer, final bool) bool {
@@ -12,88 +21,168 @@ func (c *clock) place(own *pacer, final bool) bool {
 	if !own.begun {
 		return c.start(own, other, final)
 	}
-	if own.audio && c.reunites() {
-		own.adopt(other.offset)
-		c.overlap = new(0)
+	if own.audio && c.parted() {
+		c.reunite()
 	}
-	strayed := own.strayed()
-	if strayed == 0 {
-		if !own.audio && !own.mendDisplay() && !final {
-			return false
+	s := step{by: own.strayed(), idle: own.held[0].idle}
+	if s.by == 0 {
+		if !own.audio && !own.mendDisplay() {
+			if !final {
+				return false
+			} else if c.fileEnds && c.passesOther(own, ticks(own.held[0].picture.pts.Sub(own.held[0].picture.dts))) {
+				own.showNext()
+			}
 		}
 		c.keepUp(own, other)
 		return true
 	}
-	// A track that has paused is expected about where the other has got to.
-	idle := own.held[0].idle
-	if idle <= slack+own.pace() {
-		idle = 0
+	if s.idle <= slack+own.pace() {
+		s.idle = 0
 	}
-	miss := func(strayed ticks) ticks {
-		return min(apart(strayed, 0), apart(strayed, idle), apart(own.due()+strayed, other.reached()))
+	s.jumps = own.goesBack(s.by) || c.outruns(own, other, s.idle)
+	return c.placeStep(own, other, s, final)
+}
+
+func (c *clock) placeStep(own, other *pacer, s step, final bool) bool {
+	defers := !own.audio && c.soundMeasures(s)
+	if defers && apart(other.strayed(), 0) > jitter && !final {
+		return false
 	}
-	shared := strayed + other.offset - own.offset
-	joins := other.begun && shared != strayed && miss(shared) <= min(miss(strayed), skew)
-	if joins && idle > 0 && shared > 0 && apart(shared, idle) <= pause {
+	shared, joins := s.by+other.offset-own.offset, c.joins(own, other, s)
+	// A hole that ends just before the other track's jump may not be this one's part in it.
+	unsure := joins && !s.jumps && own.at(0) < c.jumpedAt && own.at(0) > c.jumpedAt-basePatience && apart(shared, 0) > jitter
+	if joins && !unsure && s.idle > 0 && shared > 0 && apart(shared, s.idle) <= pause {
 		c.join(own, other)
 		return true
 	}
-	paused := idle > 0 && strayed > 0 && (strayed <= idle+pause || own.at(0) <= other.last+pause)
-	if paused && strayed >= idle/2 && !joins && len(own.held) == 1 {
-		own.move(strayed)
+	// A track that has paused is expected about where the other has got to.
+	paused := s.idle > 0 && s.by > 0 && (s.by <= s.idle+pause || own.at(0) <= other.last+pause)
+	if paused && s.by >= s.idle/2 && !joins && len(own.held) == 1 {
+		own.move(s.by, other)
 		return true
 	}
 
-	mended, lasted := own.mend(strayed)
+	mended, lasted := own.mend(s.by)
 	if mended {
 		return true
 	}
-	proof := videoProof
-	if own.audio && other.begun && !joins {
-		proof = audioProof
+	if n := own.loneSound(final); n > 0 && !joins && s.idle == 0 && other.begun && own.at(0) > other.reached()+slack {
+		own.restamp(n, own.pace())
+		return true
 	}
-	if apart(strayed, 0) <= jitter {
+	hidden := s.jumps && other.wokeSince(own.at(0)) && apart(other.hole.short, -s.by) < -s.by/2
+	proof := videoProof
+	if apart(s.by, 0) <= jitter {
 		proof = 1
+	} else if unsure || other.begun && !joins && !hidden && (own.audio || s.jumps && defers) {
+		proof = audioProof
 	}
 	if lasted < proof && !final {
 		return false
 	}
-	jumps := own.goesBack(strayed) || c.outruns(own, other, idle)
 	switch {
-	case jumps && !joins && len(own.held) == 1 && !own.guessed:
-		// If it is a jump after all, the next frame will show it.
-		own.restamp(1, own.pace())
-		own.held[0].guessed = true
+	case !joins && !own.guessed && lasted < proof && c.guesses(own, s):
+		own.restamp(len(own.held), own.pace())
+		own.held[len(own.held)-1].guessed = true
 	case joins:
 		c.join(own, other)
-	case jumps && idle > pause:
-		c.jump(own, other, max(own.due()+idle, own.resumes()))
-	case jumps:
+	case hidden:
+		c.jump(own, other, own.resumes())
+		other.lengthenPause(own.offset)
+	case s.jumps && s.idle > pause:
+		c.jump(own, other, max(min(own.due()+s.idle, other.reached()+slack), own.resumes()))
+	case s.jumps:
 		c.jump(own, other, own.resumes())
 	default:
-		own.move(strayed)
+		own.move(s.by, other)
 	}
 	return true
+}
+
+// guesses reports whether a step that there is no time to prove is taken for a stray. If it is none, the next frame shows it again.
+// Believing a stray would use up the time of the frames to come.
+func (c *clock) guesses(own *pacer, s step) bool {
+	if !c.fileEnds {
+		return s.jumps && len(own.held) == 1
+	}
+	return s.idle == 0 && (s.jumps || s.by > jitter && own.held[0].idle < s.by/2 && c.passesOther(own, 0))
+}
+
+// passesOther reports whether a time that long after a track's first held frame is beyond all that the other has sent, though that has not paused.
+func (c *clock) passesOther(own *pacer, after ticks) bool {
+	other := c.other(own)
+	if !other.begun || other.idle > basePatience {
+		return false
+	}
+	return own.at(0)+after > other.reached()+max(other.strayed(), 0)+jitter
+}
+
+// soundMeasures reports whether the video has paused before its step and the sound has gone on, so that only the sound can measure a jump.
+func (c *clock) soundMeasures(s step) bool {
+	announced, sound := c.video.announced(), c.audio.held
+	return (s.idle > 0 || announced > 0) && announced <= s.idle+pause && (len(sound) == 0 || sound[0].idle <= basePatience)
+}
+
+// joins reports whether a step fits better with the other track's offset than with its own.
+func (c *clock) joins(own, other *pacer, s step) bool {
+	by := other.offset - own.offset
+	if !other.begun || by == 0 {
+		return false
+	}
+	// A hole is only a hole if the other track has yet to come to this one's jump, or if this one's part in the other's comes later.
+	later := own.nextStep()
+	if !s.jumps && (c.jumper == own && other.last < c.jumpedAt || apart(later, -by) <= audioWobble) {
+		return false
+	}
+	// The video may have made several steps, of which this is only the first.
+	if own.audio && s.jumps && s.by+by > s.idle+jitter && (later != 0 || own.at(0)+by > other.reached()+slack) {
+		return false
+	}
+	// If the other has paused, it would have gone on with this one.
+	there := other.reached() + max(other.idle-(own.reached()-own.due()), 0)
+	miss := func(strayed ticks) ticks {
+		return min(apart(strayed, 0), apart(strayed, s.idle), apart(own.due()+strayed, there))
+	}
+	allowed := min(miss(s.by), skew)
+	// Arrival measures a pause only roughly, and a jump that came during one was most likely of both tracks.
+	if s.idle > 0 && c.jumper == other && own.last <= c.jumpedAt+slack {
+		allowed = max(allowed, basePatience)
+	}
+	return miss(s.by+by) <= allowed
 }
 
 func (p *pacer) goesBack(strayed ticks) bool {
 	return strayed+max(p.pace()-jitter/2, 0) < -jitter
 }
 
-// move notes that a track has gone on from another time than was due.
-func (p *pacer) move(by ticks) {
-	if apart(by, 0) > jitter {
+// move notes that a track has gone on from another time than was due. A pause says nothing of its clock.
+func (p *pacer) move(by ticks, other *pacer) {
+	if apart(by, 0) <= jitter {
+		return
+	}
+	idle := p.held[0].idle
+	p.hole = hole{end: p.at(0), length: by, short: idle - by}
+	if by < 0 || idle < by/2 && other.idle <= pause {
 		p.moved, p.movedAt = by, p.at(0)
 	}
 }
 
+// wokeSince reports whether a track's last hole is recent, and ended after the other track went back to a time. It may then have hidden that step.
+func (p *pacer) wokeSince(t ticks) bool {
+	return p.hole.length > 0 && p.hole.end >= t-slack && p.last-p.hole.end <= skew
+}
+
+// lengthenPause gives a track the offset that it should have had since its last hole. Its next frame comes after another.
+func (p *pacer) lengthenPause(offset ticks) {
+	p.offset, p.hole = offset, hole{}
+}
+
 // outruns reports whether a track has gone further ahead than the other could ever be waited for. Any shorter step forward is a hole.
 func (c *clock) outruns(own, other *pacer, idle ticks) bool {
-	// B-frames are decoded before a pause that they are shown after, so their display times announce it.
 	from, reach := max(own.due()+idle, own.last+own.ahead), skew
 	if other.begun {
 		// The other has gone on for as long as this one has been held.
-		if from = max(from, other.last-(own.reached()-own.due())); own.audio && idle == 0 {
+		if from = max(from, other.last+other.announced()-(own.reached()-own.due())); own.audio && idle == 0 {
 			reach = maxVideoLag + second
 		}
 	}
@@ -128,13 +217,16 @@ func (c *clock) start(own, other *pacer, final bool) bool {
 }
 
 // keepUp moves a track whose own pace leaves it far behind the other while that goes on.
-// A backlog does not count, nor do the frames that an encoder has kept through a pause.
+// A backlog does not count, nor do the frames that an encoder has kept through a pause, nor a hole that this track has yet to come to.
 func (c *clock) keepUp(own, other *pacer) {
-	kept := maxLate
+	kept, behind := maxLate, other.last-own.at(0)
 	if own.audio {
 		kept = maxKept
 	}
-	if own.far++; !other.begun || own.at(0) >= other.last-skew {
+	if own.at(0) < other.hole.end && other.last-other.hole.end <= basePatience {
+		behind -= other.hole.length
+	}
+	if own.far++; !other.begun || behind <= skew {
 		own.far = 0
 	} else if own.far <= kept {
 		own.farSince = other.last
@@ -151,7 +243,7 @@ func (c *clock) jump(own, other *pacer, to ticks) {
 		by = theirs
 	}
 	// The other track will not follow a step that only takes back this one's last hole.
-	if c.jumpedAt = to; own.moved > 0 && apart(by, own.moved) <= jitter && to-own.movedAt <= skew && !c.bothMoved() {
+	if c.jumper, c.jumpedAt = own, to; own.moved > 0 && apart(by, own.moved) <= own.pace() && to-own.movedAt <= skew && !c.bothMoved() {
 		c.jumpedAt = -forever
 	}
 	own.offset, own.moved, own.movedAt, own.far, own.held[0].jumped = own.offset+by, -by, to, 0, true
@@ -161,22 +253,41 @@ func (c *clock) jump(own, other *pacer, to ticks) {
 func (c *clock) join(own, other *pacer) {
 	if own.offset, own.held[0].jumped = other.offset, true; own.audio {
 		c.overlap = new(0)
-	} else if early := own.resumes() - own.at(0); early > own.pace()/2 {
-		own.offset += early
-		other.adopt(own.offset)
+		return
+	}
+	from := own.earliest()
+	if own.strayed() != 0 {
+		// The pause is over, and the pictures that announced it are shown soon after this one is decoded.
+		from = max(from, own.resumes()-2*maxDelay*own.pace())
+	}
+	if early := from - own.at(0); early > own.pace()/2 {
+		if own.offset += early; other.strayed() == 0 {
+			other.adopt(own.offset)
+		}
 	}
 }
 
-// reunites reports whether the audio must take the video's offset, since the jump that parted them has not been followed in kind.
+// parted reports whether the tracks must be given one offset, since the jump that parted them has not been followed in kind.
 // They stay apart only if one alone has moved by over a second, and away from the other: it is then on another clock.
-func (c *clock) reunites() bool {
+func (c *clock) parted() bool {
 	v, a := &c.video, &c.audio
 	by := v.offset - a.offset
-	if by == 0 || !v.begun || v.idle > slack+v.pace() || min(v.last, a.last) <= c.jumpedAt+slack {
+	if by == 0 || !v.begun || a.strayed() != 0 || a.nextStep() != 0 || v.idle > slack+v.pace() || min(v.last, a.last) <= c.jumpedAt+slack {
 		return false
 	}
 	lead := a.reached() - v.reached()
 	return apart(lead+by, 0) <= skew && (apart(by, 0) <= pause+jitter || c.bothMoved() || apart(lead+by, 0) < apart(lead, 0))
+}
+
+// reunite gives the audio the video's offset, unless the video has had its part in the audio's step back during a pause.
+func (c *clock) reunite() {
+	v, a := &c.video, &c.audio
+	if back := a.offset - v.offset; back > 0 && c.jumper == a && c.jumpedAt > -forever && v.wokeSince(c.jumpedAt-back) && v.hole.end <= c.jumpedAt+basePatience {
+		v.lengthenPause(a.offset)
+		return
+	}
+	a.adopt(v.offset)
+	c.overlap = new(0)
 }
 
 func (c *clock) bothMoved() bool {

@@ -68,7 +68,7 @@ func (s *Segmenter) admitLate(f *videoFrame) {
 	if *v.late++; *v.late == maxKept+1 && s.OnLate != nil {
 		s.OnLate(false)
 	}
-	f.pts = max(f.pts, s.start)
+	f.pts, f.late = max(f.pts, s.start), true
 }
 
 // spansPause reports whether a segment that ended here would run far ahead of its audio. That is so for

@@ -36,12 +36,16 @@ type pacer struct {
 	sent mpegts.Time
 	// moved is its last move of more than jitter, and movedAt is when that was.
 	moved, movedAt ticks
+	hole           hole
 	// far counts the frames in a row that were far behind the other track, and farSince is where that was when they became too many.
 	far      int
 	farSince ticks
 	// guessed says that the last frame was taken for a stray, for want of a next one.
 	guessed bool
 }
+
+// A hole is a track's last step forward. Its length is short of the time for which the other track went on alone.
+type hole struct{ end, length, short ticks }
 
 // An arrival is a picture or a block of sound, at the sender's decoding time.
 type arrival struct {
@@ -75,18 +79,38 @@ func (p *pacer) pace() ticks {
 }
 
 // adopt moves the track, with what has passed of it, to another offset.
-func (p *pacer) adopt(offset ticks) { p.offset, p.last = offset, p.last+offset-p.offset }
+func (p *pacer) adopt(offset ticks) {
+	p.offset, p.last = offset, p.last+offset-p.offset
+}
 
 // due is when the next frame is expected.
 func (p *pacer) due() ticks { return p.last + p.pace() }
 
 // resumes is when the first held frame may come, if it is on another clock. The pictures that have passed keep their place,
 // though they have announced a pause, or a keyframe of another feed has cut their B-frames off.
-func (p *pacer) resumes() ticks {
-	top := p.last + p.ahead
-	if p.ahead > max(maxDelay*p.pace(), pause) {
-		return top
+func (p *pacer) resumes() ticks { return max(p.earliest(), p.last+p.announced()) }
+
+// announced is how long a pause the pictures that have passed have left, or 0. B-frames are decoded before a pause that they are shown after.
+func (p *pacer) announced() ticks {
+	if p.ahead > maxDelay*p.pace() {
+		return p.ahead
 	}
+	return 0
+}
+
+// nextStep returns how far the next held frame that leaves the pace does so, after the first. It is 0 if none does.
+func (p *pacer) nextStep() ticks {
+	for n := 1; n < len(p.held); n++ {
+		if by := p.at(n) - p.at(n-1) - p.held[n-1].lasts(p.pace()); apart(by, 0) > jitter {
+			return by
+		}
+	}
+	return 0
+}
+
+// earliest is resumes, for a pause that is still to come.
+func (p *pacer) earliest() ticks {
+	top := p.last + p.ahead
 	if i := slices.IndexFunc(p.held, func(a arrival) bool { return !p.audio && a.picture.Key }); i >= 0 {
 		key := p.held[i].picture
 		shown := min(max(ticks(key.pts.Sub(p.held[0].picture.dts)), 0), skew)
@@ -150,6 +174,20 @@ func (p *pacer) mend(strayed ticks) (mended bool, lasted ticks) {
 		stamped = at
 	}
 	return false, lasted
+}
+
+// loneSound returns how many frames the first held message of sound has, if the next message goes back from it or there is none to wait for.
+func (p *pacer) loneSound(final bool) int {
+	n := 1 + slices.IndexFunc(p.held[1:], func(a arrival) bool { return !a.follows })
+	switch {
+	case !p.audio:
+		return 0
+	case n == 0 && final:
+		return len(p.held)
+	case n > 0 && p.at(n) < p.at(n-1)-jitter:
+		return n
+	}
+	return 0
 }
 
 // mendFirst restamps a track's first message if the next two go on from another time. It reports whether enough has come to tell.
@@ -216,6 +254,18 @@ func (p *pacer) mendDisplay() bool {
 		return true
 	}
 	return false
+}
+
+// showNext has the first held picture shown after all that have come. Its order count puts it right if it is a B-frame.
+func (p *pacer) showNext() {
+	first := p.held[0].picture
+	first.pts, first.shaken = first.dts.Add(int64(p.last+p.ahead-p.at(0))), true
+	for _, a := range p.held[1:] {
+		if a.picture.pts.Sub(first.pts) > 0 {
+			first.pts = a.picture.pts
+		}
+	}
+	first.pts = first.pts.Add(int64(p.pace()))
 }
 
 // delay returns how long after its decoding a picture is shown, a step after the last. If that is far too soon, only its order can place it.

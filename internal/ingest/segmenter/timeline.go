@@ -57,13 +57,13 @@ func (s *Segmenter) addVideo(in picture) (err error) {
 		v.offset = in.offset
 	}
 	switch {
-	case changed, (jumped || v.skippedTo && v.unshown() == 0) && in.Key:
+	case changed, (jumped || v.skippedTo && v.unshown() == 0) && in.Key && !v.leadsTo(&in, &f):
 		err = s.joinVideo(&f)
 	case jumped, s.outgrown(&in, &f):
 		v.order(&f)
 		err = s.endVideo(&f)
-	case s.open == nil && f.pts < v.frames[0].pts && v.shown < v.frames[0].pts:
-		return nil // It leads the first keyframe, and needs a GOP that never came.
+	case s.open == nil && v.leadsFirstKey(&f):
+		return nil // It needs a GOP that never came.
 	default:
 		if v.unshown() > 0 {
 			f.pts = max(f.pts, s.start-slack)
@@ -115,6 +115,7 @@ func (s *Segmenter) skipTo(t ticks) error {
 	if !s.running || t < s.start || s.broken && len(a.frames) == 0 && v.plan(t-pause).kept == 0 {
 		return nil
 	}
+	s.carryOver(t)
 	// B-frames may have been decoded before the pause, to be shown after it.
 	end, p := s.start, v.plan(t)
 	if p.kept > 0 {
@@ -138,6 +139,29 @@ func (s *Segmenter) skipTo(t ticks) error {
 	s.begin(t)
 	v.skippedTo = true
 	return nil
+}
+
+// carryOver moves the pictures that are to end a pause of the video, if the sound leaps over them to t. They were stamped before the leap.
+func (s *Segmenter) carryOver(t ticks) {
+	v, from := &s.video, s.audio.next
+	if s.open != nil {
+		from = max(from, s.open.floor)
+	}
+	first := t
+	for _, f := range v.frames {
+		if f.pts > from {
+			first = min(first, f.pts)
+		}
+	}
+	if from < v.last+slack || first == t {
+		return
+	}
+	for i := range v.frames {
+		if f := &v.frames[i]; f.pts > from {
+			f.pts += t - first
+		}
+	}
+	v.top += t - first
 }
 
 // skipVideo drops a frame that cannot be decoded. Before the first segment, its audio goes too:
@@ -186,7 +210,7 @@ func (s *Segmenter) endVideo(f *videoFrame) error {
 		end := max(v.top+1, min(v.end(), f.pts))
 		if f.pts-end > validate.LongestStill && s.audio.next > end+validate.LongestStill {
 			end = f.pts
-		} else if a := &s.audio; a.before(f.pts) > 0 {
+		} else if a := &s.audio; a.before(f.pts) > 0 || f.late && a.before(s.target) > 0 {
 			end = max(end, a.frames[0].pts+1) // The picture may have been held for that audio.
 		}
 		if err := s.cutUpTo(end); err != nil {
@@ -222,11 +246,13 @@ func (s *Segmenter) resumeVideo(f *videoFrame) error {
 func (s *Segmenter) placeAudio(f audioFrame) error {
 	a := &s.audio
 	// Segments follow the audio's clock only while there is no video.
-	if !s.running || f.jumped && f.offset != s.offset && !s.videoFlows() {
-		if err := s.drain(); err != nil {
+	if !s.running {
+		s.begin(f.pts)
+		s.offset = f.offset
+	} else if f.jumped && f.offset != s.offset && !s.videoFlows() {
+		if err := s.skipTo(max(f.pts, s.start)); err != nil {
 			return err
 		}
-		s.begin(f.pts)
 		s.offset = f.offset
 	}
 	n := len(a.frames)

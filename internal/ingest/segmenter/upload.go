@@ -84,8 +84,7 @@ func (s *Segmenter) AddUpload(u *Upload, from int) error {
 	if err := s.AddUploadSoFar(u, from); err != nil {
 		return err
 	}
-	if err := s.releaseAll(); err != nil {
-		return err
-	}
+	s.clock.fileEnds = true
+	defer func() { s.clock.fileEnds = false }()
 	return s.Flush()
 }

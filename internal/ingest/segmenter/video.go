@@ -19,6 +19,8 @@ const (
 type videoFrame struct {
 	pts, dts ticks
 	key, idr bool
+	// late says that it is shown after its time.
+	late bool
 	// awaits is as for a picture.
 	awaits int
 	data   []byte
@@ -103,6 +105,17 @@ func (v *videoTrack) unshown() ticks { return v.top - v.shown }
 func (v *videoTrack) restart(f *videoFrame) {
 	v.frames, v.bytes, v.keys, v.intervals, v.skipped, v.late = nil, 0, nil, nil, 0, nil
 	v.shown, v.top, v.last, v.oldIDR = f.pts-1, f.pts-1, f.dts-v.step(), nil
+}
+
+// leadsFirstKey reports whether a frame is shown before the keyframe that the video began with. An IDR picture that came late only seems to follow.
+func (v *videoTrack) leadsFirstKey(f *videoFrame) bool {
+	key := &v.frames[0]
+	return f.pts < key.pts && v.shown < key.pts && (!key.late || !key.idr)
+}
+
+// leadsTo reports whether the frames in hand are the GOP before an open GOP's keyframe, by the room that the order counts leave between them.
+func (v *videoTrack) leadsTo(key *picture, f *videoFrame) bool {
+	return !key.IDR && !key.AfterLoss && f.awaits > 0 && ticks(f.awaits)*v.step() <= f.pts-f.dts
 }
 
 // advanceKeys gives a delay to the keyframes that passed before B-frames showed. Where a track does not say

@@ -1,0 +1,151 @@
+package segmenter_test
+
+import (
+	"fmt"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/tombola-live/tombola/internal/media/mpegts"
+	"github.com/tombola-live/tombola/internal/testutil/knownbug"
+)
+
+// A mixture is a film whose tracks pause and come in clumps while its clock jumps. Times are in ms from its start, by the true clock.
+type mixture struct {
+	film, bundle int
+	lag          int64
+	// Each is a time, and a length or a step.
+	pauses, mutes, jumps   [][2]int64
+	videoClump, audioClump int64
+	// silent says that both tracks pause at once, which is a leap.
+	silent bool
+}
+
+// inputs returns the stream, and when each picture is truly shown.
+func (m mixture) inputs(f film) (inputs []input, times []int64) {
+	for at, pauses := int64(filmStart), m.pauses; len(times) < len(f.frames); at += f.step {
+		if len(pauses) > 0 && at >= filmStart+pauses[0][0]*milli {
+			at, pauses = at+pauses[0][1]*milli, pauses[1:]
+		}
+		times = append(times, at)
+	}
+	inputs = f.atTimes(times)
+	end := inputs[len(inputs)-1].sent
+	for n := 0; filmStart+int64(n+m.bundle)*audioStep <= end; n += m.bundle {
+		at := int64(n) * audioStep / milli
+		if !slices.ContainsFunc(m.mutes, func(mute [2]int64) bool { return at >= mute[0] && at < mute[0]+mute[1] }) {
+			inputs = append(inputs, message(n, m.bundle, m.lag*milli))
+		}
+	}
+	for i := range inputs {
+		in, at, clump := &inputs[i], int64(inputs[i].DTS), m.videoClump*milli
+		if in.codec == mpegts.AAC {
+			clump = m.audioClump * milli
+		}
+		if clump > 0 {
+			in.sent = (in.sent + clump - 1) / clump * clump
+		}
+		for _, jump := range m.jumps {
+			if at >= filmStart+jump[0]*milli {
+				in.move(jump[1] * milli)
+			}
+		}
+	}
+	return inSendingOrder(inputs), times
+}
+
+// play demands every frame once, no discontinuity but those of the jumps, and sound in sync from the keyframe after each.
+func (m mixture) play(t *testing.T, films []film) {
+	f, name := films[m.film], fmt.Sprintf("%+v", m)
+	inputs, times := m.inputs(f)
+	v := cutDeclared(t, inputs, always)
+	pictures, sounds := v.played()
+	leaps := len(m.jumps)
+	if m.silent {
+		leaps++
+	}
+	require.LessOrEqual(t, v.discontinuities, leaps, name)
+	for _, in := range inputs {
+		for i := 0; in.codec == mpegts.AAC && i < m.bundle; i++ {
+			n := numberOf(in.Frame) - i
+			require.Len(t, sounds[n], 1, "sound was lost at %d ms of %s", int64(n)*audioStep/milli, name)
+		}
+	}
+	for _, in := range inputs {
+		if n := numberOf(in.Frame); in.codec != mpegts.AAC {
+			require.Len(t, pictures[n], 1, "a picture was lost at %d ms of %s", (times[n]-filmStart)/milli, name)
+		}
+	}
+	for n, shown := range pictures {
+		// The film's own times do not count its pauses.
+		unsettled := slices.ContainsFunc(m.jumps, func(jump [2]int64) bool {
+			next, _ := slices.BinarySearch(times, filmStart+jump[0]*milli)
+			at, from := filmStart+int64(n)*f.step, filmStart+int64(next)*f.step
+			return at > from-second && at < f.keyAfter(from+second)
+		})
+		at := times[n] - filmStart
+		if k := int((at + audioStep - 1) / audioStep); !unsettled && len(sounds[k]) > 0 && sounds[k][0].timeline == shown[0].timeline {
+			require.InDelta(t, int64(k)*audioStep-at, sounds[k][0].at.Sub(shown[0].at), 40*milli, "the sync at %d ms of %s", at/milli, name)
+		}
+	}
+}
+
+type spans = [][2]int64
+
+func TestAJumpInOrNearAPauseOrAMuteLosesNothing(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	for film := range all {
+		for i, at := range []int64{3500, 5000, 9000, 9700, 10_400} {
+			for k, by := range []int64{-3600_000, -4000, -700, 3600_000} {
+				m := mixture{film: film, bundle: []int{1, 4, 16}[(i+k)%3], lag: []int64{-200, 0, 400}[(film+k)%3], jumps: spans{{at, by}}}
+				paused, muted := m, m
+				paused.pauses, muted.mutes = spans{{4000, 6000}}, spans{{4000, 6000}}
+				paused.play(t, all)
+				muted.play(t, all)
+			}
+		}
+	}
+}
+
+func TestMixturesOfPausesClumpsMutesAndJumpsLoseNothing(t *testing.T) {
+	t.Parallel()
+	all := films(t)
+	for name, m := range map[string]mixture{
+		"late sound has yet to come to a leap":         {film: 2, bundle: 4, lag: 373, audioClump: 1417, jumps: spans{{7657, 7704}}},
+		"a step back is as long as an earlier pause":   {film: 4, bundle: 16, lag: 110, pauses: spans{{7566, 743}}, jumps: spans{{9551, -750}}},
+		"a pause hides a step back":                    {film: 2, bundle: 16, lag: -251, pauses: spans{{8150, 10_927}}, jumps: spans{{18_865, -3999}}},
+		"a pause hides a small step back":              {film: 0, bundle: 1, lag: 296, audioClump: 1631, pauses: spans{{7266, 1259}}, jumps: spans{{8454, -366}}},
+		"the sound jumps twice in one pause":           {film: 4, bundle: 16, lag: 59, pauses: spans{{14_226, 7939}}, jumps: spans{{15_389, -8152}, {20_449, 949}}},
+		"a short pause ends in a jump":                 {film: 4, bundle: 4, lag: 390, pauses: spans{{7424, 800}}, jumps: spans{{8100, 3600_000}}},
+		"B-frames announce a short pause, and jump":    {film: 0, bundle: 1, lag: 168, audioClump: 1383, pauses: spans{{6625, 682}}, jumps: spans{{7213, -6281}}},
+		"a mute is as long as the jump before it":      {film: 4, bundle: 1, pauses: spans{{6000, 9000}}, mutes: spans{{11_000, 1100}}, jumps: spans{{8000, -1040}}},
+		"a mute ends just before a jump":               {film: 0, bundle: 4, lag: -22, audioClump: 481, mutes: spans{{2289, 210}}, jumps: spans{{2953, -532}}},
+		"a pause ends just before a jump":              {film: 4, bundle: 1, lag: 132, videoClump: 787, pauses: spans{{6800, 6555}}, jumps: spans{{13_523, -327}}},
+		"the sound leaps over announced pictures":      {film: 0, bundle: 1, lag: -195, pauses: spans{{7700, 11_351}}, jumps: spans{{14_839, 4606}}},
+		"a jump comes just before an open GOP":         {film: 3, bundle: 4, lag: 433, jumps: spans{{3000, -7015}, {9303, -3600_000}}},
+		"a leap comes before the mute of tardy sound":  {film: 2, bundle: 16, lag: 64, audioClump: 188, pauses: spans{{6357, 5689}}, mutes: spans{{11_459, 8327}}, jumps: spans{{9769, 4778}}},
+		"the sound returns first from a pause of both": {film: 0, bundle: 4, lag: -75, videoClump: 735, pauses: spans{{7766, 10_714}}, mutes: spans{{10_051, 5487}}, silent: true},
+	} {
+		t.Run(name, func(t *testing.T) { m.play(t, all) })
+	}
+}
+
+// The pictures that end the pause were stamped before the leap, and are listed before their B-frames come. See journal/jumps-in-pauses.md.
+func TestAShortLeapInAPauseAmongBFramesLosesNoPicture(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "a picture was lost") {
+		return
+	}
+	mixture{film: 2, bundle: 4, lag: -131, pauses: spans{{3783, 11_486}}, jumps: spans{{6318, 3312}}}.play(t, films(t))
+}
+
+// Neither track can measure the jump. See journal/jumps-in-pauses.md.
+func TestAStepBackWhileBothTracksPauseLosesNoSound(t *testing.T) {
+	t.Parallel()
+	if knownbug.Fails(t, "sound was lost") {
+		return
+	}
+	mixture{film: 2, bundle: 1, lag: 482, videoClump: 1107, pauses: spans{{4900, 7246}}, mutes: spans{{9565, 3292}}, jumps: spans{{11_473, -5159}}, silent: true}.play(t, films(t))
+}
